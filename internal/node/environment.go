@@ -1,0 +1,77 @@
+package node
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// TickInterval is how often the environment calls Node.Tick.
+const TickInterval = 10 * time.Millisecond
+
+// Environment is a Node's only access to the outside. The server implements it with sockets, files
+// and goroutines, and the simulator with an event queue. No method blocks or calls the Node.
+type Environment interface {
+	// SendToServer delivers batch at most once. It may lose it.
+	SendToServer(server uint32, batch *wire.PeerBatch)
+	// SendToClient delivers batch in order, or ends the session.
+	SendToClient(client uint32, batch *wire.ResponseBatch)
+	// AppendLog writes batch to the write-ahead log. Once it is synced, the environment calls
+	// Node.HandleLogSynced with its sequence or a later one.
+	AppendLog(batch *wire.LogBatch)
+	// TruncateLog permits deleting the batches up to and including sequence.
+	TruncateLog(sequence uint64)
+	// RunAsync runs work concurrently with the Node and with other work, then calls done like any
+	// other input of the Node. If work fails, it stops the server instead (S14).
+	RunAsync(work func() error, done func())
+	// SaveLayout reports a new layout, which a restart passes in Config.
+	SaveLayout(layout *wire.Layout)
+	// Stop ends the server because of cause.
+	Stop(cause error)
+}
+
+// Config describes one server process.
+type Config struct {
+	Server      uint32
+	Incarnation uint64 // random and nonzero, drawn at process start (S11); also seeds all jitter
+	Layout      *wire.Layout
+	Store       storage.Store
+	Limits      Limits
+}
+
+// Limits bounds a Node's memory and its background work. Start from DefaultLimits.
+type Limits struct {
+	CacheBytes             int           // cached objects, written back or not
+	LogBytes               int           // applied log entries kept for replicas that lag
+	UnsyncedLogBytes       int           // entries waiting for the disk
+	CheckpointLogBytes     int           // write-ahead log between checkpoints
+	CheckpointInterval     time.Duration // the longest time between checkpoints of a changing server
+	TransferBytesPerSecond int           // outgoing checkpoint transfers
+	TransferChunkBytes     int
+	InterestEntries        int // each table of who caches what
+	Requests               int // client requests in progress
+	RequestBytes           int
+	RequestsPerClient      int
+	FloorLag               time.Duration // how far the floor trails the cluster time
+	OutcomeRetention       time.Duration // how long an unacknowledged commit stays on disk
+}
+
+// DefaultLimits returns the limits for a server that may use memoryBytes in all.
+func DefaultLimits(memoryBytes int) Limits {
+	return Limits{
+		CacheBytes:             memoryBytes / 4,
+		LogBytes:               memoryBytes / 16,
+		UnsyncedLogBytes:       64 << 20,
+		CheckpointLogBytes:     min(memoryBytes/4, 1<<30),
+		CheckpointInterval:     time.Minute,
+		TransferBytesPerSecond: 64 << 20,
+		TransferChunkBytes:     256 << 10,
+		InterestEntries:        memoryBytes >> 12,
+		Requests:               8192,
+		RequestBytes:           64 << 20,
+		RequestsPerClient:      4096,
+		FloorLag:               2 * time.Second,
+		OutcomeRetention:       24 * time.Hour,
+	}
+}

@@ -1,0 +1,42 @@
+// Package wire holds the messages that servers and clients exchange and store, generated from
+// proto/qgraph/wire, and the checks that every message from a client must pass.
+//
+// A message is immutable once it has been handed to another component, and may be shared.
+package wire
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// ProtocolVersion is the version of the network protocol, exchanged in Hello and Welcome.
+const ProtocolVersion = 1
+
+// AttemptID identifies one attempt to commit a transaction.
+type AttemptID struct {
+	Time  uint64 // microseconds of cluster time
+	Nonce uint64
+}
+
+func (id AttemptID) String() string { return fmt.Sprintf("%x-%016x", id.Time, id.Nonce) }
+
+// MaxAttemptLead is how far an attempt's time may be ahead of the cluster time.
+const MaxAttemptLead = 2 * time.Minute
+
+// NewFailure returns a Failure with a formatted message.
+func NewFailure(code Code, format string, arguments ...any) *Failure {
+	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// FindServer returns the server with the given ID, or nil.
+func (l *Layout) FindServer(id uint32) *ServerInfo {
+	index, found := slices.BinarySearchFunc(l.Servers, id, func(s *ServerInfo, id uint32) int { return int(s.Id) - int(id) })
+	if !found {
+		return nil
+	}
+	return l.Servers[index]
+}
+
+// IsForgotten reports whether an operator has declared the server lost for good.
+func (l *Layout) IsForgotten(id uint32) bool { return slices.Contains(l.Forgotten, id) }

@@ -1,0 +1,11 @@
+version: v2
+inputs:
+  - directory: .
+    paths: [qgraph/wire]
+plugins:
+  - local: [go, tool, protoc-gen-go]
+    out: ..
+    opt: module=github.com/dalmoor-freight/qgraph
+  - local: [go, tool, protoc-gen-go-vtproto]
+    out: ..
+    opt: module=github.com/dalmoor-freight/qgraph,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal
