@@ -1,0 +1,182 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Fractions of a server's quota. A load further from the quota than triggerTolerance starts
+// balancing, which brings every load within goalTolerance. The gap keeps size estimates that
+// fluctuate from moving replicas back and forth.
+const (
+	triggerTolerance = 0.15
+	goalTolerance    = 0.06
+)
+
+// transfer moves the replicas of some shards of one group from donor to receiver.
+type transfer struct {
+	shards          []int
+	donor, receiver int
+	score           float64 // higher is better
+}
+
+func (a *assignment) applyTransfer(t transfer) {
+	for _, shard := range t.shards {
+		members := slices.Clone(a.sets[shard])
+		members[slices.Index(members, t.donor)] = t.receiver
+		a.setMembers(shard, members)
+	}
+}
+
+// computeSlack returns how far a server's load may be from its quota: at least one mean shard.
+func (a *assignment) computeSlack(server int, tolerance float64) float64 {
+	return max(tolerance*a.servers[server].quota, a.meanWeight)
+}
+
+func (a *assignment) computeExcess(server int) float64 {
+	return a.servers[server].load - a.servers[server].quota
+}
+
+// isBalanced reports whether each load is within tolerance of its quota.
+func (a *assignment) isBalanced(tolerance float64) bool {
+	for server := range a.servers {
+		if math.Abs(a.computeExcess(server)) > a.computeSlack(server, tolerance) {
+			return false
+		}
+	}
+	return true
+}
+
+// takeShards returns the first shards of group that fit in weightLimit, and their weight. It leaves
+// the receiver room for other replica sets, so that its load spreads when it fails.
+func (a *assignment) takeShards(group shardGroup, receiver int, weightLimit float64) (shards []int, weight float64) {
+	setLimit := a.servers[receiver].quota/setsPerServer + a.meanWeight
+	for _, shard := range group.shards {
+		if next := weight + a.weights[shard]; next <= weightLimit && (next <= setLimit || weight == 0) {
+			shards, weight = append(shards, shard), next
+		}
+	}
+	return shards, weight
+}
+
+// computePeerCost rates the peer relations that a transfer of shardCount shards creates and ends.
+// It is positive, and rises steeply as a server nears the peer limit.
+func (a *assignment) computePeerCost(members []int, donor, receiver, shardCount int) float64 {
+	var added, removed float64
+	receiverPeers := a.servers[receiver].peerCount
+	for _, member := range members {
+		if member == donor || a.servers[member].isLeaving {
+			continue
+		}
+		memberPeers := a.servers[member].peerCount
+		if a.sharedShards[member][donor] == shardCount && !a.servers[donor].isLeaving {
+			memberPeers--
+			removed += a.ratePeer(memberPeers) + a.ratePeer(a.servers[donor].peerCount-1)
+		}
+		if a.sharedShards[member][receiver] == 0 {
+			added += a.ratePeer(memberPeers) + a.ratePeer(receiverPeers)
+			receiverPeers++
+		}
+	}
+	return (1 + added) / (1 + removed)
+}
+
+// ratePeer returns the cost of one more peer for a server that has peerCount.
+func (a *assignment) ratePeer(peerCount int) float64 {
+	return math.Pow(float64(peerCount+1)/float64(a.peerLimit+1)*1.5, 6)
+}
+
+// balanceLoad moves replicas until each load is within tolerance of its quota, or no move helps.
+// Each round serves the server that is furthest from its quota with the transfer that evens out the
+// most load for its peer cost. Every transfer lowers the sum of the squared excesses, so it ends.
+func (a *assignment) balanceLoad(tolerance float64) {
+	isStuck := make([]bool, len(a.servers))
+	for {
+		worst, worstDistance := -1, 0.0
+		for server := range a.servers {
+			distance := math.Abs(a.computeExcess(server))
+			if !isStuck[server] && distance > max(worstDistance, a.computeSlack(server, tolerance)*0.999) {
+				worst, worstDistance = server, distance
+			}
+		}
+		if worst < 0 {
+			return
+		}
+		if best := a.findBalancingTransfer(worst, tolerance); best.score > 0 {
+			a.applyTransfer(best)
+		} else {
+			isStuck[worst] = true
+		}
+	}
+}
+
+// findBalancingTransfer returns the best transfer to or from server. Its score is 0 if there is none.
+func (a *assignment) findBalancingTransfer(server int, tolerance float64) (best transfer) {
+	consider := func(group shardGroup, donor, receiver int) {
+		surplus, deficit := a.computeExcess(donor), -a.computeExcess(receiver)
+		if surplus <= 0 && a.servers[receiver].load > 0 && deficit <= a.computeSlack(receiver, tolerance) || !a.canJoin(group.members, donor, receiver) {
+			return
+		}
+		weightLimit := min(surplus+a.computeSlack(donor, tolerance), deficit+a.computeSlack(receiver, tolerance), (surplus+deficit+a.meanWeight/2)/2)
+		shards, weight := a.takeShards(group, receiver, weightLimit)
+		gain := weight * (surplus + deficit - weight - a.meanWeight/100)
+		if score := gain / a.computePeerCost(group.members, donor, receiver, len(shards)); score > best.score {
+			best = transfer{shards: shards, donor: donor, receiver: receiver, score: score}
+		}
+	}
+	for _, group := range a.groupShards() {
+		switch {
+		case a.computeExcess(server) < 0:
+			for _, donor := range group.members {
+				consider(group, donor, server)
+			}
+		case slices.Contains(group.members, server):
+			for receiver := range a.servers {
+				consider(group, server, receiver)
+			}
+		}
+	}
+	return best
+}
+
+// evictReplicas moves every replica that is on a leaving server or exceeds the zone limit, unless
+// no server can receive it.
+func (a *assignment) evictReplicas() {
+	for hasMoved := true; hasMoved; {
+		hasMoved = false
+		for _, group := range a.groupShards() {
+			if best := a.findEviction(group); len(best.shards) > 0 {
+				a.applyTransfer(best)
+				hasMoved = true
+			}
+		}
+	}
+}
+
+// findEviction returns the best transfer of a misplaced member of group, if there is one.
+func (a *assignment) findEviction(group shardGroup) (best transfer) {
+	misplaced := slices.DeleteFunc(slices.Clone(group.members), func(member int) bool {
+		return !a.servers[member].isLeaving && a.countZoneMembers(group.members, -1, a.servers[member].zone) <= a.zoneLimit
+	})
+	if len(misplaced) == 0 {
+		return best
+	}
+	donor := slices.MaxFunc(misplaced, func(x, y int) int { return cmp.Compare(a.computeExcess(x), a.computeExcess(y)) })
+	best.score = math.Inf(-1)
+	for receiver := range a.servers {
+		if !a.canJoin(group.members, donor, receiver) {
+			continue
+		}
+		room := a.computeSlack(receiver, goalTolerance) - a.computeExcess(receiver)
+		shards, weight := a.takeShards(group, receiver, room)
+		score := weight * room / a.computePeerCost(group.members, donor, receiver, len(shards))
+		if len(shards) == 0 { // negative, so chosen only if no receiver has room
+			shards, score = group.shards[:1], room-a.weights[group.shards[0]]
+		}
+		if score > best.score {
+			best = transfer{shards: shards, donor: donor, receiver: receiver, score: score}
+		}
+	}
+	return best
+}

@@ -1,0 +1,106 @@
+// Package placement decides which servers hold each shard. Its functions are pure and deterministic.
+//
+// NewLayout makes the first layout. After that, PlanTarget computes the layout that the cluster
+// should reach, and PlanStep the next few moves towards it.
+//
+// Two servers are replication peers if they share a shard. Few peers mean large batches, and few
+// combinations of failures that leave a shard without a quorum; journal/replication-peers.md has the
+// measurements.
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// MaxShardCount keeps an encoded layout within the size limit of one object.
+const MaxShardCount = 16384
+
+// setsPerServer is how many distinct replica sets a server starts in.
+const setsPerServer = 3
+
+// CountReplicas returns the size of a replica set, 2F+1.
+func CountReplicas(layout *wire.Layout) int { return 2*int(layout.FaultTolerance) + 1 }
+
+// NewLayout returns version 1 of a cluster's layout. Each server needs a distinct positive ID.
+func NewLayout(clusterID uint64, servers []*wire.ServerInfo, shardCount, faultTolerance int) (*wire.Layout, error) {
+	return NewLayoutWithSets(clusterID, servers, shardCount, faultTolerance, setsPerServer)
+}
+
+// NewLayoutWithSets is NewLayout with each server in about setCount distinct replica sets, which
+// gives it about 2F × setCount replication peers.
+func NewLayoutWithSets(clusterID uint64, servers []*wire.ServerInfo, shardCount, faultTolerance, setCount int) (*wire.Layout, error) {
+	switch {
+	case clusterID == 0:
+		return nil, errors.New("the cluster ID must not be 0")
+	case shardCount < 1 || shardCount > MaxShardCount:
+		return nil, fmt.Errorf("the shard count is %d, but must be between 1 and %d", shardCount, MaxShardCount)
+	case faultTolerance < 0:
+		return nil, fmt.Errorf("the fault tolerance is %d, but must not be negative", faultTolerance)
+	case len(servers) < 2*faultTolerance+1:
+		return nil, fmt.Errorf("fault tolerance %d needs at least %d servers, but there are %d", faultTolerance, 2*faultTolerance+1, len(servers))
+	}
+	layout := &wire.Layout{ClusterId: clusterID, Version: 1, FaultTolerance: uint32(faultTolerance)}
+	layout.Servers = slices.SortedFunc(slices.Values(servers), func(a, b *wire.ServerInfo) int { return cmp.Compare(a.Id, b.Id) })
+	if err := checkServers(layout.Servers); err != nil {
+		return nil, err
+	}
+	a := newAssignment(layout, shardCount, Cluster{})
+	a.fillSets(setCount)
+	a.balanceLoad(0)
+	layout.Shards = a.orderSets(nil)
+	return layout, nil
+}
+
+// checkServers verifies that the IDs, names and addresses of servers, sorted by ID, are distinct.
+func checkServers(servers []*wire.ServerInfo) error {
+	names, addresses := map[string]bool{}, map[string]bool{}
+	for index, server := range servers {
+		switch {
+		case server.Id == 0:
+			return fmt.Errorf("server %q has ID 0, but an ID must be positive", server.Name)
+		case index > 0 && server.Id == servers[index-1].Id:
+			return fmt.Errorf("two servers have ID %d", server.Id)
+		case server.Name != "" && names[server.Name]:
+			return fmt.Errorf("two servers have the name %q", server.Name)
+		case server.Address != "" && addresses[server.Address]:
+			return fmt.Errorf("two servers have the address %s", server.Address)
+		}
+		names[server.Name], addresses[server.Address] = true, true
+	}
+	return nil
+}
+
+// fillSets deals the shards to a few replica sets, each made of the least loaded servers. Among
+// equally loaded servers it prefers those that are not yet peers.
+func (a *assignment) fillSets(setsPerServer int) {
+	shardCount := len(a.sets)
+	setCount := min(shardCount, (len(a.servers)*setsPerServer+a.replicaCount-1)/a.replicaCount)
+	memberships := make([]int, len(a.servers))
+	for set := range setCount {
+		var members []int
+		for range a.replicaCount {
+			best, bestRank := -1, []float64(nil)
+			for offset := range a.servers {
+				candidate := (offset + set*7) % len(a.servers)
+				if !a.canJoin(members, -1, candidate) {
+					continue
+				}
+				server := &a.servers[candidate]
+				rank := []float64{(float64(memberships[candidate]) + 0.5) / server.quota, float64(a.countSharedPeers(members, candidate)), server.load}
+				if best < 0 || slices.Compare(rank, bestRank) < 0 {
+					best, bestRank = candidate, rank
+				}
+			}
+			members = append(members, best)
+			memberships[best]++
+		}
+		for shard := set; shard < shardCount; shard += setCount {
+			a.setMembers(shard, members)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// orderSets returns the replica sets in order of preference for leadership. First choices are even
+// and, where possible, those of current, which may be nil. The later choices of one server's shards
+// are spread, so that its failure adds little to each of its peers.
+func (a *assignment) orderSets(current []*wire.ReplicaSet) []*wire.ReplicaSet {
+	leaders := a.chooseLeaders(current)
+	type choice struct{ predecessor, predecessorCount, server int }
+	choiceCounts := map[choice]int{}
+	sets := make([]*wire.ReplicaSet, len(a.sets))
+	for shard, leader := range leaders {
+		order := slices.Clone(a.sets[shard])
+		for position := range order {
+			next := leader
+			if position > 0 {
+				next = slices.MinFunc(order[position:], func(x, y int) int {
+					return choiceCounts[choice{leader, position, x}] - choiceCounts[choice{leader, position, y}]
+				})
+				choiceCounts[choice{leader, position, next}]++
+			}
+			index := slices.Index(order, next)
+			order = slices.Insert(slices.Delete(order, index, index+1), position, next)
+		}
+		sets[shard] = &wire.ReplicaSet{}
+		for _, member := range order {
+			sets[shard].Servers = append(sets[shard].Servers, a.servers[member].id)
+		}
+	}
+	return sets
+}
+
+// chooseLeaders returns the first choice of each shard.
+func (a *assignment) chooseLeaders(current []*wire.ReplicaSet) []int {
+	leaders := make([]int, len(a.sets))
+	ledShards := make([][]int, len(a.servers))
+	var leaderless []int
+	for shard, members := range a.sets {
+		index := slices.IndexFunc(members, func(member int) bool {
+			return current != nil && a.servers[member].id == current[shard].Servers[0]
+		})
+		if index < 0 {
+			leaderless = append(leaderless, shard)
+			continue
+		}
+		ledShards[members[index]] = append(ledShards[members[index]], shard)
+	}
+	for _, shard := range leaderless {
+		leader := slices.MinFunc(a.sets[shard], func(x, y int) int { return cmp.Compare(len(ledShards[x]), len(ledShards[y])) })
+		ledShards[leader] = append(ledShards[leader], shard)
+	}
+	for hasMoved := true; hasMoved; {
+		hasMoved = false
+		for server := range a.servers {
+			hasMoved = a.shedLeadership(ledShards, server) || hasMoved
+		}
+	}
+	for server, shards := range ledShards {
+		for _, shard := range shards {
+			leaders[shard] = server
+		}
+	}
+	return leaders
+}
+
+// shedLeadership looks for the shortest chain of handovers from source to a server that leads at
+// least two shards fewer, and applies it.
+func (a *assignment) shedLeadership(ledShards [][]int, source int) bool {
+	type handover struct{ from, shard int }
+	reachedBy := map[int]handover{source: {}}
+	for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
+		server := queue[0]
+		if len(ledShards[server])+2 <= len(ledShards[source]) {
+			for ; server != source; server = reachedBy[server].from {
+				step := reachedBy[server]
+				index := slices.Index(ledShards[step.from], step.shard)
+				ledShards[step.from] = slices.Delete(ledShards[step.from], index, index+1)
+				ledShards[server] = append(ledShards[server], step.shard)
+			}
+			return true
+		}
+		for _, shard := range ledShards[server] {
+			for _, member := range a.sets[shard] {
+				if _, isReached := reachedBy[member]; !isReached && !a.servers[member].isLeaving {
+					reachedBy[member] = handover{from: server, shard: shard}
+					queue = append(queue, member)
+				}
+			}
+		}
+	}
+	return false
+}
