@@ -1,0 +1,172 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// HandshakeTimeout bounds Dial and Accept.
+	HandshakeTimeout = 5 * time.Second
+
+	maxHelloBytes   = 16 << 10
+	maxWelcomeBytes = 1 << 20
+)
+
+// RefusedError is a Failure that a server sent in a Welcome or in answer to CallAdmin.
+type RefusedError struct {
+	Address string
+	Failure *wire.Failure
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("server %s refused: %s", e.Address, e.Failure.Message)
+}
+
+// Listen opens a TCP listener whose connections inherit low retransmission timeouts. Pass each
+// connection to Accept.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: configureSocket}
+	config.SetMultipathTCP(false) // Go's default for listeners; it rejects the options of configureSocket
+	return config.Listen(ctx, "tcp", address)
+}
+
+// Dial connects to the server at address as a client. token may be empty. If the server refuses, the
+// error is a *RefusedError. ctx bounds only the handshake.
+func Dial(ctx context.Context, address, token string, options Options) (*Conn, *wire.Welcome, error) {
+	return dial(ctx, address, &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: token}, HandshakeTimeout, options)
+}
+
+func dial(ctx context.Context, address string, hello *wire.Hello, connectTimeout time.Duration, options Options) (*Conn, *wire.Welcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
+	defer cancel()
+	dialer := &net.Dialer{Timeout: connectTimeout, Control: configureSocket}
+	stream, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	if options.TLS != nil {
+		stream = newTLSClient(stream, address, options.TLS)
+	}
+	conn, welcome := NewConn(stream, options), new(wire.Welcome)
+	err = conn.runWithContext(ctx, func() error {
+		if err := conn.Send(hello); err != nil {
+			return err
+		}
+		_, err := conn.receive(welcome, maxWelcomeBytes)
+		return err
+	})
+	switch {
+	case err != nil:
+		err = fmt.Errorf("handshake with %s: %w", address, err)
+	case welcome.Failure != nil:
+		err = &RefusedError{Address: address, Failure: welcome.Failure}
+	case welcome.ProtocolVersion != wire.ProtocolVersion:
+		err = &RefusedError{Address: address, Failure: newVersionFailure(wire.ProtocolVersion, welcome.ProtocolVersion)}
+	default:
+		return conn, welcome, nil
+	}
+	conn.Close()
+	return nil, nil, err
+}
+
+// newTLSClient is used instead of tls.Dialer so that the connect timeout does not cover the TLS
+// handshake, which is slow on a busy server.
+func newTLSClient(socket net.Conn, address string, config *tls.Config) net.Conn {
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address) // the dialer has parsed it
+	}
+	return tls.Client(socket, config)
+}
+
+func newVersionFailure(clientVersion, serverVersion uint32) *wire.Failure {
+	return wire.NewFailure(wire.Code_CODE_INVALID, "the client uses protocol version %d and the server version %d", clientVersion, serverVersion)
+}
+
+// runWithContext runs exchange, and closes the connection if ctx ends first.
+func (c *Conn) runWithContext(ctx context.Context, exchange func() error) error {
+	stop := context.AfterFunc(ctx, c.Close)
+	err := exchange()
+	if !stop() {
+		return ctx.Err()
+	}
+	return err
+}
+
+// Accept reads the Hello of an incoming connection and checks its version. It blocks for at most
+// HandshakeTimeout, and closes socket if it fails. The caller then calls Mesh.AcceptPeer if
+// hello.Peer is set, and otherwise Conn.SendWelcome or Conn.Refuse.
+func Accept(ctx context.Context, socket net.Conn, options Options) (*Conn, *wire.Hello, error) {
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
+	defer cancel()
+	if options.TLS != nil {
+		socket = tls.Server(socket, options.TLS)
+	}
+	conn, hello := NewConn(socket, options), new(wire.Hello)
+	err := conn.runWithContext(ctx, func() error {
+		_, err := conn.receive(hello, maxHelloBytes)
+		return err
+	})
+	if err == nil && hello.ProtocolVersion != wire.ProtocolVersion {
+		failure := newVersionFailure(hello.ProtocolVersion, wire.ProtocolVersion)
+		conn.Refuse(failure)
+		err = errors.New(failure.Message)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, nil, fmt.Errorf("handshake with %s: %w", socket.RemoteAddr(), err)
+	}
+	if hello.Peer == nil && options.Injector != nil {
+		options.Injector.attachClient(conn)
+	}
+	return conn, hello, nil
+}
+
+// SendWelcome completes the handshake of an accepted connection. It sets welcome.ProtocolVersion.
+func (c *Conn) SendWelcome(welcome *wire.Welcome) error {
+	welcome.ProtocolVersion = wire.ProtocolVersion
+	return c.Send(welcome)
+}
+
+// Refuse answers the Hello of an accepted connection with failure, and closes the connection.
+func (c *Conn) Refuse(failure *wire.Failure) {
+	_ = c.SendWelcome(&wire.Welcome{Failure: failure}) // fails only if the connection is closed already
+	c.FlushAndClose()
+}
+
+// CallAdmin sends one request to the server at address on a connection of its own. If the server
+// answers with a Failure, the error is a *RefusedError.
+func CallAdmin(ctx context.Context, address, token string, options Options, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+	conn, _, err := Dial(ctx, address, token, options)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	var batch wire.ResponseBatch
+	err = conn.runWithContext(ctx, func() error {
+		err := conn.Send(&wire.RequestBatch{Requests: []*wire.Request{{Id: 1, Admin: request}}})
+		for err == nil && len(batch.Responses) == 0 {
+			batch.Reset()
+			err = conn.Receive(&batch)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("admin request to %s: %w", address, err)
+	}
+	response := batch.Responses[0]
+	if response.Failure != nil {
+		return nil, &RefusedError{Address: address, Failure: response.Failure}
+	}
+	if response.Admin == nil {
+		return new(wire.AdminResponse), nil
+	}
+	return response.Admin, nil
+}

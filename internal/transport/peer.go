@@ -1,0 +1,233 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	minRedialDelay = 10 * time.Millisecond
+	maxRedialDelay = 200 * time.Millisecond
+	// After a silent partition, either the old connection retransmits (at most a second apart before
+	// peerUserTimeout closes it) or a new dial sends a SYN (peerConnectTimeout plus maxRedialDelay apart).
+	peerUserTimeout    = 2 * time.Second
+	peerConnectTimeout = 750 * time.Millisecond
+)
+
+var errReplaced = errors.New("the peer opened a new connection")
+
+// peer is the link to one other server. One goroutine dials, reads and calls the callbacks, so
+// batches of successive connections cannot overtake each other or the reset between them.
+//
+// When both sides dial at once, the dial of the lower server ID wins: that server refuses offers
+// while it dials, and the other answers an offer only after its own dial has ended. So neither side
+// ever uses the losing connection, and an offer during a connection means that it is broken.
+type peer struct {
+	mesh   *Mesh
+	server uint32
+	wakeup chan struct{}
+
+	// Used only by the goroutine.
+	redialDelay time.Duration
+	nextDial    time.Time
+	isReported  bool // the current outage has been logged
+
+	mutex        sync.Mutex
+	conn         *Conn
+	offered      *Conn // accepted, and waiting for its Welcome
+	helloAddress string
+	pending      []*wire.PeerBatch // waiting for a connection
+	pendingBytes int
+	isDialing    bool
+	isStopped    bool
+}
+
+func (p *peer) send(batch *wire.PeerBatch) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.conn != nil {
+		_ = p.conn.Send(batch) // an error has closed the connection, which run reports
+	} else if !p.isStopped && !p.isOverflowingLocked() {
+		p.pending = append(p.pending, batch)
+		p.pendingBytes += batch.SizeVT() + queuedFrameOverheadBytes
+		signal(p.wakeup)
+	}
+}
+
+func (p *peer) isOverflowingLocked() bool {
+	return p.pendingBytes >= p.mesh.config.Options.MaxQueueBytes
+}
+
+func (p *peer) offer(conn *Conn, address string) *wire.Failure {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isStopped {
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %d is stopping", p.mesh.config.Server)
+	}
+	if p.isDialing && p.mesh.config.Server < p.server {
+		return wire.NewFailure(wire.Code_CODE_RETRY, "server %d is dialling server %d", p.mesh.config.Server, p.server)
+	}
+	p.closeOfferedLocked()
+	p.offered, p.helloAddress = conn, address
+	if p.conn != nil {
+		_ = p.conn.fail(errReplaced)
+	}
+	signal(p.wakeup)
+	return nil
+}
+
+func (p *peer) closeOfferedLocked() {
+	if p.offered != nil {
+		p.offered.Close()
+		p.offered = nil
+	}
+}
+
+func (p *peer) run() {
+	ctx := p.mesh.ctx
+	for {
+		conn, err := p.connect(ctx)
+		if err == nil {
+			err = p.receiveBatches(ctx, conn)
+		}
+		p.mutex.Lock()
+		p.conn, p.pending, p.pendingBytes = nil, nil, 0
+		if ctx.Err() != nil {
+			p.isStopped = true
+			p.closeOfferedLocked()
+			p.mutex.Unlock()
+			return
+		}
+		p.mutex.Unlock()
+		p.nextDial = time.Now().Add(p.redialDelay - rand.N(p.redialDelay/2+1))
+		p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
+		p.mesh.config.Options.Counters.Resets.Add(1)
+		p.mesh.config.HandleReset(p.server)
+		level := slog.LevelWarn
+		if p.isReported {
+			level = slog.LevelDebug
+		}
+		p.isReported = true
+		p.mesh.config.Logger.Log(ctx, level, "peer is unreachable", "peer", p.server, "error", err)
+	}
+}
+
+// connect waits until a connection is offered, or until there is a batch to send and a dial ends.
+func (p *peer) connect(ctx context.Context) (*Conn, error) {
+	for ctx.Err() == nil {
+		var redial <-chan time.Time
+		p.mutex.Lock()
+		switch conn := p.offered; {
+		case p.isOverflowingLocked():
+			p.mutex.Unlock()
+			return nil, ErrQueueFull
+		case conn != nil:
+			p.offered = nil
+			p.adoptLocked(conn, &wire.Welcome{ClusterId: p.mesh.config.Layout.ClusterId})
+			p.mutex.Unlock()
+			return conn, nil
+		case len(p.pending) > 0 && !time.Now().Before(p.nextDial):
+			p.isDialing = true
+			helloAddress := p.helloAddress
+			p.mutex.Unlock()
+			if conn, err := p.finishDial(p.dial(ctx, helloAddress)); conn != nil || err != nil {
+				return conn, err
+			}
+			continue
+		case len(p.pending) > 0:
+			redial = time.After(time.Until(p.nextDial))
+		}
+		p.mutex.Unlock()
+		select {
+		case <-p.wakeup:
+		case <-redial:
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (p *peer) dial(ctx context.Context, helloAddress string) (*Conn, error) {
+	config := &p.mesh.config
+	address := cmp.Or(p.mesh.findAddress(p.server), helloAddress)
+	if address == "" {
+		return nil, fmt.Errorf("the layout has no address for server %d", p.server)
+	}
+	config.Options.Counters.Dials.Add(1)
+	conn, _, err := dial(ctx, address, &wire.Hello{
+		ProtocolVersion: wire.ProtocolVersion,
+		Token:           config.Token,
+		Peer: &wire.PeerHello{
+			ClusterId:    config.Layout.ClusterId,
+			Server:       config.Server,
+			Incarnation:  config.Incarnation,
+			Address:      config.Address,
+			TargetServer: p.server,
+		},
+	}, peerConnectTimeout, config.Options)
+	return conn, err
+}
+
+// finishDial adopts the result of a dial. It returns nil twice if the peer's own dial is to be used.
+func (p *peer) finishDial(conn *Conn, err error) (*Conn, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isDialing = false
+	var refused *RefusedError
+	switch {
+	case err == nil && p.isOverflowingLocked():
+		conn.Close()
+		return nil, ErrQueueFull
+	case err == nil:
+		p.closeOfferedLocked() // the peer accepted this dial, so it has given up its own
+		p.adoptLocked(conn, nil)
+		return conn, nil
+	case p.offered != nil:
+		return nil, nil
+	case errors.As(err, &refused) && refused.Failure.Code == wire.Code_CODE_RETRY:
+		p.nextDial = time.Now().Add(2 * minRedialDelay)
+		return nil, nil
+	}
+	return nil, err
+}
+
+// adoptLocked makes conn the connection. An error of Send surfaces in receiveBatches.
+func (p *peer) adoptLocked(conn *Conn, welcome *wire.Welcome) {
+	setUserTimeout(conn.socket, peerUserTimeout)
+	if injector := p.mesh.config.Options.Injector; injector != nil {
+		injector.attachPeer(conn)
+	}
+	if welcome != nil {
+		_ = conn.SendWelcome(welcome)
+	}
+	for _, batch := range p.pending {
+		_ = conn.Send(batch)
+	}
+	p.conn, p.pending, p.pendingBytes = conn, nil, 0
+}
+
+func (p *peer) receiveBatches(ctx context.Context, conn *Conn) error {
+	defer context.AfterFunc(ctx, conn.Close)()
+	config := &p.mesh.config
+	for {
+		batch := new(wire.PeerBatch)
+		if err := conn.Receive(batch); err != nil {
+			return err
+		}
+		if p.isReported {
+			config.Logger.Info("peer is reachable", "peer", p.server)
+		}
+		p.redialDelay, p.isReported = 0, false
+		if !config.Options.Injector.dropsFrom(p.server) {
+			config.HandleBatch(p.server, batch)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package transport
+
+import (
+	"net"
+	"syscall"
+	"time"
+)
+
+func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
+
+func setUserTimeout(net.Conn, time.Duration) {}
+
+func getMinRetransmissionTimeout(net.Conn) time.Duration { return defaultMinRetransmissionTimeout }
