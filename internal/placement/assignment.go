@@ -32,23 +32,17 @@ type serverLoad struct {
 	peerCount int
 }
 
-// ComputePeerLimit returns the number of replication peers per server that plans aim to stay within.
-func ComputePeerLimit(layout *wire.Layout) int {
-	return (setsPerServer + 2) * (CountReplicas(layout) - 1)
-}
-
-// newAssignment returns an assignment with the layout's servers and empty replica sets. At least
-// 2F+1 servers must be staying.
+// newAssignment returns an assignment with the layout's servers and empty replica sets.
 func newAssignment(layout *wire.Layout, shardCount int, cluster Cluster) *assignment {
-	a := &assignment{replicaCount: CountReplicas(layout), peerLimit: ComputePeerLimit(layout), sets: make([][]int, shardCount)}
-	zones := map[string]int{}
+	a := &assignment{replicaCount: CountReplicas(layout), peerLimit: computePeerLimit(layout, setsPerServer), sets: make([][]int, shardCount)}
+	zones, leaving := map[string]int{}, cluster.findLeavingServers(layout)
 	for index, server := range layout.Servers {
 		zone, found := zones[server.Zone]
 		if !found || server.Zone == "" { // a server without a zone is a zone of its own
 			zone, zones[server.Zone] = index, index
 		}
 		a.servers = append(a.servers, serverLoad{
-			id: server.Id, zone: zone, isLeaving: cluster.isLeaving(layout, server), isDown: cluster.Health[server.Id] != Live,
+			id: server.Id, zone: zone, isLeaving: leaving[server.Id], isDown: !cluster.isLive(layout, server.Id),
 		})
 		a.sharedShards = append(a.sharedShards, make([]int, len(layout.Servers)))
 	}

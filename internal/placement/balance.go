@@ -29,9 +29,9 @@ func (a *assignment) applyTransfer(t transfer) {
 	}
 }
 
-// computeSlack returns how far a server's load may be from its quota: at least one mean shard.
+// computeSlack returns how far a server's load may be from its quota: at least nearly one mean shard.
 func (a *assignment) computeSlack(server int, tolerance float64) float64 {
-	return max(tolerance*a.servers[server].quota, a.meanWeight)
+	return max(tolerance*a.servers[server].quota, 0.999*a.meanWeight)
 }
 
 func (a *assignment) computeExcess(server int) float64 {
@@ -88,23 +88,35 @@ func (a *assignment) ratePeer(peerCount int) float64 {
 }
 
 // balanceLoad moves replicas until each load is within tolerance of its quota, or no move helps.
-// Each round serves the server that is furthest from its quota with the transfer that evens out the
-// most load for its peer cost. Every transfer lowers the sum of the squared excesses, so it ends.
+// Every transfer lowers the sum of the squared excesses, so it ends.
 func (a *assignment) balanceLoad(tolerance float64) {
+	for hasMoved := true; hasMoved; {
+		hasMoved = a.runBalancingPass(tolerance)
+	}
+}
+
+// runBalancingPass repeatedly serves the server that is furthest from its quota with the transfer
+// that evens out the most load for its peer cost.
+func (a *assignment) runBalancingPass(tolerance float64) (hasMoved bool) {
 	isStuck := make([]bool, len(a.servers))
+	isReceiver := make([]bool, len(a.servers)) // a server either gives or takes, so no move is wasted
+	for server := range a.servers {
+		isReceiver[server] = a.computeExcess(server) < 0
+	}
 	for {
 		worst, worstDistance := -1, 0.0
 		for server := range a.servers {
 			distance := math.Abs(a.computeExcess(server))
-			if !isStuck[server] && distance > max(worstDistance, a.computeSlack(server, tolerance)*0.999) {
+			if !isStuck[server] && distance > max(worstDistance, a.computeSlack(server, tolerance)) {
 				worst, worstDistance = server, distance
 			}
 		}
 		if worst < 0 {
-			return
+			return hasMoved
 		}
-		if best := a.findBalancingTransfer(worst, tolerance); best.score > 0 {
+		if best := a.findBalancingTransfer(worst, isReceiver, tolerance); best.score > 0 {
 			a.applyTransfer(best)
+			hasMoved = true
 		} else {
 			isStuck[worst] = true
 		}
@@ -112,10 +124,10 @@ func (a *assignment) balanceLoad(tolerance float64) {
 }
 
 // findBalancingTransfer returns the best transfer to or from server. Its score is 0 if there is none.
-func (a *assignment) findBalancingTransfer(server int, tolerance float64) (best transfer) {
+func (a *assignment) findBalancingTransfer(server int, isReceiver []bool, tolerance float64) (best transfer) {
 	consider := func(group shardGroup, donor, receiver int) {
 		surplus, deficit := a.computeExcess(donor), -a.computeExcess(receiver)
-		if surplus <= 0 && a.servers[receiver].load > 0 && deficit <= a.computeSlack(receiver, tolerance) || !a.canJoin(group.members, donor, receiver) {
+		if surplus <= 0 || deficit <= 0 || !isReceiver[receiver] || isReceiver[donor] || !a.canJoin(group.members, donor, receiver) {
 			return
 		}
 		weightLimit := min(surplus+a.computeSlack(donor, tolerance), deficit+a.computeSlack(receiver, tolerance), (surplus+deficit+a.meanWeight/2)/2)

@@ -50,8 +50,10 @@ func NewLayoutWithSets(clusterID uint64, servers []*wire.ServerInfo, shardCount,
 		return nil, err
 	}
 	a := newAssignment(layout, shardCount, Cluster{})
+	a.peerLimit = computePeerLimit(layout, setCount)
 	a.fillSets(setCount)
 	a.balanceLoad(0)
+	a.limitPeers()
 	layout.Shards = a.orderSets(nil)
 	return layout, nil
 }

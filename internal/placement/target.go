@@ -1,8 +1,8 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -17,14 +17,52 @@ const (
 	Lost        // has been down for so long that its replicas are rebuilt elsewhere
 )
 
+// ClassifyServers returns the health of the servers in downtimes. One that has been down for
+// replaceAfter is lost, unless more than F servers and more than a quarter of all are down. That is
+// an outage of a zone or the network, and copying so much would overload the servers that remain.
+func ClassifyServers(layout *wire.Layout, downtimes map[uint32]time.Duration, replaceAfter time.Duration) map[uint32]Health {
+	health, downCount := map[uint32]Health{}, 0
+	for id := range downtimes {
+		if !layout.IsForgotten(id) {
+			downCount++
+		}
+	}
+	isOutage := downCount > max(int(layout.FaultTolerance), len(layout.Servers)/4)
+	for id, downtime := range downtimes {
+		health[id] = Down
+		if downtime >= replaceAfter && !isOutage {
+			health[id] = Lost
+		}
+	}
+	return health
+}
+
 // Cluster is what has been observed of a running cluster.
 type Cluster struct {
 	Health     map[uint32]Health // by server ID; a server that is absent is Live
 	ShardBytes []uint64          // by shard; may be nil
 }
 
-func (c Cluster) isLeaving(layout *wire.Layout, server *wire.ServerInfo) bool {
-	return server.Draining || c.Health[server.Id] == Lost || layout.IsForgotten(server.Id)
+func (c Cluster) isLive(layout *wire.Layout, id uint32) bool {
+	return c.Health[id] == Live && !layout.IsForgotten(id)
+}
+
+// findLeavingServers returns the servers to empty: the forgotten, the lost and the draining, in that
+// order of priority, for as long as 2F+1 others remain.
+func (c Cluster) findLeavingServers(layout *wire.Layout) map[uint32]bool {
+	leaving := map[uint32]bool{}
+	for _, mustLeave := range []func(*wire.ServerInfo) bool{
+		func(server *wire.ServerInfo) bool { return layout.IsForgotten(server.Id) },
+		func(server *wire.ServerInfo) bool { return c.Health[server.Id] == Lost },
+		(*wire.ServerInfo).GetDraining,
+	} {
+		for _, server := range layout.Servers {
+			if mustLeave(server) && len(layout.Servers)-len(leaving) > CountReplicas(layout) {
+				leaving[server.Id] = true
+			}
+		}
+	}
+	return leaving
 }
 
 func (c Cluster) getShardBytes(shard int) uint64 {
@@ -36,18 +74,8 @@ func (c Cluster) getShardBytes(shard int) uint64 {
 
 // PlanTarget returns the replica sets that the cluster should reach from layout. It empties the
 // servers that are draining, forgotten or lost, spreads zones, and, unless a server is down,
-// balances bytes. It fails if fewer than 2F+1 servers would remain.
-func PlanTarget(layout *wire.Layout, cluster Cluster) ([]*wire.ReplicaSet, error) {
-	stayingCount, hasDownServer := 0, false
-	for _, server := range layout.Servers {
-		if !cluster.isLeaving(layout, server) {
-			stayingCount++
-			hasDownServer = hasDownServer || cluster.Health[server.Id] == Down
-		}
-	}
-	if stayingCount < CountReplicas(layout) {
-		return nil, fmt.Errorf("only %d servers would remain, but each shard needs %d replicas: add a server first", stayingCount, CountReplicas(layout))
-	}
+// balances bytes and limits peers.
+func PlanTarget(layout *wire.Layout, cluster Cluster) []*wire.ReplicaSet {
 	a := newAssignment(layout, len(layout.Shards), cluster)
 	for shard, set := range layout.Shards {
 		var members []int
@@ -57,8 +85,11 @@ func PlanTarget(layout *wire.Layout, cluster Cluster) ([]*wire.ReplicaSet, error
 		a.setMembers(shard, members)
 	}
 	a.evictReplicas()
-	if !hasDownServer && !a.isBalanced(triggerTolerance) {
-		a.balanceLoad(goalTolerance)
+	if !slices.ContainsFunc(a.servers, func(server serverLoad) bool { return server.isDown && !server.isLeaving }) {
+		if !a.isBalanced(triggerTolerance) {
+			a.balanceLoad(goalTolerance)
+		}
+		a.limitPeers()
 	}
-	return a.orderSets(layout.Shards), nil
+	return a.orderSets(layout.Shards)
 }

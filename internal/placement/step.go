@@ -1,0 +1,93 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Limits on concurrent changes, per server.
+const (
+	maxOutgoingTransfers = 4
+	maxIncomingTransfers = 4
+	maxHandoversPerStep  = 4
+)
+
+// ShardState is a shard as its leader reports it.
+type ShardState struct {
+	Leader uint32   // 0 if no server reports that it leads
+	Voters []uint32 // the servers of its last configuration; of the outgoing side if that is joint
+	// IsChanging is set while the last configuration is joint or not chosen.
+	IsChanging bool
+}
+
+// IsSettled reports whether the shard's chosen, final configuration consists of set's servers.
+func (s ShardState) IsSettled(set *wire.ReplicaSet) bool {
+	return s.Leader != 0 && !s.IsChanging && len(Subtract(set.Servers, s.Voters)) == 0
+}
+
+// Subtract returns the elements of servers that are not in others.
+func Subtract(servers, others []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(servers), func(id uint32) bool { return slices.Contains(others, id) })
+}
+
+// transferSlots counts the checkpoint transfers of each server. A shard's leader is the source.
+type transferSlots struct{ outgoing, incoming map[uint32]int }
+
+func (s transferSlots) hasRoom(source uint32, receivers []uint32) bool {
+	// An idle source may exceed its limit, or a move of more replicas than the limit would never start.
+	return (s.outgoing[source] == 0 || s.outgoing[source]+len(receivers) <= maxOutgoingTransfers) &&
+		!slices.ContainsFunc(receivers, func(id uint32) bool { return s.incoming[id] >= maxIncomingTransfers })
+}
+
+func (s transferSlots) reserve(source uint32, receivers []uint32) {
+	s.outgoing[source] += len(receivers)
+	for _, id := range receivers {
+		s.incoming[id]++
+	}
+}
+
+// PlanStep returns the layout's replica sets with some replaced by those of target, and how many.
+// A shard goes to its target set in one change, so no intermediate set breaks the zone limit.
+// Shards with the fewest live replicas go first.
+func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, states []ShardState) (sets []*wire.ReplicaSet, changeCount int) {
+	isDown := func(id uint32) bool { return !cluster.isLive(layout, id) }
+	slots := transferSlots{outgoing: map[uint32]int{}, incoming: map[uint32]int{}}
+	shardsByDownCount := make([][]int, CountReplicas(layout)+1)
+	for shard, set := range layout.Shards {
+		state := states[shard]
+		receivers := Subtract(set.Servers, state.Voters)
+		switch {
+		case state.Leader == 0:
+		case !state.IsSettled(set) && !slices.ContainsFunc(receivers, isDown):
+			slots.reserve(state.Leader, receivers)
+		case !slices.Equal(set.Servers, target[shard].Servers): // settled, or stuck on a receiver that is down
+			downCount := len(state.Voters) - len(slices.DeleteFunc(slices.Clone(state.Voters), isDown))
+			shardsByDownCount[downCount] = append(shardsByDownCount[downCount], shard)
+		}
+	}
+	sets = slices.Clone(layout.Shards)
+	handovers := map[uint32]int{}
+	for _, shards := range slices.Backward(shardsByDownCount) {
+		for _, shard := range shards {
+			state, next := states[shard], target[shard].Servers
+			receivers := Subtract(next, state.Voters)
+			switch {
+			case len(receivers) > 0:
+				if slices.ContainsFunc(receivers, isDown) || !slots.hasRoom(state.Leader, receivers) {
+					continue
+				}
+				slots.reserve(state.Leader, receivers)
+			case next[0] != state.Leader && next[0] != sets[shard].Servers[0]:
+				if max(handovers[state.Leader], handovers[next[0]]) >= maxHandoversPerStep {
+					continue
+				}
+				handovers[state.Leader]++
+				handovers[next[0]]++
+			}
+			sets[shard] = target[shard]
+			changeCount++
+		}
+	}
+	return sets, changeCount
+}
