@@ -1,0 +1,192 @@
+// Package wal is a server's write-ahead log: consecutive wire.LogBatch records in segment files.
+//
+// A sync costs one data write and no metadata write, because it overwrites blocks that the file
+// already has: a new file is extended with zeros ahead of its records, and a truncated segment's
+// file is reused under the same name. The number in a segment's header orders it, not its name.
+//
+// Invariants:
+//   - A segment's header is durable before its file has a segment name or any record.
+//   - A segment holds every batch before the next segment's first sequence, durably. Only the last
+//     segment can have a torn tail.
+//   - A segment is never appended to after a restart, so a record behind a torn one never returns.
+//   - Each record names the last sequence that was synced when it was written. An invalid record at
+//     or below such a sequence is corruption; any other is a torn tail.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// DefaultSegmentBytes is the default of Options.SegmentBytes.
+const DefaultSegmentBytes = 16 << 20
+
+const (
+	pageBytes = 4096
+	// A file grows by its own size, within these bounds, so an idle log stays small.
+	minGrowthBytes = 16 << 10
+	maxGrowthBytes = 1 << 20
+	// maxBufferBytes is how much Append buffers before it writes.
+	maxBufferBytes = 1 << 20
+)
+
+// Options configures a Log.
+type Options struct {
+	FS        vfs.FS
+	Directory string // created if absent; its parent must be durable
+	// SegmentBytes is the size at which a segment ends. Zero means DefaultSegmentBytes.
+	SegmentBytes int
+}
+
+// Log appends batches to the last segment. It starts no goroutine and is not safe for concurrent
+// use. After a failed write or sync the file's content is unknown, so every later call fails (S14).
+type Log struct {
+	options  Options
+	segments []segment // ascending by number; the last is open as file
+	spares   []segment // truncated segments, whose files can be reused
+
+	file         vfs.File
+	fileBytes    int64
+	bufferOffset int64  // where buffer belongs in file
+	buffer       []byte // records that are not written yet
+
+	lastSequence   uint64
+	syncedSequence uint64
+	markedSequence uint64 // the highest syncedSequence in any record
+	err            error
+}
+
+// GetLastSequence returns the sequence of the last batch that was appended, replayed or skipped.
+func (l *Log) GetLastSequence() uint64 { return l.lastSequence }
+
+// Append adds batch, whose sequence must follow GetLastSequence. It is durable after the next Sync.
+func (l *Log) Append(batch *wire.LogBatch) error {
+	return l.runOperation(func() error {
+		if batch.Sequence != l.lastSequence+1 {
+			return fmt.Errorf("batch has sequence %d, expected %d", batch.Sequence, l.lastSequence+1)
+		}
+		if l.bufferOffset+int64(len(l.buffer)) >= int64(l.options.SegmentBytes) {
+			if err := l.rotateSegment(); err != nil {
+				return err
+			}
+		}
+		if err := l.bufferBatch(batch); err != nil || len(l.buffer) < maxBufferBytes {
+			return err
+		}
+		return l.writeBuffer()
+	})
+}
+
+// Sync makes every appended batch durable.
+func (l *Log) Sync() error { return l.runOperation(l.syncFile) }
+
+// MarkSynced records, without a sync, that the last Sync completed. The next Append does the same.
+// Until then Open takes corruption of the batches of that Sync for a torn tail, so call it when idle.
+func (l *Log) MarkSynced() error {
+	return l.runOperation(func() error {
+		if l.markedSequence == l.syncedSequence {
+			return nil
+		}
+		l.bufferRecord(kindSyncMark, 0)
+		return l.writeBuffer()
+	})
+}
+
+// Truncate releases the segments that hold only batches up to and including sequence. No later Open
+// may ask for those batches.
+func (l *Log) Truncate(sequence uint64) error {
+	return l.runOperation(func() error {
+		count := countCoveredSegments(l.segments, sequence)
+		l.spares = append(l.spares, l.segments[:count]...)
+		l.segments = slices.Delete(l.segments, 0, count)
+		// The next interval between truncations probably needs as many files as the last.
+		return l.removeSpares(count + 1)
+	})
+}
+
+// Close releases the open file. It does not sync.
+func (l *Log) Close() error {
+	l.err = errors.New("write-ahead log is closed")
+	return l.closeFile()
+}
+
+func (l *Log) runOperation(operation func() error) error {
+	if l.err == nil {
+		if err := operation(); err != nil {
+			l.err = fmt.Errorf("write-ahead log in %s: %w", l.options.Directory, err)
+		}
+	}
+	return l.err
+}
+
+func (l *Log) bufferBatch(batch *wire.LogBatch) error {
+	size := batch.SizeVT()
+	if size > math.MaxInt32 {
+		return fmt.Errorf("batch %d has %d bytes, above the limit of %d", batch.Sequence, size, math.MaxInt32)
+	}
+	l.buffer = slices.Grow(l.buffer, recordHeaderBytes+size)
+	start := len(l.buffer) + recordHeaderBytes
+	if _, err := batch.MarshalToSizedBufferVT(l.buffer[start : start+size]); err != nil {
+		return err
+	}
+	l.bufferRecord(kindBatch, size)
+	l.lastSequence = batch.Sequence
+	return nil
+}
+
+// bufferRecord extends the buffer by a header and by the payload that is already behind it.
+func (l *Log) bufferRecord(kind recordKind, payloadBytes int) {
+	start := len(l.buffer)
+	l.buffer = slices.Grow(l.buffer, recordHeaderBytes)[:start+recordHeaderBytes+payloadBytes]
+	recordHeader{
+		kind:            kind,
+		sequence:        l.lastSequence + 1,
+		syncedSequence:  l.syncedSequence,
+		payloadBytes:    uint32(payloadBytes),
+		payloadChecksum: computeChecksum(l.buffer[start+recordHeaderBytes:]),
+	}.encodeTo(l.buffer[start:], l.segments[len(l.segments)-1].salt)
+	l.markedSequence = l.syncedSequence
+}
+
+// writeBuffer writes the buffered records, followed by zeros: up to the end of the page, so that the
+// kernel need not read it first, and further if the file has to grow.
+func (l *Log) writeBuffer() error {
+	end := l.bufferOffset + int64(len(l.buffer))
+	paddedEnd := end
+	if end > l.fileBytes && len(l.buffer) < maxGrowthBytes/4 {
+		growth := min(max(l.fileBytes, minGrowthBytes), maxGrowthBytes)
+		paddedEnd = max(end, min(end+growth, int64(l.options.SegmentBytes)))
+	}
+	paddedEnd = (paddedEnd + pageBytes - 1) / pageBytes * pageBytes
+	l.buffer = append(l.buffer, make([]byte, paddedEnd-end)...)
+	if _, err := l.file.WriteAt(l.buffer, l.bufferOffset); err != nil {
+		return err
+	}
+	l.bufferOffset, l.fileBytes, l.buffer = end, max(l.fileBytes, paddedEnd), l.buffer[:0]
+	if cap(l.buffer) > 4*maxBufferBytes {
+		l.buffer = nil
+	}
+	return nil
+}
+
+func (l *Log) syncFile() error {
+	if l.syncedSequence == l.lastSequence {
+		return nil
+	}
+	if len(l.buffer) > 0 {
+		if err := l.writeBuffer(); err != nil {
+			return err
+		}
+	}
+	if err := l.file.SyncData(); err != nil {
+		return fmt.Errorf("sync: %w", err)
+	}
+	l.syncedSequence = l.lastSequence
+	return nil
+}
