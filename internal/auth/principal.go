@@ -1,0 +1,103 @@
+// Package auth issues and verifies a cluster's credentials, and decides what each may do.
+//
+// A cluster has one certificate authority and one token signing key. Rights travel inside the
+// certificate or token, so a server authenticates a client without reading any shard.
+package auth
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+)
+
+// Rights lists what a credential allows. The empty prefix matches every application key.
+type Rights struct {
+	Read  []string `json:"read,omitempty"`  // key prefixes that may be read
+	Write []string `json:"write,omitempty"` // key prefixes that may be read and written
+	Admin bool     `json:"admin,omitempty"` // all keys, system keys and administrative requests
+}
+
+// Principal is an authenticated identity. It is immutable.
+type Principal struct {
+	Name string
+	Rights
+	// IsServer allows the messages that servers exchange.
+	IsServer bool
+	// Expiry is the end of the credential's validity. Zero means never.
+	Expiry time.Time
+}
+
+// Anonymous is the principal of every connection to a server that runs without TLS.
+var Anonymous = &Principal{Name: "-", Rights: Rights{Admin: true}, IsServer: true}
+
+// A name has no "/" and no "{", so that it is one path element of an idempotency key.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+func checkName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("name %q is invalid: expected 1 to 64 letters, digits and the characters . _ @ -, starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// GetIdempotencyPrefix returns the prefix of the system keys that hold the principal's
+// idempotency records.
+func (p *Principal) GetIdempotencyPrefix() string {
+	return keyspace.SystemPrefix + "idempotency/" + p.Name + "/"
+}
+
+// CanRead reports whether the principal may read key.
+func (p *Principal) CanRead(key string) bool {
+	return p.CanWrite(key) || !strings.HasPrefix(key, keyspace.SystemPrefix) && hasAnyPrefix(key, p.Read)
+}
+
+// CanWrite reports whether the principal may write key.
+func (p *Principal) CanWrite(key string) bool {
+	switch {
+	case p.Admin:
+		return true
+	case strings.HasPrefix(key, keyspace.SystemPrefix):
+		return len(p.Write) > 0 && strings.HasPrefix(key, p.GetIdempotencyPrefix())
+	default:
+		return hasAnyPrefix(key, p.Write)
+	}
+}
+
+// CanReadRange reports whether one of the principal's prefixes covers [start, end). An empty end
+// is no upper bound.
+func (p *Principal) CanReadRange(start, end string) bool {
+	if p.Admin {
+		return true
+	}
+	if start == "" || strings.HasPrefix(start, keyspace.SystemPrefix) {
+		return false
+	}
+	covers := func(prefix string) bool {
+		if !strings.HasPrefix(start, prefix) {
+			return false
+		}
+		limit := findPrefixEnd(prefix)
+		return limit == "" || end != "" && end <= limit
+	}
+	return slices.ContainsFunc(p.Read, covers) || slices.ContainsFunc(p.Write, covers)
+}
+
+func hasAnyPrefix(key string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// findPrefixEnd returns the least string above every key that starts with prefix, or "" if there is none.
+func findPrefixEnd(prefix string) string {
+	end := []byte(prefix)
+	for index := len(end) - 1; index >= 0; index-- {
+		if end[index] != 0xff {
+			end[index]++
+			return string(end[:index+1])
+		}
+	}
+	return ""
+}
