@@ -1,0 +1,117 @@
+// Package qgraph is the client of qgraph, a replicated store that gives applications strictly
+// serializable transactions over a graph of objects.
+//
+// [Connect] returns a [Client]. [Client.Update] and [Client.View] run a function as a transaction:
+// it reads from the client's cache where it can, and it is rerun if it read stale data.
+package qgraph
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+
+	"github.com/dalmoor-freight/qgraph/internal/session"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
+)
+
+// DefaultCacheBytes is the default of Config.CacheBytes.
+const DefaultCacheBytes = 128 << 20
+
+// Config configures a Client. Only Addresses is required.
+type Config struct {
+	// Addresses are the HOST:PORT addresses of some servers of one cluster. The client connects to
+	// a random one, and learns the others from it.
+	Addresses []string
+	// TLS secures connections. Nil means plain TCP.
+	TLS *tls.Config
+	// Token authenticates the client. Empty means none.
+	Token string
+	// CacheBytes bounds the cache, which grows as it is used. Zero means DefaultCacheBytes, and a
+	// negative value disables the cache.
+	CacheBytes int
+	// DisableDiscovery restricts failover to Addresses. Set it if the client reaches the servers
+	// through proxies.
+	DisableDiscovery bool
+}
+
+// Client runs transactions on one cluster. It is safe for concurrent use, and one is enough for a
+// process: its transactions share one cache and one connection.
+type Client struct {
+	session *session.Session
+}
+
+// Connect returns a Client once a server has accepted it. It fails with ErrUnavailable if none of
+// config.Addresses does. ctx bounds only this call.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	connected, err := session.Connect(ctx, session.Config{
+		Addresses:        config.Addresses,
+		TLS:              config.TLS,
+		Token:            config.Token,
+		CacheBytes:       max(cmp.Or(config.CacheBytes, DefaultCacheBytes), 0),
+		DisableDiscovery: config.DisableDiscovery,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Client{session: connected}, nil
+}
+
+// Close disconnects. Transactions in progress fail with ErrClosed, or with a *PendingError if their
+// commit was sent. The result is always nil.
+func (c *Client) Close() error {
+	c.session.Close()
+	return nil
+}
+
+// Address returns the address of the server that the client is connected to, or "" if there is none.
+func (c *Client) Address() string { return c.session.GetAddress() }
+
+// Update runs fn as a read-write transaction, and commits its writes if it returns nil. fn is rerun
+// after a conflict, so it must have no side effects.
+//
+// The result is nil if the transaction committed durably, and a *PendingError if ctx ended while the
+// outcome was unknown. After any other error it has not committed, and never will. An error or a
+// panic of fn reaches the caller only if fn read current data.
+func (c *Client) Update(ctx context.Context, fn func(*Tx) error, opts ...TxOption) error {
+	return c.runTransaction(ctx, false, fn, opts)
+}
+
+// View runs fn as a read-only transaction. fn may see inconsistent copies, but then it is rerun: use
+// what it computed only after View has returned.
+func (c *Client) View(ctx context.Context, fn func(*Tx) error, opts ...TxOption) error {
+	return c.runTransaction(ctx, true, fn, opts)
+}
+
+func (c *Client) runTransaction(ctx context.Context, readOnly bool, fn func(*Tx) error, opts []TxOption) error {
+	options := txn.Options{ReadOnly: readOnly}
+	for _, apply := range opts {
+		apply(&options)
+	}
+	return c.session.Engine.Run(ctx, options, func(tx *txn.Tx) error { return fn((*Tx)(tx)) })
+}
+
+// Resolve returns the outcome of the Attempt of a PendingError, from any client of the cluster. It
+// blocks until the outcome is known. An outcome is kept for 24 hours; after that the error is
+// ErrOutcomeExpired.
+func (c *Client) Resolve(ctx context.Context, attempt Attempt) (committed bool, err error) {
+	return c.session.Engine.Resolve(ctx, attempt)
+}
+
+// TxOption configures one call of Update or View.
+type TxOption = txn.Option
+
+// Stats describes how a transaction ran: Attempts (runs of the function), CacheHits, CacheMisses,
+// ClockRefreshes, CommitsSaved, Replayed and Clock (the vector clock of the commit).
+type Stats = txn.Stats
+
+// WithStats stores the transaction's statistics in stats when it ends, with or without an error.
+func WithStats(stats *Stats) TxOption {
+	return func(options *txn.Options) { options.Stats = stats }
+}
+
+// WithIdempotencyKey makes an Update commit at most once for key. For 24 hours after a commit, an
+// Update with the same key, from any client, returns nil without running its function. So it is
+// safe to repeat such an Update after a *PendingError or a crash. View ignores this option.
+func WithIdempotencyKey(key string) TxOption {
+	return func(options *txn.Options) { options.IdempotencyKey, options.HasIdempotencyKey = key, true }
+}

@@ -1,0 +1,285 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	maxPendingCalls = 1 << 16
+	maxRequestBytes = 64 << 20
+	// batchBytes is the size at which a batch is sent without waiting for more requests.
+	batchBytes = 256 << 10
+
+	// While calls are pending, a timer ticks once per round trip, within these limits. Ticks are
+	// counted instead of time, so that a pause of this process does not look like a silent server.
+	minTickInterval = 50 * time.Millisecond
+	maxTickInterval = 500 * time.Millisecond
+	pingTicks       = 2
+	silenceTicks    = 5
+	// uploadBytesPerTick extends the silence timeout, because a ping queues behind large requests.
+	uploadBytesPerTick = 256 << 10
+)
+
+// call is a request that waits for its response.
+type call struct {
+	request  *wire.Request
+	size     int
+	response chan *wire.Response // receives nil if the connection closes
+}
+
+var callPool = sync.Pool{New: func() any { return &call{response: make(chan *wire.Response, 1)} }}
+
+// connection multiplexes the calls of many goroutines over one stream to a home server.
+type connection struct {
+	session     *Session
+	conn        *transport.Conn
+	home        txn.Home
+	address     string
+	connectedAt time.Duration
+
+	// Guarded by session.mutex, which is locked before mutex.
+	isSuspected bool // it reported a shard unavailable
+	nextDialAt  time.Duration
+
+	mutex        sync.Mutex
+	pending      map[uint64]*call // nil once closed
+	pendingBytes int
+	lastID       uint64
+	batch        *wire.RequestBatch // not yet sent, or nil
+	batchBytes   int
+	isFlushing   bool // a goroutine is about to send batch
+	isRetired    bool // closes when no call is pending
+	timer        *time.Timer
+	isTicking    bool
+	silentTicks  int
+	pingSentAt   time.Duration // 0 unless a ping is unanswered
+	roundTrip    time.Duration
+}
+
+func newConnection(s *Session, result dialResult) *connection {
+	return &connection{
+		session:     s,
+		conn:        result.conn,
+		home:        txn.Home{ClusterID: result.welcome.ClusterId, ShardCount: result.welcome.ShardCount, Cache: txn.NewCache(s.config.CacheBytes)},
+		address:     result.address,
+		connectedAt: s.GetMonotonicTime(),
+		pending:     map[uint64]*call{},
+		roundTrip:   result.roundTrip,
+	}
+}
+
+func (c *connection) call(ctx context.Context, request *wire.Request) (response *wire.Response, sent bool, err error) {
+	waiting := callPool.Get().(*call)
+	waiting.request, waiting.size = request, request.SizeVT()
+	if err := c.enqueue(waiting); err != nil {
+		return nil, false, err
+	}
+	select {
+	case response = <-waiting.response:
+	case <-ctx.Done():
+		return nil, true, ctx.Err() // the call stays pending, so that its response still updates the cache
+	}
+	waiting.request = nil
+	callPool.Put(waiting)
+	if response == nil {
+		return nil, true, txn.ErrConnectionLost
+	}
+	return response, true, nil
+}
+
+func (c *connection) enqueue(waiting *call) error {
+	if waiting.size > maxRequestBytes {
+		return fmt.Errorf("%w: the request has %d bytes of keys and values; the limit is %d", txn.ErrTooLarge, waiting.size, maxRequestBytes)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pending == nil || c.isRetired {
+		return txn.ErrConnectionLost
+	}
+	if len(c.pending) >= maxPendingCalls {
+		return fmt.Errorf("%w: this client has %d requests in flight", txn.ErrOverloaded, len(c.pending))
+	}
+	c.lastID++
+	waiting.request.Id = c.lastID
+	c.pending[c.lastID] = waiting
+	c.pendingBytes += waiting.size
+	batch := c.openBatchLocked()
+	batch.Requests = append(batch.Requests, waiting.request)
+	if c.batchBytes += waiting.size; c.batchBytes >= batchBytes {
+		c.sendBatchLocked()
+	} else {
+		c.scheduleFlushLocked()
+	}
+	return nil
+}
+
+// postAcknowledgement lets the acknowledgement wait for the next request or tick.
+func (c *connection) postAcknowledgement(acknowledgement *wire.Acknowledge) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	batch := c.openBatchLocked()
+	batch.Acknowledgements = append(batch.Acknowledgements, acknowledgement)
+}
+
+func (c *connection) postRelease(release *wire.Release) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	batch := c.openBatchLocked()
+	batch.Releases = append(batch.Releases, release)
+	c.scheduleFlushLocked()
+}
+
+func (c *connection) openBatchLocked() *wire.RequestBatch {
+	if c.batch == nil {
+		c.batch = &wire.RequestBatch{}
+		c.startTimerLocked()
+	}
+	return c.batch
+}
+
+func (c *connection) sendBatchLocked() {
+	if c.batch != nil {
+		_ = c.conn.Send(c.batch) // an error closes the connection, which the reader reports
+		c.batch, c.batchBytes = nil, 0
+	}
+}
+
+// scheduleFlushLocked sends the batch at once if there is no concurrency. Otherwise it lets the
+// runnable goroutines add their requests first.
+func (c *connection) scheduleFlushLocked() {
+	if c.isFlushing {
+		return
+	}
+	if len(c.pending) <= 1 {
+		c.sendBatchLocked()
+		return
+	}
+	c.isFlushing = true
+	go func() {
+		runtime.Gosched()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.isFlushing = false
+		c.sendBatchLocked()
+	}()
+}
+
+func (c *connection) flushAndClose() {
+	c.mutex.Lock()
+	c.sendBatchLocked()
+	c.mutex.Unlock()
+	c.conn.FlushAndClose()
+}
+
+// receiveBatches runs until the connection closes, and then fails the pending calls.
+func (c *connection) receiveBatches() {
+	var calls []*call
+	for {
+		batch := new(wire.ResponseBatch)
+		if c.conn.Receive(batch) != nil {
+			break
+		}
+		if batch.Time != 0 && c.session.current.Load() == c {
+			c.session.setClusterTime(batch.Time)
+		}
+		calls = c.takeCalls(batch, calls[:0])
+		for i, waiting := range calls {
+			if waiting != nil {
+				c.home.Cache.ApplyResponse(waiting.request, batch.Responses[i])
+				waiting.response <- batch.Responses[i]
+			}
+		}
+		c.home.Cache.Invalidate(batch)
+	}
+	c.session.removeConnection(c)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, waiting := range c.pending {
+		waiting.response <- nil
+	}
+	c.pending = nil
+}
+
+// takeCalls appends the call of each response, or nil, to calls.
+func (c *connection) takeCalls(batch *wire.ResponseBatch, calls []*call) []*call {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.silentTicks = 0
+	if c.pingSentAt != 0 {
+		c.roundTrip, c.pingSentAt = (3*c.roundTrip+c.session.GetMonotonicTime()-c.pingSentAt)/4, 0
+	}
+	for _, response := range batch.Responses {
+		waiting := c.pending[response.Id]
+		if waiting != nil {
+			delete(c.pending, response.Id)
+			c.pendingBytes -= waiting.size
+		}
+		calls = append(calls, waiting)
+	}
+	return calls
+}
+
+func (c *connection) getTickIntervalLocked() time.Duration {
+	return min(max(c.roundTrip, minTickInterval), maxTickInterval)
+}
+
+func (c *connection) startTimerLocked() {
+	switch {
+	case c.isTicking:
+	case c.timer == nil:
+		c.timer = time.AfterFunc(c.getTickIntervalLocked(), c.handleTick)
+	default:
+		c.timer.Reset(c.getTickIntervalLocked())
+	}
+	c.isTicking = true
+}
+
+// handleTick sends waiting acknowledgements, and detects a silent server.
+func (c *connection) handleTick() {
+	c.mutex.Lock()
+	if len(c.pending) > 0 {
+		if c.silentTicks++; c.silentTicks > pingTicks && c.pingSentAt == 0 {
+			c.openBatchLocked().Ping, c.pingSentAt = true, c.session.GetMonotonicTime()
+		}
+	}
+	c.sendBatchLocked()
+	if c.isTicking = false; len(c.pending) > 0 {
+		c.startTimerLocked()
+	} else if c.isRetired {
+		c.conn.Close()
+	}
+	isSilent, silence := c.isSilentLocked(), time.Duration(c.silentTicks)*c.getTickIntervalLocked()
+	c.mutex.Unlock()
+	if isSilent {
+		c.session.handleSilence(c, silence)
+	}
+}
+
+func (c *connection) isSilentLocked() bool {
+	return c.silentTicks > silenceTicks+c.pendingBytes/uploadBytesPerTick
+}
+
+func (c *connection) isSilent() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isSilentLocked()
+}
+
+// retire closes the connection now if it is silent, and otherwise once its calls have ended.
+func (c *connection) retire() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRetired = true
+	c.startTimerLocked()
+	if c.isSilentLocked() {
+		c.conn.Close()
+	}
+}

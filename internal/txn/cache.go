@@ -1,0 +1,295 @@
+package txn
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// body is one version of an object's body. Its slices are immutable.
+type body struct {
+	content           []byte
+	clock             []byte
+	version           uint64
+	readIndex         uint64 // the copy is current up to this index of its shard's log
+	speculativeBallot uint64
+	absent            bool
+	hot               bool
+}
+
+func convertItem(item *wire.Item) body {
+	return body{item.Content, item.Clock, item.Version, item.ReadIndex, item.SpeculativeBallot, item.Absent, item.Hot}
+}
+
+func (b *body) isSameVersion(other *body) bool {
+	return b.version == other.version && b.absent == other.absent
+}
+
+// slot is a cached copy or, with nil data, what remains of an invalidated one: the hot mark, and
+// in readIndex the index that a replacement must have reached.
+type slot struct {
+	data          []byte // key, content and clock, in an allocation that pins no network buffer
+	hash          uint64
+	version       uint64
+	readIndex     uint64
+	contentLength uint32
+	keyLength     uint16
+	absent        bool
+	hot           bool
+	referenced    bool
+}
+
+// slotOverheadBytes covers a slot and its map entry, with the spare capacity of both tables.
+const slotOverheadBytes = 112
+
+// stripeBytes is the least capacity of a stripe, so that a small cache has a single one.
+const (
+	stripeBytes    = 8 << 20
+	maxStripeCount = 16
+)
+
+// stripe is an independently locked part of a Cache, with CLOCK eviction.
+type stripe struct {
+	mutex     sync.Mutex
+	indexes   map[uint64]int32
+	slots     []slot
+	hand      int
+	freeBytes int
+	waiters   map[uint64][]chan struct{}
+}
+
+// Cache holds copies of object bodies, by key hash, within a limit in bytes. A copy may be stale:
+// validation alone carries safety. It is safe for concurrent use.
+type Cache struct {
+	stripes      []stripe
+	maxItemBytes int
+}
+
+// NewCache returns a cache of at most capacityBytes. With 0 it stores nothing.
+func NewCache(capacityBytes int) *Cache {
+	stripeCount := min(max(capacityBytes/stripeBytes, 1), maxStripeCount)
+	cache := &Cache{stripes: make([]stripe, stripeCount), maxItemBytes: capacityBytes / stripeCount / 4}
+	for i := range cache.stripes {
+		cache.stripes[i].freeBytes = capacityBytes / stripeCount
+	}
+	return cache
+}
+
+// lockStripe selects by the high bits, because the low bits select the shard.
+func (c *Cache) lockStripe(hash uint64) *stripe {
+	s := &c.stripes[(hash>>32)*uint64(len(c.stripes))>>32]
+	s.mutex.Lock()
+	return s
+}
+
+func (s *stripe) findLocked(hash uint64) *slot {
+	if index, found := s.indexes[hash]; found {
+		return &s.slots[index]
+	}
+	return nil
+}
+
+func (c *Cache) lookUp(key string, hash uint64) (body, bool) {
+	s := c.lockStripe(hash)
+	known := s.findLocked(hash)
+	if known == nil {
+		s.mutex.Unlock()
+		return body{}, false
+	}
+	known.referenced = true
+	copied := *known
+	s.mutex.Unlock()
+	if copied.data == nil || string(copied.data[:copied.keyLength]) != key {
+		return body{hot: copied.hot}, false
+	}
+	rest := copied.data[copied.keyLength:]
+	return body{
+		content: rest[:copied.contentLength], clock: rest[copied.contentLength:],
+		version: copied.version, readIndex: copied.readIndex, absent: copied.absent, hot: copied.hot,
+	}, true
+}
+
+// store keeps the known hot mark if isOwnWrite, because only a read reports it.
+func (c *Cache) store(key string, b body, isOwnWrite bool) {
+	hash := keyspace.HashKey(key)
+	size := len(key) + len(b.content) + len(b.clock)
+	if size+slotOverheadBytes > c.maxItemBytes {
+		c.drop(hash)
+		return
+	}
+	added := slot{
+		hash: hash, version: b.version, readIndex: b.readIndex,
+		contentLength: uint32(len(b.content)), keyLength: uint16(len(key)), absent: b.absent, hot: b.hot,
+	}
+	// Speculative content is not cached, but its hot mark is.
+	if b.speculativeBallot == 0 {
+		added.data = append(append(append(slices.Grow([]byte(nil), size), key...), b.content...), b.clock...)
+	}
+	s := c.lockStripe(hash)
+	defer s.mutex.Unlock()
+	if isOwnWrite {
+		s.wakeLocked(hash)
+	}
+	s.storeLocked(added, isOwnWrite)
+	for s.freeBytes < 0 {
+		s.evictLocked()
+	}
+}
+
+func (s *stripe) storeLocked(added slot, keepHot bool) {
+	known := s.findLocked(added.hash)
+	switch {
+	case known == nil:
+		if s.indexes == nil {
+			s.indexes = map[uint64]int32{}
+		}
+		s.indexes[added.hash] = int32(len(s.slots))
+		s.slots = append(s.slots, added)
+		s.freeBytes -= slotOverheadBytes + cap(added.data)
+	case added.readIndex >= known.readIndex:
+		added.referenced = known.referenced
+		if keepHot {
+			added.hot = known.hot
+		}
+		s.freeBytes += cap(known.data) - cap(added.data)
+		*known = added
+	case !keepHot:
+		known.hot = added.hot
+	}
+}
+
+// evictLocked advances the hand by one slot, and evicts that slot unless it was referenced.
+func (s *stripe) evictLocked() {
+	s.hand = (s.hand + 1) % len(s.slots)
+	victim := &s.slots[s.hand]
+	if victim.referenced {
+		victim.referenced = false
+		return
+	}
+	s.freeBytes += slotOverheadBytes + cap(victim.data)
+	last := len(s.slots) - 1
+	s.indexes[s.slots[last].hash] = int32(s.hand)
+	delete(s.indexes, victim.hash)
+	*victim = s.slots[last]
+	s.slots[last] = slot{}
+	s.slots = s.slots[:last]
+}
+
+func (s *stripe) clearLocked(known *slot) {
+	s.freeBytes += cap(known.data)
+	known.data = nil
+}
+
+func (s *stripe) wakeLocked(hash uint64) {
+	for _, wake := range s.waiters[hash] {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *Cache) drop(hash uint64) {
+	s := c.lockStripe(hash)
+	defer s.mutex.Unlock()
+	if known := s.findLocked(hash); known != nil {
+		s.clearLocked(known)
+	}
+}
+
+func (c *Cache) invalidateHash(hash, version uint64) {
+	s := c.lockStripe(hash)
+	defer s.mutex.Unlock()
+	s.wakeLocked(hash)
+	known := s.findLocked(hash)
+	if known == nil {
+		return
+	}
+	// The version of an absent object is not a log index.
+	if (known.absent && known.readIndex < version) || (!known.absent && known.version < version) {
+		s.clearLocked(known)
+		known.readIndex = max(known.readIndex, version)
+	}
+}
+
+// Invalidate applies the invalidations of batch. Call it after ApplyResponse for its responses.
+func (c *Cache) Invalidate(batch *wire.ResponseBatch) {
+	for i := range min(len(batch.InvalidatedHashes), len(batch.InvalidatedVersions)) {
+		c.invalidateHash(batch.InvalidatedHashes[i], batch.InvalidatedVersions[i])
+	}
+}
+
+// ApplyResponse stores what response tells about the objects of request.
+func (c *Cache) ApplyResponse(request *wire.Request, response *wire.Response) {
+	failure := response.Failure
+	switch {
+	case failure != nil:
+		for _, key := range failure.StaleKeys {
+			c.drop(keyspace.HashKey(key))
+		}
+		c.storeItems(failure.Items)
+	case request.Commit != nil:
+		c.storeWrites(request.Commit, response)
+	case request.Scan != nil:
+		// A scan subscribes to nothing, so its items only displace older copies.
+		for _, item := range response.Items {
+			c.invalidateHash(keyspace.HashKey(item.Key), item.Version)
+		}
+	default:
+		c.storeItems(response.Items)
+	}
+}
+
+func (c *Cache) storeItems(items []*wire.Item) {
+	for _, item := range items {
+		if item.Counter == "" {
+			c.store(item.Key, convertItem(item), false)
+		}
+	}
+}
+
+func (c *Cache) storeWrites(commit *wire.Commit, response *wire.Response) {
+	if len(response.VoteIndexes) != len(commit.Parts) {
+		c.dropWrites(commit)
+		return
+	}
+	for i, part := range commit.Parts {
+		version := response.VoteIndexes[i]
+		for _, write := range part.Writes {
+			if write.Delete || len(write.RefEdits) > 0 {
+				c.invalidateHash(keyspace.HashKey(write.Key), version)
+			} else {
+				c.store(write.Key, body{content: write.Content, clock: response.Clock, version: version, readIndex: version}, true)
+			}
+		}
+	}
+}
+
+func (c *Cache) dropWrites(commit *wire.Commit) {
+	for _, part := range commit.Parts {
+		for _, write := range part.Writes {
+			c.drop(keyspace.HashKey(write.Key))
+		}
+	}
+}
+
+// addWaiter makes each invalidation of hash send on wake, without blocking.
+func (c *Cache) addWaiter(hash uint64, wake chan struct{}) {
+	s := c.lockStripe(hash)
+	defer s.mutex.Unlock()
+	if s.waiters == nil {
+		s.waiters = map[uint64][]chan struct{}{}
+	}
+	s.waiters[hash] = append(s.waiters[hash], wake)
+}
+
+func (c *Cache) removeWaiter(hash uint64, wake chan struct{}) {
+	s := c.lockStripe(hash)
+	defer s.mutex.Unlock()
+	s.waiters[hash] = slices.DeleteFunc(s.waiters[hash], func(other chan struct{}) bool { return other == wake })
+	if len(s.waiters[hash]) == 0 {
+		delete(s.waiters, hash)
+	}
+}

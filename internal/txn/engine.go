@@ -1,0 +1,217 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Options configures one transaction. The zero value is a read-write transaction.
+type Options struct {
+	ReadOnly bool
+	// AllowSystemKeys permits keys that start with keyspace.SystemPrefix.
+	AllowSystemKeys bool
+	// IgnoreClocks skips the search for stale copies by vector clock; see journal/client-clocks.md.
+	IgnoreClocks bool
+	// IdempotencyKey is used if HasIdempotencyKey is set.
+	IdempotencyKey    string
+	HasIdempotencyKey bool
+	// Stats, if not nil, is overwritten when the transaction ends.
+	Stats *Stats
+}
+
+// Option changes the Options of a transaction.
+type Option func(*Options)
+
+// AllowSystemKeys is the Option that sets Options.AllowSystemKeys.
+func AllowSystemKeys(options *Options) { options.AllowSystemKeys = true }
+
+// Stats describes how a transaction ran. Counts are sums over all its runs.
+type Stats struct {
+	// Attempts is the number of runs of the function.
+	Attempts int
+	// CacheHits and CacheMisses count the object bodies that came from the cache and from servers.
+	CacheHits, CacheMisses int
+	// ClockRefreshes counts cached copies that were read again because of another read's clock.
+	ClockRefreshes int
+	// CommitsSaved counts the runs in which such a copy was stale, so that a commit would have failed.
+	CommitsSaved int
+	// Replayed reports that the idempotency key had been committed before.
+	Replayed bool
+	// Clock is the vector clock of the commit. It is nil if nothing was written, or if the outcome
+	// was learned by resolving.
+	Clock Clock
+}
+
+// Engine runs the transactions of one client. It is safe for concurrent use if its Runtime is.
+type Engine struct {
+	runtime Runtime
+	budget  retryBudget
+}
+
+// NewEngine returns an Engine that uses runtime.
+func NewEngine(runtime Runtime) *Engine { return &Engine{runtime: runtime} }
+
+// Run runs function until it commits or fails. The result is nil if it committed, a *PendingError
+// if the outcome is unknown, and any other error if it never will commit.
+func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) error) error {
+	t := &Tx{engine: e, ctx: ctx, options: options, id: e.runtime.DrawRandom() | 1}
+	t.entries = t.inlineEntries[:0]
+	defer t.finish()
+	for {
+		if err := t.beginRun(); err != nil {
+			return err
+		}
+		switch err := t.runOnce(function); err { //nolint:errorlint // a wrapped signal belongs to another transaction
+		case nil:
+			e.budget.deposit()
+			return nil
+		case errConflict:
+		case errWait:
+			if err := t.waitForChange(); err != nil {
+				return err
+			}
+		default:
+			return err
+		}
+	}
+}
+
+// runOnce runs function and ends the run with a commit or a validation.
+func (t *Tx) runOnce(function func(*Tx) error) (err error) {
+	t.stats.Attempts++
+	if t.options.HasIdempotencyKey && !t.options.ReadOnly {
+		if found, err := t.claimIdempotencyKey(); err != nil {
+			return err
+		} else if found {
+			err = t.validateResult(nil)
+			t.stats.Replayed = err == nil
+			return err
+		}
+	}
+	defer func() {
+		if !t.running {
+			return
+		}
+		// The function panicked. The panic resumes here, with its stack, if the reads are valid.
+		t.running = false
+		if value := recover(); value != nil {
+			if err = t.validateResult(nil); err == nil {
+				panic(value)
+			}
+		}
+	}()
+	t.running = true
+	result := function(t)
+	t.running = false
+	if result == nil {
+		result = t.writeError
+	}
+	if result != nil || t.runError != nil || t.writtenObjects == 0 {
+		return t.validateResult(result)
+	}
+	return t.commit()
+}
+
+// validateResult returns result if it was computed from current reads (S8).
+func (t *Tx) validateResult(result error) error {
+	if err := t.runError; err != nil {
+		// Keep the context that the function added to the error of a failed read.
+		if !errors.Is(err, errConflict) && !errors.Is(err, errWait) && errors.Is(result, err) {
+			return result
+		}
+		return err
+	}
+	if err := t.validate(t.id); err != nil {
+		return err
+	}
+	return result
+}
+
+// beginRun resets the state of the previous run, and holds its read set if the transaction starves.
+func (t *Tx) beginRun() error {
+	runtime := t.engine.runtime
+	if err := t.ctx.Err(); err != nil {
+		return err
+	}
+	home, err := runtime.GetHome(t.ctx)
+	if err != nil {
+		return err
+	}
+	if t.home != nil && t.home.ClusterID != home.ClusterID {
+		return NewClusterChangedError(t.home.ClusterID, home.ClusterID)
+	}
+	t.home = home
+	if t.priority == 0 {
+		t.priority = runtime.GetClusterTime()
+	}
+	hold := t.planHold()
+	clear(t.entries)
+	t.run = run{entries: t.entries[:0], prefetched: t.refreshed, nextValidation: firstValidationReadCount, startedAt: runtime.GetMonotonicTime()}
+	if hold == nil {
+		return nil
+	}
+	// A refused hold costs only its benefit.
+	if err := t.holdReads(hold); !errors.Is(err, errConflict) {
+		return err
+	}
+	return nil
+}
+
+// NewClusterChangedError reports that a request for one cluster met a server of another.
+func NewClusterChangedError(expected, actual uint64) error {
+	return fmt.Errorf("%w: the server belongs to cluster %016x, expected cluster %016x", ErrUnavailable, actual, expected)
+}
+
+func (t *Tx) finish() {
+	t.releaseReservations()
+	if t.options.Stats != nil {
+		*t.options.Stats = t.stats
+	}
+}
+
+// Resolve returns the outcome of attempt, and blocks until it is known.
+func (e *Engine) Resolve(ctx context.Context, attempt Attempt) (committed bool, err error) {
+	participants := attempt.listParticipants()
+	if len(participants) == 0 {
+		return false, fmt.Errorf("%w: the attempt is the zero value", ErrInvalid)
+	}
+	resolve := &wire.ResolveRequest{AttemptTime: attempt.id.Time, AttemptNonce: attempt.id.Nonce, Participants: participants}
+	for retryCount := 0; ; retryCount++ {
+		home, err := e.runtime.GetHome(ctx)
+		if err == nil && home.ClusterID != attempt.clusterID {
+			return false, NewClusterChangedError(attempt.clusterID, home.ClusterID)
+		}
+		sentAt := e.runtime.GetMonotonicTime()
+		var response *wire.Response
+		if err == nil {
+			response, _, err = e.runtime.Call(ctx, attempt.clusterID, &wire.Request{Resolve: resolve})
+		}
+		switch {
+		case errors.Is(err, ErrConnectionLost), errors.Is(err, ErrUnavailable):
+		case err != nil:
+			return false, err
+		case response.Failure == nil:
+			return response.Committed, nil
+		case response.Failure.Code == wire.Code_CODE_IN_DOUBT, response.Failure.Code == wire.Code_CODE_UNAVAILABLE:
+			if retryCount > 0 {
+				e.runtime.ChangeHome(ctx, sentAt)
+			}
+		case response.Failure.Code != wire.Code_CODE_RETRY && response.Failure.Code != wire.Code_CODE_OVERLOADED:
+			return false, ConvertFailure(response.Failure)
+		}
+		if err := e.backOff(ctx, resolveBackoff, retryCount); err != nil {
+			return false, err
+		}
+	}
+}
+
+// IdempotencyPrefix starts the key of each object that records an idempotency key.
+const IdempotencyPrefix = keyspace.SystemPrefix + "idempotency/"
+
+// IdempotencyRetention is how long a committed idempotency key is remembered, at least.
+const IdempotencyRetention = 24 * time.Hour

@@ -1,0 +1,194 @@
+package txn
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Object is a copy of an object's body. The caller owns Value and Refs.
+type Object struct {
+	Key    string
+	Exists bool
+	Value  []byte
+	Refs   []Ref
+
+	version uint64
+	clock   vclock.Clock
+}
+
+// Ref is a labelled reference to another object.
+type Ref struct{ Label, Key string }
+
+// Clock is a vector clock: a log index for each of some shards, newest first.
+type Clock []vclock.Entry
+
+// Version returns a number that grows with each committed write of the key. It is 0 for an absent
+// object, and for one that the reading transaction has written.
+func (o Object) Version() uint64 { return o.version }
+
+// Clock returns the vector clock of the transaction that wrote this version.
+func (o Object) Clock() Clock { return slices.Collect(o.clock.All()) }
+
+// Field numbers of wire.Content and wire.Ref. This file encodes and decodes them directly, because
+// the generated code allocates once per reference.
+const (
+	contentValueField = 1
+	contentRefField   = 2
+	refLabelField     = 1
+	refKeyField       = 2
+)
+
+func getFieldSize(length int) int {
+	if length == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeBytes(length)
+}
+
+func getRefSize(ref Ref) int { return getFieldSize(len(ref.Label)) + getFieldSize(len(ref.Key)) }
+
+func getContentSize(value []byte, refs []Ref) int {
+	size := getFieldSize(len(value))
+	for _, ref := range refs {
+		size += getFieldSize(getRefSize(ref))
+	}
+	return size
+}
+
+func appendField[T string | []byte](buffer []byte, field protowire.Number, data T) []byte {
+	if len(data) == 0 {
+		return buffer
+	}
+	return append(appendFieldHeader(buffer, field, len(data)), data...)
+}
+
+func appendFieldHeader(buffer []byte, field protowire.Number, length int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(length))
+}
+
+func encodeContent(value []byte, refs []Ref) []byte {
+	content := appendField(make([]byte, 0, getContentSize(value, refs)), contentValueField, value)
+	for _, ref := range refs {
+		content = appendFieldHeader(content, contentRefField, getRefSize(ref))
+		content = appendField(appendField(content, refLabelField, ref.Label), refKeyField, ref.Key)
+	}
+	return content
+}
+
+// visitFields calls visit with each length-delimited field, and reports whether message is well formed.
+func visitFields(message []byte, visit func(field protowire.Number, data []byte)) bool {
+	for len(message) > 0 {
+		field, fieldType, tagLength := protowire.ConsumeTag(message)
+		if tagLength < 0 {
+			return false
+		}
+		message = message[tagLength:]
+		var length int
+		if fieldType == protowire.BytesType {
+			var data []byte
+			if data, length = protowire.ConsumeBytes(message); length >= 0 {
+				visit(field, data[:len(data):len(data)])
+			}
+		} else {
+			length = protowire.ConsumeFieldValue(field, fieldType, message)
+		}
+		if length < 0 {
+			return false
+		}
+		message = message[length:]
+	}
+	return true
+}
+
+// decodeObject copies content and clock into one new buffer. The strings of Refs point into parts
+// of that buffer that Value does not cover, so nothing can modify them.
+func decodeObject(key string, content, clock []byte, version uint64) (Object, error) {
+	buffer := slices.Concat(content, clock)
+	content = buffer[:len(content)]
+	object := Object{Key: key, Exists: true, version: version, clock: buffer[len(content):]}
+	refCount := 0
+	valid := visitFields(content, func(field protowire.Number, data []byte) {
+		switch field {
+		case contentValueField:
+			object.Value = data
+		case contentRefField:
+			refCount++
+		}
+	})
+	if refCount > 0 {
+		object.Refs = make([]Ref, 0, refCount)
+		visitFields(content, func(field protowire.Number, data []byte) {
+			if field == contentRefField {
+				ref, refValid := decodeRef(data)
+				object.Refs, valid = append(object.Refs, ref), valid && refValid
+			}
+		})
+	}
+	if !valid {
+		return Object{}, fmt.Errorf("qgraph: content of object %q is malformed", key)
+	}
+	return object, nil
+}
+
+func decodeRef(message []byte) (ref Ref, valid bool) {
+	valid = visitFields(message, func(field protowire.Number, data []byte) {
+		text := unsafe.String(unsafe.SliceData(data), len(data))
+		switch field {
+		case refLabelField:
+			ref.Label = text
+		case refKeyField:
+			ref.Key = text
+		}
+	})
+	return ref, valid
+}
+
+// DecodeItem returns a copy of the body in item.
+func DecodeItem(item *wire.Item) (Object, error) {
+	if item.Absent {
+		return Object{Key: strings.Clone(item.Key)}, nil
+	}
+	return decodeObject(strings.Clone(item.Key), item.Content, item.Clock, item.Version)
+}
+
+// applyEdit does what a leader does with a RefEdit.
+func applyEdit(refs []Ref, edit *wire.RefEdit) []Ref {
+	ref := Ref{edit.Ref.Label, edit.Ref.Key}
+	if edit.Remove {
+		return slices.DeleteFunc(refs, func(other Ref) bool { return other == ref })
+	}
+	if slices.Contains(refs, ref) {
+		return refs
+	}
+	return append(refs, ref)
+}
+
+func checkText(name, text string, maxBytes int) error {
+	if len(text) > maxBytes {
+		return fmt.Errorf("%w: %s %.40q has %d bytes; the limit is %d", ErrTooLarge, name, text, len(text), maxBytes)
+	}
+	if !utf8.ValidString(text) {
+		return fmt.Errorf("%w: %s %q is not valid UTF-8", ErrInvalid, name, text)
+	}
+	return nil
+}
+
+// CheckKey returns an error unless an application may name key.
+func CheckKey(key string, allowSystemKeys bool) error {
+	if key == "" {
+		return fmt.Errorf("%w: key is empty", ErrInvalid)
+	}
+	if !allowSystemKeys && strings.HasPrefix(key, keyspace.SystemPrefix) {
+		return fmt.Errorf("%w: key %.40q starts with the reserved prefix %q", ErrInvalid, key, keyspace.SystemPrefix)
+	}
+	return checkText("key", key, keyspace.MaxKeyBytes)
+}

@@ -1,0 +1,228 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Get returns the object with the given key, or ErrNotFound.
+func (t *Tx) Get(key string) (Object, error) {
+	var objects [1]Object
+	if err := t.readInto(objects[:], []string{key}); err != nil {
+		return Object{}, err
+	}
+	if !objects[0].Exists {
+		return objects[0], fmt.Errorf("%w: key %q", ErrNotFound, key)
+	}
+	return objects[0], nil
+}
+
+// GetMany returns the objects with the given keys, in order.
+func (t *Tx) GetMany(keys ...string) ([]Object, error) {
+	objects := make([]Object, len(keys))
+	if err := t.readInto(objects, keys); err != nil {
+		return nil, err
+	}
+	return objects, nil
+}
+
+func (t *Tx) readInto(objects []Object, keys []string) error {
+	if err := t.beginRead(); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if err := t.checkKey(key); err != nil {
+			return err
+		}
+	}
+	return t.endRunOnError(t.loadObjects(objects, keys))
+}
+
+// loadObjects reads the keys that the run lacks, in one request, and fills objects.
+func (t *Tx) loadObjects(objects []Object, keys []string) (err error) {
+	t.readCount += len(keys) - 1
+	indexes, missing := make([]int, 0, 8), make([]int, 0, 8)
+	loadedCount := 0
+	for _, key := range keys {
+		index := t.findOrAddEntry(key)
+		indexes = append(indexes, index)
+		if e := &t.entries[index]; e.source == sourceNone && !e.change.replacesBody() {
+			loadedCount++
+			if !t.loadLocalBody(e) {
+				e.source, missing = sourceRequested, append(missing, index)
+			}
+		}
+	}
+	if loadedCount > 0 {
+		if err := t.countReadObjects(loadedCount); err != nil {
+			return err
+		}
+		if err := t.fetchBodies(missing); err != nil {
+			return err
+		}
+		if err := t.refreshOutdatedCopies(); err != nil {
+			return err
+		}
+	}
+	for i, index := range indexes {
+		t.entries[index].returned = true
+		if objects[i], err = t.entries[index].buildObject(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findLocalBody looks in the prefetched items and the cache. A read-write transaction skips hot
+// copies, so that its read joins the reservation queue.
+func (t *Tx) findLocalBody(key string, hash uint64) (body, source) {
+	found, origin := body{}, sourceNone
+	if item := t.prefetched[itemName{key: key}]; item != nil {
+		found, origin = convertItem(item), sourceServer
+	} else if cached, isCached := t.home.Cache.lookUp(key, hash); isCached {
+		found, origin = cached, sourceCache
+	}
+	if found.hot && !t.options.ReadOnly {
+		return body{}, sourceNone
+	}
+	return found, origin
+}
+
+func (t *Tx) loadLocalBody(e *entry) bool {
+	e.body, e.source = t.findLocalBody(e.key, e.hash)
+	if e.source == sourceCache {
+		t.stats.CacheHits++
+	} else {
+		t.stats.CacheMisses++
+	}
+	return e.source != sourceNone
+}
+
+// fetchBodies reads the entries with the given indexes from their leaders.
+func (t *Tx) fetchBodies(indexes []int) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	names := make([]itemName, 0, 8)
+	for _, index := range indexes {
+		names = append(names, itemName{key: t.entries[index].key})
+	}
+	mode := wire.ReadMode_READ_MODE_RESERVE
+	if t.options.ReadOnly {
+		mode = wire.ReadMode_READ_MODE_PLAIN
+	}
+	isOutdated := false
+	err := t.fetchItems(names, mode, 0, func(item *wire.Item) {
+		index, found := t.findEntry(item.Key)
+		if !found {
+			return
+		}
+		e, fetched := &t.entries[index], convertItem(item)
+		if item.Hot && !t.options.ReadOnly {
+			t.reservedKeys = append(t.reservedKeys, e.key)
+		}
+		if e.hasBody() && !e.body.isSameVersion(&fetched) {
+			t.countSavedCommit()
+			isOutdated = isOutdated || e.returned
+		}
+		e.body, e.source = fetched, sourceServer
+	})
+	if err == nil && isOutdated {
+		t.retries.conflictCount++
+		return errConflict
+	}
+	return err
+}
+
+func (t *Tx) countSavedCommit() {
+	if !t.savedCommit {
+		t.savedCommit = true
+		t.stats.CommitsSaved++
+	}
+}
+
+// fetchItems calls visit with the item of each of the distinct names. It splits large reads, and
+// asks again for the items that a response omits.
+func (t *Tx) fetchItems(names []itemName, mode wire.ReadMode, holdMilliseconds uint32, visit func(*wire.Item)) error {
+	for len(names) > 0 {
+		requested := names[:min(len(names), keyspace.MaxKeysPerRead)]
+		read := &wire.ReadRequest{Keys: make([]string, len(requested)), Mode: mode, HoldMs: holdMilliseconds}
+		if mode != wire.ReadMode_READ_MODE_PLAIN {
+			read.Transaction, read.Priority = t.id, t.priority
+		}
+		for i, name := range requested {
+			read.Keys[i] = name.key
+			if name.counter != "" {
+				if read.Counters == nil {
+					read.Counters = make([]string, len(requested))
+				}
+				read.Counters[i] = name.counter
+			}
+		}
+		response, err := t.call(&wire.Request{Read: read})
+		if err != nil {
+			return err
+		}
+		for _, item := range response.Items {
+			visit(item)
+		}
+		if len(response.Items) == len(requested) {
+			names = names[len(requested):]
+			continue
+		}
+		var received itemSet
+		received.addAll(response.Items)
+		nameCount := len(names)
+		if names = slices.DeleteFunc(names, func(name itemName) bool { return received[name] != nil }); len(names) == nameCount {
+			return errors.New("qgraph: the server answered a read with none of the requested items")
+		}
+	}
+	return nil
+}
+
+// maxClockCheckedEntries bounds the read sets whose clocks are compared. The clocks of a wider one
+// name most shards, so that most copies would be refreshed for nothing.
+const maxClockCheckedEntries = 16
+
+// refreshOutdatedCopies reads again each cached copy that is known current only up to an index that
+// another read's clock is past. A read-only transaction skips this, since validation costs no more.
+func (t *Tx) refreshOutdatedCopies() error {
+	if t.options.ReadOnly || t.options.IgnoreClocks || len(t.entries) > maxClockCheckedEntries {
+		return nil
+	}
+	suspects := make([]int, 0, maxClockCheckedEntries)
+	for i := range t.entries {
+		for dependency := range vclock.Clock(t.entries[i].body.clock).All() {
+			for index := range t.entries {
+				e := &t.entries[index]
+				if e.shard == dependency.Shard && e.source == sourceCache && e.body.readIndex < dependency.Index && !slices.Contains(suspects, index) {
+					suspects = append(suspects, index)
+				}
+			}
+		}
+	}
+	t.stats.ClockRefreshes += len(suspects)
+	return t.fetchBodies(suspects)
+}
+
+// buildObject returns the body as the transaction sees it, its own change included.
+func (e *entry) buildObject() (Object, error) {
+	switch {
+	case e.change.kind == changePut:
+		return decodeObject(e.key, e.change.content, nil, 0)
+	case e.change.kind == changeDelete || e.body.absent || !e.hasBody():
+		return Object{Key: e.key}, nil
+	case e.change.kind == changeEdit:
+		object, err := decodeObject(e.key, e.body.content, nil, 0)
+		for _, edit := range e.change.edits {
+			object.Refs = applyEdit(object.Refs, edit)
+		}
+		return object, err
+	}
+	return decodeObject(e.key, e.body.content, e.body.clock, e.body.version)
+}

@@ -1,0 +1,48 @@
+// Package txn runs transaction functions optimistically against a cache, and commits, retries and
+// resolves them.
+//
+// The package starts no goroutine, reads no clock and iterates over no map. It blocks only inside
+// a Runtime, so the deterministic simulator runs the same code as the production client.
+package txn
+
+import (
+	"context"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Home describes one connection to a home server. Its fields never change.
+type Home struct {
+	ClusterID  uint64
+	ShardCount uint32
+	// Cache is new for each connection, because subscriptions end with the connection. The
+	// connection's reader passes each response to Cache.ApplyResponse, and then the invalidations
+	// of the same batch to Cache.Invalidate.
+	Cache *Cache
+}
+
+// Runtime is an Engine's only access to the outside.
+type Runtime interface {
+	// GetHome returns the current connection, and waits for one if there is none.
+	GetHome(ctx context.Context) (*Home, error)
+	// ChangeHome reports that a request sent at sentAt found a shard unavailable. It returns true
+	// if the next call will use another home server than that request did.
+	ChangeHome(ctx context.Context, sentAt time.Duration) bool
+	// Call sets the request's ID, sends it at most once to a server of the given cluster, and waits
+	// for the response. With an error, sent is false only if no server can have received the
+	// request. ErrConnectionLost is the only error that the Engine retries.
+	Call(ctx context.Context, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error)
+	// PostAcknowledgement and PostRelease send their message without waiting, and may lose it.
+	PostAcknowledgement(acknowledgement *wire.Acknowledge)
+	PostRelease(release *wire.Release)
+	// Sleep waits for duration, or returns the error of ctx or of a closed client. It may return
+	// early once it can receive from wake, which may be nil.
+	Sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) error
+	// GetMonotonicTime returns the time since any fixed instant.
+	GetMonotonicTime() time.Duration
+	// GetClusterTime returns an estimate of the cluster time, in microseconds.
+	GetClusterTime() uint64
+	// DrawRandom returns 64 random bits.
+	DrawRandom() uint64
+}

@@ -1,0 +1,170 @@
+package txn
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+type changeKind uint8
+
+const (
+	changeNone changeKind = iota
+	changePut
+	changeDelete
+	changeEdit
+)
+
+// change is what a run does to one key. The elements of its slices are never modified, so that the
+// undo log can share them.
+type change struct {
+	content        []byte
+	edits          []*wire.RefEdit
+	adds           []*wire.Add
+	operationBytes int32 // the size of edits and adds
+	kind           changeKind
+	clearsCounters bool
+}
+
+func (c *change) replacesBody() bool { return c.kind == changePut || c.kind == changeDelete }
+func (c *change) isEmpty() bool      { return c.kind == changeNone && len(c.adds) == 0 }
+
+// measure returns what c counts towards the write limits.
+func (c *change) measure(key string) (objects, bytes int) {
+	if c.isEmpty() {
+		return 0, 0
+	}
+	return 1, len(key) + len(c.content) + int(c.operationBytes)
+}
+
+type undoRecord struct {
+	index    int
+	previous change
+}
+
+func (t *Tx) swapChange(index int, next change) (previous change) {
+	e := &t.entries[index]
+	previous, e.change = e.change, next
+	previousObjects, previousBytes := previous.measure(e.key)
+	objects, bytes := next.measure(e.key)
+	t.writtenObjects += objects - previousObjects
+	t.writtenBytes += bytes - previousBytes
+	return previous
+}
+
+// setChange replaces the change of an entry, unless that exceeds a limit.
+func (t *Tx) setChange(index int, next change) (err error) {
+	previous := t.swapChange(index, next)
+	switch {
+	case t.writtenObjects > keyspace.MaxWrittenObjects:
+		err = fmt.Errorf("%w: the transaction writes %d objects; the limit is %d", ErrTooLarge, t.writtenObjects, keyspace.MaxWrittenObjects)
+	case t.writtenBytes > keyspace.MaxWrittenBytes:
+		err = fmt.Errorf("%w: the transaction writes %d bytes; the limit is %d (16 MiB)", ErrTooLarge, t.writtenBytes, keyspace.MaxWrittenBytes)
+	}
+	if err != nil {
+		t.swapChange(index, previous)
+	} else if t.nestingDepth > 0 {
+		t.undoLog = append(t.undoLog, undoRecord{index, previous})
+	}
+	return err
+}
+
+func (t *Tx) undoChanges(undoLength int) {
+	for _, record := range slices.Backward(t.undoLog[undoLength:]) {
+		t.swapChange(record.index, record.previous)
+	}
+	t.undoLog = t.undoLog[:undoLength]
+}
+
+// modify applies update to the change of key. An error prevents the commit, even if the function
+// ignores it.
+func (t *Tx) modify(key string, update func(change) (change, error)) error {
+	if err := t.checkRunning(); err != nil {
+		return err
+	}
+	err := t.checkKey(key)
+	if t.options.ReadOnly {
+		err = fmt.Errorf("%w: key %.40q", ErrReadOnly, key)
+	}
+	if err == nil {
+		index := t.findOrAddEntry(key)
+		var next change
+		if next, err = update(t.entries[index].change); err == nil {
+			err = t.setChange(index, next)
+		}
+	}
+	if t.writeError == nil {
+		t.writeError = err
+	}
+	return err
+}
+
+func (t *Tx) checkRef(ref Ref) error {
+	if err := t.checkKey(ref.Key); err != nil {
+		return fmt.Errorf("%w, in the reference labelled %.40q", err, ref.Label)
+	}
+	return checkText("reference label", ref.Label, keyspace.MaxKeyBytes)
+}
+
+func (c change) withContent(key string, value []byte, refs []Ref) (change, error) {
+	if size := getContentSize(value, refs); size > keyspace.MaxObjectBytes {
+		return c, fmt.Errorf("%w: object %q has %d bytes; the limit is %d (1 MiB)", ErrTooLarge, key, size, keyspace.MaxObjectBytes)
+	}
+	for _, edit := range c.edits {
+		c.operationBytes -= int32(edit.SizeVT())
+	}
+	c.kind, c.content, c.edits = changePut, encodeContent(value, refs), nil
+	return c, nil
+}
+
+// Put replaces the value and references of an object, or creates it.
+func (t *Tx) Put(key string, value []byte, refs ...Ref) error {
+	return t.modify(key, func(c change) (change, error) {
+		for _, ref := range refs {
+			if err := t.checkRef(ref); err != nil {
+				return c, err
+			}
+		}
+		return c.withContent(key, value, refs)
+	})
+}
+
+// Delete removes an object and its counters.
+func (t *Tx) Delete(key string) error {
+	return t.modify(key, func(change) (change, error) { return change{kind: changeDelete, clearsCounters: true}, nil })
+}
+
+// AddRef adds ref to an object unless it is there, without reading the object.
+func (t *Tx) AddRef(key string, ref Ref) error { return t.editRefs(key, ref, false) }
+
+// RemoveRef removes ref from an object, without reading the object.
+func (t *Tx) RemoveRef(key string, ref Ref) error { return t.editRefs(key, ref, true) }
+
+func newDeletedError(key string) error {
+	return fmt.Errorf("%w: the transaction has deleted key %q", ErrNotFound, key)
+}
+
+func (t *Tx) editRefs(key string, ref Ref, remove bool) error {
+	return t.modify(key, func(c change) (change, error) {
+		if err := t.checkRef(ref); err != nil {
+			return c, err
+		}
+		edit := &wire.RefEdit{Ref: &wire.Ref{Label: ref.Label, Key: ref.Key}, Remove: remove}
+		switch c.kind {
+		case changeDelete:
+			return c, newDeletedError(key)
+		case changePut:
+			object, err := decodeObject(key, c.content, nil, 0)
+			if err != nil {
+				return c, err
+			}
+			return c.withContent(key, object.Value, applyEdit(object.Refs, edit))
+		default:
+			c.kind, c.edits = changeEdit, append(c.edits, edit)
+			c.operationBytes += int32(edit.SizeVT())
+			return c, nil
+		}
+	})
+}
