@@ -23,12 +23,18 @@ const (
 
 // AdminRequest is answered by package server, outside the protocol state machine. One field is set.
 type AdminRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Init          *Layout                `protobuf:"bytes,1,opt,name=init,proto3" json:"init,omitempty"` // create this cluster; sent to each of its servers
-	GetLayout     bool                   `protobuf:"varint,2,opt,name=get_layout,json=getLayout,proto3" json:"get_layout,omitempty"`
-	GetStatus     bool                   `protobuf:"varint,3,opt,name=get_status,json=getStatus,proto3" json:"get_status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Init           *Layout                `protobuf:"bytes,1,opt,name=init,proto3" json:"init,omitempty"` // create this cluster; sent to each of its servers
+	GetLayout      bool                   `protobuf:"varint,2,opt,name=get_layout,json=getLayout,proto3" json:"get_layout,omitempty"`
+	GetStatus      bool                   `protobuf:"varint,3,opt,name=get_status,json=getStatus,proto3" json:"get_status,omitempty"`
+	WithShardBytes bool                   `protobuf:"varint,20,opt,name=with_shard_bytes,json=withShardBytes,proto3" json:"with_shard_bytes,omitempty"` // modifies get_status
+	Join           *ServerInfo            `protobuf:"bytes,21,opt,name=join,proto3" json:"join,omitempty"`                                              // add this server, whose id is unset; the response has the layout
+	Drain          []string               `protobuf:"bytes,22,rep,name=drain,proto3" json:"drain,omitempty"`                                            // server names
+	Undrain        []string               `protobuf:"bytes,23,rep,name=undrain,proto3" json:"undrain,omitempty"`
+	Forget         string                 `protobuf:"bytes,24,opt,name=forget,proto3" json:"forget,omitempty"`
+	MergeLayout    *Layout                `protobuf:"bytes,25,opt,name=merge_layout,json=mergeLayout,proto3" json:"merge_layout,omitempty"` // a server without a cluster adopts it, if it lists that server
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -82,6 +88,48 @@ func (x *AdminRequest) GetGetStatus() bool {
 	return false
 }
 
+func (x *AdminRequest) GetWithShardBytes() bool {
+	if x != nil {
+		return x.WithShardBytes
+	}
+	return false
+}
+
+func (x *AdminRequest) GetJoin() *ServerInfo {
+	if x != nil {
+		return x.Join
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetDrain() []string {
+	if x != nil {
+		return x.Drain
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetUndrain() []string {
+	if x != nil {
+		return x.Undrain
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetForget() string {
+	if x != nil {
+		return x.Forget
+	}
+	return ""
+}
+
+func (x *AdminRequest) GetMergeLayout() *Layout {
+	if x != nil {
+		return x.MergeLayout
+	}
+	return nil
+}
+
 type AdminResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layout        *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
@@ -89,6 +137,8 @@ type AdminResponse struct {
 	ServerName    string                 `protobuf:"bytes,3,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"` // also set by a server that has no cluster yet
 	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	HttpAddress   string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	Rebalancing   *RebalancingStatus     `protobuf:"bytes,20,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                                                                                             // with get_status, from the server that runs the controller
+	ShardBytes    map[uint32]uint64      `protobuf:"bytes,21,rep,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by shard: the estimated size on disk
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,24 +208,161 @@ func (x *AdminResponse) GetHttpAddress() string {
 	return ""
 }
 
+func (x *AdminResponse) GetRebalancing() *RebalancingStatus {
+	if x != nil {
+		return x.Rebalancing
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetShardBytes() map[uint32]uint64 {
+	if x != nil {
+		return x.ShardBytes
+	}
+	return nil
+}
+
+// RebalancingStatus is the progress of the placement controller.
+type RebalancingStatus struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	RemainingReplicaCount  uint32                 `protobuf:"varint,1,opt,name=remaining_replica_count,json=remainingReplicaCount,proto3" json:"remaining_replica_count,omitempty"` // replicas still to be copied, those in progress included
+	RemainingBytes         uint64                 `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`                        // their estimated size
+	MovingShardCount       uint32                 `protobuf:"varint,3,opt,name=moving_shard_count,json=movingShardCount,proto3" json:"moving_shard_count,omitempty"`
+	RemainingHandoverCount uint32                 `protobuf:"varint,4,opt,name=remaining_handover_count,json=remainingHandoverCount,proto3" json:"remaining_handover_count,omitempty"` // shards whose preferred leader is still to change
+	DownServers            []uint32               `protobuf:"varint,5,rep,packed,name=down_servers,json=downServers,proto3" json:"down_servers,omitempty"`
+	LostServers            []uint32               `protobuf:"varint,6,rep,packed,name=lost_servers,json=lostServers,proto3" json:"lost_servers,omitempty"` // down for so long that their replicas are rebuilt elsewhere
+	Obstacle               string                 `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`                                  // why some work cannot proceed; empty if all can
+	IsBalanced             bool                   `protobuf:"varint,8,opt,name=is_balanced,json=isBalanced,proto3" json:"is_balanced,omitempty"`           // a plan for the current servers exists, and is complete
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *RebalancingStatus) Reset() {
+	*x = RebalancingStatus{}
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalancingStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalancingStatus) ProtoMessage() {}
+
+func (x *RebalancingStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalancingStatus.ProtoReflect.Descriptor instead.
+func (*RebalancingStatus) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RebalancingStatus) GetRemainingReplicaCount() uint32 {
+	if x != nil {
+		return x.RemainingReplicaCount
+	}
+	return 0
+}
+
+func (x *RebalancingStatus) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *RebalancingStatus) GetMovingShardCount() uint32 {
+	if x != nil {
+		return x.MovingShardCount
+	}
+	return 0
+}
+
+func (x *RebalancingStatus) GetRemainingHandoverCount() uint32 {
+	if x != nil {
+		return x.RemainingHandoverCount
+	}
+	return 0
+}
+
+func (x *RebalancingStatus) GetDownServers() []uint32 {
+	if x != nil {
+		return x.DownServers
+	}
+	return nil
+}
+
+func (x *RebalancingStatus) GetLostServers() []uint32 {
+	if x != nil {
+		return x.LostServers
+	}
+	return nil
+}
+
+func (x *RebalancingStatus) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+func (x *RebalancingStatus) GetIsBalanced() bool {
+	if x != nil {
+		return x.IsBalanced
+	}
+	return false
+}
+
 var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1bqgraph/wire/v1/layout.proto\"x\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1bqgraph/wire/v1/layout.proto\"\xd5\x02\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12\x1d\n" +
 	"\n" +
 	"get_layout\x18\x02 \x01(\bR\tgetLayout\x12\x1d\n" +
 	"\n" +
-	"get_status\x18\x03 \x01(\bR\tgetStatus\"\xcb\x01\n" +
+	"get_status\x18\x03 \x01(\bR\tgetStatus\x12(\n" +
+	"\x10with_shard_bytes\x18\x14 \x01(\bR\x0ewithShardBytes\x12.\n" +
+	"\x04join\x18\x15 \x01(\v2\x1a.qgraph.wire.v1.ServerInfoR\x04join\x12\x14\n" +
+	"\x05drain\x18\x16 \x03(\tR\x05drain\x12\x18\n" +
+	"\aundrain\x18\x17 \x03(\tR\aundrain\x12\x16\n" +
+	"\x06forget\x18\x18 \x01(\tR\x06forget\x129\n" +
+	"\fmerge_layout\x18\x19 \x01(\v2\x16.qgraph.wire.v1.LayoutR\vmergeLayout\"\x9f\x03\n" +
 	"\rAdminResponse\x12.\n" +
 	"\x06layout\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.qgraph.wire.v1.NodeStatusR\x06status\x12\x1f\n" +
 	"\vserver_name\x18\x03 \x01(\tR\n" +
 	"serverName\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12!\n" +
-	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddressB1Z/github.com/dalmoor-freight/qgraph/internal/wireb\x06proto3"
+	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12C\n" +
+	"\vrebalancing\x18\x14 \x01(\v2!.qgraph.wire.v1.RebalancingStatusR\vrebalancing\x12N\n" +
+	"\vshard_bytes\x18\x15 \x03(\v2-.qgraph.wire.v1.AdminResponse.ShardBytesEntryR\n" +
+	"shardBytes\x1a=\n" +
+	"\x0fShardBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdf\x02\n" +
+	"\x11RebalancingStatus\x126\n" +
+	"\x17remaining_replica_count\x18\x01 \x01(\rR\x15remainingReplicaCount\x12'\n" +
+	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x12,\n" +
+	"\x12moving_shard_count\x18\x03 \x01(\rR\x10movingShardCount\x128\n" +
+	"\x18remaining_handover_count\x18\x04 \x01(\rR\x16remainingHandoverCount\x12!\n" +
+	"\fdown_servers\x18\x05 \x03(\rR\vdownServers\x12!\n" +
+	"\flost_servers\x18\x06 \x03(\rR\vlostServers\x12\x1a\n" +
+	"\bobstacle\x18\a \x01(\tR\bobstacle\x12\x1f\n" +
+	"\vis_balanced\x18\b \x01(\bR\n" +
+	"isBalancedB1Z/github.com/dalmoor-freight/qgraph/internal/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_admin_proto_rawDescOnce sync.Once
@@ -189,22 +376,29 @@ func file_qgraph_wire_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_admin_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_qgraph_wire_v1_admin_proto_goTypes = []any{
-	(*AdminRequest)(nil),  // 0: qgraph.wire.v1.AdminRequest
-	(*AdminResponse)(nil), // 1: qgraph.wire.v1.AdminResponse
-	(*Layout)(nil),        // 2: qgraph.wire.v1.Layout
-	(*NodeStatus)(nil),    // 3: qgraph.wire.v1.NodeStatus
+	(*AdminRequest)(nil),      // 0: qgraph.wire.v1.AdminRequest
+	(*AdminResponse)(nil),     // 1: qgraph.wire.v1.AdminResponse
+	(*RebalancingStatus)(nil), // 2: qgraph.wire.v1.RebalancingStatus
+	nil,                       // 3: qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	(*Layout)(nil),            // 4: qgraph.wire.v1.Layout
+	(*ServerInfo)(nil),        // 5: qgraph.wire.v1.ServerInfo
+	(*NodeStatus)(nil),        // 6: qgraph.wire.v1.NodeStatus
 }
 var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
-	2, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
-	2, // 1: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
-	3, // 2: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
+	5, // 1: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
+	4, // 2: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
+	4, // 3: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
+	6, // 4: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
+	2, // 5: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
+	3, // 6: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_admin_proto_init() }
@@ -219,7 +413,7 @@ func file_qgraph_wire_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_admin_proto_rawDesc), len(file_qgraph_wire_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,8 @@ type Layout struct {
 	FaultTolerance uint32                 `protobuf:"varint,3,opt,name=fault_tolerance,json=faultTolerance,proto3" json:"fault_tolerance,omitempty"` // F: a replica set has 2F+1 servers
 	Servers        []*ServerInfo          `protobuf:"bytes,4,rep,name=servers,proto3" json:"servers,omitempty"`                                      // ascending by id; an id is positive and never reused
 	Shards         []*ReplicaSet          `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	Forgotten      []uint32               `protobuf:"varint,6,rep,packed,name=forgotten,proto3" json:"forgotten,omitempty"` // ascending
+	Forgotten      []uint32               `protobuf:"varint,6,rep,packed,name=forgotten,proto3" json:"forgotten,omitempty"`                      // ascending
+	LastServerId   uint32                 `protobuf:"varint,7,opt,name=last_server_id,json=lastServerId,proto3" json:"last_server_id,omitempty"` // the highest id ever assigned, if a server has been removed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -105,6 +106,13 @@ func (x *Layout) GetForgotten() []uint32 {
 		return x.Forgotten
 	}
 	return nil
+}
+
+func (x *Layout) GetLastServerId() uint32 {
+	if x != nil {
+		return x.LastServerId
+	}
+	return 0
 }
 
 type ServerInfo struct {
@@ -753,7 +761,7 @@ var File_qgraph_wire_v1_layout_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\n" +
-	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\"\xf2\x01\n" +
+	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\"\x98\x02\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -761,7 +769,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x0ffault_tolerance\x18\x03 \x01(\rR\x0efaultTolerance\x124\n" +
 	"\aservers\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.ServerInfoR\aservers\x122\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1a.qgraph.wire.v1.ReplicaSetR\x06shards\x12\x1c\n" +
-	"\tforgotten\x18\x06 \x03(\rR\tforgotten\"\x9d\x01\n" +
+	"\tforgotten\x18\x06 \x03(\rR\tforgotten\x12$\n" +
+	"\x0elast_server_id\x18\a \x01(\rR\flastServerId\"\x9d\x01\n" +
 	"\n" +
 	"ServerInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

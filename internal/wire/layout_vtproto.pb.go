@@ -29,6 +29,7 @@ func (m *Layout) CloneVT() *Layout {
 	r.ClusterId = m.ClusterId
 	r.Version = m.Version
 	r.FaultTolerance = m.FaultTolerance
+	r.LastServerId = m.LastServerId
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]*ServerInfo, len(rhs))
 		for k, v := range rhs {
@@ -348,6 +349,9 @@ func (this *Layout) EqualVT(that *Layout) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LastServerId != that.LastServerId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -758,6 +762,11 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastServerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastServerId))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Forgotten) > 0 {
 		var pksize2 int
@@ -1518,6 +1527,9 @@ func (m *Layout) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.LastServerId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastServerId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2004,6 +2016,25 @@ func (m *Layout) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forgotten", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastServerId", wireType)
+			}
+			m.LastServerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastServerId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -4076,6 +4107,25 @@ func (m *Layout) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forgotten", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastServerId", wireType)
+			}
+			m.LastServerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastServerId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
