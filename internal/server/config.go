@@ -1,0 +1,88 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+)
+
+const (
+	// DefaultMemoryBytes is the default of Config.MemoryBytes.
+	DefaultMemoryBytes = 2 << 30
+	// DefaultMaxConnections is the default of Config.MaxConnections.
+	DefaultMaxConnections = 8192
+
+	minMemoryBytes = 64 << 20
+)
+
+// Config describes one server. Name, ListenAddress and DataDirectory are required.
+type Config struct {
+	// Name is the server's name in the layout.
+	Name string
+	// ListenAddress is the host and port on which clients and other servers connect.
+	ListenAddress string
+	// AdvertisedAddress is the address that other servers dial. Empty means the listener's address.
+	AdvertisedAddress string
+	// HTTPAddress is where /healthz, /metrics and Mux are served. Empty means no HTTP listener.
+	HTTPAddress string
+	// Zone names the server's failure domain. It may be empty.
+	Zone string
+	// DataDirectory is created if it is absent.
+	DataDirectory string
+	// MemoryBytes sizes the caches and queues. Zero means DefaultMemoryBytes. A process that runs one
+	// server also calls ConfigureRuntime.
+	MemoryBytes int
+	// MaxConnections limits client sessions. Zero means DefaultMaxConnections.
+	MaxConnections int
+
+	// Conditions adds delay and loss to every connection. The zero value adds none.
+	Conditions transport.Conditions
+	// EnableFaults serves transport.FaultsPath, through which anyone can cut this server off.
+	EnableFaults bool
+	// EnableProfiling serves /debug/pprof/.
+	EnableProfiling bool
+
+	// Mux holds further HTTP handlers. Run adds its own to it. Nil means a new one.
+	Mux *http.ServeMux
+	// Services run from when the server has a cluster until it stops.
+	Services []Service
+	// Logger may be nil, which discards the log.
+	Logger *slog.Logger
+	// FS holds the data directory. Nil means the operating system's file system.
+	FS vfs.FS
+}
+
+// Service is a background task of a server. It returns when ctx ends; an earlier error stops the server.
+type Service func(ctx context.Context, server *Server) error
+
+func (c Config) applyDefaults() Config {
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
+	c.MaxConnections = cmp.Or(c.MaxConnections, DefaultMaxConnections)
+	c.Mux = cmp.Or(c.Mux, http.NewServeMux())
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	return c
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Name == "":
+		return errors.New("the server name is empty")
+	case c.ListenAddress == "":
+		return errors.New("the listen address is empty")
+	case c.DataDirectory == "":
+		return errors.New("the data directory is empty")
+	case c.MemoryBytes < minMemoryBytes:
+		return fmt.Errorf("the memory limit is %d bytes, below the minimum of %d MiB", c.MemoryBytes, minMemoryBytes>>20)
+	case c.MaxConnections < 0:
+		return fmt.Errorf("the connection limit is %d, expected a positive number", c.MaxConnections)
+	}
+	return c.Conditions.Validate()
+}
