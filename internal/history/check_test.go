@@ -61,12 +61,12 @@ var anomalies = []struct {
 		h.commit(0, 9, read("x", AnyAbsent), read("y", AnyAbsent), write("y"))
 	}},
 	{"write skew on a scanned range", Cycle, func(h *History) {
-		h.commit(0, 9, scan("r/"), read("r/1", AnyAbsent), write("r/1"))
-		h.commit(0, 9, scan("r/"), read("r/2", AnyAbsent), write("r/2"))
+		h.commit(0, 9, scan("r/"), write("r/1"))
+		h.commit(0, 9, scan("r/"), write("r/2"))
 	}},
 	{"scan of another range", "", func(h *History) {
 		h.commit(0, 1, write("s/1"))
-		h.commit(2, 3, scan("r/"))
+		h.commit(2, 3, scan("r/"), write("r/1"))
 	}},
 	{"long fork", Cycle, func(h *History) {
 		h.commit(0, 9, write("x"))

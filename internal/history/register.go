@@ -43,6 +43,7 @@ func (c *checker) checkRegisters() {
 			versionsRead = map[string]ID{} // clearing a large map takes time proportional to its capacity
 		}
 		clear(versionsRead)
+		var scannedPrefixes []string
 		for _, operation := range c.transactions[n].Operations {
 			switch operation.Kind {
 			case Read:
@@ -51,11 +52,14 @@ func (c *checker) checkRegisters() {
 				r.reads = append(r.reads, registerRead{n, operation.Writer})
 			case Write, Delete:
 				previous, wasRead := versionsRead[operation.Key]
+				if !wasRead && slices.ContainsFunc(scannedPrefixes, func(prefix string) bool { return strings.HasPrefix(operation.Key, prefix) }) {
+					previous, wasRead = AnyAbsent, true
+				}
 				r := registers.getOrCreate(operation.Key)
 				r.writes = append(r.writes, registerWrite{n, previous, !wasRead, operation.Kind == Delete})
 				r.hasDelete = r.hasDelete || operation.Kind == Delete
 			case Scan:
-				scanners = append(scanners, n)
+				scanners, scannedPrefixes = append(scanners, n), append(scannedPrefixes, operation.Key)
 			}
 		}
 	}
