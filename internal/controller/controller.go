@@ -1,0 +1,123 @@
+// Package controller changes a running cluster's layout: it admits, drains and forgets servers,
+// replaces those that stay down, and rebalances.
+//
+// The desired layout is an object on shard 0, changed only by transactions, so any number of servers
+// may edit it at once. A committed layout is handed to the local node, which spreads it; each shard's
+// leader then carries out its own move. Nothing here is on the commit path or needed for safety.
+//
+// Every server has a Controller, which answers operators' requests. Only that of shard 0's leader
+// polls and plans.
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/placement"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// DefaultReplaceAfter is long enough for a reboot.
+const DefaultReplaceAfter = 10 * time.Minute
+
+const (
+	systemShard = 0
+	// The controller polls and steps at activeInterval while there is work, otherwise at idleInterval.
+	activeInterval = 100 * time.Millisecond
+	idleInterval   = time.Second
+	callTimeout    = 2 * time.Second
+)
+
+// Node is the local server's protocol state. Its methods are safe for concurrent use.
+type Node interface {
+	GetLayout() *wire.Layout
+	MergeLayout(layout *wire.Layout)
+	IsLeader(shard uint32) bool
+}
+
+// Network reaches the admin interface of any server.
+type Network interface {
+	CallAdmin(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminResponse, error)
+	CloseIdle()
+}
+
+// Store keeps the layout object.
+type Store interface {
+	// Update replaces the object in one transaction by edit's result, unless that is nil. stored is nil
+	// if there is no object. edit may be called repeatedly.
+	Update(ctx context.Context, edit func(stored []byte) ([]byte, error)) error
+}
+
+// Config configures a Controller.
+type Config struct {
+	Self    *wire.ServerInfo // this server's ID and name, and the addresses and zone that it was started with
+	Node    Node
+	Network Network
+	Store   Store
+	// ReplaceAfter is how long a server may be down before its replicas are rebuilt on others.
+	ReplaceAfter time.Duration
+	Logger       *slog.Logger
+}
+
+// Controller is one server's part in changing the layout.
+type Controller struct {
+	Config
+	status atomic.Pointer[wire.RebalancingStatus]
+}
+
+// New returns a Controller that does nothing by itself until Run is called.
+func New(config Config) *Controller { return &Controller{Config: config} }
+
+// GetStatus returns the progress of rebalancing, or nil if another server is in charge of it.
+func (c *Controller) GetStatus() *wire.RebalancingStatus { return c.status.Load() }
+
+// Run keeps this server's directory entry current and, whenever the server leads shard 0, rebalances
+// the cluster. It returns when ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, idleInterval/4) {
+		if c.Node.IsLeader(systemShard) {
+			c.rebalance(ctx)
+		} else if err := c.updateOwnEntry(ctx); err != nil {
+			c.Logger.Warn("cannot update this server's address and zone in the layout", "error", err)
+			sleep(ctx, 5*idleInterval)
+		}
+		c.Network.CloseIdle()
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+// editLayout applies edit to a copy of the stored layout, commits it with the next version if it
+// differs, and publishes the result.
+func (c *Controller) editLayout(ctx context.Context, edit func(*wire.Layout) error) (*wire.Layout, error) {
+	var edited *wire.Layout
+	err := c.Store.Update(ctx, func(stored []byte) ([]byte, error) {
+		local, base := c.Node.GetLayout(), new(wire.Layout)
+		if err := base.UnmarshalVT(stored); err != nil {
+			return nil, err
+		}
+		if base.ClusterId != local.ClusterId { // no edit since the cluster was created or restored
+			base = local
+		}
+		base = base.CloneVT()
+		placement.AddForgotten(base, local.Forgotten...)
+		edited = base.CloneVT()
+		if err := edit(edited); err != nil || edited.EqualVT(base) {
+			return nil, err
+		}
+		edited.Version++
+		return edited.MarshalVT()
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.Node.MergeLayout(edited)
+	return edited, nil
+}

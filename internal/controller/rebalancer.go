@@ -1,0 +1,187 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/placement"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// planDelay is how long the servers and their health must be unchanged before a plan is made. One
+// plan for servers that join together moves less than one plan for each.
+const planDelay = time.Second
+
+// rebalancer is the state of one term as the leader of shard 0. None of it needs to survive: a
+// successor plans again from the stored layout.
+type rebalancer struct {
+	*Controller
+	monitor *monitor
+
+	inputs          string // describes the servers and their health
+	inputsChangedAt time.Time
+	target          []*wire.ReplicaSet // nil until there is a plan for inputs
+	plannedAt       time.Time
+	syncedAt        time.Time
+	lastError       string
+}
+
+// rebalance runs for as long as this server leads shard 0.
+func (c *Controller) rebalance(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	r := &rebalancer{Controller: c, monitor: &monitor{controller: c, servers: map[uint32]*observation{}}}
+	for ; ctx.Err() == nil && c.Node.IsLeader(systemShard); sleep(ctx, activeInterval) {
+		if err := r.runStep(ctx); err != nil && ctx.Err() == nil && err.Error() != r.lastError {
+			r.lastError = err.Error()
+			c.Logger.Warn("cannot change the layout; retrying", "error", err)
+		}
+	}
+	c.status.Store(nil)
+	cancel()
+	r.monitor.group.Wait()
+}
+
+// runStep observes the cluster, and commits the next moves and removals, if any.
+func (r *rebalancer) runStep(ctx context.Context) error {
+	layout := r.Node.GetLayout()
+	reports, downtimes, isComplete := r.monitor.observe(ctx, layout)
+	if !isComplete {
+		r.status.Store(&wire.RebalancingStatus{})
+		return nil
+	}
+	cluster := placement.Cluster{Health: placement.ClassifyServers(layout, downtimes, r.ReplaceAfter)}
+	isIdle := r.GetStatus().GetIsBalanced()
+	if r.noteInputs(layout, cluster); isIdle && r.target != nil && time.Since(r.syncedAt) < idleInterval {
+		return nil
+	}
+	cluster.ShardBytes = estimateShardBytes(len(layout.Shards), reports)
+	if r.target == nil && time.Since(r.inputsChangedAt) >= planDelay || isIdle && r.target != nil && time.Since(r.plannedAt) >= sizeInterval {
+		r.target, r.plannedAt = placement.PlanTarget(layout, cluster), time.Now()
+	}
+	views := collectShards(layout, reports)
+	var states []placement.ShardState
+	for _, view := range views {
+		states = append(states, view.getState())
+	}
+	r.publishStatus(layout, cluster, states, downtimes)
+
+	next := &wire.Layout{LastServerId: layout.LastServerId, Servers: slices.Clone(layout.Servers), Shards: layout.Shards}
+	changeCount := 0
+	if r.target != nil {
+		next.Shards, changeCount = placement.PlanStep(layout, r.target, cluster, states)
+	}
+	if changeCount == 0 {
+		for _, server := range layout.Servers {
+			if (server.Draining || layout.IsForgotten(server.Id)) && isReleased(layout, server.Id, views, reports) {
+				r.Logger.Info("removing a server that holds no replica", "name", server.Name)
+				placement.RemoveServer(next, server.Id)
+				changeCount++
+			}
+		}
+	}
+	if changeCount == 0 && time.Since(r.syncedAt) < idleInterval {
+		return nil
+	}
+	return r.commitStep(ctx, layout, next)
+}
+
+// commitStep stores next's servers and shards, unless the layout has changed since base. Even then, or
+// with nothing to store, it publishes the stored layout, whose editor may have crashed before it could.
+func (r *rebalancer) commitStep(ctx context.Context, base, next *wire.Layout) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	r.syncedAt = time.Now()
+	_, err := r.editLayout(ctx, func(stored *wire.Layout) error {
+		if stored.Version == base.Version {
+			stored.Servers, stored.Shards, stored.LastServerId = next.Servers, next.Shards, next.LastServerId
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.updateOwnEntry(ctx)
+}
+
+// noteInputs discards the plan if the servers or their health have changed.
+func (r *rebalancer) noteInputs(layout *wire.Layout, cluster placement.Cluster) {
+	var inputs strings.Builder
+	for _, server := range layout.Servers {
+		fmt.Fprintln(&inputs, server.Id, server.Zone, server.Draining, layout.IsForgotten(server.Id), cluster.Health[server.Id])
+	}
+	if inputs.String() != r.inputs {
+		r.inputs, r.inputsChangedAt, r.target = inputs.String(), time.Now(), nil
+	}
+}
+
+// publishStatus computes the progress towards the target, or towards layout while there is none.
+func (r *rebalancer) publishStatus(layout *wire.Layout, cluster placement.Cluster, states []placement.ShardState, downtimes map[uint32]time.Duration) {
+	status, target := &wire.RebalancingStatus{}, r.target
+	if target == nil {
+		target = layout.Shards
+	}
+	leaderlessCount, isReached := 0, r.target != nil
+	for shard, state := range states {
+		current := layout.Shards[shard]
+		isReached = isReached && slices.Equal(current.Servers, target[shard].Servers) && state.IsSettled(current)
+		if state.Leader == 0 {
+			leaderlessCount++
+			state.Voters = current.Servers
+		} else if !state.IsSettled(current) {
+			status.MovingShardCount++
+		}
+		copyCount := len(placement.Subtract(target[shard].Servers, state.Voters))
+		status.RemainingReplicaCount += uint32(copyCount)
+		status.RemainingBytes += uint64(copyCount) * cluster.ShardBytes[shard]
+		if current.Servers[0] != target[shard].Servers[0] {
+			status.RemainingHandoverCount++
+		}
+	}
+	status.IsBalanced = isReached
+	isOverdue := false
+	for _, id := range slices.Sorted(maps.Keys(downtimes)) {
+		if cluster.Health[id] == placement.Lost {
+			status.LostServers = append(status.LostServers, id)
+		} else {
+			status.DownServers = append(status.DownServers, id)
+			isOverdue = isOverdue || downtimes[id] >= r.ReplaceAfter
+		}
+	}
+	status.Obstacle = describeObstacle(layout, cluster, isOverdue, leaderlessCount)
+	r.logProgress(r.status.Swap(status), status)
+	r.monitor.isActive.Store(!status.IsBalanced)
+}
+
+func describeObstacle(layout *wire.Layout, cluster placement.Cluster, isOverdue bool, leaderlessCount int) string {
+	remainingCount := 0
+	for _, server := range layout.Servers {
+		if !server.Draining && !layout.IsForgotten(server.Id) && cluster.Health[server.Id] != placement.Lost {
+			remainingCount++
+		}
+	}
+	switch {
+	case remainingCount < placement.CountReplicas(layout):
+		return fmt.Sprintf("each shard needs %d replicas, but only %d servers remain: add a server", placement.CountReplicas(layout), remainingCount)
+	case isOverdue:
+		return "too many servers are down to replace them automatically: start them, or forget those that are lost"
+	case leaderlessCount > 0 && len(cluster.Health) > 0:
+		return fmt.Sprintf("%d shards have no leader and cannot move", leaderlessCount)
+	}
+	return ""
+}
+
+func (r *rebalancer) logProgress(previous, status *wire.RebalancingStatus) {
+	if len(placement.Subtract(status.LostServers, previous.GetLostServers())) > 0 {
+		r.Logger.Warn("replacing servers that stay down", "servers", status.LostServers, "replace_after", r.ReplaceAfter)
+	}
+	if status.RemainingReplicaCount > 0 && previous.GetRemainingReplicaCount() == 0 {
+		r.Logger.Info("rebalancing", "replica_count", status.RemainingReplicaCount, "bytes", status.RemainingBytes)
+	}
+	if status.RemainingReplicaCount == 0 && previous.GetRemainingReplicaCount() > 0 {
+		r.Logger.Info("all planned replicas are copied")
+	}
+}
