@@ -25,6 +25,7 @@ type scheduler struct {
 
 	mutex   sync.Mutex
 	wakeups []scheduledWakeup // ascending by due; at most one per direction of a connection
+	expiry  time.Duration     // of the timer, if wakeups is not empty
 	closed  bool
 }
 
@@ -53,7 +54,8 @@ func (s *scheduler) schedule(due time.Duration, channel chan struct{}) {
 		index--
 	}
 	s.wakeups = slices.Insert(s.wakeups, index, scheduledWakeup{due, channel})
-	if index == 0 && (len(s.wakeups) == 1 || s.wakeups[1].due-due > timerSlack) {
+	if len(s.wakeups) == 1 || due+timerSlack < s.expiry {
+		s.expiry = due
 		s.timer.reset(due - getMonotonicTime())
 	}
 }
@@ -67,7 +69,8 @@ func (s *scheduler) signalDue() {
 	}
 	s.wakeups = slices.Delete(s.wakeups, 0, count)
 	if len(s.wakeups) > 0 && !s.closed {
-		s.timer.reset(s.wakeups[0].due - now)
+		s.expiry = s.wakeups[0].due
+		s.timer.reset(s.expiry - now)
 	}
 }
 

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/auth"
+	"github.com/dalmoor-freight/qgraph/internal/status"
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+)
+
+const defaultAddress = "127.0.0.1:7400"
+
+// connectionFlags are the flags of every command that connects to a cluster.
+type connectionFlags struct {
+	addresses       []string
+	token           string
+	caPath          string
+	certificatePath string
+}
+
+// addConnectionFlags defines the flags on command and its subcommands.
+func addConnectionFlags(command *cobra.Command) *connectionFlags {
+	connection, flags := new(connectionFlags), pflag.NewFlagSet("connection", pflag.ContinueOnError)
+	flags.StringSliceVar(&connection.addresses, "address", []string{defaultAddress}, "`HOST:PORT` of a server; repeat it or separate by commas for several")
+	flags.StringVar(&connection.token, "token", "", "access token; prefer the environment variable QGRAPH_TOKEN")
+	flags.StringVar(&connection.caPath, "tls-ca", "", "`FILE` with the cluster's certificate authority; enables TLS")
+	flags.StringVar(&connection.certificatePath, "tls-cert", "", "`FILE` with a client certificate and its key")
+	markSettings(flags)
+	command.PersistentFlags().AddFlagSet(flags)
+	return connection
+}
+
+// loadTLS returns nil for plain TCP.
+func (c *connectionFlags) loadTLS() (*tls.Config, error) {
+	if c.caPath != "" {
+		return auth.LoadClientTLS(c.caPath, c.certificatePath)
+	}
+	if c.certificatePath != "" || c.token != "" {
+		return nil, errors.New("--tls-cert and --token need --tls-ca")
+	}
+	return nil, nil
+}
+
+// newCaller returns the credentials for admin requests.
+func (c *connectionFlags) newCaller() (status.Caller, error) {
+	config, err := c.loadTLS()
+	return status.Caller{Token: c.token, Options: transport.Options{TLS: config}}, err
+}
+
+// newClientConfig returns the configuration for qgraph.Connect.
+func (c *connectionFlags) newClientConfig() (qgraph.Config, error) {
+	config, err := c.loadTLS()
+	return qgraph.Config{Addresses: c.addresses, TLS: config, Token: c.token}, err
+}
+
+// connect returns a client, which the caller closes.
+func (c *connectionFlags) connect(ctx context.Context) (*qgraph.Client, error) {
+	config, err := c.newClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return qgraph.Connect(ctx, config)
+}

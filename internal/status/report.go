@@ -1,0 +1,171 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// ServerState is the condition of one server.
+type ServerState string
+
+// The server states.
+const (
+	ServerReady       ServerState = "ready"       // votes in all its shards, and each has a leader
+	ServerRecovering  ServerState = "recovering"  // answers, but is not ready
+	ServerUnreachable ServerState = "unreachable" // does not answer
+	ServerForgotten   ServerState = "forgotten"   // declared lost for good
+)
+
+// Report is the state of a cluster. It is the output of `qgraph status --json`.
+type Report struct {
+	ClusterID      string      `json:"cluster_id"`
+	LayoutVersion  uint64      `json:"layout_version"`
+	FaultTolerance uint32      `json:"fault_tolerance"`
+	Ready          bool        `json:"ready"` // every shard has a leader and every server is ready
+	Servers        []Server    `json:"servers"`
+	Shards         Shards      `json:"shards"`
+	Pending        Pending     `json:"pending"`
+	Rebalancing    Rebalancing `json:"rebalancing"`
+	HotKeys        []string    `json:"hot_keys"`
+}
+
+// Server is one server's row of a Report.
+type Server struct {
+	ID           string            `json:"id"` // the name, which commands take
+	Number       uint32            `json:"number"`
+	Address      string            `json:"address"`
+	HTTPAddress  string            `json:"http_address"`
+	Zone         string            `json:"zone"`
+	State        ServerState       `json:"state"`
+	Error        string            `json:"error,omitempty"`
+	Draining     bool              `json:"draining"`
+	Degraded     bool              `json:"degraded"` // slow or stopping: takes no leadership
+	ReplicaCount int               `json:"replica_count"`
+	LeaderCount  int               `json:"leader_count"`
+	Suspects     []string          `json:"suspects,omitempty"` // servers that this one cannot reach
+	Counters     map[string]uint64 `json:"counters,omitempty"`
+	Gauges       map[string]uint64 `json:"gauges,omitempty"`
+}
+
+// Pending summarizes the attempts that have been undecided for over a second.
+type Pending struct {
+	// AttemptCount is the sum over the servers, so an attempt counts once per participant that reports it.
+	AttemptCount      uint64           `json:"attempt_count"`
+	LockedObjectCount uint64           `json:"locked_object_count"`
+	Attempts          []PendingAttempt `json:"attempts"` // a sample, oldest first
+}
+
+// PendingAttempt is an attempt whose outcome is unknown.
+type PendingAttempt struct {
+	ID           string   `json:"id"`
+	AgeMs        uint64   `json:"age_ms"`
+	Participants []uint32 `json:"participants"`
+	BlockedBy    []uint32 `json:"blocked_by"` // the participants that have no leader
+}
+
+const maxPendingSample = 100
+
+// Aggregate builds a Report from the answers of layout's servers, keyed by server ID.
+func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
+	report := &Report{
+		ClusterID:      fmt.Sprintf("%016x", layout.ClusterId),
+		LayoutVersion:  layout.Version,
+		FaultTolerance: layout.FaultTolerance,
+		HotKeys:        []string{},
+	}
+	for _, info := range layout.Servers {
+		report.Servers = append(report.Servers, describeServer(layout, info, answers[info.Id]))
+		report.HotKeys = append(report.HotKeys, answers[info.Id].Status.GetHotKeys()...)
+	}
+	slices.Sort(report.HotKeys)
+	report.HotKeys = slices.Compact(report.HotKeys)
+	views := buildShardViews(layout, answers)
+	report.Shards, report.Rebalancing = summarizeShards(layout, answers, views)
+	report.Pending = summarizePending(answers, views)
+	report.Ready = report.CheckReady() == nil
+	return report
+}
+
+// CheckReady returns nil if every shard has a leader and every server that is not forgotten is
+// ready, and otherwise an error that says what is missing.
+func (r *Report) CheckReady() error {
+	var missing []string
+	for _, server := range r.Servers {
+		if server.State != ServerReady && server.State != ServerForgotten {
+			missing = append(missing, fmt.Sprintf("%s is %s", server.ID, server.State))
+		}
+	}
+	if r.Shards.Unavailable > 0 {
+		missing = append(missing, fmt.Sprintf("%d of %d shards have no leader", r.Shards.Unavailable, r.Shards.Total))
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("the cluster is not ready: %s", strings.Join(missing, ", "))
+	}
+	return nil
+}
+
+func describeServer(layout *wire.Layout, info *wire.ServerInfo, answer Answer) Server {
+	status := answer.Status
+	server := Server{
+		ID: info.Name, Number: info.Id, Address: info.Address, HTTPAddress: info.HttpAddress, Zone: info.Zone,
+		Draining: info.Draining, Degraded: status.GetDegraded(), ReplicaCount: len(status.GetReplicas()),
+		Suspects: getServerNames(layout, status.GetSuspectedServers()),
+		Counters: status.GetCounters(), Gauges: status.GetGauges(),
+	}
+	switch {
+	case layout.IsForgotten(info.Id):
+		server.State = ServerForgotten
+	case status == nil:
+		server.State = ServerUnreachable
+	case status.Ready:
+		server.State = ServerReady
+	default:
+		server.State = ServerRecovering
+	}
+	if answer.Err != nil {
+		server.Error = answer.Err.Error()
+	}
+	for _, replica := range status.GetReplicas() {
+		if replica.IsLeader {
+			server.LeaderCount++
+		}
+	}
+	return server
+}
+
+func getServerNames(layout *wire.Layout, ids []uint32) []string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = cmp.Or(layout.FindServer(id).GetName(), fmt.Sprintf("#%d", id))
+	}
+	return names
+}
+
+func summarizePending(answers map[uint32]Answer, views []shardView) Pending {
+	pending := Pending{Attempts: []PendingAttempt{}}
+	oldest := map[wire.AttemptID]*wire.PendingAttempt{}
+	for _, answer := range answers {
+		pending.AttemptCount += answer.Status.GetPendingAttemptCount()
+		pending.LockedObjectCount += answer.Status.GetPendingLockedObjectCount()
+		for _, attempt := range answer.Status.GetPendingAttempts() {
+			if id := (wire.AttemptID{Time: attempt.AttemptTime, Nonce: attempt.AttemptNonce}); attempt.AgeMs >= oldest[id].GetAgeMs() {
+				oldest[id] = attempt
+			}
+		}
+	}
+	for id, attempt := range oldest {
+		blockedBy := slices.DeleteFunc(append([]uint32{}, attempt.Participants...), func(shard uint32) bool {
+			return int(shard) >= len(views) || views[shard].hasLeader()
+		})
+		pending.Attempts = append(pending.Attempts, PendingAttempt{id.String(), attempt.AgeMs, attempt.Participants, blockedBy})
+	}
+	slices.SortFunc(pending.Attempts, func(a, b PendingAttempt) int {
+		return cmp.Or(cmp.Compare(b.AgeMs, a.AgeMs), cmp.Compare(a.ID, b.ID))
+	})
+	pending.Attempts = pending.Attempts[:min(len(pending.Attempts), maxPendingSample)]
+	return pending
+}

@@ -1,0 +1,93 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// maxListedItems limits each list of the text form; the JSON form is complete.
+const maxListedItems = 10
+
+// FormatText returns the report for a terminal.
+func (r *Report) FormatText() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "cluster %s: %d servers, fault tolerance %d, layout version %d\n\n", r.ClusterID, len(r.Servers), r.FaultTolerance, r.LayoutVersion)
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	_, _ = fmt.Fprintln(table, "ID\tADDRESS\tZONE\tREPLICAS\tLEADERS\tSTATE")
+	for _, server := range r.Servers {
+		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", server.ID, server.Address, cmp.Or(server.Zone, "-"), server.ReplicaCount, server.LeaderCount, server.formatState())
+	}
+	_ = table.Flush() // a strings.Builder does not fail
+
+	fmt.Fprintf(&text, "\nshards: %d healthy, %d degraded, %d unavailable\n", r.Shards.Healthy, r.Shards.Degraded, r.Shards.Unavailable)
+	writeLines(&text, r.Shards.Problems, func(problem Problem) string {
+		line := fmt.Sprintf("%d %s (%s)", len(problem.Shards), problem.State, formatList(problem.Shards))
+		if len(problem.WaitingFor) > 0 {
+			line += ", waiting for " + strings.Join(problem.WaitingFor, ", ")
+		}
+		return line + "\n    " + problem.Remedy
+	})
+	fmt.Fprintf(&text, "pending attempts: %d, locking %d objects\n", r.Pending.AttemptCount, r.Pending.LockedObjectCount)
+	writeLines(&text, r.Pending.Attempts, func(attempt PendingAttempt) string {
+		line := fmt.Sprintf("%s for %s on shards %s", attempt.ID, time.Duration(attempt.AgeMs)*time.Millisecond, formatList(attempt.Participants))
+		if len(attempt.BlockedBy) > 0 {
+			line += "; it ends when these shards return: " + formatList(attempt.BlockedBy)
+		}
+		return line
+	})
+	fmt.Fprintf(&text, "rebalancing: %s\n", r.Rebalancing.formatProgress())
+	if len(r.HotKeys) > 0 {
+		fmt.Fprintf(&text, "hot keys: %d\n", len(r.HotKeys))
+		writeLines(&text, r.HotKeys, func(key string) string { return fmt.Sprintf("%q", key) })
+	}
+	return text.String()
+}
+
+func (s Server) formatState() string {
+	state := string(s.State)
+	if s.Draining {
+		state += ", draining"
+	}
+	if s.Degraded {
+		state += ", degraded"
+	}
+	if s.Error != "" {
+		state += " (" + s.Error + ")"
+	}
+	return state
+}
+
+func writeLines[Item any](text *strings.Builder, items []Item, format func(Item) string) {
+	for _, item := range items[:min(len(items), maxListedItems)] {
+		fmt.Fprintf(text, "  %s\n", format(item))
+	}
+	if len(items) > maxListedItems {
+		fmt.Fprintf(text, "  and %d more; see --json\n", len(items)-maxListedItems)
+	}
+}
+
+func formatList(shards []uint32) string {
+	list := strings.Trim(fmt.Sprint(shards[:min(len(shards), maxListedItems)]), "[]")
+	if len(shards) > maxListedItems {
+		list += " ..."
+	}
+	return list
+}
+
+func (r Rebalancing) formatProgress() string {
+	if r == (Rebalancing{}) {
+		return "idle"
+	}
+	progress := fmt.Sprintf("%d replicas (%s) and %d leaders left to move; %d shards moving, %d replicas catching up (%s sent)",
+		r.RemainingReplicaCount, humanize.IBytes(r.RemainingBytes), r.RemainingHandoverCount,
+		r.MovingShardCount, r.LearnerCount, humanize.IBytes(r.TransferredBytes))
+	if r.Obstacle != "" {
+		progress += "\n  blocked: " + r.Obstacle
+	}
+	return progress
+}
