@@ -40,20 +40,29 @@ func (a *assignment) orderSets(current []*wire.ReplicaSet) []*wire.ReplicaSet {
 func (a *assignment) chooseLeaders(current []*wire.ReplicaSet) []int {
 	leaders := make([]int, len(a.sets))
 	ledShards := make([][]int, len(a.servers))
-	var leaderless []int
+	isLeaderless := make([]bool, len(a.sets))
 	for shard, members := range a.sets {
 		index := slices.IndexFunc(members, func(member int) bool {
 			return current != nil && a.servers[member].id == current[shard].Servers[0]
 		})
 		if index < 0 {
-			leaderless = append(leaderless, shard)
+			isLeaderless[shard] = true
 			continue
 		}
 		ledShards[members[index]] = append(ledShards[members[index]], shard)
 	}
-	for _, shard := range leaderless {
-		leader := slices.MinFunc(a.sets[shard], func(x, y int) int { return cmp.Compare(len(ledShards[x]), len(ledShards[y])) })
-		ledShards[leader] = append(ledShards[leader], shard)
+	// The members of a group take turns, so that a server leads some shards in each of its groups.
+	for _, group := range a.groupShards() {
+		turns := map[int]int{}
+		for _, shard := range group.shards {
+			if isLeaderless[shard] {
+				leader := slices.MinFunc(group.members, func(x, y int) int {
+					return cmp.Or(turns[x]-turns[y], len(ledShards[x])-len(ledShards[y]))
+				})
+				ledShards[leader] = append(ledShards[leader], shard)
+				turns[leader]++
+			}
+		}
 	}
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
