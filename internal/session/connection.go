@@ -198,8 +198,10 @@ func (c *connection) receiveBatches() {
 			}
 		}
 		c.home.Cache.Invalidate(batch)
+		c.session.Engine.DeliverWatchFrames(batch)
 	}
 	c.session.removeConnection(c)
+	c.session.Engine.WakeWatchers()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, waiting := range c.pending {

@@ -184,10 +184,15 @@ func (s *stripe) clearLocked(known *slot) {
 
 func (s *stripe) wakeLocked(hash uint64) {
 	for _, wake := range s.waiters[hash] {
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
+		signalWake(wake)
+	}
+}
+
+// signalWake makes a channel of capacity 1 readable.
+func signalWake(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
 	}
 }
 

@@ -51,6 +51,7 @@ type Stats struct {
 type Engine struct {
 	runtime Runtime
 	budget  retryBudget
+	watches watchTable
 }
 
 // NewEngine returns an Engine that uses runtime.

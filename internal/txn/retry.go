@@ -89,7 +89,7 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
 			return nil, err
 		}
 		// A message that was handed over is immutable, and the next call sets another ID.
-		request = &wire.Request{Read: request.Read, Validate: request.Validate, Scan: request.Scan, Traverse: request.Traverse}
+		request = &wire.Request{Read: request.Read, Validate: request.Validate, Scan: request.Scan, Traverse: request.Traverse, Watch: request.Watch}
 	}
 }
 

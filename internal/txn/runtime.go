@@ -1,8 +1,8 @@
 // Package txn runs transaction functions optimistically against a cache, and commits, retries and
 // resolves them.
 //
-// The package starts no goroutine, reads no clock and iterates over no map. It blocks only inside
-// a Runtime, so the deterministic simulator runs the same code as the production client.
+// The package starts no goroutine, reads no clock and does not depend on the order of a map. It
+// blocks only inside a Runtime, so the deterministic simulator runs the production code.
 package txn
 
 import (
@@ -18,7 +18,7 @@ type Home struct {
 	ShardCount uint32
 	// Cache is new for each connection, because subscriptions end with the connection. The
 	// connection's reader passes each response to Cache.ApplyResponse, and then the invalidations
-	// of the same batch to Cache.Invalidate.
+	// of the same batch to Cache.Invalidate, and the batch to Engine.DeliverWatchFrames.
 	Cache *Cache
 }
 

@@ -69,15 +69,21 @@ func (t *Tx) Scan(prefix string, options ScanOptions) ([]Object, error) {
 	return objects[:min(len(objects), limit)], nil
 }
 
+func (t *Tx) callScan(request *wire.ScanRequest) (*wire.Response, error) {
+	response, err := t.call(&wire.Request{Scan: request})
+	if err == nil && response.Range.GetEnd() <= request.Start {
+		return nil, errors.New("qgraph: the server answered a scan with an empty range")
+	}
+	return response, err
+}
+
 // scanPage returns the objects from request.Start up to end, merged with the run's own writes.
 func (t *Tx) scanPage(request *wire.ScanRequest) (objects []Object, end string, err error) {
-	response, err := t.call(&wire.Request{Scan: request})
+	response, err := t.callScan(request)
 	if err != nil {
 		return nil, "", err
 	}
-	if end = response.Range.GetEnd(); end <= request.Start {
-		return nil, "", errors.New("qgraph: the server answered a scan with an empty range")
-	}
+	end = response.Range.End
 	t.ranges = append(t.ranges, shardRange{request.Shard, response.Range})
 	t.readCount += len(response.Items)
 	indexes, err := t.recordScannedItems(response.Items)

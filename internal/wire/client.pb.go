@@ -366,9 +366,10 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// Cached bodies with these key hashes are stale unless their version is at least the parallel
 	// element of invalidated_versions. Apply them after the responses.
-	InvalidatedHashes   []uint64 `protobuf:"fixed64,2,rep,packed,name=invalidated_hashes,json=invalidatedHashes,proto3" json:"invalidated_hashes,omitempty"`
-	InvalidatedVersions []uint64 `protobuf:"varint,3,rep,packed,name=invalidated_versions,json=invalidatedVersions,proto3" json:"invalidated_versions,omitempty"`
-	Time                uint64   `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	InvalidatedHashes   []uint64      `protobuf:"fixed64,2,rep,packed,name=invalidated_hashes,json=invalidatedHashes,proto3" json:"invalidated_hashes,omitempty"`
+	InvalidatedVersions []uint64      `protobuf:"varint,3,rep,packed,name=invalidated_versions,json=invalidatedVersions,proto3" json:"invalidated_versions,omitempty"`
+	Time                uint64        `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	WatchFrames         []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -431,6 +432,13 @@ func (x *ResponseBatch) GetTime() uint64 {
 	return 0
 }
 
+func (x *ResponseBatch) GetWatchFrames() []*WatchFrame {
+	if x != nil {
+		return x.WatchFrames
+	}
+	return nil
+}
+
 // Request has an id and one other field.
 type Request struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -442,6 +450,7 @@ type Request struct {
 	Scan          *ScanRequest           `protobuf:"bytes,6,opt,name=scan,proto3" json:"scan,omitempty"`
 	Traverse      *TraverseRequest       `protobuf:"bytes,7,opt,name=traverse,proto3" json:"traverse,omitempty"`
 	Admin         *AdminRequest          `protobuf:"bytes,8,opt,name=admin,proto3" json:"admin,omitempty"`
+	Watch         *WatchRequest          `protobuf:"bytes,15,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +537,13 @@ func (x *Request) GetTraverse() *TraverseRequest {
 func (x *Request) GetAdmin() *AdminRequest {
 	if x != nil {
 		return x.Admin
+	}
+	return nil
+}
+
+func (x *Request) GetWatch() *WatchRequest {
+	if x != nil {
+		return x.Watch
 	}
 	return nil
 }
@@ -1048,6 +1064,7 @@ type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   uint64                 `protobuf:"fixed64,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Keys          []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Watch         uint64                 `protobuf:"fixed64,15,opt,name=watch,proto3" json:"watch,omitempty"` // instead: the id of a watch to close
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,11 +1113,18 @@ func (x *Release) GetKeys() []string {
 	return nil
 }
 
+func (x *Release) GetWatch() uint64 {
+	if x != nil {
+		return x.Watch
+	}
+	return 0
+}
+
 var File_qgraph_wire_v1_client_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\n" +
-	"\x1bqgraph/wire/v1/client.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/admin.proto\"w\n" +
+	"\x1bqgraph/wire/v1/client.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/admin.proto\x1a\x1aqgraph/wire/v1/watch.proto\"w\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12-\n" +
@@ -1125,12 +1149,13 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x17.qgraph.wire.v1.RequestR\brequests\x12G\n" +
 	"\x10acknowledgements\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.AcknowledgeR\x10acknowledgements\x123\n" +
 	"\breleases\x18\x03 \x03(\v2\x17.qgraph.wire.v1.ReleaseR\breleases\x12\x12\n" +
-	"\x04ping\x18\x04 \x01(\bR\x04ping\"\xbd\x01\n" +
+	"\x04ping\x18\x04 \x01(\bR\x04ping\"\xfc\x01\n" +
 	"\rResponseBatch\x126\n" +
 	"\tresponses\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ResponseR\tresponses\x12-\n" +
 	"\x12invalidated_hashes\x18\x02 \x03(\x06R\x11invalidatedHashes\x121\n" +
 	"\x14invalidated_versions\x18\x03 \x03(\x04R\x13invalidatedVersions\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x04R\x04time\"\x93\x03\n" +
+	"\x04time\x18\x04 \x01(\x04R\x04time\x12=\n" +
+	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\"\xc7\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x04read\x18\x02 \x01(\v2\x1b.qgraph.wire.v1.ReadRequestR\x04read\x12.\n" +
@@ -1139,7 +1164,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\aresolve\x18\x05 \x01(\v2\x1e.qgraph.wire.v1.ResolveRequestR\aresolve\x12/\n" +
 	"\x04scan\x18\x06 \x01(\v2\x1b.qgraph.wire.v1.ScanRequestR\x04scan\x12;\n" +
 	"\btraverse\x18\a \x01(\v2\x1f.qgraph.wire.v1.TraverseRequestR\btraverse\x122\n" +
-	"\x05admin\x18\b \x01(\v2\x1c.qgraph.wire.v1.AdminRequestR\x05admin\"\xd4\x02\n" +
+	"\x05admin\x18\b \x01(\v2\x1c.qgraph.wire.v1.AdminRequestR\x05admin\x122\n" +
+	"\x05watch\x18\x0f \x01(\v2\x1c.qgraph.wire.v1.WatchRequestR\x05watch\"\xd4\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12*\n" +
@@ -1177,10 +1203,11 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\vAcknowledge\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"?\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"U\n" +
 	"\aRelease\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys*J\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x14\n" +
+	"\x05watch\x18\x0f \x01(\x06R\x05watch*J\n" +
 	"\bReadMode\x12\x13\n" +
 	"\x0fREAD_MODE_PLAIN\x10\x00\x12\x15\n" +
 	"\x11READ_MODE_RESERVE\x10\x01\x12\x12\n" +
@@ -1217,12 +1244,14 @@ var file_qgraph_wire_v1_client_proto_goTypes = []any{
 	(*Acknowledge)(nil),     // 13: qgraph.wire.v1.Acknowledge
 	(*Release)(nil),         // 14: qgraph.wire.v1.Release
 	(*Failure)(nil),         // 15: qgraph.wire.v1.Failure
-	(*Commit)(nil),          // 16: qgraph.wire.v1.Commit
-	(*AdminRequest)(nil),    // 17: qgraph.wire.v1.AdminRequest
-	(*Item)(nil),            // 18: qgraph.wire.v1.Item
-	(*RangeRead)(nil),       // 19: qgraph.wire.v1.RangeRead
-	(*AdminResponse)(nil),   // 20: qgraph.wire.v1.AdminResponse
-	(*Part)(nil),            // 21: qgraph.wire.v1.Part
+	(*WatchFrame)(nil),      // 16: qgraph.wire.v1.WatchFrame
+	(*Commit)(nil),          // 17: qgraph.wire.v1.Commit
+	(*AdminRequest)(nil),    // 18: qgraph.wire.v1.AdminRequest
+	(*WatchRequest)(nil),    // 19: qgraph.wire.v1.WatchRequest
+	(*Item)(nil),            // 20: qgraph.wire.v1.Item
+	(*RangeRead)(nil),       // 21: qgraph.wire.v1.RangeRead
+	(*AdminResponse)(nil),   // 22: qgraph.wire.v1.AdminResponse
+	(*Part)(nil),            // 23: qgraph.wire.v1.Part
 }
 var file_qgraph_wire_v1_client_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.Hello.peer:type_name -> qgraph.wire.v1.PeerHello
@@ -1231,24 +1260,26 @@ var file_qgraph_wire_v1_client_proto_depIdxs = []int32{
 	13, // 3: qgraph.wire.v1.RequestBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
 	14, // 4: qgraph.wire.v1.RequestBatch.releases:type_name -> qgraph.wire.v1.Release
 	7,  // 5: qgraph.wire.v1.ResponseBatch.responses:type_name -> qgraph.wire.v1.Response
-	8,  // 6: qgraph.wire.v1.Request.read:type_name -> qgraph.wire.v1.ReadRequest
-	16, // 7: qgraph.wire.v1.Request.commit:type_name -> qgraph.wire.v1.Commit
-	9,  // 8: qgraph.wire.v1.Request.validate:type_name -> qgraph.wire.v1.ValidateRequest
-	10, // 9: qgraph.wire.v1.Request.resolve:type_name -> qgraph.wire.v1.ResolveRequest
-	11, // 10: qgraph.wire.v1.Request.scan:type_name -> qgraph.wire.v1.ScanRequest
-	12, // 11: qgraph.wire.v1.Request.traverse:type_name -> qgraph.wire.v1.TraverseRequest
-	17, // 12: qgraph.wire.v1.Request.admin:type_name -> qgraph.wire.v1.AdminRequest
-	15, // 13: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
-	18, // 14: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
-	19, // 15: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
-	20, // 16: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
-	0,  // 17: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
-	21, // 18: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 6: qgraph.wire.v1.ResponseBatch.watch_frames:type_name -> qgraph.wire.v1.WatchFrame
+	8,  // 7: qgraph.wire.v1.Request.read:type_name -> qgraph.wire.v1.ReadRequest
+	17, // 8: qgraph.wire.v1.Request.commit:type_name -> qgraph.wire.v1.Commit
+	9,  // 9: qgraph.wire.v1.Request.validate:type_name -> qgraph.wire.v1.ValidateRequest
+	10, // 10: qgraph.wire.v1.Request.resolve:type_name -> qgraph.wire.v1.ResolveRequest
+	11, // 11: qgraph.wire.v1.Request.scan:type_name -> qgraph.wire.v1.ScanRequest
+	12, // 12: qgraph.wire.v1.Request.traverse:type_name -> qgraph.wire.v1.TraverseRequest
+	18, // 13: qgraph.wire.v1.Request.admin:type_name -> qgraph.wire.v1.AdminRequest
+	19, // 14: qgraph.wire.v1.Request.watch:type_name -> qgraph.wire.v1.WatchRequest
+	15, // 15: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
+	20, // 16: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
+	21, // 17: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
+	22, // 18: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
+	0,  // 19: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
+	23, // 20: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_client_proto_init() }
@@ -1258,6 +1289,7 @@ func file_qgraph_wire_v1_client_proto_init() {
 	}
 	file_qgraph_wire_v1_transaction_proto_init()
 	file_qgraph_wire_v1_admin_proto_init()
+	file_qgraph_wire_v1_watch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

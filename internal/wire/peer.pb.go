@@ -202,41 +202,43 @@ func (AttemptState) EnumDescriptor() ([]byte, []int) {
 type PeerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The link header; see package link.
-	Incarnation         uint64             `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	TargetIncarnation   uint64             `protobuf:"fixed64,2,opt,name=target_incarnation,json=targetIncarnation,proto3" json:"target_incarnation,omitempty"`
-	Sequence            uint64             `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Round               uint64             `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	EchoedRound         uint64             `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
-	Ping                bool               `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
-	Resync              bool               `protobuf:"varint,7,opt,name=resync,proto3" json:"resync,omitempty"`
-	Unreachable         bool               `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Degraded            bool               `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
-	Time                uint64             `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
-	Accepts             []*Accept          `protobuf:"bytes,11,rep,name=accepts,proto3" json:"accepts,omitempty"`
-	Accepteds           []*Accepted        `protobuf:"bytes,12,rep,name=accepteds,proto3" json:"accepteds,omitempty"`
-	Prepares            []*Prepare         `protobuf:"bytes,13,rep,name=prepares,proto3" json:"prepares,omitempty"`
-	VoteReplies         []*VoteReply       `protobuf:"bytes,14,rep,name=vote_replies,json=voteReplies,proto3" json:"vote_replies,omitempty"`
-	Inquiries           []*Inquiry         `protobuf:"bytes,15,rep,name=inquiries,proto3" json:"inquiries,omitempty"`
-	Answers             []*Answer          `protobuf:"bytes,16,rep,name=answers,proto3" json:"answers,omitempty"`
-	ShardRequests       []*ShardRequest    `protobuf:"bytes,17,rep,name=shard_requests,json=shardRequests,proto3" json:"shard_requests,omitempty"`
-	ShardResponses      []*ShardResponse   `protobuf:"bytes,18,rep,name=shard_responses,json=shardResponses,proto3" json:"shard_responses,omitempty"`
-	InvalidatedHashes   []uint64           `protobuf:"fixed64,19,rep,packed,name=invalidated_hashes,json=invalidatedHashes,proto3" json:"invalidated_hashes,omitempty"`
-	InvalidatedVersions []uint64           `protobuf:"varint,20,rep,packed,name=invalidated_versions,json=invalidatedVersions,proto3" json:"invalidated_versions,omitempty"`
-	Acknowledgements    []*Acknowledge     `protobuf:"bytes,21,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	Elections           []*Election        `protobuf:"bytes,22,rep,name=elections,proto3" json:"elections,omitempty"`
-	ForwardedCommits    []*ForwardedCommit `protobuf:"bytes,23,rep,name=forwarded_commits,json=forwardedCommits,proto3" json:"forwarded_commits,omitempty"`
-	ForwardedResponses  []*Response        `protobuf:"bytes,24,rep,name=forwarded_responses,json=forwardedResponses,proto3" json:"forwarded_responses,omitempty"`
-	ContendedRuns       []uint64           `protobuf:"fixed64,25,rep,packed,name=contended_runs,json=contendedRuns,proto3" json:"contended_runs,omitempty"` // runs whose locks other transactions wait for
-	Releases            []*ShardRelease    `protobuf:"bytes,26,rep,name=releases,proto3" json:"releases,omitempty"`
-	Routes              []*Route           `protobuf:"bytes,27,rep,name=routes,proto3" json:"routes,omitempty"`
-	RouteQueries        []uint32           `protobuf:"varint,28,rep,packed,name=route_queries,json=routeQueries,proto3" json:"route_queries,omitempty"`
-	WatermarkQueries    []uint32           `protobuf:"varint,29,rep,packed,name=watermark_queries,json=watermarkQueries,proto3" json:"watermark_queries,omitempty"`
-	WatermarkShards     []uint32           `protobuf:"varint,30,rep,packed,name=watermark_shards,json=watermarkShards,proto3" json:"watermark_shards,omitempty"`
-	Watermarks          []uint64           `protobuf:"varint,31,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"` // parallel to watermark_shards
-	CheckpointChunks    []*CheckpointChunk `protobuf:"bytes,32,rep,name=checkpoint_chunks,json=checkpointChunks,proto3" json:"checkpoint_chunks,omitempty"`
-	CheckpointReplies   []*CheckpointReply `protobuf:"bytes,33,rep,name=checkpoint_replies,json=checkpointReplies,proto3" json:"checkpoint_replies,omitempty"`
-	LayoutDigest        uint64             `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"` // sent with pings and after a change
-	Layout              *Layout            `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
+	Incarnation         uint64               `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	TargetIncarnation   uint64               `protobuf:"fixed64,2,opt,name=target_incarnation,json=targetIncarnation,proto3" json:"target_incarnation,omitempty"`
+	Sequence            uint64               `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Round               uint64               `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	EchoedRound         uint64               `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
+	Ping                bool                 `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
+	Resync              bool                 `protobuf:"varint,7,opt,name=resync,proto3" json:"resync,omitempty"`
+	Unreachable         bool                 `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Degraded            bool                 `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	Time                uint64               `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
+	Accepts             []*Accept            `protobuf:"bytes,11,rep,name=accepts,proto3" json:"accepts,omitempty"`
+	Accepteds           []*Accepted          `protobuf:"bytes,12,rep,name=accepteds,proto3" json:"accepteds,omitempty"`
+	Prepares            []*Prepare           `protobuf:"bytes,13,rep,name=prepares,proto3" json:"prepares,omitempty"`
+	VoteReplies         []*VoteReply         `protobuf:"bytes,14,rep,name=vote_replies,json=voteReplies,proto3" json:"vote_replies,omitempty"`
+	Inquiries           []*Inquiry           `protobuf:"bytes,15,rep,name=inquiries,proto3" json:"inquiries,omitempty"`
+	Answers             []*Answer            `protobuf:"bytes,16,rep,name=answers,proto3" json:"answers,omitempty"`
+	ShardRequests       []*ShardRequest      `protobuf:"bytes,17,rep,name=shard_requests,json=shardRequests,proto3" json:"shard_requests,omitempty"`
+	ShardResponses      []*ShardResponse     `protobuf:"bytes,18,rep,name=shard_responses,json=shardResponses,proto3" json:"shard_responses,omitempty"`
+	InvalidatedHashes   []uint64             `protobuf:"fixed64,19,rep,packed,name=invalidated_hashes,json=invalidatedHashes,proto3" json:"invalidated_hashes,omitempty"`
+	InvalidatedVersions []uint64             `protobuf:"varint,20,rep,packed,name=invalidated_versions,json=invalidatedVersions,proto3" json:"invalidated_versions,omitempty"`
+	Acknowledgements    []*Acknowledge       `protobuf:"bytes,21,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	Elections           []*Election          `protobuf:"bytes,22,rep,name=elections,proto3" json:"elections,omitempty"`
+	ForwardedCommits    []*ForwardedCommit   `protobuf:"bytes,23,rep,name=forwarded_commits,json=forwardedCommits,proto3" json:"forwarded_commits,omitempty"`
+	ForwardedResponses  []*Response          `protobuf:"bytes,24,rep,name=forwarded_responses,json=forwardedResponses,proto3" json:"forwarded_responses,omitempty"`
+	ContendedRuns       []uint64             `protobuf:"fixed64,25,rep,packed,name=contended_runs,json=contendedRuns,proto3" json:"contended_runs,omitempty"` // runs whose locks other transactions wait for
+	Releases            []*ShardRelease      `protobuf:"bytes,26,rep,name=releases,proto3" json:"releases,omitempty"`
+	Routes              []*Route             `protobuf:"bytes,27,rep,name=routes,proto3" json:"routes,omitempty"`
+	RouteQueries        []uint32             `protobuf:"varint,28,rep,packed,name=route_queries,json=routeQueries,proto3" json:"route_queries,omitempty"`
+	WatchSubscriptions  []*WatchSubscription `protobuf:"bytes,50,rep,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
+	WatchPushes         []*WatchPush         `protobuf:"bytes,51,rep,name=watch_pushes,json=watchPushes,proto3" json:"watch_pushes,omitempty"`
+	WatermarkQueries    []uint32             `protobuf:"varint,29,rep,packed,name=watermark_queries,json=watermarkQueries,proto3" json:"watermark_queries,omitempty"`
+	WatermarkShards     []uint32             `protobuf:"varint,30,rep,packed,name=watermark_shards,json=watermarkShards,proto3" json:"watermark_shards,omitempty"`
+	Watermarks          []uint64             `protobuf:"varint,31,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"` // parallel to watermark_shards
+	CheckpointChunks    []*CheckpointChunk   `protobuf:"bytes,32,rep,name=checkpoint_chunks,json=checkpointChunks,proto3" json:"checkpoint_chunks,omitempty"`
+	CheckpointReplies   []*CheckpointReply   `protobuf:"bytes,33,rep,name=checkpoint_replies,json=checkpointReplies,proto3" json:"checkpoint_replies,omitempty"`
+	LayoutDigest        uint64               `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"` // sent with pings and after a change
+	Layout              *Layout              `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -463,6 +465,20 @@ func (x *PeerBatch) GetRoutes() []*Route {
 func (x *PeerBatch) GetRouteQueries() []uint32 {
 	if x != nil {
 		return x.RouteQueries
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetWatchSubscriptions() []*WatchSubscription {
+	if x != nil {
+		return x.WatchSubscriptions
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetWatchPushes() []*WatchPush {
+	if x != nil {
+		return x.WatchPushes
 	}
 	return nil
 }
@@ -1029,6 +1045,7 @@ type VoteReply struct {
 	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Clock         []byte                 `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"` // inherited from the versions that the part read or overwrote
 	Watermark     uint64                 `protobuf:"varint,5,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Time          uint64                 `protobuf:"varint,15,opt,name=time,proto3" json:"time,omitempty"`          // when the reply was made; the highest of an attempt is its commit time
 	Committed     bool                   `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"` // the only participant committed with its vote
 	Failure       *Failure               `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1100,6 +1117,13 @@ func (x *VoteReply) GetWatermark() uint64 {
 	return 0
 }
 
+func (x *VoteReply) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 func (x *VoteReply) GetCommitted() bool {
 	if x != nil {
 		return x.Committed
@@ -1123,8 +1147,9 @@ type Inquiry struct {
 	AttemptTime   uint64                 `protobuf:"varint,4,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
 	AttemptNonce  uint64                 `protobuf:"fixed64,5,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
 	Run           uint64                 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`
-	OwnClock      []byte                 `protobuf:"bytes,7,opt,name=own_clock,json=ownClock,proto3" json:"own_clock,omitempty"` // for commit: the index of every vote
-	Clock         []byte                 `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`                       // for commit: the clock to store with the writes
+	OwnClock      []byte                 `protobuf:"bytes,7,opt,name=own_clock,json=ownClock,proto3" json:"own_clock,omitempty"`         // for commit: the index of every vote
+	CommitTime    uint64                 `protobuf:"varint,15,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // for commit: orders the changes that watches see; 0 from recovery
+	Clock         []byte                 `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`                               // for commit: the clock to store with the writes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1231,13 @@ func (x *Inquiry) GetOwnClock() []byte {
 		return x.OwnClock
 	}
 	return nil
+}
+
+func (x *Inquiry) GetCommitTime() uint64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
 }
 
 func (x *Inquiry) GetClock() []byte {
@@ -1740,7 +1772,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\"\x9e\r\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xb0\x0e\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -1770,7 +1802,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x0econtended_runs\x18\x19 \x03(\x06R\rcontendedRuns\x128\n" +
 	"\breleases\x18\x1a \x03(\v2\x1c.qgraph.wire.v1.ShardReleaseR\breleases\x12-\n" +
 	"\x06routes\x18\x1b \x03(\v2\x15.qgraph.wire.v1.RouteR\x06routes\x12#\n" +
-	"\rroute_queries\x18\x1c \x03(\rR\frouteQueries\x12+\n" +
+	"\rroute_queries\x18\x1c \x03(\rR\frouteQueries\x12R\n" +
+	"\x13watch_subscriptions\x182 \x03(\v2!.qgraph.wire.v1.WatchSubscriptionR\x12watchSubscriptions\x12<\n" +
+	"\fwatch_pushes\x183 \x03(\v2\x19.qgraph.wire.v1.WatchPushR\vwatchPushes\x12+\n" +
 	"\x11watermark_queries\x18\x1d \x03(\rR\x10watermarkQueries\x12)\n" +
 	"\x10watermark_shards\x18\x1e \x03(\rR\x0fwatermarkShards\x12\x1e\n" +
 	"\n" +
@@ -1829,15 +1863,16 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x04part\x18\a \x01(\v2\x14.qgraph.wire.v1.PartR\x04part\x12\x1f\n" +
 	"\vhome_server\x18\b \x01(\rR\n" +
 	"homeServer\x12!\n" +
-	"\fallowance_ms\x18\t \x01(\rR\vallowanceMs\"\xce\x01\n" +
+	"\fallowance_ms\x18\t \x01(\rR\vallowanceMs\"\xe2\x01\n" +
 	"\tVoteReply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\fR\x05clock\x12\x1c\n" +
-	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x1c\n" +
+	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x12\n" +
+	"\x04time\x18\x0f \x01(\x04R\x04time\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x121\n" +
-	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\"\xed\x01\n" +
+	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\"\x8e\x02\n" +
 	"\aInquiry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12/\n" +
@@ -1845,7 +1880,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\fattempt_time\x18\x04 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x05 \x01(\x06R\fattemptNonce\x12\x10\n" +
 	"\x03run\x18\x06 \x01(\x06R\x03run\x12\x1b\n" +
-	"\town_clock\x18\a \x01(\fR\bownClock\x12\x14\n" +
+	"\town_clock\x18\a \x01(\fR\bownClock\x12\x1f\n" +
+	"\vcommit_time\x18\x0f \x01(\x04R\n" +
+	"commitTime\x12\x14\n" +
 	"\x05clock\x18\b \x01(\fR\x05clock\"\xd2\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1925,37 +1962,39 @@ func file_qgraph_wire_v1_peer_proto_rawDescGZIP() []byte {
 var file_qgraph_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_qgraph_wire_v1_peer_proto_goTypes = []any{
-	(ElectionKind)(0),       // 0: qgraph.wire.v1.ElectionKind
-	(InquiryKind)(0),        // 1: qgraph.wire.v1.InquiryKind
-	(AttemptState)(0),       // 2: qgraph.wire.v1.AttemptState
-	(*PeerBatch)(nil),       // 3: qgraph.wire.v1.PeerBatch
-	(*Accept)(nil),          // 4: qgraph.wire.v1.Accept
-	(*Accepted)(nil),        // 5: qgraph.wire.v1.Accepted
-	(*Election)(nil),        // 6: qgraph.wire.v1.Election
-	(*Route)(nil),           // 7: qgraph.wire.v1.Route
-	(*Prepare)(nil),         // 8: qgraph.wire.v1.Prepare
-	(*VoteReply)(nil),       // 9: qgraph.wire.v1.VoteReply
-	(*Inquiry)(nil),         // 10: qgraph.wire.v1.Inquiry
-	(*Answer)(nil),          // 11: qgraph.wire.v1.Answer
-	(*ShardRequest)(nil),    // 12: qgraph.wire.v1.ShardRequest
-	(*ShardResponse)(nil),   // 13: qgraph.wire.v1.ShardResponse
-	(*ShardRelease)(nil),    // 14: qgraph.wire.v1.ShardRelease
-	(*ForwardedCommit)(nil), // 15: qgraph.wire.v1.ForwardedCommit
-	(*CheckpointChunk)(nil), // 16: qgraph.wire.v1.CheckpointChunk
-	(*CheckpointReply)(nil), // 17: qgraph.wire.v1.CheckpointReply
-	(*Acknowledge)(nil),     // 18: qgraph.wire.v1.Acknowledge
-	(*Response)(nil),        // 19: qgraph.wire.v1.Response
-	(*Layout)(nil),          // 20: qgraph.wire.v1.Layout
-	(*Ballot)(nil),          // 21: qgraph.wire.v1.Ballot
-	(*Configuration)(nil),   // 22: qgraph.wire.v1.Configuration
-	(*Part)(nil),            // 23: qgraph.wire.v1.Part
-	(*Failure)(nil),         // 24: qgraph.wire.v1.Failure
-	(*ReadRequest)(nil),     // 25: qgraph.wire.v1.ReadRequest
-	(*ScanRequest)(nil),     // 26: qgraph.wire.v1.ScanRequest
-	(*Item)(nil),            // 27: qgraph.wire.v1.Item
-	(*RangeRead)(nil),       // 28: qgraph.wire.v1.RangeRead
-	(*Release)(nil),         // 29: qgraph.wire.v1.Release
-	(*Commit)(nil),          // 30: qgraph.wire.v1.Commit
+	(ElectionKind)(0),         // 0: qgraph.wire.v1.ElectionKind
+	(InquiryKind)(0),          // 1: qgraph.wire.v1.InquiryKind
+	(AttemptState)(0),         // 2: qgraph.wire.v1.AttemptState
+	(*PeerBatch)(nil),         // 3: qgraph.wire.v1.PeerBatch
+	(*Accept)(nil),            // 4: qgraph.wire.v1.Accept
+	(*Accepted)(nil),          // 5: qgraph.wire.v1.Accepted
+	(*Election)(nil),          // 6: qgraph.wire.v1.Election
+	(*Route)(nil),             // 7: qgraph.wire.v1.Route
+	(*Prepare)(nil),           // 8: qgraph.wire.v1.Prepare
+	(*VoteReply)(nil),         // 9: qgraph.wire.v1.VoteReply
+	(*Inquiry)(nil),           // 10: qgraph.wire.v1.Inquiry
+	(*Answer)(nil),            // 11: qgraph.wire.v1.Answer
+	(*ShardRequest)(nil),      // 12: qgraph.wire.v1.ShardRequest
+	(*ShardResponse)(nil),     // 13: qgraph.wire.v1.ShardResponse
+	(*ShardRelease)(nil),      // 14: qgraph.wire.v1.ShardRelease
+	(*ForwardedCommit)(nil),   // 15: qgraph.wire.v1.ForwardedCommit
+	(*CheckpointChunk)(nil),   // 16: qgraph.wire.v1.CheckpointChunk
+	(*CheckpointReply)(nil),   // 17: qgraph.wire.v1.CheckpointReply
+	(*Acknowledge)(nil),       // 18: qgraph.wire.v1.Acknowledge
+	(*Response)(nil),          // 19: qgraph.wire.v1.Response
+	(*WatchSubscription)(nil), // 20: qgraph.wire.v1.WatchSubscription
+	(*WatchPush)(nil),         // 21: qgraph.wire.v1.WatchPush
+	(*Layout)(nil),            // 22: qgraph.wire.v1.Layout
+	(*Ballot)(nil),            // 23: qgraph.wire.v1.Ballot
+	(*Configuration)(nil),     // 24: qgraph.wire.v1.Configuration
+	(*Part)(nil),              // 25: qgraph.wire.v1.Part
+	(*Failure)(nil),           // 26: qgraph.wire.v1.Failure
+	(*ReadRequest)(nil),       // 27: qgraph.wire.v1.ReadRequest
+	(*ScanRequest)(nil),       // 28: qgraph.wire.v1.ScanRequest
+	(*Item)(nil),              // 29: qgraph.wire.v1.Item
+	(*RangeRead)(nil),         // 30: qgraph.wire.v1.RangeRead
+	(*Release)(nil),           // 31: qgraph.wire.v1.Release
+	(*Commit)(nil),            // 32: qgraph.wire.v1.Commit
 }
 var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	4,  // 0: qgraph.wire.v1.PeerBatch.accepts:type_name -> qgraph.wire.v1.Accept
@@ -1972,34 +2011,36 @@ var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	19, // 11: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
 	14, // 12: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
 	7,  // 13: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
-	16, // 14: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
-	17, // 15: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
-	20, // 16: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
-	21, // 17: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
-	21, // 18: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
-	0,  // 19: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
-	21, // 20: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
-	21, // 21: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	21, // 22: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
-	22, // 23: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
-	23, // 24: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
-	24, // 25: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
-	1,  // 26: qgraph.wire.v1.Inquiry.kind:type_name -> qgraph.wire.v1.InquiryKind
-	2,  // 27: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
-	25, // 28: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
-	23, // 29: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
-	26, // 30: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
-	24, // 31: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
-	27, // 32: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
-	28, // 33: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
-	29, // 34: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
-	30, // 35: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
-	21, // 36: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	20, // 14: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
+	21, // 15: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
+	16, // 16: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
+	17, // 17: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
+	22, // 18: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
+	23, // 19: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
+	23, // 20: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
+	0,  // 21: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
+	23, // 22: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
+	23, // 23: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	23, // 24: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
+	24, // 25: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
+	25, // 26: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
+	26, // 27: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
+	1,  // 28: qgraph.wire.v1.Inquiry.kind:type_name -> qgraph.wire.v1.InquiryKind
+	2,  // 29: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
+	27, // 30: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
+	25, // 31: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
+	28, // 32: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
+	26, // 33: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
+	29, // 34: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
+	30, // 35: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
+	31, // 36: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
+	32, // 37: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
+	23, // 38: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_peer_proto_init() }
@@ -2010,6 +2051,7 @@ func file_qgraph_wire_v1_peer_proto_init() {
 	file_qgraph_wire_v1_transaction_proto_init()
 	file_qgraph_wire_v1_layout_proto_init()
 	file_qgraph_wire_v1_client_proto_init()
+	file_qgraph_wire_v1_watch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
