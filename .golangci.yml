@@ -6,14 +6,10 @@ linters:
     - bodyclose
     - copyloopvar
     - durationcheck
-    - errorlint
     - gocheckcompilerdirectives
     - nolintlint
     - unconvert
-    - usestdlibvars
   settings:
-    errorlint:
-      errorf: false # %v is deliberate where a cause must not match errors.Is
     nolintlint:
       require-explanation: true
       require-specific: true

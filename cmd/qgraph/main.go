@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newDevCommand(),
+		newServerCommand(),
 		newInitCommand(),
 		newStatusCommand(),
 		newGetCommand(),

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/dalmoor-freight/qgraph/internal/server"
+)
+
+// serverSettings holds the flags of `qgraph server`.
+type serverSettings struct {
+	config    server.Config
+	cpuCount  int
+	logLevel  slog.Level
+	logFormat string
+}
+
+func newServerCommand() *cobra.Command {
+	var settings serverSettings
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run one server",
+		Long: `Run one server until SIGINT or SIGTERM. A new server waits for "qgraph init", unless it has --join.
+
+Each setting comes from its flag, or else its environment variable (--data-dir is QGRAPH_DATA_DIR),
+or else the YAML file given by --config, whose keys are the flag names ("data-dir: /var/lib/qgraph").`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := settings.buildConfig(command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			if settings.cpuCount > 0 {
+				runtime.GOMAXPROCS(settings.cpuCount)
+			}
+			server.ConfigureRuntime(config.MemoryBytes)
+			return server.Run(command.Context(), config)
+		},
+	}
+	settings.addFlags(command.Flags())
+	markSettings(command.Flags())
+	return command
+}
+
+func (s *serverSettings) addFlags(flags *pflag.FlagSet) {
+	config := &s.config
+	config.MemoryBytes = server.DefaultMemoryBytes
+	flags.String(configFlag, "", "YAML `FILE` of settings")
+	flags.StringVar(&config.Name, "name", "", "the server's `ID` in the cluster (default: the host name)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for the log and the objects (required)")
+	flags.StringVar(&config.ListenAddress, "listen", defaultAddress, "`HOST:PORT` for clients and other servers")
+	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`HOST:PORT` at which others reach this server (default: --listen)")
+	flags.StringVar(&config.HTTPAddress, "http-listen", "127.0.0.1:7401", "`HOST:PORT` for /healthz, /metrics, the status page and the public API; empty disables them")
+	flags.StringVar(&config.Zone, "zone", "", "failure domain, such as a rack; replica sets are spread over zones")
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory for caches and queues")
+	flags.IntVar(&s.cpuCount, "cpus", 0, "threads that run at once (default: all available cores)")
+	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit on client connections")
+	flags.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
+	flags.StringVar(&s.logFormat, "log-format", "text", "text or json")
+	flags.BoolVar(&config.EnableProfiling, "enable-profiling", false, "serve /debug/pprof/")
+	flags.DurationVar(&config.Conditions.Latency, "inject-latency", 0, "for tests: one-way delay of every message")
+	flags.DurationVar(&config.Conditions.Jitter, "inject-jitter", 0, "for tests: random extra delay of up to this much")
+	flags.Float64Var(&config.Conditions.Loss, "inject-loss", 0, "for tests: fraction of packets that are lost and retransmitted")
+	flags.BoolVar(&config.EnableFaults, "enable-fault-injection", false, "for tests: let HTTP requests to /debug/faults cut and delay this server's connections")
+}
+
+func (s *serverSettings) buildConfig(logOutput io.Writer) (config server.Config, err error) {
+	config = s.config
+	if config.DataDirectory == "" {
+		return config, errors.New("--data-dir is required")
+	}
+	if s.cpuCount < 0 {
+		return config, fmt.Errorf("--cpus is %d, expected a positive number", s.cpuCount)
+	}
+	if config.Name == "" {
+		if config.Name, err = os.Hostname(); err != nil {
+			return config, fmt.Errorf("--name is not set, and the host name is unknown: %w", err)
+		}
+	}
+	switch options := (&slog.HandlerOptions{Level: s.logLevel}); s.logFormat {
+	case "text":
+		config.Logger = slog.New(slog.NewTextHandler(logOutput, options))
+	case "json":
+		config.Logger = slog.New(slog.NewJSONHandler(logOutput, options))
+	default:
+		return config, fmt.Errorf("--log-format is %q, expected text or json", s.logFormat)
+	}
+	return config, nil
+}
