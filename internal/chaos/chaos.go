@@ -54,6 +54,8 @@ type Config struct {
 	// the history is written but not checked; each process then needs its own RecorderNumber.
 	Load           checkload.Config
 	RecorderNumber uint32
+	// DisableWatches omits the watchers.
+	DisableWatches bool
 	// StallLimit is the longest time for which a transaction on healthy shards may fail to commit.
 	StallLimit time.Duration
 	// OutputDirectory receives history.jsonl, report.json and timeline.csv.
@@ -139,9 +141,15 @@ func (r *run) recordHistory(ctx context.Context, path string, kinds []faultKind)
 	if err := r.load.setUp(ctx); err != nil {
 		return err
 	}
+	finishWatchers := func() {}
+	if !r.config.DisableWatches {
+		finishWatchers = r.load.startWatchers(ctx)
+	}
 	r.runLoadAndFaults(ctx, kinds)
 	r.logger.Print("resolving pending attempts and reading the final state")
 	r.load.finish(ctx)
+	finishWatchers()
+	r.report.FrameCount = r.load.frameCount.Load()
 	return ctx.Err()
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
@@ -33,6 +34,8 @@ type load struct {
 	suite   *checkload.Suite
 	clients []*qgraph.Client
 	prober  *prober
+
+	frameCount atomic.Int64
 }
 
 func newLoad(r *run, sink history.Sink) (_ *load, err error) {

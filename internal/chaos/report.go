@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/checkload"
 	"github.com/dalmoor-freight/qgraph/internal/history"
 	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
 )
@@ -22,10 +23,14 @@ const (
 	promiseFreshness       promiseID = "a transaction that read stale data aborts"
 	promiseOneOutcome      promiseID = "a transaction fails explicitly or ends with one outcome"
 	promiseAvailability    promiseID = "transactions on healthy replica sets keep committing"
+	promiseWatches         promiseID = "a watch shows whole transactions and ends on the current state"
 )
 
-func findBrokenPromise(kind history.ViolationKind) promiseID {
-	switch kind {
+func findBrokenPromise(violation history.Violation) promiseID {
+	if strings.Contains(violation.Description, checkload.WatchFrameName) {
+		return promiseWatches
+	}
+	switch violation.Kind {
 	case history.LostCommit:
 		return promiseDurability
 	case history.StaleRead, history.LostUpdate:
@@ -59,11 +64,12 @@ type Failure struct {
 
 // Report is the result of a run.
 type Report struct {
-	Seed     uint64          `json:"seed"`
-	Promises []Promise       `json:"promises"`
-	Failures []Failure       `json:"failures"`
-	History  *history.Result `json:"history"` // nil if the history was not checked
-	Faults   []Fault         `json:"faults"`
+	Seed       uint64          `json:"seed"`
+	Promises   []Promise       `json:"promises"`
+	Failures   []Failure       `json:"failures"`
+	History    *history.Result `json:"history"` // nil if the history was not checked
+	Faults     []Fault         `json:"faults"`
+	FrameCount int64           `json:"frame_count"`
 	// Stalls holds the longest stalls of transactions on healthy shards.
 	Stalls []Stall                      `json:"stalls"`
 	Series map[string]*generator.Series `json:"series"`
@@ -76,7 +82,7 @@ func (r *Report) judgePromises(stallLimit time.Duration, knowsFaults bool) {
 		checked = &history.Result{}
 	}
 	for _, violation := range checked.Violations {
-		r.Failures = append(r.Failures, Failure{findBrokenPromise(violation.Kind), fmt.Sprintf("%s: %s", violation.Kind, violation.Description)})
+		r.Failures = append(r.Failures, Failure{findBrokenPromise(violation), fmt.Sprintf("%s: %s", violation.Kind, violation.Description)})
 	}
 	var longest Stall
 	if len(r.Stalls) > 0 {
@@ -100,6 +106,7 @@ func (r *Report) judgePromises(stallLimit time.Duration, knowsFaults bool) {
 	r.addPromise(promiseFreshness, r.History != nil, "%d attempts aborted", checked.AbortedCount)
 	r.addPromise(promiseOneOutcome, r.History != nil, "%d pending attempts, each resolved twice", pendingCount)
 	r.addPromise(promiseAvailability, knowsFaults, "%d probes, longest stall %.2fs", r.Series[probeSeries].Acknowledged, max(longest.Duration, minStall).Seconds())
+	r.addPromise(promiseWatches, r.History != nil && r.FrameCount > 0, "%d frames", r.FrameCount)
 }
 
 func (r *Report) addPromise(promise promiseID, isChecked bool, format string, arguments ...any) {

@@ -28,8 +28,13 @@ func (r registers) step(w *Worker, group int) error {
 
 func (r registers) audit(a *attempt, group int) error {
 	values, err := a.read(r.keys.listKeys(group, registersPerGroup)...)
-	for _, value := range values {
-		a.expect(value.writer == values[0].writer, "%s and %s are always written together, but have different writers", values[0].Key, value.Key)
-	}
+	a.checkSameWriter(values)
 	return err
+}
+
+func (a *attempt) checkSameWriter(values []register) {
+	for _, value := range values {
+		a.expect(value.writer == values[0].writer, "%s and %s are always written together, but have the writers %v and %v",
+			values[0].Key, value.Key, values[0].writer, value.writer)
+	}
 }

@@ -70,11 +70,15 @@ func (s writeSkew) readClaims(a *attempt, group int) (claims []string, err error
 	} else {
 		objects, err = a.tx.GetMany(s.keys.listKeys(group, claimKeysPerGroup)...)
 	}
-	for _, value := range a.recordReads(objects) {
+	return a.findClaims(a.recordReads(objects)), err
+}
+
+func (a *attempt) findClaims(values []register) (claims []string) {
+	for _, value := range values {
 		if value.number == 1 {
 			claims = append(claims, value.Key)
 		}
 	}
 	a.expect(len(claims) <= 1, "%v all hold the claim", claims)
-	return claims, err
+	return claims
 }

@@ -29,6 +29,9 @@ func NewRecorder(number uint32, getTime func() time.Duration, sink Sink) *Record
 	return recorder
 }
 
+// GetTime returns the time on the recorder's clock.
+func (r *Recorder) GetTime() time.Duration { return r.getTime() }
+
 // NewID returns an unused ID.
 func (r *Recorder) NewID() ID { return ID(r.lastID.Add(1)) }
 
