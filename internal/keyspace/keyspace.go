@@ -18,6 +18,9 @@ const (
 	MaxCountersPerKey   = 256
 	// MaxKeysPerRead bounds one ReadRequest and the result of one scan. Clients split larger reads.
 	MaxKeysPerRead = 4096
+	// MaxSubscribedWrites is the most writes on one shard whose later changes are pushed to the
+	// writer. A bulk load would only fill the tables of who caches what.
+	MaxSubscribedWrites = 32
 )
 
 // DefaultShardCount is the shard count of a new cluster.

@@ -1,0 +1,176 @@
+package commit
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// A coordinator revokes an attempt that lacks a vote after voteTimeout or, if others wait for
+	// its locks, after contendedVoteTimeout. The attempt's allowance extends both.
+	voteTimeout          = 150 * time.Millisecond
+	contendedVoteTimeout = 20 * time.Millisecond
+	maxAllowance         = 30 * time.Second
+)
+
+// Commit coordinates an attempt, and calls reply once: with its outcome, or with CODE_IN_DOUBT.
+// homeServer will cache the writes.
+func (t *Table) Commit(commit *wire.Commit, homeServer uint32, reply func(*wire.Response)) {
+	if commit.AttemptTime > t.process.GetClusterTime()+uint64(wire.MaxAttemptLead.Microseconds()) {
+		reply(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_ATTEMPT_TIME, "attempt time %d is too far ahead of the cluster time", commit.AttemptTime)})
+		return
+	}
+	r := &row{attempt: wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, commit: commit, homeServer: homeServer, reply: reply}
+	t.insert(r, listShards(commit))
+	r.run = r.id
+	t.sendPrepares(r)
+}
+
+func listShards(commit *wire.Commit) []uint32 {
+	shards := make([]uint32, len(commit.Parts))
+	for i, part := range commit.Parts {
+		shards[i] = part.Shard
+	}
+	return shards
+}
+
+// computeAllowance scales with the current latency and the attempt's size, and doubles with each
+// retry, so that an attempt that is merely slow gets through in the end.
+func (t *Table) computeAllowance(commit *wire.Commit) time.Duration {
+	allowance := 4 * t.voteLatency
+	for _, part := range commit.Parts {
+		allowance += 200*time.Microsecond + time.Duration(len(part.Reads)+len(part.Writes)+len(part.Adds))*20*time.Microsecond
+		for _, write := range part.Writes {
+			allowance += time.Duration(len(write.Content)) * 50 * time.Nanosecond
+		}
+	}
+	if commit.RetryCount > 1 {
+		allowance = (allowance + 5*time.Millisecond) << min(commit.RetryCount-1, 6)
+	}
+	return min(allowance, maxAllowance)
+}
+
+// sendPrepares sends each shard its one Prepare (S3), or waits until every shard has a leader.
+func (t *Table) sendPrepares(r *row) {
+	if failure, isRoutable := t.routeParticipants(r); !isRoutable {
+		if failure == nil && !r.isParked && t.parkedCount >= t.maxParkedCount {
+			t.process.Counters.OverloadRefusals++
+			failure = wire.NewFailure(wire.Code_CODE_RETRY, "%d attempts are already waiting for a shard's leader", t.parkedCount)
+		}
+		if t.setParked(r, true); failure != nil {
+			t.remove(r)
+			r.respond(&wire.Response{Failure: failure})
+		}
+		return
+	}
+	t.setParked(r, false)
+	commit, shards := r.commit, listShards(r.commit)
+	r.phase, r.pendingCount, r.startedAt, r.allowance = phasePreparing, len(shards), t.process.Now, t.computeAllowance(commit)
+	prepares := make([]wire.Prepare, len(shards))
+	for i := range prepares {
+		p, prepare := &r.participants[i], &prepares[i]
+		p.isPending = true
+		prepare.AttemptTime, prepare.AttemptNonce, prepare.Run = commit.AttemptTime, commit.AttemptNonce, r.run
+		prepare.Transaction, prepare.Priority, prepare.Participants = commit.Transaction, commit.Priority, shards
+		prepare.Part, prepare.HomeServer, prepare.AllowanceMs = commit.Parts[i], r.homeServer, uint32(r.allowance.Milliseconds())
+		batch := t.links.SendRequest(p.server)
+		batch.Prepares = append(batch.Prepares, prepare)
+	}
+	r.commit = nil
+}
+
+func (t *Table) routeParticipants(r *row) (failure *wire.Failure, isRoutable bool) {
+	isRoutable = true
+	for i := range r.participants {
+		p := &r.participants[i]
+		if p.server, p.epoch = t.routes.FindLeader(p.shard), t.routes.GetEpoch(p.shard); p.server == 0 {
+			if isRoutable = false; failure == nil {
+				failure = t.routes.CheckAvailability(p.shard)
+			}
+		}
+	}
+	return failure, isRoutable
+}
+
+func (t *Table) handleVoteReply(r *row, reply *wire.VoteReply) {
+	p := r.findParticipant(reply.Shard)
+	if reply.Failure != nil {
+		// The refusal is final, because this was the shard's only Prepare (S3). It needs no Decide.
+		p.state = wire.AttemptState_ATTEMPT_STATE_ABORTED
+		if r.phase != phaseDeciding {
+			t.abort(r, translateRefusal(reply.Failure))
+		}
+		return
+	}
+	if r.phase != phasePreparing || !p.isPending {
+		return // after a Revoke the coordinator never commits on votes (S4)
+	}
+	p.isPending, p.voteIndex, p.inherited = false, reply.Index, reply.Clock
+	if reply.Committed {
+		p.state = wire.AttemptState_ATTEMPT_STATE_COMMITTED
+	}
+	if r.pendingCount--; r.pendingCount == 0 {
+		latency := t.process.Now - r.startedAt
+		t.process.Counters.CommitMicroseconds += uint64(latency.Microseconds())
+		t.voteLatency += (min(latency, voteTimeout) - t.voteLatency) / 32
+		t.commit(r)
+	}
+}
+
+func translateRefusal(failure *wire.Failure) *wire.Failure {
+	if failure.Code == wire.Code_CODE_NOT_LEADER {
+		return &wire.Failure{Code: wire.Code_CODE_RETRY, Message: failure.Message}
+	}
+	return failure
+}
+
+// checkVotes revokes an attempt whose vote may never come, so that a dead shard does not hold locks
+// on healthy ones.
+func (t *Table) checkVotes(r *row) {
+	timeout := voteTimeout
+	if r.isContended {
+		timeout = contendedVoteTimeout
+	}
+	mustRevoke := t.process.Now-r.startedAt > timeout+r.allowance
+	for i := range r.participants {
+		p := &r.participants[i]
+		mustRevoke = mustRevoke || p.isPending && p.epoch != t.routes.GetEpoch(p.shard)
+	}
+	if mustRevoke {
+		t.startInquiry(r, phaseInquiring, wire.InquiryKind_INQUIRY_KIND_REVOKE)
+	}
+}
+
+// commit announces the outcome once every vote index is known.
+func (t *Table) commit(r *row) {
+	voteIndexes := make([]uint64, len(r.participants))
+	r.ownClock = make(vclock.Clock, 0, 6*len(r.participants))
+	for i := range r.participants {
+		entry := vclock.Entry{Shard: r.participants[i].shard, Index: r.participants[i].voteIndex}
+		voteIndexes[i], r.ownClock = entry.Index, r.ownClock.Append(entry)
+		t.merger.Add(entry, 0)
+	}
+	for i := range r.participants {
+		t.merger.Inherit(r.participants[i].inherited, t.watermarks)
+	}
+	r.clock = t.merger.Finish()
+	if r.role == roleCoordinator {
+		t.process.Counters.CommitsCoordinated++
+	}
+	r.respond(&wire.Response{VoteIndexes: voteIndexes, Clock: r.clock})
+	if len(r.participants) == 1 && r.participants[0].state == wire.AttemptState_ATTEMPT_STATE_COMMITTED && r.phase == phasePreparing {
+		t.remove(r) // the vote was its own decision
+		return
+	}
+	t.startInquiry(r, phaseDeciding, wire.InquiryKind_INQUIRY_KIND_COMMIT)
+}
+
+func (t *Table) abort(r *row, failure *wire.Failure) {
+	if r.role == roleCoordinator {
+		t.process.Counters.AbortsCoordinated++
+	}
+	r.respond(&wire.Response{Failure: failure})
+	t.startInquiry(r, phaseDeciding, wire.InquiryKind_INQUIRY_KIND_ABORT)
+}

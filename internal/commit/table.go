@@ -1,0 +1,177 @@
+// Package commit is the coordinator of Paxos Commit, and the recovery that any server can run in its
+// place (rules S2-S4 and S6). It stores nothing. An attempt in progress is a row in a Table.
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/link"
+	"github.com/dalmoor-freight/qgraph/internal/process"
+	"github.com/dalmoor-freight/qgraph/internal/route"
+	"github.com/dalmoor-freight/qgraph/internal/shard"
+	"github.com/dalmoor-freight/qgraph/internal/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+type phase uint8
+
+const (
+	phaseRouting   phase = iota // no Prepare is sent until every shard has a leader
+	phasePreparing              // waits for votes
+	phaseInquiring              // learns the outcome from the participants' logs
+	phaseDeciding               // repeats Decide until every participant has logged it
+	phaseDone
+)
+
+type role uint8
+
+const (
+	roleCoordinator role = iota
+	roleRecoverer        // for a participant on this server
+	roleResolver         // for a client; knows no run, and only probes
+)
+
+// row is one attempt in progress.
+type row struct {
+	id           uint64 // names the row in inquiries; a coordinator's run too
+	attempt      wire.AttemptID
+	run          uint64
+	role         role
+	phase        phase
+	inquiryKind  wire.InquiryKind
+	participants []participant
+	pendingCount int // participants that the current phase waits for
+	startedAt    time.Duration
+	allowance    time.Duration
+	isContended  bool
+	isParked     bool
+
+	commit     *wire.Commit
+	homeServer uint32
+	reply      func(*wire.Response) // nil once called
+	vote       shard.UndecidedVote
+
+	ownClock, clock vclock.Clock
+}
+
+type participant struct {
+	shard     uint32
+	server    uint32 // where the last message went; 0 if it is still to be sent
+	epoch     uint32 // of the route at that time
+	isPending bool
+	state     wire.AttemptState
+	voteIndex uint64
+	inherited vclock.Clock
+	sentAt    time.Duration
+}
+
+func (r *row) findParticipant(shard uint32) *participant {
+	index, found := slices.BinarySearchFunc(r.participants, shard, func(p participant, shard uint32) int { return int(p.shard) - int(shard) })
+	if !found {
+		return nil
+	}
+	return &r.participants[index]
+}
+
+// Table has the attempts that this server drives.
+type Table struct {
+	process    *process.State
+	links      *link.Table
+	routes     *route.Table
+	watermarks []uint64
+	merger     vclock.Merger
+
+	rows   map[uint64]*row
+	active []*row // in order of creation; may include finished rows
+	// Rows that wait for a shard's leader have a budget of their own, so that a dead shard cannot
+	// use up that of the healthy ones.
+	parkedCount, maxParkedCount int
+	// voteLatency is the smoothed time from Prepare to the last vote.
+	voteLatency time.Duration
+}
+
+// NewTable returns an empty table. It shares watermarks with the server's shards.
+func NewTable(state *process.State, links *link.Table, routes *route.Table, watermarks []uint64, maxParkedCount int) *Table {
+	return &Table{process: state, links: links, routes: routes, watermarks: watermarks, rows: map[uint64]*row{}, maxParkedCount: maxParkedCount}
+}
+
+// CountRows returns the number of attempts in progress.
+func (t *Table) CountRows() int { return len(t.rows) }
+
+// GetVoteLatency returns the smoothed time from Prepare to the last vote.
+func (t *Table) GetVoteLatency() time.Duration { return t.voteLatency }
+
+func (t *Table) insert(r *row, shards []uint32) {
+	r.id, r.startedAt = t.process.DrawID(), t.process.Now
+	r.participants = make([]participant, len(shards))
+	for i, shard := range shards {
+		r.participants[i].shard = shard
+	}
+	t.rows[r.id] = r
+	t.active = append(t.active, r)
+}
+
+func (t *Table) remove(r *row) {
+	t.setParked(r, false)
+	r.phase = phaseDone
+	delete(t.rows, r.id)
+}
+
+func (t *Table) setParked(r *row, isParked bool) {
+	if isParked && !r.isParked {
+		t.parkedCount++
+	} else if !isParked && r.isParked {
+		t.parkedCount--
+	}
+	r.isParked = isParked
+}
+
+func (r *row) respond(response *wire.Response) {
+	if reply := r.reply; reply != nil {
+		r.reply, r.commit = nil, nil
+		reply(response)
+	}
+}
+
+// HandleBatch processes the participants' replies in batch.
+func (t *Table) HandleBatch(from uint32, batch *wire.PeerBatch) {
+	for _, reply := range batch.VoteReplies {
+		t.watermarks[reply.Shard] = max(t.watermarks[reply.Shard], reply.Watermark)
+		if reply.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
+			t.routes.HandleNotLeader(from, reply.Shard)
+		}
+		if r := t.rows[reply.Run]; r != nil && r.role == roleCoordinator {
+			t.handleVoteReply(r, reply)
+		}
+	}
+	for _, answer := range batch.Answers {
+		if answer.State == wire.AttemptState_ATTEMPT_STATE_NOT_LEADER {
+			t.routes.HandleNotLeader(from, answer.Shard)
+		} else if r := t.rows[answer.Id]; r != nil {
+			t.handleAnswer(r, answer)
+		}
+	}
+	for _, run := range batch.ContendedRuns {
+		if r := t.rows[run]; r != nil {
+			r.isContended = true
+		}
+	}
+}
+
+// Advance runs the timers and reacts to changed routes.
+func (t *Table) Advance() {
+	for i := 0; i < len(t.active); i++ {
+		switch r := t.active[i]; r.phase {
+		case phaseRouting:
+			t.sendPrepares(r)
+		case phasePreparing:
+			t.checkVotes(r)
+		case phaseInquiring, phaseDeciding:
+			if t.checkInquiry(r) {
+				t.sendInquiries(r)
+			}
+		}
+	}
+	t.active = slices.DeleteFunc(t.active, func(r *row) bool { return r.phase == phaseDone })
+}

@@ -1,0 +1,173 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// callTimeout is longer than any wait at a leader.
+	callTimeout = 5 * time.Second
+	// A link whose requests are still unanswered after this long is checked for silence.
+	livenessCheckInterval = 50 * time.Millisecond
+	// maxResponseBytes bounds the objects of one response to a client, apart from the last shard's.
+	maxResponseBytes = 8 << 20
+)
+
+// callTable has the requests to shard leaders. They change nothing, so a failover repeats them.
+type callTable struct {
+	calls       map[uint64]*call
+	activeCalls []*call // may include finished calls
+	parkedCount int     // calls that wait for a leader
+}
+
+// callGroup is the calls that answer one request, or one step of it.
+type callGroup struct {
+	session      *session
+	pendingCount int
+	response     *wire.Response
+	bytes        int
+	isFinished   bool
+	subscribes   bool
+	done         func(*wire.Response)
+}
+
+type call struct {
+	group      *callGroup
+	request    wire.ShardRequest
+	server     uint32 // 0 while parked
+	epoch      uint32
+	startedAt  time.Duration
+	checkedAt  time.Duration
+	isParked   bool
+	isFinished bool
+}
+
+// startCalls sends each call to its shard's leader, and calls done with the merged response.
+func (h *Home) startCalls(s *session, calls []call, subscribes bool, done func(*wire.Response)) {
+	group := &callGroup{session: s, pendingCount: len(calls), response: &wire.Response{}, subscribes: subscribes, done: done}
+	for i := range calls {
+		c := &calls[i]
+		c.group, c.request.Id, c.startedAt = group, h.process.DrawID(), h.process.Now
+		h.calls[c.request.Id] = c
+		h.activeCalls = append(h.activeCalls, c)
+		if h.sendCall(c); group.isFinished {
+			return
+		}
+	}
+}
+
+func (h *Home) sendCall(c *call) {
+	shard := c.request.Shard
+	c.server, c.epoch, c.checkedAt = h.routes.FindLeader(shard), h.routes.GetEpoch(shard), h.process.Now
+	if c.server != 0 {
+		h.setParked(c, false)
+		batch := h.links.SendRequest(c.server)
+		batch.ShardRequests = append(batch.ShardRequests, &c.request)
+		return
+	}
+	failure := h.routes.CheckAvailability(shard)
+	// A dead shard may use only part of the budget.
+	if failure == nil && !c.isParked && h.parkedCount >= h.limits.Requests/4 {
+		h.process.Counters.OverloadRefusals++
+		failure = wire.NewFailure(wire.Code_CODE_RETRY, "%d requests are already waiting for a shard's leader", h.parkedCount)
+	}
+	if h.setParked(c, true); failure != nil {
+		h.finishCall(c, &wire.ShardResponse{Failure: failure})
+	}
+}
+
+func (h *Home) setParked(c *call, isParked bool) {
+	if isParked && !c.isParked {
+		h.parkedCount++
+	} else if !isParked && c.isParked {
+		h.parkedCount--
+	}
+	c.isParked = isParked
+}
+
+func (h *Home) handleShardResponse(from uint32, response *wire.ShardResponse) {
+	c := h.calls[response.Id]
+	if response.Failure.GetCode() != wire.Code_CODE_NOT_LEADER {
+		if c != nil {
+			h.finishCall(c, response)
+		}
+		return
+	}
+	h.routes.HandleNotLeader(from, response.Shard)
+	if c != nil && c.server == from {
+		h.sendCall(c)
+	}
+}
+
+// finishCall merges a shard's response. Stale reads are collected from every shard, so that one
+// rerun has all current copies; any other failure ends the group at once.
+func (h *Home) finishCall(c *call, response *wire.ShardResponse) {
+	h.setParked(c, false)
+	c.isFinished = true
+	delete(h.calls, c.request.Id)
+	group, merged := c.group, c.group.response
+	if group.isFinished {
+		return
+	}
+	group.pendingCount--
+	switch failure := response.Failure; {
+	case failure == nil:
+		merged.Items = group.appendItems(merged.Items, response.Items)
+		merged.Range, merged.Truncated = response.Range, response.Truncated
+		if group.subscribes {
+			h.subscribe(group.session, response.Items)
+		}
+	case failure.Code != wire.Code_CODE_STALE:
+		merged.Failure, group.pendingCount = failure, 0
+	default:
+		if merged.Failure == nil {
+			merged.Failure = &wire.Failure{Code: failure.Code, Message: failure.Message}
+		}
+		merged.Failure.StaleKeys = append(merged.Failure.StaleKeys, failure.StaleKeys...)
+		if group.bytes > maxResponseBytes {
+			for _, item := range failure.Items {
+				merged.Failure.StaleKeys = append(merged.Failure.StaleKeys, item.Key)
+			}
+		}
+		merged.Failure.Items = group.appendItems(merged.Failure.Items, failure.Items)
+	}
+	if group.pendingCount == 0 {
+		if group.isFinished = true; merged.Failure != nil {
+			merged.Items = nil
+		}
+		group.done(merged)
+	}
+}
+
+func (g *callGroup) appendItems(merged, items []*wire.Item) []*wire.Item {
+	if g.bytes > maxResponseBytes {
+		return merged
+	}
+	for _, item := range items {
+		g.bytes += len(item.Key) + len(item.Content)
+	}
+	if merged == nil && g.pendingCount == 0 {
+		return items
+	}
+	return append(slices.Grow(merged, len(items)+g.pendingCount), items...)
+}
+
+func (h *Home) advanceCalls() {
+	now := h.process.Now
+	for i := 0; i < len(h.activeCalls); i++ {
+		switch c := h.activeCalls[i]; {
+		case c.isFinished:
+		case c.group.isFinished || now-c.startedAt > callTimeout:
+			h.finishCall(c, &wire.ShardResponse{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "shard %d did not answer within %v", c.request.Shard, callTimeout)})
+		case c.server == 0 || c.epoch != h.routes.GetEpoch(c.request.Shard):
+			h.sendCall(c)
+		case now-c.checkedAt > livenessCheckInterval:
+			c.checkedAt = now
+			h.links.ExpectReply(c.server)
+		}
+	}
+	h.activeCalls = slices.DeleteFunc(h.activeCalls, func(c *call) bool { return c.isFinished })
+}

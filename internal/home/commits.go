@@ -1,0 +1,128 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// forwardTimeout is longer than a coordinator takes to answer an ordinary attempt.
+const forwardTimeout = 5 * time.Second
+
+// forwardTable has the commits that another server coordinates.
+type forwardTable struct {
+	forwards       map[uint64]*forward
+	activeForwards []*forward // may include finished ones
+	// replicaMarks[server] == markNumber if server is a replica of the commit being placed.
+	replicaMarks []uint64
+	markNumber   uint64
+}
+
+type forward struct {
+	id       uint64
+	server   uint32
+	deadline time.Duration
+	reply    func(*wire.Response) // nil once finished
+}
+
+func (h *Home) commit(op operation, commit *wire.Commit) {
+	reply := func(response *wire.Response) {
+		if response.Failure == nil {
+			h.subscribeToWrites(op.session, commit, response.VoteIndexes)
+		}
+		h.finish(op, response)
+	}
+	server := h.chooseCoordinator(commit)
+	if server == h.process.Server {
+		h.commits.Commit(commit, server, reply)
+		return
+	}
+	h.process.Counters.CommitsForwarded++
+	f := &forward{id: h.process.DrawID(), server: server, deadline: h.process.Now + forwardTimeout, reply: reply}
+	h.forwards[f.id] = f
+	h.activeForwards = append(h.activeForwards, f)
+	batch := h.links.SendRequest(server)
+	batch.ForwardedCommits = append(batch.ForwardedCommits, &wire.ForwardedCommit{Id: f.id, Commit: commit})
+}
+
+func (h *Home) subscribeToWrites(s *session, commit *wire.Commit, voteIndexes []uint64) {
+	for i, part := range commit.Parts {
+		if len(part.Writes) <= keyspace.MaxSubscribedWrites {
+			for _, write := range part.Writes {
+				h.interest.Subscribe(s.client, keyspace.HashKey(write.Key), voteIndexes[i])
+			}
+		}
+	}
+}
+
+// chooseCoordinator returns a live server outside every touched replica set, this one if possible,
+// so that losing a replica set does not also lose the coordinator that would revoke its attempts.
+// With a single shard there are no other shards' locks to release.
+func (h *Home) chooseCoordinator(commit *wire.Commit) uint32 {
+	self, servers := h.process.Server, h.process.Layout.Servers
+	if len(commit.Parts) == 1 || len(servers) <= 2*int(h.process.Layout.FaultTolerance)+1 {
+		return self
+	}
+	if missingCount := int(servers[len(servers)-1].Id) + 1 - len(h.replicaMarks); missingCount > 0 {
+		h.replicaMarks = append(h.replicaMarks, make([]uint64, missingCount)...)
+	}
+	h.markNumber++
+	for _, part := range commit.Parts {
+		if h.routes.FindLeader(part.Shard) == 0 && h.routes.CheckAvailability(part.Shard) != nil {
+			return self // refuses at once
+		}
+		for _, server := range h.routes.GetServers(part.Shard) {
+			if int(server) < len(h.replicaMarks) {
+				h.replicaMarks[server] = h.markNumber
+			}
+		}
+	}
+	if int(self) >= len(h.replicaMarks) || h.replicaMarks[self] != h.markNumber {
+		return self
+	}
+	start := int(commit.AttemptNonce % uint64(len(servers)))
+	for i := range servers {
+		server := servers[(start+i)%len(servers)].Id
+		if h.replicaMarks[server] != h.markNumber && h.links.IsResponsive(server) {
+			return server
+		}
+	}
+	return self
+}
+
+func (h *Home) handleForwarding(from uint32, batch *wire.PeerBatch) {
+	for _, forwarded := range batch.ForwardedCommits {
+		// The home server has admitted the commit, so the number in progress is bounded.
+		h.commits.Commit(forwarded.Commit, from, func(response *wire.Response) {
+			response.Id = forwarded.Id
+			outgoing := h.links.Send(from)
+			outgoing.ForwardedResponses = append(outgoing.ForwardedResponses, response)
+		})
+	}
+	for _, response := range batch.ForwardedResponses {
+		if f := h.forwards[response.Id]; f != nil {
+			h.finishForward(f, response)
+		}
+	}
+}
+
+func (h *Home) finishForward(f *forward, response *wire.Response) {
+	reply := f.reply
+	f.reply = nil
+	delete(h.forwards, f.id)
+	reply(response)
+}
+
+// abandonForwards tells the clients to resolve their attempts. An attempt is never sent twice (S3).
+func (h *Home) abandonForwards(isLost func(*forward) bool) {
+	h.activeForwards = slices.DeleteFunc(h.activeForwards, func(f *forward) bool {
+		if f.reply != nil && isLost(f) {
+			h.finishForward(f, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_IN_DOUBT, "the coordinator, server %d, did not answer", f.server)})
+		} else if f.reply != nil {
+			h.links.ExpectReply(f.server)
+		}
+		return f.reply == nil
+	})
+}

@@ -1,0 +1,262 @@
+// Package home serves the clients that are connected to one server. It admits their requests,
+// forwards reads to the shards' leaders and commits to a coordinator, and pushes invalidations. It is
+// a deterministic state machine, and a waiting request is a table row.
+package home
+
+import (
+	"github.com/dalmoor-freight/qgraph/internal/commit"
+	"github.com/dalmoor-freight/qgraph/internal/interest"
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/link"
+	"github.com/dalmoor-freight/qgraph/internal/process"
+	"github.com/dalmoor-freight/qgraph/internal/route"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Limits bounds the requests in progress.
+type Limits struct {
+	Requests          int
+	RequestBytes      int
+	RequestsPerClient int
+	InterestEntries   int
+}
+
+// Home has the sessions of one server.
+type Home struct {
+	process *process.State
+	links   *link.Table
+	routes  *route.Table
+	commits *commit.Table
+	limits  Limits
+
+	sessions  map[uint32]*session
+	unflushed []*session
+	interest  *interest.Table // which clients cache an object
+
+	requestCount, requestBytes int
+	resolveCount               int // has a budget of its own: it ends work instead of adding any
+
+	callTable
+	forwardTable
+}
+
+type session struct {
+	client       uint32
+	canRead      func(key string) bool
+	outgoing     *wire.ResponseBatch
+	requestCount int
+	isClosed     bool
+}
+
+// operation is an admitted request.
+type operation struct {
+	session   *session
+	requestID uint64
+	bytes     int
+}
+
+// New returns a Home with no session.
+func New(state *process.State, links *link.Table, routes *route.Table, commits *commit.Table, limits Limits) *Home {
+	h := &Home{
+		process: state, links: links, routes: routes, commits: commits, limits: limits, sessions: map[uint32]*session{},
+		callTable: callTable{calls: map[uint64]*call{}}, forwardTable: forwardTable{forwards: map[uint64]*forward{}},
+	}
+	h.interest = interest.NewTable(limits.InterestEntries, func(client uint32, hash, version uint64) {
+		if s := h.sessions[client]; s != nil {
+			state.Counters.Invalidations++
+			batch := h.openBatch(s)
+			batch.InvalidatedHashes = append(batch.InvalidatedHashes, hash)
+			batch.InvalidatedVersions = append(batch.InvalidatedVersions, version)
+		}
+	})
+	return h
+}
+
+// OpenSession adds a client. canRead, unless nil, tells which objects a traversal may return.
+func (h *Home) OpenSession(client uint32, canRead func(key string) bool) {
+	h.sessions[client] = &session{client: client, canRead: canRead}
+}
+
+// CloseSession removes a client. Its commits in progress run to their end.
+func (h *Home) CloseSession(client uint32) {
+	if s := h.sessions[client]; s != nil {
+		s.isClosed = true
+		delete(h.sessions, client)
+	}
+}
+
+// AddStatus adds the gauges of this component to status.
+func (h *Home) AddStatus(status *wire.NodeStatus) {
+	status.Gauges["sessions"] = uint64(len(h.sessions))
+	status.Gauges["requests_in_progress"] = uint64(h.requestCount + h.resolveCount)
+}
+
+func (h *Home) openBatch(s *session) *wire.ResponseBatch {
+	if s.outgoing == nil {
+		s.outgoing = &wire.ResponseBatch{}
+		h.unflushed = append(h.unflushed, s)
+	}
+	return s.outgoing
+}
+
+// Flush passes each client's batch to send.
+func (h *Home) Flush(send func(client uint32, batch *wire.ResponseBatch)) {
+	for _, s := range h.unflushed {
+		if !s.isClosed {
+			s.outgoing.Time = h.process.GetClusterTime()
+			send(s.client, s.outgoing)
+		}
+		s.outgoing = nil
+	}
+	clear(h.unflushed)
+	h.unflushed = h.unflushed[:0]
+}
+
+func (h *Home) getShard(key string) uint32 {
+	return keyspace.FindShard(key, uint32(len(h.process.Layout.Shards)))
+}
+
+// HandleRequests processes a client's batch, whose requests have passed wire.CheckRequest.
+func (h *Home) HandleRequests(client uint32, batch *wire.RequestBatch) {
+	s := h.sessions[client]
+	if s == nil {
+		return
+	}
+	if batch.Ping {
+		h.openBatch(s)
+	}
+	for _, acknowledgement := range batch.Acknowledgements {
+		if int(acknowledgement.Shard) >= len(h.process.Layout.Shards) {
+			continue
+		}
+		if leader := h.routes.FindLeader(acknowledgement.Shard); leader != 0 {
+			outgoing := h.links.Send(leader)
+			outgoing.Acknowledgements = append(outgoing.Acknowledgements, acknowledgement)
+		}
+	}
+	for _, release := range batch.Releases {
+		h.forwardRelease(release)
+	}
+	for _, request := range batch.Requests {
+		h.process.Counters.Requests++
+		h.handleRequest(s, request)
+	}
+}
+
+func (h *Home) forwardRelease(release *wire.Release) {
+	isSent := map[uint32]bool{}
+	for _, key := range release.Keys {
+		shard := h.getShard(key)
+		if leader := h.routes.FindLeader(shard); leader != 0 && !isSent[shard] {
+			isSent[shard] = true
+			outgoing := h.links.Send(leader)
+			outgoing.Releases = append(outgoing.Releases, &wire.ShardRelease{Shard: shard, Release: &wire.Release{Transaction: release.Transaction}})
+		}
+	}
+}
+
+func (h *Home) handleRequest(s *session, request *wire.Request) {
+	if request.Resolve != nil {
+		h.resolve(s, request)
+		return
+	}
+	op := operation{session: s, requestID: request.Id, bytes: request.SizeVT()}
+	if failure := h.admit(op); failure != nil {
+		h.process.Counters.OverloadRefusals++
+		h.sendResponse(s, request.Id, &wire.Response{Failure: failure})
+		return
+	}
+	switch {
+	case request.Read != nil:
+		h.read(op, request.Read)
+	case request.Commit != nil:
+		h.commit(op, request.Commit)
+	case request.Validate != nil:
+		h.validate(op, request.Validate)
+	case request.Scan != nil:
+		h.scan(op, request.Scan)
+	case request.Traverse != nil:
+		h.traverse(op, request.Traverse)
+	default:
+		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID, "request has no operation that this server knows")})
+	}
+}
+
+func (h *Home) admit(op operation) *wire.Failure {
+	switch {
+	case op.session.requestCount >= h.limits.RequestsPerClient:
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the client has %d requests in progress", op.session.requestCount)
+	case h.requestCount >= h.limits.Requests || h.requestCount > 0 && h.requestBytes+op.bytes > h.limits.RequestBytes:
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the server has %d requests of %d bytes in progress", h.requestCount, h.requestBytes)
+	}
+	op.session.requestCount++
+	h.requestCount++
+	h.requestBytes += op.bytes
+	return nil
+}
+
+func (h *Home) finish(op operation, response *wire.Response) {
+	op.session.requestCount--
+	h.requestCount--
+	h.requestBytes -= op.bytes
+	h.sendResponse(op.session, op.requestID, response)
+}
+
+func (h *Home) sendResponse(s *session, requestID uint64, response *wire.Response) {
+	if s.isClosed {
+		return
+	}
+	response.Id = requestID
+	batch := h.openBatch(s)
+	batch.Responses = append(batch.Responses, response)
+	h.subscribe(s, response.Failure.GetItems())
+}
+
+func (h *Home) subscribe(s *session, items []*wire.Item) {
+	for _, item := range items {
+		if item.Counter != "" || item.SpeculativeBallot != 0 {
+			continue
+		}
+		version := item.Version
+		if item.Absent {
+			version = 0
+		}
+		h.interest.Subscribe(s.client, keyspace.HashKey(item.Key), version)
+	}
+}
+
+func (h *Home) resolve(s *session, request *wire.Request) {
+	if h.resolveCount >= h.limits.Requests {
+		h.sendResponse(s, request.Id, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_IN_DOUBT, "the server is resolving %d attempts", h.resolveCount)})
+		return
+	}
+	h.resolveCount++
+	h.commits.Resolve(request.Resolve, func(response *wire.Response) {
+		h.resolveCount--
+		h.sendResponse(s, request.Id, response)
+	})
+}
+
+// HandleBatch processes the messages in batch that are for the home server.
+func (h *Home) HandleBatch(from uint32, batch *wire.PeerBatch) {
+	for _, response := range batch.ShardResponses {
+		h.handleShardResponse(from, response)
+	}
+	h.handleForwarding(from, batch)
+	for i, hash := range batch.InvalidatedHashes {
+		h.interest.Invalidate(hash, batch.InvalidatedVersions[i])
+	}
+}
+
+// HandleLinkChange gives up on the commits forwarded to server, if its replies may be lost.
+func (h *Home) HandleLinkChange(server uint32, isReset bool) {
+	if isReset || !h.links.IsAlive(server) {
+		h.abandonForwards(func(f *forward) bool { return f.server == server })
+	}
+}
+
+// Advance runs the timers and reacts to changed routes.
+func (h *Home) Advance() {
+	h.advanceCalls()
+	h.abandonForwards(func(f *forward) bool { return h.process.Now > f.deadline })
+}

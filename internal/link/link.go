@@ -1,0 +1,196 @@
+// Package link batches the messages between two servers and detects failures.
+//
+// Batches are numbered per pair. The receiver drops duplicates and reports a gap as a reset before
+// it delivers the next batch, and the sender learns of it too. So between two resets a link is a
+// reliable FIFO channel to one incarnation, whatever the transport does. Ballot confirmation (S8)
+// and the rule that a Prepare arrives at most once (S3) rely on that.
+package link
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/process"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Observer is told about changes of a link.
+type Observer interface {
+	// HandleLinkChange reports that IsAlive or IsDegraded changed or, if isReset, that messages in
+	// either direction may have been lost.
+	HandleLinkChange(server uint32, isReset bool)
+}
+
+type link struct {
+	server      uint32
+	incarnation uint64 // 0 until the server is first heard
+	outgoing    *wire.PeerBatch
+
+	sentSequence     uint64
+	receivedSequence uint64
+	// formerSequences has receivedSequence for the last few other incarnations of the server.
+	formerSequences [4]struct{ incarnation, sequence uint64 }
+	receivedRound   uint64
+	echoedRound     uint64
+
+	detector
+}
+
+// Table has a link to every server, this one included.
+type Table struct {
+	process    *process.State
+	observer   Observer
+	links      []*link // by server ID
+	unflushed  []*link
+	round      uint64 // the number of the next flush
+	isDegraded bool
+	lastTick   time.Duration
+}
+
+// NewTable returns the links of a process.
+func NewTable(state *process.State, observer Observer) *Table {
+	t := &Table{process: state, observer: observer, round: 1}
+	t.get(state.Server).incarnation = state.Incarnation
+	return t
+}
+
+func (t *Table) get(server uint32) *link {
+	for int(server) >= len(t.links) {
+		t.links = append(t.links, &link{server: uint32(len(t.links))})
+	}
+	return t.links[server]
+}
+
+// Send returns the batch that the next flush sends to server, for the caller to add one message.
+func (t *Table) Send(server uint32) *wire.PeerBatch {
+	l := t.get(server)
+	if server != t.process.Server {
+		t.process.Counters.MessagesSent++
+	}
+	return t.openBatch(l)
+}
+
+// SendRequest is Send for a message that has a reply: the server is suspected if it stays silent.
+func (t *Table) SendRequest(server uint32) *wire.PeerBatch {
+	t.get(server).expectReply(t.process.Now)
+	return t.Send(server)
+}
+
+// Ping asks server to echo the next flush, and returns the number of that flush.
+func (t *Table) Ping(server uint32) (round uint64) {
+	if server != t.process.Server {
+		l := t.get(server)
+		l.expectReply(t.process.Now)
+		t.openBatch(l).Ping = true
+	}
+	return t.round
+}
+
+func (t *Table) openBatch(l *link) *wire.PeerBatch {
+	if l.outgoing == nil {
+		l.outgoing = &wire.PeerBatch{}
+		t.unflushed = append(t.unflushed, l)
+	}
+	return l.outgoing
+}
+
+// GetEchoedRound returns the last flush that server is known to have received.
+func (t *Table) GetEchoedRound(server uint32) uint64 { return t.get(server).echoedRound }
+
+// GetIncarnation returns the incarnation that was last heard from server, or 0.
+func (t *Table) GetIncarnation(server uint32) uint64 { return t.get(server).incarnation }
+
+// TakeLocalBatch returns the messages that this server has sent to itself, or nil.
+func (t *Table) TakeLocalBatch() *wire.PeerBatch {
+	l := t.get(t.process.Server)
+	batch := l.outgoing
+	l.outgoing = nil
+	return batch
+}
+
+// Flush passes each batch for another server to send. The caller has taken the local batch.
+func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
+	for _, l := range t.unflushed {
+		batch := l.outgoing
+		if batch == nil {
+			continue
+		}
+		l.outgoing = nil
+		l.sentSequence++
+		batch.Incarnation, batch.TargetIncarnation = t.process.Incarnation, l.incarnation
+		batch.Sequence, batch.Round, batch.EchoedRound = l.sentSequence, t.round, l.receivedRound
+		batch.Unreachable, batch.Degraded = l.isSilent, t.isDegraded
+		batch.Time = t.process.GetClusterTime()
+		if batch.Ping {
+			l.recordPing(t.process.Now, t.round)
+		}
+		t.process.Counters.BatchesSent++
+		send(l.server, batch)
+	}
+	t.unflushed = t.unflushed[:0]
+	t.round++
+}
+
+// Receive processes the header of batch, and reports whether its messages may be handled.
+func (t *Table) Receive(from uint32, batch *wire.PeerBatch) bool {
+	l := t.get(from)
+	wasAlive, wasDegraded := l.isAlive(), l.isDegraded
+	isRestart := l.incarnation != 0 && l.incarnation != batch.Incarnation
+	if l.incarnation != batch.Incarnation {
+		l.switchIncarnation(batch.Incarnation)
+	}
+	if batch.Sequence <= l.receivedSequence {
+		if isRestart {
+			t.reportChange(l, true)
+		}
+		return false
+	}
+	isForUs := batch.TargetIncarnation == 0 || batch.TargetIncarnation == t.process.Incarnation
+	hasGap := batch.Sequence != l.receivedSequence+1 || !isForUs
+	l.receivedSequence, l.receivedRound = batch.Sequence, batch.Round
+	isReset := isRestart || hasGap || batch.Resync
+	if batch.TargetIncarnation == t.process.Incarnation {
+		l.echoedRound = batch.EchoedRound
+	}
+	l.recordReceipt(t.process.Now, batch, l.echoedRound, isReset)
+	t.process.ObserveClusterTime(batch.Time)
+	if hasGap {
+		t.openBatch(l).Resync = true
+	} else if batch.Ping {
+		t.openBatch(l)
+	}
+	if isReset || wasAlive != l.isAlive() || wasDegraded != l.isDegraded {
+		t.reportChange(l, isReset)
+	}
+	return isForUs
+}
+
+func (l *link) switchIncarnation(incarnation uint64) {
+	sequence := uint64(0)
+	for _, former := range l.formerSequences {
+		if former.incarnation == incarnation {
+			sequence = max(sequence, former.sequence)
+		}
+	}
+	copy(l.formerSequences[1:], l.formerSequences[:])
+	l.formerSequences[0].incarnation, l.formerSequences[0].sequence = l.incarnation, l.receivedSequence
+	l.incarnation, l.receivedSequence, l.receivedRound, l.echoedRound = incarnation, sequence, 0, 0
+}
+
+// HandleReset reports that the connection to server broke or was refused.
+func (t *Table) HandleReset(server uint32) {
+	if l := t.get(server); !l.isBroken && server != t.process.Server {
+		l.isBroken = true
+		t.reportChange(l, true)
+	}
+}
+
+func (t *Table) reportChange(l *link, isReset bool) {
+	l.changedAt = t.process.Now
+	if isReset {
+		t.process.Counters.LinkResets++
+	}
+	t.observer.HandleLinkChange(l.server, isReset)
+}
+
+// HasLocalBatch reports whether this server has sent a message to itself.
+func (t *Table) HasLocalBatch() bool { return t.get(t.process.Server).outgoing != nil }

@@ -1,0 +1,251 @@
+// Package node is one server as a deterministic state machine: messages, disk completions and ticks
+// in, messages and disk writes out. It wires the protocol packages together and owns checkpoints.
+// The server and the simulator both drive it through an Environment.
+//
+// A commit passes through home (admission), commit (coordinator), shard (validation, locks and the
+// vote) and paxos (replication), and back.
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/commit"
+	"github.com/dalmoor-freight/qgraph/internal/home"
+	"github.com/dalmoor-freight/qgraph/internal/link"
+	"github.com/dalmoor-freight/qgraph/internal/paxos"
+	"github.com/dalmoor-freight/qgraph/internal/process"
+	"github.com/dalmoor-freight/qgraph/internal/route"
+	"github.com/dalmoor-freight/qgraph/internal/shard"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Node is the protocol state of one server process. It is not safe for concurrent use.
+type Node struct {
+	env     Environment
+	store   storage.Store
+	limits  Limits
+	process *process.State
+
+	links   *link.Table
+	routes  *route.Table
+	paxos   *paxos.Host
+	shards  *shard.Host
+	commits *commit.Table
+	home    *home.Home
+	cache   *storage.Cache
+
+	replicas  []*replicaData // by shard
+	startTime time.Duration  // of the environment's clock
+
+	checkpointer
+	transferTable
+	layoutGossip
+	health
+}
+
+// replicaData is one replica's log, state machine and stored items.
+type replicaData struct {
+	replica    *paxos.Replica
+	shard      *shard.Shard
+	generation uint64
+}
+
+// New returns a Node with the state of the last checkpoint in config.Store. The caller replays the
+// write-ahead log, then calls Start.
+func New(config Config, env Environment) (*Node, error) {
+	if config.Layout.FindServer(config.Server) == nil {
+		return nil, fmt.Errorf("server %d is not in layout version %d", config.Server, config.Layout.Version)
+	}
+	limits, shardCount := config.Limits, len(config.Layout.Shards)
+	state := process.NewState(config.Server, config.Incarnation, config.Layout)
+	n := &Node{env: env, store: config.Store, limits: limits, process: state, replicas: make([]*replicaData, shardCount)}
+	watermarks := make([]uint64, shardCount)
+	n.cache = storage.NewCache(config.Store, limits.CacheBytes, env.RunAsync)
+	n.links = link.NewTable(state, (*linkObserver)(n))
+	n.routes = route.NewTable(state, n.links)
+	n.paxos = paxos.NewHost(state, n.links, (*replicaOwner)(n), paxos.Limits{LogBytes: limits.LogBytes, UnsyncedLogBytes: limits.UnsyncedLogBytes})
+	n.commits = commit.NewTable(state, n.links, n.routes, watermarks, limits.Requests/4)
+	n.shards = shard.NewHost(shard.Config{
+		Process: state, Links: n.links, Routes: n.routes, RunAsync: env.RunAsync, Watermarks: watermarks, Recover: n.commits.Recover,
+		InterestEntries: limits.InterestEntries, FloorLag: limits.FloorLag, OutcomeRetention: limits.OutcomeRetention,
+	})
+	n.home = home.New(state, n.links, n.routes, n.commits, home.Limits{
+		Requests: limits.Requests, RequestBytes: limits.RequestBytes, RequestsPerClient: limits.RequestsPerClient, InterestEntries: limits.InterestEntries,
+	})
+	n.layoutDigest = computeLayoutDigest(config.Layout)
+	return n, n.loadCheckpoint()
+}
+
+// GetLogSequence returns the sequence of the last LogBatch that the node has covered.
+func (n *Node) GetLogSequence() uint64 {
+	issued, _ := n.paxos.GetLogSequences()
+	return issued
+}
+
+// Replay repeats the next batch of the write-ahead log.
+func (n *Node) Replay(batch *wire.LogBatch) error {
+	if expected := n.GetLogSequence() + 1; batch.Sequence != expected {
+		return fmt.Errorf("%w: the write-ahead log has batch %d where %d is expected", storage.ErrCorrupt, batch.Sequence, expected)
+	}
+	n.process.ObserveClusterTime(batch.Time)
+	n.paxos.Replay(batch)
+	if batch.Sequence%256 == 0 {
+		n.paxos.TrimLogs()
+	}
+	return nil
+}
+
+// Start begins normal operation. now is the environment's monotonic clock.
+func (n *Node) Start(now time.Duration) {
+	n.startTime = now - n.process.Now
+	n.greetServers()
+	n.paxos.Start()
+	n.routes.CountRoutable()
+}
+
+// SetTime advances the clock.
+func (n *Node) SetTime(now time.Duration) { n.process.Now = max(n.process.Now, now-n.startTime) }
+
+// Tick runs the timers.
+func (n *Node) Tick() {
+	n.links.Tick()
+	n.checkHealth()
+	n.paxos.Tick()
+	n.routes.Tick()
+	n.shards.Tick()
+	n.commits.Advance()
+	n.home.Advance()
+	n.tickTransfers()
+	n.tickLayout()
+}
+
+// Flush emits what the inputs since the last call have produced.
+func (n *Node) Flush() {
+	for {
+		if n.routes.TakeChange() {
+			n.commits.Advance()
+			n.home.Advance()
+		}
+		if batch := n.links.TakeLocalBatch(); batch != nil {
+			n.dispatch(n.process.Server, batch)
+			continue
+		}
+		if n.paxos.Flush(); !n.links.HasLocalBatch() {
+			break
+		}
+	}
+	if batch := n.paxos.TakeLogBatch(); batch != nil {
+		n.env.AppendLog(batch)
+	}
+	n.links.Flush(n.sendToServer)
+	n.home.Flush(n.env.SendToClient)
+	n.considerCheckpoint()
+	n.cache.Evict()
+}
+
+func (n *Node) sendToServer(server uint32, batch *wire.PeerBatch) {
+	if batch.Ping {
+		batch.LayoutDigest = n.layoutDigest
+	}
+	n.env.SendToServer(server, batch)
+}
+
+// HandlePeerBatch processes a batch from another server.
+func (n *Node) HandlePeerBatch(from uint32, batch *wire.PeerBatch) {
+	if from != n.process.Server && n.links.Receive(from, batch) {
+		n.handleLayout(from, batch)
+		n.dispatch(from, batch)
+	}
+}
+
+func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
+	n.paxos.HandleBatch(from, batch)
+	n.shards.HandleBatch(from, batch)
+	n.commits.HandleBatch(from, batch)
+	n.home.HandleBatch(from, batch)
+	n.handleTransfers(from, batch)
+	for _, announced := range batch.Routes {
+		n.routes.HandleRoute(from, announced)
+	}
+	for _, queried := range batch.RouteQueries {
+		if n.IsLeader(queried) {
+			reply := n.links.Send(from)
+			reply.Routes = append(reply.Routes, n.replicas[queried].replica.BuildRoute())
+		}
+	}
+}
+
+// HandleLinkReset reports that the connection to server broke or was refused.
+func (n *Node) HandleLinkReset(server uint32) { n.links.HandleReset(server) }
+
+// HandleLogSynced reports that the write-ahead log is durable up to sequence.
+func (n *Node) HandleLogSynced(sequence uint64) {
+	n.paxos.HandleLogSynced(sequence)
+	n.writeCheckpointOnceSynced()
+}
+
+// OpenSession adds a client. canRead, unless nil, tells which objects a traversal may return.
+func (n *Node) OpenSession(client uint32, canRead func(key string) bool) {
+	n.home.OpenSession(client, canRead)
+}
+
+// HandleRequests processes a client's batch, whose requests have passed wire.CheckRequest.
+func (n *Node) HandleRequests(client uint32, batch *wire.RequestBatch) {
+	n.home.HandleRequests(client, batch)
+}
+
+// CloseSession removes a client.
+func (n *Node) CloseSession(client uint32) { n.home.CloseSession(client) }
+
+// Bootstrap creates the first log of each shard that the layout gives this server. Only the creation
+// of a cluster may call it.
+func (n *Node) Bootstrap() { n.paxos.Bootstrap() }
+
+// GetClusterTime returns the microseconds that the cluster has run.
+func (n *Node) GetClusterTime() uint64 { return n.process.GetClusterTime() }
+
+// CountLedShards returns the number of shards that this server leads.
+func (n *Node) CountLedShards() int { return n.shards.CountLeaders() }
+
+// IsLeader reports whether this server leads and serves shard.
+func (n *Node) IsLeader(shard uint32) bool {
+	return n.replicas[shard] != nil && n.replicas[shard].replica.IsServing()
+}
+
+// linkObserver implements link.Observer.
+type linkObserver Node
+
+func (n *linkObserver) HandleLinkChange(server uint32, isReset bool) {
+	n.routes.HandleLinkChange(server, isReset)
+	n.paxos.HandleLinkChange(server, isReset)
+	n.shards.HandleLinkChange(server)
+	n.home.HandleLinkChange(server, isReset)
+	if isReset || !n.links.IsAlive(server) {
+		(*Node)(n).cancelTransfers(server)
+	}
+}
+
+// replicaOwner implements paxos.Owner.
+type replicaOwner Node
+
+func (n *replicaOwner) OpenStateMachine(replica *paxos.Replica) paxos.StateMachine {
+	number := replica.GetShard()
+	n.replicas[number] = &replicaData{replica: replica, shard: n.shards.OpenShard(replica, n.cache.OpenPartition(number, 0))}
+	return n.replicas[number].shard
+}
+
+func (n *replicaOwner) SendCheckpoint(replica *paxos.Replica, server uint32) {
+	(*Node)(n).queueTransfer(replica, server)
+}
+
+func (n *replicaOwner) DeleteData(replica *paxos.Replica) {
+	(*Node)(n).replaceData(n.replicas[replica.GetShard()], nil, n.process.DrawID())
+}
+
+func (n *replicaOwner) IsStorageFull() bool { return n.cache.IsFull() }
+
+func (n *replicaOwner) FindLeader(shard uint32) uint32 { return n.routes.FindLeader(shard) }
+
+func (n *replicaOwner) Stop(cause error) { n.env.Stop(cause) }

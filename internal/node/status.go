@@ -1,0 +1,86 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// A server whose log sync takes this long hands its leadership over, and takes none until
+	// recoveryPeriod after the last such sync.
+	syncStallTimeout = 400 * time.Millisecond
+	recoveryPeriod   = 3 * time.Second
+)
+
+// health decides whether the server should lead.
+type health struct {
+	isDegradedByRequest bool
+	stalledUntil        time.Duration
+}
+
+// SetDegraded makes the server hand over all leadership and take none, or ends that.
+func (n *Node) SetDegraded(isDegraded bool) {
+	n.isDegradedByRequest = isDegraded
+	n.checkHealth()
+}
+
+func (n *Node) checkHealth() {
+	if n.paxos.GetSyncDelay() > syncStallTimeout {
+		n.stalledUntil = n.process.Now + recoveryPeriod
+	}
+	isDegraded := n.isDegradedByRequest || n.process.Now < n.stalledUntil
+	if isDegraded != n.links.IsDegraded(n.process.Server) {
+		n.links.SetDegraded(isDegraded)
+		n.greetServers()
+	}
+}
+
+// GetStatus describes the server.
+func (n *Node) GetStatus() *wire.NodeStatus {
+	state := n.process
+	status := &wire.NodeStatus{
+		Server: state.Server, Incarnation: state.Incarnation, Ready: true, Degraded: n.links.IsDegraded(state.Server),
+		LayoutVersion: state.Layout.Version, Counters: state.Counters.ToMap(), RoutableShardCount: uint32(n.routes.CountRoutable()),
+		Gauges: map[string]uint64{
+			"led_shards":                uint64(n.CountLedShards()),
+			"attempts_in_progress":      uint64(n.commits.CountRows()),
+			"cache_bytes":               uint64(n.cache.GetUsedBytes()),
+			"retained_log_bytes":        uint64(n.paxos.GetRetainedLogBytes()),
+			"sync_latency_microseconds": uint64(n.paxos.GetSyncLatency().Microseconds()),
+			"vote_latency_microseconds": uint64(n.commits.GetVoteLatency().Microseconds()),
+			"outgoing_transfers":        uint64(len(n.outgoing)),
+		},
+	}
+	for number, data := range n.replicas {
+		replica := n.getReplicaStatus(data)
+		if replica != nil {
+			status.Replicas = append(status.Replicas, replica)
+		}
+		if slices.Contains(state.Layout.Shards[number].Servers, state.Server) && (!replica.GetIsVoter() || replica.Leader == 0) {
+			status.Ready = false
+		}
+	}
+	for _, server := range state.Layout.Servers {
+		if n.links.IsSuspected(server.Id) {
+			status.SuspectedServers = append(status.SuspectedServers, server.Id)
+		}
+	}
+	n.shards.AddStatus(status)
+	n.home.AddStatus(status)
+	return status
+}
+
+func (n *Node) getReplicaStatus(data *replicaData) *wire.ReplicaStatus {
+	if data == nil {
+		return nil
+	}
+	status := data.replica.GetStatus()
+	for _, t := range n.outgoing {
+		if t.data == data && status != nil {
+			status.TransferredBytes += uint64(t.sentBytes)
+		}
+	}
+	return status
+}

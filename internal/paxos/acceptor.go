@@ -1,0 +1,172 @@
+package paxos
+
+import (
+	"fmt"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// raisePromise promises ballot, which is at least the current promise, to its owner.
+func (r *Replica) raisePromise(ballot Ballot, owner uint32) {
+	if ballot != r.promise {
+		r.stepDown(0)
+		r.promise, r.leader = ballot, 0
+		r.host.logPromise(r)
+		// The previous leader counts this acceptor towards its ballot confirmations until it hears
+		// otherwise, so the notice must precede any later batch on that link (S8).
+		if r.promiseOwner != 0 && r.promiseOwner != owner && r.promiseOwner != r.host.process.Server {
+			r.rejectAccept(r.promiseOwner, 0)
+		}
+	}
+	r.promiseOwner = owner
+}
+
+// FollowLeader accepts server as the leader of ballot, unless a higher ballot is promised.
+func (r *Replica) FollowLeader(server uint32, ballot Ballot) bool {
+	if ballot.Less(r.promise) {
+		r.rejectAccept(server, 0)
+		return false
+	}
+	r.raisePromise(ballot, server)
+	if r.leader != server {
+		r.proposer, r.leader, r.failedCampaignCount = nil, server, 0
+		if !r.host.links.IsReplicationPeer(server) {
+			r.host.havePeersChanged = true
+		}
+		if !r.host.links.IsAlive(server) {
+			r.loseLeader(leaderResyncTimeout)
+		}
+	}
+	return true
+}
+
+// handleAccept is the acceptor's side of phase 2.
+func (r *Replica) handleAccept(from uint32, accept *wire.Accept) {
+	ballot := Ballot{accept.Round, accept.Incarnation}
+	if !r.FollowLeader(from, ballot) || r.isInstalling || len(accept.Entries) > 0 && r.host.isBacklogged() {
+		return // the leader sends again after its timeout
+	}
+	if r.isTombstone || !r.matchesPrevious(accept) {
+		hint := r.log.getLastIndex()
+		if accept.PreviousIndex <= hint {
+			hint = r.appliedIndex
+		}
+		r.rejectAccept(from, hint)
+		return
+	}
+	if len(accept.Entries) > 0 {
+		r.host.logAccept(r, accept)
+	}
+	matchIndex := r.storeEntries(accept)
+	if len(accept.Entries) > 0 || accept.ReplyRequested {
+		r.host.continueAfterSync(continuation{replica: r, server: from, ballot: ballot, index: matchIndex})
+	}
+}
+
+func decodeBallotOr(message *wire.Ballot, accept *wire.Accept) Ballot {
+	if message == nil {
+		return Ballot{accept.Round, accept.Incarnation}
+	}
+	return DecodeBallot(message)
+}
+
+func (r *Replica) matchesPrevious(accept *wire.Accept) bool {
+	if accept.PreviousIndex > r.log.getLastIndex() {
+		return false
+	}
+	// Every leader's log has the chosen entries.
+	return accept.PreviousIndex <= r.appliedIndex ||
+		r.log.getEntry(accept.PreviousIndex).ballot == decodeBallotOr(accept.PreviousBallot, accept)
+}
+
+// storeEntries drops entries only from the first conflict on (S1). It returns the index up to which
+// the log is known to match the leader's.
+func (r *Replica) storeEntries(accept *wire.Accept) (matchIndex uint64) {
+	ballot := decodeBallotOr(accept.EntryBallot, accept)
+	index := accept.PreviousIndex
+	for _, data := range accept.Entries {
+		index++
+		if index <= r.log.getLastIndex() {
+			if index <= r.appliedIndex || r.log.getEntry(index).ballot == ballot {
+				continue
+			}
+			r.log.dropSuffix(index)
+			r.host.process.Counters.LogTruncations++
+		}
+		r.appendToLog(data, ballot)
+	}
+	r.applyChosen(min(accept.ChosenIndex, index))
+	r.log.dropPrefix(min(accept.ReplicatedIndex, r.appliedIndex))
+	return index
+}
+
+func (r *Replica) appendToLog(data []byte, ballot Ballot) {
+	r.log.append(data, ballot)
+	if data[0] == configurationEntry {
+		r.host.havePeersChanged = true
+		r.activate()
+	}
+}
+
+// acknowledge sends phase 2b for a synced log.
+func (r *Replica) acknowledge(leader uint32, ballot Ballot, index uint64) {
+	switch {
+	case r.promise != ballot:
+		// raisePromise has told the leader, and an acknowledgement now would contradict that.
+	case leader == r.host.process.Server:
+		if r.isLeader() {
+			r.recordMatch(r.proposer.members[0], index)
+		}
+	default:
+		batch := r.host.links.Send(leader)
+		batch.Accepteds = append(batch.Accepteds, &wire.Accepted{Shard: r.shard, Round: ballot.Round, Incarnation: ballot.Incarnation, Index: index})
+	}
+}
+
+func (r *Replica) rejectAccept(leader uint32, hint uint64) {
+	batch := r.host.links.Send(leader)
+	batch.Accepteds = append(batch.Accepteds, &wire.Accepted{
+		Shard: r.shard, Round: r.promise.Round, Incarnation: r.promise.Incarnation,
+		Index: hint, Rejected: true, NeedsCheckpoint: r.isTombstone,
+	})
+}
+
+func (r *Replica) applyChosen(chosenIndex uint64) {
+	for r.appliedIndex < chosenIndex {
+		r.appliedIndex++
+		data := r.log.getEntry(r.appliedIndex).data
+		if data[0] == configurationEntry {
+			r.applyConfiguration()
+		}
+		if data[0] < FirstCommandKind {
+			data = nil
+		}
+		r.machine.Apply(r.appliedIndex, data)
+	}
+}
+
+func (r *Replica) applyConfiguration() {
+	for r.log.configurations[0].index < r.appliedIndex {
+		r.log.configurations = r.log.configurations[1:]
+	}
+	state := r.host.process
+	voter := findVoter(r.log.configurations[0].Voters, state.Server)
+	if r.hasBeenVoter && voter != nil && voter.Incarnation != state.Incarnation {
+		r.host.owner.Stop(fmt.Errorf("another process runs as this server and has replaced it in shard %d", r.shard))
+	}
+	r.hasBeenVoter = voter.GetIncarnation() == state.Incarnation
+}
+
+// replayAccept stores entries that were accepted before a restart.
+func (r *Replica) replayAccept(accept *wire.Accept) {
+	r.replayPromise(Ballot{accept.Round, accept.Incarnation})
+	if !r.isTombstone && r.matchesPrevious(accept) {
+		r.storeEntries(accept)
+	}
+}
+
+func (r *Replica) replayPromise(ballot Ballot) {
+	if r.promise.Less(ballot) {
+		r.promise = ballot
+	}
+}

@@ -1,0 +1,80 @@
+package paxos
+
+import (
+	"math"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// CaptureChosenState returns the log's position at the applied index, for a transfer.
+func (r *Replica) CaptureChosenState() *wire.AcceptorState {
+	state := &wire.AcceptorState{AppliedIndex: r.appliedIndex, AppliedBallot: r.log.getEntry(r.appliedIndex).ballot.Encode()}
+	if r.appliedIndex > 0 {
+		c := r.log.configurations[0]
+		state.Configuration, state.ConfigurationIndex, state.ConfigurationBallot = c.Configuration, c.index, c.ballot.Encode()
+	}
+	return state
+}
+
+// CaptureCheckpoint returns everything that the replica has written to the write-ahead log.
+func (r *Replica) CaptureCheckpoint() *wire.AcceptorState {
+	state := r.CaptureChosenState()
+	state.Promise, state.Tombstone = r.promise.Encode(), r.isTombstone
+	for index := r.appliedIndex; index < r.log.getLastIndex(); {
+		accept := r.log.buildAccept(r.shard, r.promise, index, r.log.getLastIndex(), math.MaxInt)
+		state.Suffix = append(state.Suffix, accept)
+		index += uint64(len(accept.Entries))
+	}
+	return state
+}
+
+// RestoreCheckpoint replaces the log. The state machine must be at state.AppliedIndex. The promise
+// never falls.
+func (r *Replica) RestoreCheckpoint(state *wire.AcceptorState) {
+	r.replayPromise(DecodeBallot(state.Promise))
+	r.appliedIndex, r.isTombstone = state.AppliedIndex, state.Tombstone
+	r.log = shardLog{baseIndex: state.AppliedIndex, base: entry{ballot: DecodeBallot(state.AppliedBallot)}}
+	if state.Configuration != nil {
+		r.log.configurations = []loggedConfiguration{{state.Configuration, state.ConfigurationIndex, DecodeBallot(state.ConfigurationBallot)}}
+	}
+	for _, accept := range state.Suffix {
+		r.storeEntries(accept)
+	}
+	r.host.havePeersChanged = true
+}
+
+// NeedsCheckpoint reports whether a checkpoint from the current leader would advance the replica.
+// If its log already has the checkpoint's last entry, it must keep the entries after it (S1), and
+// only a checkpoint at least as long replaces a tombstone (S13).
+func (r *Replica) NeedsCheckpoint(state *wire.AcceptorState) bool {
+	switch index := state.AppliedIndex; {
+	case r.isInstalling:
+		return false
+	case r.isTombstone:
+		return index >= r.appliedIndex
+	case index <= r.appliedIndex:
+		return false
+	default:
+		return index > r.log.getLastIndex() || r.log.getEntry(index).ballot != DecodeBallot(state.AppliedBallot)
+	}
+}
+
+// BeginInstall replaces the log with a leader's checkpoint. The replica accepts and promises
+// nothing until FinishInstall reports that the new state is durable.
+func (r *Replica) BeginInstall(state *wire.AcceptorState) {
+	r.RestoreCheckpoint(state)
+	r.isInstalling = true
+}
+
+// FinishInstall follows BeginInstall.
+func (r *Replica) FinishInstall() {
+	r.isInstalling = false
+	r.activate()
+}
+
+// RetainLog asks the replica to keep its applied entries while a transfer that they follow is in
+// progress. The result ends that.
+func (r *Replica) RetainLog() (release func()) {
+	r.transferCount++
+	return func() { r.transferCount-- }
+}

@@ -1,0 +1,287 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// Replicas that lose their leader campaign this far apart, in the layout's order.
+	campaignStagger     = 20 * time.Millisecond
+	minElectionTimeout  = 40 * time.Millisecond
+	maxElectionBackoff  = 4 // doublings
+	leaderResyncTimeout = 100 * time.Millisecond
+	// A degraded or removed server campaigns only if nobody else does.
+	reluctantCampaignDelay = 300 * time.Millisecond
+)
+
+type phase uint8
+
+const (
+	phasePreVote    phase = iota // asks whether a campaign could win, and disturbs nobody
+	phasePrepare                 // phase 1
+	phaseRecovering              // elected; its first entry is not chosen yet
+	phaseServing
+	phaseHandingOver // takes no new work, and finishes what it has appended
+)
+
+// proposer is the in-memory state of a candidate or leader.
+type proposer struct {
+	phase        phase
+	members      []*member // the first is this server
+	quorum       quorum
+	granted      memberSet
+	highestRound uint64
+	leadership
+}
+
+// member is what a proposer knows of one acceptor.
+type member struct {
+	server      uint32
+	incarnation uint64
+	// Fixed before phase 1a (S12):
+	rosterIncarnation uint64
+	isForgotten       bool
+
+	promisedWithEmptyLog bool
+	progress
+}
+
+func (p *proposer) findMember(server uint32) (*member, memberSet) {
+	for i, m := range p.members {
+		if m.server == server {
+			return m, 1 << i
+		}
+	}
+	return nil, 0
+}
+
+func (r *Replica) newMember(server uint32) *member {
+	h := r.host
+	if h.inflightBytes[server] == nil {
+		h.inflightBytes[server] = new(int)
+	}
+	return &member{server: server, incarnation: h.links.GetIncarnation(server), progress: progress{serverInflightBytes: h.inflightBytes[server]}}
+}
+
+// openProposer fixes the roster: the incarnation last heard from each server.
+func (r *Replica) openProposer(phase phase) *proposer {
+	state := r.host.process
+	p := &proposer{phase: phase, highestRound: r.promise.Round}
+	for _, server := range slices.Concat([]uint32{state.Server}, listServers(r.log.getLastConfiguration().Configuration)) {
+		if known, _ := p.findMember(server); known == nil {
+			m := r.newMember(server)
+			m.rosterIncarnation, m.isForgotten = m.incarnation, state.Layout.IsForgotten(server)
+			p.members = append(p.members, m)
+		}
+	}
+	r.proposer = p
+	return p
+}
+
+func (r *Replica) rebuildQuorum() {
+	r.proposer.quorum = buildQuorum(r.log.getLastConfiguration().Configuration, r.proposer.members)
+}
+
+// loseLeader schedules a campaign after delay plus this replica's turn.
+func (r *Replica) loseLeader(delay time.Duration) {
+	h := r.host
+	r.leader = 0
+	if !r.hasData() {
+		return
+	}
+	for _, server := range r.getDesiredServers() {
+		if server == h.process.Server {
+			break
+		}
+		if !h.links.IsSuspected(server) && !h.links.IsDegraded(server) {
+			delay += campaignStagger + 2*h.syncLatency
+		}
+	}
+	if h.links.IsDegraded(h.process.Server) || !r.isDesired() {
+		delay += reluctantCampaignDelay
+	}
+	r.campaignAt = h.process.Now + delay
+	r.activate()
+	if delay == 0 && !r.isInstalling {
+		r.startPreVote()
+	}
+}
+
+// getElectionTimeout allows for two round trips and two syncs, and grows with each failure.
+func (r *Replica) getElectionTimeout() time.Duration {
+	var roundTrip time.Duration
+	for _, server := range r.getDesiredServers() {
+		roundTrip = max(roundTrip, r.host.links.GetRoundTrip(server))
+	}
+	timeout := minElectionTimeout<<min(r.failedCampaignCount, maxElectionBackoff) + 4*(roundTrip+r.host.syncLatency)
+	return r.host.process.AddJitter(timeout)
+}
+
+func (r *Replica) postponeCampaign(timeoutCount time.Duration) {
+	r.campaignAt = max(r.campaignAt, r.host.process.Now+timeoutCount*r.getElectionTimeout())
+	r.activate()
+}
+
+func (r *Replica) sendElection(server uint32, message *wire.Election) {
+	batch := r.host.links.Send(server)
+	batch.Elections = append(batch.Elections, message)
+}
+
+func (r *Replica) buildRequest(kind wire.ElectionKind) *wire.Election {
+	return &wire.Election{
+		Shard: r.shard, Kind: kind, Ballot: r.promise.Encode(),
+		LastIndex: r.log.getLastIndex(), LastBallot: r.log.getLastBallot().Encode(),
+	}
+}
+
+// requestVotes sends a pre-vote or phase 1a to every acceptor, and counts this replica's own.
+func (r *Replica) requestVotes(kind wire.ElectionKind) {
+	request := r.buildRequest(kind)
+	for _, m := range r.proposer.members[1:] {
+		r.sendElection(m.server, request)
+	}
+	r.proposer.granted = 1
+	r.countVotes()
+}
+
+// startPreVote keeps a flapping or partly connected server from deposing a working leader.
+func (r *Replica) startPreVote() {
+	p := r.openProposer(phasePreVote)
+	r.postponeCampaign(1)
+	r.failedCampaignCount++
+	if leader := r.host.owner.FindLeader(r.shard); leader != 0 {
+		if m, _ := p.findMember(leader); m == nil { // the shard has moved on without this replica
+			r.sendElection(leader, r.buildRequest(wire.ElectionKind_ELECTION_KIND_PRE_VOTE))
+		}
+	}
+	r.requestVotes(wire.ElectionKind_ELECTION_KIND_PRE_VOTE)
+}
+
+// startCampaign opens a ballot above round. The candidate syncs its own promise before phase 1a (S1).
+func (r *Replica) startCampaign(round uint64) {
+	state := r.host.process
+	state.Counters.Campaigns++
+	r.raisePromise(Ballot{max(round, r.promise.Round) + 1, state.Incarnation}, state.Server)
+	p := r.openProposer(phasePrepare)
+	r.postponeCampaign(3)
+	r.host.continueAfterSync(continuation{replica: r, run: func() {
+		if r.proposer == p {
+			r.requestVotes(wire.ElectionKind_ELECTION_KIND_PREPARE)
+		}
+	}})
+}
+
+func (r *Replica) handleElection(from uint32, message *wire.Election) {
+	if r.isInstalling {
+		return
+	}
+	switch message.Kind {
+	case wire.ElectionKind_ELECTION_KIND_PRE_VOTE:
+		r.handlePreVote(from, message)
+	case wire.ElectionKind_ELECTION_KIND_PREPARE:
+		r.handlePrepare(from, message)
+	case wire.ElectionKind_ELECTION_KIND_PRE_VOTE_REPLY:
+		r.handleVote(from, message, phasePreVote)
+	case wire.ElectionKind_ELECTION_KIND_PROMISE:
+		r.handleVote(from, message, phasePrepare)
+	case wire.ElectionKind_ELECTION_KIND_RESIGN:
+		r.handleResignation(from, message)
+	case wire.ElectionKind_ELECTION_KIND_RETIRE:
+		r.handleRetire(from, message)
+	}
+}
+
+func (r *Replica) buildReply(kind wire.ElectionKind, request *wire.Election) *wire.Election {
+	return &wire.Election{
+		Shard: r.shard, Kind: kind, Ballot: request.Ballot, Promise: r.promise.Encode(),
+		EmptyLog:     r.log.getLastIndex() == 0,
+		HasBetterLog: r.log.isBetterThan(DecodeBallot(request.LastBallot), request.LastIndex),
+	}
+}
+
+func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
+	if r.isLeader() {
+		r.handleStrayReplica(from)
+		return
+	}
+	reply := r.buildReply(wire.ElectionKind_ELECTION_KIND_PRE_VOTE_REPLY, request)
+	reply.Granted = r.leader == 0 && !reply.HasBetterLog
+	r.sendElection(from, reply)
+	if r.leader != 0 || r.proposer != nil || !r.hasData() || r.host.links.IsDegraded(r.host.process.Server) {
+		return
+	}
+	// This replica may be the only one that can win, so it does not wait for its turn. If it has
+	// promised a candidate whose log is as good, it lets that election finish.
+	isElectionRunning := r.promise != r.log.getLastBallot() && r.promiseOwner != 0 && r.host.links.IsAlive(r.promiseOwner)
+	if reply.HasBetterLog && !isElectionRunning {
+		r.startPreVote()
+	}
+}
+
+// handlePrepare is the acceptor's side of phase 1. It refuses a candidate whose log is worse (S1).
+func (r *Replica) handlePrepare(from uint32, request *wire.Election) {
+	ballot := DecodeBallot(request.Ballot)
+	reply := r.buildReply(wire.ElectionKind_ELECTION_KIND_PROMISE, request)
+	if ballot.Less(r.promise) || reply.HasBetterLog {
+		r.sendElection(from, reply)
+		return
+	}
+	reply.Granted = true
+	r.raisePromise(ballot, from)
+	r.postponeCampaign(3)
+	r.host.continueAfterSync(continuation{replica: r, run: func() { r.sendElection(from, reply) }})
+}
+
+// handleVote processes a pre-vote reply or phase 1b.
+func (r *Replica) handleVote(from uint32, reply *wire.Election, expectedPhase phase) {
+	p := r.proposer
+	if p == nil || p.phase != expectedPhase || DecodeBallot(reply.Ballot) != r.promise {
+		return
+	}
+	m, bit := p.findMember(from)
+	if m == nil {
+		return
+	}
+	p.highestRound = max(p.highestRound, reply.Promise.GetRound())
+	if !reply.Granted {
+		return
+	}
+	m.incarnation, m.promisedWithEmptyLog = r.host.links.GetIncarnation(from), reply.EmptyLog
+	if p.phase == phasePreVote {
+		m.rosterIncarnation = m.incarnation
+	}
+	p.granted |= bit
+	r.countVotes()
+}
+
+func (r *Replica) countVotes() {
+	p := r.proposer
+	r.rebuildQuorum()
+	switch {
+	case !p.quorum.isMet(p.granted):
+	case p.phase == phasePreVote:
+		r.startCampaign(p.highestRound)
+	default:
+		if !p.quorum.sides[0].hasMajority(p.granted) && r.log.getLastIndex() > 1 {
+			r.host.process.Counters.ColdRestarts++
+		}
+		r.becomeLeader()
+	}
+}
+
+func (r *Replica) handleResignation(from uint32, message *wire.Election) {
+	if r.isLeader() || DecodeBallot(message.Ballot) != r.promise || r.leader != from && r.leader != 0 {
+		return
+	}
+	switch {
+	case message.Successor == r.host.process.Server && r.hasData():
+		r.startCampaign(r.promise.Round)
+	case message.Successor != 0:
+		r.loseLeader(r.getElectionTimeout())
+	default:
+		r.loseLeader(0)
+	}
+}

@@ -1,0 +1,242 @@
+// Package paxos replicates one log per shard with Multi-Paxos: acceptor, election, leader and
+// membership (rules S1 and S11-S13). It is a deterministic state machine: messages and ticks in,
+// messages and write-ahead log records out.
+//
+// A Host has all replicas of one server. They share one write-ahead log and the links to other
+// servers, and an idle replica costs no message and no timer.
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/link"
+	"github.com/dalmoor-freight/qgraph/internal/process"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// StateMachine is what a replica's log drives.
+type StateMachine interface {
+	// Apply executes a chosen entry. Every index is passed, the log's own entries with nil data.
+	Apply(index uint64, data []byte)
+	// StartLeading is called once the leader's first entry is applied.
+	StartLeading()
+	// StopLeading follows StartLeading. Entries that were appended may still be chosen.
+	StopLeading()
+}
+
+// Owner is the part of a server that keeps the replicas' data.
+type Owner interface {
+	// OpenStateMachine returns the state machine of a new replica with an empty log.
+	OpenStateMachine(replica *Replica) StateMachine
+	// SendCheckpoint asks for a transfer to server. It is repeated for as long as one is needed.
+	SendCheckpoint(replica *Replica, server uint32)
+	// DeleteData empties the state machine of a replica that has become a tombstone.
+	DeleteData(replica *Replica)
+	// IsStorageFull reports whether the state machines cannot take more writes for now.
+	IsStorageFull() bool
+	// FindLeader returns the server that is believed to lead shard, or 0.
+	FindLeader(shard uint32) uint32
+	// Stop ends the server.
+	Stop(cause error)
+}
+
+// Limits bounds a Host's memory.
+type Limits struct {
+	LogBytes         int
+	UnsyncedLogBytes int
+}
+
+// Host has the replicas of one server.
+type Host struct {
+	process  *process.State
+	links    *link.Table
+	owner    Owner
+	limits   Limits
+	replicas []*Replica // by shard; nil where the server has never had one
+
+	unflushed  []*Replica // leaders with something to send
+	active     []*Replica // replicas with a timer
+	confirming []*Replica // leaders that wait for ballot confirmations
+
+	logWriter
+	inflightBytes     map[uint32]*int // by server: entries sent and not acknowledged
+	handoverBudget    int
+	havePeersChanged  bool
+	logBytesCheckedAt time.Duration
+	retainedLogBytes  int
+}
+
+// NewHost returns a Host with no replica.
+func NewHost(state *process.State, links *link.Table, owner Owner, limits Limits) *Host {
+	return &Host{
+		process: state, links: links, owner: owner, limits: limits,
+		replicas: make([]*Replica, len(state.Layout.Shards)), inflightBytes: map[uint32]*int{},
+	}
+}
+
+// FindReplica returns the server's replica of shard, or nil.
+func (h *Host) FindReplica(shard uint32) *Replica { return h.replicas[shard] }
+
+// OpenReplica returns the server's replica of shard, and creates an empty one if there is none.
+func (h *Host) OpenReplica(shard uint32) *Replica {
+	if h.replicas[shard] == nil {
+		r := &Replica{host: h, shard: shard}
+		h.replicas[shard] = r
+		r.machine = h.owner.OpenStateMachine(r)
+	}
+	return h.replicas[shard]
+}
+
+// AllReplicas iterates over the replicas in shard order.
+func (h *Host) AllReplicas(yield func(*Replica) bool) {
+	for _, r := range h.replicas {
+		if r != nil && !yield(r) {
+			return
+		}
+	}
+}
+
+// Bootstrap creates the first log of each shard that the layout gives this server. Its configuration
+// names no real incarnation, so the first election needs a cold quorum, like a restart (S12).
+func (h *Host) Bootstrap() {
+	for shard, replicaSet := range h.process.Layout.Shards {
+		if !slices.Contains(replicaSet.Servers, h.process.Server) {
+			continue
+		}
+		r := h.OpenReplica(uint32(shard))
+		if r.log.getLastIndex() > 0 {
+			continue
+		}
+		configuration := &wire.Configuration{}
+		for _, server := range replicaSet.Servers {
+			configuration.Voters = append(configuration.Voters, &wire.Voter{Server: server})
+		}
+		accept := &wire.Accept{
+			Shard: r.shard, Round: initialBallot.Round, PreviousBallot: &wire.Ballot{}, ChosenIndex: 1,
+			Entries: [][]byte{EncodeEntry(configurationEntry, configuration)},
+		}
+		r.replayAccept(accept)
+		h.logAccept(r, accept)
+		r.loseLeader(0)
+	}
+}
+
+// Start begins elections after the write-ahead log is replayed.
+func (h *Host) Start() {
+	for r := range h.AllReplicas {
+		r.loseLeader(0)
+	}
+	h.havePeersChanged = true
+}
+
+// HandleLayoutChange lets the replicas move towards the new layout.
+func (h *Host) HandleLayoutChange() {
+	for r := range h.AllReplicas {
+		r.activate()
+	}
+	h.havePeersChanged = true
+}
+
+// HandleLinkChange starts failovers and resumes replication.
+func (h *Host) HandleLinkChange(server uint32, isReset bool) {
+	for r := range h.AllReplicas {
+		r.handleLinkChange(server, isReset)
+	}
+}
+
+// HandleBatch processes the Paxos messages in batch.
+func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
+	for _, accept := range batch.Accepts {
+		h.OpenReplica(accept.Shard).handleAccept(from, accept)
+	}
+	for _, accepted := range batch.Accepteds {
+		if r := h.replicas[accepted.Shard]; r != nil {
+			r.handleAccepted(from, accepted)
+		}
+	}
+	for _, election := range batch.Elections {
+		h.OpenReplica(election.Shard).handleElection(from, election)
+	}
+}
+
+// Tick runs the timers of the active replicas.
+func (h *Host) Tick() {
+	h.handoverBudget = maxHandoversPerTick
+	active := h.active
+	h.active = nil
+	for _, r := range active {
+		r.isActive = false
+		if r.tick() {
+			r.activate()
+		}
+	}
+	if h.havePeersChanged {
+		h.updateReplicationPeers()
+	}
+	h.limitLogBytes()
+}
+
+// Flush runs the confirmations that have a quorum and turns appended entries into Accept messages.
+func (h *Host) Flush() {
+	confirming := h.confirming
+	h.confirming = nil
+	for _, r := range confirming {
+		r.isConfirming = false
+		r.runConfirmations()
+	}
+	for i := 0; i < len(h.unflushed); i++ {
+		r := h.unflushed[i]
+		r.isUnflushed = false
+		if r.isLeader() {
+			r.flush()
+		}
+	}
+	h.unflushed = h.unflushed[:0]
+}
+
+func (h *Host) updateReplicationPeers() {
+	h.havePeersChanged = false
+	var peers []uint32
+	for r := range h.AllReplicas {
+		if r.hasData() {
+			peers = append(peers, listServers(r.log.getLastConfiguration().Configuration)...)
+			peers = append(peers, r.getDesiredServers()...)
+			if r.leader != 0 {
+				peers = append(peers, r.leader)
+			}
+		}
+	}
+	h.links.SetReplicationPeers(peers)
+}
+
+// limitLogBytes drops applied entries that only a lagging replica needs. That replica then catches
+// up by checkpoint, so logs that a transfer in progress relies on go last.
+func (h *Host) limitLogBytes() {
+	const checkInterval = 100 * time.Millisecond
+	if h.process.Now-h.logBytesCheckedAt < checkInterval {
+		return
+	}
+	h.logBytesCheckedAt = h.process.Now
+	h.TrimLogs()
+}
+
+// TrimLogs brings the applied entries in memory under their limit.
+func (h *Host) TrimLogs() {
+	h.retainedLogBytes = 0
+	for r := range h.AllReplicas {
+		h.retainedLogBytes += r.log.countBytes(0, r.appliedIndex)
+	}
+	if h.retainedLogBytes <= h.limits.LogBytes {
+		return
+	}
+	keptFraction := 0.9 * float64(h.limits.LogBytes) / float64(h.retainedLogBytes)
+	for r := range h.AllReplicas {
+		if r.transferCount == 0 || r.log.countBytes(0, r.appliedIndex) > max(h.limits.LogBytes, maxInflightBytes) {
+			r.log.dropPrefix(r.appliedIndex - uint64(keptFraction*float64(r.appliedIndex-r.log.baseIndex)))
+		}
+	}
+}
+
+// GetRetainedLogBytes returns the size of the applied entries in memory at the last check.
+func (h *Host) GetRetainedLogBytes() int { return h.retainedLogBytes }

@@ -1,0 +1,288 @@
+package paxos
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// A deferred entry or a new chosen index waits this long for another entry to travel with.
+	deferralTimeout = 20 * time.Millisecond
+	// A leader that cannot reach a quorum for this long steps down.
+	quorumLossTimeout = 150 * time.Millisecond
+	maxUnchosenBytes  = 32 << 20
+)
+
+// leadership is the state of an elected proposer.
+type leadership struct {
+	firstIndex     uint64 // the empty entry that opened this ballot
+	publishedIndex uint64 // entries up to here are in the write-ahead log and may be sent
+	mustPublish    bool
+	deferredUntil  time.Duration // 0 if nothing is deferred
+	electedAt      time.Duration
+	quorumLostAt   time.Duration
+	confirmations  []confirmation
+
+	successor        uint32
+	handoverDeadline time.Duration
+	// isSettled is set while the configuration and the leader match the layout, as far as the
+	// links allow.
+	isSettled     bool
+	layoutVersion uint64
+}
+
+type confirmation struct {
+	round uint64
+	done  func(isConfirmed bool)
+}
+
+// IsServing reports whether the replica leads, has applied all earlier ballots' entries, and takes
+// new work.
+func (r *Replica) IsServing() bool { return r.proposer != nil && r.proposer.phase == phaseServing }
+
+// IsBacklogged reports whether a serving leader should refuse new writes.
+func (r *Replica) IsBacklogged() bool {
+	return r.host.isBacklogged() || r.log.countBytes(r.appliedIndex, r.log.getLastIndex()) > maxUnchosenBytes
+}
+
+// GetFirstIndex returns the index of a leader's first entry, which no other leader shares once it
+// is chosen.
+func (r *Replica) GetFirstIndex() uint64 { return r.proposer.firstIndex }
+
+// Append adds an entry to a leader's log and returns its index. It is replicated in the next flush.
+func (r *Replica) Append(data []byte) uint64 {
+	r.Expedite()
+	return r.AppendDeferred(data)
+}
+
+// AppendDeferred is Append for an entry that no client waits for. It travels with the next entry.
+func (r *Replica) AppendDeferred(data []byte) uint64 {
+	r.appendToLog(data, r.promise)
+	r.deferFlush()
+	return r.log.getLastIndex()
+}
+
+// Expedite replicates the deferred entries in the next flush.
+func (r *Replica) Expedite() {
+	r.proposer.mustPublish = true
+	r.scheduleFlush()
+}
+
+func (r *Replica) scheduleFlush() {
+	if !r.isUnflushed {
+		r.isUnflushed = true
+		r.host.unflushed = append(r.host.unflushed, r)
+	}
+}
+
+func (r *Replica) deferFlush() {
+	if r.proposer.deferredUntil == 0 {
+		r.proposer.deferredUntil = r.host.process.Now + deferralTimeout
+		r.activate()
+	}
+}
+
+// becomeLeader appends the empty entry that, once chosen, makes all earlier entries chosen (S1).
+func (r *Replica) becomeLeader() {
+	p, state := r.proposer, r.host.process
+	state.Counters.Elections++
+	r.leader, r.failedCampaignCount = state.Server, 0
+	p.phase, p.electedAt, p.publishedIndex = phaseRecovering, state.Now, r.log.getLastIndex()
+	for _, m := range p.members {
+		m.incarnation, m.promisedWithEmptyLog = r.host.links.GetIncarnation(m.server), false
+		m.sentIndex = p.publishedIndex
+	}
+	r.rebuildQuorum()
+	p.firstIndex = r.Append([]byte{emptyEntry})
+}
+
+// recordMatch records that m has synced the log up to index in this ballot.
+func (r *Replica) recordMatch(m *member, index uint64) {
+	p := r.proposer
+	m.isEstablished = true
+	m.matchIndex = max(m.matchIndex, index)
+	if index > r.appliedIndex {
+		r.advanceChosenIndex()
+	}
+	if r.proposer == p && p.phase == phaseHandingOver {
+		r.continueHandover()
+	}
+}
+
+// advanceChosenIndex counts acknowledgements only for entries of the leader's own ballot, in the
+// last configuration of its log, chosen or not (S1).
+func (r *Replica) advanceChosenIndex() {
+	p := r.proposer
+	chosenIndex := max(r.appliedIndex, p.firstIndex-1)
+	isAdvanced := false
+	for _, candidate := range p.members {
+		if candidate.matchIndex <= chosenIndex {
+			continue
+		}
+		var acceptors memberSet
+		for i, m := range p.members {
+			if m.matchIndex >= candidate.matchIndex {
+				acceptors |= 1 << i
+			}
+		}
+		if p.quorum.isMet(acceptors) {
+			chosenIndex, isAdvanced = candidate.matchIndex, true
+		}
+	}
+	if !isAdvanced {
+		return
+	}
+	r.applyChosen(chosenIndex)
+	r.deferFlush()
+	if p.phase == phaseRecovering {
+		p.phase = phaseServing
+		r.machine.StartLeading()
+		r.announceRoute()
+	}
+	if !p.isSettled {
+		r.reconfigure()
+	}
+}
+
+// BuildRoute returns a serving leader's route.
+func (r *Replica) BuildRoute() *wire.Route {
+	route := &wire.Route{Shard: r.shard, Round: r.promise.Round}
+	if r.IsServing() {
+		route.Leader, route.Servers = r.host.process.Server, listServers(r.log.getLastConfiguration().Configuration)
+	}
+	return route
+}
+
+func (r *Replica) announceRoute() {
+	route := r.BuildRoute()
+	for _, server := range r.host.process.Layout.Servers {
+		if !r.host.links.IsSuspected(server.Id) {
+			batch := r.host.links.Send(server.Id)
+			batch.Routes = append(batch.Routes, route)
+		}
+	}
+}
+
+// stepDown ends a campaign or leadership, and asks successor, if nonzero, to campaign at once.
+func (r *Replica) stepDown(successor uint32) {
+	p := r.proposer
+	if !r.isLeader() {
+		r.proposer = nil
+		return
+	}
+	r.publish() // the entries stay in the log, so they must be in the write-ahead log
+	r.proposer, r.leader = nil, 0
+	resignation := &wire.Election{Shard: r.shard, Kind: wire.ElectionKind_ELECTION_KIND_RESIGN, Ballot: r.promise.Encode(), Successor: successor}
+	for _, m := range p.members[1:] {
+		m.setInflightBytes(0)
+		r.sendElection(m.server, resignation)
+	}
+	if p.phase >= phaseServing {
+		r.machine.StopLeading()
+		r.announceRoute()
+	}
+	for _, c := range p.confirmations {
+		c.done(false)
+	}
+	r.postponeCampaign(1)
+}
+
+// tickLeader reports whether the leader still needs its timer.
+func (r *Replica) tickLeader() bool {
+	p, now := r.proposer, r.host.process.Now
+	if !r.checkQuorum() {
+		return true
+	}
+	if p.deferredUntil != 0 && now >= p.deferredUntil {
+		r.Expedite()
+	}
+	isReplicating := r.retransmit()
+	if len(p.confirmations) > 0 && now/retransmissionTimeout != (now-deferralTimeout)/retransmissionTimeout {
+		r.pingMembers() // a ping may have been lost with its connection
+	}
+	if p.layoutVersion != r.host.process.Layout.Version {
+		p.isSettled = false
+	}
+	if p.phase == phaseHandingOver {
+		r.continueHandover()
+	} else if p.phase == phaseServing && !p.isSettled {
+		r.reconfigure()
+	}
+	return isReplicating || !p.isSettled || p.deferredUntil != 0 || p.quorumLostAt != 0 || len(p.confirmations) > 0
+}
+
+// checkQuorum steps down if the live incarnations are no quorum. A new ballot can then use a new
+// roster (S12).
+func (r *Replica) checkQuorum() (isLeading bool) {
+	p, now := r.proposer, r.host.process.Now
+	if p.isSettled && p.quorumLostAt == 0 {
+		return true // no link has changed
+	}
+	var alive memberSet
+	for i, m := range p.members {
+		if r.host.links.IsAlive(m.server) {
+			alive |= 1 << i
+		}
+	}
+	switch {
+	case p.quorum.isMet(alive):
+		p.quorumLostAt = 0
+	case p.quorumLostAt == 0:
+		p.quorumLostAt = now
+	case now-p.quorumLostAt > quorumLossTimeout:
+		r.stepDown(0)
+		return false
+	}
+	return true
+}
+
+// ConfirmBallot calls done(true) once a quorum is known to have held this leader's ballot at some
+// time after this call (S8), or done(false) if the leader steps down first.
+//
+// It needs no message per shard. An acceptor that has acknowledged this ballot since its link's last
+// reset reports any higher promise on that link, so the echo of any later batch confirms the ballot.
+func (r *Replica) ConfirmBallot(done func(isConfirmed bool)) {
+	r.proposer.confirmations = append(r.proposer.confirmations, confirmation{r.pingMembers(), done})
+	r.scheduleConfirmations()
+	r.activate()
+}
+
+func (r *Replica) pingMembers() (round uint64) {
+	for _, m := range r.proposer.members {
+		if r.host.links.IsAlive(m.server) {
+			round = r.host.links.Ping(m.server)
+		}
+	}
+	return round
+}
+
+func (r *Replica) scheduleConfirmations() {
+	if !r.isConfirming {
+		r.isConfirming = true
+		r.host.confirming = append(r.host.confirming, r)
+	}
+}
+
+func (r *Replica) runConfirmations() {
+	for r.isLeader() && len(r.proposer.confirmations) > 0 {
+		p := r.proposer
+		next := p.confirmations[0]
+		confirmed := memberSet(1)
+		for i, m := range p.members[1:] {
+			if m.isEstablished && r.host.links.GetEchoedRound(m.server) >= next.round {
+				confirmed |= 2 << i
+			}
+		}
+		if !p.quorum.isMet(confirmed) {
+			r.scheduleConfirmations()
+			return
+		}
+		p.confirmations[0] = confirmation{}
+		p.confirmations = p.confirmations[1:]
+		next.done(true)
+	}
+}
+
+// IsLeading reports whether the replica is the elected leader of ballot.
+func (r *Replica) IsLeading(ballot Ballot) bool { return r.isLeader() && r.promise == ballot }

@@ -1,0 +1,158 @@
+package paxos
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// logWriter collects the records of all replicas into write-ahead log batches, and holds back
+// every reply until the records that it depends on are synced (S1).
+type logWriter struct {
+	openBatch      *wire.LogBatch
+	openBytes      int
+	issuedSequence uint64
+	syncedSequence uint64
+	unsynced       []unsyncedBatch
+	unsyncedBytes  int
+	loggedBytes    int           // since process start, replayed bytes included
+	syncLatency    time.Duration // smoothed
+	continuations  []continuation
+}
+
+type unsyncedBatch struct {
+	bytes    int
+	issuedAt time.Duration
+}
+
+// continuation is a step that waits for a sync: run or, if that is nil, phase 2b.
+type continuation struct {
+	sequence uint64
+	replica  *Replica
+	server   uint32
+	ballot   Ballot
+	index    uint64
+	run      func()
+}
+
+func (h *Host) openLogBatch(r *Replica) *wire.LogBatch {
+	if h.openBatch == nil {
+		h.openBatch = &wire.LogBatch{Sequence: h.issuedSequence + 1}
+	}
+	r.logSequence = h.openBatch.Sequence
+	return h.openBatch
+}
+
+func (h *Host) logAccept(r *Replica, accept *wire.Accept) {
+	batch := h.openLogBatch(r)
+	batch.Accepts = append(batch.Accepts, accept)
+	h.openBytes += countAcceptBytes(accept)
+}
+
+func countAcceptBytes(accept *wire.Accept) int {
+	const headerBytes = 32
+	bytes := headerBytes
+	for _, data := range accept.Entries {
+		bytes += len(data)
+	}
+	return bytes
+}
+
+func (h *Host) logPromise(r *Replica) {
+	batch := h.openLogBatch(r)
+	batch.Promises = append(batch.Promises, &wire.Promise{Shard: r.shard, Ballot: r.promise.Encode()})
+}
+
+// continueAfterSync runs c once everything that its replica has logged is synced.
+func (h *Host) continueAfterSync(c continuation) {
+	if c.sequence = c.replica.logSequence; c.sequence <= h.syncedSequence {
+		c.execute()
+		return
+	}
+	h.continuations = append(h.continuations, c)
+}
+
+func (c *continuation) execute() {
+	if c.run != nil {
+		c.run()
+	} else {
+		c.replica.acknowledge(c.server, c.ballot, c.index)
+	}
+}
+
+// TakeLogBatch returns the records to append to the write-ahead log, or nil.
+func (h *Host) TakeLogBatch() *wire.LogBatch {
+	batch := h.openBatch
+	if batch == nil {
+		return nil
+	}
+	batch.Time = h.process.GetClusterTime()
+	h.unsynced = append(h.unsynced, unsyncedBatch{h.openBytes, h.process.Now})
+	h.unsyncedBytes += h.openBytes
+	h.loggedBytes += h.openBytes
+	h.openBatch, h.openBytes, h.issuedSequence = nil, 0, batch.Sequence
+	return batch
+}
+
+// HandleLogSynced reports that the batches up to sequence are durable.
+func (h *Host) HandleLogSynced(sequence uint64) {
+	if sequence <= h.syncedSequence {
+		return
+	}
+	h.syncLatency += (min(h.process.Now-h.unsynced[0].issuedAt, time.Second) - h.syncLatency) / 8
+	for _, batch := range h.unsynced[:sequence-h.syncedSequence] {
+		h.unsyncedBytes -= batch.bytes
+	}
+	h.unsynced = h.unsynced[sequence-h.syncedSequence:]
+	h.syncedSequence = sequence
+	// A continuation may wait for an earlier batch than the one queued before it, and may queue more.
+	keptCount := 0
+	for i := 0; i < len(h.continuations); i++ {
+		if c := h.continuations[i]; c.sequence <= sequence {
+			c.execute()
+		} else {
+			h.continuations[keptCount] = c
+			keptCount++
+		}
+	}
+	clear(h.continuations[keptCount:])
+	h.continuations = h.continuations[:keptCount]
+}
+
+// SetLogSequence sets the sequence of the last batch that the restored state covers.
+func (h *Host) SetLogSequence(sequence uint64) {
+	h.issuedSequence, h.syncedSequence = sequence, sequence
+}
+
+// GetLogSequences returns the sequences of the last batch taken and the last batch synced.
+func (h *Host) GetLogSequences() (issued, synced uint64) { return h.issuedSequence, h.syncedSequence }
+
+// GetLoggedBytes returns the size of the batches taken or replayed.
+func (h *Host) GetLoggedBytes() int { return h.loggedBytes }
+
+// GetSyncDelay returns how long the oldest unsynced batch has waited.
+func (h *Host) GetSyncDelay() time.Duration {
+	if len(h.unsynced) == 0 {
+		return 0
+	}
+	return h.process.Now - h.unsynced[0].issuedAt
+}
+
+// GetSyncLatency returns the smoothed time from taking a batch to its sync.
+func (h *Host) GetSyncLatency() time.Duration { return h.syncLatency }
+
+func (h *Host) isBacklogged() bool {
+	return h.unsyncedBytes > h.limits.UnsyncedLogBytes || h.owner.IsStorageFull()
+}
+
+// Replay repeats a batch from the write-ahead log.
+func (h *Host) Replay(batch *wire.LogBatch) {
+	for _, accept := range batch.Accepts {
+		h.OpenReplica(accept.Shard).replayAccept(accept)
+		h.loggedBytes += countAcceptBytes(accept)
+	}
+	for _, promise := range batch.Promises {
+		h.OpenReplica(promise.Shard).replayPromise(DecodeBallot(promise.Ballot))
+	}
+	h.SetLogSequence(batch.Sequence)
+}

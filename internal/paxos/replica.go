@@ -1,0 +1,129 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Replica is one server's copy of one shard's log. It is always an acceptor. Whether its replies
+// count is decided by the proposer, so a learner runs the same code as a voter.
+type Replica struct {
+	host    *Host
+	machine StateMachine
+	shard   uint32
+
+	promise      Ballot
+	promiseOwner uint32 // the server that owns promise, if this process has heard from it
+	log          shardLog
+	appliedIndex uint64 // entries are applied as soon as they are known to be chosen
+	logSequence  uint64 // the write-ahead log batch with the replica's last record
+	isTombstone  bool   // the data is deleted; the log is only its last position (S13)
+	isInstalling bool   // a checkpoint has replaced the state, and is not durable yet
+	hasBeenVoter bool
+
+	leader   uint32    // the live leader, or 0
+	proposer *proposer // set while this replica campaigns or leads
+
+	// While there is no leader:
+	campaignAt          time.Duration
+	failedCampaignCount int
+
+	transferCount                       int
+	isActive, isUnflushed, isConfirming bool // membership of the Host's lists
+}
+
+// GetShard returns the replica's shard number.
+func (r *Replica) GetShard() uint32 { return r.shard }
+
+// GetAppliedIndex returns the index of the last entry known to be chosen.
+func (r *Replica) GetAppliedIndex() uint64 { return r.appliedIndex }
+
+// GetLastIndex returns the index of the last entry, chosen or not.
+func (r *Replica) GetLastIndex() uint64 { return r.log.getLastIndex() }
+
+// GetPromise returns the highest ballot promised. At a leader that is its own ballot.
+func (r *Replica) GetPromise() Ballot { return r.promise }
+
+func (r *Replica) hasData() bool { return r.log.getLastIndex() > 0 && !r.isTombstone }
+
+func (r *Replica) isLeader() bool { return r.proposer != nil && r.proposer.phase >= phaseRecovering }
+
+func (r *Replica) getDesiredServers() []uint32 { return r.host.process.Layout.Shards[r.shard].Servers }
+
+func (r *Replica) isDesired() bool {
+	return slices.Contains(r.getDesiredServers(), r.host.process.Server)
+}
+
+func (r *Replica) activate() {
+	if !r.isActive {
+		r.isActive = true
+		r.host.active = append(r.host.active, r)
+	}
+}
+
+// tick reports whether the replica still needs its timer.
+func (r *Replica) tick() bool {
+	if r.isLeader() {
+		return r.tickLeader()
+	}
+	if !r.hasData() || r.leader != 0 && r.isDesired() {
+		return false
+	}
+	if r.host.process.Now >= r.campaignAt && !r.isInstalling {
+		if r.leader == 0 {
+			r.startPreVote()
+		} else {
+			r.askForRetirement()
+		}
+	}
+	return true
+}
+
+func (r *Replica) handleLinkChange(server uint32, isReset bool) {
+	links := r.host.links
+	switch {
+	case r.isLeader():
+		r.handleMemberChange(server, isReset)
+	case server == r.leader && !links.IsAlive(server):
+		r.loseLeader(0)
+	case server == r.leader && isReset:
+		r.loseLeader(leaderResyncTimeout) // the leader probes this replica again, if it still leads
+	case r.leader == 0 && r.hasData() && r.failedCampaignCount > 1 && links.IsAlive(server):
+		r.failedCampaignCount = 0
+		r.campaignAt = min(r.campaignAt, r.host.process.Now+r.getElectionTimeout())
+	}
+}
+
+// GetStatus describes the replica, or returns nil if it has no data.
+func (r *Replica) GetStatus() *wire.ReplicaStatus {
+	if !r.hasData() {
+		return nil
+	}
+	last := r.log.getLastConfiguration()
+	status := &wire.ReplicaStatus{
+		Shard: r.shard, IsLeader: r.IsServing(), IsVoter: r.isVoter(), Leader: r.leader,
+		Configuration: last.Configuration, ConfigurationChosen: last.index <= r.appliedIndex,
+		LastIndex: r.log.getLastIndex(), AppliedIndex: r.appliedIndex,
+	}
+	if r.isLeader() {
+		for _, m := range r.proposer.members {
+			if voter := findVoter(last.Voters, m.server); r.host.links.IsAlive(m.server) && voter.GetIncarnation() != m.incarnation {
+				status.Learners = append(status.Learners, m.server)
+			}
+		}
+	} else if r.leader == 0 {
+		status.WaitingFor = slices.DeleteFunc(listServers(last.Configuration), r.host.links.IsAlive)
+	}
+	return status
+}
+
+// isVoter reports whether the last chosen configuration is final and names this process.
+func (r *Replica) isVoter() bool {
+	if !r.hasData() {
+		return false
+	}
+	c := r.log.configurations[0]
+	return len(c.Outgoing) == 0 && findVoter(c.Voters, r.host.process.Server).GetIncarnation() == r.host.process.Incarnation
+}

@@ -1,0 +1,217 @@
+package paxos
+
+import (
+	"math"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	retransmissionTimeout = 200 * time.Millisecond
+	maxAcceptBytes        = 256 << 10
+	// Unacknowledged entries per server, over all shards. Catching up may use a quarter of it, so
+	// that new entries still flow.
+	maxInflightBytes = 24 << 20
+)
+
+// progress is how far a leader has replicated its log to one acceptor.
+type progress struct {
+	matchIndex uint64 // acknowledged in this ballot
+	sentIndex  uint64
+	// While probing, the leader does not know where the logs diverge, and sends no entries.
+	isProbing  bool
+	needsProbe bool
+	// isEstablished is set if the acceptor has acknowledged this ballot since its link's last reset.
+	isEstablished   bool
+	sentChosenIndex uint64
+	waitingSince    time.Duration // for the next acknowledgement
+
+	inflightBytes       int
+	serverInflightBytes *int
+}
+
+func (p *progress) setInflightBytes(bytes int) {
+	*p.serverInflightBytes += bytes - p.inflightBytes
+	p.inflightBytes = bytes
+}
+
+func (r *Replica) startProbing(m *member, index uint64) {
+	m.isProbing, m.needsProbe, m.sentIndex = true, true, index
+	m.setInflightBytes(0)
+	r.scheduleFlush()
+	r.activate()
+}
+
+// Probe makes a leader find out again how much of the log server has.
+func (r *Replica) Probe(server uint32) {
+	if m, bit := r.proposer.findMember(server); bit > 1 {
+		r.startProbing(m, r.proposer.publishedIndex)
+	}
+}
+
+// publish writes the new entries to the leader's own write-ahead log, in parallel with phase 2a. It
+// returns them as an Accept, or nil if there are none.
+func (r *Replica) publish() *wire.Accept {
+	p := r.proposer
+	p.mustPublish, p.deferredUntil = false, 0
+	lastIndex := r.log.getLastIndex()
+	if p.publishedIndex == lastIndex {
+		return nil
+	}
+	accept := r.buildAccept(p.publishedIndex, lastIndex, math.MaxInt)
+	p.publishedIndex = lastIndex
+	r.host.logAccept(r, accept)
+	r.host.continueAfterSync(continuation{replica: r, server: r.host.process.Server, ballot: r.promise, index: lastIndex})
+	return accept
+}
+
+func (r *Replica) buildAccept(after, through uint64, maxBytes int) *wire.Accept {
+	accept := r.log.buildAccept(r.shard, r.promise, after, through, maxBytes)
+	accept.ChosenIndex, accept.ReplicatedIndex = r.appliedIndex, r.log.baseIndex
+	return accept
+}
+
+// flush sends phase 2a. Acceptors that are up to date share one message.
+func (r *Replica) flush() {
+	p := r.proposer
+	replicatedIndex := r.appliedIndex
+	for _, m := range p.members {
+		replicatedIndex = min(replicatedIndex, m.matchIndex)
+	}
+	r.log.dropPrefix(replicatedIndex)
+	var shared *wire.Accept
+	isPublishing := p.mustPublish
+	if isPublishing {
+		shared = r.publish()
+	}
+	for _, m := range p.members[1:] {
+		switch {
+		case !r.host.links.IsAlive(m.server):
+		case m.isProbing || m.sentIndex < r.log.baseIndex:
+			r.sendProbe(m)
+		case shared != nil && m.sentIndex == shared.PreviousIndex && *m.serverInflightBytes < maxInflightBytes:
+			r.sendAccept(m, shared)
+		case m.sentIndex < p.publishedIndex:
+			for m.sentIndex < p.publishedIndex && (*m.serverInflightBytes < maxInflightBytes/4 || m.inflightBytes == 0 && *m.serverInflightBytes < maxInflightBytes) {
+				r.sendAccept(m, r.buildAccept(m.sentIndex, p.publishedIndex, maxAcceptBytes))
+			}
+		case isPublishing && m.sentChosenIndex < r.appliedIndex:
+			r.sendAccept(m, r.buildAccept(m.sentIndex, m.sentIndex, 0))
+		}
+	}
+	r.activate()
+}
+
+func (r *Replica) sendProbe(m *member) {
+	if m.isProbing && !m.needsProbe {
+		return
+	}
+	if m.sentIndex < r.log.baseIndex {
+		m.sentIndex = r.proposer.publishedIndex
+	}
+	m.isProbing, m.needsProbe, m.waitingSince = true, false, r.host.process.Now
+	m.setInflightBytes(0)
+	probe := r.buildAccept(m.sentIndex, m.sentIndex, 0)
+	probe.ReplyRequested = true
+	batch := r.host.links.Send(m.server)
+	batch.Accepts = append(batch.Accepts, probe)
+}
+
+func (r *Replica) sendAccept(m *member, accept *wire.Accept) {
+	if m.inflightBytes == 0 {
+		m.waitingSince = r.host.process.Now
+	}
+	m.sentIndex += uint64(len(accept.Entries))
+	m.sentChosenIndex = min(accept.ChosenIndex, m.sentIndex)
+	m.setInflightBytes(m.inflightBytes + r.log.countBytes(accept.PreviousIndex, m.sentIndex))
+	batch := r.host.links.Send(m.server)
+	batch.Accepts = append(batch.Accepts, accept)
+}
+
+// handleAccepted is the leader's side of phase 2b.
+func (r *Replica) handleAccepted(from uint32, accepted *wire.Accepted) {
+	if !r.isLeader() {
+		return
+	}
+	p, promise := r.proposer, Ballot{accepted.Round, accepted.Incarnation}
+	m, _ := p.findMember(from)
+	if m == nil || promise.Less(r.promise) {
+		return
+	}
+	if r.promise.Less(promise) {
+		r.handlePreemption(promise)
+		return
+	}
+	switch {
+	case !accepted.Rejected:
+		r.handleAcknowledgement(m, accepted.Index)
+	case accepted.NeedsCheckpoint || accepted.Index < r.log.baseIndex:
+		m.isProbing, m.matchIndex, m.sentIndex = true, 0, p.publishedIndex
+		m.setInflightBytes(0)
+		r.host.owner.SendCheckpoint(r, from)
+	case !m.isProbing || accepted.Index < m.sentIndex:
+		r.startProbing(m, min(accepted.Index, p.publishedIndex))
+	}
+}
+
+// handlePreemption steps down for a higher ballot, whose owner may have failed to be elected.
+func (r *Replica) handlePreemption(promise Ballot) {
+	r.raisePromise(promise, 0)
+	r.postponeCampaign(1)
+}
+
+func (r *Replica) handleAcknowledgement(m *member, index uint64) {
+	if m.isProbing {
+		m.isProbing, m.sentIndex = false, max(index, m.matchIndex)
+		m.sentChosenIndex = 0
+		r.deferFlush()
+	}
+	m.sentIndex, m.waitingSince = max(m.sentIndex, index), r.host.process.Now
+	m.setInflightBytes(r.log.countBytes(max(index, m.matchIndex), m.sentIndex))
+	if m.sentIndex < r.proposer.publishedIndex {
+		r.scheduleFlush()
+	} else if m.sentChosenIndex < r.appliedIndex {
+		r.deferFlush()
+	}
+	r.recordMatch(m, index)
+}
+
+// retransmit probes the acceptors that owe a reply, and reports whether any live one is behind.
+func (r *Replica) retransmit() (isBehind bool) {
+	p := r.proposer
+	for _, m := range p.members[1:] {
+		if !m.isProbing && m.matchIndex >= p.publishedIndex || !r.host.links.IsAlive(m.server) {
+			continue
+		}
+		isBehind = true
+		isWaiting := m.isProbing || m.sentIndex > m.matchIndex
+		if isWaiting && r.host.process.Now-m.waitingSince > retransmissionTimeout+4*r.host.links.GetRoundTrip(m.server) {
+			r.startProbing(m, m.sentIndex)
+		} else if !m.isProbing && m.sentIndex < p.publishedIndex {
+			r.scheduleFlush()
+		}
+	}
+	return isBehind
+}
+
+func (r *Replica) handleMemberChange(server uint32, isReset bool) {
+	p := r.proposer
+	m, bit := p.findMember(server)
+	if m == nil {
+		return
+	}
+	p.isSettled = false
+	r.activate()
+	if bit == 1 {
+		return
+	}
+	if incarnation := r.host.links.GetIncarnation(server); incarnation != m.incarnation {
+		m.incarnation, m.matchIndex, m.isEstablished = incarnation, 0, false
+		r.rebuildQuorum()
+	}
+	if isReset {
+		m.isEstablished = false
+	}
+	r.startProbing(m, p.publishedIndex)
+}

@@ -1,0 +1,51 @@
+// Package process holds what every protocol component of one server process shares: its identity,
+// the time, a seeded random source, the layout and the event counters.
+package process
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// State is shared by the components of one node.
+type State struct {
+	Server      uint32
+	Incarnation uint64
+	Layout      *wire.Layout
+	Counters    Counters
+	// Now is the local monotonic time. It is positive, so zero can stand for "never".
+	Now time.Duration
+
+	clusterTimeOffset int64
+	random            *rand.Rand
+	lastID            uint64
+}
+
+// NewState returns the state of a process. The incarnation seeds its random source.
+func NewState(server uint32, incarnation uint64, layout *wire.Layout) *State {
+	random := rand.New(rand.NewPCG(incarnation, uint64(server)))
+	return &State{Server: server, Incarnation: incarnation, Layout: layout, Now: 1, random: random, lastID: random.Uint64() >> 1}
+}
+
+// GetClusterTime returns the microseconds that the cluster has run. It follows the monotonic clock
+// and the highest time heard from any server, so a change of a wall clock has no effect.
+func (s *State) GetClusterTime() uint64 { return uint64(s.clusterTimeOffset + s.Now.Microseconds()) }
+
+// ObserveClusterTime raises the cluster time to at least observed.
+func (s *State) ObserveClusterTime(observed uint64) {
+	s.clusterTimeOffset = max(s.clusterTimeOffset, int64(observed)-s.Now.Microseconds())
+}
+
+// DrawID returns a nonzero ID for a request or coordinator run. IDs count up from a random start,
+// so those of different processes do not collide.
+func (s *State) DrawID() uint64 {
+	s.lastID++
+	return s.lastID
+}
+
+// AddJitter returns a random duration in [duration, 1.5 * duration].
+func (s *State) AddJitter(duration time.Duration) time.Duration {
+	return duration + time.Duration(s.random.Int64N(int64(duration)/2+1))
+}

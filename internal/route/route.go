@@ -1,0 +1,161 @@
+// Package route tracks the leader of every shard. Leaders announce themselves to all servers, and a
+// server that lacks a route asks for it. A route is a hint: no safety rule depends on it.
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/link"
+	"github.com/dalmoor-freight/qgraph/internal/process"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// DownTimeout is how long a shard may lack a reachable leader before its requests fail fast.
+	DownTimeout      = 2 * time.Second
+	minQueryInterval = 50 * time.Millisecond
+	maxQueryInterval = time.Second
+)
+
+type entry struct {
+	leader       uint32
+	round        uint64
+	servers      []uint32
+	epoch        uint32
+	missingSince time.Duration // 0 unless the shard is in Table.missing
+	queryAt      time.Duration
+}
+
+// Table has a route for each shard.
+type Table struct {
+	process    *process.State
+	links      *link.Table
+	entries    []entry
+	missing    []uint32
+	hasChanged bool
+}
+
+// NewTable returns a table with no known leader.
+func NewTable(state *process.State, links *link.Table) *Table {
+	t := &Table{process: state, links: links, entries: make([]entry, len(state.Layout.Shards))}
+	for shard, replicaSet := range state.Layout.Shards {
+		t.entries[shard].servers = replicaSet.Servers
+	}
+	return t
+}
+
+// FindLeader returns the shard's leader, or 0 if none is reachable; the table then looks for one.
+func (t *Table) FindLeader(shard uint32) uint32 {
+	e := &t.entries[shard]
+	if t.isRoutable(e) {
+		return e.leader
+	}
+	if e.missingSince == 0 {
+		e.missingSince, e.queryAt = t.process.Now, t.process.Now
+		t.missing = append(t.missing, shard)
+	}
+	return 0
+}
+
+func (t *Table) isRoutable(e *entry) bool { return e.leader != 0 && t.links.IsAlive(e.leader) }
+
+// GetEpoch returns a number that changes whenever a message sent along the shard's route may have
+// been lost.
+func (t *Table) GetEpoch(shard uint32) uint32 { return t.entries[shard].epoch }
+
+// GetServers returns the shard's last known replica set.
+func (t *Table) GetServers(shard uint32) []uint32 { return t.entries[shard].servers }
+
+// CheckAvailability returns a failure if the shard has had no reachable leader for DownTimeout.
+func (t *Table) CheckAvailability(shard uint32) *wire.Failure {
+	e := &t.entries[shard]
+	if t.isRoutable(e) || e.missingSince == 0 || t.process.Now-e.missingSince < DownTimeout {
+		return nil
+	}
+	return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "shard %d has no reachable leader", shard)
+}
+
+// CountRoutable returns the number of shards with a reachable leader, and looks for the others.
+func (t *Table) CountRoutable() (count int) {
+	for shard := range t.entries {
+		if t.FindLeader(uint32(shard)) != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// TakeChange reports whether any route or epoch has changed since the last call.
+func (t *Table) TakeChange() bool {
+	hasChanged := t.hasChanged
+	t.hasChanged = false
+	return hasChanged
+}
+
+// HandleRoute records an announcement by a current or former leader.
+func (t *Table) HandleRoute(from uint32, route *wire.Route) {
+	e := &t.entries[route.Shard]
+	switch {
+	case route.Leader == 0:
+		t.HandleNotLeader(from, route.Shard)
+	case route.Round >= e.round || !t.isRoutable(e):
+		if e.leader != route.Leader || e.round != route.Round {
+			e.epoch++
+		}
+		e.leader, e.round, e.servers = route.Leader, route.Round, route.Servers
+		t.hasChanged = true
+	}
+}
+
+// HandleNotLeader records that from has refused a request because it does not lead the shard.
+func (t *Table) HandleNotLeader(from, shard uint32) {
+	if e := &t.entries[shard]; e.leader == from {
+		e.leader = 0
+		e.epoch++
+		t.hasChanged = true
+		t.FindLeader(shard)
+	}
+}
+
+// HandleLinkChange invalidates what was sent to server, if it was reset or is not alive.
+func (t *Table) HandleLinkChange(server uint32, isReset bool) {
+	t.hasChanged = true
+	if !isReset && t.links.IsAlive(server) {
+		return
+	}
+	for shard := range t.entries {
+		if e := &t.entries[shard]; e.leader == server {
+			e.epoch++
+			t.FindLeader(uint32(shard))
+		}
+	}
+}
+
+// Tick asks for the missing routes: the replica set at first, later every server.
+func (t *Table) Tick() {
+	t.missing = slices.DeleteFunc(t.missing, func(shard uint32) bool {
+		e := &t.entries[shard]
+		if t.isRoutable(e) {
+			e.missingSince = 0
+			return true
+		}
+		if t.process.Now >= e.queryAt {
+			t.sendQueries(shard, e)
+		}
+		return false
+	})
+}
+
+func (t *Table) sendQueries(shard uint32, e *entry) {
+	missingDuration := t.process.Now - e.missingSince
+	e.queryAt = t.process.Now + min(max(missingDuration/2, minQueryInterval), maxQueryInterval)
+	desired := t.process.Layout.Shards[shard].Servers
+	for _, server := range t.process.Layout.Servers {
+		isLikely := slices.Contains(e.servers, server.Id) || slices.Contains(desired, server.Id)
+		if (isLikely || missingDuration > DownTimeout/2) && !t.links.IsSuspected(server.Id) {
+			batch := t.links.Send(server.Id)
+			batch.RouteQueries = append(batch.RouteQueries, shard)
+		}
+	}
+}

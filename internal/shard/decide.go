@@ -1,0 +1,217 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// maxPendingInquiries bounds the inquiries that wait for one entry. Their senders repeat them.
+const maxPendingInquiries = 1024
+
+type pendingInquiry struct {
+	from    uint32
+	inquiry *wire.Inquiry
+}
+
+func getInquiryID(inquiry *wire.Inquiry) wire.AttemptID {
+	return wire.AttemptID{Time: inquiry.AttemptTime, Nonce: inquiry.AttemptNonce}
+}
+
+func isDecide(inquiry *wire.Inquiry) bool {
+	return inquiry.Kind == wire.InquiryKind_INQUIRY_KIND_COMMIT || inquiry.Kind == wire.InquiryKind_INQUIRY_KIND_ABORT
+}
+
+// handleInquiry processes Decide, Probe, Seal and Revoke. It appends according to the end of the
+// log, and answers once the attempt's last entry is chosen (S4).
+func (l *leader) handleInquiry(from uint32, inquiry *wire.Inquiry) {
+	id := getInquiryID(inquiry)
+	var lastIndex uint64
+	switch v := l.openVotes[id]; {
+	case v != nil:
+		if v.Run == inquiry.Run && !v.isDecideLogged && !l.advanceVote(from, inquiry, v) {
+			return
+		}
+		lastIndex = v.lastIndex
+	case l.hasRecord(id):
+		lastIndex = l.unchosenAborts[id]
+	case id.Time <= l.loggedFloor:
+		lastIndex = l.floorIndex // logs nothing: the record may have been forgotten (S6)
+	case inquiry.Kind == wire.InquiryKind_INQUIRY_KIND_COMMIT:
+		return // only a deposed leader can lack the vote of a committed attempt
+	default:
+		lastIndex = l.abortWithoutVote(id)
+	}
+	if lastIndex <= l.replica.GetAppliedIndex() {
+		l.answerInquiry(from, inquiry)
+		return
+	}
+	if !isDecide(inquiry) {
+		l.replica.Expedite()
+	}
+	for _, entry := range slices.Backward(l.unchosen) {
+		if entry.index == lastIndex {
+			if len(entry.inquiries) < maxPendingInquiries {
+				entry.inquiries = append(entry.inquiries, pendingInquiry{from, inquiry})
+			}
+			break
+		}
+	}
+}
+
+// advanceVote applies an inquiry of v's own run to v, which is undecided. It returns false if the
+// inquiry has to wait for storage, after which it is handled again.
+func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
+	counters := &l.host.Process.Counters
+	switch inquiry.Kind {
+	case wire.InquiryKind_INQUIRY_KIND_COMMIT:
+		if !l.areCountersKnown(v) {
+			r := &request{from: from, inquiry: inquiry, holder: l.newHolder(0, 0)}
+			for _, add := range v.Part.Adds {
+				l.openObject(r.holder, add.Key)
+			}
+			l.startRequest(r)
+			return false
+		}
+		decision := &wire.Decision{OwnClock: inquiry.OwnClock, Clock: inquiry.Clock}
+		l.revealCommit(v, decision)
+		l.logDecision(v, commitEntry, decision)
+		l.releaseClaims(v.holder)
+	case wire.InquiryKind_INQUIRY_KIND_ABORT:
+		l.logDecision(v, abortEntry, &wire.Decision{})
+		l.releaseClaims(v.holder)
+	case wire.InquiryKind_INQUIRY_KIND_SEAL:
+		if !v.isSealLogged {
+			counters.Seals++
+			v.isSealLogged = true
+			l.logDecision(v, sealEntry, &wire.Decision{})
+		}
+	case wire.InquiryKind_INQUIRY_KIND_REVOKE:
+		// Unlike a Decide, a Revoke is not a fact until it is chosen, so the locks stay until then.
+		if !v.isSealLogged {
+			counters.Revokes++
+			l.logDecision(v, abortEntry, &wire.Decision{})
+		}
+	}
+	return true
+}
+
+func (l *leader) areCountersKnown(v *vote) bool {
+	return !slices.ContainsFunc(v.Part.Adds, func(add *wire.Add) bool { return !l.objects[add.Key].areCountersKnown })
+}
+
+// evaluateCommit loads the counters of a vote that an earlier leader appended.
+func (l *leader) evaluateCommit(r *request) {
+	for _, o := range r.holder.objects {
+		l.load(r, o, storage.Counters)
+	}
+	if r.loadCount == 0 {
+		l.handleInquiry(r.from, r.inquiry)
+		l.finish(r)
+	}
+}
+
+func (l *leader) logDecision(v *vote, kind byte, decision *wire.Decision) {
+	decision.VoteIndex = v.index
+	v.isDecideLogged = kind != sealEntry
+	v.lastIndex = l.appendEntry(command{kind: kind, vote: v, decision: decision}, decision)
+}
+
+// abortWithoutVote keeps a Prepare that is late, or still queued, from being voted on.
+func (l *leader) abortWithoutVote(id wire.AttemptID) (index uint64) {
+	l.host.Process.Counters.ProbeAborts++
+	decision := &wire.Decision{AttemptTime: id.Time, AttemptNonce: id.Nonce}
+	index = l.appendEntry(command{kind: abortEntry, decision: decision}, decision)
+	l.unchosenAborts[id] = index
+	if r := l.queuedPrepares[id]; r != nil {
+		l.refuse(r, alreadyDecided)
+	}
+	return index
+}
+
+// revealCommit shows v's writes to readers at once, before the decision is chosen: the outcome is
+// a fact, and a new leader that lacks it still has the locks. It adds the counters to decision.
+func (l *leader) revealCommit(v *vote, decision *wire.Decision) {
+	v.bodies = make([][]byte, len(v.Part.Writes))
+	for i, write := range v.Part.Writes {
+		o, hash := l.objects[write.Key], keyspace.HashKey(write.Key)
+		v.bodies[i] = encodeBody(write, v.index, decision.Clock)
+		o.body, o.isBodyKnown = v.bodies[i], true
+		if write.Delete || write.ClearCounters {
+			o.counters, o.areCountersKnown = nil, true
+			l.recordDeletion(hash, v.index)
+		}
+		l.recordChange(write.Key)
+		l.host.interest.Invalidate(hash, v.index)
+		if v.homeServer != 0 && len(v.Part.Writes) <= keyspace.MaxSubscribedWrites {
+			l.host.interest.Subscribe(v.homeServer, hash, v.index)
+		}
+	}
+	for i, add := range v.Part.Adds {
+		o := l.objects[add.Key]
+		o.counters = applyAdd(o.counters, add, v.index)
+		if i+1 == len(v.Part.Adds) || v.Part.Adds[i+1].Key != add.Key {
+			decision.CounterSets = append(decision.CounterSets, &wire.CounterSet{Key: add.Key, Counters: o.counters})
+		}
+	}
+}
+
+// answerInquiry reports the attempt's state in the chosen log.
+func (l *leader) answerInquiry(from uint32, inquiry *wire.Inquiry) {
+	id := getInquiryID(inquiry)
+	v := l.openVotes[id]
+	_, isDecided := l.isAcknowledged[id]
+	switch {
+	case isDecide(inquiry):
+		// handleInquiry has made sure that no undecided vote of this run exists or can follow.
+		l.host.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED})
+	case v != nil && v.index <= l.replica.GetAppliedIndex():
+		state := wire.AttemptState_ATTEMPT_STATE_PREPARED
+		if v.isSealed {
+			state = wire.AttemptState_ATTEMPT_STATE_SEALED
+		}
+		l.host.sendAnswer(from, inquiry, &wire.Answer{State: state, Run: v.Run, Index: v.index})
+	case isDecided:
+		for _, r := range allRecords(l.records) {
+			if r.id == id {
+				l.answerFromRecord(from, inquiry, r)
+				return
+			}
+		}
+	case v == nil && l.unchosenAborts[id] == 0 && id.Time <= l.floor:
+		l.answerFromStorage(from, inquiry)
+	}
+}
+
+func (l *leader) answerFromRecord(from uint32, inquiry *wire.Inquiry, r record) {
+	answer := &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_ABORTED}
+	if r.isCommitted {
+		answer = &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_COMMITTED, Run: r.run, OwnClock: r.ownClock}
+	}
+	l.host.sendAnswer(from, inquiry, answer)
+}
+
+// answerFromStorage answers for an attempt at or below the chosen floor with no record in memory.
+func (l *leader) answerFromStorage(from uint32, inquiry *wire.Inquiry) {
+	id := getInquiryID(inquiry)
+	answer := func(stored []byte) {
+		if !l.isCurrent() {
+			return
+		}
+		if stored != nil {
+			r, _ := mustDecodeRecord(stored)
+			l.answerFromRecord(from, inquiry, r)
+			return
+		}
+		l.host.Process.Counters.ExpiredAnswers++
+		l.host.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_EXPIRED, WithinRetention: id.Time > l.retentionFloor})
+	}
+	key := string(appendRecordKey(nil, id))
+	if stored, isCached := l.partition.Get(storage.Records, key); isCached {
+		answer(stored)
+	} else {
+		l.partition.Load(storage.Records, key, answer)
+	}
+}

@@ -1,0 +1,217 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/paxos"
+	"github.com/dalmoor-freight/qgraph/internal/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// A participant whose vote has been undecided for this long runs recovery.
+	recoveryTimeout = 250 * time.Millisecond
+	// A vote that others have waited for this long is reported to its coordinator.
+	contentionTimeout = 10 * time.Millisecond
+	// A request that needs the locks of a vote this old fails fast.
+	pendingTimeout = 2 * time.Second
+)
+
+// leader is the state of a shard at the end of its leader's log.
+type leader struct {
+	*Shard
+	firstIndex uint64
+	// ballotTag tells this leader's unchosen indexes from those of any other.
+	ballotTag uint64
+	unchosen  []*ownEntry // by ascending index
+
+	// Each attempt in the log is in exactly one of these, unless its record has left memory.
+	openVotes      map[wire.AttemptID]*vote  // no chosen decision
+	unchosenAborts map[wire.AttemptID]uint64 // index of an abort without a vote
+	isAcknowledged map[wire.AttemptID]bool   // in Shard.records
+
+	lockTable
+	requestQueue
+	reservationTable
+	changeTracker
+	forgetting
+}
+
+// ownEntry is an entry that this leader has appended.
+type ownEntry struct {
+	command
+	index     uint64
+	inquiries []pendingInquiry // answered when the entry is chosen
+}
+
+// leaderVote is what only the leader knows of a vote.
+type leaderVote struct {
+	leader         *leader
+	holder         *holder
+	lastIndex      uint64 // of the attempt's last entry
+	isSealLogged   bool
+	isDecideLogged bool // a commit or abort entry follows, or the vote is its own decision
+	isAcknowledged bool
+	isRecovering   bool
+	isReported     bool // the coordinator knows that others wait
+
+	inheritedClock vclock.Clock
+	bodies         [][]byte // once committed: what each write stores
+	homeServer     uint32
+	allowance      time.Duration
+	votedAt        time.Duration
+	recoverAt      time.Duration
+}
+
+// StartLeading implements paxos.StateMachine. It rebuilds the locks of the undecided votes (S2).
+func (s *Shard) StartLeading() {
+	ballot := s.replica.GetPromise()
+	l := &leader{
+		Shard: s, firstIndex: s.replica.GetFirstIndex(), ballotTag: (ballot.Incarnation + ballot.Round<<1) | 1,
+		openVotes: map[wire.AttemptID]*vote{}, unchosenAborts: map[wire.AttemptID]uint64{}, isAcknowledged: map[wire.AttemptID]bool{},
+		lockTable:        lockTable{objects: map[string]*object{}},
+		requestQueue:     requestQueue{queuedPrepares: map[wire.AttemptID]*request{}},
+		reservationTable: reservationTable{contention: map[string]*contention{}, reservations: map[uint64]*holder{}},
+		forgetting:       forgetting{loggedFloor: s.floor, forgetAt: s.host.Process.Now + s.host.Process.AddJitter(s.host.FloorLag/2)},
+	}
+	for _, r := range allRecords(s.records) {
+		l.isAcknowledged[r.id] = false
+	}
+	for _, v := range s.votes {
+		h := l.newHolder(v.Priority, 0)
+		l.claimPart(h, v.Part)
+		l.openVote(v, h, 0)
+		v.isSealLogged = v.isSealed
+	}
+	s.leader = l
+	s.host.leaders = append(s.host.leaders, l)
+}
+
+// StopLeading implements paxos.StateMachine. It refuses only requests for which it has appended no
+// vote (S3); the coordinators of the others learn their outcome from the next leader.
+func (s *Shard) StopLeading() {
+	l := s.leader
+	s.leader = nil
+	s.host.leaders = slices.DeleteFunc(slices.Clone(s.host.leaders), func(other *leader) bool { return other == l })
+	for _, r := range l.waiting {
+		if !r.isFinished {
+			r.isFinished = true
+			l.sendFailure(r, notLeader)
+		}
+	}
+	for _, v := range s.votes {
+		v.leaderVote = nil
+	}
+}
+
+func (l *leader) isCurrent() bool { return l.Shard.leader == l }
+
+func (l *leader) openVote(v *vote, h *holder, allowance time.Duration) {
+	now := l.host.Process.Now
+	v.leaderVote = &leaderVote{
+		leader: l, holder: h, lastIndex: v.index, isDecideLogged: v.Decided,
+		allowance: allowance, votedAt: now, recoverAt: now + recoveryTimeout + allowance,
+	}
+	h.vote = v
+	l.openVotes[v.getAttemptID()] = v
+}
+
+// appendEntry logs c, whose message is the encoded part of it.
+func (l *leader) appendEntry(c command, message paxos.Marshaler) uint64 {
+	index := l.replica.AppendDeferred(paxos.EncodeEntry(c.kind, message))
+	l.unchosen = append(l.unchosen, &ownEntry{command: c, index: index})
+	return index
+}
+
+// applyOwnEntry executes the next entry, which is chosen, and tells those who wait for that (S4).
+func (l *leader) applyOwnEntry(index uint64) {
+	entry := l.unchosen[0]
+	if entry.index != index {
+		panic("the leader's unchosen entries do not match its log")
+	}
+	l.unchosen[0] = nil
+	l.unchosen = l.unchosen[1:]
+	v := entry.vote
+	if entry.kind == voteEntry && v.Decided {
+		l.revealCommit(v, l.buildOwnDecision(v))
+	}
+	l.execute(entry.command)
+	switch {
+	case entry.kind == voteEntry:
+		l.host.sendVoteReply(v.Coordinator, &wire.VoteReply{
+			Run: v.Run, Shard: l.number, Index: index, Clock: v.inheritedClock, Watermark: l.host.Watermarks[l.number], Committed: v.Decided,
+		})
+		if v.Decided {
+			l.closeVote(v)
+		}
+	case entry.kind == floorEntry:
+		l.isForgetting = false
+	case entry.kind == sealEntry:
+	case v != nil:
+		l.closeVote(v)
+	default:
+		id := wire.AttemptID{Time: entry.decision.AttemptTime, Nonce: entry.decision.AttemptNonce}
+		delete(l.unchosenAborts, id)
+		l.isAcknowledged[id] = false
+	}
+	for _, pending := range entry.inquiries {
+		l.answerInquiry(pending.from, pending.inquiry)
+	}
+	l.runRequests()
+}
+
+// closeVote follows a vote's chosen decision. Storage now has what the vote's objects showed.
+func (l *leader) closeVote(v *vote) {
+	delete(l.openVotes, v.getAttemptID())
+	l.isAcknowledged[v.getAttemptID()] = v.isAcknowledged
+	l.releaseClaims(v.holder)
+	l.closeHolder(v.holder)
+}
+
+func (l *leader) handleAcknowledgement(id wire.AttemptID) {
+	if v := l.openVotes[id]; v != nil {
+		v.isAcknowledged = true
+	} else if _, found := l.isAcknowledged[id]; found {
+		l.isAcknowledged[id] = true
+	}
+}
+
+// tickVotes acts on the chosen votes that lack a decision.
+func (l *leader) tickVotes() {
+	now := l.host.Process.Now
+	for _, v := range l.votes {
+		if v.isDecideLogged {
+			continue
+		}
+		if now >= v.recoverAt && !v.isRecovering {
+			v.isRecovering = true
+			l.host.Recover(recoveringVote{l, v})
+		}
+		if v.holder.isContended && !v.isReported && now-v.votedAt > contentionTimeout {
+			v.isReported = true
+			batch := l.host.Links.Send(v.Coordinator)
+			batch.ContendedRuns = append(batch.ContendedRuns, v.Run)
+		}
+	}
+}
+
+// recoveringVote implements UndecidedVote.
+type recoveringVote struct {
+	leader *leader
+	vote   *vote
+}
+
+func (r recoveringVote) GetVote() *wire.Vote { return r.vote.Vote }
+
+func (r recoveringVote) NeedsDecision() bool { return r.leader.isCurrent() && !r.vote.isDecideLogged }
+
+// AbortExpired is safe even for a sealed vote: by S5 no participant has dropped a commit record
+// while this vote is undecided in the chosen log, so the abort is right if it is ever chosen.
+func (r recoveringVote) AbortExpired() {
+	if r.NeedsDecision() {
+		r.leader.host.Process.Counters.ExpiryAborts++
+		r.leader.logDecision(r.vote, abortEntry, &wire.Decision{})
+		r.leader.replica.Expedite()
+	}
+}

@@ -1,0 +1,125 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// record is the outcome of an attempt at one shard. Nearly all are forgotten within seconds, so a
+// shard keeps them in one byte slice, which costs the garbage collector and a checkpoint little.
+//
+// The encoding is the attempt's time and nonce (8 bytes each, big endian; also its key in
+// storage.Records), the run (8 bytes), a flags byte, the clock's length (varint) and the clock.
+type record struct {
+	id                 wire.AttemptID
+	run                uint64 // if committed
+	isCommitted        bool
+	isFirstParticipant bool         // this shard retains a commit that the client has not acknowledged
+	ownClock           vclock.Clock // if committed: the index of every participant's vote
+}
+
+const (
+	recordKeyBytes    = 16
+	recordHeaderBytes = recordKeyBytes + 8 + 1
+
+	committedFlag        = 1
+	firstParticipantFlag = 2
+)
+
+func appendRecordKey(data []byte, id wire.AttemptID) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, id.Time), id.Nonce)
+}
+
+func appendRecord(data []byte, r record) []byte {
+	var flags byte
+	if r.isCommitted {
+		flags |= committedFlag
+	}
+	if r.isFirstParticipant {
+		flags |= firstParticipantFlag
+	}
+	data = append(binary.BigEndian.AppendUint64(appendRecordKey(data, r.id), r.run), flags)
+	return append(binary.AppendUvarint(data, uint64(len(r.ownClock))), r.ownClock...)
+}
+
+func decodeRecord(data []byte) (r record, length int, err error) {
+	if len(data) < recordHeaderBytes {
+		return r, 0, errors.New("outcome record is shorter than its header")
+	}
+	clock, rest, ok := cutLengthPrefixed(data[recordHeaderBytes:])
+	if !ok {
+		return r, 0, errors.New("outcome record is shorter than its clock")
+	}
+	flags := data[recordHeaderBytes-1]
+	return record{
+		id:  wire.AttemptID{Time: binary.BigEndian.Uint64(data), Nonce: binary.BigEndian.Uint64(data[8:])},
+		run: binary.BigEndian.Uint64(data[16:]), ownClock: clock,
+		isCommitted: flags&committedFlag != 0, isFirstParticipant: flags&firstParticipantFlag != 0,
+	}, len(data) - len(rest), nil
+}
+
+func mustDecodeRecord(data []byte) (record, int) {
+	r, length, err := decodeRecord(data)
+	if err != nil {
+		panic(err)
+	}
+	return r, length
+}
+
+// allRecords iterates over the records in data with their offsets.
+func allRecords(data []byte) iter.Seq2[int, record] {
+	return func(yield func(int, record) bool) {
+		for offset := 0; offset < len(data); {
+			r, length := mustDecodeRecord(data[offset:])
+			if !yield(offset, r) {
+				return
+			}
+			offset += length
+		}
+	}
+}
+
+// raiseFloor applies a Floor entry. The leader has decided which records S5 lets go.
+func (s *Shard) raiseFloor(entry *wire.Floor) {
+	counters := &s.host.Process.Counters
+	s.floor = max(s.floor, entry.Floor)
+	s.host.Process.ObserveClusterTime(s.floor)
+	if entry.RetentionFloor != 0 {
+		for _, key := range entry.ExpiredKeys {
+			s.partition.Put(storage.Records, string(key), nil)
+			counters.RecordsExpired++
+		}
+		s.retentionFloor, s.oldestRetainedTime = max(s.retentionFloor, entry.RetentionFloor), entry.OldestRetainedTime
+		return
+	}
+	// A checkpoint in progress may share the old slice.
+	kept, retainedOffsets := make([]byte, 0, len(s.records)), entry.RetainedOffsets
+	for offset, r := range allRecords(s.records[:entry.RecordBytes]) {
+		switch {
+		case r.id.Time > entry.Floor:
+			kept = appendRecord(kept, r)
+			continue
+		case len(retainedOffsets) > 0 && retainedOffsets[0] == uint64(offset):
+			retainedOffsets = retainedOffsets[1:]
+			data := appendRecord(nil, r)
+			s.partition.Put(storage.Records, string(data[:recordKeyBytes]), data)
+			if s.oldestRetainedTime == 0 || r.id.Time < s.oldestRetainedTime {
+				s.oldestRetainedTime = r.id.Time
+			}
+			counters.RecordsRetained++
+		default:
+			counters.RecordsForgotten++
+		}
+		if s.leader != nil {
+			delete(s.leader.isAcknowledged, r.id)
+		}
+	}
+	if s.records = append(kept, s.records[entry.RecordBytes:]...); len(s.records) == 0 {
+		s.records = nil
+	}
+}

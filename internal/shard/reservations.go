@@ -1,0 +1,202 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// An object is hot after hotConflictCount conflicts, each within conflictWindow of the last. It
+	// stays hot for conflictWindow after contention, and for grantWindow after any reservation.
+	hotConflictCount = 3
+	conflictWindow   = time.Second
+	grantWindow      = 150 * time.Millisecond
+	maxTrackedKeys   = 1024
+
+	minReservation = 10 * time.Millisecond
+	maxReservation = 250 * time.Millisecond
+	maxHold        = time.Second
+)
+
+// reservationTable turns contention into queues. Reservations are advisory: they decide who reads
+// next and whose Prepare is refused, never what may commit.
+//
+// An exclusive reservation gives a hot object to one read-write transaction at a time. A hold keeps
+// younger writers away from the read set of a transaction that keeps failing.
+type reservationTable struct {
+	contention   map[string]*contention
+	reservations map[uint64]*holder // by transaction
+	expiring     []*holder
+	// reservationTime is the smoothed time from a grant to the holder's Prepare.
+	reservationTime time.Duration
+	sweepAt         time.Duration
+}
+
+type contention struct {
+	conflictCount int
+	expiresAt     time.Duration
+}
+
+func (l *leader) isHot(key string) bool {
+	if len(l.contention) == 0 {
+		return false
+	}
+	c := l.contention[key]
+	return c != nil && c.conflictCount >= hotConflictCount && l.host.Process.Now < c.expiresAt
+}
+
+func (l *leader) recordConflict(key string) {
+	c, now := l.contention[key], l.host.Process.Now
+	if c == nil {
+		if len(l.contention) >= maxTrackedKeys {
+			return
+		}
+		c = &contention{}
+		l.contention[strings.Clone(key)] = c
+	}
+	if now >= c.expiresAt {
+		c.conflictCount = 0
+	}
+	c.conflictCount++
+	c.expiresAt = now + conflictWindow
+}
+
+func (l *leader) openReservations(transaction, priority uint64, duration time.Duration) *holder {
+	h := l.reservations[transaction]
+	if h == nil {
+		h = l.newHolder(priority, transaction)
+		h.isAdvisory = true
+		l.reservations[transaction] = h
+		l.expiring = append(l.expiring, h)
+	}
+	h.expiresAt = max(h.expiresAt, l.host.Process.Now+duration)
+	return h
+}
+
+func (l *leader) holdKeys(read *wire.ReadRequest) {
+	h := l.openReservations(read.Transaction, read.Priority, min(max(time.Duration(read.HoldMs)*time.Millisecond, minReservation), maxHold))
+	for i, key := range read.Keys {
+		o, counter := l.objects[key], getCounterName(read, i)
+		if !slices.ContainsFunc(o.claims, func(c claim) bool { return c.holder == h && c.counter == counter }) {
+			l.openObject(h, key).claimRead(h, counter)
+		}
+	}
+}
+
+func (l *leader) needsReservation(r *request, o *object) bool {
+	return r.message.Read.Mode == wire.ReadMode_READ_MODE_RESERVE && r.holder.transaction != 0 && (r.queuedAt == o || l.isHot(o.key))
+}
+
+// reserve reports whether r's transaction has o. Otherwise r is in o's queue, or refused.
+func (l *leader) reserve(r *request, o *object) bool {
+	if o.reservedBy != nil && o.reservedBy.transaction == r.holder.transaction {
+		return true
+	}
+	if writer := o.findWriter(); writer != nil {
+		writer.holder.isContended = true
+		if failure := l.checkPending(writer.holder); failure != nil {
+			l.refuse(r, failure)
+			return false
+		}
+	}
+	// A queued Prepare of the previous holder will produce the value that r needs.
+	hasQueuedWrite := slices.ContainsFunc(o.claims, func(c claim) bool { return c.holder.vote == nil && c.conflictsWith(readBody, "") })
+	if o.reservedBy != nil || hasQueuedWrite || len(o.reservationQueue) > 0 && o.reservationQueue[0] != r {
+		if r.queuedAt != o {
+			l.leaveReservationQueue(r)
+			r.queuedAt, o.reservationQueue = o, append(o.reservationQueue, r)
+			l.recordConflict(o.key)
+		}
+		return false
+	}
+	l.grantReservation(r, o)
+	return true
+}
+
+// grantReservation gives a transaction that has already failed for a while a longer reservation,
+// so that a distant client is not starved.
+func (l *leader) grantReservation(r *request, o *object) {
+	state := l.host.Process
+	state.Counters.Reservations++
+	age := time.Duration(int64(state.GetClusterTime()-r.holder.priority)) * time.Microsecond
+	if r.isWaiting {
+		age -= state.Now - (r.deadline - waitTimeout)
+	}
+	h := l.openReservations(r.holder.transaction, r.holder.priority, min(max(minReservation, 4*l.reservationTime, age), maxReservation))
+	l.openObject(h, o.key).reservedBy, h.grantedAt = h, state.Now
+	l.leaveReservationQueue(r)
+	if c := l.contention[o.key]; c != nil {
+		c.expiresAt = max(c.expiresAt, state.Now+grantWindow)
+	}
+}
+
+func (l *leader) leaveReservationQueue(r *request) {
+	o := r.queuedAt
+	if o == nil {
+		return
+	}
+	r.queuedAt = nil
+	if index := slices.Index(o.reservationQueue, r); index > 0 {
+		o.reservationQueue = slices.Delete(o.reservationQueue, index, index+1)
+		return
+	}
+	o.reservationQueue[0] = nil
+	if o.reservationQueue = o.reservationQueue[1:]; len(o.reservationQueue) > 0 && o.reservedBy == nil {
+		l.wake(o.reservationQueue[0])
+	}
+}
+
+// findPreparedContent returns the undecided write of o's body, unless it is a deletion.
+func (l *leader) findPreparedContent(o *object) *wire.Write {
+	if writer := o.findWriter(); writer != nil {
+		for _, write := range writer.Part.Writes {
+			if write.Key == o.key && !write.Delete {
+				return write
+			}
+		}
+	}
+	return nil
+}
+
+// handOverPreparedValue lets the next transaction run while the previous one commits. Its Prepare
+// waits for that decision and is then validated like any other, so nothing depends on the guess.
+func (l *leader) handOverPreparedValue(o *object, item *wire.Item) {
+	if write := l.findPreparedContent(o); write != nil {
+		l.host.Process.Counters.SpeculativeReads++
+		item.Version, item.Absent, item.Content, item.Clock, item.SpeculativeBallot = o.findWriter().index, false, write.Content, nil, l.ballotTag
+	}
+}
+
+// endReservations drops the reservations and holds of a transaction.
+func (l *leader) endReservations(transaction uint64) {
+	h := l.reservations[transaction]
+	if h == nil {
+		return
+	}
+	if h.grantedAt != 0 {
+		l.reservationTime += (l.host.Process.Now - h.grantedAt - l.reservationTime) / 8
+	}
+	delete(l.reservations, transaction)
+	l.releaseClaims(h)
+	l.closeHolder(h)
+	h.expiresAt = 0
+}
+
+func (l *leader) tickReservations() {
+	now := l.host.Process.Now
+	l.expiring = slices.DeleteFunc(l.expiring, func(h *holder) bool {
+		if h.expiresAt != 0 && now > h.expiresAt {
+			l.host.Process.Counters.ExpiredReservations++
+			l.endReservations(h.transaction)
+		}
+		return h.expiresAt == 0
+	})
+	if len(l.contention) > 0 && now >= l.sweepAt {
+		l.sweepAt = now + conflictWindow
+		maps.DeleteFunc(l.contention, func(_ string, c *contention) bool { return now >= c.expiresAt })
+	}
+}
