@@ -1713,6 +1713,7 @@ type CheckpointReply struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Transfer      uint64                 `protobuf:"fixed64,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Refused       bool                   `protobuf:"varint,4,opt,name=refused,proto3" json:"refused,omitempty"` // the transfer has ended without effect
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1766,6 +1767,13 @@ func (x *CheckpointReply) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *CheckpointReply) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
@@ -1919,11 +1927,12 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x06 \x03(\fR\x06values\x12\x1a\n" +
-	"\bmetadata\x18\a \x01(\fR\bmetadata\"_\n" +
+	"\bmetadata\x18\a \x01(\fR\bmetadata\"y\n" +
 	"\x0fCheckpointReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence*\xd5\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
+	"\arefused\x18\x04 \x01(\bR\arefused*\xd5\x01\n" +
 	"\fElectionKind\x12\x1d\n" +
 	"\x19ELECTION_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ELECTION_KIND_PRE_VOTE\x10\x01\x12 \n" +
