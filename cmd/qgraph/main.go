@@ -35,6 +35,8 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newChaosCommand(),
+		newBenchCommand(),
+		newDemoCommand(),
 		newDevCommand(),
 		newServerCommand(),
 		newInitCommand(),

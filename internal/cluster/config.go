@@ -48,6 +48,8 @@ type Config struct {
 	// MemoryBytes and CPUCount are per server. Zero means a share of the machine.
 	MemoryBytes int
 	CPUCount    int
+	// CPUList, such as "0-15", confines all servers to those cores with taskset. Empty means all cores.
+	CPUList string
 	// ServerArguments are appended to each server's command.
 	ServerArguments []string
 	// HandleExit, if set, is called when a server's process ends without Kill, Terminate or Stop.
@@ -108,6 +110,9 @@ func (c *Config) describeServer(index int) Server {
 		c.Binary, "server", "--name", id, "--data-dir", server.DataDirectory,
 		"--listen", server.Address, "--http-listen", server.HTTPAddress,
 		"--memory", fmt.Sprintf("%dMiB", c.MemoryBytes>>20), "--cpus", strconv.Itoa(c.CPUCount),
+	}
+	if c.CPUList != "" {
+		server.Command = append([]string{"taskset", "--cpu-list", c.CPUList}, server.Command...)
 	}
 	if c.Conditions != (transport.Conditions{}) {
 		server.Command = append(server.Command, "--inject-latency", c.Conditions.Latency.String(),

@@ -1,0 +1,178 @@
+// Package workload runs the benchmarks of `qgraph bench` through the public client.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/dalmoor-freight/qgraph/internal/status"
+	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
+)
+
+// The workloads.
+const (
+	Reassign = "reassign"
+	Hot      = "hot"
+	Board    = "board"
+	Churn    = "churn"
+)
+
+// DriverGCPercent is the GOGC of a process that drives a benchmark. It trades memory for CPU.
+const DriverGCPercent = 300
+
+// The steps of a benchmark, in order.
+const (
+	StepLoad  = "load"
+	StepRun   = "run"
+	StepCheck = "check"
+)
+
+// Settings are the options that a Report repeats. Rates and counts are those of this process.
+type Settings struct {
+	Workload string `json:"workload"`
+	// Counters replaces the read-modify-write of trucks and depots by server-evaluated operations.
+	Counters bool `json:"counters"`
+	// Rate is the number of arrivals per second. Zero selects a closed loop of Concurrency workers.
+	Rate        float64 `json:"rate"`
+	Concurrency int     `json:"concurrency"`
+	ClientCount int     `json:"clients"`
+	// ClientRoundTrip is added to the round trip between each client and its server.
+	ClientRoundTrip time.Duration `json:"client_round_trip_ns"`
+	WarmUp          time.Duration `json:"warm_up_ns"`
+	Duration        time.Duration `json:"duration_ns"`
+	HotFraction     float64       `json:"hot_fraction"`
+	HotPeriod       time.Duration `json:"hot_period_ns"`
+	// WideRate is the number of 1,000-object writes per second.
+	WideRate float64 `json:"wide_rate"`
+	// ViewRate is the number of traversals per second. Each starts at 1 to MaxViewDepots depots.
+	ViewRate      float64 `json:"view_rate"`
+	MaxViewDepots int     `json:"max_view_depots"`
+	PositionRate  float64 `json:"position_rate"`
+	WatcherCount  int     `json:"watchers"`
+	// Audit adds a client that watches every truck, if the fleet has at most 10,000.
+	Audit bool `json:"audit"`
+	// Conditions describe the injected network of a local cluster.
+	Latency time.Duration `json:"injected_latency_ns"`
+	Jitter  time.Duration `json:"injected_jitter_ns"`
+	Loss    float64       `json:"injected_loss"`
+}
+
+// Options configure Execute. Start from NewOptions.
+type Options struct {
+	Settings
+	// Client is the template of every client. Its Addresses are used to find all servers.
+	Client qgraph.Config
+	Caller status.Caller
+	// CacheBytes is the cache of each client. Zero: a share of 2 GiB.
+	CacheBytes int
+	// Local is the cluster, if it runs on this machine. Injected faults need it.
+	Local *cluster.Cluster
+
+	Steps []string
+	Part  Part
+	// StartAt, if set, is when the warm-up begins, so that several parts run at the same time.
+	StartAt time.Time
+	// DataSet is what the load step writes. Without that step it is read from the cluster.
+	DataSet   DataSet
+	KeyPrefix string
+	// BulkConcurrency is the number of concurrent transactions in the load and check steps.
+	BulkConcurrency int
+	MaxInFlight     int
+	DrainTimeout    time.Duration
+	Fault           Fault
+
+	// Progress receives progress messages, and if Live is set the figures of each second.
+	Progress io.Writer
+	Live     bool
+}
+
+// DataSet describes the loaded objects.
+type DataSet struct {
+	fleet.Fleet
+	// HasReferences links depots to trucks, and trucks and shipments to each other.
+	HasReferences bool `json:"has_references"`
+}
+
+// NewOptions returns the defaults of the named workload.
+func NewOptions(name string) Options {
+	small, _ := fleet.FindPreset("small")
+	options := Options{
+		Settings: Settings{
+			Workload: name, Concurrency: 256, ClientCount: 20, WarmUp: 3 * time.Second, Duration: 10 * time.Second,
+			HotFraction: fleet.DefaultDistribution.HotFraction, HotPeriod: fleet.DefaultDistribution.HotPeriod,
+		},
+		Steps: []string{StepLoad, StepRun, StepCheck}, Part: Part{Number: 1, Count: 1},
+		DataSet: DataSet{Fleet: small}, KeyPrefix: "bench/",
+		BulkConcurrency: 32, MaxInFlight: 50_000, DrainTimeout: 10 * time.Second,
+		Fault: Fault{At: 3 * time.Second, Count: 2}, Progress: io.Discard,
+	}
+	switch name {
+	case Hot:
+		options.Concurrency, options.ClientCount = 64, 64
+	case Board:
+		options.DataSet.HasReferences = true
+		options.Rate, options.ViewRate, options.MaxViewDepots, options.PositionRate = 2000, 100, 7, 2000
+		options.WatcherCount, options.Audit = 200, true
+	case Churn:
+		options.Concurrency, options.WideRate = 32, 0.5
+	}
+	return options
+}
+
+func (o *Options) hasStep(step string) bool { return slices.Contains(o.Steps, step) }
+
+// Validate returns an error that names an unusable option.
+func (o *Options) Validate() error {
+	for _, step := range o.Steps {
+		if step != StepLoad && step != StepRun && step != StepCheck {
+			return fmt.Errorf("unknown step %q: expected load, run or check", step)
+		}
+	}
+	switch {
+	case !slices.Contains([]string{Reassign, Hot, Board, Churn}, o.Workload):
+		return fmt.Errorf("unknown workload %q: expected reassign, hot, board or churn", o.Workload)
+	case min(o.Concurrency, o.ClientCount, o.BulkConcurrency, o.MaxInFlight, len(o.Steps)) < 1 || o.Duration <= 0:
+		return errors.New("--concurrency, --clients, --bulk-concurrency, --max-in-flight and --duration must be positive, and --steps not empty")
+	case !(min(o.Rate, o.WideRate, o.ViewRate, o.PositionRate) >= 0) || !(max(o.Rate, o.WideRate, o.ViewRate, o.PositionRate) <= 1e8):
+		return errors.New("rates must be between 0 and 100,000,000 per second")
+	case min(o.WarmUp, o.HotPeriod, o.ClientRoundTrip, o.DrainTimeout) < 0 || o.WatcherCount < 0:
+		return errors.New("durations and --watchers must not be negative")
+	case !(o.HotFraction >= 0 && o.HotFraction <= 1):
+		return fmt.Errorf("--hot-fraction (%g) must be between 0 and 1", o.HotFraction)
+	case o.Workload == Board && o.MaxViewDepots < 1:
+		return fmt.Errorf("--view-depots (%d) must be positive", o.MaxViewDepots)
+	case o.Part.Count > 1 && len(o.Steps) > 1:
+		return errors.New("--part needs a single step in --steps, because all parts must finish a step before the next starts")
+	}
+	return errors.Join(o.DataSet.Validate(), o.Fault.validate(o.Duration))
+}
+
+// Part selects one of Count equal shares of the work. Number counts from 1.
+type Part struct {
+	Number int `json:"number"`
+	Count  int `json:"count"`
+}
+
+// String implements pflag.Value.
+func (p *Part) String() string { return fmt.Sprintf("%d/%d", p.Number, p.Count) }
+
+// Type implements pflag.Value.
+func (p *Part) Type() string { return "I/N" }
+
+// Set implements pflag.Value.
+func (p *Part) Set(text string) error {
+	if _, err := fmt.Sscanf(text, "%d/%d", &p.Number, &p.Count); err != nil || p.Number < 1 || p.Number > p.Count {
+		return fmt.Errorf("expected I/N with 1 <= I <= N, got %q", text)
+	}
+	return nil
+}
+
+// getRange returns this part's share [start, end) of [0, total).
+func (p *Part) getRange(total int64) (start, end int64) {
+	return total * int64(p.Number-1) / int64(p.Count), total * int64(p.Number) / int64(p.Count)
+}

@@ -1,0 +1,219 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
+	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
+)
+
+const (
+	// maxAuditedTrucks is the limit of one Watch.
+	maxAuditedTrucks = 10_000
+	// At the end, up to maxComparedWatchers must reach the store's state within deliveryTimeout.
+	maxComparedWatchers = 200
+	deliveryTimeout     = 10 * time.Second
+)
+
+// watcherSet is the watching clients of the board workload.
+type watcherSet struct {
+	driver   *driver
+	clients  *clientPool
+	watchers []*boardWatcher
+	probe    atomic.Pointer[generator.Probe]
+	cancel   context.CancelFunc
+	readers  sync.WaitGroup
+}
+
+// boardWatcher follows one depot's trucks and initial shipments or, as the auditor, all trucks.
+// After each frame the sum of its objects' terms must be expectedSum: see computeTerm.
+type boardWatcher struct {
+	watcher     *qgraph.Watcher
+	isAuditor   bool
+	expectedSum uint64
+
+	mutex  sync.Mutex
+	copies map[string]watchedCopy
+	sum    uint64
+}
+
+type watchedCopy struct {
+	version, term uint64
+	updateTime    int64
+}
+
+// startWatchers returns once every watcher has its first frame.
+func (d *driver) startWatchers(ctx context.Context) (_ *watcherSet, err error) {
+	hasAuditor := d.Audit && d.DataSet.Trucks <= maxAuditedTrucks
+	set := &watcherSet{driver: d, watchers: make([]*boardWatcher, d.WatcherCount)}
+	if hasAuditor {
+		set.watchers = append(set.watchers, nil)
+	}
+	if set.clients, err = d.connectClients(ctx, len(set.watchers), -1, d.ClientRoundTrip); err != nil {
+		return nil, err
+	}
+	var reading context.Context
+	reading, set.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(connectConcurrency)
+	for index := range set.watchers {
+		group.Go(func() error {
+			watcher := &boardWatcher{isAuditor: hasAuditor && index == 0, copies: map[string]watchedCopy{}}
+			if err := set.openWatch(ctx, set.clients.get(index), watcher); err != nil {
+				return fmt.Errorf("starting a watcher: %w", err)
+			}
+			set.watchers[index] = watcher
+			set.readers.Go(func() { set.readFrames(reading, watcher) })
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		set.stop()
+		return nil, err
+	}
+	return set, nil
+}
+
+func (s *watcherSet) openWatch(ctx context.Context, client *qgraph.Client, w *boardWatcher) (err error) {
+	d := s.driver
+	if w.isAuditor {
+		for truck := range d.DataSet.Trucks {
+			w.copies[d.formatKey(fleet.Object{Kind: fleet.Truck, Index: truck})] = watchedCopy{}
+		}
+		for shipment := int64(0); shipment < d.DataSet.Shipments && d.isLinked(shipment); shipment++ {
+			w.expectedSum += uint64(fleet.GetWeight(shipment))
+		}
+	} else {
+		traversal := d.newDepotTraversal(rand.Int64N(d.DataSet.Depots), 1)
+		err = client.View(ctx, func(tx *qgraph.Tx) error {
+			objects, err := tx.Traverse(traversal)
+			clear(w.copies)
+			for _, object := range objects {
+				w.copies[strings.Clone(object.Key)] = watchedCopy{} // the copy frees the response's buffer
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if w.watcher, err = client.Watch(ctx, qgraph.WatchOptions{Keys: slices.Collect(maps.Keys(w.copies))}); err != nil {
+		return err
+	}
+	frame, err := w.watcher.Next(ctx)
+	if err == nil {
+		s.applyFrame(w, frame)
+	}
+	return err
+}
+
+func (s *watcherSet) readFrames(ctx context.Context, w *boardWatcher) {
+	for {
+		frame, err := w.watcher.Next(ctx)
+		if err != nil {
+			if ctx.Err() == nil {
+				s.driver.violations.addIfViolation(fmt.Errorf("%w: a watcher ended: %w", errViolation, err))
+			}
+			return
+		}
+		s.applyFrame(w, frame)
+	}
+}
+
+// applyFrame checks a frame, and records for each of its objects the time since the transaction's
+// function wrote it, which is just before the commit was sent.
+func (s *watcherSet) applyFrame(w *boardWatcher, frame qgraph.Frame) {
+	now, probe := time.Now(), s.probe.Load()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, object := range frame.Objects {
+		term, termErr := s.computeTerm(w, object)
+		updateTime, timeErr := fleet.ParseUpdateTime(object.Value)
+		previous, isWatched := w.copies[object.Key]
+		if err := errors.Join(termErr, timeErr); err != nil || !isWatched || object.Version() < previous.version {
+			s.driver.violations.addIfViolation(fmt.Errorf("%w: a watcher got an unwatched, older or damaged %s: %w", errViolation, object.Key, err))
+			continue
+		}
+		if probe != nil && updateTime.UnixMicro() != previous.updateTime {
+			probe.Record(updateTime, now, generator.Outcome{})
+		}
+		w.sum += term - previous.term
+		w.copies[strings.Clone(object.Key)] = watchedCopy{object.Version(), term, updateTime.UnixMicro()}
+	}
+	if w.sum != w.expectedSum {
+		s.driver.violations.addIfViolation(fmt.Errorf("%w: a watcher saw a shipment on two trucks or on none", errViolation))
+	}
+}
+
+// computeTerm returns, for the auditor, the weight of a truck's shipments. For other watchers it
+// returns a hash of the object's references to watched objects, which the reverse references cancel.
+func (s *watcherSet) computeTerm(w *boardWatcher, object qgraph.Object) (term uint64, err error) {
+	if !w.isAuditor {
+		var tally fleet.Tally
+		object.Refs = slices.DeleteFunc(object.Refs, func(ref qgraph.Ref) bool { _, isWatched := w.copies[ref.Key]; return !isWatched })
+		err := s.driver.tallyReferences(&tally, object)
+		return tally.ReferenceResidue, err
+	}
+	for _, ref := range object.Refs {
+		shipment, err := s.driver.parseKey(ref.Key)
+		if err != nil {
+			return 0, err
+		}
+		term += uint64(fleet.GetWeight(shipment.Index))
+	}
+	return term, nil
+}
+
+func (s *watcherSet) startRecording(recorder *generator.Recorder) {
+	if len(s.watchers) > 0 {
+		s.probe.Store(recorder.NewProbe("visible"))
+	}
+}
+
+// awaitDelivery reads the objects of a sample of the watchers, and checks that each gets those
+// versions or later ones.
+func (s *watcherSet) awaitDelivery(ctx context.Context) error {
+	sample := slices.Values(s.watchers[:min(len(s.watchers), maxComparedWatchers)])
+	return processInBulk(ctx, s.driver, sample, func(ctx context.Context, client *qgraph.Client, w *boardWatcher) error {
+		w.mutex.Lock()
+		keys := slices.Collect(maps.Keys(w.copies))
+		w.mutex.Unlock()
+		var objects []qgraph.Object
+		err := client.View(ctx, func(tx *qgraph.Tx) (err error) {
+			objects, err = tx.GetMany(keys...)
+			return err
+		})
+		for deadline := time.Now().Add(deliveryTimeout); err == nil && !w.hasReached(objects); time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				s.driver.violations.addIfViolation(fmt.Errorf("%w: a watcher lacks a change after %s", errViolation, deliveryTimeout))
+				break
+			}
+		}
+		return err
+	})
+}
+
+func (w *boardWatcher) hasReached(objects []qgraph.Object) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return !slices.ContainsFunc(objects, func(object qgraph.Object) bool { return w.copies[object.Key].version < object.Version() })
+}
+
+// stop may be called repeatedly.
+func (s *watcherSet) stop() {
+	s.cancel()
+	s.readers.Wait()
+	s.clients.close()
+}
