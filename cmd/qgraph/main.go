@@ -41,6 +41,8 @@ func newRootCommand() *cobra.Command {
 		newServerCommand(),
 		newInitCommand(),
 		newStatusCommand(),
+		newClusterCommand(),
+		newVerifyCommand(),
 		newGetCommand(),
 		newPutCommand(),
 		newDeleteCommand(),

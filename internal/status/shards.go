@@ -44,6 +44,7 @@ type Rebalancing struct {
 	RemainingReplicaCount  uint32 `json:"remaining_replica_count"` // to be copied, those in progress included
 	RemainingBytes         uint64 `json:"remaining_bytes"`
 	RemainingHandoverCount uint32 `json:"remaining_handover_count"`
+	IsBalanced             bool   `json:"is_balanced"`        // the plan for the current servers is complete
 	Obstacle               string `json:"obstacle,omitempty"` // why some work cannot proceed
 }
 
@@ -106,7 +107,7 @@ func summarizeShards(layout *wire.Layout, answers map[uint32]Answer, views []sha
 		if plan := answer.Rebalancing; plan != nil {
 			rebalancing = Rebalancing{
 				RemainingReplicaCount: plan.RemainingReplicaCount, RemainingBytes: plan.RemainingBytes,
-				RemainingHandoverCount: plan.RemainingHandoverCount, Obstacle: plan.Obstacle,
+				RemainingHandoverCount: plan.RemainingHandoverCount, IsBalanced: plan.IsBalanced, Obstacle: plan.Obstacle,
 			}
 		}
 	}

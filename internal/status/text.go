@@ -40,7 +40,7 @@ func (r *Report) FormatText() string {
 		}
 		return line
 	})
-	fmt.Fprintf(&text, "rebalancing: %s\n", r.Rebalancing.formatProgress())
+	fmt.Fprintf(&text, "rebalancing: %s\n", r.Rebalancing.FormatProgress())
 	if len(r.HotKeys) > 0 {
 		fmt.Fprintf(&text, "hot keys: %d\n", len(r.HotKeys))
 		writeLines(&text, r.HotKeys, func(key string) string { return fmt.Sprintf("%q", key) })
@@ -79,8 +79,9 @@ func formatList(shards []uint32) string {
 	return list
 }
 
-func (r Rebalancing) formatProgress() string {
-	if r == (Rebalancing{}) {
+// FormatProgress describes the remaining work, and on a second line any obstacle.
+func (r Rebalancing) FormatProgress() string {
+	if r == (Rebalancing{IsBalanced: r.IsBalanced}) {
 		return "idle"
 	}
 	progress := fmt.Sprintf("%d replicas (%s) and %d leaders left to move; %d shards moving, %d replicas catching up (%s sent)",

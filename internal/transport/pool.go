@@ -11,8 +11,9 @@ import (
 // Pool sends requests that may be repeated, and keeps one idle connection per address for the next.
 // It is safe for concurrent use.
 type Pool struct {
-	// Dial opens a client connection.
-	Dial func(ctx context.Context, address string) (*Conn, error)
+	Token string
+	// GetOptions returns the options of each new connection.
+	GetOptions func() Options
 
 	mutex sync.Mutex
 	idle  map[string]*Conn
@@ -26,7 +27,7 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 		isNew := conn == nil
 		if isNew {
 			var err error
-			if conn, err = p.Dial(ctx, address); err != nil {
+			if conn, _, err = Dial(ctx, address, p.Token, p.GetOptions()); err != nil {
 				return nil, err
 			}
 		}

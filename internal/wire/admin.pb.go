@@ -33,6 +33,8 @@ type AdminRequest struct {
 	Undrain        []string               `protobuf:"bytes,23,rep,name=undrain,proto3" json:"undrain,omitempty"`
 	Forget         string                 `protobuf:"bytes,24,opt,name=forget,proto3" json:"forget,omitempty"`
 	MergeLayout    *Layout                `protobuf:"bytes,25,opt,name=merge_layout,json=mergeLayout,proto3" json:"merge_layout,omitempty"` // a server without a cluster adopts it, if it lists that server
+	StartDigest    *DigestRequest         `protobuf:"bytes,26,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"` // sent to the shard's leader
+	GetDigest      *DigestRequest         `protobuf:"bytes,27,opt,name=get_digest,json=getDigest,proto3" json:"get_digest,omitempty"`       // sent to each replica, until it has the result
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -130,6 +132,20 @@ func (x *AdminRequest) GetMergeLayout() *Layout {
 	return nil
 }
 
+func (x *AdminRequest) GetStartDigest() *DigestRequest {
+	if x != nil {
+		return x.StartDigest
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetGetDigest() *DigestRequest {
+	if x != nil {
+		return x.GetDigest
+	}
+	return nil
+}
+
 type AdminResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layout        *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
@@ -139,6 +155,7 @@ type AdminResponse struct {
 	HttpAddress   string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Rebalancing   *RebalancingStatus     `protobuf:"bytes,20,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                                                                                             // with get_status, from the server that runs the controller
 	ShardBytes    map[uint32]uint64      `protobuf:"bytes,21,rep,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by shard: the estimated size on disk
+	Digest        *Digest                `protobuf:"bytes,22,opt,name=digest,proto3" json:"digest,omitempty"`                                                                                                       // unset unless the replica's last digest entry has the requested id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +235,13 @@ func (x *AdminResponse) GetRebalancing() *RebalancingStatus {
 func (x *AdminResponse) GetShardBytes() map[uint32]uint64 {
 	if x != nil {
 		return x.ShardBytes
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetDigest() *Digest {
+	if x != nil {
+		return x.Digest
 	}
 	return nil
 }
@@ -323,11 +347,233 @@ func (x *RebalancingStatus) GetIsBalanced() bool {
 	return false
 }
 
+// DigestRequest is also the log entry that makes each replica of a shard digest its state.
+type DigestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	ListedBuckets []uint32               `protobuf:"varint,3,rep,packed,name=listed_buckets,json=listedBuckets,proto3" json:"listed_buckets,omitempty"` // the digest lists the items of these buckets
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestRequest) Reset() {
+	*x = DigestRequest{}
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestRequest) ProtoMessage() {}
+
+func (x *DigestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
+func (*DigestRequest) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DigestRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *DigestRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DigestRequest) GetListedBuckets() []uint32 {
+	if x != nil {
+		return x.ListedBuckets
+	}
+	return nil
+}
+
+// Digest summarizes a replica's state at one log index.
+type Digest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Id                uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Index             uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	IsComplete        bool                   `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`               // the fields below are set
+	StateHash         uint64                 `protobuf:"fixed64,4,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`                 // of the undecided votes, outcome records in memory and floors
+	BucketHashes      []uint64               `protobuf:"fixed64,5,rep,packed,name=bucket_hashes,json=bucketHashes,proto3" json:"bucket_hashes,omitempty"` // of the stored items, bucketed by key
+	ItemCount         uint64                 `protobuf:"varint,6,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	Items             []*ItemDigest          `protobuf:"bytes,7,rep,name=items,proto3" json:"items,omitempty"` // up to a size limit
+	AreItemsTruncated bool                   `protobuf:"varint,8,opt,name=are_items_truncated,json=areItemsTruncated,proto3" json:"are_items_truncated,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Digest) Reset() {
+	*x = Digest{}
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digest) ProtoMessage() {}
+
+func (x *Digest) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
+func (*Digest) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Digest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Digest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Digest) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *Digest) GetStateHash() uint64 {
+	if x != nil {
+		return x.StateHash
+	}
+	return 0
+}
+
+func (x *Digest) GetBucketHashes() []uint64 {
+	if x != nil {
+		return x.BucketHashes
+	}
+	return nil
+}
+
+func (x *Digest) GetItemCount() uint64 {
+	if x != nil {
+		return x.ItemCount
+	}
+	return 0
+}
+
+func (x *Digest) GetItems() []*ItemDigest {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *Digest) GetAreItemsTruncated() bool {
+	if x != nil {
+		return x.AreItemsTruncated
+	}
+	return false
+}
+
+type ItemDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Space         uint32                 `protobuf:"varint,1,opt,name=space,proto3" json:"space,omitempty"` // see package storage
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemDigest) Reset() {
+	*x = ItemDigest{}
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemDigest) ProtoMessage() {}
+
+func (x *ItemDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemDigest.ProtoReflect.Descriptor instead.
+func (*ItemDigest) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ItemDigest) GetSpace() uint32 {
+	if x != nil {
+		return x.Space
+	}
+	return 0
+}
+
+func (x *ItemDigest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ItemDigest) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1bqgraph/wire/v1/layout.proto\"\xd5\x02\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1bqgraph/wire/v1/layout.proto\"\xd5\x03\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12\x1d\n" +
 	"\n" +
@@ -339,7 +585,10 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x05drain\x18\x16 \x03(\tR\x05drain\x12\x18\n" +
 	"\aundrain\x18\x17 \x03(\tR\aundrain\x12\x16\n" +
 	"\x06forget\x18\x18 \x01(\tR\x06forget\x129\n" +
-	"\fmerge_layout\x18\x19 \x01(\v2\x16.qgraph.wire.v1.LayoutR\vmergeLayout\"\x9f\x03\n" +
+	"\fmerge_layout\x18\x19 \x01(\v2\x16.qgraph.wire.v1.LayoutR\vmergeLayout\x12@\n" +
+	"\fstart_digest\x18\x1a \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\vstartDigest\x12<\n" +
+	"\n" +
+	"get_digest\x18\x1b \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\tgetDigest\"\xcf\x03\n" +
 	"\rAdminResponse\x12.\n" +
 	"\x06layout\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.qgraph.wire.v1.NodeStatusR\x06status\x12\x1f\n" +
@@ -349,7 +598,8 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12C\n" +
 	"\vrebalancing\x18\x14 \x01(\v2!.qgraph.wire.v1.RebalancingStatusR\vrebalancing\x12N\n" +
 	"\vshard_bytes\x18\x15 \x03(\v2-.qgraph.wire.v1.AdminResponse.ShardBytesEntryR\n" +
-	"shardBytes\x1a=\n" +
+	"shardBytes\x12.\n" +
+	"\x06digest\x18\x16 \x01(\v2\x16.qgraph.wire.v1.DigestR\x06digest\x1a=\n" +
 	"\x0fShardBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdf\x02\n" +
@@ -362,7 +612,28 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\flost_servers\x18\x06 \x03(\rR\vlostServers\x12\x1a\n" +
 	"\bobstacle\x18\a \x01(\tR\bobstacle\x12\x1f\n" +
 	"\vis_balanced\x18\b \x01(\bR\n" +
-	"isBalancedB1Z/github.com/dalmoor-freight/qgraph/internal/wireb\x06proto3"
+	"isBalanced\"\\\n" +
+	"\rDigestRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +
+	"\x0elisted_buckets\x18\x03 \x03(\rR\rlistedBuckets\"\x94\x02\n" +
+	"\x06Digest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\x12\x1d\n" +
+	"\n" +
+	"state_hash\x18\x04 \x01(\x06R\tstateHash\x12#\n" +
+	"\rbucket_hashes\x18\x05 \x03(\x06R\fbucketHashes\x12\x1d\n" +
+	"\n" +
+	"item_count\x18\x06 \x01(\x04R\titemCount\x120\n" +
+	"\x05items\x18\a \x03(\v2\x1a.qgraph.wire.v1.ItemDigestR\x05items\x12.\n" +
+	"\x13are_items_truncated\x18\b \x01(\bR\x11areItemsTruncated\"H\n" +
+	"\n" +
+	"ItemDigest\x12\x14\n" +
+	"\x05space\x18\x01 \x01(\rR\x05space\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hashB1Z/github.com/dalmoor-freight/qgraph/internal/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_admin_proto_rawDescOnce sync.Once
@@ -376,29 +647,36 @@ func file_qgraph_wire_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_admin_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	(*AdminRequest)(nil),      // 0: qgraph.wire.v1.AdminRequest
 	(*AdminResponse)(nil),     // 1: qgraph.wire.v1.AdminResponse
 	(*RebalancingStatus)(nil), // 2: qgraph.wire.v1.RebalancingStatus
-	nil,                       // 3: qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	(*Layout)(nil),            // 4: qgraph.wire.v1.Layout
-	(*ServerInfo)(nil),        // 5: qgraph.wire.v1.ServerInfo
-	(*NodeStatus)(nil),        // 6: qgraph.wire.v1.NodeStatus
+	(*DigestRequest)(nil),     // 3: qgraph.wire.v1.DigestRequest
+	(*Digest)(nil),            // 4: qgraph.wire.v1.Digest
+	(*ItemDigest)(nil),        // 5: qgraph.wire.v1.ItemDigest
+	nil,                       // 6: qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	(*Layout)(nil),            // 7: qgraph.wire.v1.Layout
+	(*ServerInfo)(nil),        // 8: qgraph.wire.v1.ServerInfo
+	(*NodeStatus)(nil),        // 9: qgraph.wire.v1.NodeStatus
 }
 var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
-	4, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
-	5, // 1: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
-	4, // 2: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
-	4, // 3: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
-	6, // 4: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
-	2, // 5: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
-	3, // 6: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
+	8,  // 1: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
+	7,  // 2: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
+	3,  // 3: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
+	3,  // 4: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
+	7,  // 5: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
+	9,  // 6: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
+	2,  // 7: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
+	6,  // 8: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	4,  // 9: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
+	5,  // 10: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_admin_proto_init() }
@@ -413,7 +691,7 @@ func file_qgraph_wire_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_admin_proto_rawDesc), len(file_qgraph_wire_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dalmoor-freight/qgraph/internal/status"
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	membershipRequestTimeout = 20 * time.Second
+	rebalancingPrintInterval = 2 * time.Second
+)
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cluster",
+		Short: "Remove servers, and follow rebalancing",
+		Long:  "Remove servers, and follow rebalancing. To add a server, start it with `qgraph server --join ADDRESS`.",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	connection := addConnectionFlags(command)
+	addSubcommand := func(subcommand *cobra.Command, run func(*clusterOperation, context.Context, []string) error) {
+		subcommand.RunE = func(subcommand *cobra.Command, names []string) error {
+			caller, err := connection.newCaller()
+			if err != nil {
+				return err
+			}
+			operation := &clusterOperation{caller: caller, addresses: connection.addresses, output: subcommand.OutOrStdout(), progress: subcommand.ErrOrStderr()}
+			return run(operation, subcommand.Context(), names)
+		}
+		command.AddCommand(subcommand)
+	}
+	addSubcommand(&cobra.Command{
+		Use:   "drain ID...",
+		Short: "Move the replicas of servers away, and remove the servers",
+		Long: "Move the replicas of servers away, and remove the servers, which then stop. The command returns when\n" +
+			"that is done; interrupting it does not stop the drain. Draining several servers at once moves less data.",
+		Args: cobra.MinimumNArgs(1),
+	}, (*clusterOperation).drainServers)
+	addSubcommand(&cobra.Command{Use: "undrain ID...", Short: "Cancel a drain that has not finished", Args: cobra.MinimumNArgs(1)}, (*clusterOperation).undrainServers)
+	addSubcommand(&cobra.Command{
+		Use:   "forget ID...",
+		Short: "Declare servers lost for good",
+		Long: "Declare servers lost for good. Their replicas are rebuilt at once, and shards stop waiting for them.\n" +
+			"This cannot be undone: a forgotten server never runs again with its data directory.",
+		Args: cobra.MinimumNArgs(1),
+	}, (*clusterOperation).forgetServers)
+	addSubcommand(&cobra.Command{Use: "wait", Short: "Return when rebalancing has finished", Args: cobra.NoArgs}, (*clusterOperation).waitUntilBalanced)
+	return command
+}
+
+// clusterOperation is one run of a subcommand of `qgraph cluster`.
+type clusterOperation struct {
+	caller           status.Caller
+	addresses        []string
+	output, progress io.Writer
+}
+
+// sendRequest sends request, which may be repeated, to the first server that answers.
+func (o *clusterOperation) sendRequest(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, error) {
+	var failures []error
+	for _, address := range o.addresses {
+		requestCtx, cancel := context.WithTimeout(ctx, membershipRequestTimeout)
+		response, err := o.caller.Call(requestCtx, address, request)
+		cancel()
+		if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused {
+			return nil, errors.New(refused.Failure.Message)
+		} else if err == nil {
+			return response.Layout, nil
+		}
+		failures = append(failures, err)
+	}
+	return nil, errors.Join(failures...)
+}
+
+// followProgress prints the progress of rebalancing until isDone accepts a report. It asks the
+// servers of layout that stay, since those at --address may be leaving.
+func (o *clusterOperation) followProgress(ctx context.Context, layout *wire.Layout, isDone func(*status.Report) bool) error {
+	var addresses []string
+	for _, server := range layout.Servers {
+		if !server.Draining && !layout.IsForgotten(server.Id) {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	printedAt := time.Now()
+	_, err := o.caller.WaitUntil(ctx, append(addresses, o.addresses...), func(report *status.Report) error {
+		if isDone(report) {
+			return nil
+		}
+		if time.Since(printedAt) >= rebalancingPrintInterval {
+			printedAt = time.Now()
+			_, _ = fmt.Fprintln(o.progress, report.Rebalancing.FormatProgress())
+		}
+		return errors.New("rebalancing continues in the background")
+	})
+	return err
+}
+
+func (o *clusterOperation) drainServers(ctx context.Context, names []string) error {
+	layout, err := o.sendRequest(ctx, &wire.AdminRequest{Drain: names})
+	if err != nil {
+		return err
+	}
+	var remaining []status.Server
+	err = o.followProgress(ctx, layout, func(report *status.Report) bool {
+		remaining = slices.DeleteFunc(slices.Clone(report.Servers), func(server status.Server) bool {
+			return !slices.Contains(names, layout.FindServer(server.Number).GetName())
+		})
+		return report.LayoutVersion >= layout.Version && !slices.ContainsFunc(remaining, func(server status.Server) bool { return server.Draining })
+	})
+	if err != nil {
+		return err
+	}
+	if len(remaining) > 0 {
+		return fmt.Errorf("the drain of %s was cancelled", remaining[0].ID)
+	}
+	_, err = fmt.Fprintf(o.output, "drained and removed %s\n", strings.Join(names, ", "))
+	return err
+}
+
+func (o *clusterOperation) undrainServers(ctx context.Context, names []string) error {
+	if _, err := o.sendRequest(ctx, &wire.AdminRequest{Undrain: names}); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(o.output, "cancelled the drain of %s\n", strings.Join(names, ", "))
+	return err
+}
+
+func (o *clusterOperation) forgetServers(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if _, err := o.sendRequest(ctx, &wire.AdminRequest{Forget: name}); err != nil {
+			return err
+		}
+		if _, err := fmt.Fprintf(o.output, "forgot %s; `qgraph cluster wait` follows the rebuild of its replicas\n", name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *clusterOperation) waitUntilBalanced(ctx context.Context, _ []string) error {
+	layout, err := o.caller.FetchLayout(ctx, o.addresses...)
+	if err != nil {
+		return err
+	}
+	if err := o.followProgress(ctx, layout, func(report *status.Report) bool { return report.Rebalancing.IsBalanced }); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(o.output, "the cluster is balanced")
+	return err
+}
