@@ -54,6 +54,7 @@ type Host struct {
 
 	neededWatermarks    []bool
 	watermarksQueriedAt time.Duration
+	isTicking           bool // set by the first Tick
 }
 
 // NewHost returns a Host with no shard.
@@ -155,6 +156,7 @@ func (h *Host) HandleLinkChange(server uint32) {
 
 // Tick runs the leaders' timers.
 func (h *Host) Tick() {
+	h.isTicking = true
 	for _, l := range h.leaders {
 		if l.replica.IsServing() {
 			l.tickVotes()

@@ -147,7 +147,7 @@ func (l *leader) applyOwnEntry(index uint64) {
 		}
 	case entry.kind == floorEntry:
 		l.isForgetting = false
-	case entry.kind == sealEntry:
+	case entry.kind == sealEntry, entry.kind == digestEntry:
 	case v != nil:
 		l.closeVote(v)
 	default:

@@ -18,6 +18,7 @@ const (
 	abortEntry                                  // wire.Decision
 	sealEntry                                   // wire.Decision
 	floorEntry                                  // wire.Floor
+	digestEntry                                 // wire.DigestRequest
 )
 
 // Shard is the state that a shard's chosen log determines.
@@ -36,6 +37,7 @@ type Shard struct {
 	oldestRetainedTime uint64 // 0 if storage has no record
 
 	leader *leader
+	digest *wire.Digest // of the last digest entry
 }
 
 // vote is a Vote entry. Its locks are held until a decision.
@@ -56,6 +58,7 @@ type command struct {
 	vote     *vote
 	decision *wire.Decision
 	floor    *wire.Floor
+	digest   *wire.DigestRequest
 }
 
 // OpenShard returns the empty state machine of replica.
@@ -123,6 +126,9 @@ func decodeCommand(index uint64, data []byte) command {
 	case floorEntry:
 		c.floor = &wire.Floor{}
 		err = c.floor.UnmarshalVTUnsafe(data[1:])
+	case digestEntry:
+		c.digest = &wire.DigestRequest{}
+		err = c.digest.UnmarshalVT(data[1:])
 	default:
 		err = fmt.Errorf("unknown kind %d", c.kind)
 	}
@@ -144,6 +150,8 @@ func (s *Shard) execute(c command) {
 		}
 	case c.kind == floorEntry:
 		s.raiseFloor(c.floor)
+	case c.kind == digestEntry:
+		s.computeDigest(c.digest)
 	case c.decision.VoteIndex == 0:
 		s.records = appendRecord(s.records, record{id: wire.AttemptID{Time: c.decision.AttemptTime, Nonce: c.decision.AttemptNonce}})
 	default:
