@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newGetCommand(),
 		newPutCommand(),
 		newDeleteCommand(),
+		newWatchCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -68,9 +68,12 @@ func writeObjectJSON(output io.Writer, object qgraph.Object) error {
 		refs[index] = map[string]string{"label": ref.Label, "key": ref.Key}
 	}
 	fields := map[string]any{"key": object.Key, "refs": refs}
-	if utf8.Valid(object.Value) {
+	switch {
+	case !object.Exists:
+		fields = map[string]any{"key": object.Key, "exists": false}
+	case utf8.Valid(object.Value):
 		fields["value"] = string(object.Value)
-	} else {
+	default:
 		fields["value_base64"] = object.Value
 	}
 	encoder := json.NewEncoder(output)

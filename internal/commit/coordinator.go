@@ -108,6 +108,7 @@ func (t *Table) handleVoteReply(r *row, reply *wire.VoteReply) {
 		return // after a Revoke the coordinator never commits on votes (S4)
 	}
 	p.isPending, p.voteIndex, p.inherited = false, reply.Index, reply.Clock
+	r.commitTime = max(r.commitTime, reply.Time)
 	if reply.Committed {
 		p.state = wire.AttemptState_ATTEMPT_STATE_COMMITTED
 	}
@@ -156,6 +157,9 @@ func (t *Table) commit(r *row) {
 		t.merger.Inherit(r.participants[i].inherited, t.watermarks)
 	}
 	r.clock = t.merger.Finish()
+	if r.phase != phasePreparing {
+		r.commitTime = 0
+	}
 	if r.role == roleCoordinator {
 		t.process.Counters.CommitsCoordinated++
 	}

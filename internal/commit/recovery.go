@@ -80,7 +80,7 @@ func (t *Table) sendInquiries(r *row) {
 		batch := t.links.SendRequest(p.server)
 		batch.Inquiries = append(batch.Inquiries, &wire.Inquiry{
 			Id: r.id, Shard: p.shard, Kind: r.inquiryKind, AttemptTime: r.attempt.Time, AttemptNonce: r.attempt.Nonce, Run: r.run,
-			OwnClock: r.ownClock, Clock: r.clock,
+			OwnClock: r.ownClock, Clock: r.clock, CommitTime: r.commitTime,
 		})
 	}
 }

@@ -53,6 +53,7 @@ type row struct {
 	vote       shard.UndecidedVote
 
 	ownClock, clock vclock.Clock
+	commitTime      uint64 // the highest time of the vote replies; 0 unless they decided the attempt
 }
 
 type participant struct {

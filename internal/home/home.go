@@ -10,6 +10,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/link"
 	"github.com/dalmoor-freight/qgraph/internal/process"
 	"github.com/dalmoor-freight/qgraph/internal/route"
+	"github.com/dalmoor-freight/qgraph/internal/watch"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -19,10 +20,14 @@ type Limits struct {
 	RequestBytes      int
 	RequestsPerClient int
 	InterestEntries   int
+	WatchBytes        int // each of: the watched keys, and the changes not yet sent
 }
 
 // Home has the sessions of one server.
 type Home struct {
+	// Watches serves the sessions' watches.
+	Watches *watch.Hub
+
 	process *process.State
 	links   *link.Table
 	routes  *route.Table
@@ -69,6 +74,13 @@ func New(state *process.State, links *link.Table, routes *route.Table, commits *
 			batch.InvalidatedVersions = append(batch.InvalidatedVersions, version)
 		}
 	})
+	h.Watches = watch.NewHub(watch.HubConfig{
+		Process: state, Links: links, Routes: routes, TargetBytes: limits.WatchBytes, BacklogBytes: limits.WatchBytes,
+		SendFrame: func(client uint32, frame *wire.WatchFrame) {
+			batch := h.openBatch(h.sessions[client])
+			batch.WatchFrames = append(batch.WatchFrames, frame)
+		},
+	})
 	return h
 }
 
@@ -82,12 +94,14 @@ func (h *Home) CloseSession(client uint32) {
 	if s := h.sessions[client]; s != nil {
 		s.isClosed = true
 		delete(h.sessions, client)
+		h.Watches.CloseClient(client)
 	}
 }
 
 // AddStatus adds the gauges of this component to status.
 func (h *Home) AddStatus(status *wire.NodeStatus) {
 	status.Gauges["sessions"] = uint64(len(h.sessions))
+	status.Gauges["watches"] = uint64(h.Watches.CountWatches())
 	status.Gauges["requests_in_progress"] = uint64(h.requestCount + h.resolveCount)
 }
 
@@ -135,6 +149,7 @@ func (h *Home) HandleRequests(client uint32, batch *wire.RequestBatch) {
 		}
 	}
 	for _, release := range batch.Releases {
+		h.Watches.CloseWatch(client, release.Watch)
 		h.forwardRelease(release)
 	}
 	for _, request := range batch.Requests {
@@ -158,6 +173,10 @@ func (h *Home) forwardRelease(release *wire.Release) {
 func (h *Home) handleRequest(s *session, request *wire.Request) {
 	if request.Resolve != nil {
 		h.resolve(s, request)
+		return
+	}
+	if request.Watch != nil { // answered at once, within the limits of the watches
+		h.sendResponse(s, request.Id, &wire.Response{Failure: h.Watches.HandleRequest(s.client, request.Watch)})
 		return
 	}
 	op := operation{session: s, requestID: request.Id, bytes: request.SizeVT()}
@@ -243,6 +262,7 @@ func (h *Home) HandleBatch(from uint32, batch *wire.PeerBatch) {
 		h.handleShardResponse(from, response)
 	}
 	h.handleForwarding(from, batch)
+	h.Watches.HandleBatch(from, batch)
 	for i, hash := range batch.InvalidatedHashes {
 		h.interest.Invalidate(hash, batch.InvalidatedVersions[i])
 	}
@@ -250,6 +270,7 @@ func (h *Home) HandleBatch(from uint32, batch *wire.PeerBatch) {
 
 // HandleLinkChange gives up on the commits forwarded to server, if its replies may be lost.
 func (h *Home) HandleLinkChange(server uint32, isReset bool) {
+	h.Watches.HandleLinkChange(server, isReset)
 	if isReset || !h.links.IsAlive(server) {
 		h.abandonForwards(func(f *forward) bool { return f.server == server })
 	}

@@ -50,6 +50,7 @@ type Limits struct {
 	TransferBytesPerSecond int           // outgoing checkpoint transfers
 	TransferChunkBytes     int
 	InterestEntries        int // each table of who caches what
+	WatchBytes             int // each of: the clients' watched keys, and their unsent changes
 	Requests               int // client requests in progress
 	RequestBytes           int
 	RequestsPerClient      int
@@ -68,6 +69,7 @@ func DefaultLimits(memoryBytes int) Limits {
 		TransferBytesPerSecond: 64 << 20,
 		TransferChunkBytes:     256 << 10,
 		InterestEntries:        memoryBytes >> 12,
+		WatchBytes:             memoryBytes / 16,
 		Requests:               8192,
 		RequestBytes:           64 << 20,
 		RequestsPerClient:      4096,

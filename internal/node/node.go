@@ -73,6 +73,7 @@ func New(config Config, env Environment) (*Node, error) {
 	})
 	n.home = home.New(state, n.links, n.routes, n.commits, home.Limits{
 		Requests: limits.Requests, RequestBytes: limits.RequestBytes, RequestsPerClient: limits.RequestsPerClient, InterestEntries: limits.InterestEntries,
+		WatchBytes: limits.WatchBytes,
 	})
 	n.layoutDigest = computeLayoutDigest(config.Layout)
 	return n, n.loadCheckpoint()
@@ -117,6 +118,7 @@ func (n *Node) Tick() {
 	n.shards.Tick()
 	n.commits.Advance()
 	n.home.Advance()
+	n.home.Watches.Tick()
 	n.tickTransfers()
 	n.tickLayout()
 }
@@ -221,6 +223,7 @@ func (n *linkObserver) HandleLinkChange(server uint32, isReset bool) {
 	n.routes.HandleLinkChange(server, isReset)
 	n.paxos.HandleLinkChange(server, isReset)
 	n.shards.HandleLinkChange(server)
+	n.shards.Watches.HandleLinkChange(server, isReset)
 	n.home.HandleLinkChange(server, isReset)
 	if isReset || !n.links.IsAlive(server) {
 		(*Node)(n).cancelTransfers(server)

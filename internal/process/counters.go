@@ -49,6 +49,8 @@ type Counters struct {
 
 	Requests         uint64 `name:"requests"`
 	OverloadRefusals uint64 `name:"overload_refusals"`
+	WatchFrames      uint64 `name:"watch_frames"`
+	WatchReloads     uint64 `name:"watch_reloads"`
 	Invalidations    uint64 `name:"invalidations"`
 }
 

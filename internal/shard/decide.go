@@ -77,6 +77,7 @@ func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
 		}
 		decision := &wire.Decision{OwnClock: inquiry.OwnClock, Clock: inquiry.Clock}
 		l.revealCommit(v, decision)
+		l.publishCommit(v, inquiry.Clock, inquiry.CommitTime)
 		l.logDecision(v, commitEntry, decision)
 		l.releaseClaims(v.holder)
 	case wire.InquiryKind_INQUIRY_KIND_ABORT:

@@ -17,6 +17,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/route"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 	"github.com/dalmoor-freight/qgraph/internal/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/watch"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -47,6 +48,9 @@ type UndecidedVote interface {
 // Host has the shards of one server.
 type Host struct {
 	Config
+	// Watches pushes the writes of the shards that this server leads.
+	Watches *watch.Publisher
+
 	shards   []*Shard
 	leaders  []*leader
 	interest *interest.Table // which servers cache an object
@@ -61,6 +65,7 @@ type Host struct {
 func NewHost(config Config) *Host {
 	shardCount := len(config.Watermarks)
 	h := &Host{Config: config, shards: make([]*Shard, shardCount), neededWatermarks: make([]bool, shardCount)}
+	h.Watches = watch.NewPublisher(config.Process, config.Links, h)
 	h.interest = interest.NewTable(config.InterestEntries, func(server uint32, hash, version uint64) {
 		if !h.Links.IsSuspected(server) {
 			batch := h.Links.Send(server)
@@ -121,6 +126,7 @@ func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 		}
 	}
 	h.handleWatermarks(from, batch)
+	h.Watches.HandleBatch(from, batch)
 }
 
 func (h *Host) sendAnswer(server uint32, inquiry *wire.Inquiry, answer *wire.Answer) {
@@ -167,6 +173,7 @@ func (h *Host) Tick() {
 		}
 	}
 	h.queryWatermarks()
+	h.Watches.Tick()
 }
 
 // CountLeaders returns the number of shards that this server leads.

@@ -60,6 +60,7 @@ type leaderVote struct {
 	bodies         [][]byte // once committed: what each write stores
 	homeServer     uint32
 	allowance      time.Duration
+	replyTime      uint64 // cluster time of the VoteReply; 0 if an earlier leader sent it
 	votedAt        time.Duration
 	recoverAt      time.Duration
 }
@@ -93,6 +94,7 @@ func (s *Shard) StartLeading() {
 func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader = nil
+	s.host.Watches.HandleStepDown(s.number)
 	s.host.leaders = slices.DeleteFunc(slices.Clone(s.host.leaders), func(other *leader) bool { return other == l })
 	for _, r := range l.waiting {
 		if !r.isFinished {
@@ -135,12 +137,15 @@ func (l *leader) applyOwnEntry(index uint64) {
 	v := entry.vote
 	if entry.kind == voteEntry && v.Decided {
 		l.revealCommit(v, l.buildOwnDecision(v))
+		l.publishCommit(v, v.Clock, l.host.Process.GetClusterTime())
 	}
 	l.execute(entry.command)
 	switch {
 	case entry.kind == voteEntry:
+		v.replyTime = l.host.Process.GetClusterTime()
 		l.host.sendVoteReply(v.Coordinator, &wire.VoteReply{
 			Run: v.Run, Shard: l.number, Index: index, Clock: v.inheritedClock, Watermark: l.host.Watermarks[l.number], Committed: v.Decided,
+			Time: v.replyTime,
 		})
 		if v.Decided {
 			l.closeVote(v)

@@ -273,28 +273,10 @@ func (l *leader) resolveRefEdits(r *request) (writes []*wire.Write, ok bool) {
 	return writes, true
 }
 
-// applyRefEdits treats the references as a set, and keeps their order.
 func applyRefEdits(encoded []byte, edits []*wire.RefEdit) []byte {
 	var content wire.Content
 	mustUnmarshal(encoded, &content)
-	type refID struct{ label, key string }
-	isPresent := make(map[refID]bool, len(edits))
-	for _, edit := range edits {
-		isPresent[refID{edit.Ref.Label, edit.Ref.Key}] = !edit.Remove
-	}
-	isListed := make(map[refID]bool, len(edits))
-	content.Refs = slices.DeleteFunc(content.Refs, func(ref *wire.Ref) bool {
-		present, isEdited := isPresent[refID{ref.Label, ref.Key}]
-		if present {
-			isListed[refID{ref.Label, ref.Key}] = true
-		}
-		return isEdited && !present
-	})
-	for _, edit := range edits {
-		if id := (refID{edit.Ref.Label, edit.Ref.Key}); isPresent[id] && !isListed[id] {
-			content.Refs, isListed[id] = append(content.Refs, edit.Ref), true
-		}
-	}
+	content.Refs = wire.ApplyRefEdits(content.Refs, edits)
 	return mustMarshal(&content)
 }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -28,7 +29,7 @@ func (b *body) isSameVersion(other *body) bool {
 }
 
 // slot is a cached copy or, with nil data, what remains of an invalidated one: the hot mark, and
-// in readIndex the index that a replacement must have reached.
+// the version that a replacement must have reached.
 type slot struct {
 	data          []byte // key, content and clock, in an allocation that pins no network buffer
 	hash          uint64
@@ -39,6 +40,16 @@ type slot struct {
 	absent        bool
 	hot           bool
 	referenced    bool
+}
+
+func (s *slot) isOlderThan(other *slot) bool {
+	switch {
+	case other.absent: // its version is not a log index
+		return s.readIndex < other.readIndex
+	case s.absent:
+		return s.readIndex < other.version
+	}
+	return s.version < other.version || (s.version == other.version && other.data != nil && s.readIndex < other.readIndex)
 }
 
 // slotOverheadBytes covers a slot and its map entry, with the spare capacity of both tables.
@@ -126,6 +137,8 @@ func (c *Cache) store(key string, b body, isOwnWrite bool) {
 	// Speculative content is not cached, but its hot mark is.
 	if b.speculativeBallot == 0 {
 		added.data = append(append(append(slices.Grow([]byte(nil), size), key...), b.content...), b.clock...)
+	} else {
+		added.version = 0
 	}
 	s := c.lockStripe(hash)
 	defer s.mutex.Unlock()
@@ -148,7 +161,7 @@ func (s *stripe) storeLocked(added slot, keepHot bool) {
 		s.indexes[added.hash] = int32(len(s.slots))
 		s.slots = append(s.slots, added)
 		s.freeBytes -= slotOverheadBytes + cap(added.data)
-	case added.readIndex >= known.readIndex:
+	case !added.isOlderThan(known):
 		added.referenced = known.referenced
 		if keepHot {
 			added.hot = known.hot
@@ -156,7 +169,9 @@ func (s *stripe) storeLocked(added slot, keepHot bool) {
 		s.freeBytes += cap(known.data) - cap(added.data)
 		*known = added
 	case !keepHot:
-		known.hot = added.hot
+		if known.hot = added.hot; added.data == nil {
+			s.clearLocked(known)
+		}
 	}
 }
 
@@ -212,10 +227,11 @@ func (c *Cache) invalidateHash(hash, version uint64) {
 	if known == nil {
 		return
 	}
-	// The version of an absent object is not a log index.
-	if (known.absent && known.readIndex < version) || (!known.absent && known.version < version) {
+	if known.absent || known.version < version {
 		s.clearLocked(known)
-		known.readIndex = max(known.readIndex, version)
+		if version != math.MaxUint64 { // which only says that a server has dropped the subscription
+			known.version, known.absent = version, false
+		}
 	}
 }
 

@@ -160,16 +160,17 @@ func DecodeItem(item *wire.Item) (Object, error) {
 	return decodeObject(strings.Clone(item.Key), item.Content, item.Clock, item.Version)
 }
 
-// applyEdit does what a leader does with a RefEdit.
-func applyEdit(refs []Ref, edit *wire.RefEdit) []Ref {
-	ref := Ref{edit.Ref.Label, edit.Ref.Key}
-	if edit.Remove {
-		return slices.DeleteFunc(refs, func(other Ref) bool { return other == ref })
+// decodeEdited returns the object that a leader makes of content and edits.
+func decodeEdited(key string, content []byte, edits ...*wire.RefEdit) (Object, error) {
+	var decoded wire.Content
+	if err := decoded.UnmarshalVT(content); err != nil {
+		return Object{}, fmt.Errorf("qgraph: content of object %q is malformed: %w", key, err)
 	}
-	if slices.Contains(refs, ref) {
-		return refs
+	object := Object{Key: key, Exists: true, Value: decoded.Value}
+	for _, ref := range wire.ApplyRefEdits(decoded.Refs, edits) {
+		object.Refs = append(object.Refs, Ref{ref.Label, ref.Key})
 	}
-	return append(refs, ref)
+	return object, nil
 }
 
 func checkText(name, text string, maxBytes int) error {

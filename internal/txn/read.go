@@ -218,11 +218,7 @@ func (e *entry) buildObject() (Object, error) {
 	case e.change.kind == changeDelete || e.body.absent || !e.hasBody():
 		return Object{Key: e.key}, nil
 	case e.change.kind == changeEdit:
-		object, err := decodeObject(e.key, e.body.content, nil, 0)
-		for _, edit := range e.change.edits {
-			object.Refs = applyEdit(object.Refs, edit)
-		}
-		return object, err
+		return decodeEdited(e.key, e.body.content, e.change.edits...)
 	}
 	return decodeObject(e.key, e.body.content, e.body.clock, e.body.version)
 }

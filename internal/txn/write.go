@@ -156,11 +156,11 @@ func (t *Tx) editRefs(key string, ref Ref, remove bool) error {
 		case changeDelete:
 			return c, newDeletedError(key)
 		case changePut:
-			object, err := decodeObject(key, c.content, nil, 0)
+			object, err := decodeEdited(key, c.content, edit)
 			if err != nil {
 				return c, err
 			}
-			return c.withContent(key, object.Value, applyEdit(object.Refs, edit))
+			return c.withContent(key, object.Value, object.Refs)
 		default:
 			c.kind, c.edits = changeEdit, append(c.edits, edit)
 			c.operationBytes += int32(edit.SizeVT())

@@ -41,6 +41,10 @@ func CheckRequest(request *Request, shardCount uint32) *Failure {
 		operationCount++
 		c.checkRead(&ReadRequest{Keys: request.Traverse.Keys})
 	}
+	if request.Watch != nil {
+		operationCount++
+		c.checkWatch(request.Watch)
+	}
 	if request.Admin != nil {
 		operationCount++
 	}

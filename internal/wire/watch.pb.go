@@ -296,14 +296,14 @@ type WatchPush struct {
 	Changes     []*WatchChange         `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	EndedShards []uint32               `protobuf:"varint,3,rep,packed,name=ended_shards,json=endedShards,proto3" json:"ended_shards,omitempty"` // the sender does not lead them, and has dropped their subscriptions
 	Sequence    uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`                                 // of the last subscription handled
-	// If nonzero, every change with a commit time below this has been pushed, except for the keys of
-	// locks and for unconfirmed_shards.
-	ResolvedTime      uint64       `protobuf:"varint,5,opt,name=resolved_time,json=resolvedTime,proto3" json:"resolved_time,omitempty"`
-	Locks             []*WatchLock `protobuf:"bytes,6,rep,name=locks,proto3" json:"locks,omitempty"`
-	UnconfirmedShards []uint32     `protobuf:"varint,7,rep,packed,name=unconfirmed_shards,json=unconfirmedShards,proto3" json:"unconfirmed_shards,omitempty"`
-	ClosesStream      bool         `protobuf:"varint,8,opt,name=closes_stream,json=closesStream,proto3" json:"closes_stream,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Every change of these shards with a commit time below the parallel element of resolved_times
+	// has been pushed, except for the keys of locks.
+	Shards        []uint32     `protobuf:"varint,5,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	ResolvedTimes []uint64     `protobuf:"varint,6,rep,packed,name=resolved_times,json=resolvedTimes,proto3" json:"resolved_times,omitempty"`
+	Locks         []*WatchLock `protobuf:"bytes,7,rep,name=locks,proto3" json:"locks,omitempty"`
+	ClosesStream  bool         `protobuf:"varint,8,opt,name=closes_stream,json=closesStream,proto3" json:"closes_stream,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchPush) Reset() {
@@ -364,23 +364,23 @@ func (x *WatchPush) GetSequence() uint64 {
 	return 0
 }
 
-func (x *WatchPush) GetResolvedTime() uint64 {
+func (x *WatchPush) GetShards() []uint32 {
 	if x != nil {
-		return x.ResolvedTime
+		return x.Shards
 	}
-	return 0
+	return nil
+}
+
+func (x *WatchPush) GetResolvedTimes() []uint64 {
+	if x != nil {
+		return x.ResolvedTimes
+	}
+	return nil
 }
 
 func (x *WatchPush) GetLocks() []*WatchLock {
 	if x != nil {
 		return x.Locks
-	}
-	return nil
-}
-
-func (x *WatchPush) GetUnconfirmedShards() []uint32 {
-	if x != nil {
-		return x.UnconfirmedShards
 	}
 	return nil
 }
@@ -535,15 +535,15 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04keys\x18\x06 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bprefixes\x18\a \x03(\tR\bprefixes\x12\x16\n" +
-	"\x06remove\x18\b \x01(\bR\x06remove\"\xc3\x02\n" +
+	"\x06remove\x18\b \x01(\bR\x06remove\"\xae\x02\n" +
 	"\tWatchPush\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x125\n" +
 	"\achanges\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.WatchChangeR\achanges\x12!\n" +
 	"\fended_shards\x18\x03 \x03(\rR\vendedShards\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12#\n" +
-	"\rresolved_time\x18\x05 \x01(\x04R\fresolvedTime\x12/\n" +
-	"\x05locks\x18\x06 \x03(\v2\x19.qgraph.wire.v1.WatchLockR\x05locks\x12-\n" +
-	"\x12unconfirmed_shards\x18\a \x03(\rR\x11unconfirmedShards\x12#\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06shards\x18\x05 \x03(\rR\x06shards\x12%\n" +
+	"\x0eresolved_times\x18\x06 \x03(\x04R\rresolvedTimes\x12/\n" +
+	"\x05locks\x18\a \x03(\v2\x19.qgraph.wire.v1.WatchLockR\x05locks\x12#\n" +
 	"\rcloses_stream\x18\b \x01(\bR\fclosesStream\"l\n" +
 	"\vWatchChange\x12(\n" +
 	"\x04item\x18\x01 \x01(\v2\x14.qgraph.wire.v1.ItemR\x04item\x12\x12\n" +

@@ -1,0 +1,161 @@
+package watch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/link"
+	"github.com/dalmoor-freight/qgraph/internal/process"
+	"github.com/dalmoor-freight/qgraph/internal/route"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// HubConfig is what a Hub uses.
+type HubConfig struct {
+	Process *process.State
+	Links   *link.Table
+	Routes  *route.Table
+	// SendFrame queues frame for a client.
+	SendFrame func(client uint32, frame *wire.WatchFrame)
+	// TargetBytes bounds the keys and prefixes of all watches, and BacklogBytes their unsent changes.
+	TargetBytes, BacklogBytes int
+}
+
+// Hub serves the watches of a home server's clients. It subscribes once to each watched key, however
+// many clients watch it, and stores no objects: clients load those with ordinary reads.
+type Hub struct {
+	HubConfig
+	clients      map[uint32]map[uint64]*watcher
+	watchers     []*watcher // may include closed ones, until the next tick
+	closedCount  int
+	scheduled    []*watcher // those that may have a frame to send
+	targetBytes  int
+	backlogBytes int
+	dueChanges   []*change // reused by takeChanges
+
+	shards       []subscribedShard
+	upstreams    []*upstream
+	lastSequence uint64
+}
+
+// NewHub returns a Hub with no watches.
+func NewHub(config HubConfig) *Hub {
+	return &Hub{HubConfig: config, clients: map[uint32]map[uint64]*watcher{}, shards: make([]subscribedShard, len(config.Process.Layout.Shards))}
+}
+
+// CountWatches returns the number of open watches.
+func (h *Hub) CountWatches() int { return len(h.watchers) - h.closedCount }
+
+// HandleRequest opens a watch or records its client's progress, and returns the failure to answer with.
+func (h *Hub) HandleRequest(client uint32, request *wire.WatchRequest) *wire.Failure {
+	if len(request.Keys)+len(request.Prefixes) > 0 {
+		h.CloseWatch(client, request.Id)
+		return h.openWatch(client, request)
+	}
+	w := h.clients[client][request.Id]
+	if w == nil {
+		return wire.NewFailure(wire.Code_CODE_NOT_FOUND, "this connection has no watch %x", request.Id)
+	}
+	w.reportedPosition = min(max(w.reportedPosition, request.Position), w.position)
+	if !w.isLoaded && w.reloadPosition != 0 && request.LoadedPosition == w.reloadPosition {
+		// The client's reads have passed through this server, so its time is not behind theirs.
+		w.isLoaded, w.floor, w.dueAt = true, max(w.floor, h.Process.GetClusterTime()), 0
+	}
+	h.schedule(w)
+	return h.checkProgress(w)
+}
+
+func measureTargets(request *wire.WatchRequest) int {
+	const overheadBytes = 160
+	size := 0
+	for _, text := range slices.Concat(request.Keys, request.Prefixes) {
+		size += overheadBytes + len(text)
+	}
+	return size
+}
+
+func (h *Hub) openWatch(client uint32, request *wire.WatchRequest) *wire.Failure {
+	size := measureTargets(request)
+	if h.targetBytes+size > h.TargetBytes {
+		h.Process.Counters.OverloadRefusals++
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the watches of server %d use its limit of %d bytes", h.Process.Server, h.TargetBytes)
+	}
+	w := &watcher{client: client, id: request.Id, targetBytes: size, interval: time.Duration(request.IntervalMs) * time.Millisecond, needsFullReload: true}
+	targetsByShard := map[uint32][]target{}
+	isListed := map[target]bool{}
+	for _, t := range listTargets(request.Keys, request.Prefixes) {
+		if shard := h.findShard(t.text); !isListed[t] {
+			targetsByShard[shard], isListed[t] = append(targetsByShard[shard], t), true
+		}
+	}
+	w.parts = make([]part, 0, len(targetsByShard))
+	for _, shard := range slices.Sorted(maps.Keys(targetsByShard)) {
+		targets := targetsByShard[shard]
+		w.parts = append(w.parts, part{shard: shard, targets: targets, sequence: h.addTargets(shard, targets, w)})
+	}
+	if h.clients[client] == nil {
+		h.clients[client] = map[uint64]*watcher{}
+	}
+	h.clients[client][w.id], h.watchers = w, append(h.watchers, w)
+	h.targetBytes += size
+	h.schedule(w)
+	return nil
+}
+
+func (h *Hub) findShard(key string) uint32 { return keyspace.FindShard(key, uint32(len(h.shards))) }
+
+// CloseWatch ends a watch, if it exists.
+func (h *Hub) CloseWatch(client uint32, id uint64) {
+	w := h.clients[client][id]
+	if w == nil {
+		return
+	}
+	if delete(h.clients[client], id); len(h.clients[client]) == 0 {
+		delete(h.clients, client)
+	}
+	for _, p := range w.parts {
+		h.removeTargets(p.shard, p.targets, w)
+	}
+	h.dropBacklog(w)
+	w.isClosed = true
+	h.closedCount++
+	h.targetBytes -= w.targetBytes
+}
+
+// CloseClient ends all watches of a client.
+func (h *Hub) CloseClient(client uint32) {
+	for _, id := range slices.Sorted(maps.Keys(h.clients[client])) {
+		h.CloseWatch(client, id)
+	}
+}
+
+// Tick follows the shards' leaders, and then sends the frames that are due.
+func (h *Hub) Tick() {
+	if len(h.watchers) == 0 {
+		return
+	}
+	if h.closedCount > 0 {
+		h.watchers, h.closedCount = slices.DeleteFunc(h.watchers, func(w *watcher) bool { return w.isClosed }), 0
+	}
+	if h.followLeaders() {
+		for _, w := range h.watchers {
+			h.schedule(w)
+		}
+	}
+	h.tickUpstreams()
+	h.limitBacklogs()
+	h.scheduled = slices.DeleteFunc(h.scheduled, func(w *watcher) bool {
+		if h.Process.Now >= w.dueAt || w.isClosed {
+			w.isScheduled = !w.isClosed && h.serveWatcher(w)
+		}
+		return !w.isScheduled
+	})
+}
+
+func (h *Hub) schedule(w *watcher) {
+	if !w.isScheduled {
+		w.isScheduled, h.scheduled = true, append(h.scheduled, w)
+	}
+}
