@@ -25,8 +25,8 @@ func requireNoError(t testing.TB, err error) {
 }
 
 // startListener calls handle for each connection that passes Accept. stop closes the listener.
-func startListener(t testing.TB, address string, options Options, handle func(*Conn, *wire.Hello)) (boundAddress string, stop func()) {
-	listener, err := Listen(t.Context(), address)
+func startListener(t testing.TB, options Options, handle func(*Conn, *wire.Hello)) (_ net.Listener, stop func()) {
+	listener, err := Listen(t.Context(), "127.0.0.1:0")
 	requireNoError(t, err)
 	var waitGroup sync.WaitGroup
 	waitGroup.Go(func() {
@@ -47,12 +47,12 @@ func startListener(t testing.TB, address string, options Options, handle func(*C
 		waitGroup.Wait()
 	}
 	t.Cleanup(stop)
-	return listener.Addr().String(), stop
+	return listener, stop
 }
 
 // startEchoServer refuses the token "bad", and answers each request with its ID.
 func startEchoServer(t testing.TB, options Options) string {
-	address, _ := startListener(t, "127.0.0.1:0", options, func(conn *Conn, hello *wire.Hello) {
+	listener, _ := startListener(t, options, func(conn *Conn, hello *wire.Hello) {
 		defer conn.Close()
 		if hello.Token == "bad" {
 			conn.Refuse(wire.NewFailure(wire.Code_CODE_INVALID, "the token is bad"))
@@ -65,7 +65,7 @@ func startEchoServer(t testing.TB, options Options) string {
 			}
 		}
 	})
-	return address
+	return listener.Addr().String()
 }
 
 func dialEchoServer(t testing.TB, address string) *Conn {

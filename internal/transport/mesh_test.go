@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,22 +19,24 @@ type meshEvent struct {
 
 type testServer struct {
 	mesh     atomic.Pointer[Mesh]
+	listener net.Listener
 	address  string
 	events   chan meshEvent
 	counters Counters
 	stop     func()
 }
 
-func startTestServer(t *testing.T, id uint32, address string, options Options) *testServer {
+func startTestServer(t *testing.T, id uint32, options Options) *testServer {
 	server := &testServer{events: make(chan meshEvent, 100_000)}
 	var stopListener func()
-	server.address, stopListener = startListener(t, address, Options{}, func(conn *Conn, hello *wire.Hello) {
+	server.listener, stopListener = startListener(t, Options{}, func(conn *Conn, hello *wire.Hello) {
 		if mesh := server.mesh.Load(); mesh != nil {
 			mesh.AcceptPeer(conn, hello.Peer)
 		} else {
 			conn.Close()
 		}
 	})
+	server.address = server.listener.Addr().String()
 	options.Counters = &server.counters
 	server.mesh.Store(NewMesh(MeshConfig{
 		Server: id, Address: server.address, Layout: &wire.Layout{ClusterId: 7}, Options: options,
@@ -58,7 +61,7 @@ func newLayout(addresses ...string) *wire.Layout {
 
 // startPair returns servers 1 and 2. options apply to the first.
 func startPair(t *testing.T, options Options) (first, second *testServer) {
-	first, second = startTestServer(t, 1, "127.0.0.1:0", options), startTestServer(t, 2, "127.0.0.1:0", Options{})
+	first, second = startTestServer(t, 1, options), startTestServer(t, 2, Options{})
 	first.mesh.Load().SetLayout(newLayout(first.address, second.address))
 	second.mesh.Load().SetLayout(newLayout(first.address, second.address))
 	return first, second
@@ -125,7 +128,7 @@ func TestStoppedPeerIsReportedAndNothingIsResent(t *testing.T) {
 	first.send(2, 2)
 	first.expectEvent(t, 2, 0) // the dial is refused
 
-	second = startTestServer(t, 2, "127.0.0.1:0", Options{})
+	second = startTestServer(t, 2, Options{})
 	first.mesh.Load().SetLayout(newLayout(first.address, second.address))
 	first.send(2, 3)
 	second.expectEvent(t, 1, 3)
@@ -195,7 +198,7 @@ func TestNewConnectionReplacesAHalfOpenOne(t *testing.T) {
 	first, second := startPair(t, Options{})
 	second.send(1, 1)
 	first.expectEvent(t, 2, 1)
-	restarted := startTestServer(t, 2, "127.0.0.1:0", Options{}) // the old connection stays open, as after a power cut
+	restarted := startTestServer(t, 2, Options{}) // the old connection stays open, as after a power cut
 	restarted.mesh.Load().SetLayout(newLayout(first.address))
 	restarted.send(1, 5)
 	first.expectEvent(t, 2, 0)
@@ -203,7 +206,7 @@ func TestNewConnectionReplacesAHalfOpenOne(t *testing.T) {
 }
 
 func TestHandshakeChecksClusterAndTarget(t *testing.T) {
-	server := startTestServer(t, 1, "127.0.0.1:0", Options{})
+	server := startTestServer(t, 1, Options{})
 	for expected, hello := range map[string]*wire.PeerHello{
 		"belongs to cluster": {ClusterId: 8, Server: 2, TargetServer: 1},
 		"not server 3":       {ClusterId: 7, Server: 2, TargetServer: 3},
