@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/txn"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	reconnectInterval = 20 * time.Millisecond
+	// A client gives up a home server that is silent at two consecutive checks.
+	silenceCheckInterval = 300 * time.Millisecond
+	// wakePollInterval is how often a sleeping task looks at its wake channel.
+	wakePollInterval = 5 * time.Millisecond
+)
+
+// client is the txn.Runtime of one application process.
+type client struct {
+	simulation *simulation
+	number     int
+	engine     *txn.Engine
+	cacheBytes int
+	connection *connection // nil between connections
+	// homeServers restricts the choice of a home server, unless it is empty.
+	homeServers []*server
+	tasks       []*task
+
+	clusterTimeOffset int64 // microseconds
+	lastRequestID     uint64
+}
+
+func (s *simulation) addClient(cacheBytes int) *client {
+	c := &client{simulation: s, number: len(s.clients) + 1, cacheBytes: cacheBytes}
+	c.engine = txn.NewEngine(c)
+	s.clients = append(s.clients, c)
+	return c
+}
+
+func (c *client) startTask(run func(*task)) *task {
+	t := c.simulation.startTask(run)
+	c.tasks = append(c.tasks, t)
+	return t
+}
+
+// connect tries one random server.
+func (c *client) connect() {
+	s, candidates := c.simulation, c.homeServers
+	if len(candidates) == 0 {
+		candidates = slices.DeleteFunc(slices.Clone(s.servers), func(v *server) bool { return !s.isInjectingFaults && s.layout.IsForgotten(v.id) })
+	}
+	v := drawElement(s.random, candidates...)
+	p := v.findProcess(uint32(c.number))
+	if p == nil || p.isPaused() {
+		return
+	}
+	home := &txn.Home{ClusterID: s.layout.ClusterId, ShardCount: uint32(s.config.shardCount), Cache: txn.NewCache(c.cacheBytes)}
+	opened := &connection{client: c, process: p, id: uint32(len(p.connections) + 1), home: home, openedAt: s.now}
+	opened.requestLink.latency, opened.responseLink.latency = s.config.clientLatency, s.config.clientLatency
+	p.connections, c.connection = append(p.connections, opened), opened
+	s.tracef("c%d connects to %v", c.number, p)
+	p.handleInput(clientSource, func() { p.node.OpenSession(opened.id, nil) })
+	c.setClusterTime(p.node.GetClusterTime())
+	opened.checkSilence(false)
+}
+
+func (c *client) setClusterTime(clusterTime uint64) {
+	c.clusterTimeOffset = int64(clusterTime) - c.simulation.now.Microseconds()
+}
+
+// GetHome implements txn.Runtime.
+func (c *client) GetHome(context.Context) (*txn.Home, error) {
+	t := c.simulation.runningTask
+	for err := t.Err(); ; err = t.sleep(c.simulation.random.drawAround(reconnectInterval)) {
+		if err != nil {
+			return nil, err
+		}
+		if c.connection == nil {
+			c.connect()
+		}
+		if c.connection != nil {
+			return c.connection.home, nil
+		}
+	}
+}
+
+// ChangeHome implements txn.Runtime.
+func (c *client) ChangeHome(_ context.Context, sentAt time.Duration) bool {
+	if c.connection != nil && c.connection.openedAt <= sentAt {
+		c.connection.closeAtClient()
+	}
+	return true
+}
+
+// Call implements txn.Runtime.
+func (c *client) Call(ctx context.Context, _ uint64, request *wire.Request) (response *wire.Response, sent bool, err error) {
+	if _, err := c.GetHome(ctx); err != nil {
+		return nil, false, err
+	}
+	c.lastRequestID++
+	request.Id = c.lastRequestID
+	current, pending := c.connection, &call{task: c.simulation.runningTask, request: request}
+	current.calls = append(current.calls, pending)
+	batch := current.openBatch()
+	batch.Requests = append(batch.Requests, request)
+	for pending.response == nil && !current.isClosed && err == nil {
+		err = pending.task.waitUntil(never)
+	}
+	switch {
+	case pending.response != nil:
+		return pending.response, true, nil
+	case err != nil:
+		pending.task = nil
+		return nil, true, err
+	}
+	return nil, true, txn.ErrConnectionLost
+}
+
+// PostAcknowledgement implements txn.Runtime.
+func (c *client) PostAcknowledgement(acknowledgement *wire.Acknowledge) {
+	if c.connection != nil && !c.simulation.random.drawBool(c.simulation.config.acknowledgementLoss) {
+		batch := c.connection.openBatch()
+		batch.Acknowledgements = append(batch.Acknowledgements, acknowledgement)
+	}
+}
+
+// PostRelease implements txn.Runtime.
+func (c *client) PostRelease(release *wire.Release) {
+	if c.connection != nil {
+		batch := c.connection.openBatch()
+		batch.Releases = append(batch.Releases, release)
+	}
+}
+
+// Sleep implements txn.Runtime.
+func (c *client) Sleep(_ context.Context, duration time.Duration, wake <-chan struct{}) error {
+	s, t := c.simulation, c.simulation.runningTask
+	if wake == nil {
+		return t.sleep(duration)
+	}
+	for end := s.now + duration; s.now < end; {
+		select {
+		case <-wake:
+			return nil
+		default:
+		}
+		if err := t.waitUntil(min(end, s.now+wakePollInterval)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetMonotonicTime implements txn.Runtime.
+func (c *client) GetMonotonicTime() time.Duration { return c.simulation.now }
+
+// GetClusterTime implements txn.Runtime.
+func (c *client) GetClusterTime() uint64 {
+	return uint64(c.clusterTimeOffset + c.simulation.now.Microseconds())
+}
+
+// DrawRandom implements txn.Runtime.
+func (c *client) DrawRandom() uint64 { return c.simulation.random.Uint64() }

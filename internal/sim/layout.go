@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// The simulator plays the placement controller, and plans arbitrary moves instead of good ones.
+
+func (s *simulation) addServer(layout *wire.Layout) *server {
+	v := &server{id: uint32(len(s.servers) + 1), disk: newDisk(layout)}
+	s.servers = append(s.servers, v)
+	layout.Servers = append(layout.Servers, &wire.ServerInfo{Id: v.id, Name: fmt.Sprint("server", v.id)})
+	return v
+}
+
+func (s *simulation) createLayout() {
+	s.layout = &wire.Layout{ClusterId: s.random.Uint64() | 1, Version: 1, FaultTolerance: uint32(s.config.faultTolerance)}
+	for range s.config.serverCount {
+		s.addServer(s.layout)
+	}
+	for range s.config.shardCount {
+		s.layout.Shards = append(s.layout.Shards, s.completeReplicaSet(s.layout, nil))
+	}
+}
+
+// completeReplicaSet adds random servers to kept, leaves out forgotten ones, and shuffles the result.
+func (s *simulation) completeReplicaSet(layout *wire.Layout, kept []uint32) *wire.ReplicaSet {
+	servers := slices.DeleteFunc(slices.Clone(kept), layout.IsForgotten)
+	for len(servers) < s.config.getReplicaCount() {
+		if id := drawElement(s.random, layout.Servers...).Id; !slices.Contains(servers, id) && !layout.IsForgotten(id) {
+			servers = append(servers, id)
+		}
+	}
+	s.random.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	return &wire.ReplicaSet{Servers: servers}
+}
+
+func (s *simulation) changeLayout(change func(*wire.Layout)) {
+	layout := proto.CloneOf(s.layout)
+	layout.Version++
+	change(layout)
+	s.layout = layout
+	s.tracef("layout %d: %v, forgotten %v", layout.Version, layout.Shards, layout.Forgotten)
+	s.publishLayout()
+}
+
+// publishLayout tells one server, which spreads the layout.
+func (s *simulation) publishLayout() {
+	layout := s.layout
+	for _, index := range s.random.Perm(len(s.servers)) {
+		if v := s.servers[index]; len(v.processes) > 0 && !layout.IsForgotten(v.id) {
+			p := v.processes[0]
+			p.handleInput(localSource, func() { p.node.MergeLayout(layout) })
+			return
+		}
+	}
+}
+
+func (s *simulation) injectMove() {
+	s.changeLayout(func(layout *wire.Layout) {
+		for range 1 + s.random.IntN(2) {
+			shard := s.random.IntN(len(layout.Shards))
+			servers := layout.Shards[shard].Servers
+			keptCount := drawElement(s.random, len(servers)-1, s.random.IntN(len(servers)))
+			layout.Shards[shard] = s.completeReplicaSet(layout, servers[len(servers)-keptCount:])
+		}
+	})
+}
+
+func (s *simulation) injectGrowth() {
+	if len(s.servers) == maxServerCount {
+		return
+	}
+	var added *server
+	s.changeLayout(func(layout *wire.Layout) {
+		added = s.addServer(layout)
+		shard := s.random.IntN(len(layout.Shards))
+		layout.Shards[shard] = s.completeReplicaSet(layout, append([]uint32{added.id}, layout.Shards[shard].Servers[1:]...))
+	})
+	s.restartServer(added)
+}
+
+// injectForget declares a server lost. In half of the cases it is not.
+func (s *simulation) injectForget() {
+	v := s.drawServer()
+	if s.layout.IsForgotten(v.id) || len(s.servers)-len(s.layout.Forgotten) <= s.config.getReplicaCount() || !s.markFaulty(v) {
+		return
+	}
+	if s.random.drawBool(0.5) {
+		s.killServer(v, true, 0)
+		v.downUntil = never
+	}
+	s.changeLayout(func(layout *wire.Layout) {
+		layout.Forgotten = append(layout.Forgotten, v.id)
+		slices.Sort(layout.Forgotten)
+		for shard, replicaSet := range layout.Shards {
+			if slices.Contains(replicaSet.Servers, v.id) {
+				layout.Shards[shard] = s.completeReplicaSet(layout, replicaSet.Servers)
+			}
+		}
+	})
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"bytes"
+
+	"github.com/google/btree"
+
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+type itemTree = btree.BTreeG[storage.Mutation]
+
+// memoryStore is a storage.Store whose crash keeps any prefix of the unsynced batches.
+type memoryStore struct {
+	items *itemTree
+	// fallbacks has the state before each batch since the last sync.
+	fallbacks []*itemTree
+	failures  *failureInjector
+}
+
+func newMemoryStore(failures *failureInjector) *memoryStore {
+	const degree = 8
+	isLess := func(a, b storage.Mutation) bool { return bytes.Compare(a.Key, b.Key) < 0 }
+	return &memoryStore{items: btree.NewG(degree, isLess), failures: failures}
+}
+
+func (s *memoryStore) Get(key []byte) ([]byte, error) {
+	item, _ := s.items.Get(storage.Mutation{Key: key})
+	return bytes.Clone(item.Value), nil
+}
+
+// Write applies a batch that fails too: only a crash follows, and it may keep the batch.
+func (s *memoryStore) Write(batch *storage.Batch) error {
+	before := s.items.Clone()
+	s.fallbacks = append(s.fallbacks, before)
+	for _, keys := range batch.DeletedRanges {
+		before.AscendRange(storage.Mutation{Key: keys.Start}, storage.Mutation{Key: keys.End}, func(item storage.Mutation) bool {
+			s.items.Delete(item)
+			return true
+		})
+	}
+	for _, mutation := range batch.Mutations {
+		if mutation.Value == nil {
+			s.items.Delete(mutation)
+		} else {
+			s.items.ReplaceOrInsert(storage.Mutation{Key: bytes.Clone(mutation.Key), Value: bytes.Clone(mutation.Value)})
+		}
+	}
+	err := s.failures.countOperation()
+	if err == nil && batch.Sync {
+		s.fallbacks = nil
+	}
+	return err
+}
+
+func (s *memoryStore) OpenSnapshot() storage.Snapshot { return memorySnapshot{s.items.Clone()} }
+
+func (s *memoryStore) crash(r random) {
+	if index := r.IntN(len(s.fallbacks) + 1); index < len(s.fallbacks) {
+		s.items = s.fallbacks[index]
+	}
+	s.fallbacks = nil
+}
+
+func (s *memoryStore) clone(failures *failureInjector) *memoryStore {
+	cloned := &memoryStore{items: s.items.Clone(), failures: failures}
+	for _, fallback := range s.fallbacks {
+		cloned.fallbacks = append(cloned.fallbacks, fallback.Clone())
+	}
+	return cloned
+}
+
+type memorySnapshot struct{ items *itemTree }
+
+func (s memorySnapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	var buffer []byte // reused, to expose a caller that keeps the arguments
+	s.items.AscendRange(storage.Mutation{Key: start}, storage.Mutation{Key: end}, func(item storage.Mutation) bool {
+		buffer = append(append(buffer[:0], item.Key...), item.Value...)
+		defer clear(buffer)
+		return visit(buffer[:len(item.Key):len(item.Key)], buffer[len(item.Key):])
+	})
+	return nil
+}
+
+func (memorySnapshot) Close() error { return nil }

@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// protocolStep recognizes one step of a protocol by its message.
+type protocolStep struct {
+	name    string
+	matches func(*wire.PeerBatch) bool
+}
+
+func matchInquiry(kind wire.InquiryKind) func(*wire.PeerBatch) bool {
+	return func(batch *wire.PeerBatch) bool {
+		return slices.ContainsFunc(batch.Inquiries, func(inquiry *wire.Inquiry) bool { return inquiry.Kind == kind })
+	}
+}
+
+func matchElection(kind wire.ElectionKind) func(*wire.PeerBatch) bool {
+	return func(batch *wire.PeerBatch) bool {
+		return slices.ContainsFunc(batch.Elections, func(election *wire.Election) bool { return election.Kind == kind })
+	}
+}
+
+func matchConfiguration(isJoint bool) func(*wire.PeerBatch) bool {
+	const configurationKind = 1 // the first byte of the entry; see package paxos
+	return func(batch *wire.PeerBatch) bool {
+		for _, accept := range batch.Accepts {
+			for _, entry := range accept.Entries {
+				configuration := &wire.Configuration{}
+				if entry[0] == configurationKind && configuration.UnmarshalVT(entry[1:]) == nil && isJoint == (len(configuration.Outgoing) > 0) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+}
+
+var (
+	// replyStep is the home server's answer to a commit, which is no PeerBatch.
+	replyStep = protocolStep{"reply", func(*wire.PeerBatch) bool { return false }}
+
+	commitSteps = []protocolStep{
+		{"forward", func(batch *wire.PeerBatch) bool { return len(batch.ForwardedCommits) > 0 }},
+		{"prepare", func(batch *wire.PeerBatch) bool { return len(batch.Prepares) > 0 }},
+		{"accept", func(batch *wire.PeerBatch) bool { return len(batch.Accepts) > 0 && len(batch.Accepts[0].Entries) > 0 }},
+		{"accepted", func(batch *wire.PeerBatch) bool { return len(batch.Accepteds) > 0 }},
+		{"vote", func(batch *wire.PeerBatch) bool { return len(batch.VoteReplies) > 0 }},
+		{"decide", matchInquiry(wire.InquiryKind_INQUIRY_KIND_COMMIT)},
+		replyStep,
+	}
+	recoverySteps = []protocolStep{
+		{"abort", matchInquiry(wire.InquiryKind_INQUIRY_KIND_ABORT)},
+		{"probe", matchInquiry(wire.InquiryKind_INQUIRY_KIND_PROBE)},
+		{"seal", matchInquiry(wire.InquiryKind_INQUIRY_KIND_SEAL)},
+		{"revoke", matchInquiry(wire.InquiryKind_INQUIRY_KIND_REVOKE)},
+		{"phase_1a", matchElection(wire.ElectionKind_ELECTION_KIND_PREPARE)},
+		{"phase_1b", matchElection(wire.ElectionKind_ELECTION_KIND_PROMISE)},
+		{"resign", matchElection(wire.ElectionKind_ELECTION_KIND_RESIGN)},
+	}
+	moveSteps = []protocolStep{
+		{"chunk", func(batch *wire.PeerBatch) bool { return len(batch.CheckpointChunks) > 0 }},
+		{"last_chunk", func(batch *wire.PeerBatch) bool {
+			return slices.ContainsFunc(batch.CheckpointChunks, func(chunk *wire.CheckpointChunk) bool { return len(chunk.Metadata) > 0 })
+		}},
+		{"joint", matchConfiguration(true)},
+		{"final", matchConfiguration(false)},
+		{"retire", matchElection(wire.ElectionKind_ELECTION_KIND_RETIRE)},
+	}
+	allSteps = slices.Concat(commitSteps, recoverySteps, moveSteps)
+)
+
+// trigger injects one fault when a step is next taken.
+type trigger struct {
+	step protocolStep
+	// losesMessage makes the fault precede the step's message instead of following it.
+	losesMessage bool
+	inject       func(sender, receiver *process) // receiver may be nil
+}
+
+// takeTrigger removes and returns the first trigger whose step matches, or nil.
+func (s *simulation) takeTrigger(matches func(protocolStep) bool) *trigger {
+	index := slices.IndexFunc(s.triggers, func(t *trigger) bool { return matches(t.step) })
+	if index < 0 {
+		return nil
+	}
+	t := s.triggers[index]
+	s.triggers = slices.Delete(s.triggers, index, index+1)
+	s.tracef("fault at step %s", t.step.name)
+	s.counters["sim_step_"+t.step.name]++
+	return t
+}
+
+// fireTrigger runs send, and before or after it the fault of a trigger that matches.
+func (s *simulation) fireTrigger(t *trigger, sender, receiver *process, send func()) {
+	if t == nil || !t.losesMessage {
+		send()
+	}
+	if t != nil {
+		t.inject(sender, receiver)
+	}
+}
+
+// processFaults are the ways in which a process fails for a while.
+var processFaults = []struct {
+	name   string
+	inject func(s *simulation, p *process, duration time.Duration)
+}{
+	{"killed", func(s *simulation, p *process, duration time.Duration) { s.killProcess(p, false, duration) }},
+	{"powered_off", func(s *simulation, p *process, duration time.Duration) { s.killProcess(p, true, duration) }},
+	{"paused", func(_ *simulation, p *process, duration time.Duration) { p.pause(duration) }},
+	{"isolated", func(s *simulation, p *process, duration time.Duration) {
+		s.partitionServers([]*server{p.server}, false, duration)
+	}},
+}
+
+// listCommittingConnections returns the connections that wait for the answer to a commit.
+func (s *simulation) listCommittingConnections() (connections []*connection) {
+	for _, c := range s.clients {
+		if c.connection != nil && slices.ContainsFunc(c.connection.calls, func(pending *call) bool { return pending.request.Commit != nil }) {
+			connections = append(connections, c.connection)
+		}
+	}
+	return connections
+}
+
+func (s *simulation) armRandomTrigger() {
+	const maxTriggerCount = 6
+	if len(s.triggers) == maxTriggerCount {
+		s.triggers = s.triggers[1:]
+	}
+	inject := func(sender, receiver *process) {
+		fail := func(p *process) {
+			if p != nil {
+				drawElement(s.random, processFaults...).inject(s, p, s.drawFaultDuration())
+			}
+		}
+		switch s.random.IntN(8) {
+		case 0:
+			for _, c := range s.listCommittingConnections() {
+				fail(c.process)
+			}
+		case 1:
+			s.injectPowerCut()
+		case 2, 3:
+			fail(receiver)
+		case 4:
+			fail(receiver)
+			fail(sender)
+		default:
+			fail(sender)
+		}
+	}
+	s.triggers = append(s.triggers, &trigger{drawElement(s.random, allSteps...), s.random.drawBool(0.5), inject})
+}
