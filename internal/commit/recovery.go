@@ -35,11 +35,6 @@ func (t *Table) Recover(vote shard.UndecidedVote) {
 // Resolve finds the outcome of an attempt that no client has acknowledged, and calls reply once. It
 // never seals, because a client's participant list cannot be trusted.
 func (t *Table) Resolve(request *wire.ResolveRequest, reply func(*wire.Response)) {
-	// A Probe leaves a record until the floor passes the attempt.
-	if request.AttemptTime > t.process.GetClusterTime()+uint64((wire.MaxAttemptLead+time.Hour).Microseconds()) {
-		reply(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID, "attempt time %d is far ahead of this cluster's time", request.AttemptTime)})
-		return
-	}
 	t.process.Counters.Resolves++
 	r := &row{role: roleResolver, attempt: wire.AttemptID{Time: request.AttemptTime, Nonce: request.AttemptNonce}, reply: reply}
 	t.insert(r, request.Participants)

@@ -132,7 +132,7 @@ func (n *Node) considerCheckpoint() {
 	const minInterval = 100 * time.Millisecond
 	elapsed, loggedBytes := n.process.Now-n.checkpointedAt, n.paxos.GetLoggedBytes()-n.checkpointedBytes
 	isDue := loggedBytes > n.limits.CheckpointLogBytes || n.cache.NeedsCheckpoint() ||
-		loggedBytes > 0 && elapsed > n.getCheckpointInterval() || n.isRequested && elapsed > minInterval
+		(loggedBytes > 0 || n.cache.HasChanges()) && elapsed > n.getCheckpointInterval() || n.isRequested && elapsed > minInterval
 	if n.isCheckpointing || !isDue {
 		return
 	}

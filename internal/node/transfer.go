@@ -121,6 +121,9 @@ func (n *Node) sendChunk(t *outgoingTransfer) {
 		return err
 	}, func() {
 		t.isReading = false
+		if !t.data.replica.IsLeading(t.ballot) {
+			n.endOutgoing(t) // a chunk that follows the resignation would make its receiver follow again
+		}
 		if t.isEnded || isExhausted {
 			n.closeCursor(t)
 		}

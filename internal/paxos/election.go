@@ -175,7 +175,7 @@ func (r *Replica) startCampaign(round uint64) {
 }
 
 func (r *Replica) handleElection(from uint32, message *wire.Election) {
-	if r.isInstalling {
+	if r.isInstalling && message.Kind != wire.ElectionKind_ELECTION_KIND_RESIGN {
 		return
 	}
 	switch message.Kind {
@@ -206,6 +206,9 @@ func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
 	if r.isLeader() {
 		r.handleStrayReplica(from)
 		return
+	}
+	if r.leader == from { // its resignation did not arrive
+		r.loseLeader(r.getElectionTimeout())
 	}
 	reply := r.buildReply(wire.ElectionKind_ELECTION_KIND_PRE_VOTE_REPLY, request)
 	reply.Granted = r.leader == 0 && !reply.HasBetterLog
@@ -277,7 +280,7 @@ func (r *Replica) handleResignation(from uint32, message *wire.Election) {
 		return
 	}
 	switch {
-	case message.Successor == r.host.process.Server && r.hasData():
+	case message.Successor == r.host.process.Server && r.hasData() && !r.isInstalling:
 		r.startCampaign(r.promise.Round)
 	case message.Successor != 0:
 		r.loseLeader(r.getElectionTimeout())

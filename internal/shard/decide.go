@@ -41,6 +41,8 @@ func (l *leader) handleInquiry(from uint32, inquiry *wire.Inquiry) {
 		lastIndex = l.floorIndex // logs nothing: the record may have been forgotten (S6)
 	case inquiry.Kind == wire.InquiryKind_INQUIRY_KIND_COMMIT:
 		return // only a deposed leader can lack the vote of a committed attempt
+	case l.exceedsFutureRecordLimit(id):
+		return
 	default:
 		lastIndex = l.abortWithoutVote(id)
 	}
@@ -118,6 +120,23 @@ func (l *leader) logDecision(v *vote, kind byte, decision *wire.Decision) {
 	decision.VoteIndex = v.index
 	v.isDecideLogged = kind != sealEntry
 	v.lastIndex = l.appendEntry(command{kind: kind, vote: v, decision: decision}, decision)
+}
+
+// exceedsFutureRecordLimit bounds the records that the floor will not pass soon. An honest client has
+// such an attempt if it took its time from a server whose clock jumped and which then crashed.
+func (l *leader) exceedsFutureRecordLimit(id wire.AttemptID) bool {
+	const maxFutureRecords = 4096
+	horizon := l.host.Process.GetClusterTime() + 2*uint64(wire.MaxAttemptLead.Microseconds())
+	if id.Time <= horizon {
+		return false
+	}
+	count := len(l.unchosenAborts)
+	for _, r := range allRecords(l.records) {
+		if r.id.Time > horizon {
+			count++
+		}
+	}
+	return count >= maxFutureRecords
 }
 
 // abortWithoutVote keeps a Prepare that is late, or still queued, from being voted on.

@@ -190,6 +190,9 @@ func (c *Cache) Evict() {
 // GetUsedBytes returns the estimated memory of the cached items.
 func (c *Cache) GetUsedBytes() int { return c.usedBytes }
 
+// HasChanges reports whether the next checkpoint would write any item.
+func (c *Cache) HasChanges() bool { return len(c.dirtyPartitions) > 0 }
+
 // NeedsCheckpoint reports whether changes fill a third of the cache.
 func (c *Cache) NeedsCheckpoint() bool { return c.dirtyBytes > c.limitBytes/3 }
 
