@@ -68,7 +68,7 @@ func listScenarios(idiom string, levels ...int) (scenarios []scenario) {
 var contenders = []contender{
 	{"qgraph", startQgraph, slices.Concat(listScenarios(idiomPlain, 1, 256, 1024, 2048), listScenarios(idiomCounters, 1, 2048))},
 	{"postgresql", startPostgres, slices.Concat(listScenarios(idiomRowLocks, 1, 64, 128, 256), listScenarios(idiomSerializable, 1, 96), listScenarios(idiomProcedure, 1, 128))},
-	{"etcd", startEtcd, listScenarios(idiomCompareAndSwap, 1, 256)},
+	{"etcd", startEtcd, listScenarios(idiomCompareAndSwap, 1, 256, 768)},
 }
 
 type measurement struct {
