@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dalmoor-freight/qgraph/internal/auth"
 	"github.com/dalmoor-freight/qgraph/internal/transport"
 )
 
@@ -41,6 +42,9 @@ type Config struct {
 	MemoryBytes int
 	// MaxConnections limits client sessions. Zero means DefaultMaxConnections.
 	MaxConnections int
+
+	// Authenticator secures the port for clients and servers. Nil means plain TCP, with every right.
+	Authenticator *auth.Authenticator
 
 	// Conditions adds delay and loss to every connection. The zero value adds none.
 	Conditions transport.Conditions

@@ -1,0 +1,183 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/wal"
+)
+
+// The entries of a data directory.
+const (
+	lockName     = "LOCK"
+	identityName = "identity"
+	dataName     = "data"
+	logName      = "data/wal"
+	storeName    = "data/store"
+	// The first corrupt data is kept for good, since it is the most complete. The latest replaces others.
+	firstQuarantineName  = "corrupt-first"
+	latestQuarantineName = "corrupt-latest"
+)
+
+// dataDirectory is a locked data directory.
+type dataDirectory struct {
+	fs   vfs.FS
+	path string
+	lock io.Closer
+
+	writeMutex sync.Mutex
+	identity   atomic.Pointer[identity] // the durable one; nil if there is none
+}
+
+// openDataDirectory creates and locks the directory, and checks that it is the named server's.
+func openDataDirectory(fileSystem vfs.FS, path, serverName string, logger *slog.Logger) (*dataDirectory, error) {
+	d := &dataDirectory{fs: fileSystem, path: path}
+	if err := createDirectory(fileSystem, path); err != nil {
+		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
+	var err error
+	if d.lock, err = fileSystem.Lock(d.getPath(lockName)); err != nil {
+		return nil, fmt.Errorf("cannot lock the data directory %s; another server may be using it: %w", path, err)
+	}
+	if err := d.loadIdentity(serverName, logger); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), d.close())
+	}
+	return d, nil
+}
+
+// createDirectory durably creates path and its absent ancestors.
+func createDirectory(fileSystem vfs.FS, path string) error {
+	parent := fileSystem.PathDir(path)
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fileSystem, parent); err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return wal.SyncDirectory(fileSystem, parent)
+}
+
+func (d *dataDirectory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+func (d *dataDirectory) getIdentity() *identity { return d.identity.Load() }
+
+func (d *dataDirectory) close() error { return d.lock.Close() }
+
+func (d *dataDirectory) hasEntry(name string) bool {
+	_, err := d.fs.Stat(d.getPath(name))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (d *dataDirectory) loadIdentity(serverName string, logger *slog.Logger) error {
+	loaded, err := d.readIdentity()
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && d.hasEntry(dataName):
+		return fmt.Errorf("it has data but no %s file, so its server and cluster are unknown; empty it to rebuild this server from the other replicas", identityName)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, storage.ErrCorrupt):
+		path, moveErr := d.quarantineData(identityName)
+		if moveErr == nil {
+			logger.Error("moved corrupt data aside, to rebuild from the other replicas", "moved_to", path, "error", err)
+		}
+		return moveErr
+	case err != nil:
+		return err
+	case loaded.name != serverName:
+		return fmt.Errorf("it belongs to server %q of cluster %016x, but this server's name is %q", loaded.name, loaded.layout.ClusterId, serverName)
+	}
+	d.identity.Store(loaded)
+	return wal.SyncDirectory(d.fs, d.path) // the last process may have died between a rename and its sync
+}
+
+func (d *dataDirectory) readIdentity() (*identity, error) {
+	file, err := d.fs.Open(d.getPath(identityName))
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	return decodeIdentity(data)
+}
+
+// createIdentity saves created unless there is an identity already, and reports whether it did.
+func (d *dataDirectory) createIdentity(created *identity) (bool, error) {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	if d.getIdentity() != nil {
+		return false, nil
+	}
+	err := d.saveIdentityLocked(created)
+	return err == nil, err
+}
+
+func (d *dataDirectory) saveIdentity(saved *identity) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	return d.saveIdentityLocked(saved)
+}
+
+func (d *dataDirectory) saveIdentityLocked(saved *identity) error {
+	data, err := saved.encode()
+	if err == nil {
+		err = d.replaceFile(identityName, data)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", d.getPath(identityName), err)
+	}
+	d.identity.Store(saved)
+	return nil
+}
+
+// replaceFile writes a file atomically and durably.
+func (d *dataDirectory) replaceFile(name string, data []byte) error {
+	temporaryPath := d.getPath(name + ".tmp")
+	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return d.renameDurably(temporaryPath, d.getPath(name))
+}
+
+func (d *dataDirectory) renameDurably(oldPath, newPath string) error {
+	if err := d.fs.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return wal.SyncDirectory(d.fs, d.path)
+}
+
+// quarantineData moves the log and the store aside in one step, followed by the named files.
+func (d *dataDirectory) quarantineData(fileNames ...string) (path string, err error) {
+	if path = d.getPath(firstQuarantineName); d.hasEntry(firstQuarantineName) {
+		path = d.getPath(latestQuarantineName)
+	}
+	if err := errors.Join(d.fs.RemoveAll(path), d.fs.MkdirAll(d.getPath(dataName), 0o700)); err != nil {
+		return "", err
+	}
+	if err := d.renameDurably(d.getPath(dataName), path); err != nil {
+		return "", err
+	}
+	for _, name := range fileNames {
+		if err := d.renameDurably(d.getPath(name), d.fs.PathJoin(path, name)); err != nil {
+			return "", err
+		}
+	}
+	return path, nil
+}

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof" //nolint:gosec // nothing serves http.DefaultServeMux
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+)
+
+const (
+	statusTimeout     = 2 * time.Second
+	httpHeaderTimeout = 10 * time.Second
+	httpIdleTimeout   = 2 * time.Minute
+)
+
+func (s *Server) serveHTTP(ctx context.Context) {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true) // for gRPC
+	server := &http.Server{
+		Handler:           s.addHandlers(s.config.Mux),
+		Protocols:         protocols,
+		ReadHeaderTimeout: httpHeaderTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	}
+	err := server.Serve(s.httpListener)
+	if ctx.Err() == nil {
+		s.fail(fmt.Errorf("serve HTTP: %w", err))
+	}
+	_ = server.Close() // reports only that the listener is closed already
+}
+
+func (s *Server) addHandlers(mux *http.ServeMux) *http.ServeMux {
+	mux.HandleFunc("GET /healthz", s.serveHealth)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.newRegistry(), promhttp.HandlerOpts{}))
+	if s.config.EnableFaults {
+		mux.Handle(transport.FaultsPath, s.injector)
+	}
+	if s.config.EnableProfiling {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	return mux
+}
+
+func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
+	defer cancel()
+	if reason := s.findUnreadyReason(ctx); reason != "" {
+		http.Error(writer, "not ready: "+reason, http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, "ready") // fails only if the client has left
+}
+
+// findUnreadyReason returns "" if the server is ready.
+func (s *Server) findUnreadyReason(ctx context.Context) string {
+	status, layout := s.GetStatus(ctx), s.GetLayout()
+	switch foreignCluster := s.foreignCluster.Load(); {
+	case layout == nil:
+		return "the server has no cluster yet"
+	case status == nil:
+		return "the server is starting, stopping or not responding"
+	case status.Ready:
+		return ""
+	case foreignCluster != 0:
+		return fmt.Sprintf("the data directory belongs to cluster %016x, but servers of cluster %016x dial this address", layout.ClusterId, foreignCluster)
+	case status.Degraded:
+		return "the server is stopping or slow"
+	default:
+		return "the server does not vote in all its shards yet, or one of them has no leader"
+	}
+}

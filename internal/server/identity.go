@@ -1,0 +1,85 @@
+package server
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// The layout of the identity file; docs/formats.md describes it field by field.
+const (
+	identityMagic = "qgraphID"
+	// directoryVersion is the format version of the whole data directory.
+	directoryVersion    = 1
+	identityHeaderBytes = 20
+	checksumBytes       = 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// identity says whose a data directory is, and holds the last layout that its server knew.
+type identity struct {
+	server uint32
+	name   string
+	layout *wire.Layout
+}
+
+func (i *identity) encode() ([]byte, error) {
+	layout, err := i.layout.MarshalVT()
+	data := binary.LittleEndian.AppendUint32([]byte(identityMagic), directoryVersion)
+	data = binary.LittleEndian.AppendUint32(data, i.server)
+	data = binary.LittleEndian.AppendUint32(data, uint32(len(i.name)))
+	data = append(append(data, i.name...), layout...)
+	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli)), err
+}
+
+func decodeIdentity(data []byte) (*identity, error) {
+	errDamaged := fmt.Errorf("%w: the %s file is invalid", storage.ErrCorrupt, identityName)
+	end := len(data) - checksumBytes
+	if end < identityHeaderBytes || !bytes.HasPrefix(data, []byte(identityMagic)) ||
+		crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
+		return nil, errDamaged
+	}
+	if version := binary.LittleEndian.Uint32(data[8:]); version != directoryVersion {
+		return nil, fmt.Errorf("it has format version %d, and this binary reads version %d", version, directoryVersion)
+	}
+	nameBytes, body := binary.LittleEndian.Uint32(data[16:]), data[identityHeaderBytes:end]
+	decoded := &identity{server: binary.LittleEndian.Uint32(data[12:]), layout: new(wire.Layout)}
+	if uint64(nameBytes) > uint64(len(body)) || decoded.layout.UnmarshalVT(body[nameBytes:]) != nil {
+		return nil, errDamaged
+	}
+	decoded.name = string(body[:nameBytes])
+	return decoded, nil
+}
+
+// checkLayout returns an error unless a node can run on a layout that came from the network.
+func checkLayout(layout *wire.Layout) error {
+	if layout.GetClusterId() == 0 || len(layout.Shards) == 0 {
+		return errors.New("the layout has no cluster ID or no shards")
+	}
+	var previousID uint32
+	for _, server := range layout.Servers {
+		if server.Id <= previousID {
+			return fmt.Errorf("the layout lists server ID %d after %d, expected ascending positive IDs", server.Id, previousID)
+		}
+		previousID = server.Id
+	}
+	for shard, set := range layout.Shards {
+		seen := map[uint32]bool{}
+		for _, id := range set.Servers {
+			if layout.FindServer(id) == nil || seen[id] {
+				return fmt.Errorf("the layout gives shard %d server %d, which is unknown or repeated", shard, id)
+			}
+			seen[id] = true
+		}
+		if expected := 2*int(layout.FaultTolerance) + 1; len(set.Servers) != expected {
+			return fmt.Errorf("the layout gives shard %d %d servers, expected %d", shard, len(set.Servers), expected)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,226 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/node"
+	"github.com/dalmoor-freight/qgraph/internal/storage/pebblestore"
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/wal"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// closeTimeout bounds the wait for goroutines that a failed or stalled disk may block.
+const closeTimeout = 10 * time.Second
+
+var (
+	errStopping     = errors.New("the server is stopping")
+	errStillRunning = errors.New("disk operations are still in progress")
+)
+
+// instance is one incarnation of the node (S11), and its node.Environment.
+type instance struct {
+	server *Server
+	ctx    context.Context // ends, with the cause, when the instance has to stop
+	cancel context.CancelCauseFunc
+	tasks  sync.WaitGroup
+
+	store     *pebblestore.Store
+	logWriter *logWriter
+	workers   *workerPool
+	mesh      *transport.Mesh
+
+	wakeup       chan struct{}
+	peerEvents   *queue[event] // also completions and calls
+	clientEvents *queue[event]
+
+	layout        atomic.Pointer[wire.Layout]
+	layoutChanged chan struct{}
+	clusterTime   atomic.Uint64 // as of the last flush
+	lastClientID  atomic.Uint32
+	isDraining    atomic.Bool // a graceful stop has begun
+	isRefusing    atomic.Bool // it has handed over leadership, and takes no new request
+
+	// Only the event loop uses these.
+	node           *node.Node
+	startTime      time.Time
+	sessions       map[uint32]*session
+	syncedSequence uint64
+	isBootstrapped bool
+}
+
+var _ node.Environment = (*instance)(nil)
+
+func newInstance(ctx context.Context, server *Server) *instance {
+	i := &instance{server: server, wakeup: make(chan struct{}, 1), layoutChanged: make(chan struct{}, 1), sessions: map[uint32]*session{}}
+	i.ctx, i.cancel = context.WithCancelCause(ctx)
+	i.peerEvents = newQueue[event](min(server.config.MemoryBytes/32, maxPeerQueueBytes), i.wakeup)
+	i.clientEvents = newQueue[event](maxClientQueueWeight, i.wakeup)
+	i.workers = &workerPool{tasks: &i.tasks, limit: workerCount}
+	i.logWriter = newLogWriter(server.metrics, i.wakeup)
+	return i
+}
+
+// start recovers the node from the disk, and starts its goroutines.
+func (i *instance) start() error {
+	server, identity := i.server, i.server.directory.getIdentity()
+	incarnation, beginning := max(1, rand.Uint64()), time.Now()
+	i.layout.Store(identity.layout)
+	i.mesh = transport.NewMesh(transport.MeshConfig{
+		Server: identity.server, Incarnation: incarnation, Address: server.GetAddress(), Layout: identity.layout,
+		Options:     server.getPeerOptions(),
+		Logger:      server.logger,
+		HandleBatch: i.receivePeerBatch,
+		HandleReset: func(peer uint32) { i.peerEvents.pushBlocking(event{source: peer}, eventOverheadBytes) },
+	})
+	if err := i.recoverNode(identity, incarnation); err != nil {
+		return err
+	}
+	i.startTime = time.Now()
+	i.node.Start(i.getMonotonicTime())
+	i.clusterTime.Store(i.node.GetClusterTime())
+	i.startTask(i.runEventLoop)
+	i.startTask(func() error { return i.logWriter.run(i.ctx) })
+	i.startTask(func() error { return i.saveLayouts(*identity) })
+	i.startTask(i.watchStore)
+	server.logger.Info("started", "cluster", fmt.Sprintf("%016x", identity.layout.ClusterId), "server", identity.server,
+		"incarnation", fmt.Sprintf("%016x", incarnation), "recovery_time", time.Since(beginning).Round(time.Millisecond))
+	return nil
+}
+
+func (i *instance) recoverNode(identity *identity, incarnation uint64) (err error) {
+	config, directory := i.server.config, i.server.directory
+	if err := createDirectory(config.FS, directory.getPath(storeName)); err != nil {
+		return err
+	}
+	i.store, err = pebblestore.Open(pebblestore.Options{FS: config.FS, Directory: directory.getPath(storeName), MemoryBytes: config.MemoryBytes, Logger: config.Logger})
+	if err != nil {
+		return err
+	}
+	i.node, err = node.New(node.Config{
+		Server: identity.server, Incarnation: incarnation, Layout: identity.layout,
+		Store: pooledStore{i.store, i.workers}, Limits: node.DefaultLimits(config.MemoryBytes),
+	}, i)
+	if err != nil {
+		return err
+	}
+	i.logWriter.log, err = wal.Open(wal.Options{FS: config.FS, Directory: directory.getPath(logName)}, i.node.GetLogSequence(), i.node.Replay)
+	return err
+}
+
+// startTask runs task on a goroutine. Its error stops the instance.
+func (i *instance) startTask(task func() error) {
+	i.tasks.Go(func() {
+		if err := task(); err != nil {
+			i.Stop(err)
+		}
+	})
+}
+
+// watchStore reports failures of background flushes and compactions.
+func (i *instance) watchStore() error {
+	select {
+	case <-i.store.Failed():
+		return i.store.Err()
+	case <-i.ctx.Done():
+		return nil
+	}
+}
+
+// saveLayouts keeps the identity file up to date.
+func (i *instance) saveLayouts(base identity) error {
+	for i.ctx.Err() == nil {
+		select {
+		case <-i.layoutChanged:
+		case <-i.ctx.Done():
+		}
+		if layout := i.layout.Load(); layout != base.layout {
+			base.layout = layout
+			if err := i.server.directory.saveIdentity(new(base)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// close stops the instance and releases its files. Sessions close their own connections.
+func (i *instance) close() error {
+	i.Stop(errStopping)
+	i.peerEvents.close()
+	i.clientEvents.close()
+	i.mesh.Close()
+	result := make(chan error, 1)
+	go func() {
+		i.tasks.Wait()
+		err := i.logWriter.close()
+		if i.store != nil {
+			err = errors.Join(err, i.store.Close())
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		if errors.Is(err, pebblestore.ErrCloseTimeout) {
+			return errStillRunning
+		}
+		return err
+	case <-time.After(closeTimeout):
+		return errStillRunning
+	}
+}
+
+// SendToServer implements node.Environment.
+func (i *instance) SendToServer(server uint32, batch *wire.PeerBatch) {
+	if i.ctx.Err() == nil {
+		i.mesh.Send(server, batch)
+	}
+}
+
+// SendToClient implements node.Environment.
+func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
+	if session := i.sessions[client]; session != nil && i.ctx.Err() == nil {
+		session.requestCount -= len(batch.Responses)
+		_ = session.conn.Send(batch) // an error has closed the connection, which ends the session
+	}
+}
+
+// AppendLog implements node.Environment.
+func (i *instance) AppendLog(batch *wire.LogBatch) {
+	if i.ctx.Err() == nil {
+		i.logWriter.batches.push(batch)
+	}
+}
+
+// TruncateLog implements node.Environment.
+func (i *instance) TruncateLog(sequence uint64) { i.logWriter.requestTruncation(sequence) }
+
+// RunAsync implements node.Environment.
+func (i *instance) RunAsync(work func() error, done func()) {
+	i.workers.submit(func() {
+		if i.ctx.Err() != nil {
+			return
+		}
+		if err := work(); err != nil {
+			i.Stop(err)
+			return
+		}
+		i.peerEvents.push(event{call: done})
+	})
+}
+
+// SaveLayout implements node.Environment.
+func (i *instance) SaveLayout(layout *wire.Layout) {
+	i.layout.Store(layout)
+	i.mesh.SetLayout(layout)
+	signal(i.layoutChanged)
+}
+
+// Stop implements node.Environment. Only the first cause is reported.
+func (i *instance) Stop(cause error) { i.cancel(cause) }

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/procfs"
+
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const metricPrefix = "qgraph_"
+
+// metrics counts what happens outside the node, since process start.
+type metrics struct {
+	traffic            transport.Counters
+	connections        atomic.Int64
+	refusedConnections atomic.Uint64
+	queueRefusals      atomic.Uint64
+	loopIterations     atomic.Uint64
+	rebuilds           atomic.Uint64
+
+	logSyncs, logSyncMicroseconds atomic.Uint64
+	logSyncSeconds                prometheus.Histogram
+}
+
+func newMetrics() *metrics {
+	return &metrics{logSyncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name:    metricPrefix + "log_sync_seconds",
+		Help:    "Time to write and sync one group of log batches.",
+		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16),
+	})}
+}
+
+func (m *metrics) observeLogSync(duration time.Duration) {
+	m.logSyncs.Add(1)
+	m.logSyncMicroseconds.Add(uint64(duration.Microseconds()))
+	m.logSyncSeconds.Observe(duration.Seconds())
+}
+
+// addToStatus adds the counters and gauges of the process to those of the node.
+func (m *metrics) addToStatus(status *wire.NodeStatus) {
+	counters := map[string]uint64{
+		"log_syncs":             m.logSyncs.Load(),
+		"log_sync_microseconds": m.logSyncMicroseconds.Load(),
+		"frames_sent":           m.traffic.FramesSent.Load(),
+		"bytes_sent":            m.traffic.BytesSent.Load(),
+		"socket_writes":         m.traffic.Writes.Load(),
+		"frames_received":       m.traffic.FramesReceived.Load(),
+		"bytes_received":        m.traffic.BytesReceived.Load(),
+		"refused_connections":   m.refusedConnections.Load(),
+		"queue_refusals":        m.queueRefusals.Load(),
+		"loop_iterations":       m.loopIterations.Load(),
+		"corruption_rebuilds":   m.rebuilds.Load(),
+	}
+	gauges := map[string]uint64{"connections": uint64(m.connections.Load())}
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		counters["cpu_microseconds"] = uint64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
+	}
+	// Rusage.Maxrss would include the peak of the parent process. Only Linux has /proc.
+	if process, err := procfs.Self(); err == nil {
+		if memory, err := process.NewStatus(); err == nil {
+			gauges["resident_bytes"], gauges["peak_resident_bytes"] = memory.VmRSS, memory.VmHWM
+		}
+	}
+	maps.Copy(counters, status.Counters)
+	maps.Copy(gauges, status.Gauges)
+	status.Counters, status.Gauges = counters, gauges
+}
+
+func (s *Server) newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(s.metrics.logSyncSeconds, statusCollector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// statusCollector exports the counters and gauges of NodeStatus.
+type statusCollector struct{ server *Server }
+
+// Describe sends nothing, which tells the registry that the set of metrics varies.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	defer cancel()
+	status := c.server.GetStatus(ctx)
+	if status == nil {
+		status = new(wire.NodeStatus)
+		c.server.metrics.addToStatus(status)
+	}
+	send := func(name, suffix string, kind prometheus.ValueType, value uint64) {
+		description := prometheus.NewDesc(metricPrefix+name+suffix, strings.ReplaceAll(name, "_", " "), nil, nil)
+		output <- prometheus.MustNewConstMetric(description, kind, float64(value))
+	}
+	maps.Copy(status.Gauges, summarizeStatus(status))
+	for name, value := range status.Counters {
+		send(name, "_total", prometheus.CounterValue, value)
+	}
+	for name, value := range status.Gauges {
+		send(name, "", prometheus.GaugeValue, value)
+	}
+}
+
+// summarizeStatus returns the fields of status that suit gauges.
+func summarizeStatus(status *wire.NodeStatus) map[string]uint64 {
+	gauges := map[string]uint64{
+		"ready": 0, "degraded": 0, "led_shards": 0, "leaderless_shards": 0,
+		"replicas":               uint64(len(status.Replicas)),
+		"layout_version":         status.LayoutVersion,
+		"suspected_servers":      uint64(len(status.SuspectedServers)),
+		"pending_attempts":       status.PendingAttemptCount,
+		"pending_locked_objects": status.PendingLockedObjectCount,
+	}
+	countIf := func(name string, condition bool) {
+		if condition {
+			gauges[name]++
+		}
+	}
+	countIf("ready", status.Ready)
+	countIf("degraded", status.Degraded)
+	for _, replica := range status.Replicas {
+		countIf("led_shards", replica.IsLeader)
+		countIf("leaderless_shards", replica.Leader == 0)
+	}
+	return gauges
+}
