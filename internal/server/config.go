@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,6 +20,8 @@ const (
 	DefaultMemoryBytes = 2 << 30
 	// DefaultMaxConnections is the default of Config.MaxConnections.
 	DefaultMaxConnections = 8192
+	// DefaultFrameTimeout is the default of Config.FrameTimeout.
+	DefaultFrameTimeout = 30 * time.Second
 
 	minMemoryBytes = 64 << 20
 )
@@ -42,6 +45,9 @@ type Config struct {
 	MemoryBytes int
 	// MaxConnections limits client sessions. Zero means DefaultMaxConnections.
 	MaxConnections int
+	// FrameTimeout ends a connection on which one frame takes longer to arrive. Idle connections stay
+	// open. Zero means DefaultFrameTimeout.
+	FrameTimeout time.Duration
 
 	// Authenticator secures the port for clients and servers. Nil means plain TCP, with every right.
 	Authenticator *auth.Authenticator
@@ -69,6 +75,7 @@ type Service func(ctx context.Context, server *Server) error
 func (c Config) applyDefaults() Config {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
 	c.MaxConnections = cmp.Or(c.MaxConnections, DefaultMaxConnections)
+	c.FrameTimeout = cmp.Or(c.FrameTimeout, DefaultFrameTimeout)
 	c.Mux = cmp.Or(c.Mux, http.NewServeMux())
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.FS = cmp.Or(c.FS, vfs.Default)

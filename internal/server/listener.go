@@ -26,7 +26,10 @@ func (s *Server) getPeerOptions() transport.Options {
 }
 
 func (s *Server) acceptConnections(ctx context.Context) {
-	options := transport.Options{TLS: s.config.Authenticator.GetListenerTLS(), MaxQueueBytes: maxClientQueueBytes, Counters: &s.metrics.traffic, Injector: s.injector}
+	options := transport.Options{
+		TLS: s.config.Authenticator.GetListenerTLS(), MaxQueueBytes: maxClientQueueBytes, FrameTimeout: s.config.FrameTimeout,
+		Counters: &s.metrics.traffic, Injector: s.injector,
+	}
 	var cancelHandshakes [maxHandshakeCount]context.CancelFunc
 	for index := 0; ; index = (index + 1) % maxHandshakeCount {
 		socket, err := s.listener.Accept()

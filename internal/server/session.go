@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/auth"
 	"github.com/dalmoor-freight/qgraph/internal/transport"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
-
-// frameTimeout ends a session that completes no frame for this long. Idle clients send pings.
-const frameTimeout = time.Minute
 
 // session is one client's connection. Its goroutine decodes and checks requests, and answers those
 // that the node must not see.
@@ -36,14 +32,7 @@ func (s *session) run(ctx context.Context) error {
 	if err := s.conn.SendWelcome(welcome); err != nil {
 		return err
 	}
-	var deadline time.Time
 	for {
-		if now := time.Now(); deadline.Sub(now) < frameTimeout {
-			deadline = now.Add(frameTimeout + time.Second)
-			if err := s.conn.SetReadDeadline(deadline); err != nil {
-				return err
-			}
-		}
 		var frame requestFrame
 		size, err := s.conn.ReceiveSized(&frame)
 		if errors.Is(err, io.EOF) {

@@ -48,6 +48,9 @@ type Options struct {
 	MaxFrameBytes int
 	// MaxQueueBytes limits unwritten frames; one frame may cross it. Zero means DefaultMaxQueueBytes.
 	MaxQueueBytes int
+	// FrameTimeout closes the connection if a frame takes longer from its first byte to its last. Zero
+	// means no limit.
+	FrameTimeout time.Duration
 	// Counters may be nil.
 	Counters *Counters
 	// Injector adds faults in Accept and in a Mesh. Nil means none.
@@ -103,6 +106,10 @@ func NewConn(stream net.Conn, options Options) *Conn {
 	}
 	if secured, ok := stream.(*tls.Conn); ok {
 		c.socket = secured.NetConn() // closing a tls.Conn can block
+	}
+	if timeout := options.FrameTimeout; timeout > 0 {
+		expire := func() { _ = c.fail(fmt.Errorf("a frame did not arrive in full within %s", timeout)) }
+		c.reader.startTimer = func() *time.Timer { return time.AfterFunc(timeout, expire) }
 	}
 	go c.runWriter()
 	return c

@@ -11,6 +11,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"time"
 )
 
 // A frame is the payload length, the CRC-32C of that length and the payload (both little-endian
@@ -65,6 +66,14 @@ type frameReader struct {
 	source     io.Reader
 	buffer     []byte
 	start, end int // the unconsumed bytes of buffer
+	// startTimer, unless it is nil, is called when a frame has begun to arrive and is incomplete.
+	startTimer func() *time.Timer
+}
+
+// hasWholeFrame reports whether the next frame is in the buffer.
+func (r *frameReader) hasWholeFrame() bool {
+	payloadBytes := r.end - r.start - frameHeaderBytes
+	return payloadBytes >= 0 && uint64(payloadBytes) >= uint64(binary.LittleEndian.Uint32(r.buffer[r.start:]))
 }
 
 // fill reads at least one more byte into the buffer.
@@ -82,12 +91,17 @@ func (r *frameReader) fill() error {
 // readPayload returns the next frame's payload in memory that is never reused. It returns io.EOF
 // only between frames.
 func (r *frameReader) readPayload(maxBytes int) ([]byte, error) {
+	if r.end == r.start {
+		if err := r.fill(); err != nil {
+			return nil, err
+		}
+	}
+	if r.startTimer != nil && !r.hasWholeFrame() {
+		defer r.startTimer().Stop()
+	}
 	for r.end-r.start < frameHeaderBytes {
 		if err := r.fill(); err != nil {
-			if r.end > r.start {
-				return nil, convertEOF(err)
-			}
-			return nil, err
+			return nil, convertEOF(err)
 		}
 	}
 	header := r.buffer[r.start : r.start+frameHeaderBytes]
