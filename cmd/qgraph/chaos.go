@@ -59,7 +59,6 @@ Faults: ` + strings.Join(chaos.ListFaults(), ", ") + ".\nWorkloads: " + strings.
 
 func addChaosFlags(command *cobra.Command) *chaos.Config {
 	config, flags := new(chaos.Config), command.Flags()
-	flags.Lookup("address").DefValue, flags.Lookup("base-port").DefValue = "[]", "0"
 	flags.DurationVar(&config.Duration, "duration", chaos.DefaultDuration, "time for which the load runs and new faults start")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the fault schedule (default: random)")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "kinds of fault to inject (default: all)")
