@@ -15,10 +15,14 @@ type timedClient struct {
 	timeout time.Duration
 }
 
-func (c timedClient) Run(options txn.Options, function func(*txn.Tx) error) error {
+func (c timedClient) update(function func(*qgraph.Tx) error, options ...qgraph.TxOption) error {
 	ctx, cancel := context.WithTimeout(context.Background(), c.timeout)
 	defer cancel()
-	return c.client.Update(ctx, func(tx *qgraph.Tx) error { return function((*txn.Tx)(tx)) }, func(o *txn.Options) { *o = options })
+	return c.client.Update(ctx, function, options...)
+}
+
+func (c timedClient) Run(options txn.Options, function func(*txn.Tx) error) error {
+	return c.update(func(tx *qgraph.Tx) error { return function((*txn.Tx)(tx)) }, func(o *txn.Options) { *o = options })
 }
 
 func (c timedClient) Resolve(attempt txn.Attempt) (committed bool, err error) {

@@ -1,0 +1,281 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
+)
+
+// usage is the resources of one server's process.
+type usage struct{ residentMiB, socketCount int64 }
+
+func (f *fixture) measureUsage() map[int]usage {
+	usages := map[int]usage{}
+	for _, server := range f.local.GetServers() {
+		process, err := procfs.NewProc(server.PID)
+		if err != nil {
+			continue // killed
+		}
+		stat, statErr := process.Stat()
+		targets, targetsErr := process.FileDescriptorTargets()
+		if statErr == nil && targetsErr == nil {
+			usages[server.PID] = usage{int64(stat.ResidentMemory() >> 20), int64(strings.Count(strings.Join(targets, " "), "socket:"))}
+		}
+	}
+	return usages
+}
+
+// watchUsage returns a function that checks the largest growth of any running server since this call.
+func (f *fixture) watchUsage() (check func()) {
+	baseline := f.measureUsage()
+	var growth usage
+	ctx, cancel := context.WithCancel(f.Context())
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		for sleep(ctx, 200*time.Millisecond) {
+			for pid, current := range f.measureUsage() {
+				if initial, found := baseline[pid]; found {
+					growth.residentMiB = max(growth.residentMiB, current.residentMiB-initial.residentMiB)
+					growth.socketCount = max(growth.socketCount, current.socketCount-initial.socketCount)
+				}
+			}
+		}
+	})
+	return func() {
+		cancel()
+		sampler.Wait()
+		// Each client may move to the server, and each peer may dial it while an old connection closes.
+		limit := usage{256, int64(len(f.clients) + 2*len(f.layout.Servers))}
+		f.Logf("largest growth of a server: %+v (limit %+v)", growth, limit)
+		if growth.residentMiB > limit.residentMiB || growth.socketCount > limit.socketCount {
+			f.Error("a server's memory or connections grew beyond the limit")
+		}
+	}
+}
+
+// burst is a set of simultaneous transactions. Each creates two objects of its own.
+type burst struct {
+	keys      [][]string
+	committed []bool
+	group     sync.WaitGroup
+
+	inFlightCount, refusedCount, pendingCount atomic.Int64
+}
+
+// startBurst returns once all transactions have started. Half of them time out after a second, and
+// are then resolved by another client; the others wait for their outcome.
+func (f *fixture) startBurst(count int, firstPrefixes, secondPrefixes []string) *burst {
+	b := &burst{keys: make([][]string, count), committed: make([]bool, count)}
+	random := rand.New(rand.NewPCG(1, 0))
+	var started sync.WaitGroup
+	started.Add(count)
+	for index := range count {
+		name := "burst/" + strconv.Itoa(index)
+		b.keys[index] = []string{drawElement(random, firstPrefixes) + name + "a", drawElement(random, secondPrefixes) + name + "b"}
+		b.group.Go(func() {
+			b.inFlightCount.Add(1)
+			defer b.inFlightCount.Add(-1)
+			started.Done()
+			b.committed[index] = f.runBurstTransaction(b, index)
+		})
+	}
+	started.Wait()
+	f.Cleanup(b.group.Wait)
+	return b
+}
+
+func (f *fixture) runBurstTransaction(b *burst, index int) (committed bool) {
+	ctx, cancel := context.WithTimeout(f.Context(), []time.Duration{time.Second, time.Hour}[index/len(f.clients)%2])
+	defer cancel()
+	err := f.clients[index%len(f.clients)].Update(ctx, func(tx *qgraph.Tx) error {
+		return errors.Join(tx.Put(b.keys[index][0], make([]byte, 200)), tx.Put(b.keys[index][1], make([]byte, 200)))
+	})
+	pending, isPending := errors.AsType[*qgraph.PendingError](err)
+	if !isPending {
+		if _, isExpected := classifyError(err); !isExpected {
+			f.Errorf("transaction %d: %v", index, err)
+		} else if err != nil {
+			b.refusedCount.Add(1)
+		}
+		return err == nil
+	}
+	b.pendingCount.Add(1)
+	committed, firstErr := f.clients[(index+1)%len(f.clients)].Resolve(f.Context(), pending.Attempt)
+	repeated, secondErr := f.clients[(index+2)%len(f.clients)].Resolve(f.Context(), pending.Attempt)
+	if err := errors.Join(firstErr, secondErr); err != nil || repeated != committed {
+		f.Errorf("attempt %v was resolved as %t and %t, with the error %v", pending.Attempt, committed, repeated, err)
+	}
+	return committed
+}
+
+// checkOutcomes expects the objects of exactly the committed transactions to exist.
+func (f *fixture) checkOutcomes(b *burst) {
+	ctx := f.newTimeoutContext()
+	f.check(retryUntilSuccess(ctx, func() error {
+		if count := b.inFlightCount.Load(); count > 0 {
+			return fmt.Errorf("%d transactions have no outcome", count)
+		}
+		return nil
+	}))
+	committedCount := 0
+	const batchSize = 500
+	for start := 0; start < len(b.keys); start += batchSize {
+		var keys []string
+		for _, pair := range b.keys[start:min(start+batchSize, len(b.keys))] {
+			keys = append(keys, pair...)
+		}
+		var objects []qgraph.Object
+		f.check(f.clients[0].View(ctx, func(tx *qgraph.Tx) (err error) {
+			objects, err = tx.GetMany(keys...)
+			return err
+		}))
+		for offset, object := range objects {
+			if committed := b.committed[start+offset/2]; object.Exists != committed {
+				f.Errorf("the outcome was committed = %t, but the existence of %s is %t", committed, object.Key, object.Exists)
+			} else if committed && offset%2 == 0 {
+				committedCount++
+			}
+		}
+	}
+	f.Logf("of %d transactions, %d committed, %d failed explicitly, and %d were resolved by other clients", len(b.keys), committedCount, b.refusedCount.Load(), b.pendingCount.Load())
+}
+
+func (f *fixture) newUniformStream(name string, rate float64, firstPrefixes, otherPrefixes []string) generator.Stream {
+	return f.newStream(name, rate, func(random *rand.Rand) []string {
+		return []string{drawKey(random, firstPrefixes), drawKey(random, otherPrefixes), drawKey(random, otherPrefixes)}
+	})
+}
+
+// checkRecovery compares the three seconds that start two seconds after the overload with those before it.
+func (f *fixture) checkRecovery(series *generator.Series, overloadStart, overloadEnd int) {
+	before, after := series.SummarizeRange(1, overloadStart), series.SummarizeRange(overloadEnd+2, overloadEnd+5)
+	during := series.SummarizeRange(overloadStart, overloadEnd)
+	f.Logf("background load: %.0f/s before, %.0f/s during; p99 %v ms before; errors %v", before.PerSecond, during.PerSecond, before.P99, series.Errors)
+	checkTarget(f.T, "p99 in ms, from 2 s after the overload", after.P99, 2*before.WorstSecondP99)
+}
+
+func TestOverloadServerDiesWithManyTransactionsInFlight(t *testing.T) {
+	f := newFixture(t, 7, chooseSize(4, 20))
+	load := f.startStreams(f.newUniformStream("background", chooseSize(50.0, 2000), f.prefixes, f.prefixes))
+	start := load.waitSeconds(chooseSize(1, 8))
+	checkUsage := f.watchUsage()
+	f.check(f.local.Pause(0)) // transactions that need the server accumulate
+	b := f.startBurst(chooseSize(2000, 20_000), f.prefixes, f.prefixes)
+	inFlightCount := b.inFlightCount.Load()
+	f.check(f.local.Kill(0))
+	killedAt := time.Now()
+	b.group.Wait()
+	t.Logf("%d transactions were in flight at the kill; the last ended %v later", inFlightCount, time.Since(killedAt))
+	end := load.waitSeconds(0)
+	load.waitSeconds(chooseSize(0, 5))
+	checkUsage()
+	f.checkRecovery(load.stop()["background"], start, end)
+	f.checkOutcomes(b)
+}
+
+func TestOverloadShardLosesItsMajorityWithManyTransactionsInFlight(t *testing.T) {
+	f := newFixture(t, chooseSize(8, 10), chooseSize(4, 20))
+	servers := f.layout.Shards[1].Servers[2:] // the leader survives, and holds votes that it cannot choose
+	healthy, lost := f.splitShards(servers)
+	rate := chooseSize(50.0, 1000)
+	load := f.startStreams(f.newUniformStream("healthy", rate, healthy, healthy), f.newUniformStream("lost", rate, lost, healthy))
+	start := load.waitSeconds(chooseSize(1, 8))
+	checkUsage := f.watchUsage()
+	f.apply(f.local.Pause, servers)
+	b := f.startBurst(chooseSize(2000, 20_000), lost, healthy)
+	inFlightCount := b.inFlightCount.Load()
+	f.apply(f.local.Kill, servers)
+	end := load.waitSeconds(chooseSize(5, int(longDuration.Seconds())))
+	report, err := f.local.GetStatus(f.Context())
+	f.check(err)
+	t.Logf("%d of %d shards lost; %d transactions in flight at the kill, %d at the end of the outage, with %d objects locked",
+		len(lost), len(f.prefixes), inFlightCount, b.inFlightCount.Load(), report.Pending.LockedObjectCount)
+	checkUsage()
+	f.apply(f.local.Restart, servers)
+	f.check(f.local.WaitUntilReady(f.newTimeoutContext()))
+	recovered := load.waitSeconds(0)
+	load.waitSeconds(chooseSize(0, 5))
+	series := load.stop()
+
+	refused, served := series["lost"].SummarizeRange(start+3, end-1), series["healthy"].SummarizeRange(start, end)
+	t.Logf("new work on lost shards: %v; p99 of healthy shards from 3 s into the outage: %v ms", series["lost"].Errors, series["healthy"].SummarizeRange(start+3, end).P99)
+	checkTarget(t, "p99 of a refusal in ms, from 3 s into the outage", refused.ErrorP99, 10)
+	checkTarget(t, "percentage of healthy transactions that failed", 100*float64(served.Misses)/float64(served.Misses+served.Completed), 20)
+	if refused.Misses == 0 || served.Completed == 0 {
+		t.Errorf("during the outage, %d transactions were refused and %d committed; expected some of each", refused.Misses, served.Completed)
+	}
+	f.checkRecovery(series["healthy"], start, recovered)
+	f.checkOutcomes(b)
+}
+
+func TestOverloadAtThreeTimesCapacityKeepsGoodput(t *testing.T) {
+	if !*isLong {
+		t.Skip("measures speed; run with -long")
+	}
+	f := newFixture(t, 5, 20)
+	closedLoop := f.newUniformStream("load", 0, f.prefixes, f.prefixes)
+	closedLoop.Concurrency = 1000
+	load := f.startStreams(closedLoop)
+	end := load.waitSeconds(8)
+	capacity := load.stop()["load"].SummarizeRange(3, end).PerSecond
+
+	background := f.startStreams(f.newUniformStream("background", capacity/10, f.prefixes, f.prefixes))
+	start := background.waitSeconds(4)
+	checkUsage := f.watchUsage()
+	load = f.startStreams(f.newUniformStream("load", 2.9*capacity, f.prefixes, f.prefixes))
+	duration := load.waitSeconds(10)
+	overload := load.stop()["load"]
+	end = start + duration
+	background.waitSeconds(5)
+	checkUsage()
+	series := background.stop()["background"]
+	goodput := overload.SummarizeRange(0, duration).PerSecond + series.SummarizeRange(start, end).PerSecond
+	t.Logf("capacity %.0f/s, goodput %.0f/s; errors %v", capacity, goodput, overload.Errors)
+	checkTarget(t, "percentage of capacity lost", 100*(1-goodput/capacity), 20)
+	checkTarget(t, "p99 of a refusal in ms", overload.ErrorP99, 10)
+	f.checkRecovery(series, start, end)
+}
+
+func TestEveryClientReconnectsAtOnce(t *testing.T) {
+	f := newFixture(t, 5, chooseSize(200, 5000))
+	servers := f.layout.Shards[0].Servers
+	checkAll := func() {
+		ctx := f.newTimeoutContext()
+		var group sync.WaitGroup
+		for index, client := range f.clients {
+			group.Go(func() {
+				if err := retryUntilSuccess(ctx, func() error {
+					return client.Update(ctx, func(tx *qgraph.Tx) error { return incrementAll(tx, "client/"+strconv.Itoa(index)) })
+				}); err != nil {
+					t.Errorf("client %d: %v", index, err)
+				}
+			})
+		}
+		group.Wait()
+	}
+	checkAll()
+	f.apply(f.local.Kill, servers)
+	f.apply(f.local.Restart, servers)
+	start := time.Now()
+	checkAll()
+	checkTarget(t, fmt.Sprintf("time until all %d clients had committed after a restart of every server", len(f.clients)), time.Since(start), 10*time.Second)
+	var socketCount int64
+	for _, current := range f.measureUsage() {
+		socketCount += current.socketCount
+	}
+	if limit := int64(2*len(f.clients) + 100); socketCount > limit {
+		t.Errorf("the servers have %d sockets, expected at most %d", socketCount, limit)
+	}
+}
