@@ -88,6 +88,8 @@ type run struct {
 	load   *load
 	report *Report
 
+	leavingServers sync.Map // the names of the servers that stop by themselves once they are drained
+
 	mutex sync.Mutex // guards report.Failures
 }
 
@@ -157,7 +159,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	config := r.config.Cluster
 	config.EnableFaults = true
 	config.HandleExit = func(server cluster.Server, err error) {
-		r.addFailure(promiseAvailability, fmt.Errorf("%w; its log ends with:\n%s", err, server.ReadLogTail()))
+		if _, isLeaving := r.leavingServers.Load(server.ID); !isLeaving {
+			r.addFailure(promiseAvailability, fmt.Errorf("%w; its log ends with:\n%s", err, server.ReadLogTail()))
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()

@@ -26,6 +26,8 @@ var faultKinds = []faultKind{
 	{"flapping-partition", (*injector).flapPartition},
 	{"split", (*injector).splitCluster},
 	{"slow-network", func(i *injector) { i.holdNetworkFaults(i.affectMinority(), i.drawDelay) }},
+	{"join-and-drain", (*injector).joinAndDrain},
+	{"forget-and-replace", (*injector).replaceLostServer},
 }
 
 // A long fault outlasts Config.StallLimit, so that a cluster which waits for the repair fails.

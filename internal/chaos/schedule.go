@@ -78,12 +78,12 @@ func (r *run) runFaults(ctx context.Context, start time.Time, kinds []faultKind)
 }
 
 func (r *run) runFault(ctx context.Context, start time.Time, kind faultKind, random *rand.Rand) (Fault, error) {
-	layout, err := r.config.Caller.FetchLayout(ctx, r.local.GetAddresses()...)
+	i := &injector{ctx: ctx, run: r, local: r.local, random: random}
+	i.refreshLayout()
 	fault := Fault{Kind: kind.name, Start: time.Since(start)}
-	if err != nil {
-		return fault, err
+	if i.err != nil {
+		return fault, i.err
 	}
-	i := &injector{ctx: ctx, local: r.local, layout: layout, random: random}
 	kind.inject(i)
 	fault.Repaired = time.Since(start)
 	i.waitUntilReady()
@@ -99,6 +99,7 @@ func (r *run) runFault(ctx context.Context, start time.Time, kind faultKind, ran
 // injector is the state of one fault. It names servers by their index in the local cluster.
 type injector struct {
 	ctx      context.Context
+	run      *run
 	local    *cluster.Cluster
 	layout   *wire.Layout
 	random   *rand.Rand
@@ -117,6 +118,13 @@ func (i *injector) apply(action func(index int) error, indexes []int) {
 // sleepBetween sleeps for a random number of milliseconds.
 func (i *injector) sleepBetween(minMilliseconds, maxMilliseconds int) {
 	sleep(i.ctx, time.Duration(minMilliseconds+i.random.IntN(maxMilliseconds-minMilliseconds+1))*time.Millisecond)
+}
+
+func (i *injector) refreshLayout() {
+	layout, err := i.run.config.Caller.FetchLayout(i.ctx, i.local.GetAddresses()...)
+	if i.check(err); err == nil {
+		i.layout = layout
+	}
 }
 
 func (i *injector) waitUntilReady() {
