@@ -1,0 +1,134 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/status"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// countReplicas returns, by server ID, how many of the shards of keys each server holds, and the
+// number of those shards.
+func countReplicas(layout *wire.Layout, keys []string) (replicaCounts map[uint32]uint64, shardCount uint64) {
+	replicaCounts, seen := map[uint32]uint64{}, map[uint32]bool{}
+	for _, key := range keys {
+		if shard := keyspace.FindShard(key, uint32(len(layout.Shards))); !seen[shard] {
+			seen[shard] = true
+			for _, server := range layout.Shards[shard].Servers {
+				replicaCounts[server]++
+			}
+		}
+	}
+	return replicaCounts, uint64(len(seen))
+}
+
+func readAndWrite(t *testing.T, client *qgraph.Client, keys []string) {
+	t.Helper()
+	requireNoError(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) error {
+		objects, err := tx.GetMany(keys...)
+		for _, object := range objects {
+			err = cmp.Or(err, tx.Put(object.Key, append([]byte("+"), object.Value...)))
+		}
+		return err
+	}))
+}
+
+// counterDeltas holds the increase of each counter, by name and server ID.
+type counterDeltas map[string]map[uint32]uint64
+
+func (d counterDeltas) sumCounter(name string) (total uint64) {
+	for _, delta := range d[name] {
+		total += delta
+	}
+	return total
+}
+
+func subtractCounters(t *testing.T, after, before map[uint32]status.Answer) counterDeltas {
+	deltas := counterDeltas{}
+	for _, name := range []string{"commits_coordinated", "commits_forwarded", "prepares_handled", "votes_applied"} {
+		deltas[name] = map[uint32]uint64{}
+		for server, answer := range after {
+			requireNoError(t, cmp.Or(answer.Err, before[server].Err))
+			if delta := answer.Status.Counters[name] - before[server].Status.Counters[name]; delta > 0 {
+				deltas[name][server] = delta
+			}
+		}
+	}
+	return deltas
+}
+
+func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
+	const serverCount, home = 30, 1
+	local := clustertest.Start(t, cluster.Config{ServerCount: serverCount})
+	var caller status.Caller
+	layout, err := caller.FetchLayout(newStepContext(t), local.GetAddresses()...)
+	requireNoError(t, err)
+	client := connectTo(t, local, home-1)
+
+	var keysWithoutHome []string
+	for transaction := range 12 {
+		var keys []string
+		for index := range 1 + transaction%4 {
+			keys = append(keys, fmt.Sprintf("object/%d/%d", transaction, index))
+		}
+		replicaCounts, shardCount := countReplicas(layout, keys)
+		before := caller.FetchStatuses(t.Context(), layout)
+		readAndWrite(t, client, keys)
+		var deltas counterDeltas
+		waitUntil(t, func() error {
+			deltas = subtractCounters(t, caller.FetchStatuses(t.Context(), layout), before)
+			for server, replicaCount := range replicaCounts {
+				if deltas["votes_applied"][server] < replicaCount {
+					return fmt.Errorf("votes applied by server: %v, expected %v", deltas["votes_applied"], replicaCounts)
+				}
+			}
+			return nil
+		})
+		t.Logf("%d shards on %d servers: %v", shardCount, len(replicaCounts), deltas)
+		checkLocality(t, deltas, replicaCounts, shardCount, home)
+		if shardCount == 2 && replicaCounts[home] == 0 {
+			keysWithoutHome = keys
+		}
+	}
+
+	// The counters could miss a dependency, so remove every other server.
+	if keysWithoutHome == nil {
+		t.Fatal("the home server is a replica in every transaction on two shards")
+	}
+	replicaCounts, _ := countReplicas(layout, keysWithoutHome)
+	for server := uint32(1); server <= serverCount; server++ {
+		if server != home && replicaCounts[server] == 0 {
+			requireNoError(t, local.Kill(int(server-1)))
+		}
+	}
+	readAndWrite(t, client, keysWithoutHome)
+	if objects := getObjects(t, client, keysWithoutHome...); slices.ContainsFunc(objects, func(o qgraph.Object) bool { return string(o.Value) != "++" }) {
+		t.Errorf("got %v, expected the value ++ twice", objects)
+	}
+}
+
+func checkLocality(t *testing.T, deltas counterDeltas, replicaCounts map[uint32]uint64, shardCount uint64, home uint32) {
+	t.Helper()
+	for _, name := range []string{"prepares_handled", "votes_applied"} {
+		for server := range deltas[name] {
+			if replicaCounts[server] == 0 {
+				t.Errorf("%s rose on server %d, which holds none of the objects", name, server)
+			}
+		}
+	}
+	// A slow machine can abort an attempt, so the bounds are per attempt.
+	attemptCount := deltas.sumCounter("commits_coordinated")
+	if prepareCount := deltas.sumCounter("prepares_handled"); prepareCount < shardCount || prepareCount > attemptCount*shardCount {
+		t.Errorf("%d attempts on %d shards took %d prepares", attemptCount, shardCount, prepareCount)
+	}
+	if deltas.sumCounter("commits_forwarded") != deltas["commits_forwarded"][home] {
+		t.Errorf("commits_forwarded rose on a server other than the home server: %v", deltas["commits_forwarded"])
+	}
+}
