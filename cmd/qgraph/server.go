@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/dalmoor-freight/qgraph/internal/controller"
 	"github.com/dalmoor-freight/qgraph/internal/server"
 )
 
@@ -59,6 +60,8 @@ func (s *serverSettings) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`HOST:PORT` at which others reach this server (default: --listen)")
 	flags.StringVar(&config.HTTPAddress, "http-listen", "127.0.0.1:7401", "`HOST:PORT` for /healthz, /metrics, the status page and the public API; empty disables them")
 	flags.StringVar(&config.Zone, "zone", "", "failure domain, such as a rack; replica sets are spread over zones")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "`HOST:PORT` of one or more servers of the cluster to join; also records a member's changed address")
+	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "how long a server may be down before its replicas are rebuilt on others")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory for caches and queues")
 	flags.IntVar(&s.cpuCount, "cpus", 0, "threads that run at once (default: all available cores)")
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit on client connections")

@@ -11,6 +11,8 @@ package controller
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -29,6 +31,9 @@ const (
 	idleInterval   = time.Second
 	callTimeout    = 2 * time.Second
 )
+
+// ErrStoreUnavailable reports an edit that may succeed if it is repeated, or may have succeeded.
+var ErrStoreUnavailable = errors.New("the layout cannot be changed now, because its transaction on shard 0 failed")
 
 // Node is the local server's protocol state. Its methods are safe for concurrent use.
 type Node interface {
@@ -52,7 +57,9 @@ type Store interface {
 
 // Config configures a Controller.
 type Config struct {
-	Self    *wire.ServerInfo // this server's ID and name, and the addresses and zone that it was started with
+	// Self has this server's ID and name, and the addresses and zone that it was started with. An empty
+	// address leaves the one in the layout.
+	Self    *wire.ServerInfo
 	Node    Node
 	Network Network
 	Store   Store
@@ -71,7 +78,13 @@ type Controller struct {
 func New(config Config) *Controller { return &Controller{Config: config} }
 
 // GetStatus returns the progress of rebalancing, or nil if another server is in charge of it.
-func (c *Controller) GetStatus() *wire.RebalancingStatus { return c.status.Load() }
+// c may be nil.
+func (c *Controller) GetStatus() *wire.RebalancingStatus {
+	if c == nil {
+		return nil
+	}
+	return c.status.Load()
+}
 
 // Run keeps this server's directory entry current and, whenever the server leads shard 0, rebalances
 // the cluster. It returns when ctx ends.
@@ -98,6 +111,7 @@ func sleep(ctx context.Context, duration time.Duration) {
 // differs, and publishes the result.
 func (c *Controller) editLayout(ctx context.Context, edit func(*wire.Layout) error) (*wire.Layout, error) {
 	var edited *wire.Layout
+	var refusal error
 	err := c.Store.Update(ctx, func(stored []byte) ([]byte, error) {
 		local, base := c.Node.GetLayout(), new(wire.Layout)
 		if err := base.UnmarshalVT(stored); err != nil {
@@ -109,14 +123,17 @@ func (c *Controller) editLayout(ctx context.Context, edit func(*wire.Layout) err
 		base = base.CloneVT()
 		placement.AddForgotten(base, local.Forgotten...)
 		edited = base.CloneVT()
-		if err := edit(edited); err != nil || edited.EqualVT(base) {
-			return nil, err
+		if refusal = edit(edited); refusal != nil || edited.EqualVT(base) {
+			return nil, nil
 		}
 		edited.Version++
 		return edited.MarshalVT()
 	})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrStoreUnavailable, err)
+	}
+	if refusal != nil {
+		return nil, refusal
 	}
 	c.Node.MergeLayout(edited)
 	return edited, nil

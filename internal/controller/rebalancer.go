@@ -95,7 +95,7 @@ func (r *rebalancer) commitStep(ctx context.Context, base, next *wire.Layout) er
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	r.syncedAt = time.Now()
-	_, err := r.editLayout(ctx, func(stored *wire.Layout) error {
+	edited, err := r.editLayout(ctx, func(stored *wire.Layout) error {
 		if stored.Version == base.Version {
 			stored.Servers, stored.Shards, stored.LastServerId = next.Servers, next.Shards, next.LastServerId
 		}
@@ -103,6 +103,11 @@ func (r *rebalancer) commitStep(ctx context.Context, base, next *wire.Layout) er
 	})
 	if err != nil {
 		return err
+	}
+	for _, server := range base.Servers {
+		if server.Draining && edited.FindServer(server.Id) == nil { // the others no longer send it anything
+			_, _ = r.callServer(ctx, server, &wire.AdminRequest{MergeLayout: edited}) // one that is down learns it when it starts
+		}
 	}
 	return r.updateOwnEntry(ctx)
 }

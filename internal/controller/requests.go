@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -66,12 +67,14 @@ func (c *Controller) isSameProcess(ctx context.Context, server *wire.ServerInfo,
 // updateOwnEntry records the addresses and zone that this server was started with.
 func (c *Controller) updateOwnEntry(ctx context.Context) error {
 	entry := c.Node.GetLayout().FindServer(c.Self.Id)
-	if entry == nil || entry.Address == c.Self.Address && entry.HttpAddress == c.Self.HttpAddress && entry.Zone == c.Self.Zone {
+	self := c.Self.CloneVT()
+	self.Address, self.Draining = cmp.Or(self.Address, entry.GetAddress()), entry.GetDraining()
+	if entry == nil || entry.EqualVT(self) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
 	defer cancel()
-	_, err := c.admitServer(ctx, c.Self)
+	_, err := c.admitServer(ctx, self)
 	return err
 }
 

@@ -39,7 +39,7 @@ func (s *ClientStore) Update(ctx context.Context, edit func(stored []byte) ([]by
 	return client.Update(ctx, func(tx *qgraph.Tx) error {
 		object, err := tx.Get(key)
 		if err != nil && !errors.Is(err, qgraph.ErrNotFound) {
-			return fmt.Errorf("reading the layout from shard %d: %w", systemShard, err)
+			return err
 		}
 		edited, err := edit(object.Value)
 		if err != nil || edited == nil {

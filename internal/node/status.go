@@ -26,6 +26,16 @@ func (n *Node) SetDegraded(isDegraded bool) {
 	n.checkHealth()
 }
 
+// CountDegradedPredecessors returns the number of live, degraded servers with a lower ID than this one.
+func (n *Node) CountDegradedPredecessors() (count int) {
+	for _, server := range n.process.Layout.Servers {
+		if server.Id < n.process.Server && n.links.IsAlive(server.Id) && n.links.IsDegraded(server.Id) {
+			count++
+		}
+	}
+	return count
+}
+
 func (n *Node) checkHealth() {
 	if n.paxos.GetSyncDelay() > syncStallTimeout {
 		n.stalledUntil = n.process.Now + recoveryPeriod

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 
+	"github.com/dalmoor-freight/qgraph/internal/controller"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -22,8 +23,19 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 			response.Layout = s.GetLayout()
 		}
 		if request.GetStatus {
-			response.Status = s.GetStatus(ctx)
+			response.Status, response.Rebalancing = s.GetStatus(ctx), s.controller.Load().GetStatus()
 		}
+		if request.WithShardBytes {
+			response.ShardBytes = s.estimateShardBytes(ctx, response.Status)
+		}
+	case controller.IsMembershipRequest(request):
+		var failure *wire.Failure
+		response.Layout, failure = s.changeMembership(ctx, request)
+		return response, failure
+	case request.StartDigest != nil || request.GetDigest != nil:
+		var failure *wire.Failure
+		response.Digest, failure = s.handleDigestRequest(ctx, request)
+		return response, failure
 	default:
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "the admin request names no operation that this server knows")
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dalmoor-freight/qgraph/internal/auth"
+	"github.com/dalmoor-freight/qgraph/internal/controller"
 	"github.com/dalmoor-freight/qgraph/internal/transport"
 )
 
@@ -38,6 +39,12 @@ type Config struct {
 	HTTPAddress string
 	// Zone names the server's failure domain. It may be empty.
 	Zone string
+	// JoinAddresses are servers of a cluster that this server asks to admit it. Empty means that it
+	// waits to be initialized, or to be contacted by a cluster that lists it.
+	JoinAddresses []string
+	// ReplaceAfter is how long another server may be down before this one, while it runs the placement
+	// controller, rebuilds its replicas elsewhere. Zero means controller.DefaultReplaceAfter.
+	ReplaceAfter time.Duration
 	// DataDirectory is created if it is absent.
 	DataDirectory string
 	// MemoryBytes sizes the caches and queues. Zero means DefaultMemoryBytes. A process that runs one
@@ -76,6 +83,7 @@ func (c Config) applyDefaults() Config {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
 	c.MaxConnections = cmp.Or(c.MaxConnections, DefaultMaxConnections)
 	c.FrameTimeout = cmp.Or(c.FrameTimeout, DefaultFrameTimeout)
+	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, controller.DefaultReplaceAfter)
 	c.Mux = cmp.Or(c.Mux, http.NewServeMux())
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.FS = cmp.Or(c.FS, vfs.Default)
@@ -92,6 +100,8 @@ func (c Config) validate() error {
 		return errors.New("the data directory is empty")
 	case c.MemoryBytes < minMemoryBytes:
 		return fmt.Errorf("the memory limit is %d bytes, below the minimum of %d MiB", c.MemoryBytes, minMemoryBytes>>20)
+	case c.ReplaceAfter < 0:
+		return fmt.Errorf("the delay before a replacement is %v, expected a positive duration", c.ReplaceAfter)
 	case c.MaxConnections < 0:
 		return fmt.Errorf("the connection limit is %d, expected a positive number", c.MaxConnections)
 	}

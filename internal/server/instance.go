@@ -42,6 +42,7 @@ type instance struct {
 
 	layout        atomic.Pointer[wire.Layout]
 	layoutChanged chan struct{}
+	drained       chan struct{} // closed when a drain has removed the server from the layout
 	clusterTime   atomic.Uint64 // as of the last flush
 	lastClientID  atomic.Uint32
 	isDraining    atomic.Bool // a graceful stop has begun
@@ -53,12 +54,14 @@ type instance struct {
 	sessions       map[uint32]*session
 	syncedSequence uint64
 	isBootstrapped bool
+	lag            lagDetector
+	isDegraded     bool // because of lag
 }
 
 var _ node.Environment = (*instance)(nil)
 
 func newInstance(ctx context.Context, server *Server) *instance {
-	i := &instance{server: server, wakeup: make(chan struct{}, 1), layoutChanged: make(chan struct{}, 1), sessions: map[uint32]*session{}}
+	i := &instance{server: server, wakeup: make(chan struct{}, 1), layoutChanged: make(chan struct{}, 1), drained: make(chan struct{}), sessions: map[uint32]*session{}}
 	i.ctx, i.cancel = context.WithCancelCause(ctx)
 	i.peerEvents = newQueue[event](min(server.config.MemoryBytes/32, maxPeerQueueBytes), i.wakeup)
 	i.clientEvents = newQueue[event](maxClientQueueWeight, i.wakeup)
@@ -79,6 +82,9 @@ func (i *instance) start() error {
 		HandleBatch: i.receivePeerBatch,
 		HandleReset: func(peer uint32) { i.peerEvents.pushBlocking(event{source: peer}, eventOverheadBytes) },
 	})
+	if err := checkMembership(identity.layout, identity.server, identity.name); err != nil {
+		return err
+	}
 	if err := i.recoverNode(identity, incarnation); err != nil {
 		return err
 	}
@@ -217,9 +223,10 @@ func (i *instance) RunAsync(work func() error, done func()) {
 
 // SaveLayout implements node.Environment.
 func (i *instance) SaveLayout(layout *wire.Layout) {
-	i.layout.Store(layout)
+	previous := i.layout.Swap(layout)
 	i.mesh.SetLayout(layout)
 	signal(i.layoutChanged)
+	i.stopIfRemoved(previous, layout)
 }
 
 // Stop implements node.Environment. Only the first cause is reported.

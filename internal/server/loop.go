@@ -80,6 +80,7 @@ func (i *instance) runEventLoop() error {
 		events = i.clientEvents.take(events, clientWeightPerIteration)
 		i.handleEvents(events)
 		if isTickDue {
+			i.checkLag()
 			i.node.Tick()
 		}
 		i.node.Flush()

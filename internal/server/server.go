@@ -20,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dalmoor-freight/qgraph/internal/controller"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 	"github.com/dalmoor-freight/qgraph/internal/transport"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
@@ -46,9 +47,10 @@ type Server struct {
 	adopted chan struct{} // closed once the directory has an identity
 	started chan struct{} // closed once the first instance runs
 
-	instance       atomic.Pointer[instance] // nil while none runs
-	foreignCluster atomic.Uint64            // the last other cluster of which a server has dialled this one
-	isFetching     atomic.Bool              // a layout is being fetched from a peer
+	instance       atomic.Pointer[instance]              // nil while none runs
+	controller     atomic.Pointer[controller.Controller] // nil until the first instance runs
+	foreignCluster atomic.Uint64                         // the last other cluster of which a server has dialled this one
+	isFetching     atomic.Bool                           // a layout is being fetched from a peer
 }
 
 // Run runs a server until ctx ends, and then stops it gracefully and returns nil. It returns an error
@@ -71,7 +73,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		s.tasks.Go(func() { s.serveHTTP(lifetime) })
 	}
 	s.logger.Info("listening", "name", config.Name, "address", s.listener.Addr().String(), "http_address", s.GetHTTPAddress())
-	if s.isNew {
+	if len(s.config.JoinAddresses) > 0 {
+		s.tasks.Go(func() {
+			if err := s.joinCluster(lifetime); err != nil {
+				s.fail(err)
+			}
+		})
+	} else if s.isNew {
 		s.logger.Info("the data directory is empty; waiting for `qgraph init` or for a server of the cluster")
 	}
 	select {
@@ -158,6 +166,8 @@ func (s *Server) runInstance(lifetime context.Context, stop <-chan struct{}, ann
 	select {
 	case <-stop:
 		current.drain()
+	case <-current.drained:
+		current.drain()
 	case <-current.ctx.Done():
 	}
 	s.instance.Store(nil)
@@ -178,6 +188,7 @@ func (s *Server) startServices(lifetime context.Context, stop <-chan struct{}) {
 		case <-ctx.Done():
 		}
 	})
+	s.startController(ctx)
 	for _, service := range s.config.Services {
 		s.tasks.Go(func() {
 			if err := service(ctx, s); err != nil && ctx.Err() == nil {

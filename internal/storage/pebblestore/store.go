@@ -165,3 +165,9 @@ func (s *snapshot) Close() error {
 	s.store.mutex.Unlock()
 	return s.view.Close()
 }
+
+// EstimateBytes returns about how much disk space the keys take, without those in memtables.
+func (s *Store) EstimateBytes(keys storage.KeyRange) (uint64, error) {
+	size, err := s.db.EstimateDiskUsage(keys.Start, keys.End)
+	return size, s.failure.record(err)
+}
