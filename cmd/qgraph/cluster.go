@@ -98,7 +98,7 @@ func (o *clusterOperation) followProgress(ctx context.Context, layout *wire.Layo
 		if isDone(report) {
 			return nil
 		}
-		if time.Since(printedAt) >= rebalancingPrintInterval {
+		if report.Rebalancing != (status.Rebalancing{}) && time.Since(printedAt) >= rebalancingPrintInterval {
 			printedAt = time.Now()
 			_, _ = fmt.Fprintln(o.progress, report.Rebalancing.FormatProgress())
 		}

@@ -45,6 +45,9 @@ func (m *monitor) observe(ctx context.Context, layout *wire.Layout) (reports map
 			isComplete = false
 		default:
 			downtimes[server.Id] = time.Since(latest.downSince)
+			if server.Lost { // an earlier controller has waited for it
+				downtimes[server.Id] += m.controller.ReplaceAfter
+			}
 		}
 	}
 	return reports, downtimes, isComplete

@@ -62,34 +62,39 @@ func (r *rebalancer) runStep(ctx context.Context) error {
 	if r.target == nil && time.Since(r.inputsChangedAt) >= planDelay || isIdle && r.target != nil && time.Since(r.plannedAt) >= sizeInterval {
 		r.target, r.plannedAt = placement.PlanTarget(layout, cluster), time.Now()
 	}
+	next := r.planNextLayout(layout, cluster, reports, downtimes)
+	if next.EqualVT(layout) && time.Since(r.syncedAt) < idleInterval {
+		return nil
+	}
+	return r.commitStep(ctx, layout, next)
+}
+
+// planNextLayout publishes the progress, and returns layout with the next moves and removals.
+func (r *rebalancer) planNextLayout(layout *wire.Layout, cluster placement.Cluster, reports map[uint32]*wire.AdminResponse, downtimes map[uint32]time.Duration) *wire.Layout {
 	views := collectShards(layout, reports)
 	var states []placement.ShardState
 	for _, view := range views {
 		states = append(states, view.getState())
 	}
 	r.publishStatus(layout, cluster, states, downtimes)
-
-	next := &wire.Layout{LastServerId: layout.LastServerId, Servers: slices.Clone(layout.Servers), Shards: layout.Shards}
+	next := layout.CloneVT()
 	changeCount := 0
 	if r.target != nil {
 		next.Shards, changeCount = placement.PlanStep(layout, r.target, cluster, states)
+		// Balancing is suspended while a server is down, so it may be unfinished.
+		next.Rebalancing = r.GetStatus().RemainingReplicaCount > 0 || layout.Rebalancing && len(r.GetStatus().DownServers) > 0
 	}
-	if changeCount == 0 {
-		for _, server := range layout.Servers {
-			if (server.Draining || layout.IsForgotten(server.Id)) && isReleased(layout, server.Id, views, reports) {
-				r.Logger.Info("removing a server that holds no replica", "name", server.Name)
-				placement.RemoveServer(next, server.Id)
-				changeCount++
-			}
+	for _, server := range slices.Clone(next.Servers) {
+		server.Lost = cluster.Health[server.Id] == placement.Lost
+		if changeCount == 0 && (server.Draining || layout.IsForgotten(server.Id)) && isReleased(layout, server.Id, views, reports) {
+			r.Logger.Info("removing a server that holds no replica", "name", server.Name)
+			placement.RemoveServer(next, server.Id)
 		}
 	}
-	if changeCount == 0 && time.Since(r.syncedAt) < idleInterval {
-		return nil
-	}
-	return r.commitStep(ctx, layout, next)
+	return next
 }
 
-// commitStep stores next's servers and shards, unless the layout has changed since base. Even then, or
+// commitStep stores next, unless the layout has changed since base. Even then, or
 // with nothing to store, it publishes the stored layout, whose editor may have crashed before it could.
 func (r *rebalancer) commitStep(ctx context.Context, base, next *wire.Layout) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -97,7 +102,7 @@ func (r *rebalancer) commitStep(ctx context.Context, base, next *wire.Layout) er
 	r.syncedAt = time.Now()
 	edited, err := r.editLayout(ctx, func(stored *wire.Layout) error {
 		if stored.Version == base.Version {
-			stored.Servers, stored.Shards, stored.LastServerId = next.Servers, next.Shards, next.LastServerId
+			stored.Servers, stored.Shards, stored.LastServerId, stored.Rebalancing = next.Servers, next.Shards, next.LastServerId, next.Rebalancing
 		}
 		return nil
 	})

@@ -68,7 +68,7 @@ func (c *Controller) isSameProcess(ctx context.Context, server *wire.ServerInfo,
 func (c *Controller) updateOwnEntry(ctx context.Context) error {
 	entry := c.Node.GetLayout().FindServer(c.Self.Id)
 	self := c.Self.CloneVT()
-	self.Address, self.Draining = cmp.Or(self.Address, entry.GetAddress()), entry.GetDraining()
+	self.Address, self.Draining, self.Lost = cmp.Or(self.Address, entry.GetAddress()), entry.GetDraining(), entry.GetLost()
 	if entry == nil || entry.EqualVT(self) {
 		return nil
 	}

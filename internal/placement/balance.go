@@ -7,12 +7,18 @@ import (
 )
 
 // Fractions of a server's quota. A load further from the quota than triggerTolerance starts
-// balancing, which brings every load within goalTolerance. The gap keeps size estimates that
+// balancing, which brings every load within a goal tolerance. The gap keeps size estimates that
 // fluctuate from moving replicas back and forth.
 const (
 	triggerTolerance = 0.15
-	goalTolerance    = 0.06
+	minGoalTolerance = 0.015
+	maxGoalTolerance = 0.06
 )
+
+// computeGoalTolerance grows with the cluster, since an exact balance would cost a large one many peers.
+func (a *assignment) computeGoalTolerance() float64 {
+	return min(max(float64(len(a.servers))/1000, minGoalTolerance), maxGoalTolerance)
+}
 
 // transfer moves the replicas of some shards of one group from donor to receiver.
 type transfer struct {
@@ -180,7 +186,7 @@ func (a *assignment) findEviction(group shardGroup) (best transfer) {
 		if !a.canJoin(group.members, donor, receiver) {
 			continue
 		}
-		room := a.computeSlack(receiver, goalTolerance) - a.computeExcess(receiver)
+		room := a.computeSlack(receiver, a.computeGoalTolerance()) - a.computeExcess(receiver)
 		shards, weight := a.takeShards(group, receiver, room)
 		score := weight * room / a.computePeerCost(group.members, donor, receiver, len(shards))
 		if len(shards) == 0 { // negative, so chosen only if no receiver has room

@@ -96,7 +96,7 @@ func rebalance(t *testing.T, layout *wire.Layout, cluster Cluster) (copyCount in
 		for shard, set := range sets {
 			for _, id := range Subtract(set.Servers, layout.Shards[shard].Servers) {
 				copyCount++
-				if incoming[id]++; incoming[id] > maxIncomingTransfers || !cluster.isLive(layout, id) {
+				if incoming[id]++; incoming[id] > slotCount || !cluster.isLive(layout, id) {
 					t.Fatalf("server %d receives %d replicas in one step; its health is %v", id, incoming[id], cluster.Health[id])
 				}
 			}

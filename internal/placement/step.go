@@ -6,11 +6,14 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// Limits on concurrent changes, per server.
+// Limits on concurrent changes, per server. A server has slotCount slots for sending checkpoints and
+// as many for receiving them. A transfer takes one per slotBytes, so that 4 large shards or 16 small
+// ones move at once: the time to move a small one is nearly all waiting.
 const (
-	maxOutgoingTransfers = 4
-	maxIncomingTransfers = 4
-	maxHandoversPerStep  = 4
+	slotCount           = 16
+	slotBytes           = 4 << 20
+	maxSlotsPerTransfer = 4
+	maxHandoversPerStep = 4
 )
 
 // ShardState is a shard as its leader reports it.
@@ -31,19 +34,27 @@ func Subtract(servers, others []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(servers), func(id uint32) bool { return slices.Contains(others, id) })
 }
 
-// transferSlots counts the checkpoint transfers of each server. A shard's leader is the source.
-type transferSlots struct{ outgoing, incoming map[uint32]int }
-
-func (s transferSlots) hasRoom(source uint32, receivers []uint32) bool {
-	// An idle source may exceed its limit, or a move of more replicas than the limit would never start.
-	return (s.outgoing[source] == 0 || s.outgoing[source]+len(receivers) <= maxOutgoingTransfers) &&
-		!slices.ContainsFunc(receivers, func(id uint32) bool { return s.incoming[id] >= maxIncomingTransfers })
+// transferSlots counts the occupied slots of each server. A shard's leader is the source.
+type transferSlots struct {
+	cluster            Cluster
+	outgoing, incoming map[uint32]int
 }
 
-func (s transferSlots) reserve(source uint32, receivers []uint32) {
-	s.outgoing[source] += len(receivers)
+func (s transferSlots) countSlots(shard int) int {
+	return int(min(1+s.cluster.getShardBytes(shard)/slotBytes, maxSlotsPerTransfer))
+}
+
+func (s transferSlots) hasRoom(shard int, source uint32, receivers []uint32) bool {
+	needed := s.countSlots(shard)
+	// An idle source may exceed its limit, or a move of more replicas than the limit would never start.
+	return (s.outgoing[source] == 0 || s.outgoing[source]+needed*len(receivers) <= slotCount) &&
+		!slices.ContainsFunc(receivers, func(id uint32) bool { return s.incoming[id]+needed > slotCount })
+}
+
+func (s transferSlots) reserve(shard int, source uint32, receivers []uint32) {
+	s.outgoing[source] += s.countSlots(shard) * len(receivers)
 	for _, id := range receivers {
-		s.incoming[id]++
+		s.incoming[id] += s.countSlots(shard)
 	}
 }
 
@@ -52,7 +63,7 @@ func (s transferSlots) reserve(source uint32, receivers []uint32) {
 // Shards with the fewest live replicas go first.
 func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, states []ShardState) (sets []*wire.ReplicaSet, changeCount int) {
 	isDown := func(id uint32) bool { return !cluster.isLive(layout, id) }
-	slots := transferSlots{outgoing: map[uint32]int{}, incoming: map[uint32]int{}}
+	slots := transferSlots{cluster: cluster, outgoing: map[uint32]int{}, incoming: map[uint32]int{}}
 	shardsByDownCount := make([][]int, CountReplicas(layout)+1)
 	for shard, set := range layout.Shards {
 		state := states[shard]
@@ -60,7 +71,7 @@ func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, s
 		switch {
 		case state.Leader == 0:
 		case !state.IsSettled(set) && !slices.ContainsFunc(receivers, isDown):
-			slots.reserve(state.Leader, receivers)
+			slots.reserve(shard, state.Leader, receivers)
 		case !slices.Equal(set.Servers, target[shard].Servers): // settled, or stuck on a receiver that is down
 			downCount := len(state.Voters) - len(slices.DeleteFunc(slices.Clone(state.Voters), isDown))
 			shardsByDownCount[downCount] = append(shardsByDownCount[downCount], shard)
@@ -74,11 +85,11 @@ func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, s
 			receivers := Subtract(next, state.Voters)
 			switch {
 			case len(receivers) > 0:
-				if slices.ContainsFunc(receivers, isDown) || !slots.hasRoom(state.Leader, receivers) {
+				if slices.ContainsFunc(receivers, isDown) || !slots.hasRoom(shard, state.Leader, receivers) {
 					continue
 				}
-				slots.reserve(state.Leader, receivers)
-			case next[0] != state.Leader && next[0] != sets[shard].Servers[0]:
+				slots.reserve(shard, state.Leader, receivers)
+			case state.IsSettled(sets[shard]) && next[0] != state.Leader && next[0] != sets[shard].Servers[0]:
 				if max(handovers[state.Leader], handovers[next[0]]) >= maxHandoversPerStep {
 					continue
 				}

@@ -86,8 +86,8 @@ func PlanTarget(layout *wire.Layout, cluster Cluster) []*wire.ReplicaSet {
 	}
 	a.evictReplicas()
 	if !slices.ContainsFunc(a.servers, func(server serverLoad) bool { return server.isDown && !server.isLeaving }) {
-		if !a.isBalanced(triggerTolerance) {
-			a.balanceLoad(goalTolerance)
+		if layout.Rebalancing || !a.isBalanced(triggerTolerance) {
+			a.balanceLoad(a.computeGoalTolerance())
 		}
 		a.limitPeers()
 	}

@@ -128,8 +128,8 @@ func TestStepWaitsForTransfersInProgress(t *testing.T) {
 	for range 3 { // the states never advance
 		layout.Shards, _ = PlanStep(layout, target, Cluster{}, states)
 	}
-	if count := countPositions(layout, 5)[6]; count != maxIncomingTransfers {
-		t.Fatalf("server 6 is receiving %d replicas, expected %d", count, maxIncomingTransfers)
+	if count := countPositions(layout, 5)[6]; count != slotCount {
+		t.Fatalf("server 6 is receiving %d replicas, expected %d", count, slotCount)
 	}
 	cluster := Cluster{Health: map[uint32]Health{6: Lost}}
 	layout.Shards, _ = PlanStep(layout, PlanTarget(layout, cluster), cluster, states)

@@ -24,6 +24,7 @@ func (h *Host) StartDigest(request *wire.DigestRequest) bool {
 	l := h.findLeader(request.Shard)
 	if l != nil {
 		l.appendEntry(command{kind: digestEntry, digest: request}, request)
+		l.replica.Expedite()
 	}
 	return l != nil
 }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	concurrentShardCount = 8
+	concurrentShardCount = 16
 	callTimeout          = 5 * time.Second
 	// A failover or a move interrupts the check of a shard, which then starts again.
 	maxAttempts = 5

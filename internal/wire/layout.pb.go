@@ -32,6 +32,7 @@ type Layout struct {
 	Shards         []*ReplicaSet          `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	Forgotten      []uint32               `protobuf:"varint,6,rep,packed,name=forgotten,proto3" json:"forgotten,omitempty"`                      // ascending
 	LastServerId   uint32                 `protobuf:"varint,7,opt,name=last_server_id,json=lastServerId,proto3" json:"last_server_id,omitempty"` // the highest id ever assigned, if a server has been removed
+	Rebalancing    bool                   `protobuf:"varint,8,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                         // the controller has begun a plan, which its successor finishes
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -115,6 +116,13 @@ func (x *Layout) GetLastServerId() uint32 {
 	return 0
 }
 
+func (x *Layout) GetRebalancing() bool {
+	if x != nil {
+		return x.Rebalancing
+	}
+	return false
+}
+
 type ServerInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -123,6 +131,7 @@ type ServerInfo struct {
 	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	Draining      bool                   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"` // the controller moves its replicas away
 	HttpAddress   string                 `protobuf:"bytes,6,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	Lost          bool                   `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"` // has been down for so long that the controller moves its replicas away
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +206,13 @@ func (x *ServerInfo) GetHttpAddress() string {
 		return x.HttpAddress
 	}
 	return ""
+}
+
+func (x *ServerInfo) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 type ReplicaSet struct {
@@ -761,7 +777,7 @@ var File_qgraph_wire_v1_layout_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\n" +
-	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\"\x98\x02\n" +
+	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\"\xba\x02\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -770,7 +786,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\aservers\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.ServerInfoR\aservers\x122\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1a.qgraph.wire.v1.ReplicaSetR\x06shards\x12\x1c\n" +
 	"\tforgotten\x18\x06 \x03(\rR\tforgotten\x12$\n" +
-	"\x0elast_server_id\x18\a \x01(\rR\flastServerId\"\x9d\x01\n" +
+	"\x0elast_server_id\x18\a \x01(\rR\flastServerId\x12 \n" +
+	"\vrebalancing\x18\b \x01(\bR\vrebalancing\"\xb1\x01\n" +
 	"\n" +
 	"ServerInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -778,7 +795,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12!\n" +
-	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\"&\n" +
+	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12\x12\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\"&\n" +
 	"\n" +
 	"ReplicaSet\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\"A\n" +

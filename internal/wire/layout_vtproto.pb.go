@@ -30,6 +30,7 @@ func (m *Layout) CloneVT() *Layout {
 	r.Version = m.Version
 	r.FaultTolerance = m.FaultTolerance
 	r.LastServerId = m.LastServerId
+	r.Rebalancing = m.Rebalancing
 	if rhs := m.Servers; rhs != nil {
 		tmpContainer := make([]*ServerInfo, len(rhs))
 		for k, v := range rhs {
@@ -71,6 +72,7 @@ func (m *ServerInfo) CloneVT() *ServerInfo {
 	r.Zone = m.Zone
 	r.Draining = m.Draining
 	r.HttpAddress = m.HttpAddress
+	r.Lost = m.Lost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -353,6 +355,9 @@ func (this *Layout) EqualVT(that *Layout) bool {
 	if this.LastServerId != that.LastServerId {
 		return false
 	}
+	if this.Rebalancing != that.Rebalancing {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -385,6 +390,9 @@ func (this *ServerInfo) EqualVT(that *ServerInfo) bool {
 		return false
 	}
 	if this.HttpAddress != that.HttpAddress {
+		return false
+	}
+	if this.Lost != that.Lost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -763,6 +771,16 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rebalancing {
+		i--
+		if m.Rebalancing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.LastServerId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastServerId))
 		i--
@@ -860,6 +878,16 @@ func (m *ServerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lost {
+		i--
+		if m.Lost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.HttpAddress) > 0 {
 		i -= len(m.HttpAddress)
@@ -1530,6 +1558,9 @@ func (m *Layout) SizeVT() (n int) {
 	if m.LastServerId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastServerId))
 	}
+	if m.Rebalancing {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1561,6 +1592,9 @@ func (m *ServerInfo) SizeVT() (n int) {
 	l = len(m.HttpAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lost {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2036,6 +2070,26 @@ func (m *Layout) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rebalancing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rebalancing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2254,6 +2308,26 @@ func (m *ServerInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HttpAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4127,6 +4201,26 @@ func (m *Layout) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rebalancing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rebalancing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4361,6 +4455,26 @@ func (m *ServerInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HttpAddress = stringValue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
