@@ -64,15 +64,15 @@ func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) 
 // findUnreadyReason returns "" if the server is ready.
 func (s *Server) findUnreadyReason(ctx context.Context) string {
 	status, layout := s.GetStatus(ctx), s.GetLayout()
-	switch foreignCluster := s.foreignCluster.Load(); {
+	switch foreignReason := s.describeForeignDirectory(); {
 	case layout == nil:
 		return "the server has no cluster yet"
 	case status == nil:
 		return "the server is starting, stopping or not responding"
 	case status.Ready:
 		return ""
-	case foreignCluster != 0:
-		return fmt.Sprintf("the data directory belongs to cluster %016x, but servers of cluster %016x dial this address", layout.ClusterId, foreignCluster)
+	case foreignReason != "":
+		return foreignReason
 	case status.Degraded:
 		return "the server is stopping or slow"
 	default:

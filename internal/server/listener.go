@@ -82,12 +82,26 @@ func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, principa
 	if current == nil && s.GetLayout() != nil || current != nil && current.isRefusing.Load() {
 		return s.newNotRunningFailure()
 	}
+	if reason := s.describeForeignDirectory(); reason != "" {
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s: %s", s.config.Name, reason)
+	}
 	defer s.config.Authenticator.WatchValidity(principal, func(error) { conn.Close() })()
 	session := &session{server: s, instance: current, conn: conn, principal: principal}
 	if err := session.run(ctx); err != nil {
 		s.logger.Debug("session ended", "client", conn.RemoteAddr().String(), "error", err)
 	}
 	return nil
+}
+
+// describeForeignDirectory returns "" unless the data directory seems to be another cluster's: only
+// servers of some other cluster have been heard. The server keeps running, because those servers may
+// be the misplaced ones.
+func (s *Server) describeForeignDirectory() string {
+	foreignCluster, layout := s.foreignCluster.Load(), s.GetLayout()
+	if foreignCluster == 0 || s.hasHeardPeer.Load() || len(layout.Servers) == 1 {
+		return ""
+	}
+	return fmt.Sprintf("the data directory belongs to cluster %016x, but only servers of cluster %016x have connected", layout.ClusterId, foreignCluster)
 }
 
 func (s *Server) newNotRunningFailure() *wire.Failure {

@@ -34,6 +34,9 @@ func (i *instance) getMonotonicTime() time.Duration { return time.Since(i.startT
 
 // receivePeerBatch blocks while the loop is behind, which pushes back on the peer's connection.
 func (i *instance) receivePeerBatch(from uint32, batch *wire.PeerBatch) {
+	if !i.server.hasHeardPeer.Load() {
+		i.server.hasHeardPeer.Store(true)
+	}
 	i.peerEvents.pushBlocking(event{source: from, batch: batch}, batch.SizeVT()+eventOverheadBytes)
 }
 

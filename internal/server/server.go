@@ -50,6 +50,7 @@ type Server struct {
 	instance       atomic.Pointer[instance]              // nil while none runs
 	controller     atomic.Pointer[controller.Controller] // nil until the first instance runs
 	foreignCluster atomic.Uint64                         // the last other cluster of which a server has dialled this one
+	hasHeardPeer   atomic.Bool                           // a server of its own cluster has sent a batch
 	isFetching     atomic.Bool                           // a layout is being fetched from a peer
 }
 

@@ -1,0 +1,91 @@
+package server
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+func TestQueueIsBoundedAndOrdered(t *testing.T) {
+	wakeup := make(chan struct{}, 1)
+	q := newQueue[int](10, wakeup)
+	if !q.pushUnlessFull(1, 6) || !q.pushUnlessFull(2, 6) || q.pushUnlessFull(0, 1) {
+		t.Fatal("expected room for two items of weight 6")
+	}
+	q.push(3)
+	go q.pushBlocking(4, 1)
+	var all []int
+	for len(all) < 4 {
+		<-wakeup
+		all = append(all, q.take(nil, 1)...)
+	}
+	if !slices.Equal(all, []int{1, 2, 3, 4}) {
+		t.Errorf("took %v", all)
+	}
+	q.pushBlocking(5, 10)
+	go q.close()
+	q.pushBlocking(6, 1)
+	if items := q.take(nil, 100); len(items) > 0 {
+		t.Errorf("took %v from a closed queue", items)
+	}
+}
+
+type blockedStore struct {
+	storage.Store
+	release chan struct{}
+}
+
+func (s blockedStore) Write(*storage.Batch) error { <-s.release; return nil }
+
+func TestReadsDoNotWaitForWrites(t *testing.T) {
+	var tasks sync.WaitGroup
+	pool, release := &workerPool{tasks: &tasks, limit: 2}, make(chan struct{})
+	store := pooledStore{blockedStore{release: release}, pool}
+	for range 10 {
+		pool.submit(func() { _ = store.Write(nil) })
+	}
+	pool.submit(func() { close(release) })
+	tasks.Wait()
+	if pool.limit != 2 || len(pool.pending) > 0 {
+		t.Errorf("the pool ends with limit %d and %d pending functions", pool.limit, len(pool.pending))
+	}
+}
+
+func FuzzDecodeIdentity(f *testing.F) {
+	seed, _ := (&identity{server: 3, name: "s3", layout: &wire.Layout{ClusterId: 7}}).encode()
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := decodeIdentity(data)
+		if err != nil {
+			return
+		}
+		encoded, encodeErr := decoded.encode()
+		again, err := decodeIdentity(encoded)
+		if err := errors.Join(encodeErr, err); err != nil || again.name != decoded.name || again.server != decoded.server || !again.layout.EqualVT(decoded.layout) {
+			t.Fatalf("%v became %v; error %v", decoded, again, err)
+		}
+	})
+}
+
+func FuzzCountElements(f *testing.F) {
+	seed, _ := (&wire.RequestBatch{Requests: []*wire.Request{{Read: &wire.ReadRequest{Keys: []string{"a", "b"}}}, {}}}).MarshalVT()
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var batch wire.RequestBatch
+		count := countElements(data, batch.ProtoReflect().Descriptor())
+		if batch.UnmarshalVT(data) != nil {
+			return
+		}
+		decodedCount := len(batch.Requests) + len(batch.Releases) + len(batch.Acknowledgements)
+		for _, request := range batch.Requests {
+			decodedCount += len(request.GetRead().GetKeys())
+		}
+		if count < decodedCount {
+			t.Fatalf("counted %d elements, and decoded %d", count, decodedCount)
+		}
+	})
+}

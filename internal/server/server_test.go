@@ -1,0 +1,251 @@
+package server_test
+
+// These tests run servers in the test's process, on file systems that fail and crash on demand.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/dalmoor-freight/qgraph/internal/server"
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+type testServer struct {
+	config server.Config
+	disk   *vfs.MemFS
+	fault  atomic.Pointer[errorfs.InjectorFunc]
+	exit   chan error
+	stop   func()
+}
+
+func (s *testServer) start(t *testing.T) {
+	config := s.config
+	config.FS = errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if fault := s.fault.Load(); fault != nil {
+			return (*fault)(op)
+		}
+		return nil
+	}))
+	ctx, cancel := context.WithCancel(t.Context())
+	exit := make(chan error, 1)
+	var running sync.WaitGroup
+	running.Go(func() { exit <- server.Run(ctx, config) })
+	s.exit, s.stop = exit, func() { cancel(); running.Wait() }
+	t.Cleanup(s.stop)
+}
+
+// failOperations makes operations of one kind fail on the paths that contain pathPart.
+func (s *testServer) failOperations(kind errorfs.OpKind, pathPart string, err error) {
+	s.fault.Store(new(errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == kind && strings.Contains(op.Path, pathPart) {
+			return err
+		}
+		return nil
+	})))
+}
+
+func (s *testServer) callAdmin(t *testing.T, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+	return transport.CallAdmin(newTestContext(t), s.config.ListenAddress, "", transport.Options{}, request)
+}
+
+func (s *testServer) waitUntilReady(t *testing.T) {
+	t.Helper()
+	waitForPage(t, s.config.HTTPAddress, "/healthz", "ready")
+}
+
+// startServers starts servers without a cluster. It makes the test parallel.
+func startServers(t *testing.T, count int, template server.Config) (servers []*testServer, addresses []string) {
+	t.Parallel()
+	basePort, reservation, err := cluster.ReservePorts(count)
+	requireSuccess(t, err)
+	t.Cleanup(func() { _ = reservation.Close() })
+	for index := range count {
+		next := &testServer{config: template, disk: vfs.NewCrashableMem()}
+		next.config.Name, next.config.DataDirectory, next.config.MemoryBytes = fmt.Sprint("s", index+1), "/var/qgraph", 64<<20
+		next.config.ListenAddress = fmt.Sprint("127.0.0.1:", basePort+2*index)
+		next.config.HTTPAddress = fmt.Sprint("127.0.0.1:", basePort+2*index+1)
+		next.start(t)
+		waitForPage(t, next.config.HTTPAddress, "/healthz", "not ready: the server has no cluster yet")
+		servers, addresses = append(servers, next), append(addresses, next.config.ListenAddress)
+	}
+	return servers, addresses
+}
+
+func startCluster(t *testing.T, count int, template server.Config) (servers []*testServer, addresses []string) {
+	servers, addresses = startServers(t, count, template)
+	_, _, err := cluster.Init(newTestContext(t), cluster.InitConfig{Addresses: addresses, ShardCount: shardCount, FaultTolerance: count / 2})
+	requireSuccess(t, err)
+	for _, next := range servers {
+		next.waitUntilReady(t)
+	}
+	return servers, addresses
+}
+
+func TestDiskErrorStopsServerBeforeAcknowledgement(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind errorfs.OpKind
+		err  error
+	}{
+		"sync error": {errorfs.OpFileSyncData, syscall.EIO},
+		"full disk":  {errorfs.OpFileWriteAt, syscall.ENOSPC},
+	} {
+		t.Run(name, func(t *testing.T) {
+			servers, addresses := startCluster(t, 1, server.Config{})
+			only := servers[0]
+			requireSuccess(t, dataset{generation: 1}.write(newTestContext(t), addresses))
+			only.failOperations(test.kind, ".wal", test.err)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if (dataset{generation: 2}).write(ctx, addresses) == nil {
+				t.Fatal("a commit was acknowledged without a sync")
+			}
+			if err := waitForExit(t, only.exit); !errors.Is(err, test.err) {
+				t.Fatalf("Run returned %v, expected %v", err, test.err)
+			}
+			only.fault.Store(nil)
+			only.disk = only.disk.CrashClone(vfs.CrashCloneCfg{})
+			only.start(t)
+			dataset{generation: 1}.waitForRead(t, addresses)
+		})
+	}
+}
+
+func TestFailedCheckpointStopsServerAndLosesNothing(t *testing.T) {
+	for _, pathPart := range []string{".sst", "MANIFEST"} {
+		t.Run(pathPart, func(t *testing.T) {
+			servers, addresses := startCluster(t, 3, server.Config{})
+			victim, data := servers[1], dataset{valueBytes: checkpointedValueBytes}
+			victim.failOperations(errorfs.OpFileWrite, pathPart, syscall.ENOSPC)
+			data.waitForWrite(t, addresses)
+			if err := waitForExit(t, victim.exit); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("Run returned %v, expected ENOSPC", err)
+			}
+			victim.fault.Store(nil)
+			victim.disk = victim.disk.CrashClone(vfs.CrashCloneCfg{})
+			victim.start(t)
+			victim.waitUntilReady(t)
+			servers[0].stop()
+			data.waitForRead(t, addresses)
+		})
+	}
+}
+
+func TestPowerCutOfAllServersKeepsAcknowledgedCommits(t *testing.T) {
+	servers, addresses := startCluster(t, 3, server.Config{})
+	random := rand.New(rand.NewPCG(1, 0))
+	for generation, valueBytes := range []int{100, checkpointedValueBytes, 100, checkpointedValueBytes} {
+		data := dataset{generation, valueBytes}
+		data.waitForWrite(t, addresses)
+		// No disk may complete an operation between the copies, or they are not of one moment.
+		cut := make(chan struct{})
+		for _, next := range servers {
+			next.fault.Store(new(errorfs.InjectorFunc(func(errorfs.Op) error { <-cut; return syscall.EIO })))
+		}
+		for _, next := range servers {
+			next.disk = next.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (generation % 2), RNG: random})
+		}
+		close(cut)
+		for _, next := range servers {
+			next.stop()
+		}
+		for _, next := range servers {
+			next.fault.Store(nil)
+			next.start(t)
+		}
+		data.waitForRead(t, addresses)
+		for _, next := range servers {
+			next.waitUntilReady(t)
+			waitForPage(t, next.config.HTTPAddress, "/metrics", "qgraph_corruption_rebuilds_total 0")
+		}
+	}
+}
+
+func TestOnlyReplicaKeepsCorruptData(t *testing.T) {
+	servers, addresses := startCluster(t, 1, server.Config{})
+	only := servers[0]
+	requireSuccess(t, dataset{}.write(newTestContext(t), addresses))
+	only.stop()
+	data, err := only.disk.UnsafeGetFileDataBuffer("/var/qgraph/data/wal/000000000001.wal")
+	requireSuccess(t, err)
+	data[100] ^= 1
+	only.start(t)
+	requireErrorContaining(t, waitForExit(t, only.exit), "restore a backup")
+	data[100] ^= 1
+	only.start(t)
+	dataset{}.waitForRead(t, addresses)
+}
+
+func newSingleServerLayout(clusterID uint64, name, address string) *wire.Layout {
+	return &wire.Layout{
+		ClusterId: clusterID, Version: 1,
+		Servers: []*wire.ServerInfo{{Id: 1, Name: name, Address: address}},
+		Shards:  []*wire.ReplicaSet{{Servers: []uint32{1}}},
+	}
+}
+
+func TestInitIsAcceptedOnlyByNewServer(t *testing.T) {
+	servers, addresses := startServers(t, 1, server.Config{})
+	only, layout := servers[0], newSingleServerLayout(7, "s1", addresses[0])
+	sendInit := func(layout *wire.Layout) error {
+		_, err := only.callAdmin(t, &wire.AdminRequest{Init: layout})
+		return err
+	}
+	requireErrorContaining(t, dataset{}.write(newTestContext(t), addresses), "no cluster yet")
+	requireErrorContaining(t, sendInit(&wire.Layout{ClusterId: 7}), "no shards")
+	requireErrorContaining(t, sendInit(&wire.Layout{ClusterId: 7, Shards: layout.Shards}), "unknown or repeated")
+	requireErrorContaining(t, sendInit(newSingleServerLayout(7, "other", addresses[0])), `no server named "s1"`)
+	requireSuccess(t, sendInit(layout))
+	dataset{}.waitForWrite(t, addresses)
+	requireSuccess(t, sendInit(layout))
+	requireErrorContaining(t, sendInit(newSingleServerLayout(8, "s1", addresses[0])), "belongs to cluster 0000000000000007")
+	only.stop()
+	requireSuccess(t, <-only.exit)
+	only.start(t)
+	only.waitUntilReady(t)
+	requireErrorContaining(t, sendInit(layout), "already belongs to cluster")
+	dataset{}.waitForRead(t, addresses)
+}
+
+func TestInitAfterPeerHasDialled(t *testing.T) {
+	servers, addresses := startServers(t, 3, server.Config{})
+	layout := &wire.Layout{ClusterId: 7, Version: 1, FaultTolerance: 1, Shards: []*wire.ReplicaSet{{Servers: []uint32{1, 2, 3}}}}
+	for index, next := range servers {
+		layout.Servers = append(layout.Servers, &wire.ServerInfo{Id: uint32(index + 1), Name: next.config.Name, Address: addresses[index]})
+	}
+	for _, next := range servers {
+		_, err := next.callAdmin(t, &wire.AdminRequest{Init: layout})
+		requireSuccess(t, err)
+		for _, dialled := range servers {
+			waitForPage(t, dialled.config.HTTPAddress, "/metrics", "qgraph_layout_version 1")
+		}
+	}
+	for _, next := range servers {
+		next.waitUntilReady(t)
+	}
+	requireSuccess(t, dataset{}.write(newTestContext(t), addresses))
+}
+
+func TestStatusHasProcessCounters(t *testing.T) {
+	servers, _ := startCluster(t, 3, server.Config{})
+	response, err := servers[0].callAdmin(t, &wire.AdminRequest{GetStatus: true})
+	requireSuccess(t, err)
+	for _, name := range []string{"log_syncs", "frames_sent", "bytes_sent", "cpu_microseconds"} {
+		if response.Status.Counters[name] == 0 {
+			t.Errorf("counter %s is 0", name)
+		}
+		waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_"+name+"_total ")
+	}
+}
