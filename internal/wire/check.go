@@ -152,6 +152,9 @@ func (c *checker) checkWrite(write *Write) {
 	c.checkLimit("object size in bytes", len(write.Content), keyspace.MaxObjectBytes)
 	c.writtenBytes += len(write.Content)
 	c.require(len(write.RefEdits) == 0 || len(write.Content) == 0 && !write.Delete && !write.ClearCounters, "write has both ref_edits and a replacement")
+	if c.failure != nil {
+		return // oversized content could decode into gigabytes of empty references
+	}
 	var content Content
 	c.require(content.UnmarshalVTUnsafe(write.Content) == nil, "write has malformed content")
 	for _, ref := range content.Refs {
