@@ -13,6 +13,8 @@ type register struct {
 	reads     []registerRead
 	writes    []registerWrite
 	hasDelete bool
+	// hasPendingDelete: an attempt with no outcome may have deleted the key, and no read can name it.
+	hasPendingDelete bool
 }
 
 type registerRead struct {
@@ -63,9 +65,21 @@ func (c *checker) checkRegisters() {
 			}
 		}
 	}
+	c.markPendingDeletes(&registers)
 	c.expandScans(slices.Compact(scanners), &registers)
 	for i, r := range registers.values {
 		c.checkRegister(registers.keys[i], r)
+	}
+}
+
+func (c *checker) markPendingDeletes(registers *keyTable[register]) {
+	for _, t := range c.transactions {
+		for _, operation := range t.Operations {
+			if t.status == pending && operation.Kind == Delete {
+				r := registers.getOrCreate(operation.Key)
+				r.hasDelete, r.hasPendingDelete = true, true
+			}
+		}
 	}
 }
 
@@ -96,7 +110,7 @@ func (c *checker) checkRegister(key string, r *register) {
 	versions, unordered := c.orderVersions(key, r)
 	laterWriters := c.newStartIndex(unordered)
 	var absences *absenceIndex
-	if r.hasDelete && len(unordered) == 0 {
+	if r.hasDelete && !r.hasPendingDelete && len(unordered) == 0 {
 		absences = c.newAbsenceIndex(versions[Initial])
 	}
 	for _, read := range r.reads {

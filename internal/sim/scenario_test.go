@@ -184,28 +184,35 @@ func TestConnectedMajorityCommitsWithoutEndlessElections(t *testing.T) {
 	const duration, maxElectionsPerShard = 5 * time.Second, 6
 	partitions := []struct {
 		name string
-		cut  func(s *simulation, victim *server)
+		// cut returns the servers that stay connected to whichever server leads.
+		cut func(s *simulation, victim *server, others []*server) []*server
 	}{
-		{"one_way", func(s *simulation, victim *server) { s.partitionServers([]*server{victim}, true, duration) }},
-		{"partial", func(s *simulation, victim *server) {
-			for _, other := range s.listOtherServers(victim)[s.random.IntN(3):] {
+		{"one_way", func(s *simulation, victim *server, others []*server) []*server {
+			s.partitionServers([]*server{victim}, true, duration)
+			return others
+		}},
+		{"partial", func(s *simulation, victim *server, others []*server) []*server {
+			connectedCount := 1 + s.random.IntN(3)
+			for _, other := range others[connectedCount:] {
 				s.blockLink(victim.id, other.id, duration, false)
 				s.blockLink(other.id, victim.id, duration, false)
 			}
+			return others[:connectedCount]
 		}},
-		{"flapping", func(s *simulation, victim *server) {
+		{"flapping", func(s *simulation, victim *server, others []*server) []*server {
 			period := s.random.drawDuration(100*time.Millisecond, time.Second)
 			for start := time.Duration(0); start < duration-period; start += period {
 				s.runAfter(start, func() { s.partitionServers([]*server{victim}, false, period/2) })
 			}
+			return others
 		}},
 	}
 	for _, partition := range partitions {
 		t.Run(partition.name, scenario{configure: configureSize(5, 2, 2), script: func(s *simulation) {
 			victim, electionsBefore := s.waitForLeader(0).server, s.sumCounter("elections")
-			partition.cut(s, victim)
+			homes := partition.cut(s, victim, s.listOtherServers(victim))
 			for end := s.now + duration; s.now < end-time.Second; s.runFor(200 * time.Millisecond) {
-				s.expectCommit(s.listOtherServers(victim), 3*time.Second, 0, 1)
+				s.expectCommit(homes, 3*time.Second, 0, 1)
 			}
 			if count := s.sumCounter("elections") - electionsBefore; count > maxElectionsPerShard*uint64(s.config.shardCount) {
 				s.failf("%d elections in %v", count, duration)
