@@ -14,6 +14,9 @@ type layoutGossip struct {
 	layoutSentAt map[uint32]time.Duration
 	// announceAt is when to tell every server the digest; 0 if nothing is due.
 	announceAt time.Duration
+	// Servers that share no shard exchange nothing when idle, so each server pings all in turn.
+	gossipAt   time.Duration
+	gossipTurn int
 }
 
 // computeLayoutDigest puts the version in the upper half, so that digests can be ordered by it.
@@ -62,9 +65,16 @@ func (n *Node) greetServers() {
 	}
 }
 
-// tickLayout repeats a recent announcement once, for the servers that were sent an earlier layout a
-// moment before.
+// tickLayout repairs lost announcements. It also repeats a recent one once, for the servers that were
+// sent an earlier layout a moment before.
 func (n *Node) tickLayout() {
+	const gossipInterval = time.Second
+	if servers := n.process.Layout.Servers; n.process.Now >= n.gossipAt {
+		n.gossipAt, n.gossipTurn = n.process.Now+gossipInterval, n.gossipTurn+1
+		if server := servers[(int(n.process.Server)+n.gossipTurn)%len(servers)].Id; !n.process.Layout.IsForgotten(server) {
+			n.links.Ping(server)
+		}
+	}
 	if n.announceAt != 0 && n.process.Now >= n.announceAt {
 		n.announceAt = 0
 		n.greetServers()

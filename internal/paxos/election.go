@@ -207,6 +207,10 @@ func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
 		r.handleStrayReplica(from)
 		return
 	}
+	if !r.hasData() || r.leader != 0 { // the sender may be a removed replica whose route still names this server
+		batch := r.host.links.Send(from)
+		batch.Routes = append(batch.Routes, r.BuildRoute())
+	}
 	if r.leader == from { // its resignation did not arrive
 		r.loseLeader(r.getElectionTimeout())
 	}

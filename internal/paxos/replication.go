@@ -146,6 +146,9 @@ func (r *Replica) handleAccepted(from uint32, accepted *wire.Accepted) {
 	switch {
 	case !accepted.Rejected:
 		r.handleAcknowledgement(m, accepted.Index)
+	case !accepted.NeedsCheckpoint && accepted.Index < r.log.baseIndex && m.sentIndex > r.log.baseIndex:
+		// The hint is only a lower bound, and an acceptor that matches here would refuse a checkpoint.
+		r.startProbing(m, r.log.baseIndex)
 	case accepted.NeedsCheckpoint || accepted.Index < r.log.baseIndex:
 		m.isProbing, m.matchIndex, m.sentIndex = true, 0, p.publishedIndex
 		m.setInflightBytes(0)

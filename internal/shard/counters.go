@@ -2,9 +2,12 @@ package shard
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
@@ -145,13 +148,19 @@ func countCounterNames(o *object, counters []*wire.Counter, h *holder) int {
 }
 
 // applyAdd returns counters, which it does not change, with add applied.
-func applyAdd(counters []*wire.Counter, add *wire.Add, version uint64) []*wire.Counter {
-	updated := &wire.Counter{Name: add.Counter, Value: add.Delta, Version: version}
+//
+// A counter's version is a sum of hashes of its adds' vote indexes. The last add's index would not
+// determine the value, because a failover can reorder decisions that a reader has already seen.
+func applyAdd(counters []*wire.Counter, add *wire.Add, voteIndex uint64) []*wire.Counter {
+	var encoded [8]byte
+	binary.LittleEndian.PutUint64(encoded[:], voteIndex)
+	updated := &wire.Counter{Name: add.Counter, Value: add.Delta, Version: xxhash.Sum64(encoded[:])}
 	index := findCounter(counters, add.Counter)
 	if index < 0 {
 		return append(slices.Clip(counters), updated)
 	}
 	updated.Value += counters[index].Value
+	updated.Version += counters[index].Version
 	counters = slices.Clone(counters)
 	counters[index] = updated
 	return counters

@@ -98,6 +98,29 @@ func (t *Tx) addRanges(parts []*wire.Part) []*wire.Part {
 // validate returns errConflict if the read set is stale (S8). With a nonzero transactionID it also
 // ends the reservations.
 func (t *Tx) validate(transactionID uint64) error {
+	// The writer of a speculative read may not have voted on the other shards yet, so their
+	// validation would miss its writes. A first round waits until it has committed.
+	if t.hasSpeculativeRead() {
+		if err := t.sendValidation(0); err != nil {
+			return err
+		}
+		for i := range t.entries {
+			t.entries[i].body.speculativeBallot = 0
+		}
+	}
+	return t.sendValidation(transactionID)
+}
+
+func (t *Tx) hasSpeculativeRead() bool {
+	for i := range t.entries {
+		if t.entries[i].body.speculativeBallot != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Tx) sendValidation(transactionID uint64) error {
 	parts := t.buildParts(false)
 	if len(parts) == 0 {
 		return nil
@@ -148,6 +171,11 @@ func (t *Tx) commit() error {
 	case errors.Is(err, ErrConnectionLost):
 		err = cmp.Or(t.backOffAfterFailover(), errConflict)
 	case err != nil:
+	case dependsOnState(response.Failure) && t.hasSpeculativeRead():
+		// The refusal may describe the state before a write that the function has already read.
+		if err = t.validate(0); err == nil {
+			return t.commit()
+		}
 	case response.Failure != nil:
 		err = t.handleRefusal(response.Failure, sentAt)
 	case t.options.Stats != nil:
@@ -161,13 +189,17 @@ func (t *Tx) commit() error {
 
 // handleRefusal never returns nil.
 func (t *Tx) handleRefusal(failure *wire.Failure, sentAt time.Duration) error {
-	switch failure.Code {
-	case wire.Code_CODE_BOUND, wire.Code_CODE_NOT_FOUND, wire.Code_CODE_TOO_LARGE:
+	if dependsOnState(failure) {
 		// The function may have chosen the refused operation because of a stale read.
 		return t.validateResult(ConvertFailure(failure))
-	default:
-		return cmp.Or(t.handleFailure(failure, sentAt), errConflict)
 	}
+	return cmp.Or(t.handleFailure(failure, sentAt), errConflict)
+}
+
+// dependsOnState reports whether failure, which may be nil, is a final refusal because of the objects' state.
+func dependsOnState(failure *wire.Failure) bool {
+	code := failure.GetCode()
+	return code == wire.Code_CODE_BOUND || code == wire.Code_CODE_NOT_FOUND || code == wire.Code_CODE_TOO_LARGE
 }
 
 // resolveCommit learns the outcome of an attempt whose response was lost or in doubt.

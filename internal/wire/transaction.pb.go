@@ -226,8 +226,8 @@ type Item struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Counter string                 `protobuf:"bytes,2,opt,name=counter,proto3" json:"counter,omitempty"`
-	// The log index of the vote that wrote the item. For an absent item, an opaque value that
-	// changes when the object is deleted.
+	// The log index of the vote that wrote the body. For a counter, an opaque value that changes with
+	// each add; for an absent item, one that changes when the object is deleted.
 	Version      uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Absent       bool   `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
 	Content      []byte `protobuf:"bytes,5,opt,name=content,proto3" json:"content,omitempty"` // an encoded Content
