@@ -58,6 +58,7 @@ func addLocalClusterFlags(command *cobra.Command) (getConfig func() (cluster.Con
 	flags.Var((*byteSize)(&config.MemoryBytes), "server-memory", "memory per server (default: a share of half the machine, at most 4GiB)")
 	flags.IntVar(&config.CPUCount, "server-cpus", 0, "threads that run at once per server (default: a share of the cores, at least 2)")
 	flags.BoolVar(&config.EnableFaults, "enable-fault-injection", false, "let HTTP requests to /debug/faults cut and delay each server's connections")
+	flags.StringArrayVar(&config.ServerArguments, "server-flag", nil, "pass `FLAG` to every server, such as --server-flag=--enable-profiling; may be repeated")
 	return func() (cluster.Config, error) {
 		if config.ServerCount < 1 || config.ShardCount < 1 || config.FaultTolerance < 0 {
 			return config, fmt.Errorf("--servers (%d) and --shards (%d) must be positive, and --fault-tolerance (%d) not negative",
