@@ -178,7 +178,7 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 			w.dueAt, w.stalledSince = h.Process.Now+w.interval, 0
 		}
 	}
-	return len(w.backlog) > 0 || (w.isLoaded && !w.isConsistent)
+	return frontier == 0 || len(w.backlog) > 0 || (w.isLoaded && !w.isConsistent)
 }
 
 // requestReload tells the client to read the shards with missed changes. Their backlog goes, because

@@ -57,6 +57,7 @@ type checker struct {
 	shardCount   uint32
 	failure      *Failure
 	readCount    int
+	rangeCount   int
 	writtenCount int
 	writtenBytes int
 }
@@ -110,7 +111,8 @@ func (c *checker) checkParts(parts []*Part) {
 	c.require(len(parts) > 0, "transaction has no parts")
 	for i, part := range parts {
 		c.require(part.Shard < c.shardCount && (i == 0 || part.Shard > parts[i-1].Shard), "parts are not in ascending shard order")
-		c.readCount += len(part.Reads) + len(part.Ranges)
+		c.readCount += len(part.Reads)
+		c.rangeCount += len(part.Ranges)
 		for _, read := range part.Reads {
 			c.checkKeyOfPart(part, read.Key)
 			c.checkCounterName(read.Counter)
@@ -121,6 +123,7 @@ func (c *checker) checkParts(parts []*Part) {
 		c.checkChanges(part)
 	}
 	c.checkLimit("count of objects read", c.readCount, keyspace.MaxReadObjects)
+	c.checkLimit("count of ranges scanned", c.rangeCount, keyspace.MaxReadObjects)
 	c.checkLimit("count of objects written", c.writtenCount, keyspace.MaxWrittenObjects)
 	c.checkLimit("size written in bytes", c.writtenBytes, keyspace.MaxWrittenBytes)
 }
