@@ -44,6 +44,7 @@ func (h *Home) splitRead(request *wire.ReadRequest) []call {
 		}
 		read := &reads[i]
 		read.Keys, read.Mode, read.Transaction, read.Priority, read.HoldMs = keys[start:end], request.Mode, request.Transaction, request.Priority, request.HoldMs
+		read.HasOtherReservation = request.HasOtherReservation
 		if len(counters) > 0 {
 			read.Counters = counters[start:end]
 		}

@@ -23,22 +23,23 @@ type Counters struct {
 	TransferredBytes     uint64 `name:"transferred_bytes"`
 	StorageReads         uint64 `name:"storage_reads"`
 
-	PreparesHandled     uint64 `name:"prepares_handled"`
-	VotesApplied        uint64 `name:"votes_applied"`
-	StaleRefusals       uint64 `name:"stale_refusals"`
-	LockRefusals        uint64 `name:"lock_refusals"`
-	LockWaits           uint64 `name:"lock_waits"`
-	Reservations        uint64 `name:"reservations"`
-	ExpiredReservations uint64 `name:"expired_reservations"`
-	SpeculativeReads    uint64 `name:"speculative_reads"`
-	Seals               uint64 `name:"seals"`
-	Revokes             uint64 `name:"revokes"`
-	ProbeAborts         uint64 `name:"probe_aborts"`
-	ExpiryAborts        uint64 `name:"expiry_aborts"`
-	ExpiredAnswers      uint64 `name:"expired_answers"`
-	RecordsForgotten    uint64 `name:"records_forgotten"`
-	RecordsRetained     uint64 `name:"records_retained"`
-	RecordsExpired      uint64 `name:"records_expired"`
+	PreparesHandled       uint64 `name:"prepares_handled"`
+	VotesApplied          uint64 `name:"votes_applied"`
+	StaleRefusals         uint64 `name:"stale_refusals"`
+	LockRefusals          uint64 `name:"lock_refusals"`
+	LockWaits             uint64 `name:"lock_waits"`
+	Reservations          uint64 `name:"reservations"`
+	ExpiredReservations   uint64 `name:"expired_reservations"`
+	PreemptedReservations uint64 `name:"preempted_reservations"`
+	SpeculativeReads      uint64 `name:"speculative_reads"`
+	Seals                 uint64 `name:"seals"`
+	Revokes               uint64 `name:"revokes"`
+	ProbeAborts           uint64 `name:"probe_aborts"`
+	ExpiryAborts          uint64 `name:"expiry_aborts"`
+	ExpiredAnswers        uint64 `name:"expired_answers"`
+	RecordsForgotten      uint64 `name:"records_forgotten"`
+	RecordsRetained       uint64 `name:"records_retained"`
+	RecordsExpired        uint64 `name:"records_expired"`
 
 	CommitsCoordinated uint64 `name:"commits_coordinated"`
 	AbortsCoordinated  uint64 `name:"aborts_coordinated"`

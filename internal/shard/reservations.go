@@ -103,18 +103,49 @@ func (l *leader) reserve(r *request, o *object) bool {
 			return false
 		}
 	}
+	if o.reservedBy != nil && r.holder.isOlderThan(o.reservedBy) && (r.message.Read.HasOtherReservation || l.reservations[r.holder.transaction] != nil) {
+		l.preemptReservation(o)
+	}
 	// A queued Prepare of the previous holder will produce the value that r needs.
 	hasQueuedWrite := slices.ContainsFunc(o.claims, func(c claim) bool { return c.holder.vote == nil && c.conflictsWith(readBody, "") })
-	if o.reservedBy != nil || hasQueuedWrite || len(o.reservationQueue) > 0 && o.reservationQueue[0] != r {
+	position := len(o.reservationQueue) // the queue is ordered by age, so all queues agree
+	if r.queuedAt == o {
+		position = slices.Index(o.reservationQueue, r)
+	}
+	for position > 0 && r.holder.isOlderThan(o.reservationQueue[position-1].holder) {
+		position--
+	}
+	if o.reservedBy != nil || hasQueuedWrite || position > 0 {
 		if r.queuedAt != o {
 			l.leaveReservationQueue(r)
-			r.queuedAt, o.reservationQueue = o, append(o.reservationQueue, r)
+			r.queuedAt, o.reservationQueue = o, slices.Insert(o.reservationQueue, position, r)
 			l.recordConflict(o.key)
 		}
 		return false
 	}
 	l.grantReservation(r, o)
 	return true
+}
+
+// preemptReservation takes o from its holder for an older transaction. Every deadlock of
+// reservations has one that waits for a younger.
+func (l *leader) preemptReservation(o *object) {
+	l.host.Process.Counters.PreemptedReservations++
+	if o.reservedBy = nil; len(o.reservationQueue) > 0 {
+		l.wake(o.reservationQueue[0])
+	}
+}
+
+// preemptOverdueReservations breaks the deadlocks of clients that did not know their keys were hot.
+func (l *leader) preemptOverdueReservations(h *holder) {
+	if h.grantedAt == 0 || l.host.Process.Now-h.grantedAt < max(minReservation, 2*l.reservationTime) {
+		return
+	}
+	for _, o := range h.objects {
+		if o.reservedBy == h && len(o.reservationQueue) > 0 && o.reservationQueue[0].holder.isOlderThan(h) {
+			l.preemptReservation(o)
+		}
+	}
 }
 
 // grantReservation gives a transaction that has already failed for a while a longer reservation,
@@ -193,6 +224,7 @@ func (l *leader) tickReservations() {
 			l.host.Process.Counters.ExpiredReservations++
 			l.endReservations(h.transaction)
 		}
+		l.preemptOverdueReservations(h)
 		return h.expiresAt == 0
 	})
 	if len(l.contention) > 0 && now >= l.sweepAt {

@@ -150,7 +150,7 @@ func (t *Tx) readCounter(e *entry, counter string) (*wire.Item, error) {
 	name := itemName{e.key, counter}
 	item := t.prefetched[name]
 	if item == nil {
-		if err := t.fetchItems([]itemName{name}, wire.ReadMode_READ_MODE_PLAIN, 0, func(fetched *wire.Item) { item = fetched }); err != nil {
+		if err := t.fetchItems([]itemName{name}, readOptions{}, func(fetched *wire.Item) { item = fetched }); err != nil {
 			return nil, err
 		}
 	}

@@ -50,7 +50,7 @@ func (t *Tx) holdReads(plan *holdPlan) error {
 		t.reservedKeys = append(t.reservedKeys, name.key)
 	}
 	items := make([]*wire.Item, 0, len(plan.names))
-	err := t.fetchItems(plan.names, wire.ReadMode_READ_MODE_HOLD, uint32(plan.duration.Milliseconds()),
+	err := t.fetchItems(plan.names, readOptions{mode: wire.ReadMode_READ_MODE_HOLD, holdMilliseconds: uint32(plan.duration.Milliseconds())},
 		func(item *wire.Item) { items = append(items, item) })
 	t.prefetched.addAll(items)
 	return err

@@ -84,11 +84,13 @@ func (t *Tx) findLocalBody(key string, hash uint64) (body, source) {
 	found, origin := body{}, sourceNone
 	if item := t.prefetched[itemName{key: key}]; item != nil {
 		found, origin = convertItem(item), sourceServer
-	} else if cached, isCached := t.home.Cache.lookUp(key, hash); isCached {
-		found, origin = cached, sourceCache
+	} else if cached, isCached := t.home.Cache.lookUp(key, hash); isCached || cached.hot {
+		if found = cached; isCached {
+			origin = sourceCache
+		}
 	}
 	if found.hot && !t.options.ReadOnly {
-		return body{}, sourceNone
+		return body{hot: true}, sourceNone
 	}
 	return found, origin
 }
@@ -108,16 +110,18 @@ func (t *Tx) fetchBodies(indexes []int) error {
 	if len(indexes) == 0 {
 		return nil
 	}
-	names := make([]itemName, 0, 8)
+	names, hotCount := make([]itemName, 0, 8), 0
 	for _, index := range indexes {
-		names = append(names, itemName{key: t.entries[index].key})
+		if names = append(names, itemName{key: t.entries[index].key}); t.entries[index].body.hot {
+			hotCount++
+		}
 	}
-	mode := wire.ReadMode_READ_MODE_RESERVE
-	if t.options.ReadOnly {
-		mode = wire.ReadMode_READ_MODE_PLAIN
+	var options readOptions
+	if !t.options.ReadOnly {
+		options = readOptions{mode: wire.ReadMode_READ_MODE_RESERVE, hasOtherReservation: hotCount > 1 || len(t.reservedKeys) > 0}
 	}
 	isOutdated := false
-	err := t.fetchItems(names, mode, 0, func(item *wire.Item) {
+	err := t.fetchItems(names, options, func(item *wire.Item) {
 		index, found := t.findEntry(item.Key)
 		if !found {
 			return
@@ -146,13 +150,20 @@ func (t *Tx) countSavedCommit() {
 	}
 }
 
+// readOptions holds the fields of a wire.ReadRequest. The zero value is a plain read.
+type readOptions struct {
+	mode                wire.ReadMode
+	holdMilliseconds    uint32
+	hasOtherReservation bool
+}
+
 // fetchItems calls visit with the item of each of the distinct names. It splits large reads, and
 // asks again for the items that a response omits.
-func (t *Tx) fetchItems(names []itemName, mode wire.ReadMode, holdMilliseconds uint32, visit func(*wire.Item)) error {
+func (t *Tx) fetchItems(names []itemName, options readOptions, visit func(*wire.Item)) error {
 	for len(names) > 0 {
 		requested := names[:min(len(names), keyspace.MaxKeysPerRead)]
-		read := &wire.ReadRequest{Keys: make([]string, len(requested)), Mode: mode, HoldMs: holdMilliseconds}
-		if mode != wire.ReadMode_READ_MODE_PLAIN {
+		read := &wire.ReadRequest{Keys: make([]string, len(requested)), Mode: options.mode, HoldMs: options.holdMilliseconds, HasOtherReservation: options.hasOtherReservation}
+		if options.mode != wire.ReadMode_READ_MODE_PLAIN {
 			read.Transaction, read.Priority = t.id, t.priority
 		}
 		for i, name := range requested {

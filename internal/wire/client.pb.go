@@ -661,15 +661,18 @@ func (x *Response) GetAdmin() *AdminResponse {
 }
 
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Counters      []string               `protobuf:"bytes,2,rep,name=counters,proto3" json:"counters,omitempty"` // empty, or parallel to keys with "" for a body
-	Mode          ReadMode               `protobuf:"varint,3,opt,name=mode,proto3,enum=qgraph.wire.v1.ReadMode" json:"mode,omitempty"`
-	Transaction   uint64                 `protobuf:"fixed64,4,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Priority      uint64                 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
-	HoldMs        uint32                 `protobuf:"varint,6,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Keys        []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Counters    []string               `protobuf:"bytes,2,rep,name=counters,proto3" json:"counters,omitempty"` // empty, or parallel to keys with "" for a body
+	Mode        ReadMode               `protobuf:"varint,3,opt,name=mode,proto3,enum=qgraph.wire.v1.ReadMode" json:"mode,omitempty"`
+	Transaction uint64                 `protobuf:"fixed64,4,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Priority    uint64                 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
+	HoldMs      uint32                 `protobuf:"varint,6,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// The transaction has, or is asking for, another reservation. Waiting for a younger one could
+	// deadlock, so it takes that one's reservation (wound-wait).
+	HasOtherReservation bool `protobuf:"varint,15,opt,name=has_other_reservation,json=hasOtherReservation,proto3" json:"has_other_reservation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -742,6 +745,13 @@ func (x *ReadRequest) GetHoldMs() uint32 {
 		return x.HoldMs
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetHasOtherReservation() bool {
+	if x != nil {
+		return x.HasOtherReservation
+	}
+	return false
 }
 
 // ValidateRequest checks a read set (S8). Its parts have reads and ranges only.
@@ -1175,14 +1185,15 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12/\n" +
 	"\x05range\x18\a \x01(\v2\x19.qgraph.wire.v1.RangeReadR\x05range\x12\x1c\n" +
 	"\ttruncated\x18\b \x01(\bR\ttruncated\x123\n" +
-	"\x05admin\x18\t \x01(\v2\x1d.qgraph.wire.v1.AdminResponseR\x05admin\"\xc2\x01\n" +
+	"\x05admin\x18\t \x01(\v2\x1d.qgraph.wire.v1.AdminResponseR\x05admin\"\xf6\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bcounters\x18\x02 \x03(\tR\bcounters\x12,\n" +
 	"\x04mode\x18\x03 \x01(\x0e2\x18.qgraph.wire.v1.ReadModeR\x04mode\x12 \n" +
 	"\vtransaction\x18\x04 \x01(\x06R\vtransaction\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x04R\bpriority\x12\x17\n" +
-	"\ahold_ms\x18\x06 \x01(\rR\x06holdMs\"_\n" +
+	"\ahold_ms\x18\x06 \x01(\rR\x06holdMs\x122\n" +
+	"\x15has_other_reservation\x18\x0f \x01(\bR\x13hasOtherReservation\"_\n" +
 	"\x0fValidateRequest\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\"|\n" +
