@@ -13,8 +13,6 @@ const (
 	reconnectInterval = 20 * time.Millisecond
 	// A client gives up a home server that is silent at two consecutive checks.
 	silenceCheckInterval = 300 * time.Millisecond
-	// wakePollInterval is how often a sleeping task looks at its wake channel.
-	wakePollInterval = 5 * time.Millisecond
 )
 
 // client is the txn.Runtime of one application process.
@@ -27,6 +25,7 @@ type client struct {
 	// homeServers restricts the choice of a home server, unless it is empty.
 	homeServers []*server
 	tasks       []*task
+	sleepers    []*task // in Sleep, with a wake channel
 
 	clusterTimeOffset int64 // microseconds
 	lastRequestID     uint64
@@ -146,11 +145,20 @@ func (c *client) Sleep(_ context.Context, duration time.Duration, wake <-chan st
 			return nil
 		default:
 		}
-		if err := t.waitUntil(min(end, s.now+wakePollInterval)); err != nil {
+		c.sleepers = append(c.sleepers, t)
+		err := t.waitUntil(end)
+		if c.sleepers = slices.DeleteFunc(c.sleepers, func(other *task) bool { return other == t }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// wakeSleepers follows everything that may send on a wake channel.
+func (c *client) wakeSleepers() {
+	for _, t := range c.sleepers {
+		t.wakeAt(c.simulation.now)
+	}
 }
 
 // GetMonotonicTime implements txn.Runtime.

@@ -19,7 +19,7 @@ type config struct {
 
 	networkLatency, clientLatency, diskLatency, flushDelay time.Duration
 
-	clientCount int
+	clientCount, watcherCount int
 	// transactionCount is about how many transactions start while faults are injected.
 	transactionCount    int
 	acknowledgementLoss float64
@@ -41,6 +41,7 @@ func drawConfig(r random) config {
 		flushDelay:     r.drawDuration(time.Microsecond, time.Millisecond),
 
 		clientCount: 2 + r.IntN(5), transactionCount: 150 + r.IntN(300),
+		watcherCount:        drawElement(r, 0, 0, 1, 3),
 		acknowledgementLoss: drawElement(r, 0, 0.1, 1),
 
 		faultPhase:               r.drawDuration(time.Second, 6*time.Second),
@@ -78,6 +79,7 @@ func drawLimits(r random) node.Limits {
 	shrink(&limits.TransferChunkBytes, 128, 1<<10)
 	shrink(&limits.InterestEntries, 4, 64)
 	shrink(&limits.Requests, 8, 64)
+	shrink(&limits.WatchBytes, 4<<10)
 	limits.CheckpointInterval = r.drawDuration(100*time.Millisecond, 3*time.Second)
 	limits.FloorLag = r.drawDuration(100*time.Millisecond, 2*time.Second)
 	limits.OutcomeRetention = drawElement(r, limits.FloorLag+r.drawDuration(100*time.Millisecond, 2*time.Second), 24*time.Hour)

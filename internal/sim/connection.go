@@ -105,6 +105,8 @@ func (c *connection) handleResponses(batch *wire.ResponseBatch) {
 		}
 	}
 	c.home.Cache.Invalidate(batch)
+	c.client.engine.DeliverWatchFrames(batch)
+	c.client.wakeSleepers()
 }
 
 // checkSilence stands for the client's pings.
@@ -132,6 +134,8 @@ func (c *connection) closeAtClient() {
 	}
 	s.tracef("c%d loses its connection to %v", c.client.number, p)
 	c.isClosed, c.client.connection = true, nil
+	c.client.engine.WakeWatchers()
+	c.client.wakeSleepers()
 	for _, pending := range c.calls {
 		if pending.task != nil {
 			pending.task.wakeAt(s.now)

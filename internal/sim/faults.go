@@ -25,6 +25,7 @@ var faultKinds = []*faultKind{
 	{name: "disk_stall", weight: 2, inject: (*simulation).injectDiskStall},
 	{name: "partition", weight: 3, inject: (*simulation).injectPartition},
 	{name: "partial_partition", weight: 2, inject: (*simulation).injectPartialPartition},
+	{name: "slow_link", weight: 2, inject: (*simulation).injectSlowLinks},
 	{name: "flapping", weight: 1, inject: (*simulation).injectFlapping},
 	{name: "link_reset", weight: 2, inject: (*simulation).injectLinkReset},
 	{name: "noise", weight: 1, inject: (*simulation).injectNoise},
@@ -61,7 +62,7 @@ func (s *simulation) stopFaults() {
 	s.isInjectingFaults, s.noise, s.triggers = false, linkNoise{}, nil
 	for from := range s.links {
 		for to := range s.links[from] {
-			s.links[from][to].blockedUntil = 0
+			s.links[from][to].blockedUntil, s.links[from][to].extraLatency = 0, 0
 		}
 	}
 	for _, v := range s.servers {
@@ -224,6 +225,16 @@ func (s *simulation) injectPartialPartition() {
 		if s.random.drawBool(0.5) {
 			s.blockLink(to, from, duration, buffers)
 		}
+	}
+}
+
+// injectSlowLinks lets the steps of a transaction on one shard overtake those on another.
+func (s *simulation) injectSlowLinks() {
+	duration := 2 * s.drawFaultDuration()
+	for range 1 + s.random.IntN(len(s.servers)) {
+		l := s.getLink(drawElement(s.random, s.servers...).id, s.drawServer().id)
+		l.extraLatency = s.random.drawDuration(s.config.networkLatency, 150*time.Millisecond)
+		s.runAfter(duration, func() { l.extraLatency = 0 })
 	}
 }
 

@@ -17,7 +17,9 @@ type load struct {
 	history      history.History
 	suite        *checkload.Suite
 	workers      []*worker
+	watchers     []*watcher
 	isLoadEnding bool
+	isStateFinal bool
 	// expiredAttempts are pending attempts whose outcome is past the retention period.
 	expiredAttempts map[txn.Attempt]bool
 }
@@ -109,6 +111,7 @@ func (s *simulation) startLoad() {
 			s.workers = append(s.workers, w)
 		}
 	}
+	s.startWatchers()
 }
 
 // runWorker ends with the first request that succeeds after the load was told to end.
@@ -164,6 +167,7 @@ func (s *simulation) finishLoad() {
 		return nil
 	})
 	s.runToSuccess("the final audit", (*checkload.Worker).CheckFinalState)
+	s.finishWatchers()
 	result := history.Check(&s.history, history.Options{})
 	s.counters["sim_committed"], s.counters["sim_aborted"] = uint64(result.CommittedCount), uint64(result.AbortedCount)
 	s.counters["sim_outcomes_expired"] = uint64(len(s.expiredAttempts))

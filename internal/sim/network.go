@@ -9,6 +9,7 @@ import (
 // link is one direction between two servers.
 type link struct {
 	latency      time.Duration
+	extraLatency time.Duration
 	lastArrival  time.Duration
 	blockedUntil time.Duration
 	// buffersWhileBlocked delivers the messages late, as TCP does, instead of losing them.
@@ -52,7 +53,7 @@ func (s *simulation) drawArrival(l *link) (time.Duration, bool) {
 	if s.now < l.blockedUntil && !l.buffersWhileBlocked {
 		return 0, false
 	}
-	l.lastArrival = max(l.lastArrival, max(s.now, l.blockedUntil)+s.random.drawAround(l.latency))
+	l.lastArrival = max(l.lastArrival, max(s.now, l.blockedUntil)+s.random.drawAround(l.latency+l.extraLatency))
 	return l.lastArrival, true
 }
 

@@ -298,6 +298,15 @@ func TestDeletedObjectStaysDeletedOnALaggingOrMovedReplica(t *testing.T) {
 	}
 }
 
+// Some watchers are slow, and all lose their connections and their leaders.
+func TestSlowOrReconnectingWatcher(t *testing.T) {
+	scenario{
+		faults:    []string{"crash", "lost_reply", "link_reset", "slow_link", "move"},
+		configure: func(c *config) { c.watcherCount, c.limits.WatchBytes = 4, 8<<10 },
+		counters:  []string{"sim_frames", "watch_reloads"},
+	}.run(t)
+}
+
 // The shard moves away from all its servers. One of them returns with its old replica and, for a
 // while, reaches only the other former members.
 func TestRemovedServerReturnsWithAnOldDisk(t *testing.T) {
