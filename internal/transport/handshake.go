@@ -51,7 +51,7 @@ func dial(ctx context.Context, address string, hello *wire.Hello, connectTimeout
 	if err != nil {
 		return nil, nil, err
 	}
-	if options.TLS != nil {
+	if stream = wrapSocket(stream); options.TLS != nil {
 		stream = newTLSClient(stream, address, options.TLS)
 	}
 	conn, welcome := NewConn(stream, options), new(wire.Welcome)
@@ -106,7 +106,7 @@ func (c *Conn) runWithContext(ctx context.Context, exchange func() error) error 
 func Accept(ctx context.Context, socket net.Conn, options Options) (*Conn, *wire.Hello, error) {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
-	if options.TLS != nil {
+	if socket = wrapSocket(socket); options.TLS != nil {
 		socket = tls.Server(socket, options.TLS)
 	}
 	conn, hello := NewConn(socket, options), new(wire.Hello)

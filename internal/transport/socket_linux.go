@@ -51,7 +51,7 @@ func getMinRetransmissionTimeout(socket net.Conn) time.Duration {
 
 // controlSocket calls control unless socket is closed or is not a TCP socket.
 func controlSocket(socket net.Conn, control func(descriptor int)) {
-	if tcp, ok := socket.(*net.TCPConn); ok {
+	if tcp, ok := socket.(syscall.Conn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) { control(int(descriptor)) })
 		}

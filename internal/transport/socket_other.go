@@ -10,6 +10,8 @@ import (
 
 func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
+func wrapSocket(socket net.Conn) net.Conn { return socket }
+
 func setUserTimeout(net.Conn, time.Duration) {}
 
 func getMinRetransmissionTimeout(net.Conn) time.Duration { return defaultMinRetransmissionTimeout }
