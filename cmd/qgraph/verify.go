@@ -29,7 +29,7 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer client.Close() //nolint:errcheck // always nil
+		defer client.Close()
 		pool := &transport.Pool{Token: caller.Token, GetOptions: func() transport.Options { return caller.Options }}
 		defer pool.CloseIdle()
 		summary, err := verify.Run(ctx, verify.Config{

@@ -47,6 +47,8 @@ type Config struct {
 	Seed uint64
 	// Duration is the time for which the load runs and new faults start.
 	Duration time.Duration
+	// Finish, once closed, ends the load on an existing cluster before Duration has passed.
+	Finish <-chan struct{}
 	// Rate is the number of requests per second, over ClientCount clients.
 	Rate        float64
 	ClientCount int
@@ -180,7 +182,11 @@ func (r *run) runLoadAndFaults(ctx context.Context, kinds []faultKind) {
 	var group sync.WaitGroup
 	group.Go(func() { r.load.runUntilCancelled(loadCtx, start) })
 	if r.local == nil {
-		sleep(ctx, r.config.Duration)
+		select {
+		case <-time.After(r.config.Duration):
+		case <-r.config.Finish:
+		case <-ctx.Done():
+		}
 	} else if err := r.runFaults(ctx, start, kinds); err != nil {
 		r.addFailure(promiseAvailability, err)
 	}

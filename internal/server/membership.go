@@ -81,7 +81,7 @@ func (s *Server) joinCluster(ctx context.Context) error {
 			s.logger.Warn("cannot join the cluster; retrying", "error", err)
 			select {
 			case <-ctx.Done():
-			case <-time.After(min(time.Duration(attempt+1), 10) * joinRetryDelay):
+			case <-time.After(time.Duration(min(attempt+1, 10)) * joinRetryDelay):
 			}
 		}
 	}
