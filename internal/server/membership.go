@@ -108,11 +108,15 @@ func (s *Server) startController(ctx context.Context) {
 
 // connectClient returns a client without a cache whose first home is this server.
 func (s *Server) connectClient(ctx context.Context) (*qgraph.Client, error) {
+	return qgraph.Connect(ctx, qgraph.Config{Addresses: s.listOwnAddresses(), TLS: s.config.Authenticator.GetDialerTLS(), CacheBytes: -1})
+}
+
+func (s *Server) listOwnAddresses() []string {
 	addresses := []string{s.GetAddress()}
 	if entry := s.GetLayout().FindServer(s.GetID()); entry != nil {
 		addresses = append(addresses, entry.Address)
 	}
-	return qgraph.Connect(ctx, qgraph.Config{Addresses: addresses, TLS: s.config.Authenticator.GetDialerTLS(), CacheBytes: -1})
+	return addresses
 }
 
 // changeMembership handles a join, drain, undrain or forget.

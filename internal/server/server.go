@@ -190,6 +190,7 @@ func (s *Server) startServices(lifetime context.Context, stop <-chan struct{}) {
 		}
 	})
 	s.startController(ctx)
+	s.startJanitor(ctx)
 	for _, service := range s.config.Services {
 		s.tasks.Go(func() {
 			if err := service(ctx, s); err != nil && ctx.Err() == nil {
