@@ -52,3 +52,25 @@ difference between the thread counts is the cost of waking idle threads on this 
 Injected loss stalls the stream for the socket's minimum retransmission timeout plus a round trip (9 ms here). The
 kernel's real stall is somewhat longer (the 16 ms above), because its timers round up to jiffies; on the other hand a
 busy real connection recovers sooner by fast retransmit.
+
+## System calls and the Go scheduler
+
+Problem: an idle cluster of 120 servers, which only exchanges pings, used 9 cores. `/proc/PID/task/*/status` showed
+that the runtime's monitor thread (`sysmon`) made 70% of the context switches. It sleeps while the process is idle, but
+every ordinary system call wakes it, and it then polls every 20 us. Our sockets never block, so `rawSocket` calls
+`read` and `write` with `RawSyscall` inside the poller's `RawConn`. 15 idle servers, one run each, on a machine with a load
+average above 50:
+
+| threads per server | `net.Conn` | `rawSocket` |
+|--:|--:|--:|
+| 1 | 0.99 cores | 0.60 cores |
+| 2 | 1.41 cores | 0.91 cores |
+
+Under load the gain is small, because `fdatasync` keeps the monitor awake anyway. Three alternating runs of
+`qgraph bench reassign --fleet tiny --servers 15 --rate 500 --latency 0.5ms --server-cpus 2` took 14.5, 17.3 and 17.7 ms
+of server CPU per commit before, and 13.3, 17.0 and 16.2 ms after. With one client on 5 servers the client's CPU per
+commit fell from 944, 786 and 960 us to 745, 656 and 644 us; the servers' did not change measurably.
+
+At such low rates nothing is batched, and `perf` puts half of the servers' CPU in context switches and wake-ups
+(`finish_task_switch`, `_raw_spin_unlock_irqrestore`) and 14% in the socket calls. Fewer wake-ups, not cheaper frames,
+are what is left to gain.

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/status"
 )
@@ -52,7 +53,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	c := &Cluster{config: config, cancelStart: cancel}
-	if err := c.start(ctx, exists); err != nil {
+	if err := c.start(ctx); err != nil {
 		if cause := context.Cause(ctx); errors.Is(cause, errExitedDuringStart) {
 			err = cause
 		}
@@ -64,7 +65,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Cluster) start(ctx context.Context, exists bool) error {
+func (c *Cluster) start(ctx context.Context) error {
 	if err := c.acquireResources(); err != nil {
 		return err
 	}
@@ -76,19 +77,46 @@ func (c *Cluster) start(ctx context.Context, exists bool) error {
 			return err
 		}
 	}
-	init := InitConfig{Addresses: c.GetAddresses(), ShardCount: c.config.ShardCount, FaultTolerance: c.config.FaultTolerance}
-	if exists { // the first start may have been interrupted before any server had a layout
-		if _, err := callAll(ctx, init, getLayoutRequest); err != nil {
+	if hasLayout, err := c.waitForLayout(ctx); err != nil {
+		return err
+	} else if !hasLayout { // a new directory, or one whose first start was interrupted
+		config := InitConfig{Addresses: c.GetAddresses(), ShardCount: c.config.ShardCount, FaultTolerance: c.config.FaultTolerance}
+		if _, _, err := Init(ctx, config); err != nil {
 			return err
 		}
-		if _, err := init.Caller.FetchLayout(ctx, init.Addresses...); err == nil {
-			return c.WaitUntilReady(ctx)
-		}
-	}
-	if _, _, err := Init(ctx, init); err != nil {
-		return err
 	}
 	return c.WaitUntilReady(ctx)
+}
+
+// waitForLayout returns true once a server has a layout, or false once all have answered without one.
+func (c *Cluster) waitForLayout(ctx context.Context) (bool, error) {
+	for addresses := c.GetAddresses(); len(addresses) > 0; {
+		switch _, err := (status.Caller{}).FetchLayout(ctx, addresses[0]); {
+		case err == nil:
+			return true, nil
+		case errors.Is(err, status.ErrNoCluster):
+			addresses = addresses[1:]
+		case ctx.Err() != nil:
+			return false, fmt.Errorf("%w (%w)", context.Cause(ctx), err)
+		default:
+			addresses = append(addresses[1:], addresses[0])
+			time.Sleep(retryInterval)
+		}
+	}
+	return false, nil
+}
+
+// isRemoved reports whether some server knows that server was drained or forgotten. A removed server
+// ends as soon as it learns that.
+func (c *Cluster) isRemoved(server Server) bool {
+	return slices.ContainsFunc(c.GetAddresses(), func(address string) bool {
+		layout, err := status.Caller{}.FetchLayout(context.Background(), address)
+		if err != nil {
+			return false
+		}
+		info := layout.FindServerByName(server.ID)
+		return info == nil || layout.IsForgotten(info.Id)
+	})
 }
 
 // acquireResources chooses the ports and creates the directory.
@@ -118,7 +146,7 @@ func (c *Cluster) handleExit(server Server, err error) {
 	c.mutex.Lock()
 	cancelStart := c.cancelStart
 	c.mutex.Unlock()
-	if cancelStart != nil {
+	if cancelStart != nil && !c.isRemoved(server) {
 		cancelStart(fmt.Errorf("%w: %w; its log ends with:\n%s", errExitedDuringStart, err, server.ReadLogTail()))
 	} else if c.config.HandleExit != nil {
 		c.config.HandleExit(server, err)

@@ -21,8 +21,6 @@ const DefaultFaultTolerance = 2
 
 const retryInterval = 50 * time.Millisecond
 
-var getLayoutRequest = &wire.AdminRequest{GetLayout: true}
-
 // InitConfig describes a cluster to create from running servers, local or not.
 type InitConfig struct {
 	Addresses      []string // as the servers reach each other; server IDs follow this order, from 1
@@ -53,7 +51,7 @@ func Init(ctx context.Context, config InitConfig) (layout *wire.Layout, isNew bo
 	if err := checkShape(len(config.Addresses), config.ShardCount, config.FaultTolerance); err != nil {
 		return nil, false, err
 	}
-	responses, err := callAll(ctx, config, getLayoutRequest)
+	responses, err := callAll(ctx, config, &wire.AdminRequest{GetLayout: true})
 	if err != nil {
 		return nil, false, err
 	}

@@ -20,6 +20,8 @@ const (
 	// peerUserTimeout closes it) or a new dial sends a SYN (peerConnectTimeout plus maxRedialDelay apart).
 	peerUserTimeout    = 2 * time.Second
 	peerConnectTimeout = 750 * time.Millisecond
+	// reportedFailureCount refused dials take about a second.
+	reportedFailureCount = 10
 )
 
 var errReplaced = errors.New("the peer opened a new connection")
@@ -36,9 +38,10 @@ type peer struct {
 	wakeup chan struct{}
 
 	// Used only by the goroutine.
-	redialDelay time.Duration
-	nextDial    time.Time
-	isReported  bool // the current outage has been logged
+	redialDelay  time.Duration
+	nextDial     time.Time
+	failureCount int  // since the last received batch
+	isReported   bool // the current outage has been logged
 
 	mutex        sync.Mutex
 	conn         *Conn
@@ -111,13 +114,18 @@ func (p *peer) run() {
 		p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
 		p.mesh.config.Options.Counters.Resets.Add(1)
 		p.mesh.config.HandleReset(p.server)
-		level := slog.LevelWarn
-		if p.isReported {
-			level = slog.LevelDebug
-		}
-		p.isReported = true
-		p.mesh.config.Logger.Log(ctx, level, "peer is unreachable", "peer", p.server, "error", err)
+		p.logOutage(conn != nil, err)
 	}
+}
+
+// logOutage warns once per outage: when a connection breaks, or when dials have failed for a while.
+// Servers that start together refuse each other's first dials.
+func (p *peer) logOutage(wasConnected bool, cause error) {
+	level := slog.LevelDebug
+	if p.failureCount++; !p.isReported && (wasConnected || p.failureCount >= reportedFailureCount) {
+		level, p.isReported = slog.LevelWarn, true
+	}
+	p.mesh.config.Logger.Log(p.mesh.ctx, level, "peer is unreachable", "peer", p.server, "error", cause)
 }
 
 // connect waits until a connection is offered, or until there is a batch to send and a dial ends.
@@ -225,7 +233,7 @@ func (p *peer) receiveBatches(ctx context.Context, conn *Conn) error {
 		if p.isReported {
 			config.Logger.Info("peer is reachable", "peer", p.server)
 		}
-		p.redialDelay, p.isReported = 0, false
+		p.redialDelay, p.failureCount, p.isReported = 0, 0, false
 		if !config.Options.Injector.dropsFrom(p.server) {
 			config.HandleBatch(p.server, batch)
 		}
