@@ -39,14 +39,15 @@ func listShards(commit *wire.Commit) []uint32 {
 // computeAllowance scales with the current latency and the attempt's size, and doubles with each
 // retry, so that an attempt that is merely slow gets through in the end.
 func (t *Table) computeAllowance(commit *wire.Commit) time.Duration {
-	allowance := 4 * t.voteLatency
+	allowance, roundTrip := 4*t.voteLatency, time.Duration(0)
 	for _, part := range commit.Parts {
+		roundTrip = max(roundTrip, t.links.GetRoundTrip(t.routes.FindLeader(part.Shard)))
 		allowance += 200*time.Microsecond + time.Duration(len(part.Reads)+len(part.Writes)+len(part.Adds))*20*time.Microsecond
 		for _, write := range part.Writes {
 			allowance += time.Duration(len(write.Content)) * 50 * time.Nanosecond
 		}
 	}
-	if commit.RetryCount > 1 {
+	if allowance += 2 * roundTrip; commit.RetryCount > 1 {
 		allowance = (allowance + 5*time.Millisecond) << min(commit.RetryCount-1, 6)
 	}
 	return min(allowance, maxAllowance)

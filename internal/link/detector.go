@@ -32,6 +32,8 @@ type detector struct {
 	roundTrip      time.Duration // smoothed
 	sampleRound    uint64        // the ping being timed, or 0
 	sampleSentTime time.Duration
+
+	peerNearestRoundTrip time.Duration
 }
 
 func (l *link) isAlive() bool {
@@ -60,6 +62,9 @@ func (d *detector) recordReceipt(now time.Duration, batch *wire.PeerBatch, echoe
 	}
 	d.heardAt, d.expectingSince, d.isBroken, d.isSilent = now, 0, false, false
 	d.isUnreachable, d.isDegraded = batch.Unreachable, batch.Degraded
+	if batch.Ping {
+		d.peerNearestRoundTrip = time.Duration(batch.NearestRoundTripUs) * time.Microsecond
+	}
 }
 
 func (d *detector) needsPing(now time.Duration) bool {
@@ -79,6 +84,7 @@ func (t *Table) Tick() {
 	now := t.process.Now
 	wasPaused := now-t.lastTick > pauseThreshold
 	t.lastTick = now
+	t.updatePosition()
 	for _, l := range t.links {
 		if l.server == t.process.Server {
 			continue
@@ -86,6 +92,7 @@ func (t *Table) Tick() {
 		if wasPaused && l.expectingSince != 0 {
 			l.expectingSince, l.sampleRound = now, 0
 		}
+		t.tickPath(l)
 		if l.needsPing(now) && t.process.Layout.FindServer(l.server) != nil {
 			t.Ping(l.server)
 		}

@@ -33,6 +33,7 @@ type link struct {
 	echoedRound     uint64
 
 	detector
+	path
 }
 
 // Table has a link to every server, this one included.
@@ -44,6 +45,9 @@ type Table struct {
 	round      uint64 // the number of the next flush
 	isDegraded bool
 	lastTick   time.Duration
+
+	nearestRoundTrip    time.Duration
+	isCutOff, isDistant bool
 }
 
 // NewTable returns the links of a process.
@@ -109,7 +113,8 @@ func (t *Table) TakeLocalBatch() *wire.PeerBatch {
 
 // Flush passes each batch for another server to send. The caller has taken the local batch.
 func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
-	for _, l := range t.unflushed {
+	for i := 0; i < len(t.unflushed); i++ { // a relayed batch may add its relay
+		l := t.unflushed[i]
 		batch := l.outgoing
 		if batch == nil {
 			continue
@@ -122,17 +127,24 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 		batch.Time = t.process.GetClusterTime()
 		if batch.Ping {
 			l.recordPing(t.process.Now, t.round)
+			batch.NearestRoundTripUs = uint32(t.nearestRoundTrip.Microseconds())
 		}
 		t.process.Counters.BatchesSent++
-		send(l.server, batch)
+		t.sendOnPath(l, batch, send)
 	}
 	t.unflushed = t.unflushed[:0]
 	t.round++
 }
 
-// Receive processes the header of batch, and reports whether its messages may be handled.
-func (t *Table) Receive(from uint32, batch *wire.PeerBatch) bool {
+// Receive processes the header of batch, and reports whether its messages may be handled. relay
+// is the server that has passed it on, or 0.
+func (t *Table) Receive(from, relay uint32, batch *wire.PeerBatch) bool {
 	l := t.get(from)
+	if batch.PathProbe {
+		l.hasHeardProbe = true
+		t.openBatch(l)
+		return false
+	}
 	wasAlive, wasDegraded := l.isAlive(), l.isDegraded
 	isRestart := l.incarnation != 0 && l.incarnation != batch.Incarnation
 	if l.incarnation != batch.Incarnation {
@@ -152,6 +164,7 @@ func (t *Table) Receive(from uint32, batch *wire.PeerBatch) bool {
 		l.echoedRound = batch.EchoedRound
 	}
 	l.recordReceipt(t.process.Now, batch, l.echoedRound, isReset)
+	l.updatePath(batch, relay, wasAlive && !isRestart)
 	t.process.ObserveClusterTime(batch.Time)
 	if hasGap {
 		t.openBatch(l).Resync = true
@@ -176,9 +189,10 @@ func (l *link) switchIncarnation(incarnation uint64) {
 	l.incarnation, l.receivedSequence, l.receivedRound, l.echoedRound = incarnation, sequence, 0, 0
 }
 
-// HandleReset reports that the connection to server broke or was refused.
+// HandleReset reports that the connection to server broke or was refused. A link that works through
+// a relay does not use that connection.
 func (t *Table) HandleReset(server uint32) {
-	if l := t.get(server); !l.isBroken && server != t.process.Server {
+	if l := t.get(server); !l.isBroken && server != t.process.Server && (l.relay == 0 || !l.isAlive()) {
 		l.isBroken = true
 		t.reportChange(l, true)
 	}

@@ -38,29 +38,29 @@ func (e *endpoint) buildPing(server uint32) *wire.PeerBatch {
 func TestDuplicateIsDroppedAndGapResetsBothEnds(t *testing.T) {
 	a, b := newEndpoint(1, 11), newEndpoint(2, 22)
 	first, lost, third := a.buildPing(2), a.buildPing(2), a.buildPing(2)
-	if !b.Receive(1, first) || b.Receive(1, first) || b.resetCount != 0 {
+	if !b.Receive(1, 0, first) || b.Receive(1, 0, first) || b.resetCount != 0 {
 		t.Fatal("expected the first batch to be delivered exactly once, without a reset")
 	}
-	if !b.Receive(1, third) || b.resetCount != 1 || b.Receive(1, lost) {
+	if !b.Receive(1, 0, third) || b.resetCount != 1 || b.Receive(1, 0, lost) {
 		t.Fatal("expected a reset at the gap, and the late batch to be dropped")
 	}
-	if a.Receive(2, b.flush()); a.resetCount != 1 || a.GetEchoedRound(2) != third.Round {
+	if a.Receive(2, 0, b.flush()); a.resetCount != 1 || a.GetEchoedRound(2) != third.Round {
 		t.Fatalf("the sender has %d resets and echo %d, expected 1 and %d", a.resetCount, a.GetEchoedRound(2), third.Round)
 	}
 }
 
 func TestBatchForEarlierIncarnationConfirmsNothing(t *testing.T) {
 	a, b := newEndpoint(1, 11), newEndpoint(2, 22)
-	b.Receive(1, a.buildPing(2))
+	b.Receive(1, 0, a.buildPing(2))
 	restarted := newEndpoint(1, 12)
-	if restarted.Receive(2, b.flush()) || restarted.GetEchoedRound(2) != 0 {
+	if restarted.Receive(2, 0, b.flush()) || restarted.GetEchoedRound(2) != 0 {
 		t.Fatal("a restarted server used a batch for its previous incarnation")
 	}
 }
 
 func TestSilenceIsSuspectedButOwnPauseIsNot(t *testing.T) {
 	a, b := newEndpoint(1, 11), newEndpoint(2, 22)
-	a.Receive(2, b.buildPing(1))
+	a.Receive(2, 0, b.buildPing(1))
 	a.SendRequest(2)
 	a.process.Now += 5 * time.Second
 	if a.Tick(); !a.IsAlive(2) {

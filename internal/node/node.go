@@ -155,10 +155,23 @@ func (n *Node) sendToServer(server uint32, batch *wire.PeerBatch) {
 }
 
 // HandlePeerBatch processes a batch from another server.
-func (n *Node) HandlePeerBatch(from uint32, batch *wire.PeerBatch) {
-	if from != n.process.Server && n.links.Receive(from, batch) {
-		n.handleLayout(from, batch)
-		n.dispatch(from, batch)
+func (n *Node) HandlePeerBatch(from uint32, batch *wire.PeerBatch) { n.receiveBatch(from, 0, batch) }
+
+func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
+	if from == n.process.Server || !n.links.Receive(from, relay, batch) {
+		return
+	}
+	n.handleLayout(from, batch)
+	n.dispatch(from, batch)
+	for _, relayed := range batch.Relayed {
+		layout := n.process.Layout
+		switch {
+		case relayed.Batch == nil || layout.FindServer(relayed.Source) == nil || layout.FindServer(relayed.Target) == nil:
+		case relayed.Target == n.process.Server:
+			n.receiveBatch(relayed.Source, from, relayed.Batch)
+		default:
+			n.links.Forward(relayed)
+		}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A server whose log sync takes this long hands its leadership over, and takes none until
+	// A server whose log sync takes this long, or that is distant, hands its leadership over, and takes none until
 	// recoveryPeriod after the last such sync.
 	syncStallTimeout = 400 * time.Millisecond
 	recoveryPeriod   = 3 * time.Second
@@ -36,8 +36,11 @@ func (n *Node) CountDegradedPredecessors() (count int) {
 	return count
 }
 
+// IsPoorHome reports whether clients are better served by another server.
+func (n *Node) IsPoorHome() bool { return n.links.IsCutOff() || n.links.IsDistant() }
+
 func (n *Node) checkHealth() {
-	if n.paxos.GetSyncDelay() > syncStallTimeout {
+	if n.paxos.GetSyncDelay() > syncStallTimeout || n.links.IsDistant() {
 		n.stalledUntil = n.process.Now + recoveryPeriod
 	}
 	isDegraded := n.isDegradedByRequest || n.process.Now < n.stalledUntil

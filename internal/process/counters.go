@@ -4,10 +4,11 @@ import "reflect"
 
 // Counters counts events since process start. The name tag is the counter's name in NodeStatus.
 type Counters struct {
-	MessagesSent uint64 `name:"messages_sent"`
-	BatchesSent  uint64 `name:"batches_sent"`
-	LinkResets   uint64 `name:"link_resets"`
-	Suspicions   uint64 `name:"suspicions"`
+	MessagesSent   uint64 `name:"messages_sent"`
+	BatchesSent    uint64 `name:"batches_sent"`
+	LinkResets     uint64 `name:"link_resets"`
+	RelayedBatches uint64 `name:"relayed_batches"`
+	Suspicions     uint64 `name:"suspicions"`
 
 	Campaigns            uint64 `name:"campaigns"`
 	Elections            uint64 `name:"elections"`

@@ -45,6 +45,7 @@ type instance struct {
 	drained       chan struct{} // closed when a drain has removed the server from the layout
 	clusterTime   atomic.Uint64 // as of the last flush
 	lastClientID  atomic.Uint32
+	isPoorHome    atomic.Bool
 	isDraining    atomic.Bool // a graceful stop has begun
 	isRefusing    atomic.Bool // it has handed over leadership, and takes no new request
 
@@ -193,6 +194,7 @@ func (i *instance) SendToServer(server uint32, batch *wire.PeerBatch) {
 func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 	if session := i.sessions[client]; session != nil && i.ctx.Err() == nil {
 		session.requestCount -= len(batch.Responses)
+		batch.IsPoorHome = i.isPoorHome.Load()
 		_ = session.conn.Send(batch) // an error has closed the connection, which ends the session
 	}
 }

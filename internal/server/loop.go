@@ -85,6 +85,7 @@ func (i *instance) runEventLoop() error {
 		if isTickDue {
 			i.checkLag()
 			i.node.Tick()
+			i.isPoorHome.Store(i.node.IsPoorHome() || i.isDraining.Load())
 		}
 		i.node.Flush()
 		i.clusterTime.Store(i.node.GetClusterTime())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/transport"
@@ -48,6 +49,9 @@ type connection struct {
 	// Guarded by session.mutex, which is locked before mutex.
 	isSuspected bool // it reported a shard unavailable
 	nextDialAt  time.Duration
+	moveDelay   time.Duration // between searches for a server that is not a poor home
+
+	isPoorHome atomic.Bool // as of the last batch
 
 	mutex        sync.Mutex
 	pending      map[uint64]*call // nil once closed
@@ -190,6 +194,9 @@ func (c *connection) receiveBatches() {
 		if batch.Time != 0 && c.session.current.Load() == c {
 			c.session.setClusterTime(batch.Time)
 		}
+		if c.isPoorHome.Store(batch.IsPoorHome); batch.IsPoorHome {
+			c.session.leavePoorHome(c)
+		}
 		calls = c.takeCalls(batch, calls[:0])
 		for i, waiting := range calls {
 			if waiting != nil {
@@ -275,13 +282,13 @@ func (c *connection) isSilent() bool {
 	return c.isSilentLocked()
 }
 
-// retire closes the connection now if it is silent, and otherwise once its calls have ended.
+// retire closes the connection now if it is silent or a poor home, and otherwise once its calls have ended.
 func (c *connection) retire() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isRetired = true
 	c.startTimerLocked()
-	if c.isSilentLocked() {
+	if c.isSilentLocked() || c.isPoorHome.Load() {
 		c.conn.Close()
 	}
 }

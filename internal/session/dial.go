@@ -24,6 +24,10 @@ const (
 	redialDelay = 200 * time.Millisecond
 	// reconnectPeriod is how long calls wait for a lost connection before they fail.
 	reconnectPeriod = 2 * time.Second
+	// A client whose home server still answers tries this many others at a time, and at least
+	// once per maxMoveDelay if that server is a poor home.
+	maxMoveCandidates = 5
+	maxMoveDelay      = 5 * time.Second
 	// maxQueueBytes is generous, because the callers hold the queued requests in memory anyway.
 	maxQueueBytes = 1 << 30
 )
@@ -42,6 +46,12 @@ func (r *dialRound) wait(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// dialTarget says which servers a search accepts.
+type dialTarget struct {
+	clusterID       uint64
+	rejectsPoorHome bool
 }
 
 type dialResult struct {
@@ -78,7 +88,12 @@ func (s *Session) startDialLocked(leaving *connection) *dialRound {
 		// The cluster is gone. A configured address may lead to its successor, as after a restore.
 		clusterID = 0
 	}
-	s.goroutines.Go(func() { s.finishDial(round, leaving, s.searchHome(addresses, clusterID, period)) })
+	// A home server that answers is left only for a good one.
+	target := dialTarget{clusterID: clusterID, rejectsPoorHome: leaving != nil && !leaving.isSilent()}
+	if target.rejectsPoorHome {
+		addresses = addresses[:min(len(addresses), maxMoveCandidates)]
+	}
+	s.goroutines.Go(func() { s.finishDial(round, leaving, s.searchHome(addresses, target, period)) })
 	return round
 }
 
@@ -96,9 +111,9 @@ func (s *Session) listAddressesLocked(leaving *connection) []string {
 }
 
 // searchHome dials addresses until one succeeds, repeatedly during period.
-func (s *Session) searchHome(addresses []string, clusterID uint64, period time.Duration) dialResult {
+func (s *Session) searchHome(addresses []string, target dialTarget, period time.Duration) dialResult {
 	for deadline := s.GetMonotonicTime() + period; ; {
-		result := s.dialAny(addresses, clusterID)
+		result := s.dialAny(addresses, target)
 		if result.err == nil || s.GetMonotonicTime() >= deadline || s.Sleep(s.lifetime, rand.N(redialDelay), nil) != nil {
 			return result
 		}
@@ -106,7 +121,7 @@ func (s *Session) searchHome(addresses []string, clusterID uint64, period time.D
 }
 
 // dialAny returns the first connection that succeeds, or the most informative error.
-func (s *Session) dialAny(addresses []string, clusterID uint64) dialResult {
+func (s *Session) dialAny(addresses []string, target dialTarget) dialResult {
 	ctx, cancel := context.WithCancel(s.lifetime)
 	defer cancel()
 	results := make(chan dialResult)
@@ -116,7 +131,7 @@ func (s *Session) dialAny(addresses []string, clusterID uint64) dialResult {
 		if len(addresses) > 0 {
 			address := addresses[0]
 			addresses, activeCount, staggered = addresses[1:], activeCount+1, time.After(stagger)
-			s.goroutines.Go(func() { deliverResult(ctx, results, s.dialAddress(ctx, address, clusterID)) })
+			s.goroutines.Go(func() { deliverResult(ctx, results, s.dialAddress(ctx, address, target)) })
 		}
 		select {
 		case result := <-results:
@@ -149,8 +164,8 @@ func isDenied(err error) bool { return errors.Is(err, txn.ErrPermissionDenied) }
 
 // dialAddress accepts a server of the given cluster. With clusterID 0 it accepts any cluster at a
 // configured address, and the previous cluster anywhere.
-func (s *Session) dialAddress(ctx context.Context, address string, clusterID uint64) dialResult {
-	startedAt := s.GetMonotonicTime()
+func (s *Session) dialAddress(ctx context.Context, address string, target dialTarget) dialResult {
+	clusterID, startedAt := target.clusterID, s.GetMonotonicTime()
 	conn, welcome, err := transport.Dial(ctx, address, s.config.Token, transport.Options{TLS: s.config.TLS, MaxQueueBytes: maxQueueBytes})
 	if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused && refused.Failure.Code == wire.Code_CODE_PERMISSION_DENIED {
 		err = fmt.Errorf("%w: %w", txn.ErrPermissionDenied, err)
@@ -170,6 +185,8 @@ func (s *Session) dialAddress(ctx context.Context, address string, clusterID uin
 		err = fmt.Errorf("server %s has no cluster yet; run qgraph init", address)
 	case welcome.ClusterId != cmp.Or(clusterID, welcome.ClusterId):
 		err = fmt.Errorf("server %s belongs to cluster %016x, expected %016x", address, welcome.ClusterId, clusterID)
+	case welcome.IsPoorHome && target.rejectsPoorHome:
+		err = fmt.Errorf("server %s is cut off, distant or stopping", address)
 	default:
 		// The TCP handshake and the Hello take a round trip each.
 		return dialResult{address: address, conn: conn, welcome: welcome, roundTrip: (s.GetMonotonicTime() - startedAt) / 2}
@@ -198,7 +215,7 @@ func (s *Session) finishDial(round *dialRound, leaving *connection, result dialR
 		if leaving == nil {
 			s.lastDial = round
 		}
-	case previous != nil && !previous.isSuspected && !previous.isSilent():
+	case previous != nil && !previous.isSuspected && !previous.isSilent() && !previous.isPoorHome.Load():
 		// The home server answered again, and keeping it keeps the cache.
 	default:
 		s.adoptConnectionLocked(result)
@@ -235,6 +252,17 @@ func (s *Session) handleSilence(c *connection, silence time.Duration) {
 		c.conn.Close()
 	} else if c.nextDialAt <= s.GetMonotonicTime() {
 		c.nextDialAt = s.GetMonotonicTime() + redialDelay + rand.N(redialDelay)
+		s.startDialLocked(c)
+	}
+}
+
+// leavePoorHome is called for each batch in which c's server advises its clients to move.
+func (s *Session) leavePoorHome(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now := s.GetMonotonicTime(); s.current.Load() == c && c.nextDialAt <= now {
+		c.moveDelay = min(max(2*c.moveDelay, redialDelay), maxMoveDelay)
+		c.nextDialAt = now + c.moveDelay/2 + rand.N(c.moveDelay/2)
 		s.startDialLocked(c)
 	}
 }

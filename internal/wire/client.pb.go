@@ -216,7 +216,8 @@ type Welcome struct {
 	ClusterId       uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if the server has no cluster yet; it then answers only AdminRequest
 	ShardCount      uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	Time            uint64                 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
-	Addresses       []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"` // servers that the client may fail over to
+	Addresses       []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                         // servers that the client may fail over to
+	IsPoorHome      bool                   `protobuf:"varint,12,opt,name=is_poor_home,json=isPoorHome,proto3" json:"is_poor_home,omitempty"` // see ResponseBatch
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -293,6 +294,13 @@ func (x *Welcome) GetAddresses() []string {
 	return nil
 }
 
+func (x *Welcome) GetIsPoorHome() bool {
+	if x != nil {
+		return x.IsPoorHome
+	}
+	return false
+}
+
 type RequestBatch struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Requests         []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -366,12 +374,14 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// Cached bodies with these key hashes are stale unless their version is at least the parallel
 	// element of invalidated_versions. Apply them after the responses.
-	InvalidatedHashes   []uint64      `protobuf:"fixed64,2,rep,packed,name=invalidated_hashes,json=invalidatedHashes,proto3" json:"invalidated_hashes,omitempty"`
-	InvalidatedVersions []uint64      `protobuf:"varint,3,rep,packed,name=invalidated_versions,json=invalidatedVersions,proto3" json:"invalidated_versions,omitempty"`
-	Time                uint64        `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
-	WatchFrames         []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	InvalidatedHashes   []uint64 `protobuf:"fixed64,2,rep,packed,name=invalidated_hashes,json=invalidatedHashes,proto3" json:"invalidated_hashes,omitempty"`
+	InvalidatedVersions []uint64 `protobuf:"varint,3,rep,packed,name=invalidated_versions,json=invalidatedVersions,proto3" json:"invalidated_versions,omitempty"`
+	Time                uint64   `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	// The server is cut off, distant or stopping. The client should move to one that is not.
+	IsPoorHome    bool          `protobuf:"varint,12,opt,name=is_poor_home,json=isPoorHome,proto3" json:"is_poor_home,omitempty"`
+	WatchFrames   []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -430,6 +440,13 @@ func (x *ResponseBatch) GetTime() uint64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetIsPoorHome() bool {
+	if x != nil {
+		return x.IsPoorHome
+	}
+	return false
 }
 
 func (x *ResponseBatch) GetWatchFrames() []*WatchFrame {
@@ -1145,7 +1162,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
-	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\"\xd9\x01\n" +
+	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\"\xfb\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1d\n" +
@@ -1154,17 +1171,21 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
 	"shardCount\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x04R\x04time\x12\x1c\n" +
-	"\taddresses\x18\x06 \x03(\tR\taddresses\"\xd5\x01\n" +
+	"\taddresses\x18\x06 \x03(\tR\taddresses\x12 \n" +
+	"\fis_poor_home\x18\f \x01(\bR\n" +
+	"isPoorHome\"\xd5\x01\n" +
 	"\fRequestBatch\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.qgraph.wire.v1.RequestR\brequests\x12G\n" +
 	"\x10acknowledgements\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.AcknowledgeR\x10acknowledgements\x123\n" +
 	"\breleases\x18\x03 \x03(\v2\x17.qgraph.wire.v1.ReleaseR\breleases\x12\x12\n" +
-	"\x04ping\x18\x04 \x01(\bR\x04ping\"\xfc\x01\n" +
+	"\x04ping\x18\x04 \x01(\bR\x04ping\"\x9e\x02\n" +
 	"\rResponseBatch\x126\n" +
 	"\tresponses\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ResponseR\tresponses\x12-\n" +
 	"\x12invalidated_hashes\x18\x02 \x03(\x06R\x11invalidatedHashes\x121\n" +
 	"\x14invalidated_versions\x18\x03 \x03(\x04R\x13invalidatedVersions\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x04R\x04time\x12=\n" +
+	"\x04time\x18\x04 \x01(\x04R\x04time\x12 \n" +
+	"\fis_poor_home\x18\f \x01(\bR\n" +
+	"isPoorHome\x12=\n" +
 	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\"\xc7\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +

@@ -239,8 +239,13 @@ type PeerBatch struct {
 	CheckpointReplies   []*CheckpointReply   `protobuf:"bytes,33,rep,name=checkpoint_replies,json=checkpointReplies,proto3" json:"checkpoint_replies,omitempty"`
 	LayoutDigest        uint64               `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"` // sent with pings and after a change
 	Layout              *Layout              `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Paths; see package link.
+	Relayed            []*RelayedBatch `protobuf:"bytes,60,rep,name=relayed,proto3" json:"relayed,omitempty"`
+	PathProbe          bool            `protobuf:"varint,61,opt,name=path_probe,json=pathProbe,proto3" json:"path_probe,omitempty"` // tests the direct path; the batch is not numbered and has no other field
+	HeardPathProbe     bool            `protobuf:"varint,62,opt,name=heard_path_probe,json=heardPathProbe,proto3" json:"heard_path_probe,omitempty"`
+	NearestRoundTripUs uint32          `protobuf:"varint,63,opt,name=nearest_round_trip_us,json=nearestRoundTripUs,proto3" json:"nearest_round_trip_us,omitempty"` // sent with pings: to the sender's nearest replication peer
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PeerBatch) Reset() {
@@ -532,6 +537,95 @@ func (x *PeerBatch) GetLayout() *Layout {
 	return nil
 }
 
+func (x *PeerBatch) GetRelayed() []*RelayedBatch {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetPathProbe() bool {
+	if x != nil {
+		return x.PathProbe
+	}
+	return false
+}
+
+func (x *PeerBatch) GetHeardPathProbe() bool {
+	if x != nil {
+		return x.HeardPathProbe
+	}
+	return false
+}
+
+func (x *PeerBatch) GetNearestRoundTripUs() uint32 {
+	if x != nil {
+		return x.NearestRoundTripUs
+	}
+	return 0
+}
+
+// RelayedBatch passes through a third server, because source and target cannot reach each other.
+type RelayedBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	Target        uint32                 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	Batch         *PeerBatch             `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedBatch) Reset() {
+	*x = RelayedBatch{}
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedBatch) ProtoMessage() {}
+
+func (x *RelayedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedBatch.ProtoReflect.Descriptor instead.
+func (*RelayedBatch) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayedBatch) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *RelayedBatch) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *RelayedBatch) GetBatch() *PeerBatch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
 // Accept is phase 2a. It is also the record that the write-ahead log stores.
 type Accept struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -551,7 +645,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +657,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +670,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Accept) GetShard() uint32 {
@@ -664,7 +758,7 @@ type Accepted struct {
 
 func (x *Accepted) Reset() {
 	*x = Accepted{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +770,7 @@ func (x *Accepted) String() string {
 func (*Accepted) ProtoMessage() {}
 
 func (x *Accepted) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +783,7 @@ func (x *Accepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accepted.ProtoReflect.Descriptor instead.
 func (*Accepted) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Accepted) GetShard() uint32 {
@@ -754,7 +848,7 @@ type Election struct {
 
 func (x *Election) Reset() {
 	*x = Election{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +860,7 @@ func (x *Election) String() string {
 func (*Election) ProtoMessage() {}
 
 func (x *Election) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +873,7 @@ func (x *Election) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Election.ProtoReflect.Descriptor instead.
 func (*Election) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Election) GetShard() uint32 {
@@ -872,7 +966,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +978,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +991,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -946,7 +1040,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1052,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1065,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Prepare) GetAttemptTime() uint64 {
@@ -1054,7 +1148,7 @@ type VoteReply struct {
 
 func (x *VoteReply) Reset() {
 	*x = VoteReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1160,7 @@ func (x *VoteReply) String() string {
 func (*VoteReply) ProtoMessage() {}
 
 func (x *VoteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1173,7 @@ func (x *VoteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteReply.ProtoReflect.Descriptor instead.
 func (*VoteReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VoteReply) GetRun() uint64 {
@@ -1156,7 +1250,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1262,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1275,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Inquiry) GetId() uint64 {
@@ -1265,7 +1359,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1371,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1384,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1357,7 +1451,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1463,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1476,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardRequest) GetId() uint64 {
@@ -1441,7 +1535,7 @@ type ShardResponse struct {
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1547,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1560,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShardResponse) GetId() uint64 {
@@ -1521,7 +1615,7 @@ type ShardRelease struct {
 
 func (x *ShardRelease) Reset() {
 	*x = ShardRelease{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1627,7 @@ func (x *ShardRelease) String() string {
 func (*ShardRelease) ProtoMessage() {}
 
 func (x *ShardRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1640,7 @@ func (x *ShardRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRelease.ProtoReflect.Descriptor instead.
 func (*ShardRelease) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardRelease) GetShard() uint32 {
@@ -1573,7 +1667,7 @@ type ForwardedCommit struct {
 
 func (x *ForwardedCommit) Reset() {
 	*x = ForwardedCommit{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1679,7 @@ func (x *ForwardedCommit) String() string {
 func (*ForwardedCommit) ProtoMessage() {}
 
 func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1692,7 @@ func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCommit.ProtoReflect.Descriptor instead.
 func (*ForwardedCommit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForwardedCommit) GetId() uint64 {
@@ -1631,7 +1725,7 @@ type CheckpointChunk struct {
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1737,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1750,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointChunk) GetShard() uint32 {
@@ -1720,7 +1814,7 @@ type CheckpointReply struct {
 
 func (x *CheckpointReply) Reset() {
 	*x = CheckpointReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1826,7 @@ func (x *CheckpointReply) String() string {
 func (*CheckpointReply) ProtoMessage() {}
 
 func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1839,7 @@ func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReply.ProtoReflect.Descriptor instead.
 func (*CheckpointReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointReply) GetShard() uint32 {
@@ -1780,7 +1874,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xb0\x0e\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xe4\x0f\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -1821,7 +1915,16 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x11checkpoint_chunks\x18  \x03(\v2\x1f.qgraph.wire.v1.CheckpointChunkR\x10checkpointChunks\x12N\n" +
 	"\x12checkpoint_replies\x18! \x03(\v2\x1f.qgraph.wire.v1.CheckpointReplyR\x11checkpointReplies\x12#\n" +
 	"\rlayout_digest\x18\" \x01(\x06R\flayoutDigest\x12.\n" +
-	"\x06layout\x18# \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\"\x8a\x03\n" +
+	"\x06layout\x18# \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x126\n" +
+	"\arelayed\x18< \x03(\v2\x1c.qgraph.wire.v1.RelayedBatchR\arelayed\x12\x1d\n" +
+	"\n" +
+	"path_probe\x18= \x01(\bR\tpathProbe\x12(\n" +
+	"\x10heard_path_probe\x18> \x01(\bR\x0eheardPathProbe\x121\n" +
+	"\x15nearest_round_trip_us\x18? \x01(\rR\x12nearestRoundTripUs\"o\n" +
+	"\fRelayedBatch\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\rR\x06target\x12/\n" +
+	"\x05batch\x18\x03 \x01(\v2\x19.qgraph.wire.v1.PeerBatchR\x05batch\"\x8a\x03\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12 \n" +
@@ -1969,87 +2072,90 @@ func file_qgraph_wire_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_qgraph_wire_v1_peer_proto_goTypes = []any{
 	(ElectionKind)(0),         // 0: qgraph.wire.v1.ElectionKind
 	(InquiryKind)(0),          // 1: qgraph.wire.v1.InquiryKind
 	(AttemptState)(0),         // 2: qgraph.wire.v1.AttemptState
 	(*PeerBatch)(nil),         // 3: qgraph.wire.v1.PeerBatch
-	(*Accept)(nil),            // 4: qgraph.wire.v1.Accept
-	(*Accepted)(nil),          // 5: qgraph.wire.v1.Accepted
-	(*Election)(nil),          // 6: qgraph.wire.v1.Election
-	(*Route)(nil),             // 7: qgraph.wire.v1.Route
-	(*Prepare)(nil),           // 8: qgraph.wire.v1.Prepare
-	(*VoteReply)(nil),         // 9: qgraph.wire.v1.VoteReply
-	(*Inquiry)(nil),           // 10: qgraph.wire.v1.Inquiry
-	(*Answer)(nil),            // 11: qgraph.wire.v1.Answer
-	(*ShardRequest)(nil),      // 12: qgraph.wire.v1.ShardRequest
-	(*ShardResponse)(nil),     // 13: qgraph.wire.v1.ShardResponse
-	(*ShardRelease)(nil),      // 14: qgraph.wire.v1.ShardRelease
-	(*ForwardedCommit)(nil),   // 15: qgraph.wire.v1.ForwardedCommit
-	(*CheckpointChunk)(nil),   // 16: qgraph.wire.v1.CheckpointChunk
-	(*CheckpointReply)(nil),   // 17: qgraph.wire.v1.CheckpointReply
-	(*Acknowledge)(nil),       // 18: qgraph.wire.v1.Acknowledge
-	(*Response)(nil),          // 19: qgraph.wire.v1.Response
-	(*WatchSubscription)(nil), // 20: qgraph.wire.v1.WatchSubscription
-	(*WatchPush)(nil),         // 21: qgraph.wire.v1.WatchPush
-	(*Layout)(nil),            // 22: qgraph.wire.v1.Layout
-	(*Ballot)(nil),            // 23: qgraph.wire.v1.Ballot
-	(*Configuration)(nil),     // 24: qgraph.wire.v1.Configuration
-	(*Part)(nil),              // 25: qgraph.wire.v1.Part
-	(*Failure)(nil),           // 26: qgraph.wire.v1.Failure
-	(*ReadRequest)(nil),       // 27: qgraph.wire.v1.ReadRequest
-	(*ScanRequest)(nil),       // 28: qgraph.wire.v1.ScanRequest
-	(*Item)(nil),              // 29: qgraph.wire.v1.Item
-	(*RangeRead)(nil),         // 30: qgraph.wire.v1.RangeRead
-	(*Release)(nil),           // 31: qgraph.wire.v1.Release
-	(*Commit)(nil),            // 32: qgraph.wire.v1.Commit
+	(*RelayedBatch)(nil),      // 4: qgraph.wire.v1.RelayedBatch
+	(*Accept)(nil),            // 5: qgraph.wire.v1.Accept
+	(*Accepted)(nil),          // 6: qgraph.wire.v1.Accepted
+	(*Election)(nil),          // 7: qgraph.wire.v1.Election
+	(*Route)(nil),             // 8: qgraph.wire.v1.Route
+	(*Prepare)(nil),           // 9: qgraph.wire.v1.Prepare
+	(*VoteReply)(nil),         // 10: qgraph.wire.v1.VoteReply
+	(*Inquiry)(nil),           // 11: qgraph.wire.v1.Inquiry
+	(*Answer)(nil),            // 12: qgraph.wire.v1.Answer
+	(*ShardRequest)(nil),      // 13: qgraph.wire.v1.ShardRequest
+	(*ShardResponse)(nil),     // 14: qgraph.wire.v1.ShardResponse
+	(*ShardRelease)(nil),      // 15: qgraph.wire.v1.ShardRelease
+	(*ForwardedCommit)(nil),   // 16: qgraph.wire.v1.ForwardedCommit
+	(*CheckpointChunk)(nil),   // 17: qgraph.wire.v1.CheckpointChunk
+	(*CheckpointReply)(nil),   // 18: qgraph.wire.v1.CheckpointReply
+	(*Acknowledge)(nil),       // 19: qgraph.wire.v1.Acknowledge
+	(*Response)(nil),          // 20: qgraph.wire.v1.Response
+	(*WatchSubscription)(nil), // 21: qgraph.wire.v1.WatchSubscription
+	(*WatchPush)(nil),         // 22: qgraph.wire.v1.WatchPush
+	(*Layout)(nil),            // 23: qgraph.wire.v1.Layout
+	(*Ballot)(nil),            // 24: qgraph.wire.v1.Ballot
+	(*Configuration)(nil),     // 25: qgraph.wire.v1.Configuration
+	(*Part)(nil),              // 26: qgraph.wire.v1.Part
+	(*Failure)(nil),           // 27: qgraph.wire.v1.Failure
+	(*ReadRequest)(nil),       // 28: qgraph.wire.v1.ReadRequest
+	(*ScanRequest)(nil),       // 29: qgraph.wire.v1.ScanRequest
+	(*Item)(nil),              // 30: qgraph.wire.v1.Item
+	(*RangeRead)(nil),         // 31: qgraph.wire.v1.RangeRead
+	(*Release)(nil),           // 32: qgraph.wire.v1.Release
+	(*Commit)(nil),            // 33: qgraph.wire.v1.Commit
 }
 var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
-	4,  // 0: qgraph.wire.v1.PeerBatch.accepts:type_name -> qgraph.wire.v1.Accept
-	5,  // 1: qgraph.wire.v1.PeerBatch.accepteds:type_name -> qgraph.wire.v1.Accepted
-	8,  // 2: qgraph.wire.v1.PeerBatch.prepares:type_name -> qgraph.wire.v1.Prepare
-	9,  // 3: qgraph.wire.v1.PeerBatch.vote_replies:type_name -> qgraph.wire.v1.VoteReply
-	10, // 4: qgraph.wire.v1.PeerBatch.inquiries:type_name -> qgraph.wire.v1.Inquiry
-	11, // 5: qgraph.wire.v1.PeerBatch.answers:type_name -> qgraph.wire.v1.Answer
-	12, // 6: qgraph.wire.v1.PeerBatch.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
-	13, // 7: qgraph.wire.v1.PeerBatch.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
-	18, // 8: qgraph.wire.v1.PeerBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
-	6,  // 9: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
-	15, // 10: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
-	19, // 11: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
-	14, // 12: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
-	7,  // 13: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
-	20, // 14: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
-	21, // 15: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
-	16, // 16: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
-	17, // 17: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
-	22, // 18: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
-	23, // 19: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
-	23, // 20: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
-	0,  // 21: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
-	23, // 22: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
-	23, // 23: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	23, // 24: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
-	24, // 25: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
-	25, // 26: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
-	26, // 27: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
-	1,  // 28: qgraph.wire.v1.Inquiry.kind:type_name -> qgraph.wire.v1.InquiryKind
-	2,  // 29: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
-	27, // 30: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
-	25, // 31: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
-	28, // 32: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
-	26, // 33: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
-	29, // 34: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
-	30, // 35: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
-	31, // 36: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
-	32, // 37: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
-	23, // 38: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	5,  // 0: qgraph.wire.v1.PeerBatch.accepts:type_name -> qgraph.wire.v1.Accept
+	6,  // 1: qgraph.wire.v1.PeerBatch.accepteds:type_name -> qgraph.wire.v1.Accepted
+	9,  // 2: qgraph.wire.v1.PeerBatch.prepares:type_name -> qgraph.wire.v1.Prepare
+	10, // 3: qgraph.wire.v1.PeerBatch.vote_replies:type_name -> qgraph.wire.v1.VoteReply
+	11, // 4: qgraph.wire.v1.PeerBatch.inquiries:type_name -> qgraph.wire.v1.Inquiry
+	12, // 5: qgraph.wire.v1.PeerBatch.answers:type_name -> qgraph.wire.v1.Answer
+	13, // 6: qgraph.wire.v1.PeerBatch.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
+	14, // 7: qgraph.wire.v1.PeerBatch.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
+	19, // 8: qgraph.wire.v1.PeerBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	7,  // 9: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
+	16, // 10: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
+	20, // 11: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
+	15, // 12: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
+	8,  // 13: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
+	21, // 14: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
+	22, // 15: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
+	17, // 16: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
+	18, // 17: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
+	23, // 18: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
+	4,  // 19: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
+	3,  // 20: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
+	24, // 21: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
+	24, // 22: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
+	0,  // 23: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
+	24, // 24: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
+	24, // 25: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	24, // 26: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
+	25, // 27: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
+	26, // 28: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
+	27, // 29: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
+	1,  // 30: qgraph.wire.v1.Inquiry.kind:type_name -> qgraph.wire.v1.InquiryKind
+	2,  // 31: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
+	28, // 32: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
+	26, // 33: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
+	29, // 34: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
+	27, // 35: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
+	30, // 36: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
+	31, // 37: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
+	32, // 38: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
+	33, // 39: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
+	24, // 40: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_peer_proto_init() }
@@ -2067,7 +2173,7 @@ func file_qgraph_wire_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_peer_proto_rawDesc), len(file_qgraph_wire_v1_peer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

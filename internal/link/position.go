@@ -1,0 +1,39 @@
+package link
+
+import "time"
+
+// A server is distant if its nearest peer is minDistantRoundTrip away, and distantFactor times as
+// far as most of its peers are from their nearest.
+const (
+	minDistantRoundTrip = 25 * time.Millisecond
+	distantFactor       = 4
+)
+
+// updatePosition compares this server's links with those of its replication peers.
+func (t *Table) updatePosition() {
+	var peerCount, aliveCount, closerCount int
+	previous := t.nearestRoundTrip
+	t.nearestRoundTrip = 0
+	for _, l := range t.links {
+		if !l.isReplicationPeer || l.server == t.process.Server {
+			continue
+		}
+		if peerCount++; !l.isAlive() {
+			continue
+		}
+		if aliveCount++; aliveCount == 1 || l.roundTrip < t.nearestRoundTrip {
+			t.nearestRoundTrip = l.roundTrip
+		}
+		if l.peerNearestRoundTrip*distantFactor < previous {
+			closerCount++
+		}
+	}
+	t.isCutOff = aliveCount < min(peerCount, int(t.process.Layout.FaultTolerance))
+	t.isDistant = t.nearestRoundTrip > minDistantRoundTrip && 2*closerCount > aliveCount
+}
+
+// IsCutOff reports whether this server reaches too few replication peers to be part of any quorum.
+func (t *Table) IsCutOff() bool { return t.isCutOff }
+
+// IsDistant reports whether this server's network is much slower than that of its peers.
+func (t *Table) IsDistant() bool { return t.isDistant }
