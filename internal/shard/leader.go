@@ -107,7 +107,7 @@ func (s *Shard) StopLeading() {
 	}
 }
 
-func (l *leader) isCurrent() bool { return l.Shard.leader == l }
+func (l *leader) isCurrent() bool { return l.leader == l }
 
 func (l *leader) openVote(v *vote, h *holder, allowance time.Duration) {
 	now := l.host.Process.Now

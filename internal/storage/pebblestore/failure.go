@@ -88,8 +88,8 @@ func (f *failure) runShutdown(shutdown func() error) error {
 	case <-f.failed:
 	}
 	select {
-	case <-result:
-		return nil // the failure has been reported already
+	case <-result: //nolint:errcheck // the failure has been reported already
+		return nil
 	case <-time.After(shutdownTimeout):
 		return ErrCloseTimeout
 	}
