@@ -33,6 +33,8 @@ type Counters struct {
 	ExpiredReservations   uint64 `name:"expired_reservations"`
 	PreemptedReservations uint64 `name:"preempted_reservations"`
 	SpeculativeReads      uint64 `name:"speculative_reads"`
+	DependentVotes        uint64 `name:"dependent_votes"`
+	DependentAborts       uint64 `name:"dependent_aborts"`
 	Seals                 uint64 `name:"seals"`
 	Revokes               uint64 `name:"revokes"`
 	ProbeAborts           uint64 `name:"probe_aborts"`

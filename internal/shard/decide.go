@@ -31,6 +31,9 @@ func (l *leader) handleInquiry(from uint32, inquiry *wire.Inquiry) {
 	var lastIndex uint64
 	switch v := l.openVotes[id]; {
 	case v != nil:
+		if l.deferInquiry(from, inquiry, v) {
+			return
+		}
 		if v.Run == inquiry.Run && !v.isDecideLogged && !l.advanceVote(from, inquiry, v) {
 			return
 		}
@@ -82,9 +85,9 @@ func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
 		l.publishCommit(v, inquiry.Clock, inquiry.CommitTime)
 		l.logDecision(v, commitEntry, decision)
 		l.releaseClaims(v.holder)
+		l.releaseDependents(v, inquiry.Clock)
 	case wire.InquiryKind_INQUIRY_KIND_ABORT:
-		l.logDecision(v, abortEntry, &wire.Decision{})
-		l.releaseClaims(v.holder)
+		l.logAbort(v, true)
 	case wire.InquiryKind_INQUIRY_KIND_SEAL:
 		if !v.isSealLogged {
 			counters.Seals++
@@ -92,10 +95,9 @@ func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
 			l.logDecision(v, sealEntry, &wire.Decision{})
 		}
 	case wire.InquiryKind_INQUIRY_KIND_REVOKE:
-		// Unlike a Decide, a Revoke is not a fact until it is chosen, so the locks stay until then.
 		if !v.isSealLogged {
 			counters.Revokes++
-			l.logDecision(v, abortEntry, &wire.Decision{})
+			l.logAbort(v, false)
 		}
 	}
 	return true

@@ -52,6 +52,7 @@ type leaderVote struct {
 	lastIndex      uint64 // of the attempt's last entry
 	isSealLogged   bool
 	isDecideLogged bool // a commit or abort entry follows, or the vote is its own decision
+	isAbortLogged  bool
 	isAcknowledged bool
 	isRecovering   bool
 	isReported     bool // the coordinator knows that others wait
@@ -63,6 +64,8 @@ type leaderVote struct {
 	replyTime      uint64 // cluster time of the VoteReply; 0 if an earlier leader sent it
 	votedAt        time.Duration
 	recoverAt      time.Duration
+
+	dependencyState
 }
 
 // StartLeading implements paxos.StateMachine. It rebuilds the locks of the undecided votes (S2).
@@ -84,6 +87,7 @@ func (s *Shard) StartLeading() {
 		l.claimPart(h, v.Part)
 		l.openVote(v, h, 0)
 		v.isSealLogged = v.isSealed
+		v.linkDependencies(s.votes)
 	}
 	s.leader = l
 	s.host.leaders = append(s.host.leaders, l)
@@ -142,11 +146,9 @@ func (l *leader) applyOwnEntry(index uint64) {
 	l.execute(entry.command)
 	switch {
 	case entry.kind == voteEntry:
-		v.replyTime = l.host.Process.GetClusterTime()
-		l.host.sendVoteReply(v.Coordinator, &wire.VoteReply{
-			Run: v.Run, Shard: l.number, Index: index, Clock: v.inheritedClock, Watermark: l.host.Watermarks[l.number], Committed: v.Decided,
-			Time: v.replyTime,
-		})
+		if v.undecidedDependencyCount == 0 {
+			l.sendVote(v)
+		}
 		if v.Decided {
 			l.closeVote(v)
 		}
@@ -154,6 +156,9 @@ func (l *leader) applyOwnEntry(index uint64) {
 		l.isForgetting = false
 	case entry.kind == sealEntry, entry.kind == digestEntry:
 	case v != nil:
+		if v.abortReason != nil {
+			l.host.sendVoteReply(v.Coordinator, &wire.VoteReply{Run: v.Run, Shard: l.number, Failure: v.abortReason})
+		}
 		l.closeVote(v)
 	default:
 		id := wire.AttemptID{Time: entry.decision.AttemptTime, Nonce: entry.decision.AttemptNonce}
@@ -164,6 +169,15 @@ func (l *leader) applyOwnEntry(index uint64) {
 		l.answerInquiry(pending.from, pending.inquiry)
 	}
 	l.runRequests()
+}
+
+// sendVote tells the coordinator that v is chosen.
+func (l *leader) sendVote(v *vote) {
+	v.replyTime, v.isUnreported = l.host.Process.GetClusterTime(), false
+	l.host.sendVoteReply(v.Coordinator, &wire.VoteReply{
+		Run: v.Run, Shard: l.number, Index: v.index, Clock: v.inheritedClock, Watermark: l.host.Watermarks[l.number], Committed: v.Decided,
+		Time: v.replyTime,
+	})
 }
 
 // closeVote follows a vote's chosen decision. Storage now has what the vote's objects showed.
@@ -216,7 +230,7 @@ func (r recoveringVote) NeedsDecision() bool { return r.leader.isCurrent() && !r
 func (r recoveringVote) AbortExpired() {
 	if r.NeedsDecision() {
 		r.leader.host.Process.Counters.ExpiryAborts++
-		r.leader.logDecision(r.vote, abortEntry, &wire.Decision{})
+		r.leader.logAbort(r.vote, false)
 		r.leader.replica.Expedite()
 	}
 }

@@ -172,11 +172,37 @@ func (l *leader) releaseClaims(h *holder) {
 	l.wakeWaiters(h)
 }
 
-// findWriter returns the undecided vote that writes o's body, or nil.
-func (o *object) findWriter() *vote {
+// listWriters yields the undecided votes that write o's body, by ascending index. Each has read
+// the write of the one before it.
+func (o *object) listWriters(yield func(*vote) bool) {
 	for i := range o.claims {
-		if c := &o.claims[i]; c.holder.vote != nil && (c.mode == writeBody || c.mode == deleteObject) {
-			return c.holder.vote
+		if c := &o.claims[i]; c.holder.vote != nil && (c.mode == writeBody || c.mode == deleteObject) && !yield(c.holder.vote) {
+			return
+		}
+	}
+}
+
+// findWriter returns the first undecided vote that writes o's body, or nil.
+func (o *object) findWriter() *vote {
+	for writer := range o.listWriters {
+		return writer
+	}
+	return nil
+}
+
+// findLastWriter returns the last undecided vote that writes o's body, or nil, and their number.
+func (o *object) findLastWriter() (last *vote, writerCount int) {
+	for last = range o.listWriters {
+		writerCount++
+	}
+	return last, writerCount
+}
+
+// findWriterAt returns the undecided vote at index if it writes o's body, or nil.
+func (o *object) findWriterAt(index uint64) *vote {
+	for writer := range o.listWriters {
+		if writer.index == index {
+			return writer
 		}
 	}
 	return nil

@@ -181,14 +181,15 @@ func (l *leader) findConflict(r *request, found *conflict, o *object, mode lockM
 		return
 	}
 	isBlocked, isBehindQueue := false, false
+	preparedVersion, hasDependency := findPreparedVersion(r.prepare.Part, o), findDependency(r.prepare.Part, o) != nil
 	for i := range o.claims {
 		c := &o.claims[i]
 		if !c.conflictsWith(mode, counter) || !isAhead(c.holder, r.holder) {
 			continue
 		}
-		if v := c.holder.vote; v != nil && hasReadVersion(r.prepare.Part, o.key, v.index) {
-			// r has read this vote's write, so it comes after the vote whatever their ages.
-			if found.blocker == nil {
+		if v := c.holder.vote; v != nil && v.index <= preparedVersion {
+			// r has read this vote's write or a later one, so it comes after the vote whatever their ages.
+			if found.blocker == nil && !hasDependency {
 				found.blocker = c.holder
 			}
 			continue
@@ -208,9 +209,19 @@ func (l *leader) findConflict(r *request, found *conflict, o *object, mode lockM
 	}
 }
 
+// findPreparedVersion returns the index of the last undecided write of o that part has read, or 0.
+func findPreparedVersion(part *wire.Part, o *object) (version uint64) {
+	for writer := range o.listWriters {
+		if hasReadVersion(part, o.key, writer.index) {
+			version = writer.index
+		}
+	}
+	return version
+}
+
 func hasReadVersion(part *wire.Part, key string, version uint64) bool {
 	return slices.ContainsFunc(part.Reads, func(read *wire.Read) bool {
-		return read.Version == version && !read.Absent && read.Key == key
+		return read.Version == version && !read.Absent && read.Counter == "" && read.Key == key
 	})
 }
 
@@ -296,12 +307,16 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 			l.host.merger.Inherit(mustDecodeBody(o.body).Clock, l.host.Watermarks)
 		}
 	}
+	dependencies := l.collectDependencies(prepare.Part, reads)
 	v := &vote{index: l.replica.GetLastIndex() + 1, Vote: &wire.Vote{
 		AttemptTime: prepare.AttemptTime, AttemptNonce: prepare.AttemptNonce, Run: prepare.Run, Priority: prepare.Priority,
 		Participants: prepare.Participants, Part: part, Coordinator: r.from,
 		// An add's result depends on the order of decisions, so it needs an entry of its own.
-		Decided: len(prepare.Participants) == 1 && len(part.Adds) == 0,
+		Decided: len(prepare.Participants) == 1 && len(part.Adds) == 0 && len(dependencies) == 0,
 	}}
+	for _, dependency := range dependencies {
+		v.Dependencies = append(v.Dependencies, dependency.index)
+	}
 	if v.Decided {
 		l.host.merger.Add(vclock.Entry{Shard: l.number, Index: v.index}, 0)
 		v.Clock = l.host.merger.Finish()
@@ -310,6 +325,8 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 	l.replica.Expedite()
 	l.dequeue(r)
 	l.openVote(v, h, time.Duration(prepare.AllowanceMs)*time.Millisecond)
+	v.isUnreported = true
+	v.linkDependencies(dependencies)
 	if v.homeServer, v.inheritedClock = prepare.HomeServer, v.Clock; !v.Decided {
 		v.inheritedClock = l.host.merger.Finish()
 	}

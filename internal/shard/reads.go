@@ -83,7 +83,7 @@ func (l *leader) evaluateRead(r *request) {
 			if !l.reserve(r, o) {
 				return
 			}
-			if l.findPreparedContent(o) != nil {
+			if _, write := o.findPreparedWrite(); write != nil {
 				continue
 			}
 		}
@@ -151,7 +151,7 @@ func (l *leader) findValidationBlocker(r *request) *holder {
 		if blocker := o.findUndecidedWrite(read.Counter, r.barrier); blocker != nil {
 			return blocker
 		}
-		if writer := o.findWriter(); writer != nil && writer.index == read.Version {
+		if writer := o.findWriterAt(read.Version); writer != nil {
 			return writer.holder // see isReadCurrent
 		}
 	}

@@ -181,24 +181,25 @@ func (l *leader) leaveReservationQueue(r *request) {
 	}
 }
 
-// findPreparedContent returns the undecided write of o's body, unless it is a deletion.
-func (l *leader) findPreparedContent(o *object) *wire.Write {
-	if writer := o.findWriter(); writer != nil {
+// findPreparedWrite returns the last undecided write of o's body, unless it is a deletion or is
+// being aborted.
+func (o *object) findPreparedWrite() (*vote, *wire.Write) {
+	if writer, _ := o.findLastWriter(); writer != nil && !writer.isAbortLogged {
 		for _, write := range writer.Part.Writes {
 			if write.Key == o.key && !write.Delete {
-				return write
+				return writer, write
 			}
 		}
 	}
-	return nil
+	return nil, nil
 }
 
-// handOverPreparedValue lets the next transaction run while the previous one commits. Its Prepare
-// waits for that decision and is then validated like any other, so nothing depends on the guess.
+// handOverPreparedValue lets the next transaction run while the previous one commits. It can commit
+// only if the previous one does: see findDependency and isReadCurrent.
 func (l *leader) handOverPreparedValue(o *object, item *wire.Item) {
-	if write := l.findPreparedContent(o); write != nil {
+	if writer, write := o.findPreparedWrite(); write != nil {
 		l.host.Process.Counters.SpeculativeReads++
-		item.Version, item.Absent, item.Content, item.Clock, item.SpeculativeBallot = o.findWriter().index, false, write.Content, nil, l.ballotTag
+		item.Version, item.Absent, item.Content, item.Clock, item.SpeculativeBallot = writer.index, false, write.Content, nil, l.ballotTag
 	}
 }
 

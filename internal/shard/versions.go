@@ -111,7 +111,7 @@ func (l *leader) buildBodyItem(key string, stored []byte, server uint32) *wire.I
 }
 
 // isReadCurrent is the version check of one read. A read of an undecided vote's write passes for
-// now: that vote's lock blocks the request, which is then validated again.
+// now: the request then depends on that vote, or waits for it and is validated again.
 func (l *leader) isReadCurrent(o *object, read *wire.Read) bool {
 	if read.SpeculativeBallot != 0 && read.SpeculativeBallot != l.ballotTag {
 		return false
@@ -119,8 +119,7 @@ func (l *leader) isReadCurrent(o *object, read *wire.Read) bool {
 	if version, isAbsent := l.getVersion(o, read.Counter); version == read.Version && isAbsent == read.Absent {
 		return true
 	}
-	writer := o.findWriter()
-	return writer != nil && writer.index == read.Version && read.Counter == "" && !read.Absent
+	return o.findWriterAt(read.Version) != nil && read.Counter == "" && !read.Absent
 }
 
 // validateReads returns a failure with the current copies if any read of part is stale.

@@ -145,16 +145,18 @@ func (x *Promise) GetBallot() *Ballot {
 // Vote is the shard log entry that prepares an attempt. The part's writes have no ref_edits, and
 // its reads omit keys that it writes.
 type Vote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AttemptTime   uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
-	AttemptNonce  uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
-	Priority      uint64                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
-	Participants  []uint32               `protobuf:"varint,5,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	Part          *Part                  `protobuf:"bytes,6,opt,name=part,proto3" json:"part,omitempty"`
-	Coordinator   uint32                 `protobuf:"varint,7,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
-	Decided       bool                   `protobuf:"varint,8,opt,name=decided,proto3" json:"decided,omitempty"` // the only participant: commits when chosen
-	Clock         []byte                 `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`      // if decided
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AttemptTime  uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
+	AttemptNonce uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	Run          uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	Priority     uint64                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	Participants []uint32               `protobuf:"varint,5,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	Part         *Part                  `protobuf:"bytes,6,opt,name=part,proto3" json:"part,omitempty"`
+	Coordinator  uint32                 `protobuf:"varint,7,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Decided      bool                   `protobuf:"varint,8,opt,name=decided,proto3" json:"decided,omitempty"` // the only participant: commits when chosen
+	Clock        []byte                 `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`      // if decided
+	// Indexes of undecided votes whose writes this attempt read. The vote counts once they have committed.
+	Dependencies  []uint64 `protobuf:"varint,15,rep,packed,name=dependencies,proto3" json:"dependencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *Vote) GetDecided() bool {
 func (x *Vote) GetClock() []byte {
 	if x != nil {
 		return x.Clock
+	}
+	return nil
+}
+
+func (x *Vote) GetDependencies() []uint64 {
+	if x != nil {
+		return x.Dependencies
 	}
 	return nil
 }
@@ -909,7 +918,7 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\x04R\x04time\"O\n" +
 	"\aPromise\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
-	"\x06ballot\x18\x02 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\"\x9c\x02\n" +
+	"\x06ballot\x18\x02 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\"\xc0\x02\n" +
 	"\x04Vote\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x10\n" +
@@ -919,7 +928,8 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x04part\x18\x06 \x01(\v2\x14.qgraph.wire.v1.PartR\x04part\x12 \n" +
 	"\vcoordinator\x18\a \x01(\rR\vcoordinator\x12\x18\n" +
 	"\adecided\x18\b \x01(\bR\adecided\x12\x14\n" +
-	"\x05clock\x18\t \x01(\fR\x05clock\"\xe3\x01\n" +
+	"\x05clock\x18\t \x01(\fR\x05clock\x12\"\n" +
+	"\fdependencies\x18\x0f \x03(\x04R\fdependencies\"\xe3\x01\n" +
 	"\bDecision\x12\x1d\n" +
 	"\n" +
 	"vote_index\x18\x01 \x01(\x04R\tvoteIndex\x12\x1b\n" +
