@@ -19,9 +19,12 @@ func TestHealthyShardsKeepTheirRateOnHotDepots(t *testing.T) {
 		name     string
 		shard    int
 		isSilent bool
+		// outsiderCount servers outside the replica set fail too, among them coordinators.
+		outsiderCount int
 	}{
-		{"system shard killed", 0, false},
-		{"other shard paused", 1, true},
+		{"system shard killed", 0, false, 0},
+		{"other shard paused", 1, true, 0},
+		{"coordinators paused too", 0, true, 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if !*isLong {
@@ -32,7 +35,14 @@ func TestHealthyShardsKeepTheirRateOnHotDepots(t *testing.T) {
 			if test.isSilent {
 				stop, restart = f.local.Pause, f.local.Resume
 			}
-			f.measureHotDepots(f.layout.Shards[test.shard].Servers[:3], stop, restart)
+			replicas := f.layout.Shards[test.shard].Servers
+			servers := slices.Clone(replicas[:3])
+			for _, server := range f.layout.Servers {
+				if len(servers) < 3+test.outsiderCount && !slices.Contains(replicas, server.Id) {
+					servers = append(servers, server.Id)
+				}
+			}
+			f.measureHotDepots(servers, stop, restart)
 		})
 	}
 }

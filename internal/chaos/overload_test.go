@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -194,7 +195,8 @@ func TestOverloadShardLosesItsMajorityWithManyTransactionsInFlight(t *testing.T)
 	start := load.waitSeconds(chooseSize(1, 8))
 	checkUsage := f.watchUsage()
 	f.apply(f.local.Pause, servers)
-	b := f.startBurst(chooseSize(2000, 20_000), lost, healthy)
+	// An attempt with a healthy participant is revoked there. One with only lost shards stays pending.
+	b := f.startBurst(chooseSize(2000, 20_000), lost, slices.Concat(lost, healthy[:min(len(lost), len(healthy))/2]))
 	inFlightCount := b.inFlightCount.Load()
 	f.apply(f.local.Kill, servers)
 	end := load.waitSeconds(chooseSize(5, int(longDuration.Seconds())))
