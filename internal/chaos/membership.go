@@ -76,6 +76,7 @@ func (i *injector) crashDuringMoves(moving uint32, lostCount int) {
 		candidates := slices.Concat([]uint32{moving, i.layout.Shards[0].Servers[0]}, i.drawSubset(members, 2))
 		candidates = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), func(id uint32) bool { return !slices.Contains(members, id) })
 		servers := i.findIndexes(i.drawSubset(candidates, max(0, int(i.layout.FaultTolerance)-lostCount)))
+		i.restarted = append(i.restarted, servers...)
 		i.apply(i.local.Kill, servers)
 		i.sleepBetween(100, 1500)
 		i.apply(i.local.Restart, servers)

@@ -21,7 +21,7 @@ type Fault struct {
 	// Repaired is when all servers ran and were connected again, and Recovered when all were ready.
 	Repaired  time.Duration `json:"repaired_ns"`
 	Recovered time.Duration `json:"recovered_ns"`
-	// LostShardCount counts the shards with more than F servers among Servers.
+	// LostShardCount counts the shards of which more than F servers may have been faulty at once.
 	LostShardCount int `json:"lost_shard_count"`
 	// LongestStall is that of the transactions on the other shards.
 	LongestStall time.Duration `json:"longest_stall_ns"`
@@ -90,7 +90,7 @@ func (r *run) runFault(ctx context.Context, start time.Time, kind faultKind, ran
 	fault.Recovered = time.Since(start)
 	fault.lostShards = i.findLostShards()
 	fault.LostShardCount = len(fault.lostShards)
-	for _, index := range i.affected {
+	for _, index := range slices.Concat(i.affected, i.restarted) {
 		fault.Servers = append(fault.Servers, r.local.GetServers()[index].ID)
 	}
 	return fault, i.err
@@ -104,7 +104,9 @@ type injector struct {
 	layout   *wire.Layout
 	random   *rand.Rand
 	affected []int
-	err      error // the first error
+	// restarted holds servers that were down during a move, never more than F at a time.
+	restarted []int
+	err       error // the first error
 }
 
 func (i *injector) check(err error) { i.err = cmp.Or(i.err, err) }
