@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -45,7 +46,23 @@ func (t *Tx) planHold() *holdPlan {
 	return plan
 }
 
+// waitForHoldWindow sleeps until the cluster time is a multiple of a power of two that is 2 to 4
+// times duration. The repeated holds of all clients then overlap, and leave writers the time in
+// between. Otherwise refused writers become older than the holders, and defeat each new hold.
+func (t *Tx) waitForHoldWindow(duration time.Duration) error {
+	runtime := t.engine.runtime
+	period := uint64(2) << bits.Len64(uint64(duration.Microseconds()))
+	err := runtime.Sleep(t.ctx, time.Duration(period-runtime.GetClusterTime()%period)*time.Microsecond, nil)
+	t.startedAt = runtime.GetMonotonicTime()
+	return err
+}
+
 func (t *Tx) holdReads(plan *holdPlan) error {
+	if t.retries.holdCount++; t.retries.holdCount > 1 && t.options.ReadOnly {
+		if err := t.waitForHoldWindow(plan.duration); err != nil {
+			return err
+		}
+	}
 	for _, name := range plan.names {
 		t.reservedKeys = append(t.reservedKeys, name.key)
 	}

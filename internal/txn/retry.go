@@ -64,6 +64,7 @@ func (b *retryBudget) withdraw() bool {
 type retryState struct {
 	conflictCount int
 	lockedCount   int
+	holdCount     int
 	failoverCount int
 	overloadCount int
 	changedHome   bool

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/node"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
+)
+
+// openLoad is a stream of transactions with Poisson arrivals.
+type openLoad struct {
+	rate     float64
+	readOnly bool
+	draw     func() func(*txn.Tx) error
+
+	startedCount, attemptCount int
+	latencies                  []time.Duration
+}
+
+// startContendedCluster starts a cluster without faults or the usual load, in which every message
+// and sync takes about latency.
+func startContendedCluster(t *testing.T, latency time.Duration) *simulation {
+	s := newSimulation(1, nil)
+	configureSize(3, 1, 64)(&s.config)
+	s.config.limits, s.config.segmentBytes, s.config.flushDelay = node.DefaultLimits(4<<30), 1<<20, 100*time.Microsecond
+	s.config.networkLatency, s.config.clientLatency, s.config.diskLatency = latency, latency, latency
+	t.Cleanup(s.stopTasks)
+	s.startCluster()
+	return s
+}
+
+// runOpenLoads fails the test unless every transaction commits, with at most maxAttempts on average.
+func (s *simulation) runOpenLoads(t *testing.T, duration time.Duration, maxAttempts float64, loads ...*openLoad) {
+	const timeout, clientCount = 3 * time.Second, 20
+	var clients []*client
+	for range clientCount {
+		clients = append(clients, s.addClient(64<<20))
+	}
+	for _, load := range loads {
+		for at := s.now; at < s.now+duration; at += time.Duration(s.random.ExpFloat64() / load.rate * float64(time.Second)) {
+			load.startedCount++
+			s.runAt(at, func() {
+				s.startTask(func(running *task) {
+					var stats txn.Stats
+					if (&caller{drawElement(s.random, clients...), running, timeout}).Run(txn.Options{ReadOnly: load.readOnly, Stats: &stats}, load.draw()) == nil {
+						load.latencies = append(load.latencies, s.now-at)
+					}
+					load.attemptCount += stats.Attempts
+				})
+			})
+		}
+	}
+	s.runFor(duration + timeout)
+	for _, load := range loads {
+		attempts, count := float64(load.attemptCount)/float64(load.startedCount), len(load.latencies)
+		if count < load.startedCount || attempts > maxAttempts {
+			t.Fatalf("%d of %d transactions committed, with %.2f attempts each", count, load.startedCount, attempts)
+		}
+		slices.Sort(load.latencies)
+		t.Logf("read-only %t: %.2f attempts, p50 %v, p99 %v", load.readOnly, attempts, load.latencies[count/2], load.latencies[count*99/100])
+	}
+}
+
+// rewriteObjects reads each batch of keys in turn, and writes the objects back.
+func rewriteObjects(batches ...[]string) func(*txn.Tx) error {
+	return func(tx *txn.Tx) (err error) {
+		for _, keys := range batches {
+			objects, readError := tx.GetMany(keys...)
+			for _, object := range objects {
+				err = errors.Join(err, tx.Put(object.Key, nil, object.Refs...))
+			}
+			err = errors.Join(err, readError)
+		}
+		return err
+	}
+}
+
+func TestHotObjectsInOppositeOrdersDoNotDeadlock(t *testing.T) {
+	t.Parallel()
+	s := startContendedCluster(t, 250*time.Microsecond)
+	s.runOpenLoads(t, 2*time.Second, 3, &openLoad{rate: 150, draw: func() func(*txn.Tx) error {
+		first := s.random.IntN(2)
+		return rewriteObjects([]string{s.findKey(first)}, []string{s.findKey(1 - first)})
+	}})
+}
+
+func TestWideViewsAndWritersDoNotStarveEachOther(t *testing.T) {
+	t.Parallel()
+	const groupCount, memberCount = 50, 110
+	s := startContendedCluster(t, 2*time.Millisecond)
+	formatKey := func(group, member int) string { return fmt.Sprint(group, "/", member) }
+	drawRoot := func() string { return formatKey(s.random.IntN(groupCount), 0) }
+	drawMember := func() string { return formatKey(s.random.IntN(groupCount), 1+s.random.IntN(memberCount)) }
+	for group := range groupCount {
+		var refs []txn.Ref
+		for member := range memberCount {
+			refs = append(refs, txn.Ref{Key: formatKey(group, 1+member)})
+		}
+		if err := s.runTransaction(nil, 0, func(tx *txn.Tx) error { return tx.Put(formatKey(group, 0), nil, refs...) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	writers := &openLoad{rate: 1000, draw: func() func(*txn.Tx) error {
+		return rewriteObjects([]string{drawRoot(), drawMember(), drawMember(), drawMember()})
+	}}
+	views := &openLoad{rate: 50, readOnly: true, draw: func() func(*txn.Tx) error {
+		traversal := txn.Traversal{Depth: 1}
+		for range 1 + s.random.IntN(7) {
+			traversal.Roots = append(traversal.Roots, drawRoot())
+		}
+		return func(tx *txn.Tx) error { _, err := tx.Traverse(traversal); return err }
+	}}
+	s.runOpenLoads(t, 2*time.Second, 4, writers, views)
+}
