@@ -1,6 +1,7 @@
 package qgraph_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,8 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"go.uber.org/goleak"
+
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/dalmoor-freight/qgraph/internal/session"
 	"github.com/dalmoor-freight/qgraph/internal/transport"
 )
 
@@ -182,4 +186,55 @@ func TestLostMajorityFailsAndClientRecovers(t *testing.T) {
 	requireError(t, errors.Join(servers.Restart(0), servers.Restart(1), servers.Restart(2), servers.WaitUntilReady(f.ctx)), nil)
 	f.waitUntil("the client has reconnected", func() bool { return f.View(f.ctx, readKey) == nil })
 	requireEqual(t, string(f.get(key).Value), 1)
+}
+
+func TestUnavailableShardCausesFewHomeChanges(t *testing.T) {
+	connected, err := session.Connect(t.Context(), session.Config{Addresses: addresses})
+	requireError(t, err, nil)
+	defer connected.Close()
+	var changes []bool
+	for range 4 {
+		previous := connected.GetAddress()
+		hasChanged := connected.ChangeHome(t.Context(), connected.GetMonotonicTime())
+		requireEqual(t, connected.GetAddress() != previous, hasChanged)
+		changes = append(changes, hasChanged)
+	}
+	requireEqual(t, changes, []bool{true, true, false, false})
+}
+
+func TestCloseEndsCallsAndGoroutines(t *testing.T) {
+	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
+	f := newFixture(t)
+	key, results := f.formatKey("a"), make(chan error)
+	r := f.watch(qgraph.WatchOptions{Keys: []string{key}})
+	_, err := r.Next(f.ctx)
+	requireError(t, err, nil)
+	go func() { _, err := r.Next(f.ctx); results <- err }()
+	go func() {
+		results <- f.View(f.ctx, func(tx *qgraph.Tx) error { _, _ = tx.Get(key); return tx.Wait() })
+	}()
+	time.Sleep(50 * time.Millisecond)
+	requireError(t, f.Close(), nil)
+	requireError(t, <-results, qgraph.ErrClosed)
+	requireError(t, <-results, qgraph.ErrClosed)
+}
+
+func TestCopiesOfOneClusterAreNotUsedInItsSuccessor(t *testing.T) {
+	t.Parallel()
+	basePort, reservation, err := cluster.ReservePorts(1)
+	requireError(t, err, nil)
+	defer func() { _ = reservation.Close() }()
+	config := cluster.Config{Binary: binaryPath, BasePort: basePort, ServerCount: 1, FaultTolerance: cluster.NoFaultTolerance, ShardCount: 1}
+	var reader *fixture
+	for _, value := range []string{"first", "second"} { // both get the same version
+		servers, err := cluster.Start(t.Context(), config)
+		requireError(t, err, nil)
+		t.Cleanup(func() { _ = servers.Stop() })
+		writer := connectFixture(t, qgraph.Config{Addresses: servers.GetAddresses()})
+		writer.put("a", value)
+		reader = cmp.Or(reader, writer)
+		reader.waitUntil("the client has a server", func() bool { return reader.View(reader.ctx, func(*qgraph.Tx) error { return nil }) == nil })
+		requireEqual(t, string(reader.get("a").Value), value)
+		requireError(t, servers.Stop(), nil)
+	}
 }
