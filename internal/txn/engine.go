@@ -109,8 +109,12 @@ func (t *Tx) runOnce(function func(*Tx) error) (err error) {
 	t.running = true
 	result := function(t)
 	t.running = false
-	if result == nil {
+	switch result { //nolint:errorlint // Run compares these by identity
+	case nil:
 		result = t.writeError
+	case errConflict, errWait:
+		// Unless runError is set too, it came from an enclosing transaction, and must not rerun this one.
+		result = fmt.Errorf("%w", result)
 	}
 	if result != nil || t.runError != nil || t.writtenObjects == 0 {
 		return t.validateResult(result)

@@ -312,3 +312,12 @@ func TestOmittedItemsAreRequestedAgain(t *testing.T) {
 		t.Fatalf("got %v after %d requests, expected 3 reads and a validation", err, len(runtime.requests))
 	}
 }
+
+func TestSignalOfEnclosingTransactionDoesNotRerunAnInnerOne(t *testing.T) {
+	engine, _ := newScriptedEngine(t)
+	var stats Stats
+	err := engine.Run(t.Context(), Options{Stats: &stats}, func(*Tx) error { return errConflict })
+	if !errors.Is(err, errConflict) || stats.Attempts != 1 {
+		t.Fatalf("got %v after %d attempts", err, stats.Attempts)
+	}
+}
