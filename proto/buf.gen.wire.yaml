@@ -8,4 +8,4 @@ plugins:
     opt: module=github.com/dalmoor-freight/qgraph
   - local: [go, tool, protoc-gen-go-vtproto]
     out: ..
-    opt: module=github.com/dalmoor-freight/qgraph,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal
+    opt: module=github.com/dalmoor-freight/qgraph,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/dalmoor-freight/qgraph/internal/wire.Part,pool=github.com/dalmoor-freight/qgraph/internal/wire.Vote,pool=github.com/dalmoor-freight/qgraph/internal/wire.Prepare

@@ -69,16 +69,15 @@ func (t *Table) sendPrepares(r *row) {
 	t.setParked(r, false)
 	commit, shards := r.commit, listShards(r.commit)
 	r.phase, r.pendingCount, r.startedAt, r.allowance = phasePreparing, len(shards), t.process.Now, t.computeAllowance(commit)
-	prepares := make([]wire.Prepare, len(shards))
-	for i := range prepares {
-		p, prepare := &r.participants[i], &prepares[i]
-		p.isPending = true
-		prepare.AttemptTime, prepare.AttemptNonce, prepare.Run = commit.AttemptTime, commit.AttemptNonce, r.run
-		prepare.Transaction, prepare.Priority, prepare.Participants = commit.Transaction, commit.Priority, shards
-		prepare.Part, prepare.HomeServer, prepare.AllowanceMs = commit.Parts[i], r.homeServer, uint32(r.allowance.Milliseconds())
-		batch := t.links.SendRequest(p.server)
-		batch.Prepares = append(batch.Prepares, prepare)
+	prepare := wire.Prepare{
+		AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Run: r.run, Transaction: commit.Transaction, Priority: commit.Priority,
+		Participants: shards, HomeServer: r.homeServer, AllowanceMs: uint32(r.allowance.Milliseconds()),
 	}
+	for i := range r.participants {
+		r.participants[i].isPending, prepare.Part = true, commit.Parts[i]
+		t.links.SendPrepare(r.participants[i].server, &prepare)
+	}
+	t.setTimer(r, voteTimeout)
 	r.commit = nil
 }
 

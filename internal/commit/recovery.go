@@ -64,6 +64,7 @@ func (t *Table) sendInquiries(r *row) {
 	if r.role == roleResolver {
 		interval = max(resolveInterval, (t.process.Now-r.startedAt)/2)
 	}
+	t.setTimer(r, interval/2)
 	for i := range r.participants {
 		p := &r.participants[i]
 		if !p.isPending || p.server != 0 && p.epoch == t.routes.GetEpoch(p.shard) && t.process.Now-p.sentAt < interval {
@@ -72,8 +73,11 @@ func (t *Table) sendInquiries(r *row) {
 		if p.server, p.epoch, p.sentAt = t.routes.FindLeader(p.shard), t.routes.GetEpoch(p.shard), t.process.Now; p.server == 0 {
 			continue
 		}
-		batch := t.links.SendRequest(p.server)
-		batch.Inquiries = append(batch.Inquiries, &wire.Inquiry{
+		// The answer to a Decide is deferred, so its absence is no sign of failure at first.
+		if r.phase != phaseDeciding || t.process.Now-r.startedAt > inquiryInterval {
+			t.links.ExpectReply(p.server)
+		}
+		t.links.SendInquiry(p.server, &wire.Inquiry{
 			Id: r.id, Shard: p.shard, Kind: r.inquiryKind, AttemptTime: r.attempt.Time, AttemptNonce: r.attempt.Nonce, Run: r.run,
 			OwnClock: r.ownClock, Clock: r.clock, CommitTime: r.commitTime,
 		})

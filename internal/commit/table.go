@@ -46,6 +46,7 @@ type row struct {
 	allowance    time.Duration
 	isContended  bool
 	isParked     bool
+	timerIndex   int
 
 	commit     *wire.Commit
 	homeServer uint32
@@ -84,7 +85,7 @@ type Table struct {
 	merger     vclock.Merger
 
 	rows   map[uint64]*row
-	active []*row // in order of creation; may include finished rows
+	timers []timer // in order of creation
 	// Rows that wait for a shard's leader have a budget of their own, so that a dead shard cannot
 	// use up that of the healthy ones.
 	parkedCount, maxParkedCount int
@@ -110,12 +111,12 @@ func (t *Table) insert(r *row, shards []uint32) {
 		r.participants[i].shard = shard
 	}
 	t.rows[r.id] = r
-	t.active = append(t.active, r)
+	r.timerIndex, t.timers = len(t.timers), append(t.timers, timer{row: r})
 }
 
 func (t *Table) remove(r *row) {
 	t.setParked(r, false)
-	r.phase = phaseDone
+	r.phase, t.timers[r.timerIndex].row = phaseDone, nil
 	delete(t.rows, r.id)
 }
 
@@ -135,44 +136,88 @@ func (r *row) respond(response *wire.Response) {
 	}
 }
 
-// HandleBatch processes the participants' replies in batch.
-func (t *Table) HandleBatch(from uint32, batch *wire.PeerBatch) {
-	for _, reply := range batch.VoteReplies {
-		t.watermarks[reply.Shard] = max(t.watermarks[reply.Shard], reply.Watermark)
-		if reply.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
-			t.routes.HandleNotLeader(from, reply.Shard)
-		}
-		if r := t.rows[reply.Run]; r != nil && r.role == roleCoordinator {
-			t.handleVoteReply(r, reply)
-		}
+// HandleVoteReply processes an encoded VoteReply.
+func (t *Table) HandleVoteReply(from uint32, encoded []byte) error {
+	var reply wire.VoteReply
+	if err := reply.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
 	}
-	for _, answer := range batch.Answers {
-		if answer.State == wire.AttemptState_ATTEMPT_STATE_NOT_LEADER {
-			t.routes.HandleNotLeader(from, answer.Shard)
-		} else if r := t.rows[answer.Id]; r != nil {
-			t.handleAnswer(r, answer)
-		}
+	t.watermarks[reply.Shard] = max(t.watermarks[reply.Shard], reply.Watermark)
+	if reply.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
+		t.routes.HandleNotLeader(from, reply.Shard)
 	}
+	if r := t.rows[reply.Run]; r != nil && r.role == roleCoordinator {
+		t.handleVoteReply(r, &reply)
+	}
+	return nil
+}
+
+// HandleAnswer processes an encoded Answer.
+func (t *Table) HandleAnswer(from uint32, encoded []byte) error {
+	var answer wire.Answer
+	if err := answer.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	if answer.State == wire.AttemptState_ATTEMPT_STATE_NOT_LEADER {
+		t.routes.HandleNotLeader(from, answer.Shard)
+	} else if r := t.rows[answer.Id]; r != nil {
+		t.handleAnswer(r, &answer)
+	}
+	return nil
+}
+
+// HandleBatch notes the runs in batch whose locks others wait for.
+func (t *Table) HandleBatch(batch *wire.PeerBatch) {
 	for _, run := range batch.ContendedRuns {
 		if r := t.rows[run]; r != nil {
 			r.isContended = true
+			t.setTimer(r, 0)
 		}
 	}
 }
 
-// Advance runs the timers and reacts to changed routes.
-func (t *Table) Advance() {
-	for i := 0; i < len(t.active); i++ {
-		switch r := t.active[i]; r.phase {
-		case phaseRouting:
-			t.sendPrepares(r)
-		case phasePreparing:
-			t.checkVotes(r)
-		case phaseInquiring, phaseDeciding:
-			if t.checkInquiry(r) {
-				t.sendInquiries(r)
-			}
+// timer is when a row needs attention next, unless a route changes. It is apart from the row so that
+// a tick need not touch the rows, most of which only wait for their Decide to be logged.
+type timer struct {
+	row   *row // nil once it is finished
+	dueAt time.Duration
+}
+
+// Advance runs the timers that are due or, after a change of routes, all of them.
+func (t *Table) Advance(hasRouteChanged bool) {
+	keptCount := 0
+	for i := 0; i < len(t.timers); i++ {
+		if r := t.timers[i].row; r != nil && (hasRouteChanged || t.process.Now >= t.timers[i].dueAt) {
+			t.advanceRow(r)
 		}
 	}
-	t.active = slices.DeleteFunc(t.active, func(r *row) bool { return r.phase == phaseDone })
+	if len(t.timers) < 2*len(t.rows)+16 {
+		return
+	}
+	for _, kept := range t.timers {
+		if kept.row != nil {
+			t.timers[keptCount], kept.row.timerIndex = kept, keptCount
+			keptCount++
+		}
+	}
+	clear(t.timers[keptCount:])
+	t.timers = t.timers[:keptCount]
+}
+
+func (t *Table) advanceRow(r *row) {
+	switch r.phase {
+	case phaseRouting:
+		t.sendPrepares(r)
+	case phasePreparing:
+		t.checkVotes(r)
+	case phaseInquiring, phaseDeciding:
+		if t.checkInquiry(r) {
+			t.sendInquiries(r)
+		}
+	}
+}
+
+// setTimer spares r the ticks of the next delay.
+func (t *Table) setTimer(r *row, delay time.Duration) {
+	t.timers[r.timerIndex].dueAt = t.process.Now + delay
 }

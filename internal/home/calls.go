@@ -64,8 +64,7 @@ func (h *Home) sendCall(c *call) {
 	c.server, c.epoch, c.checkedAt = h.routes.FindLeader(shard), h.routes.GetEpoch(shard), h.process.Now
 	if c.server != 0 {
 		h.setParked(c, false)
-		batch := h.links.SendRequest(c.server)
-		batch.ShardRequests = append(batch.ShardRequests, &c.request)
+		h.links.SendShardRequest(c.server, &c.request)
 		return
 	}
 	failure := h.routes.CheckAvailability(shard)
@@ -88,18 +87,22 @@ func (h *Home) setParked(c *call, isParked bool) {
 	c.isParked = isParked
 }
 
-func (h *Home) handleShardResponse(from uint32, response *wire.ShardResponse) {
+// HandleShardResponse processes an encoded ShardResponse.
+func (h *Home) HandleShardResponse(from uint32, encoded []byte) error {
+	var response wire.ShardResponse
+	if err := response.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
 	c := h.calls[response.Id]
-	if response.Failure.GetCode() != wire.Code_CODE_NOT_LEADER {
-		if c != nil {
-			h.finishCall(c, response)
+	if response.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
+		h.routes.HandleNotLeader(from, response.Shard)
+		if c != nil && c.server == from {
+			h.sendCall(c)
 		}
-		return
+	} else if c != nil {
+		h.finishCall(c, &response)
 	}
-	h.routes.HandleNotLeader(from, response.Shard)
-	if c != nil && c.server == from {
-		h.sendCall(c)
-	}
+	return nil
 }
 
 // finishCall merges a shard's response. Stale reads are collected from every shard, so that one

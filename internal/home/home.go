@@ -144,8 +144,7 @@ func (h *Home) HandleRequests(client uint32, batch *wire.RequestBatch) {
 			continue
 		}
 		if leader := h.routes.FindLeader(acknowledgement.Shard); leader != 0 {
-			outgoing := h.links.Send(leader)
-			outgoing.Acknowledgements = append(outgoing.Acknowledgements, acknowledgement)
+			h.links.SendAcknowledge(leader, acknowledgement)
 		}
 	}
 	for _, release := range batch.Releases {
@@ -256,16 +255,18 @@ func (h *Home) resolve(s *session, request *wire.Request) {
 	})
 }
 
-// HandleBatch processes the messages in batch that are for the home server.
+// HandleInvalidation passes an encoded Invalidation on to the clients that cache the object.
+func (h *Home) HandleInvalidation(encoded []byte) error {
+	var invalidation wire.Invalidation
+	err := invalidation.UnmarshalVTUnsafe(encoded)
+	h.interest.Invalidate(invalidation.KeyHash, invalidation.Version)
+	return err
+}
+
+// HandleBatch processes the forwarded commits and the watch messages in batch.
 func (h *Home) HandleBatch(from uint32, batch *wire.PeerBatch) {
-	for _, response := range batch.ShardResponses {
-		h.handleShardResponse(from, response)
-	}
 	h.handleForwarding(from, batch)
 	h.Watches.HandleBatch(from, batch)
-	for i, hash := range batch.InvalidatedHashes {
-		h.interest.Invalidate(hash, batch.InvalidatedVersions[i])
-	}
 }
 
 // HandleLinkChange gives up on the commits forwarded to server, if its replies may be lost.

@@ -93,6 +93,9 @@ func (t *Table) Tick() {
 			l.expectingSince, l.sampleRound = now, 0
 		}
 		t.tickPath(l)
+		if l.deferredUntil != 0 && now >= l.deferredUntil {
+			t.openBatch(l)
+		}
 		if l.needsPing(now) && t.process.Layout.FindServer(l.server) != nil {
 			t.Ping(l.server)
 		}

@@ -7,11 +7,14 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/process"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
+
+const deferralTimeout = 25 * time.Millisecond
 
 // Observer is told about changes of a link.
 type Observer interface {
@@ -23,7 +26,10 @@ type Observer interface {
 type link struct {
 	server      uint32
 	incarnation uint64 // 0 until the server is first heard
-	outgoing    *wire.PeerBatch
+	// outgoing is the next batch. It and its buffer are reused, and created on first use.
+	outgoing      *wire.PeerBatch
+	isUnflushed   bool
+	deferredUntil time.Duration // when outgoing must go although nothing in it is urgent; or 0
 
 	sentSequence     uint64
 	receivedSequence uint64
@@ -42,6 +48,7 @@ type Table struct {
 	observer   Observer
 	links      []*link // by server ID
 	unflushed  []*link
+	localBatch *wire.PeerBatch
 	round      uint64 // the number of the next flush
 	isDegraded bool
 	lastTick   time.Duration
@@ -66,11 +73,28 @@ func (t *Table) get(server uint32) *link {
 
 // Send returns the batch that the next flush sends to server, for the caller to add one message.
 func (t *Table) Send(server uint32) *wire.PeerBatch {
-	l := t.get(server)
+	t.countMessage(server)
+	return t.openBatch(t.get(server))
+}
+
+func (t *Table) countMessage(server uint32) {
 	if server != t.process.Server {
 		t.process.Counters.MessagesSent++
 	}
-	return t.openBatch(l)
+}
+
+// sendDeferred is Send for a message that nobody waits for. It travels with the link's next batch,
+// or after deferralTimeout. Between servers that rarely talk, that saves a frame.
+func (t *Table) sendDeferred(server uint32) *wire.PeerBatch {
+	if server == t.process.Server {
+		return t.Send(server)
+	}
+	t.countMessage(server)
+	l := t.get(server)
+	if l.deferredUntil == 0 {
+		l.deferredUntil = t.process.Now + deferralTimeout
+	}
+	return l.getOutgoing()
 }
 
 // SendRequest is Send for a message that has a reply: the server is suspected if it stays silent.
@@ -89,12 +113,30 @@ func (t *Table) Ping(server uint32) (round uint64) {
 	return t.round
 }
 
-func (t *Table) openBatch(l *link) *wire.PeerBatch {
+func (l *link) getOutgoing() *wire.PeerBatch {
 	if l.outgoing == nil {
 		l.outgoing = &wire.PeerBatch{}
-		t.unflushed = append(t.unflushed, l)
 	}
 	return l.outgoing
+}
+
+func (t *Table) openBatch(l *link) *wire.PeerBatch {
+	if !l.isUnflushed {
+		l.isUnflushed = true
+		t.unflushed = append(t.unflushed, l)
+	}
+	return l.getOutgoing()
+}
+
+// clearOutgoing keeps the buffer, unless a rare large batch has grown it.
+func (l *link) clearOutgoing() {
+	const maxKeptBytes = 1 << 20
+	buffer := l.outgoing.Messages[:0]
+	if cap(buffer) > maxKeptBytes {
+		buffer = nil
+	}
+	*l.outgoing = wire.PeerBatch{Messages: buffer}
+	l.isUnflushed, l.deferredUntil = false, 0
 }
 
 // GetEchoedRound returns the last flush that server is known to have received.
@@ -103,23 +145,28 @@ func (t *Table) GetEchoedRound(server uint32) uint64 { return t.get(server).echo
 // GetIncarnation returns the incarnation that was last heard from server, or 0.
 func (t *Table) GetIncarnation(server uint32) uint64 { return t.get(server).incarnation }
 
-// TakeLocalBatch returns the messages that this server has sent to itself, or nil.
+// TakeLocalBatch returns the messages that this server has sent to itself, or nil. The batch is valid
+// until the next call, and the memory of its messages for good.
 func (t *Table) TakeLocalBatch() *wire.PeerBatch {
 	l := t.get(t.process.Server)
-	batch := l.outgoing
-	l.outgoing = nil
-	return batch
+	if !l.isUnflushed {
+		return nil
+	}
+	l.outgoing, t.localBatch = t.localBatch, l.outgoing
+	l.getOutgoing().Messages, t.localBatch.Messages = t.localBatch.Messages, slices.Clone(t.localBatch.Messages)
+	l.clearOutgoing()
+	return t.localBatch
 }
 
-// Flush passes each batch for another server to send. The caller has taken the local batch.
+// Flush passes each batch for another server to send, which must not keep it. The caller has taken
+// the local batch.
 func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 	for i := 0; i < len(t.unflushed); i++ { // a relayed batch may add its relay
 		l := t.unflushed[i]
-		batch := l.outgoing
-		if batch == nil {
+		if !l.isUnflushed {
 			continue
 		}
-		l.outgoing = nil
+		batch := l.outgoing
 		l.sentSequence++
 		batch.Incarnation, batch.TargetIncarnation = t.process.Incarnation, l.incarnation
 		batch.Sequence, batch.Round, batch.EchoedRound = l.sentSequence, t.round, l.receivedRound
@@ -131,6 +178,7 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 		}
 		t.process.Counters.BatchesSent++
 		t.sendOnPath(l, batch, send)
+		l.clearOutgoing()
 	}
 	t.unflushed = t.unflushed[:0]
 	t.round++
@@ -207,4 +255,4 @@ func (t *Table) reportChange(l *link, isReset bool) {
 }
 
 // HasLocalBatch reports whether this server has sent a message to itself.
-func (t *Table) HasLocalBatch() bool { return t.get(t.process.Server).outgoing != nil }
+func (t *Table) HasLocalBatch() bool { return t.get(t.process.Server).isUnflushed }

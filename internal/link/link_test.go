@@ -26,7 +26,7 @@ func newEndpoint(server uint32, incarnation uint64) *endpoint {
 }
 
 func (e *endpoint) flush() (sent *wire.PeerBatch) {
-	e.Flush(func(_ uint32, batch *wire.PeerBatch) { sent = batch })
+	e.Flush(func(_ uint32, batch *wire.PeerBatch) { sent = batch.CloneVT() })
 	return sent
 }
 

@@ -80,7 +80,7 @@ func (t *Table) sendOnPath(l *link, batch *wire.PeerBatch, send func(server uint
 		send(l.server, &wire.PeerBatch{PathProbe: true})
 	}
 	outgoing := t.openBatch(t.get(l.relay))
-	outgoing.Relayed = append(outgoing.Relayed, &wire.RelayedBatch{Source: t.process.Server, Target: l.server, Batch: batch})
+	outgoing.Relayed = append(outgoing.Relayed, &wire.RelayedBatch{Source: t.process.Server, Target: l.server, Batch: batch.CloneVT()})
 }
 
 // Forward passes on a batch between two other servers, if this one reaches the target directly.

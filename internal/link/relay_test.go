@@ -44,7 +44,7 @@ func (n *network) runFor(duration time.Duration) {
 			from := e.process.Server
 			e.Flush(func(to uint32, batch *wire.PeerBatch) {
 				if !n.isCut[[2]uint32{from, to}] {
-					n.inFlight = append(n.inFlight, delivery{e.process.Now + n.delays[from], from, to, batch})
+					n.inFlight = append(n.inFlight, delivery{e.process.Now + n.delays[from], from, to, batch.CloneVT()})
 				}
 			})
 		}

@@ -13,7 +13,7 @@ const TickInterval = 10 * time.Millisecond
 // Environment is a Node's only access to the outside. The server implements it with sockets, files
 // and goroutines, and the simulator with an event queue. No method blocks or calls the Node.
 type Environment interface {
-	// SendToServer delivers batch at most once. It may lose it.
+	// SendToServer delivers batch at most once. It may lose it. batch is valid only during the call.
 	SendToServer(server uint32, batch *wire.PeerBatch)
 	// SendToClient delivers batch in order, or ends the session.
 	SendToClient(client uint32, batch *wire.ResponseBatch)

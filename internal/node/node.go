@@ -91,7 +91,9 @@ func (n *Node) Replay(batch *wire.LogBatch) error {
 		return fmt.Errorf("%w: the write-ahead log has batch %d where %d is expected", storage.ErrCorrupt, batch.Sequence, expected)
 	}
 	n.process.ObserveClusterTime(batch.Time)
-	n.paxos.Replay(batch)
+	if err := n.paxos.Replay(batch); err != nil {
+		return fmt.Errorf("%w: batch %d of the write-ahead log: %w", storage.ErrCorrupt, batch.Sequence, err)
+	}
 	if batch.Sequence%256 == 0 {
 		n.paxos.TrimLogs()
 	}
@@ -116,7 +118,7 @@ func (n *Node) Tick() {
 	n.paxos.Tick()
 	n.routes.Tick()
 	n.shards.Tick()
-	n.commits.Advance()
+	n.commits.Advance(false)
 	n.home.Advance()
 	n.home.Watches.Tick()
 	n.tickTransfers()
@@ -127,7 +129,7 @@ func (n *Node) Tick() {
 func (n *Node) Flush() {
 	for {
 		if n.routes.TakeChange() {
-			n.commits.Advance()
+			n.commits.Advance(true)
 			n.home.Advance()
 		}
 		if batch := n.links.TakeLocalBatch(); batch != nil {
@@ -143,6 +145,7 @@ func (n *Node) Flush() {
 	}
 	n.links.Flush(n.sendToServer)
 	n.home.Flush(n.env.SendToClient)
+	n.paxos.ApplyBacklogs()
 	n.considerCheckpoint()
 	n.cache.Evict()
 }
@@ -175,10 +178,48 @@ func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
 	}
 }
 
+// handleMessage decodes and processes one element of wire.Messages.
+func (n *Node) handleMessage(from uint32, kind wire.MessageKind, encoded []byte) error {
+	switch kind {
+	case wire.KindAccept:
+		return n.paxos.HandleAccept(from, encoded)
+	case wire.KindAccepted:
+		return n.paxos.HandleAccepted(from, encoded)
+	case wire.KindPrepare:
+		return n.shards.HandlePrepare(from, encoded)
+	case wire.KindVoteReply:
+		return n.commits.HandleVoteReply(from, encoded)
+	case wire.KindInquiry:
+		return n.shards.HandleInquiry(from, encoded)
+	case wire.KindAnswer:
+		return n.commits.HandleAnswer(from, encoded)
+	case wire.KindShardRequest:
+		return n.shards.HandleShardRequest(from, encoded)
+	case wire.KindShardResponse:
+		return n.home.HandleShardResponse(from, encoded)
+	case wire.KindInvalidation:
+		return n.home.HandleInvalidation(encoded)
+	case wire.KindAcknowledge:
+		return n.shards.HandleAcknowledge(encoded)
+	}
+	return fmt.Errorf("unknown message kind %d", kind)
+}
+
 func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
+	for rest := batch.Messages; len(rest) > 0; {
+		kind, encoded, next, err := wire.CutMessage(rest)
+		if rest = next; err == nil {
+			err = n.handleMessage(from, kind, encoded)
+		}
+		if err != nil {
+			// The frame has passed its checksum, and skipping a message would break the link's order.
+			n.env.Stop(fmt.Errorf("server %d sent a malformed message: %w", from, err))
+			return
+		}
+	}
 	n.paxos.HandleBatch(from, batch)
 	n.shards.HandleBatch(from, batch)
-	n.commits.HandleBatch(from, batch)
+	n.commits.HandleBatch(batch)
 	n.home.HandleBatch(from, batch)
 	n.handleTransfers(from, batch)
 	for _, announced := range batch.Routes {

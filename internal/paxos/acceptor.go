@@ -2,9 +2,30 @@ package paxos
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
+
+const (
+	applyDelay          = 100 * time.Millisecond
+	maxUnappliedEntries = 128
+)
+
+type unappliedReplica struct {
+	replica *Replica
+	applyAt time.Duration
+}
+
+// ApplyBacklogs lets the followers whose turn it is apply their chosen entries. Nobody waits for
+// that, so it belongs after a flush.
+func (h *Host) ApplyBacklogs() {
+	for len(h.unapplied) > 0 && h.unapplied[0].applyAt <= h.process.Now {
+		r := h.unapplied[0].replica
+		h.unapplied, r.isUnapplied = h.unapplied[1:], false
+		r.applyBacklog()
+	}
+}
 
 // raisePromise promises ballot, which is at least the current promise, to its owner.
 func (r *Replica) raisePromise(ballot Ballot, owner uint32) {
@@ -41,7 +62,7 @@ func (r *Replica) FollowLeader(server uint32, ballot Ballot) bool {
 }
 
 // handleAccept is the acceptor's side of phase 2.
-func (r *Replica) handleAccept(from uint32, accept *wire.Accept) {
+func (r *Replica) handleAccept(from uint32, accept *wire.Accept, encoded []byte) {
 	ballot := Ballot{accept.Round, accept.Incarnation}
 	if !r.FollowLeader(from, ballot) || r.isInstalling || len(accept.Entries) > 0 && r.host.isBacklogged() {
 		return // the leader sends again after its timeout
@@ -55,7 +76,7 @@ func (r *Replica) handleAccept(from uint32, accept *wire.Accept) {
 		return
 	}
 	if len(accept.Entries) > 0 {
-		r.host.logAccept(r, accept)
+		r.host.logAccept(r, encoded)
 	}
 	matchIndex := r.storeEntries(accept)
 	if len(accept.Entries) > 0 || accept.ReplyRequested {
@@ -76,7 +97,7 @@ func (r *Replica) matchesPrevious(accept *wire.Accept) bool {
 	}
 	// Every leader's log has the chosen entries.
 	return accept.PreviousIndex <= r.appliedIndex ||
-		r.log.getEntry(accept.PreviousIndex).ballot == decodeBallotOr(accept.PreviousBallot, accept)
+		r.log.getBallot(accept.PreviousIndex) == decodeBallotOr(accept.PreviousBallot, accept)
 }
 
 // storeEntries drops entries only from the first conflict on (S1). It returns the index up to which
@@ -95,9 +116,21 @@ func (r *Replica) storeEntries(accept *wire.Accept) (matchIndex uint64) {
 		}
 		r.appendToLog(data, ballot)
 	}
-	r.applyChosen(min(accept.ChosenIndex, index))
-	r.log.dropPrefix(min(accept.ReplicatedIndex, r.appliedIndex))
+	r.chosenIndex, r.replicatedIndex = max(r.chosenIndex, min(accept.ChosenIndex, index)), accept.ReplicatedIndex
+	if len(r.log.configurations) > 1 || r.appliedIndex == 0 || r.chosenIndex > r.appliedIndex+maxUnappliedEntries {
+		r.applyBacklog()
+	} else if r.chosenIndex > r.appliedIndex && !r.isUnapplied {
+		r.isUnapplied = true
+		r.host.unapplied = append(r.host.unapplied, unappliedReplica{r, r.host.process.Now + applyDelay})
+	}
 	return index
+}
+
+// applyBacklog applies the entries that a follower knows to be chosen. Doing that for many at once
+// brings the shard's state into the processor's cache once.
+func (r *Replica) applyBacklog() {
+	r.applyChosen(r.chosenIndex)
+	r.log.dropPrefix(min(r.replicatedIndex, r.appliedIndex))
 }
 
 func (r *Replica) appendToLog(data []byte, ballot Ballot) {
@@ -118,14 +151,12 @@ func (r *Replica) acknowledge(leader uint32, ballot Ballot, index uint64) {
 			r.recordMatch(r.proposer.members[0], index)
 		}
 	default:
-		batch := r.host.links.Send(leader)
-		batch.Accepteds = append(batch.Accepteds, &wire.Accepted{Shard: r.shard, Round: ballot.Round, Incarnation: ballot.Incarnation, Index: index})
+		r.host.links.SendAccepted(leader, &wire.Accepted{Shard: r.shard, Round: ballot.Round, Incarnation: ballot.Incarnation, Index: index})
 	}
 }
 
 func (r *Replica) rejectAccept(leader uint32, hint uint64) {
-	batch := r.host.links.Send(leader)
-	batch.Accepteds = append(batch.Accepteds, &wire.Accepted{
+	r.host.links.SendAccepted(leader, &wire.Accepted{
 		Shard: r.shard, Round: r.promise.Round, Incarnation: r.promise.Incarnation,
 		Index: hint, Rejected: true, NeedsCheckpoint: r.isTombstone,
 	})

@@ -21,7 +21,8 @@ func (r *Replica) CaptureCheckpoint() *wire.AcceptorState {
 	state := r.CaptureChosenState()
 	state.Promise, state.Tombstone = r.promise.Encode(), r.isTombstone
 	for index := r.appliedIndex; index < r.log.getLastIndex(); {
-		accept := r.log.buildAccept(r.shard, r.promise, index, r.log.getLastIndex(), math.MaxInt)
+		accept := &wire.Accept{}
+		r.log.fillAccept(accept, r.shard, r.promise, index, r.log.getLastIndex(), math.MaxInt)
 		state.Suffix = append(state.Suffix, accept)
 		index += uint64(len(accept.Entries))
 	}
@@ -32,8 +33,8 @@ func (r *Replica) CaptureCheckpoint() *wire.AcceptorState {
 // never falls.
 func (r *Replica) RestoreCheckpoint(state *wire.AcceptorState) {
 	r.replayPromise(DecodeBallot(state.Promise))
-	r.appliedIndex, r.isTombstone = state.AppliedIndex, state.Tombstone
-	r.log = shardLog{baseIndex: state.AppliedIndex, base: entry{ballot: DecodeBallot(state.AppliedBallot)}}
+	r.appliedIndex, r.chosenIndex, r.isTombstone = state.AppliedIndex, state.AppliedIndex, state.Tombstone
+	r.log = shardLog{baseIndex: state.AppliedIndex, base: entry{ballot: DecodeBallot(state.AppliedBallot)}, lastBallot: DecodeBallot(state.AppliedBallot)}
 	if state.Configuration != nil {
 		r.log.configurations = []loggedConfiguration{{state.Configuration, state.ConfigurationIndex, DecodeBallot(state.ConfigurationBallot)}}
 	}

@@ -55,11 +55,17 @@ type Host struct {
 	limits   Limits
 	replicas []*Replica // by shard; nil where the server has never had one
 
-	unflushed  []*Replica // leaders with something to send
-	active     []*Replica // replicas with a timer
-	confirming []*Replica // leaders that wait for ballot confirmations
+	unflushed    []*Replica // leaders with something to send
+	active       []*Replica // replicas that need every tick
+	periodic     []*Replica // leaders that need one tick per deferralPeriod
+	periodNumber uint64
+	unapplied    []unappliedReplica // followers with chosen entries to apply, by deadline
+	confirming   []*Replica         // leaders that wait for ballot confirmations
 
 	logWriter
+	// The Accept being handled, and the one being built.
+	received, built wire.Accept
+
 	inflightBytes     map[uint32]*int // by server: entries sent and not acknowledged
 	handoverBudget    int
 	havePeersChanged  bool
@@ -117,7 +123,7 @@ func (h *Host) Bootstrap() {
 			Entries: [][]byte{EncodeEntry(configurationEntry, configuration)},
 		}
 		r.replayAccept(accept)
-		h.logAccept(r, accept)
+		h.logAccept(r, wire.Encode(accept))
 		r.loseLeader(0)
 	}
 }
@@ -125,6 +131,7 @@ func (h *Host) Bootstrap() {
 // Start begins elections after the write-ahead log is replayed.
 func (h *Host) Start() {
 	for r := range h.AllReplicas {
+		r.applyBacklog()
 		r.loseLeader(0)
 	}
 	h.havePeersChanged = true
@@ -145,16 +152,32 @@ func (h *Host) HandleLinkChange(server uint32, isReset bool) {
 	}
 }
 
-// HandleBatch processes the Paxos messages in batch.
+func (h *Host) decodeAccept(encoded []byte) (*wire.Accept, error) {
+	h.received = wire.Accept{Entries: h.received.Entries[:0]}
+	return &h.received, h.received.UnmarshalVTUnsafe(encoded)
+}
+
+// HandleAccept processes an encoded phase 2a message, whose memory the log keeps.
+func (h *Host) HandleAccept(from uint32, encoded []byte) error {
+	accept, err := h.decodeAccept(encoded)
+	if err == nil {
+		h.OpenReplica(accept.Shard).handleAccept(from, accept, encoded)
+	}
+	return err
+}
+
+// HandleAccepted processes an encoded phase 2b message.
+func (h *Host) HandleAccepted(from uint32, encoded []byte) error {
+	var accepted wire.Accepted
+	err := accepted.UnmarshalVTUnsafe(encoded)
+	if r := h.replicas[accepted.Shard]; err == nil && r != nil {
+		r.handleAccepted(from, &accepted)
+	}
+	return err
+}
+
+// HandleBatch processes the elections in batch.
 func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
-	for _, accept := range batch.Accepts {
-		h.OpenReplica(accept.Shard).handleAccept(from, accept)
-	}
-	for _, accepted := range batch.Accepteds {
-		if r := h.replicas[accepted.Shard]; r != nil {
-			r.handleAccepted(from, accepted)
-		}
-	}
 	for _, election := range batch.Elections {
 		h.OpenReplica(election.Shard).handleElection(from, election)
 	}
@@ -169,6 +192,15 @@ func (h *Host) Tick() {
 		r.isActive = false
 		if r.tick() {
 			r.activate()
+		}
+	}
+	if number := h.process.GetClusterTime() / uint64(deferralPeriod.Microseconds()); number != h.periodNumber {
+		periodic := h.periodic
+		h.periodic, h.periodNumber = nil, number
+		for _, r := range periodic {
+			if r.isPeriodic = false; r.isLeader() && r.tickLeader() {
+				r.activate()
+			}
 		}
 	}
 	if h.havePeersChanged {

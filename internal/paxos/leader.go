@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// A deferred entry or a new chosen index waits this long for another entry to travel with.
-	deferralTimeout = 20 * time.Millisecond
+	// A deferred entry or a new chosen index waits one to two of these for another entry to travel
+	// with. The deadlines of all shards coincide in cluster time, so they share frames and syncs.
+	deferralPeriod = 50 * time.Millisecond
 	// A leader that cannot reach a quorum for this long steps down.
 	quorumLossTimeout = 150 * time.Millisecond
 	maxUnchosenBytes  = 32 << 20
@@ -19,10 +20,11 @@ type leadership struct {
 	firstIndex     uint64 // the empty entry that opened this ballot
 	publishedIndex uint64 // entries up to here are in the write-ahead log and may be sent
 	mustPublish    bool
-	deferredUntil  time.Duration // 0 if nothing is deferred
+	deferredUntil  uint64 // a Host.periodNumber; 0 if nothing is deferred
 	electedAt      time.Duration
 	quorumLostAt   time.Duration
 	confirmations  []confirmation
+	pingedAt       time.Duration
 
 	successor        uint32
 	handoverDeadline time.Duration
@@ -78,8 +80,8 @@ func (r *Replica) scheduleFlush() {
 
 func (r *Replica) deferFlush() {
 	if r.proposer.deferredUntil == 0 {
-		r.proposer.deferredUntil = r.host.process.Now + deferralTimeout
-		r.activate()
+		r.proposer.deferredUntil = r.host.periodNumber + 2
+		r.activatePeriodically()
 	}
 }
 
@@ -87,6 +89,8 @@ func (r *Replica) deferFlush() {
 func (r *Replica) becomeLeader() {
 	p, state := r.proposer, r.host.process
 	state.Counters.Elections++
+	r.applyBacklog()
+	r.replicatedIndex = 0
 	r.leader, r.failedCampaignCount = state.Server, 0
 	p.phase, p.electedAt, p.publishedIndex = phaseRecovering, state.Now, r.log.getLastIndex()
 	for _, m := range p.members {
@@ -188,17 +192,17 @@ func (r *Replica) stepDown(successor uint32) {
 	r.postponeCampaign(1)
 }
 
-// tickLeader reports whether the leader still needs its timer.
+// tickLeader reports whether the leader needs the next tick.
 func (r *Replica) tickLeader() bool {
 	p, now := r.proposer, r.host.process.Now
 	if !r.checkQuorum() {
 		return true
 	}
-	if p.deferredUntil != 0 && now >= p.deferredUntil {
+	if p.deferredUntil != 0 && r.host.periodNumber >= p.deferredUntil {
 		r.Expedite()
 	}
 	isReplicating := r.retransmit()
-	if len(p.confirmations) > 0 && now/retransmissionTimeout != (now-deferralTimeout)/retransmissionTimeout {
+	if len(p.confirmations) > 0 && now-p.pingedAt > deferralPeriod {
 		r.pingMembers() // a ping may have been lost with its connection
 	}
 	if p.layoutVersion != r.host.process.Layout.Version {
@@ -209,7 +213,10 @@ func (r *Replica) tickLeader() bool {
 	} else if p.phase == phaseServing && !p.isSettled {
 		r.reconfigure()
 	}
-	return isReplicating || !p.isSettled || p.deferredUntil != 0 || p.quorumLostAt != 0 || len(p.confirmations) > 0
+	if isReplicating || p.deferredUntil != 0 || len(p.confirmations) > 0 {
+		r.activatePeriodically()
+	}
+	return !p.isSettled || p.quorumLostAt != 0
 }
 
 // checkQuorum steps down if the live incarnations are no quorum. A new ballot can then use a new
@@ -245,10 +252,11 @@ func (r *Replica) checkQuorum() (isLeading bool) {
 func (r *Replica) ConfirmBallot(done func(isConfirmed bool)) {
 	r.proposer.confirmations = append(r.proposer.confirmations, confirmation{r.pingMembers(), done})
 	r.scheduleConfirmations()
-	r.activate()
+	r.activatePeriodically()
 }
 
 func (r *Replica) pingMembers() (round uint64) {
+	r.proposer.pingedAt = r.host.process.Now
 	for _, m := range r.proposer.members {
 		if r.host.links.IsAlive(m.server) {
 			round = r.host.links.Ping(m.server)

@@ -56,6 +56,9 @@ type shardLog struct {
 	baseIndex uint64
 	base      entry // without data
 	entries   []entry
+	// These repeat the last entry's, which spares most messages a cache miss in entries.
+	lastBallot Ballot
+	endOffset  int
 	// configurations has the last applied configuration, then those after it. It is empty only if
 	// the log is.
 	configurations []loggedConfiguration
@@ -70,7 +73,14 @@ func (l *shardLog) getEntry(index uint64) *entry {
 	return &l.entries[index-l.baseIndex-1]
 }
 
-func (l *shardLog) getLastBallot() Ballot { return l.getEntry(l.getLastIndex()).ballot }
+func (l *shardLog) getLastBallot() Ballot { return l.lastBallot }
+
+func (l *shardLog) getBallot(index uint64) Ballot {
+	if index == l.getLastIndex() {
+		return l.lastBallot
+	}
+	return l.getEntry(index).ballot
+}
 
 func (l *shardLog) getLastConfiguration() loggedConfiguration {
 	if len(l.configurations) == 0 {
@@ -93,8 +103,8 @@ func (l *shardLog) isBetterThan(lastBallot Ballot, lastIndex uint64) bool {
 }
 
 func (l *shardLog) append(data []byte, ballot Ballot) {
-	endOffset := l.getEntry(l.getLastIndex()).endOffset + len(data) + entryOverheadBytes
-	l.entries = append(l.entries, entry{data, ballot, endOffset})
+	l.lastBallot, l.endOffset = ballot, l.endOffset+len(data)+entryOverheadBytes
+	l.entries = append(l.entries, entry{data, ballot, l.endOffset})
 	if data[0] == configurationEntry {
 		configuration := &wire.Configuration{}
 		if err := configuration.UnmarshalVT(data[1:]); err != nil {
@@ -107,6 +117,7 @@ func (l *shardLog) append(data []byte, ballot Ballot) {
 // dropSuffix removes the entries from index on.
 func (l *shardLog) dropSuffix(index uint64) {
 	l.entries = slices.Delete(l.entries, int(index-l.baseIndex-1), len(l.entries))
+	l.lastBallot, l.endOffset = l.getEntry(index-1).ballot, l.getEntry(index-1).endOffset
 	l.configurations = slices.DeleteFunc(l.configurations, func(c loggedConfiguration) bool { return c.index >= index })
 }
 
@@ -126,16 +137,16 @@ func (l *shardLog) dropPrefix(index uint64) {
 	l.entries = l.entries[count:]
 }
 
-// buildAccept returns an Accept in ballot with the entries in (after, through], or the first of
+// fillAccept makes accept an Accept in ballot with the entries in (after, through], or the first of
 // them that share a ballot and fit in about maxBytes.
-func (l *shardLog) buildAccept(shard uint32, ballot Ballot, after, through uint64, maxBytes int) *wire.Accept {
-	accept := &wire.Accept{Shard: shard, Round: ballot.Round, Incarnation: ballot.Incarnation, PreviousIndex: after}
+func (l *shardLog) fillAccept(accept *wire.Accept, shard uint32, ballot Ballot, after, through uint64, maxBytes int) {
+	*accept = wire.Accept{Shard: shard, Round: ballot.Round, Incarnation: ballot.Incarnation, PreviousIndex: after, Entries: accept.Entries[:0]}
 	previous := l.getEntry(after)
 	if previous.ballot != ballot {
 		accept.PreviousBallot = previous.ballot.Encode()
 	}
 	if after == through {
-		return accept
+		return
 	}
 	entries := l.entries[after-l.baseIndex : through-l.baseIndex]
 	count := 1
@@ -145,25 +156,15 @@ func (l *shardLog) buildAccept(shard uint32, ballot Ballot, after, through uint6
 	if entries[0].ballot != ballot {
 		accept.EntryBallot = entries[0].ballot.Encode()
 	}
-	accept.Entries = make([][]byte, count)
-	for i := range accept.Entries {
-		accept.Entries[i] = entries[i].data
+	for i := range count {
+		accept.Entries = append(accept.Entries, entries[i].data)
 	}
-	return accept
-}
-
-// Marshaler is a message that can be a log entry.
-type Marshaler interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
 // EncodeEntry returns a log entry of the given kind.
-func EncodeEntry(kind byte, message Marshaler) []byte {
+func EncodeEntry(kind byte, message wire.Marshaler) []byte {
 	data := make([]byte, 1+message.SizeVT())
 	data[0] = kind
-	if _, err := message.MarshalToSizedBufferVT(data[1:]); err != nil {
-		panic(fmt.Sprintf("encoding a log entry of kind %d: %v", kind, err))
-	}
+	wire.MustEncode(message.MarshalToSizedBufferVT(data[1:]))
 	return data
 }

@@ -9,15 +9,16 @@ import (
 // logWriter collects the records of all replicas into write-ahead log batches, and holds back
 // every reply until the records that it depends on are synced (S1).
 type logWriter struct {
-	openBatch      *wire.LogBatch
-	openBytes      int
-	issuedSequence uint64
-	syncedSequence uint64
-	unsynced       []unsyncedBatch
-	unsyncedBytes  int
-	loggedBytes    int           // since process start, replayed bytes included
-	syncLatency    time.Duration // smoothed
-	continuations  []continuation
+	openBatch       *wire.LogBatch
+	openBytes       int
+	lastAcceptCount int
+	issuedSequence  uint64
+	syncedSequence  uint64
+	unsynced        []unsyncedBatch
+	unsyncedBytes   int
+	loggedBytes     int           // since process start, replayed bytes included
+	syncLatency     time.Duration // smoothed
+	continuations   []continuation
 }
 
 type unsyncedBatch struct {
@@ -37,25 +38,16 @@ type continuation struct {
 
 func (h *Host) openLogBatch(r *Replica) *wire.LogBatch {
 	if h.openBatch == nil {
-		h.openBatch = &wire.LogBatch{Sequence: h.issuedSequence + 1}
+		h.openBatch = &wire.LogBatch{Sequence: h.issuedSequence + 1, Accepts: make([][]byte, 0, h.lastAcceptCount+4)}
 	}
 	r.logSequence = h.openBatch.Sequence
 	return h.openBatch
 }
 
-func (h *Host) logAccept(r *Replica, accept *wire.Accept) {
+func (h *Host) logAccept(r *Replica, encoded []byte) {
 	batch := h.openLogBatch(r)
-	batch.Accepts = append(batch.Accepts, accept)
-	h.openBytes += countAcceptBytes(accept)
-}
-
-func countAcceptBytes(accept *wire.Accept) int {
-	const headerBytes = 32
-	bytes := headerBytes
-	for _, data := range accept.Entries {
-		bytes += len(data)
-	}
-	return bytes
+	batch.Accepts = append(batch.Accepts, encoded)
+	h.openBytes += len(encoded)
 }
 
 func (h *Host) logPromise(r *Replica) {
@@ -89,6 +81,7 @@ func (h *Host) TakeLogBatch() *wire.LogBatch {
 	batch.Time = h.process.GetClusterTime()
 	h.unsynced = append(h.unsynced, unsyncedBatch{h.openBytes, h.process.Now})
 	h.unsyncedBytes += h.openBytes
+	h.lastAcceptCount = len(batch.Accepts)
 	h.loggedBytes += h.openBytes
 	h.openBatch, h.openBytes, h.issuedSequence = nil, 0, batch.Sequence
 	return batch
@@ -146,13 +139,18 @@ func (h *Host) isBacklogged() bool {
 }
 
 // Replay repeats a batch from the write-ahead log.
-func (h *Host) Replay(batch *wire.LogBatch) {
-	for _, accept := range batch.Accepts {
+func (h *Host) Replay(batch *wire.LogBatch) error {
+	for _, encoded := range batch.Accepts {
+		accept, err := h.decodeAccept(encoded)
+		if err != nil {
+			return err
+		}
 		h.OpenReplica(accept.Shard).replayAccept(accept)
-		h.loggedBytes += countAcceptBytes(accept)
+		h.loggedBytes += len(encoded)
 	}
 	for _, promise := range batch.Promises {
 		h.OpenReplica(promise.Shard).replayPromise(DecodeBallot(promise.Ballot))
 	}
 	h.SetLogSequence(batch.Sequence)
+	return nil
 }

@@ -17,11 +17,14 @@ type Replica struct {
 	promise      Ballot
 	promiseOwner uint32 // the server that owns promise, if this process has heard from it
 	log          shardLog
-	appliedIndex uint64 // entries are applied as soon as they are known to be chosen
-	logSequence  uint64 // the write-ahead log batch with the replica's last record
-	isTombstone  bool   // the data is deleted; the log is only its last position (S13)
-	isInstalling bool   // a checkpoint has replaced the state, and is not durable yet
-	hasBeenVoter bool
+	appliedIndex uint64
+	// A follower applies chosen entries in batches. The rest of the package treats those after
+	// appliedIndex as it would if the leader's notice were still on its way.
+	chosenIndex, replicatedIndex uint64
+	logSequence                  uint64 // the write-ahead log batch with the replica's last record
+	isTombstone                  bool   // the data is deleted; the log is only its last position (S13)
+	isInstalling                 bool   // a checkpoint has replaced the state, and is not durable yet
+	hasBeenVoter                 bool
 
 	leader   uint32    // the live leader, or 0
 	proposer *proposer // set while this replica campaigns or leads
@@ -30,8 +33,8 @@ type Replica struct {
 	campaignAt          time.Duration
 	failedCampaignCount int
 
-	transferCount                       int
-	isActive, isUnflushed, isConfirming bool // membership of the Host's lists
+	transferCount                                                int
+	isActive, isPeriodic, isUnflushed, isConfirming, isUnapplied bool // membership of the Host's lists
 }
 
 // GetShard returns the replica's shard number.
@@ -60,6 +63,13 @@ func (r *Replica) activate() {
 	if !r.isActive {
 		r.isActive = true
 		r.host.active = append(r.host.active, r)
+	}
+}
+
+func (r *Replica) activatePeriodically() {
+	if !r.isPeriodic {
+		r.isPeriodic = true
+		r.host.periodic = append(r.host.periodic, r)
 	}
 }
 

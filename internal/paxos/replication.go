@@ -50,26 +50,35 @@ func (r *Replica) Probe(server uint32) {
 	}
 }
 
+// encodedAccept is an Accept as the leader sends it.
+type encodedAccept struct {
+	data                        []byte
+	after, through, chosenIndex uint64
+	bytes                       int // of its entries in the log
+}
+
 // publish writes the new entries to the leader's own write-ahead log, in parallel with phase 2a. It
-// returns them as an Accept, or nil if there are none.
-func (r *Replica) publish() *wire.Accept {
+// returns them as an Accept, which has no data if there are none.
+func (r *Replica) publish() encodedAccept {
 	p := r.proposer
 	p.mustPublish, p.deferredUntil = false, 0
 	lastIndex := r.log.getLastIndex()
 	if p.publishedIndex == lastIndex {
-		return nil
+		return encodedAccept{}
 	}
-	accept := r.buildAccept(p.publishedIndex, lastIndex, math.MaxInt)
+	accept := r.encodeAccept(p.publishedIndex, lastIndex, math.MaxInt, false)
 	p.publishedIndex = lastIndex
-	r.host.logAccept(r, accept)
+	r.host.logAccept(r, accept.data)
 	r.host.continueAfterSync(continuation{replica: r, server: r.host.process.Server, ballot: r.promise, index: lastIndex})
 	return accept
 }
 
-func (r *Replica) buildAccept(after, through uint64, maxBytes int) *wire.Accept {
-	accept := r.log.buildAccept(r.shard, r.promise, after, through, maxBytes)
-	accept.ChosenIndex, accept.ReplicatedIndex = r.appliedIndex, r.log.baseIndex
-	return accept
+func (r *Replica) encodeAccept(after, through uint64, maxBytes int, isReplyRequested bool) encodedAccept {
+	accept := &r.host.built
+	r.log.fillAccept(accept, r.shard, r.promise, after, through, maxBytes)
+	accept.ChosenIndex, accept.ReplicatedIndex, accept.ReplyRequested = r.appliedIndex, r.log.baseIndex, isReplyRequested
+	through = after + uint64(len(accept.Entries))
+	return encodedAccept{wire.Encode(accept), after, through, min(r.appliedIndex, through), r.log.countBytes(after, through)}
 }
 
 // flush sends phase 2a. Acceptors that are up to date share one message.
@@ -80,7 +89,7 @@ func (r *Replica) flush() {
 		replicatedIndex = min(replicatedIndex, m.matchIndex)
 	}
 	r.log.dropPrefix(replicatedIndex)
-	var shared *wire.Accept
+	var shared encodedAccept
 	isPublishing := p.mustPublish
 	if isPublishing {
 		shared = r.publish()
@@ -90,17 +99,17 @@ func (r *Replica) flush() {
 		case !r.host.links.IsAlive(m.server):
 		case m.isProbing || m.sentIndex < r.log.baseIndex:
 			r.sendProbe(m)
-		case shared != nil && m.sentIndex == shared.PreviousIndex && *m.serverInflightBytes < maxInflightBytes:
+		case shared.data != nil && m.sentIndex == shared.after && *m.serverInflightBytes < maxInflightBytes:
 			r.sendAccept(m, shared)
 		case m.sentIndex < p.publishedIndex:
 			for m.sentIndex < p.publishedIndex && (*m.serverInflightBytes < maxInflightBytes/4 || m.inflightBytes == 0 && *m.serverInflightBytes < maxInflightBytes) {
-				r.sendAccept(m, r.buildAccept(m.sentIndex, p.publishedIndex, maxAcceptBytes))
+				r.sendAccept(m, r.encodeAccept(m.sentIndex, p.publishedIndex, maxAcceptBytes, false))
 			}
 		case isPublishing && m.sentChosenIndex < r.appliedIndex:
-			r.sendAccept(m, r.buildAccept(m.sentIndex, m.sentIndex, 0))
+			r.sendAccept(m, r.encodeAccept(m.sentIndex, m.sentIndex, 0, false))
 		}
 	}
-	r.activate()
+	r.activatePeriodically()
 }
 
 func (r *Replica) sendProbe(m *member) {
@@ -112,21 +121,16 @@ func (r *Replica) sendProbe(m *member) {
 	}
 	m.isProbing, m.needsProbe, m.waitingSince = true, false, r.host.process.Now
 	m.setInflightBytes(0)
-	probe := r.buildAccept(m.sentIndex, m.sentIndex, 0)
-	probe.ReplyRequested = true
-	batch := r.host.links.Send(m.server)
-	batch.Accepts = append(batch.Accepts, probe)
+	r.host.links.SendAccept(m.server, r.encodeAccept(m.sentIndex, m.sentIndex, 0, true).data)
 }
 
-func (r *Replica) sendAccept(m *member, accept *wire.Accept) {
+func (r *Replica) sendAccept(m *member, accept encodedAccept) {
 	if m.inflightBytes == 0 {
 		m.waitingSince = r.host.process.Now
 	}
-	m.sentIndex += uint64(len(accept.Entries))
-	m.sentChosenIndex = min(accept.ChosenIndex, m.sentIndex)
-	m.setInflightBytes(m.inflightBytes + r.log.countBytes(accept.PreviousIndex, m.sentIndex))
-	batch := r.host.links.Send(m.server)
-	batch.Accepts = append(batch.Accepts, accept)
+	m.sentIndex, m.sentChosenIndex = accept.through, accept.chosenIndex
+	m.setInflightBytes(m.inflightBytes + accept.bytes)
+	r.host.links.SendAccept(m.server, accept.data)
 }
 
 // handleAccepted is the leader's side of phase 2b.
@@ -171,7 +175,11 @@ func (r *Replica) handleAcknowledgement(m *member, index uint64) {
 		r.deferFlush()
 	}
 	m.sentIndex, m.waitingSince = max(m.sentIndex, index), r.host.process.Now
-	m.setInflightBytes(r.log.countBytes(max(index, m.matchIndex), m.sentIndex))
+	if index == m.sentIndex {
+		m.setInflightBytes(0)
+	} else {
+		m.setInflightBytes(r.log.countBytes(max(index, m.matchIndex), m.sentIndex))
+	}
 	if m.sentIndex < r.proposer.publishedIndex {
 		r.scheduleFlush()
 	} else if m.sentChosenIndex < r.appliedIndex {

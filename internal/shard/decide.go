@@ -56,8 +56,8 @@ func (l *leader) handleInquiry(from uint32, inquiry *wire.Inquiry) {
 	if !isDecide(inquiry) {
 		l.replica.Expedite()
 	}
-	for _, entry := range slices.Backward(l.unchosen) {
-		if entry.index == lastIndex {
+	for i := len(l.unchosen) - 1; i >= 0; i-- {
+		if entry := &l.unchosen[i]; entry.index == lastIndex {
 			if len(entry.inquiries) < maxPendingInquiries {
 				entry.inquiries = append(entry.inquiries, pendingInquiry{from, inquiry})
 			}
@@ -80,7 +80,8 @@ func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
 			l.startRequest(r)
 			return false
 		}
-		decision := &wire.Decision{OwnClock: inquiry.OwnClock, Clock: inquiry.Clock}
+		decision := &l.host.builtDecision
+		*decision = wire.Decision{OwnClock: inquiry.OwnClock, Clock: inquiry.Clock}
 		l.revealCommit(v, decision)
 		l.publishCommit(v, inquiry.Clock, inquiry.CommitTime)
 		l.logDecision(v, commitEntry, decision)
@@ -121,7 +122,7 @@ func (l *leader) evaluateCommit(r *request) {
 func (l *leader) logDecision(v *vote, kind byte, decision *wire.Decision) {
 	decision.VoteIndex = v.index
 	v.isDecideLogged = kind != sealEntry
-	v.lastIndex = l.appendEntry(command{kind: kind, vote: v, decision: decision}, decision)
+	v.lastIndex = l.appendEntry(kind, decision, v)
 }
 
 // exceedsFutureRecordLimit bounds the records that the floor will not pass soon. An honest client has
@@ -145,7 +146,7 @@ func (l *leader) exceedsFutureRecordLimit(id wire.AttemptID) bool {
 func (l *leader) abortWithoutVote(id wire.AttemptID) (index uint64) {
 	l.host.Process.Counters.ProbeAborts++
 	decision := &wire.Decision{AttemptTime: id.Time, AttemptNonce: id.Nonce}
-	index = l.appendEntry(command{kind: abortEntry, decision: decision}, decision)
+	index = l.appendEntry(abortEntry, decision, nil)
 	l.unchosenAborts[id] = index
 	if r := l.queuedPrepares[id]; r != nil {
 		l.refuse(r, alreadyDecided)
@@ -156,11 +157,9 @@ func (l *leader) abortWithoutVote(id wire.AttemptID) (index uint64) {
 // revealCommit shows v's writes to readers at once, before the decision is chosen: the outcome is
 // a fact, and a new leader that lacks it still has the locks. It adds the counters to decision.
 func (l *leader) revealCommit(v *vote, decision *wire.Decision) {
-	v.bodies = make([][]byte, len(v.Part.Writes))
-	for i, write := range v.Part.Writes {
+	for _, write := range v.Part.Writes {
 		o, hash := l.objects[write.Key], keyspace.HashKey(write.Key)
-		v.bodies[i] = encodeBody(write, v.index, decision.Clock)
-		o.body, o.isBodyKnown = v.bodies[i], true
+		o.body, o.isBodyKnown = encodeBody(write, v.index, decision.Clock), true
 		if write.Delete || write.ClearCounters {
 			o.counters, o.areCountersKnown = nil, true
 			l.recordDeletion(hash, v.index)
@@ -182,13 +181,14 @@ func (l *leader) revealCommit(v *vote, decision *wire.Decision) {
 
 // answerInquiry reports the attempt's state in the chosen log.
 func (l *leader) answerInquiry(from uint32, inquiry *wire.Inquiry) {
-	id := getInquiryID(inquiry)
-	v := l.openVotes[id]
-	_, isDecided := l.isAcknowledged[id]
-	switch {
-	case isDecide(inquiry):
+	if isDecide(inquiry) {
 		// handleInquiry has made sure that no undecided vote of this run exists or can follow.
 		l.host.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED})
+		return
+	}
+	id := getInquiryID(inquiry)
+	v := l.openVotes[id]
+	switch r, isDecided := l.findRecord(id); {
 	case v != nil && v.index <= l.replica.GetAppliedIndex():
 		state := wire.AttemptState_ATTEMPT_STATE_PREPARED
 		if v.isSealed {
@@ -196,12 +196,7 @@ func (l *leader) answerInquiry(from uint32, inquiry *wire.Inquiry) {
 		}
 		l.host.sendAnswer(from, inquiry, &wire.Answer{State: state, Run: v.Run, Index: v.index})
 	case isDecided:
-		for _, r := range allRecords(l.records) {
-			if r.id == id {
-				l.answerFromRecord(from, inquiry, r)
-				return
-			}
-		}
+		l.answerFromRecord(from, inquiry, r)
 	case v == nil && l.unchosenAborts[id] == 0 && id.Time <= l.floor:
 		l.answerFromStorage(from, inquiry)
 	}

@@ -23,7 +23,7 @@ const (
 
 var dependencyAborted = &wire.Failure{Code: wire.Code_CODE_STALE, Message: "the transaction read a prepared value that was not committed"}
 
-// dependencyState is the part of a leaderVote that orders it after other votes.
+// dependencyState is the part of a vote that orders it after other votes.
 type dependencyState struct {
 	undecidedDependencyCount int
 	dependents               []*vote // by ascending index
@@ -68,6 +68,7 @@ func (l *leader) collectDependencies(part *wire.Part, reads []*object) (dependen
 	}
 	if len(dependencies) > 0 {
 		l.host.Process.Counters.DependentVotes++
+		l.scheduleTicks()
 	}
 	return dependencies
 }

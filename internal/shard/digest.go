@@ -23,7 +23,7 @@ const (
 func (h *Host) StartDigest(request *wire.DigestRequest) bool {
 	l := h.findLeader(request.Shard)
 	if l != nil {
-		l.appendEntry(command{kind: digestEntry, digest: request}, request)
+		l.appendEntry(digestEntry, request, nil)
 		l.replica.Expedite()
 	}
 	return l != nil
@@ -46,7 +46,7 @@ func (s *Shard) computeDigest(request *wire.DigestRequest) {
 	started := &wire.Digest{Id: request.Id, Index: index}
 	result := &wire.Digest{
 		Id: request.Id, Index: index, IsComplete: true,
-		StateHash: xxhash.Sum64(mustMarshal(s.CaptureState())), BucketHashes: make([]uint64, digestBucketCount),
+		StateHash: xxhash.Sum64(wire.Encode(s.CaptureState())), BucketHashes: make([]uint64, digestBucketCount),
 	}
 	s.digest = started
 	cursor, isExhausted, listedBytes := s.partition.OpenFullCursor(), false, 0

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/dalmoor-freight/qgraph/internal/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -17,14 +19,30 @@ type Body struct {
 	Content []byte
 }
 
+// countBodyBytes returns the size of what write stores, which is 0 for a deletion.
+func countBodyBytes(write *wire.Write, clock vclock.Clock) int {
+	if write.Delete {
+		return 0
+	}
+	return 8 + protowire.SizeBytes(len(clock)) + len(write.Content)
+}
+
+// fillBody writes what write stores into data, whose length countBodyBytes has given.
+func fillBody(data []byte, write *wire.Write, version uint64, clock vclock.Clock) {
+	if !write.Delete {
+		header := protowire.AppendBytes(binary.LittleEndian.AppendUint64(data[:0], version), clock)
+		copy(data[len(header):], write.Content)
+	}
+}
+
 // encodeBody returns what write stores, which is nil for a deletion.
 func encodeBody(write *wire.Write, version uint64, clock vclock.Clock) []byte {
 	if write.Delete {
 		return nil
 	}
-	data := make([]byte, 0, 8+2+len(clock)+len(write.Content))
-	data = binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, version), uint64(len(clock)))
-	return append(append(data, clock...), write.Content...)
+	data := make([]byte, countBodyBytes(write, clock))
+	fillBody(data, write, version, clock)
+	return data
 }
 
 // DecodeBody parses a value of storage.Bodies. The result shares memory with data.
@@ -32,20 +50,11 @@ func DecodeBody(data []byte) (Body, error) {
 	if len(data) < 8 {
 		return Body{}, errors.New("stored body is shorter than its version")
 	}
-	clock, content, ok := cutLengthPrefixed(data[8:])
+	clock, content, ok := wire.CutLengthPrefixed(data[8:])
 	if !ok {
 		return Body{}, errors.New("stored body is shorter than its clock")
 	}
 	return Body{binary.LittleEndian.Uint64(data), clock, content}, nil
-}
-
-func cutLengthPrefixed(data []byte) (field, rest []byte, ok bool) {
-	length, headerLength := binary.Uvarint(data)
-	if headerLength <= 0 || length > uint64(len(data)-headerLength) {
-		return nil, nil, false
-	}
-	end := headerLength + int(length)
-	return data[headerLength:end:end], data[end:], true
 }
 
 // mustDecodeBody is for data that has passed a checksum, where a failure is a programming error.
@@ -58,15 +67,7 @@ func mustDecodeBody(data []byte) Body {
 }
 
 func encodeCounters(counters []*wire.Counter) []byte {
-	return mustMarshal(&wire.CounterSet{Counters: counters})
-}
-
-func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := message.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("encoding %T: %v", message, err))
-	}
-	return data
+	return wire.Encode(&wire.CounterSet{Counters: counters})
 }
 
 func mustUnmarshal(data []byte, message interface{ UnmarshalVTUnsafe(data []byte) error }) {

@@ -69,13 +69,13 @@ func (l *leader) forgetRecords() {
 			continue
 		}
 		hasOldRecord = true
-		if r.isCommitted && (!isResolved || r.isFirstParticipant && !l.isAcknowledged[r.id]) {
+		if r.isCommitted && (!isResolved || r.isFirstParticipant && l.unacknowledged[r.id]) {
 			entry.RetainedOffsets = append(entry.RetainedOffsets, uint64(offset))
 		}
 	}
 	if hasOldRecord {
 		l.isForgetting, l.loggedFloor = true, entry.Floor
-		l.floorIndex = l.appendEntry(command{kind: floorEntry, floor: entry}, entry)
+		l.floorIndex = l.appendEntry(floorEntry, entry, nil)
 	}
 }
 
@@ -104,7 +104,7 @@ func (l *leader) expireRetainedRecords(retentionFloor uint64) {
 			}
 		}
 		if l.isForgetting = len(entry.ExpiredKeys) > 0; l.isForgetting {
-			l.appendEntry(command{kind: floorEntry, floor: entry}, entry)
+			l.appendEntry(floorEntry, entry, nil)
 		}
 	})
 }

@@ -51,10 +51,23 @@ type Host struct {
 	// Watches pushes the writes of the shards that this server leads.
 	Watches *watch.Publisher
 
-	shards   []*Shard
-	leaders  []*leader
-	interest *interest.Table // which servers cache an object
-	merger   vclock.Merger
+	shards      []*Shard
+	leaders     []*leader // by shard; nil where this server does not lead
+	leaderCount int
+	interest    *interest.Table // which servers cache an object
+	merger      vclock.Merger
+	// tickUntil has, by shard, how long its leader needs every tick. Otherwise it gets one in
+	// slowTickPeriod, which spares the cache misses of visiting it.
+	tickUntil []time.Duration
+	tickCount int
+
+	// Reused messages:
+	decodedVote                    wire.Vote
+	decodedPart                    wire.Part
+	decodedDecision, builtDecision wire.Decision
+	decodedRequest                 wire.ShardRequest
+	decodedRead                    wire.ReadRequest
+	builtItem                      wire.Item
 
 	neededWatermarks    []bool
 	watermarksQueriedAt time.Duration
@@ -64,13 +77,14 @@ type Host struct {
 // NewHost returns a Host with no shard.
 func NewHost(config Config) *Host {
 	shardCount := len(config.Watermarks)
-	h := &Host{Config: config, shards: make([]*Shard, shardCount), neededWatermarks: make([]bool, shardCount)}
+	h := &Host{
+		Config: config, shards: make([]*Shard, shardCount), leaders: make([]*leader, shardCount),
+		neededWatermarks: make([]bool, shardCount), tickUntil: make([]time.Duration, shardCount),
+	}
 	h.Watches = watch.NewPublisher(config.Process, config.Links, h)
 	h.interest = interest.NewTable(config.InterestEntries, func(server uint32, hash, version uint64) {
 		if !h.Links.IsSuspected(server) {
-			batch := h.Links.Send(server)
-			batch.InvalidatedHashes = append(batch.InvalidatedHashes, hash)
-			batch.InvalidatedVersions = append(batch.InvalidatedVersions, version)
+			h.Links.SendInvalidation(server, &wire.Invalidation{KeyHash: hash, Version: version})
 		}
 	})
 	return h
@@ -78,51 +92,91 @@ func NewHost(config Config) *Host {
 
 // findLeader returns the leader of shard if it is on this server and takes new work.
 func (h *Host) findLeader(shard uint32) *leader {
-	if s := h.shards[shard]; s != nil && s.leader != nil && s.replica.IsServing() {
-		return s.leader
+	if l := h.leaders[shard]; l != nil && l.replica.IsServing() {
+		return l
 	}
 	return nil
 }
 
-var notLeader = &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: "the shard's leader has changed"}
-
-// HandleBatch processes the messages in batch that are for shard leaders. Decisions come first,
-// because they release the locks that the other messages may need.
-func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
-	for _, inquiry := range batch.Inquiries {
-		if l := h.findLeader(inquiry.Shard); l != nil {
-			l.handleInquiry(from, inquiry)
-			l.runRequests()
-		} else {
-			h.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_NOT_LEADER})
+func (h *Host) allLeaders(yield func(*leader) bool) {
+	for _, l := range h.leaders {
+		if l != nil && !yield(l) {
+			return
 		}
 	}
+}
+
+var notLeader = &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: "the shard's leader has changed"}
+
+// HandleInquiry processes an encoded Decide, Probe, Seal or Revoke.
+func (h *Host) HandleInquiry(from uint32, encoded []byte) error {
+	inquiry := &wire.Inquiry{}
+	if err := inquiry.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	if l := h.findLeader(inquiry.Shard); l != nil {
+		l.handleInquiry(from, inquiry)
+		l.runRequests()
+	} else {
+		h.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_NOT_LEADER})
+	}
+	return nil
+}
+
+// HandlePrepare processes an encoded Prepare.
+func (h *Host) HandlePrepare(from uint32, encoded []byte) error {
+	memory, err := decodePrepare(encoded)
+	if err != nil {
+		return err
+	}
+	h.Process.Counters.PreparesHandled++
+	if l := h.findLeader(memory.part.Shard); l != nil {
+		l.handlePrepare(from, memory)
+		l.runRequests()
+	} else {
+		h.Links.SendVoteReply(from, &wire.VoteReply{Run: memory.prepare.Run, Shard: memory.part.Shard, Failure: notLeader})
+	}
+	return nil
+}
+
+// HandleShardRequest processes an encoded read, validation or scan.
+func (h *Host) HandleShardRequest(from uint32, encoded []byte) error {
+	h.decodedRead = wire.ReadRequest{Keys: h.decodedRead.Keys[:0]}
+	h.decodedRequest = wire.ShardRequest{Read: &h.decodedRead}
+	message := &h.decodedRequest
+	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	switch l := h.findLeader(message.Shard); {
+	case l == nil:
+		h.sendResponse(from, message, &wire.ShardResponse{Failure: notLeader})
+	case !l.readUncontended(from, message):
+		kept := &wire.ShardRequest{Id: message.Id, Shard: message.Shard, Validate: message.Validate, Scan: message.Scan, Transaction: message.Transaction}
+		if len(message.Read.Keys) > 0 {
+			kept.Read = message.Read.CloneVT()
+		}
+		l.handleShardRequest(from, kept)
+		l.runRequests()
+	}
+	return nil
+}
+
+// HandleAcknowledge processes a client's encoded acknowledgement.
+func (h *Host) HandleAcknowledge(encoded []byte) error {
+	var message wire.Acknowledge
+	err := message.UnmarshalVTUnsafe(encoded)
+	if s := h.shards[message.Shard]; err == nil && s != nil && s.leader != nil {
+		s.leader.handleAcknowledgement(wire.AttemptID{Time: message.AttemptTime, Nonce: message.AttemptNonce})
+	}
+	return err
+}
+
+// HandleBatch processes the releases, watermarks and watch subscriptions in batch.
+func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	for _, release := range batch.Releases {
 		if l := h.findLeader(release.Shard); l != nil {
 			l.endReservations(release.Release.GetTransaction())
 			l.runRequests()
-		}
-	}
-	for _, prepare := range batch.Prepares {
-		h.Process.Counters.PreparesHandled++
-		if l := h.findLeader(prepare.Part.Shard); l != nil {
-			l.handlePrepare(from, prepare)
-			l.runRequests()
-		} else {
-			h.sendVoteReply(from, &wire.VoteReply{Run: prepare.Run, Shard: prepare.Part.Shard, Failure: notLeader})
-		}
-	}
-	for _, message := range batch.ShardRequests {
-		if l := h.findLeader(message.Shard); l != nil {
-			l.handleShardRequest(from, message)
-			l.runRequests()
-		} else {
-			h.sendResponse(from, message, &wire.ShardResponse{Failure: notLeader})
-		}
-	}
-	for _, acknowledgement := range batch.Acknowledgements {
-		if s := h.shards[acknowledgement.Shard]; s != nil && s.leader != nil {
-			s.leader.handleAcknowledgement(wire.AttemptID{Time: acknowledgement.AttemptTime, Nonce: acknowledgement.AttemptNonce})
 		}
 	}
 	h.handleWatermarks(from, batch)
@@ -131,19 +185,12 @@ func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 
 func (h *Host) sendAnswer(server uint32, inquiry *wire.Inquiry, answer *wire.Answer) {
 	answer.Id, answer.Shard = inquiry.Id, inquiry.Shard
-	batch := h.Links.Send(server)
-	batch.Answers = append(batch.Answers, answer)
-}
-
-func (h *Host) sendVoteReply(server uint32, reply *wire.VoteReply) {
-	batch := h.Links.Send(server)
-	batch.VoteReplies = append(batch.VoteReplies, reply)
+	h.Links.SendAnswer(server, answer)
 }
 
 func (h *Host) sendResponse(server uint32, request *wire.ShardRequest, response *wire.ShardResponse) {
 	response.Id, response.Shard = request.Id, request.Shard
-	batch := h.Links.Send(server)
-	batch.ShardResponses = append(batch.ShardResponses, response)
+	h.Links.SendShardResponse(server, response)
 }
 
 // HandleLinkChange starts recovery of the votes whose coordinator was on server, if it is gone.
@@ -151,20 +198,33 @@ func (h *Host) HandleLinkChange(server uint32) {
 	if h.Links.IsAlive(server) {
 		return
 	}
-	for _, l := range h.leaders {
+	for l := range h.allLeaders {
 		for _, v := range l.votes {
 			if v.Coordinator == server && !v.isRecovering {
 				v.recoverAt = h.Process.Now
+				l.scheduleTicks()
 			}
 		}
 	}
 }
 
+const slowTickPeriod = 8
+
+// scheduleTicks follows contention, whose timers are short.
+func (l *leader) scheduleTicks() {
+	const duration = 100 * time.Millisecond
+	l.host.tickUntil[l.number] = l.host.Process.Now + duration
+}
+
 // Tick runs the leaders' timers.
 func (h *Host) Tick() {
 	h.isTicking = true
-	for _, l := range h.leaders {
-		if l.replica.IsServing() {
+	h.tickCount++
+	for shard, until := range h.tickUntil {
+		if (shard+h.tickCount)%slowTickPeriod != 0 && h.Process.Now > until {
+			continue
+		}
+		if l := h.findLeader(uint32(shard)); l != nil {
 			l.tickVotes()
 			l.tickRequests()
 			l.tickReservations()
@@ -177,12 +237,12 @@ func (h *Host) Tick() {
 }
 
 // CountLeaders returns the number of shards that this server leads.
-func (h *Host) CountLeaders() int { return len(h.leaders) }
+func (h *Host) CountLeaders() int { return h.leaderCount }
 
 // AddStatus adds the pending attempts and hot keys to status.
 func (h *Host) AddStatus(status *wire.NodeStatus) {
 	const pendingAge, maxSampleCount = time.Second, 100
-	for _, l := range h.leaders {
+	for l := range h.allLeaders {
 		status.Gauges["waiting_requests"] += uint64(l.waitingCount)
 		for _, v := range l.votes {
 			age := h.Process.Now - v.votedAt

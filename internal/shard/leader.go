@@ -24,12 +24,13 @@ type leader struct {
 	firstIndex uint64
 	// ballotTag tells this leader's unchosen indexes from those of any other.
 	ballotTag uint64
-	unchosen  []*ownEntry // by ascending index
+	unchosen  []ownEntry // by ascending index
+	votes     []*vote    // those of Shard.undecided
 
 	// Each attempt in the log is in exactly one of these, unless its record has left memory.
 	openVotes      map[wire.AttemptID]*vote  // no chosen decision
 	unchosenAborts map[wire.AttemptID]uint64 // index of an abort without a vote
-	isAcknowledged map[wire.AttemptID]bool   // in Shard.records
+	recordIndex
 
 	lockTable
 	requestQueue
@@ -40,14 +41,16 @@ type leader struct {
 
 // ownEntry is an entry that this leader has appended.
 type ownEntry struct {
-	command
 	index     uint64
+	vote      *vote            // that the entry is, decides or seals
 	inquiries []pendingInquiry // answered when the entry is chosen
 }
 
-// leaderVote is what only the leader knows of a vote.
-type leaderVote struct {
-	leader         *leader
+// vote is a Vote entry at the leader. Its locks are held until a decision.
+type vote struct {
+	wire.Vote
+	index          uint64
+	isSealed       bool // in the chosen log
 	holder         *holder
 	lastIndex      uint64 // of the attempt's last entry
 	isSealLogged   bool
@@ -58,7 +61,6 @@ type leaderVote struct {
 	isReported     bool // the coordinator knows that others wait
 
 	inheritedClock vclock.Clock
-	bodies         [][]byte // once committed: what each write stores
 	homeServer     uint32
 	allowance      time.Duration
 	replyTime      uint64 // cluster time of the VoteReply; 0 if an earlier leader sent it
@@ -68,29 +70,40 @@ type leaderVote struct {
 	dependencyState
 }
 
+func (v *vote) getAttemptID() wire.AttemptID {
+	return wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}
+}
+
 // StartLeading implements paxos.StateMachine. It rebuilds the locks of the undecided votes (S2).
 func (s *Shard) StartLeading() {
 	ballot := s.replica.GetPromise()
 	l := &leader{
 		Shard: s, firstIndex: s.replica.GetFirstIndex(), ballotTag: (ballot.Incarnation + ballot.Round<<1) | 1,
-		openVotes: map[wire.AttemptID]*vote{}, unchosenAborts: map[wire.AttemptID]uint64{}, isAcknowledged: map[wire.AttemptID]bool{},
+		openVotes: map[wire.AttemptID]*vote{}, unchosenAborts: map[wire.AttemptID]uint64{},
+		recordIndex:      recordIndex{unacknowledged: map[wire.AttemptID]bool{}},
 		lockTable:        lockTable{objects: map[string]*object{}},
 		requestQueue:     requestQueue{queuedPrepares: map[wire.AttemptID]*request{}},
 		reservationTable: reservationTable{contention: map[string]*contention{}, reservations: map[uint64]*holder{}},
 		forgetting:       forgetting{loggedFloor: s.floor, forgetAt: s.host.Process.Now + s.host.Process.AddJitter(s.host.FloorLag/2)},
 	}
 	for _, r := range allRecords(s.records) {
-		l.isAcknowledged[r.id] = false
+		if l.newestRecordTime = max(l.newestRecordTime, r.id.Time); r.isFirstParticipant {
+			l.unacknowledged[r.id] = true
+		}
 	}
-	for _, v := range s.votes {
+	for _, logged := range s.undecided {
+		v := &vote{index: logged.index, isSealed: logged.isSealed}
+		mustUnmarshal(logged.encoded, &v.Vote)
 		h := l.newHolder(v.Priority, 0)
 		l.claimPart(h, v.Part)
 		l.openVote(v, h, 0)
 		v.isSealLogged = v.isSealed
-		v.linkDependencies(s.votes)
+		v.linkDependencies(l.votes)
+		l.votes = append(l.votes, v)
 	}
 	s.leader = l
-	s.host.leaders = append(s.host.leaders, l)
+	s.host.leaders[s.number] = l
+	s.host.leaderCount++
 }
 
 // StopLeading implements paxos.StateMachine. It refuses only requests for which it has appended no
@@ -99,15 +112,13 @@ func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader = nil
 	s.host.Watches.HandleStepDown(s.number)
-	s.host.leaders = slices.DeleteFunc(slices.Clone(s.host.leaders), func(other *leader) bool { return other == l })
+	s.host.leaders[s.number] = nil
+	s.host.leaderCount--
 	for _, r := range l.waiting {
 		if !r.isFinished {
 			r.isFinished = true
 			l.sendFailure(r, notLeader)
 		}
-	}
-	for _, v := range s.votes {
-		v.leaderVote = nil
 	}
 }
 
@@ -115,55 +126,52 @@ func (l *leader) isCurrent() bool { return l.leader == l }
 
 func (l *leader) openVote(v *vote, h *holder, allowance time.Duration) {
 	now := l.host.Process.Now
-	v.leaderVote = &leaderVote{
-		leader: l, holder: h, lastIndex: v.index, isDecideLogged: v.Decided,
-		allowance: allowance, votedAt: now, recoverAt: now + recoveryTimeout + allowance,
-	}
+	v.holder, v.lastIndex, v.isDecideLogged = h, v.index, v.Decided
+	v.allowance, v.votedAt, v.recoverAt = allowance, now, now+recoveryTimeout+allowance
 	h.vote = v
 	l.openVotes[v.getAttemptID()] = v
 }
 
-// appendEntry logs c, whose message is the encoded part of it.
-func (l *leader) appendEntry(c command, message paxos.Marshaler) uint64 {
-	index := l.replica.AppendDeferred(paxos.EncodeEntry(c.kind, message))
-	l.unchosen = append(l.unchosen, &ownEntry{command: c, index: index})
+// appendEntry logs message. v is the vote that the entry is, decides or seals, or nil.
+func (l *leader) appendEntry(kind byte, message wire.Marshaler, v *vote) uint64 {
+	index := l.replica.AppendDeferred(paxos.EncodeEntry(kind, message))
+	l.unchosen = append(l.unchosen, ownEntry{index: index, vote: v})
 	return index
 }
 
 // applyOwnEntry executes the next entry, which is chosen, and tells those who wait for that (S4).
-func (l *leader) applyOwnEntry(index uint64) {
+func (l *leader) applyOwnEntry(index uint64, data []byte) {
 	entry := l.unchosen[0]
 	if entry.index != index {
 		panic("the leader's unchosen entries do not match its log")
 	}
-	l.unchosen[0] = nil
-	l.unchosen = l.unchosen[1:]
-	v := entry.vote
-	if entry.kind == voteEntry && v.Decided {
-		l.revealCommit(v, l.buildOwnDecision(v))
-		l.publishCommit(v, v.Clock, l.host.Process.GetClusterTime())
-	}
-	l.execute(entry.command)
-	switch {
-	case entry.kind == voteEntry:
-		if v.undecidedDependencyCount == 0 {
+	l.unchosen = removeAt(l.unchosen, 0)
+	l.execute(index, data)
+	switch kind, v := data[0], entry.vote; {
+	case kind == voteEntry:
+		if l.votes = append(l.votes, v); v.undecidedDependencyCount == 0 {
 			l.sendVote(v)
 		}
-		if v.Decided {
-			l.closeVote(v)
-		}
-	case entry.kind == floorEntry:
+	case kind == decidedVoteEntry:
+		l.revealCommit(v, &wire.Decision{Clock: v.Clock})
+		l.publishCommit(v, v.Clock, l.host.Process.GetClusterTime())
+		l.sendVote(v)
+		l.closeVote(v)
+	case kind == floorEntry:
 		l.isForgetting = false
-	case entry.kind == sealEntry, entry.kind == digestEntry:
+	case kind == digestEntry:
+	case kind == sealEntry:
+		v.isSealed = true
 	case v != nil:
 		if v.abortReason != nil {
-			l.host.sendVoteReply(v.Coordinator, &wire.VoteReply{Run: v.Run, Shard: l.number, Failure: v.abortReason})
+			l.host.Links.SendVoteReply(v.Coordinator, &wire.VoteReply{Run: v.Run, Shard: l.number, Failure: v.abortReason})
 		}
+		l.votes = removeAt(l.votes, slices.Index(l.votes, v))
 		l.closeVote(v)
 	default:
-		id := wire.AttemptID{Time: entry.decision.AttemptTime, Nonce: entry.decision.AttemptNonce}
-		delete(l.unchosenAborts, id)
-		l.isAcknowledged[id] = false
+		var decision wire.Decision
+		mustUnmarshal(data[1:], &decision)
+		delete(l.unchosenAborts, wire.AttemptID{Time: decision.AttemptTime, Nonce: decision.AttemptNonce})
 	}
 	for _, pending := range entry.inquiries {
 		l.answerInquiry(pending.from, pending.inquiry)
@@ -174,7 +182,7 @@ func (l *leader) applyOwnEntry(index uint64) {
 // sendVote tells the coordinator that v is chosen.
 func (l *leader) sendVote(v *vote) {
 	v.replyTime, v.isUnreported = l.host.Process.GetClusterTime(), false
-	l.host.sendVoteReply(v.Coordinator, &wire.VoteReply{
+	l.host.Links.SendVoteReply(v.Coordinator, &wire.VoteReply{
 		Run: v.Run, Shard: l.number, Index: v.index, Clock: v.inheritedClock, Watermark: l.host.Watermarks[l.number], Committed: v.Decided,
 		Time: v.replyTime,
 	})
@@ -183,7 +191,9 @@ func (l *leader) sendVote(v *vote) {
 // closeVote follows a vote's chosen decision. Storage now has what the vote's objects showed.
 func (l *leader) closeVote(v *vote) {
 	delete(l.openVotes, v.getAttemptID())
-	l.isAcknowledged[v.getAttemptID()] = v.isAcknowledged
+	if !v.isAcknowledged && !v.isAbortLogged && v.Participants[0] == l.number {
+		l.unacknowledged[v.getAttemptID()] = true
+	}
 	l.releaseClaims(v.holder)
 	l.closeHolder(v.holder)
 }
@@ -191,8 +201,8 @@ func (l *leader) closeVote(v *vote) {
 func (l *leader) handleAcknowledgement(id wire.AttemptID) {
 	if v := l.openVotes[id]; v != nil {
 		v.isAcknowledged = true
-	} else if _, found := l.isAcknowledged[id]; found {
-		l.isAcknowledged[id] = true
+	} else {
+		delete(l.unacknowledged, id)
 	}
 }
 
@@ -221,7 +231,7 @@ type recoveringVote struct {
 	vote   *vote
 }
 
-func (r recoveringVote) GetVote() *wire.Vote { return r.vote.Vote }
+func (r recoveringVote) GetVote() *wire.Vote { return &r.vote.Vote }
 
 func (r recoveringVote) NeedsDecision() bool { return r.leader.isCurrent() && !r.vote.isDecideLogged }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -32,6 +33,8 @@ type object struct {
 
 	reservedBy       *holder
 	reservationQueue []*request
+
+	inlineClaims [1]claim
 }
 
 // claim is a lock if its holder has a vote. Otherwise it is a queued Prepare's place in line, or an
@@ -94,9 +97,12 @@ type lockTable struct {
 }
 
 func (t *lockTable) newHolder(priority, transaction uint64) *holder {
+	return t.initializeHolder(new(holder), priority, transaction)
+}
+
+func (t *lockTable) initializeHolder(h *holder, priority, transaction uint64) *holder {
 	t.lastSequence++
-	h := &holder{sequence: t.lastSequence, priority: priority, transaction: transaction}
-	h.objects = h.inlineObjects[:0]
+	h.sequence, h.priority, h.transaction, h.objects = t.lastSequence, priority, transaction, h.inlineObjects[:0]
 	return h
 }
 
@@ -105,6 +111,7 @@ func (t *lockTable) openObject(h *holder, key string) *object {
 	o := t.objects[key]
 	if o == nil {
 		o = &object{key: key}
+		o.claims = o.inlineClaims[:0]
 		t.objects[key] = o
 	}
 	o.referenceCount++
@@ -253,7 +260,7 @@ func (o *object) setLoaded(space storage.Space, value []byte) {
 		o.body, o.isBodyKnown = value, true
 	case space == storage.Counters && !o.areCountersKnown:
 		var set wire.CounterSet
-		mustUnmarshal(value, &set)
+		mustUnmarshal(bytes.Clone(value), &set) // the names outlive the cache's copy
 		o.counters, o.areCountersKnown = set.Counters, true
 	}
 }

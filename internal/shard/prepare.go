@@ -22,13 +22,36 @@ func splitObjects(h *holder, part *wire.Part) (reads, writes, adds []*object) {
 
 var alreadyDecided = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the attempt was aborted after a timeout, or sent twice"}
 
-func (l *leader) handlePrepare(from uint32, prepare *wire.Prepare) {
-	r := &request{from: from, prepare: prepare, deadline: time.Duration(prepare.AllowanceMs) * time.Millisecond}
+// prepareMemory is everything that a typical Prepare needs, of one object on one of four shards. In
+// one allocation it is contiguous, which costs far fewer cache misses than a dozen small ones.
+type prepareMemory struct {
+	request      request
+	holder       holder
+	prepare      wire.Prepare
+	part         wire.Part
+	participants [4]uint32
+	reads        [1]*wire.Read
+	writes       [1]*wire.Write
+	read         wire.Read
+	write        wire.Write
+}
+
+func decodePrepare(encoded []byte) (*prepareMemory, error) {
+	m := new(prepareMemory)
+	m.reads[0], m.writes[0] = &m.read, &m.write
+	m.part.Reads, m.part.Writes = m.reads[:0], m.writes[:0]
+	m.prepare.Part, m.prepare.Participants = &m.part, m.participants[:0]
+	return m, m.prepare.UnmarshalVTUnsafe(encoded)
+}
+
+func (l *leader) handlePrepare(from uint32, memory *prepareMemory) {
+	r, prepare := &memory.request, &memory.prepare
+	r.from, r.prepare, r.deadline = from, prepare, time.Duration(prepare.AllowanceMs)*time.Millisecond
 	if len(l.queuedPrepares) > 0 && l.queuedPrepares[getPrepareID(prepare)] != nil {
 		l.sendFailure(r, alreadyDecided)
 		return
 	}
-	r.holder = l.newHolder(prepare.Priority, prepare.Transaction)
+	r.holder = l.initializeHolder(&memory.holder, prepare.Priority, prepare.Transaction)
 	if reserved := l.reservations[prepare.Transaction]; reserved != nil {
 		r.holder.sequence = reserved.sequence // keeps the transaction's place in line
 	}
@@ -75,7 +98,7 @@ func (l *leader) checkAttempt(id wire.AttemptID) *wire.Failure {
 }
 
 func (l *leader) hasRecord(id wire.AttemptID) bool {
-	_, isDecided := l.isAcknowledged[id]
+	_, isDecided := l.findRecord(id)
 	return isDecided || l.openVotes[id] != nil || l.unchosenAborts[id] != 0
 }
 
@@ -236,6 +259,7 @@ func (l *leader) waitOrDie(r *request, found *conflict) {
 		return
 	}
 	found.blocker.isContended = true
+	l.scheduleTicks()
 	failure := l.checkPending(found.blocker)
 	if failure == nil {
 		l.host.Process.Counters.LockRefusals++
@@ -288,27 +312,29 @@ func applyRefEdits(encoded []byte, edits []*wire.RefEdit) []byte {
 	var content wire.Content
 	mustUnmarshal(encoded, &content)
 	content.Refs = wire.ApplyRefEdits(content.Refs, edits)
-	return mustMarshal(&content)
+	return wire.Encode(&content)
 }
 
 // appendVote turns r's claims into locks. From here on the leader never refuses r (S3).
 func (l *leader) appendVote(r *request, writes []*wire.Write) {
 	prepare, h := r.prepare, r.holder
-	part := &wire.Part{Writes: writes, Adds: prepare.Part.Adds, Ranges: prepare.Part.Ranges}
-	reads, _, _ := splitObjects(h, prepare.Part)
-	for i, o := range reads {
-		if read := prepare.Part.Reads[i]; read.Counter != "" || !o.isWrittenBy(h) {
-			part.Reads = append(part.Reads, read)
-		}
-	}
+	part := prepare.Part
+	reads, _, _ := splitObjects(h, part)
 	// A version that is not in memory is too old to have entries above the watermarks.
 	for i, o := range h.objects {
 		if o.body != nil && (i == 0 || o != h.objects[i-1]) {
 			l.host.merger.Inherit(mustDecodeBody(o.body).Clock, l.host.Watermarks)
 		}
 	}
-	dependencies := l.collectDependencies(prepare.Part, reads)
-	v := &vote{index: l.replica.GetLastIndex() + 1, Vote: &wire.Vote{
+	dependencies := l.collectDependencies(part, reads)
+	loggedReads := part.Reads[:0] // a write lock covers the read of the same body
+	for i, read := range part.Reads {
+		if read.Counter != "" || !reads[i].isWrittenBy(h) {
+			loggedReads = append(loggedReads, read)
+		}
+	}
+	part.Reads, part.Writes = loggedReads, writes
+	v := &vote{index: l.replica.GetLastIndex() + 1, Vote: wire.Vote{
 		AttemptTime: prepare.AttemptTime, AttemptNonce: prepare.AttemptNonce, Run: prepare.Run, Priority: prepare.Priority,
 		Participants: prepare.Participants, Part: part, Coordinator: r.from,
 		// An add's result depends on the order of decisions, so it needs an entry of its own.
@@ -317,11 +343,13 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 	for _, dependency := range dependencies {
 		v.Dependencies = append(v.Dependencies, dependency.index)
 	}
+	kind := byte(voteEntry)
 	if v.Decided {
+		kind = decidedVoteEntry
 		l.host.merger.Add(vclock.Entry{Shard: l.number, Index: v.index}, 0)
 		v.Clock = l.host.merger.Finish()
 	}
-	l.appendEntry(command{kind: voteEntry, vote: v}, v.Vote)
+	l.appendEntry(kind, &v.Vote, v)
 	l.replica.Expedite()
 	l.dequeue(r)
 	l.openVote(v, h, time.Duration(prepare.AllowanceMs)*time.Millisecond)

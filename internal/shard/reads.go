@@ -21,9 +21,6 @@ func getCounterName(read *wire.ReadRequest, index int) string {
 
 func (l *leader) handleShardRequest(from uint32, message *wire.ShardRequest) {
 	read := message.Read
-	if read != nil && l.readUncontended(from, message) {
-		return
-	}
 	r := &request{from: from, message: message, holder: l.newHolder(read.GetPriority(), read.GetTransaction())}
 	for _, key := range read.GetKeys() {
 		l.openObject(r.holder, key)
@@ -49,7 +46,7 @@ func (l *leader) readUncontended(from uint32, message *wire.ShardRequest) bool {
 	}
 	stored, isCached := l.partition.Get(storage.Bodies, key)
 	if isCached {
-		l.host.sendResponse(from, message, &wire.ShardResponse{Items: []*wire.Item{l.buildBodyItem(key, stored, from)}})
+		l.host.sendResponse(from, message, &wire.ShardResponse{Items: []*wire.Item{l.fillBodyItem(&l.host.builtItem, key, stored, from)}})
 	}
 	return isCached
 }
@@ -179,7 +176,7 @@ func (l *leader) evaluateScan(r *request) {
 	var revealed []storage.Change
 	for key, o := range l.objects {
 		if o.isBodyKnown {
-			revealed = append(revealed, storage.Change{Space: storage.Bodies, Key: key, Value: o.body})
+			revealed = append(revealed, storage.Change{Key: key, Value: o.body})
 		}
 	}
 	cursor := l.partition.OpenCursor(storage.Bodies, scan.Start, scan.End, revealed)

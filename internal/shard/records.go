@@ -51,7 +51,7 @@ func decodeRecord(data []byte) (r record, length int, err error) {
 	if len(data) < recordHeaderBytes {
 		return r, 0, errors.New("outcome record is shorter than its header")
 	}
-	clock, rest, ok := cutLengthPrefixed(data[recordHeaderBytes:])
+	clock, rest, ok := wire.CutLengthPrefixed(data[recordHeaderBytes:])
 	if !ok {
 		return r, 0, errors.New("outcome record is shorter than its clock")
 	}
@@ -84,6 +84,42 @@ func allRecords(data []byte) iter.Seq2[int, record] {
 	}
 }
 
+func (s *Shard) addRecord(r record) {
+	s.records = appendRecord(s.records, r)
+	if s.leader != nil {
+		s.leader.newestRecordTime = max(s.leader.newestRecordTime, r.id.Time)
+	}
+}
+
+// recordIndex finds a leader's records. It is built on demand, because a Prepare is nearly always
+// newer than all of them.
+type recordIndex struct {
+	newestRecordTime uint64
+	recordOffsets    map[wire.AttemptID]int
+	indexedBytes     int
+	// unacknowledged has the commits that this shard must retain for their clients.
+	unacknowledged map[wire.AttemptID]bool
+}
+
+// findRecord returns the attempt's record if it is in memory.
+func (l *leader) findRecord(id wire.AttemptID) (r record, found bool) {
+	if id.Time > l.newestRecordTime {
+		return r, false
+	}
+	if l.recordOffsets == nil {
+		l.recordOffsets = map[wire.AttemptID]int{}
+	}
+	for offset, indexed := range allRecords(l.records[l.indexedBytes:]) {
+		l.recordOffsets[indexed.id] = l.indexedBytes + offset
+	}
+	l.indexedBytes = len(l.records)
+	offset, found := l.recordOffsets[id]
+	if found {
+		r, _ = mustDecodeRecord(l.records[offset:])
+	}
+	return r, found
+}
+
 // raiseFloor applies a Floor entry. The leader has decided which records S5 lets go.
 func (s *Shard) raiseFloor(entry *wire.Floor) {
 	counters := &s.host.Process.Counters
@@ -97,8 +133,10 @@ func (s *Shard) raiseFloor(entry *wire.Floor) {
 		s.retentionFloor, s.oldestRetainedTime = max(s.retentionFloor, entry.RetentionFloor), entry.OldestRetainedTime
 		return
 	}
-	// A checkpoint in progress may share the old slice.
-	kept, retainedOffsets := make([]byte, 0, len(s.records)), entry.RetainedOffsets
+	kept, retainedOffsets := s.records[:0], entry.RetainedOffsets
+	if s.areRecordsShared || cap(s.records) > 4*len(s.records) {
+		kept, s.areRecordsShared = make([]byte, 0, len(s.records)), false
+	}
 	for offset, r := range allRecords(s.records[:entry.RecordBytes]) {
 		switch {
 		case r.id.Time > entry.Floor:
@@ -115,9 +153,12 @@ func (s *Shard) raiseFloor(entry *wire.Floor) {
 		default:
 			counters.RecordsForgotten++
 		}
-		if s.leader != nil {
-			delete(s.leader.isAcknowledged, r.id)
+		if s.leader != nil && len(s.leader.unacknowledged) > 0 {
+			delete(s.leader.unacknowledged, r.id)
 		}
+	}
+	if s.leader != nil {
+		s.leader.recordOffsets, s.leader.indexedBytes = nil, 0
 	}
 	if s.records = append(kept, s.records[entry.RecordBytes:]...); len(s.records) == 0 {
 		s.records = nil

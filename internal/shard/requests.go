@@ -54,6 +54,7 @@ func (l *leader) startRequest(r *request) {
 	r.isWaiting, r.deadline = true, r.deadline+l.host.Process.Now+waitTimeout
 	l.waiting = append(l.waiting, r)
 	l.waitingCount++
+	l.scheduleTicks()
 	if r.prepare != nil {
 		l.queuedPrepares[getPrepareID(r.prepare)] = r
 	}
@@ -160,7 +161,7 @@ func (l *leader) refuse(r *request, failure *wire.Failure) {
 func (l *leader) sendFailure(r *request, failure *wire.Failure) {
 	switch {
 	case r.prepare != nil:
-		l.host.sendVoteReply(r.from, &wire.VoteReply{Run: r.prepare.Run, Shard: l.number, Failure: failure})
+		l.host.Links.SendVoteReply(r.from, &wire.VoteReply{Run: r.prepare.Run, Shard: l.number, Failure: failure})
 	case r.inquiry != nil:
 		l.host.sendAnswer(r.from, r.inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_NOT_LEADER})
 	default:

@@ -73,6 +73,7 @@ func (l *leader) openReservations(transaction, priority uint64, duration time.Du
 		l.reservations[transaction] = h
 		l.expiring = append(l.expiring, h)
 	}
+	l.scheduleTicks()
 	h.expiresAt = max(h.expiresAt, l.host.Process.Now+duration)
 	return h
 }

@@ -13,12 +13,13 @@ import (
 
 // The kinds of log entries. These numbers are part of the disk format.
 const (
-	voteEntry   = paxos.FirstCommandKind + iota // wire.Vote
-	commitEntry                                 // wire.Decision
-	abortEntry                                  // wire.Decision
-	sealEntry                                   // wire.Decision
-	floorEntry                                  // wire.Floor
-	digestEntry                                 // wire.DigestRequest
+	voteEntry        = paxos.FirstCommandKind + iota // wire.Vote
+	commitEntry                                      // wire.Decision
+	abortEntry                                       // wire.Decision
+	sealEntry                                        // wire.Decision
+	floorEntry                                       // wire.Floor
+	digestEntry                                      // wire.DigestRequest
+	decidedVoteEntry                                 // wire.Vote with decided set
 )
 
 // Shard is the state that a shard's chosen log determines.
@@ -28,8 +29,9 @@ type Shard struct {
 	partition *storage.Partition
 	number    uint32
 
-	votes   []*vote // undecided, by ascending index
-	records []byte  // outcomes that are not forgotten or moved to storage, in log order
+	undecided        []loggedVote // by ascending index
+	records          []byte       // outcomes that are not forgotten or moved to storage, in log order
+	areRecordsShared bool         // a checkpoint may be reading records
 	// No attempt at or below floor gets a vote (S6).
 	floor uint64
 	// Records in storage at or below retentionFloor may have been dropped.
@@ -40,25 +42,11 @@ type Shard struct {
 	digest *wire.Digest // of the last digest entry
 }
 
-// vote is a Vote entry. Its locks are held until a decision.
-type vote struct {
-	*wire.Vote
-	index       uint64
-	isSealed    bool
-	*leaderVote // nil at a follower
-}
-
-func (v *vote) getAttemptID() wire.AttemptID {
-	return wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}
-}
-
-// command is a decoded log entry.
-type command struct {
-	kind     byte
-	vote     *vote
-	decision *wire.Decision
-	floor    *wire.Floor
-	digest   *wire.DigestRequest
+// loggedVote is a Vote entry without a chosen decision. It stays encoded until it commits.
+type loggedVote struct {
+	index    uint64
+	encoded  []byte
+	isSealed bool
 }
 
 // OpenShard returns the empty state machine of replica.
@@ -77,8 +65,9 @@ func (s *Shard) CaptureState() *wire.ShardState {
 		Floor: s.floor, RetentionFloor: s.retentionFloor, OldestRetainedTime: s.oldestRetainedTime,
 		Records: slices.Clip(s.records),
 	}
-	for _, v := range s.votes {
-		state.Votes = append(state.Votes, &wire.UndecidedVote{Index: v.index, Vote: v.Vote, Sealed: v.isSealed})
+	s.areRecordsShared = true
+	for _, v := range s.undecided {
+		state.Votes = append(state.Votes, &wire.UndecidedVote{Index: v.index, Vote: v.encoded, Sealed: v.isSealed})
 	}
 	return state
 }
@@ -91,7 +80,7 @@ func (s *Shard) RestoreState(state *wire.ShardState, partition *storage.Partitio
 		floor: state.GetFloor(), retentionFloor: state.GetRetentionFloor(), oldestRetainedTime: state.GetOldestRetainedTime(),
 	}
 	for _, undecided := range state.GetVotes() {
-		s.votes = append(s.votes, &vote{Vote: undecided.Vote, index: undecided.Index, isSealed: undecided.Sealed})
+		s.undecided = append(s.undecided, loggedVote{undecided.Index, undecided.Vote, undecided.Sealed})
 	}
 	s.host.Process.ObserveClusterTime(s.floor)
 }
@@ -101,90 +90,100 @@ func (s *Shard) Apply(index uint64, data []byte) {
 	switch {
 	case data == nil:
 	case s.leader != nil:
-		s.leader.applyOwnEntry(index)
+		s.leader.applyOwnEntry(index, data)
 	default:
-		s.execute(decodeCommand(index, data))
+		s.execute(index, data)
 	}
 	// The resolved watermark counts chosen decisions only (S5).
 	watermark := index
-	if len(s.votes) > 0 {
-		watermark = s.votes[0].index - 1
+	if len(s.undecided) > 0 {
+		watermark = s.undecided[0].index - 1
 	}
 	s.host.Watermarks[s.number] = max(s.host.Watermarks[s.number], watermark)
 }
 
-func decodeCommand(index uint64, data []byte) command {
-	c := command{kind: data[0]}
-	var err error
-	switch c.kind {
-	case voteEntry:
-		c.vote = &vote{Vote: &wire.Vote{}, index: index}
-		err = c.vote.UnmarshalVTUnsafe(data[1:])
-	case commitEntry, abortEntry, sealEntry:
-		c.decision = &wire.Decision{}
-		err = c.decision.UnmarshalVTUnsafe(data[1:])
-	case floorEntry:
-		c.floor = &wire.Floor{}
-		err = c.floor.UnmarshalVTUnsafe(data[1:])
-	case digestEntry:
-		c.digest = &wire.DigestRequest{}
-		err = c.digest.UnmarshalVT(data[1:])
-	default:
-		err = fmt.Errorf("unknown kind %d", c.kind)
+// decodeVote returns a vote that is valid until the next call.
+func (h *Host) decodeVote(encoded []byte) *wire.Vote {
+	v, part := &h.decodedVote, &h.decodedPart
+	for _, read := range part.Reads {
+		*read = wire.Read{}
 	}
-	if err != nil {
-		panic(fmt.Sprintf("chosen entry %d is malformed: %v", index, err))
+	for _, write := range part.Writes {
+		*write = wire.Write{}
 	}
-	return c
+	*part = wire.Part{Reads: part.Reads[:0], Writes: part.Writes[:0]}
+	*v = wire.Vote{Part: part, Participants: v.Participants[:0]}
+	mustUnmarshal(encoded, v)
+	return v
 }
 
 // execute applies a chosen entry. The leader has checked it against the log before it.
-func (s *Shard) execute(c command) {
-	switch {
-	case c.kind == voteEntry:
+func (s *Shard) execute(index uint64, data []byte) {
+	switch kind, encoded := data[0], data[1:]; kind {
+	case voteEntry:
 		s.host.Process.Counters.VotesApplied++
-		if c.vote.Decided {
-			s.commit(c.vote, s.buildOwnDecision(c.vote))
-		} else {
-			s.votes = append(s.votes, c.vote)
-		}
-	case c.kind == floorEntry:
-		s.raiseFloor(c.floor)
-	case c.kind == digestEntry:
-		s.computeDigest(c.digest)
-	case c.decision.VoteIndex == 0:
-		s.records = appendRecord(s.records, record{id: wire.AttemptID{Time: c.decision.AttemptTime, Nonce: c.decision.AttemptNonce}})
+		s.undecided = append(s.undecided, loggedVote{index: index, encoded: encoded})
+	case decidedVoteEntry:
+		s.host.Process.Counters.VotesApplied++
+		v := s.host.decodeVote(encoded)
+		s.commit(index, v, s.buildOwnDecision(index, v))
+	case commitEntry, abortEntry, sealEntry:
+		decision := &s.host.decodedDecision
+		*decision = wire.Decision{}
+		mustUnmarshal(encoded, decision)
+		s.applyDecision(kind, decision)
+	case floorEntry:
+		var floor wire.Floor
+		mustUnmarshal(encoded, &floor)
+		s.raiseFloor(&floor)
+	case digestEntry:
+		request := &wire.DigestRequest{}
+		mustUnmarshal(encoded, request)
+		s.computeDigest(request)
 	default:
-		position, found := slices.BinarySearchFunc(s.votes, c.decision.VoteIndex, func(v *vote, index uint64) int { return cmp.Compare(v.index, index) })
-		if !found {
-			panic(fmt.Sprintf("shard %d has no undecided vote at index %d", s.number, c.decision.VoteIndex))
-		}
-		v := s.votes[position]
-		if c.kind == sealEntry {
-			v.isSealed = true
-			return
-		}
-		s.votes = slices.Delete(s.votes, position, position+1)
-		if c.kind == commitEntry {
-			s.commit(v, c.decision)
-		} else {
-			s.records = appendRecord(s.records, record{id: v.getAttemptID()})
-		}
+		panic(fmt.Sprintf("chosen entry %d of shard %d has the unknown kind %d", index, s.number, kind))
 	}
 }
 
-// buildOwnDecision returns the decision that the only participant's vote implies.
-func (s *Shard) buildOwnDecision(v *vote) *wire.Decision {
-	return &wire.Decision{OwnClock: vclock.Clock(nil).Append(vclock.Entry{Shard: s.number, Index: v.index}), Clock: v.Clock}
+func (s *Shard) applyDecision(kind byte, decision *wire.Decision) {
+	if decision.VoteIndex == 0 {
+		s.addRecord(record{id: wire.AttemptID{Time: decision.AttemptTime, Nonce: decision.AttemptNonce}})
+		return
+	}
+	position, found := slices.BinarySearchFunc(s.undecided, decision.VoteIndex, func(v loggedVote, index uint64) int { return cmp.Compare(v.index, index) })
+	if !found {
+		panic(fmt.Sprintf("shard %d has no undecided vote at index %d", s.number, decision.VoteIndex))
+	}
+	if kind == sealEntry {
+		s.undecided[position].isSealed = true
+		return
+	}
+	v := s.host.decodeVote(s.undecided[position].encoded)
+	if s.undecided = removeAt(s.undecided, position); kind == commitEntry {
+		s.commit(decision.VoteIndex, v, decision)
+	} else {
+		s.addRecord(record{id: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}})
+	}
 }
 
-func (s *Shard) commit(v *vote, decision *wire.Decision) {
-	for i, write := range v.Part.Writes {
-		if v.leaderVote != nil && v.bodies != nil {
-			s.partition.Put(storage.Bodies, write.Key, v.bodies[i])
-		} else {
-			s.partition.Put(storage.Bodies, write.Key, encodeBody(write, v.index, decision.Clock))
-		}
+// removeAt removes an element of a queue that is mostly served in order. A short one keeps its array.
+func removeAt[T any](queue []T, index int) []T {
+	if len(queue) <= 8 || 2*index >= len(queue) {
+		return slices.Delete(queue, index, index+1)
+	}
+	copy(queue[1:], queue[:index])
+	clear(queue[:1])
+	return queue[1:]
+}
+
+// buildOwnDecision returns the decision that the only participant's vote implies.
+func (s *Shard) buildOwnDecision(index uint64, v *wire.Vote) *wire.Decision {
+	return &wire.Decision{OwnClock: vclock.Clock(nil).Append(vclock.Entry{Shard: s.number, Index: index}), Clock: v.Clock}
+}
+
+func (s *Shard) commit(index uint64, v *wire.Vote, decision *wire.Decision) {
+	for _, write := range v.Part.Writes {
+		fillBody(s.partition.Reserve(storage.Bodies, write.Key, countBodyBytes(write, decision.Clock)), write, index, decision.Clock)
 		if write.Delete || write.ClearCounters {
 			s.partition.Put(storage.Counters, write.Key, nil)
 		}
@@ -192,7 +191,7 @@ func (s *Shard) commit(v *vote, decision *wire.Decision) {
 	for _, set := range decision.CounterSets {
 		s.partition.Put(storage.Counters, set.Key, encodeCounters(set.Counters))
 	}
-	s.records = appendRecord(s.records, record{
-		id: v.getAttemptID(), run: v.Run, isCommitted: true, isFirstParticipant: v.Participants[0] == s.number, ownClock: decision.OwnClock,
+	s.addRecord(record{
+		id: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}, run: v.Run, isCommitted: true, isFirstParticipant: v.Participants[0] == s.number, ownClock: decision.OwnClock,
 	})
 }

@@ -88,7 +88,7 @@ func (l *leader) getVersion(o *object, counter string) (version uint64, isAbsent
 // buildItem returns the committed state of o's body or counter, and subscribes server to a body.
 func (l *leader) buildItem(o *object, counter string, server uint32) *wire.Item {
 	if counter == "" {
-		return l.buildBodyItem(o.key, o.body, server)
+		return l.fillBodyItem(new(wire.Item), o.key, o.body, server)
 	}
 	item := &wire.Item{Key: o.key, Counter: counter, ReadIndex: l.replica.GetAppliedIndex()}
 	if item.Version, item.Absent = l.getVersion(o, counter); !item.Absent {
@@ -97,8 +97,8 @@ func (l *leader) buildItem(o *object, counter string, server uint32) *wire.Item 
 	return item
 }
 
-func (l *leader) buildBodyItem(key string, stored []byte, server uint32) *wire.Item {
-	item := &wire.Item{Key: key, ReadIndex: l.replica.GetAppliedIndex(), Hot: l.isHot(key)}
+func (l *leader) fillBodyItem(item *wire.Item, key string, stored []byte, server uint32) *wire.Item {
+	*item = wire.Item{Key: key, ReadIndex: l.replica.GetAppliedIndex(), Hot: l.isHot(key)}
 	if stored == nil {
 		item.Version, item.Absent = l.getAbsentVersion(key), true
 		l.host.interest.Subscribe(server, keyspace.HashKey(key), 0)

@@ -22,7 +22,7 @@ type proposal struct{ index, hash uint64 }
 // checkChosenEntries fails the run as soon as two leaders declare different entries chosen at one
 // index (S1), which is long before a client could notice.
 func (s *simulation) checkChosenEntries(sender *process, batch *wire.PeerBatch) {
-	for _, accept := range batch.Accepts {
+	for _, accept := range decodeMessages(batch).Accepts {
 		p, chosen := &sender.proposals[accept.Shard], s.chosenHashes[accept.Shard]
 		if p.round != accept.Round {
 			*p = proposals{round: accept.Round}

@@ -23,7 +23,8 @@ func (s *simulation) traceBatch(sender *process, to uint32, batch *wire.PeerBatc
 	body.Incarnation, body.TargetIncarnation, body.Sequence, body.Round, body.EchoedRound = 0, 0, 0, 0, 0
 	body.Ping, body.Time, body.LayoutDigest = false, 0, 0
 	if body.SizeVT() > 0 {
-		s.tracef("%v -> s%d %v", sender, to, body)
+		body.Messages = nil
+		s.tracef("%v -> s%d %v %v", sender, to, decodeMessages(batch), body)
 	}
 }
 

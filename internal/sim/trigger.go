@@ -13,9 +13,17 @@ type protocolStep struct {
 	matches func(*wire.PeerBatch) bool
 }
 
+func decodeMessages(batch *wire.PeerBatch) *wire.Messages {
+	messages := &wire.Messages{}
+	if err := messages.UnmarshalVTUnsafe(batch.Messages); err != nil {
+		panic(err)
+	}
+	return messages
+}
+
 func matchInquiry(kind wire.InquiryKind) func(*wire.PeerBatch) bool {
 	return func(batch *wire.PeerBatch) bool {
-		return slices.ContainsFunc(batch.Inquiries, func(inquiry *wire.Inquiry) bool { return inquiry.Kind == kind })
+		return slices.ContainsFunc(decodeMessages(batch).Inquiries, func(inquiry *wire.Inquiry) bool { return inquiry.Kind == kind })
 	}
 }
 
@@ -28,7 +36,7 @@ func matchElection(kind wire.ElectionKind) func(*wire.PeerBatch) bool {
 func matchConfiguration(isJoint bool) func(*wire.PeerBatch) bool {
 	const configurationKind = 1 // the first byte of the entry; see package paxos
 	return func(batch *wire.PeerBatch) bool {
-		for _, accept := range batch.Accepts {
+		for _, accept := range decodeMessages(batch).Accepts {
 			for _, entry := range accept.Entries {
 				configuration := &wire.Configuration{}
 				if entry[0] == configurationKind && configuration.UnmarshalVT(entry[1:]) == nil && isJoint == (len(configuration.Outgoing) > 0) {
@@ -46,10 +54,12 @@ var (
 
 	commitSteps = []protocolStep{
 		{"forward", func(batch *wire.PeerBatch) bool { return len(batch.ForwardedCommits) > 0 }},
-		{"prepare", func(batch *wire.PeerBatch) bool { return len(batch.Prepares) > 0 }},
-		{"accept", func(batch *wire.PeerBatch) bool { return len(batch.Accepts) > 0 && len(batch.Accepts[0].Entries) > 0 }},
-		{"accepted", func(batch *wire.PeerBatch) bool { return len(batch.Accepteds) > 0 }},
-		{"vote", func(batch *wire.PeerBatch) bool { return len(batch.VoteReplies) > 0 }},
+		{"prepare", func(batch *wire.PeerBatch) bool { return len(decodeMessages(batch).Prepares) > 0 }},
+		{"accept", func(batch *wire.PeerBatch) bool {
+			return slices.ContainsFunc(decodeMessages(batch).Accepts, func(accept *wire.Accept) bool { return len(accept.Entries) > 0 })
+		}},
+		{"accepted", func(batch *wire.PeerBatch) bool { return len(decodeMessages(batch).Accepteds) > 0 }},
+		{"vote", func(batch *wire.PeerBatch) bool { return len(decodeMessages(batch).VoteReplies) > 0 }},
 		{"decide", matchInquiry(wire.InquiryKind_INQUIRY_KIND_COMMIT)},
 		replyStep,
 	}

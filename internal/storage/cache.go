@@ -2,7 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
-	"strings"
+	"slices"
 )
 
 // Space separates the kinds of items in a partition.
@@ -17,7 +17,8 @@ const (
 )
 
 const (
-	itemOverheadBytes = 160 // the item, its map slot and its queue slot
+	itemOverheadBytes = 96 // its share of the table and of the list of changes
+	minSlotCount      = 8
 	itemKeyPrefix     = 'i'
 	partitionKeyBytes = 13
 )
@@ -33,8 +34,9 @@ type Cache struct {
 	runAsync   RunAsync
 	limitBytes int
 	usedBytes  int
-	// evictionQueue holds every item in second-chance order.
-	evictionQueue []*item
+	partitions []*Partition
+	// The clock hand of second-chance eviction.
+	evictedPartition, evictedSlot int
 
 	// Changes belong to the current epoch until a checkpoint freezes them.
 	epoch, durableEpoch     uint32
@@ -43,35 +45,24 @@ type Cache struct {
 	frozenPartitions        []*Partition
 }
 
-type item struct {
-	partition    *Partition
-	key          string
-	value        []byte // nil if absent
-	load         *load  // set until the store has answered
-	changeIndex  int32  // in partition.dirty, if epoch is current
-	epoch        uint32 // of the last change; 0 if there was none
-	space        Space
-	isKnown      bool
-	isReferenced bool
-}
-
-type load struct{ callbacks []func(value []byte) }
-
-// Change is a value that the Store may not have yet. A nil Value is a deletion.
-type Change struct {
-	Space Space
-	Key   string
-	Value []byte
-}
-
 // Partition is the items of one generation of one replica. Installing a checkpoint from another
 // server starts a new generation.
 type Partition struct {
-	cache         *Cache
+	cache *Cache
+	table
+	dirty, frozen []item
+	loads         map[loadKey]*load
 	prefix        []byte
-	items         [spaceCount]map[string]*item
-	dirty, frozen []Change
 }
+
+type loadKey struct {
+	space Space
+	key   string
+}
+
+// load is a read of the Store in progress. The key's item, if a Put creates one meanwhile, is newer
+// than its result and is not evicted.
+type load struct{ callbacks []func(value []byte) }
 
 // NewCache returns an empty cache of about limitBytes.
 func NewCache(store Store, limitBytes int, runAsync RunAsync) *Cache {
@@ -87,104 +78,137 @@ func EncodePartitionPrefix(shard uint32, generation uint64) []byte {
 
 // OpenPartition returns the partition of a shard's generation.
 func (c *Cache) OpenPartition(shard uint32, generation uint64) *Partition {
-	p := &Partition{cache: c, prefix: EncodePartitionPrefix(shard, generation)}
-	for space := range p.items {
-		p.items[space] = map[string]*item{}
-	}
+	p := &Partition{cache: c, prefix: EncodePartitionPrefix(shard, generation), table: table{slots: make([]slot, minSlotCount)}}
+	c.partitions = append(c.partitions, p)
 	return p
 }
 
-// Close discards the changes that no checkpoint has frozen. The cached items age out.
-func (p *Partition) Close() { p.dirty = nil }
+// Close discards the cached items, and the changes that no checkpoint has frozen.
+func (p *Partition) Close() {
+	c := p.cache
+	for i := range p.slots {
+		if it := p.slots[i].item; it != nil {
+			c.usedBytes -= it.countBytes()
+		}
+	}
+	p.table, p.dirty, p.loads = table{slots: make([]slot, minSlotCount)}, nil, nil
+	c.partitions = slices.DeleteFunc(c.partitions, func(other *Partition) bool { return other == p })
+}
 
 func (p *Partition) appendStoreKey(buffer []byte, space Space, key string) []byte {
 	return append(append(append(buffer, p.prefix...), byte(space)), key...)
 }
 
-// Get returns the value of key, nil if it is absent, provided that it is cached.
+// Get returns the value of key, nil if it is absent, provided that it is cached. The next Put of key
+// may overwrite the value's memory.
 func (p *Partition) Get(space Space, key string) (value []byte, isCached bool) {
-	it := p.items[space][key]
-	if it == nil || !it.isKnown {
+	s := p.find(space, key, hashKey(space, key))
+	if s.item == nil {
 		return nil, false
 	}
-	it.isReferenced = true
-	return it.value, true
+	s.isReferenced = true
+	return s.item.getValue(), true
 }
 
-// Load reads a key for which Get has just failed, and later calls done with its value at that time.
+// Load reads a key for which Get has just failed, and later calls done with what Get would then
+// return, unless the partition is closed by then.
 func (p *Partition) Load(space Space, key string, done func(value []byte)) {
-	it := p.findOrInsert(space, key)
-	if it.load != nil {
-		it.load.callbacks = append(it.load.callbacks, done)
+	id := loadKey{space, key}
+	if pending := p.loads[id]; pending != nil {
+		pending.callbacks = append(pending.callbacks, done)
 		return
 	}
-	it.load = &load{callbacks: []func([]byte){done}}
-	var stored []byte
-	storeKey := p.appendStoreKey(nil, space, key)
-	p.cache.runAsync(func() (err error) {
-		stored, err = p.cache.store.Get(storeKey)
+	if p.loads == nil {
+		p.loads = map[loadKey]*load{}
+	}
+	pending := &load{callbacks: []func([]byte){done}}
+	p.loads[id] = pending
+	var loaded item
+	p.cache.runAsync(func() error {
+		stored, err := p.cache.store.Get(p.appendStoreKey(nil, space, key))
+		loaded = newItem(space, key, len(stored))
+		copy(loaded.resizeValue(len(stored)), stored)
 		return err
 	}, func() {
-		if !it.isKnown { // otherwise a Put has overtaken the read
-			it.value, it.isKnown = stored, true
-			p.cache.usedBytes += len(stored)
+		if p.loads[id] != pending {
+			return
 		}
-		callbacks := it.load.callbacks
-		it.load = nil
-		for _, callback := range callbacks {
-			callback(it.value)
+		delete(p.loads, id)
+		if hash := hashKey(space, key); p.find(space, key, hash).item == nil {
+			p.insert(slot{item: loaded, hash: hash})
+			p.cache.usedBytes += loaded.countBytes()
+		}
+		for _, callback := range pending.callbacks {
+			value, _ := p.Get(space, key)
+			callback(value)
 		}
 	})
 }
 
-// Put sets the value of key, or deletes it if value is nil. The cache keeps value.
+// Put sets the value of key to a copy of value, or deletes it if value is empty.
 func (p *Partition) Put(space Space, key string, value []byte) {
-	c, it := p.cache, p.findOrInsert(space, key)
-	growth := len(value) - len(it.value)
-	c.usedBytes += growth
-	it.value, it.isKnown = value, true
-	if it.epoch == c.epoch {
-		c.dirtyBytes += growth
-		p.dirty[it.changeIndex].Value = value
-		return
-	}
-	if len(p.dirty) == 0 {
-		c.dirtyPartitions = append(c.dirtyPartitions, p)
-	}
-	c.dirtyBytes += it.countBytes()
-	it.epoch, it.changeIndex = c.epoch, int32(len(p.dirty))
-	p.dirty = append(p.dirty, Change{space, it.key, value})
+	copy(p.Reserve(space, key, len(value)), value)
 }
 
-func (it *item) countBytes() int { return len(it.key) + len(it.value) + itemOverheadBytes }
-
-func (p *Partition) findOrInsert(space Space, key string) *item {
-	it := p.items[space][key]
-	if it == nil {
-		// The caller's key may be part of a large network buffer.
-		it = &item{partition: p, space: space, key: strings.Clone(key)}
-		p.items[space][it.key] = it
-		p.cache.usedBytes += it.countBytes()
-		p.cache.evictionQueue = append(p.cache.evictionQueue, it)
+// Reserve is Put for a caller that writes the value, of length bytes, into the result.
+func (p *Partition) Reserve(space Space, key string, length int) []byte {
+	c, hash := p.cache, hashKey(space, key)
+	s := p.find(space, key, hash)
+	isDirty, isFrozen := s.epoch == c.epoch, s.epoch > c.durableEpoch && s.epoch != c.epoch
+	// An item is overwritten in place, unless a checkpoint is reading it or the size is far off.
+	if neededBytes := itemHeaderBytes + len(key) + length; isFrozen || neededBytes > len(s.item) || 2*neededBytes < len(s.item) {
+		replacement := newItem(space, key, length)
+		growth := replacement.countBytes()
+		if s.item == nil {
+			s = p.insert(slot{item: replacement, hash: hash})
+		} else {
+			growth -= s.item.countBytes()
+			s.item = replacement
+		}
+		if c.usedBytes += growth; isDirty {
+			c.dirtyBytes += growth
+			p.dirty[s.changeIndex] = replacement
+		}
 	}
-	return it
+	if !isDirty {
+		if len(p.dirty) == 0 {
+			c.dirtyPartitions = append(c.dirtyPartitions, p)
+		}
+		c.dirtyBytes += s.item.countBytes()
+		s.epoch, s.changeIndex, p.dirty = c.epoch, int32(len(p.dirty)), append(p.dirty, s.item)
+	}
+	return s.item.resizeValue(length)
 }
+
+func (it item) countBytes() int { return len(it) + itemOverheadBytes }
 
 // Evict does a bounded amount of work towards bringing the cache under its limit.
 func (c *Cache) Evict() {
-	const maxSteps = 4096
-	for steps := min(len(c.evictionQueue), maxSteps); steps > 0 && c.usedBytes > c.limitBytes; steps-- {
-		it := c.evictionQueue[0]
-		c.evictionQueue[0] = nil
-		c.evictionQueue = c.evictionQueue[1:]
-		if it.isReferenced || it.load != nil || it.epoch > c.durableEpoch {
-			it.isReferenced = false
-			c.evictionQueue = append(c.evictionQueue, it)
+	const maxSteps = 8192
+	for steps, turns := 0, 0; steps < maxSteps && turns <= len(c.partitions) && c.usedBytes > c.limitBytes; steps++ {
+		p := c.partitions[c.evictedPartition%len(c.partitions)]
+		if c.evictedSlot >= len(p.slots) {
+			if len(p.slots) > minSlotCount && 8*p.count < len(p.slots) {
+				p.resize(len(p.slots) / 2)
+			}
+			c.evictedPartition, c.evictedSlot, turns = c.evictedPartition+1, 0, turns+1
 			continue
 		}
-		delete(it.partition.items[it.space], it.key)
-		c.usedBytes -= it.countBytes()
+		// Visiting the slots in order would leave the rest of the table crowded. An odd stride visits all.
+		const stride = 0x9e3779b1
+		index := uint32(c.evictedSlot) * stride & uint32(len(p.slots)-1)
+		c.evictedSlot++
+		if s := &p.slots[index]; s.isReferenced {
+			s.isReferenced = false
+		} else if s.item != nil && s.epoch <= c.durableEpoch && !p.isLoading(s.item) {
+			c.usedBytes -= s.item.countBytes()
+			p.remove(index)
+		}
 	}
+}
+
+func (p *Partition) isLoading(it item) bool {
+	return len(p.loads) > 0 && p.loads[loadKey{it.getSpace(), string(it.getKey())}] != nil
 }
 
 // GetUsedBytes returns the estimated memory of the cached items.
@@ -215,13 +239,13 @@ func (c *Cache) Freeze() (listMutations func() []Mutation) {
 		mutations := make([]Mutation, 0, changeCount)
 		var keys []byte
 		for _, p := range partitions {
-			for _, change := range p.frozen {
-				if keyBytes := partitionKeyBytes + 1 + len(change.Key); cap(keys)-len(keys) < keyBytes {
+			for _, it := range p.frozen {
+				if keyBytes := partitionKeyBytes + 1 + len(it.getKey()); cap(keys)-len(keys) < keyBytes {
 					keys = make([]byte, 0, max(keyBytes, min(64*changeCount, 64<<10)))
 				}
 				start := len(keys)
-				keys = p.appendStoreKey(keys, change.Space, change.Key)
-				mutations = append(mutations, Mutation{Key: keys[start:len(keys):len(keys)], Value: change.Value})
+				keys = append(p.appendStoreKey(keys, it.getSpace(), ""), it.getKey()...)
+				mutations = append(mutations, Mutation{Key: keys[start:len(keys):len(keys)], Value: it.getValue()})
 			}
 		}
 		return mutations

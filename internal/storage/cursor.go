@@ -11,9 +11,15 @@ type Cursor struct {
 	partition *Partition
 	snapshot  Snapshot
 	next, end []byte // store keys
-	// changes are what the snapshot may lack, oldest first. The first Read sorts them into overlay.
-	changes []Change
-	overlay []Mutation
+	// overlay is what the snapshot may lack: oldest first, until the first Read sorts it.
+	overlay  []Mutation
+	isSorted bool
+}
+
+// Change is a value that the partition does not have yet. A nil Value is a deletion.
+type Change struct {
+	Key   string
+	Value []byte
 }
 
 // OpenCursor returns a cursor over the keys in [start, end) of one space; an empty end means no
@@ -23,11 +29,11 @@ func (p *Partition) OpenCursor(space Space, start, end string, ownChanges []Chan
 	if c.end = p.appendStoreKey(nil, space, end); end == "" {
 		c.end = p.appendStoreKey(nil, space+1, "")
 	}
-	for _, changes := range [][]Change{p.frozen, p.dirty, ownChanges} {
-		for _, change := range changes {
-			if change.Space == space && change.Key >= start && (end == "" || change.Key < end) {
-				c.changes = append(c.changes, change)
-			}
+	isInRange := func(key string) bool { return key >= start && (end == "" || key < end) }
+	c.copyChanges(func(it item) bool { return it.getSpace() == space && isInRange(string(it.getKey())) })
+	for _, change := range ownChanges {
+		if isInRange(change.Key) {
+			c.overlay = append(c.overlay, Mutation{p.appendStoreKey(nil, space, change.Key), bytes.Clone(change.Value)})
 		}
 	}
 	return c
@@ -35,9 +41,25 @@ func (p *Partition) OpenCursor(space Space, start, end string, ownChanges []Chan
 
 // OpenFullCursor returns a cursor over every space.
 func (p *Partition) OpenFullCursor() *Cursor {
-	return &Cursor{
-		partition: p, snapshot: p.cache.store.OpenSnapshot(), changes: slices.Concat(p.frozen, p.dirty),
-		next: p.appendStoreKey(nil, 0, ""), end: p.appendStoreKey(nil, spaceCount, ""),
+	c := &Cursor{partition: p, snapshot: p.cache.store.OpenSnapshot(), next: p.appendStoreKey(nil, 0, ""), end: p.appendStoreKey(nil, spaceCount, "")}
+	c.copyChanges(func(item) bool { return true })
+	return c
+}
+
+// copyChanges copies the values, because the partition overwrites its items in place.
+func (c *Cursor) copyChanges(isInRange func(item) bool) {
+	p := c.partition
+	for _, items := range [][]item{p.frozen, p.dirty} {
+		for _, it := range items {
+			if isInRange(it) {
+				key := append(p.appendStoreKey(make([]byte, 0, partitionKeyBytes+len(it)), it.getSpace(), ""), it.getKey()...)
+				mutation := Mutation{Key: slices.Clip(key)}
+				if value := it.getValue(); value != nil {
+					mutation.Value = append(key, value...)[len(key):]
+				}
+				c.overlay = append(c.overlay, mutation)
+			}
+		}
 	}
 }
 
@@ -78,13 +100,11 @@ func (c *Cursor) Read(visit func(space Space, key, value []byte) bool) (isExhaus
 
 // sortChanges keeps the newest change of each key.
 func (c *Cursor) sortChanges() {
-	if c.changes == nil {
+	if c.isSorted {
 		return
 	}
-	for _, change := range slices.Backward(c.changes) {
-		c.overlay = append(c.overlay, Mutation{c.partition.appendStoreKey(nil, change.Space, change.Key), change.Value})
-	}
-	c.changes = nil
+	c.isSorted = true
+	slices.Reverse(c.overlay)
 	slices.SortStableFunc(c.overlay, func(a, b Mutation) int { return bytes.Compare(a.Key, b.Key) })
 	c.overlay = slices.CompactFunc(c.overlay, func(a, b Mutation) bool { return bytes.Equal(a.Key, b.Key) })
 }

@@ -57,9 +57,9 @@ func (p *peer) send(batch *wire.PeerBatch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.conn != nil {
-		_ = p.conn.Send(batch) // an error has closed the connection, which run reports
+		_ = p.conn.Send(batch.CloneVT()) // an error has closed the connection, which run reports
 	} else if !p.isStopped && !p.isOverflowingLocked() {
-		p.pending = append(p.pending, batch)
+		p.pending = append(p.pending, batch.CloneVT())
 		p.pendingBytes += batch.SizeVT() + queuedFrameOverheadBytes
 		signal(p.wakeup)
 	}

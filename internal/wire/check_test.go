@@ -56,11 +56,17 @@ type decodable interface {
 
 // FuzzMessages covers every top-level message of the network and the disk.
 func FuzzMessages(f *testing.F) {
-	seed, _ := (&PeerBatch{Accepts: []*Accept{{Shard: 1, Entries: [][]byte{{0}}}}}).MarshalVT()
+	seed, _ := (&Messages{Accepts: []*Accept{{Shard: 1, Entries: [][]byte{{0}}}}}).MarshalVT()
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
+		for rest := data; len(rest) > 0; {
+			var err error
+			if _, _, rest, err = CutMessage(rest); err != nil {
+				break
+			}
+		}
 		for _, message := range []decodable{
-			&Hello{}, &Welcome{}, &RequestBatch{}, &ResponseBatch{}, &PeerBatch{}, &LogBatch{}, &Layout{}, &Content{},
+			&Hello{}, &Welcome{}, &RequestBatch{}, &ResponseBatch{}, &PeerBatch{}, &Messages{}, &LogBatch{}, &Layout{}, &Content{},
 			&Vote{}, &Decision{}, &Floor{}, &Configuration{}, &CounterSet{}, &NodeCheckpoint{}, &ReplicaCheckpoint{},
 		} {
 			if message.UnmarshalVTUnsafe(data) != nil {

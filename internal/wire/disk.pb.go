@@ -25,7 +25,7 @@ const (
 type LogBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // consecutive from 1
-	Accepts       []*Accept              `protobuf:"bytes,2,rep,name=accepts,proto3" json:"accepts,omitempty"`
+	Accepts       [][]byte               `protobuf:"bytes,2,rep,name=accepts,proto3" json:"accepts,omitempty"`    // each an encoded Accept
 	Promises      []*Promise             `protobuf:"bytes,3,rep,name=promises,proto3" json:"promises,omitempty"`
 	Time          uint64                 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -69,7 +69,7 @@ func (x *LogBatch) GetSequence() uint64 {
 	return 0
 }
 
-func (x *LogBatch) GetAccepts() []*Accept {
+func (x *LogBatch) GetAccepts() [][]byte {
 	if x != nil {
 		return x.Accepts
 	}
@@ -849,7 +849,7 @@ func (x *ShardState) GetRecords() []byte {
 type UndecidedVote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Vote          *Vote                  `protobuf:"bytes,2,opt,name=vote,proto3" json:"vote,omitempty"`
+	Vote          []byte                 `protobuf:"bytes,2,opt,name=vote,proto3" json:"vote,omitempty"` // an encoded Vote
 	Sealed        bool                   `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -892,7 +892,7 @@ func (x *UndecidedVote) GetIndex() uint64 {
 	return 0
 }
 
-func (x *UndecidedVote) GetVote() *Vote {
+func (x *UndecidedVote) GetVote() []byte {
 	if x != nil {
 		return x.Vote
 	}
@@ -910,10 +910,10 @@ var File_qgraph_wire_v1_disk_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/disk.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/peer.proto\"\xa1\x01\n" +
+	"\x19qgraph/wire/v1/disk.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/peer.proto\"\x89\x01\n" +
 	"\bLogBatch\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x120\n" +
-	"\aaccepts\x18\x02 \x03(\v2\x16.qgraph.wire.v1.AcceptR\aaccepts\x123\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
+	"\aaccepts\x18\x02 \x03(\fR\aaccepts\x123\n" +
 	"\bpromises\x18\x03 \x03(\v2\x17.qgraph.wire.v1.PromiseR\bpromises\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x04R\x04time\"O\n" +
 	"\aPromise\x12\x14\n" +
@@ -978,10 +978,10 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x0fretention_floor\x18\x02 \x01(\x04R\x0eretentionFloor\x120\n" +
 	"\x14oldest_retained_time\x18\x03 \x01(\x04R\x12oldestRetainedTime\x123\n" +
 	"\x05votes\x18\x04 \x03(\v2\x1d.qgraph.wire.v1.UndecidedVoteR\x05votes\x12\x18\n" +
-	"\arecords\x18\x05 \x01(\fR\arecords\"g\n" +
+	"\arecords\x18\x05 \x01(\fR\arecords\"Q\n" +
 	"\rUndecidedVote\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
-	"\x04vote\x18\x02 \x01(\v2\x14.qgraph.wire.v1.VoteR\x04vote\x12\x16\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04vote\x18\x02 \x01(\fR\x04vote\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\bR\x06sealedB1Z/github.com/dalmoor-freight/qgraph/internal/wireb\x06proto3"
 
 var (
@@ -1010,32 +1010,30 @@ var file_qgraph_wire_v1_disk_proto_goTypes = []any{
 	(*AcceptorState)(nil),     // 9: qgraph.wire.v1.AcceptorState
 	(*ShardState)(nil),        // 10: qgraph.wire.v1.ShardState
 	(*UndecidedVote)(nil),     // 11: qgraph.wire.v1.UndecidedVote
-	(*Accept)(nil),            // 12: qgraph.wire.v1.Accept
-	(*Ballot)(nil),            // 13: qgraph.wire.v1.Ballot
-	(*Part)(nil),              // 14: qgraph.wire.v1.Part
-	(*Configuration)(nil),     // 15: qgraph.wire.v1.Configuration
+	(*Ballot)(nil),            // 12: qgraph.wire.v1.Ballot
+	(*Part)(nil),              // 13: qgraph.wire.v1.Part
+	(*Configuration)(nil),     // 14: qgraph.wire.v1.Configuration
+	(*Accept)(nil),            // 15: qgraph.wire.v1.Accept
 }
 var file_qgraph_wire_v1_disk_proto_depIdxs = []int32{
-	12, // 0: qgraph.wire.v1.LogBatch.accepts:type_name -> qgraph.wire.v1.Accept
-	1,  // 1: qgraph.wire.v1.LogBatch.promises:type_name -> qgraph.wire.v1.Promise
-	13, // 2: qgraph.wire.v1.Promise.ballot:type_name -> qgraph.wire.v1.Ballot
-	14, // 3: qgraph.wire.v1.Vote.part:type_name -> qgraph.wire.v1.Part
-	4,  // 4: qgraph.wire.v1.Decision.counter_sets:type_name -> qgraph.wire.v1.CounterSet
-	5,  // 5: qgraph.wire.v1.CounterSet.counters:type_name -> qgraph.wire.v1.Counter
-	9,  // 6: qgraph.wire.v1.ReplicaCheckpoint.acceptor:type_name -> qgraph.wire.v1.AcceptorState
-	10, // 7: qgraph.wire.v1.ReplicaCheckpoint.shard:type_name -> qgraph.wire.v1.ShardState
-	13, // 8: qgraph.wire.v1.AcceptorState.promise:type_name -> qgraph.wire.v1.Ballot
-	13, // 9: qgraph.wire.v1.AcceptorState.applied_ballot:type_name -> qgraph.wire.v1.Ballot
-	15, // 10: qgraph.wire.v1.AcceptorState.configuration:type_name -> qgraph.wire.v1.Configuration
-	13, // 11: qgraph.wire.v1.AcceptorState.configuration_ballot:type_name -> qgraph.wire.v1.Ballot
-	12, // 12: qgraph.wire.v1.AcceptorState.suffix:type_name -> qgraph.wire.v1.Accept
-	11, // 13: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
-	2,  // 14: qgraph.wire.v1.UndecidedVote.vote:type_name -> qgraph.wire.v1.Vote
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	1,  // 0: qgraph.wire.v1.LogBatch.promises:type_name -> qgraph.wire.v1.Promise
+	12, // 1: qgraph.wire.v1.Promise.ballot:type_name -> qgraph.wire.v1.Ballot
+	13, // 2: qgraph.wire.v1.Vote.part:type_name -> qgraph.wire.v1.Part
+	4,  // 3: qgraph.wire.v1.Decision.counter_sets:type_name -> qgraph.wire.v1.CounterSet
+	5,  // 4: qgraph.wire.v1.CounterSet.counters:type_name -> qgraph.wire.v1.Counter
+	9,  // 5: qgraph.wire.v1.ReplicaCheckpoint.acceptor:type_name -> qgraph.wire.v1.AcceptorState
+	10, // 6: qgraph.wire.v1.ReplicaCheckpoint.shard:type_name -> qgraph.wire.v1.ShardState
+	12, // 7: qgraph.wire.v1.AcceptorState.promise:type_name -> qgraph.wire.v1.Ballot
+	12, // 8: qgraph.wire.v1.AcceptorState.applied_ballot:type_name -> qgraph.wire.v1.Ballot
+	14, // 9: qgraph.wire.v1.AcceptorState.configuration:type_name -> qgraph.wire.v1.Configuration
+	12, // 10: qgraph.wire.v1.AcceptorState.configuration_ballot:type_name -> qgraph.wire.v1.Ballot
+	15, // 11: qgraph.wire.v1.AcceptorState.suffix:type_name -> qgraph.wire.v1.Accept
+	11, // 12: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_disk_proto_init() }

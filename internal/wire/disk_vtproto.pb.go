@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -29,9 +30,11 @@ func (m *LogBatch) CloneVT() *LogBatch {
 	r.Sequence = m.Sequence
 	r.Time = m.Time
 	if rhs := m.Accepts; rhs != nil {
-		tmpContainer := make([]*Accept, len(rhs))
+		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
 		}
 		r.Accepts = tmpContainer
 	}
@@ -75,7 +78,7 @@ func (m *Vote) CloneVT() *Vote {
 	if m == nil {
 		return (*Vote)(nil)
 	}
-	r := new(Vote)
+	r := VoteFromVTPool()
 	r.AttemptTime = m.AttemptTime
 	r.AttemptNonce = m.AttemptNonce
 	r.Run = m.Run
@@ -327,8 +330,12 @@ func (m *UndecidedVote) CloneVT() *UndecidedVote {
 	}
 	r := new(UndecidedVote)
 	r.Index = m.Index
-	r.Vote = m.Vote.CloneVT()
 	r.Sealed = m.Sealed
+	if rhs := m.Vote; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Vote = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -354,16 +361,8 @@ func (this *LogBatch) EqualVT(that *LogBatch) bool {
 	}
 	for i, vx := range this.Accepts {
 		vy := that.Accepts[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Accept{}
-			}
-			if q == nil {
-				q = &Accept{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	if len(this.Promises) != len(that.Promises) {
@@ -789,7 +788,7 @@ func (this *UndecidedVote) EqualVT(that *UndecidedVote) bool {
 	if this.Index != that.Index {
 		return false
 	}
-	if !this.Vote.EqualVT(that.Vote) {
+	if string(this.Vote) != string(that.Vote) {
 		return false
 	}
 	if this.Sealed != that.Sealed {
@@ -854,12 +853,9 @@ func (m *LogBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Accepts) > 0 {
 		for iNdEx := len(m.Accepts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Accepts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i -= len(m.Accepts[iNdEx])
+			copy(dAtA[i:], m.Accepts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Accepts[iNdEx])))
 			i--
 			dAtA[i] = 0x12
 		}
@@ -1624,13 +1620,10 @@ func (m *UndecidedVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Vote != nil {
-		size, err := m.Vote.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if len(m.Vote) > 0 {
+		i -= len(m.Vote)
+		copy(dAtA[i:], m.Vote)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Vote)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1642,6 +1635,33 @@ func (m *UndecidedVote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Vote = sync.Pool{
+	New: func() interface{} {
+		return &Vote{}
+	},
+}
+
+func (m *Vote) ResetVT() {
+	if m != nil {
+		f0 := m.Participants[:0]
+		m.Part.ReturnToVTPool()
+		f1 := m.Clock[:0]
+		f2 := m.Dependencies[:0]
+		m.Reset()
+		m.Participants = f0
+		m.Clock = f1
+		m.Dependencies = f2
+	}
+}
+func (m *Vote) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Vote.Put(m)
+	}
+}
+func VoteFromVTPool() *Vote {
+	return vtprotoPool_Vote.Get().(*Vote)
+}
 func (m *LogBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1652,8 +1672,8 @@ func (m *LogBatch) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	if len(m.Accepts) > 0 {
-		for _, e := range m.Accepts {
-			l = e.SizeVT()
+		for _, b := range m.Accepts {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -1964,8 +1984,8 @@ func (m *UndecidedVote) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.Vote != nil {
-		l = m.Vote.SizeVT()
+	l = len(m.Vote)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Sealed {
@@ -2027,7 +2047,7 @@ func (m *LogBatch) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Accepts", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2037,25 +2057,23 @@ func (m *LogBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Accepts = append(m.Accepts, &Accept{})
-			if err := m.Accepts[len(m.Accepts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.Accepts = append(m.Accepts, make([]byte, postIndex-iNdEx))
+			copy(m.Accepts[len(m.Accepts)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
@@ -2377,7 +2395,7 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2431,7 +2449,7 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Part == nil {
-				m.Part = &Part{}
+				m.Part = PartFromVTPool()
 			}
 			if err := m.Part.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -2562,7 +2580,7 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Dependencies) == 0 {
+				if elementCount != 0 && len(m.Dependencies) == 0 && cap(m.Dependencies) < elementCount {
 					m.Dependencies = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4049,7 +4067,7 @@ func (m *UndecidedVote) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Vote", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4059,26 +4077,24 @@ func (m *UndecidedVote) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
+			m.Vote = append(m.Vote[:0], dAtA[iNdEx:postIndex]...)
 			if m.Vote == nil {
-				m.Vote = &Vote{}
-			}
-			if err := m.Vote.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+				m.Vote = []byte{}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -4175,7 +4191,7 @@ func (m *LogBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Accepts", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4185,25 +4201,22 @@ func (m *LogBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Accepts = append(m.Accepts, &Accept{})
-			if err := m.Accepts[len(m.Accepts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.Accepts = append(m.Accepts, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
@@ -4525,7 +4538,7 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4579,7 +4592,7 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Part == nil {
-				m.Part = &Part{}
+				m.Part = PartFromVTPool()
 			}
 			if err := m.Part.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -4707,7 +4720,7 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Dependencies) == 0 {
+				if elementCount != 0 && len(m.Dependencies) == 0 && cap(m.Dependencies) < elementCount {
 					m.Dependencies = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -6192,7 +6205,7 @@ func (m *UndecidedVote) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Vote", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6202,27 +6215,22 @@ func (m *UndecidedVote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Vote == nil {
-				m.Vote = &Vote{}
-			}
-			if err := m.Vote.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.Vote = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {

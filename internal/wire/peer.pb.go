@@ -202,43 +202,33 @@ func (AttemptState) EnumDescriptor() ([]byte, []int) {
 type PeerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The link header; see package link.
-	Incarnation         uint64               `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	TargetIncarnation   uint64               `protobuf:"fixed64,2,opt,name=target_incarnation,json=targetIncarnation,proto3" json:"target_incarnation,omitempty"`
-	Sequence            uint64               `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Round               uint64               `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	EchoedRound         uint64               `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
-	Ping                bool                 `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
-	Resync              bool                 `protobuf:"varint,7,opt,name=resync,proto3" json:"resync,omitempty"`
-	Unreachable         bool                 `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Degraded            bool                 `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
-	Time                uint64               `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
-	Accepts             []*Accept            `protobuf:"bytes,11,rep,name=accepts,proto3" json:"accepts,omitempty"`
-	Accepteds           []*Accepted          `protobuf:"bytes,12,rep,name=accepteds,proto3" json:"accepteds,omitempty"`
-	Prepares            []*Prepare           `protobuf:"bytes,13,rep,name=prepares,proto3" json:"prepares,omitempty"`
-	VoteReplies         []*VoteReply         `protobuf:"bytes,14,rep,name=vote_replies,json=voteReplies,proto3" json:"vote_replies,omitempty"`
-	Inquiries           []*Inquiry           `protobuf:"bytes,15,rep,name=inquiries,proto3" json:"inquiries,omitempty"`
-	Answers             []*Answer            `protobuf:"bytes,16,rep,name=answers,proto3" json:"answers,omitempty"`
-	ShardRequests       []*ShardRequest      `protobuf:"bytes,17,rep,name=shard_requests,json=shardRequests,proto3" json:"shard_requests,omitempty"`
-	ShardResponses      []*ShardResponse     `protobuf:"bytes,18,rep,name=shard_responses,json=shardResponses,proto3" json:"shard_responses,omitempty"`
-	InvalidatedHashes   []uint64             `protobuf:"fixed64,19,rep,packed,name=invalidated_hashes,json=invalidatedHashes,proto3" json:"invalidated_hashes,omitempty"`
-	InvalidatedVersions []uint64             `protobuf:"varint,20,rep,packed,name=invalidated_versions,json=invalidatedVersions,proto3" json:"invalidated_versions,omitempty"`
-	Acknowledgements    []*Acknowledge       `protobuf:"bytes,21,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	Elections           []*Election          `protobuf:"bytes,22,rep,name=elections,proto3" json:"elections,omitempty"`
-	ForwardedCommits    []*ForwardedCommit   `protobuf:"bytes,23,rep,name=forwarded_commits,json=forwardedCommits,proto3" json:"forwarded_commits,omitempty"`
-	ForwardedResponses  []*Response          `protobuf:"bytes,24,rep,name=forwarded_responses,json=forwardedResponses,proto3" json:"forwarded_responses,omitempty"`
-	ContendedRuns       []uint64             `protobuf:"fixed64,25,rep,packed,name=contended_runs,json=contendedRuns,proto3" json:"contended_runs,omitempty"` // runs whose locks other transactions wait for
-	Releases            []*ShardRelease      `protobuf:"bytes,26,rep,name=releases,proto3" json:"releases,omitempty"`
-	Routes              []*Route             `protobuf:"bytes,27,rep,name=routes,proto3" json:"routes,omitempty"`
-	RouteQueries        []uint32             `protobuf:"varint,28,rep,packed,name=route_queries,json=routeQueries,proto3" json:"route_queries,omitempty"`
-	WatchSubscriptions  []*WatchSubscription `protobuf:"bytes,50,rep,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
-	WatchPushes         []*WatchPush         `protobuf:"bytes,51,rep,name=watch_pushes,json=watchPushes,proto3" json:"watch_pushes,omitempty"`
-	WatermarkQueries    []uint32             `protobuf:"varint,29,rep,packed,name=watermark_queries,json=watermarkQueries,proto3" json:"watermark_queries,omitempty"`
-	WatermarkShards     []uint32             `protobuf:"varint,30,rep,packed,name=watermark_shards,json=watermarkShards,proto3" json:"watermark_shards,omitempty"`
-	Watermarks          []uint64             `protobuf:"varint,31,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"` // parallel to watermark_shards
-	CheckpointChunks    []*CheckpointChunk   `protobuf:"bytes,32,rep,name=checkpoint_chunks,json=checkpointChunks,proto3" json:"checkpoint_chunks,omitempty"`
-	CheckpointReplies   []*CheckpointReply   `protobuf:"bytes,33,rep,name=checkpoint_replies,json=checkpointReplies,proto3" json:"checkpoint_replies,omitempty"`
-	LayoutDigest        uint64               `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"` // sent with pings and after a change
-	Layout              *Layout              `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
+	Incarnation        uint64               `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	TargetIncarnation  uint64               `protobuf:"fixed64,2,opt,name=target_incarnation,json=targetIncarnation,proto3" json:"target_incarnation,omitempty"`
+	Sequence           uint64               `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Round              uint64               `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	EchoedRound        uint64               `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
+	Ping               bool                 `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
+	Resync             bool                 `protobuf:"varint,7,opt,name=resync,proto3" json:"resync,omitempty"`
+	Unreachable        bool                 `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Degraded           bool                 `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	Time               uint64               `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
+	Messages           []byte               `protobuf:"bytes,11,opt,name=messages,proto3" json:"messages,omitempty"` // an encoded Messages, which is handled before the fields below
+	Elections          []*Election          `protobuf:"bytes,22,rep,name=elections,proto3" json:"elections,omitempty"`
+	ForwardedCommits   []*ForwardedCommit   `protobuf:"bytes,23,rep,name=forwarded_commits,json=forwardedCommits,proto3" json:"forwarded_commits,omitempty"`
+	ForwardedResponses []*Response          `protobuf:"bytes,24,rep,name=forwarded_responses,json=forwardedResponses,proto3" json:"forwarded_responses,omitempty"`
+	ContendedRuns      []uint64             `protobuf:"fixed64,25,rep,packed,name=contended_runs,json=contendedRuns,proto3" json:"contended_runs,omitempty"` // runs whose locks other transactions wait for
+	Releases           []*ShardRelease      `protobuf:"bytes,26,rep,name=releases,proto3" json:"releases,omitempty"`
+	Routes             []*Route             `protobuf:"bytes,27,rep,name=routes,proto3" json:"routes,omitempty"`
+	RouteQueries       []uint32             `protobuf:"varint,28,rep,packed,name=route_queries,json=routeQueries,proto3" json:"route_queries,omitempty"`
+	WatchSubscriptions []*WatchSubscription `protobuf:"bytes,50,rep,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
+	WatchPushes        []*WatchPush         `protobuf:"bytes,51,rep,name=watch_pushes,json=watchPushes,proto3" json:"watch_pushes,omitempty"`
+	WatermarkQueries   []uint32             `protobuf:"varint,29,rep,packed,name=watermark_queries,json=watermarkQueries,proto3" json:"watermark_queries,omitempty"`
+	WatermarkShards    []uint32             `protobuf:"varint,30,rep,packed,name=watermark_shards,json=watermarkShards,proto3" json:"watermark_shards,omitempty"`
+	Watermarks         []uint64             `protobuf:"varint,31,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"` // parallel to watermark_shards
+	CheckpointChunks   []*CheckpointChunk   `protobuf:"bytes,32,rep,name=checkpoint_chunks,json=checkpointChunks,proto3" json:"checkpoint_chunks,omitempty"`
+	CheckpointReplies  []*CheckpointReply   `protobuf:"bytes,33,rep,name=checkpoint_replies,json=checkpointReplies,proto3" json:"checkpoint_replies,omitempty"`
+	LayoutDigest       uint64               `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"` // sent with pings and after a change
+	Layout             *Layout              `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Paths; see package link.
 	Relayed            []*RelayedBatch `protobuf:"bytes,60,rep,name=relayed,proto3" json:"relayed,omitempty"`
 	PathProbe          bool            `protobuf:"varint,61,opt,name=path_probe,json=pathProbe,proto3" json:"path_probe,omitempty"` // tests the direct path; the batch is not numbered and has no other field
@@ -348,79 +338,9 @@ func (x *PeerBatch) GetTime() uint64 {
 	return 0
 }
 
-func (x *PeerBatch) GetAccepts() []*Accept {
+func (x *PeerBatch) GetMessages() []byte {
 	if x != nil {
-		return x.Accepts
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetAccepteds() []*Accepted {
-	if x != nil {
-		return x.Accepteds
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetPrepares() []*Prepare {
-	if x != nil {
-		return x.Prepares
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetVoteReplies() []*VoteReply {
-	if x != nil {
-		return x.VoteReplies
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetInquiries() []*Inquiry {
-	if x != nil {
-		return x.Inquiries
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetAnswers() []*Answer {
-	if x != nil {
-		return x.Answers
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetShardRequests() []*ShardRequest {
-	if x != nil {
-		return x.ShardRequests
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetShardResponses() []*ShardResponse {
-	if x != nil {
-		return x.ShardResponses
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetInvalidatedHashes() []uint64 {
-	if x != nil {
-		return x.InvalidatedHashes
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetInvalidatedVersions() []uint64 {
-	if x != nil {
-		return x.InvalidatedVersions
-	}
-	return nil
-}
-
-func (x *PeerBatch) GetAcknowledgements() []*Acknowledge {
-	if x != nil {
-		return x.Acknowledgements
+		return x.Messages
 	}
 	return nil
 }
@@ -565,6 +485,177 @@ func (x *PeerBatch) GetNearestRoundTripUs() uint32 {
 	return 0
 }
 
+// Messages has the frequent messages of a PeerBatch. A server appends each to the encoding as it sends
+// it, and decodes them one at a time in that order, so that none needs memory of its own.
+type Messages struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Accepts          []*Accept              `protobuf:"bytes,1,rep,name=accepts,proto3" json:"accepts,omitempty"`
+	Accepteds        []*Accepted            `protobuf:"bytes,2,rep,name=accepteds,proto3" json:"accepteds,omitempty"`
+	Prepares         []*Prepare             `protobuf:"bytes,3,rep,name=prepares,proto3" json:"prepares,omitempty"`
+	VoteReplies      []*VoteReply           `protobuf:"bytes,4,rep,name=vote_replies,json=voteReplies,proto3" json:"vote_replies,omitempty"`
+	Inquiries        []*Inquiry             `protobuf:"bytes,5,rep,name=inquiries,proto3" json:"inquiries,omitempty"`
+	Answers          []*Answer              `protobuf:"bytes,6,rep,name=answers,proto3" json:"answers,omitempty"`
+	ShardRequests    []*ShardRequest        `protobuf:"bytes,7,rep,name=shard_requests,json=shardRequests,proto3" json:"shard_requests,omitempty"`
+	ShardResponses   []*ShardResponse       `protobuf:"bytes,8,rep,name=shard_responses,json=shardResponses,proto3" json:"shard_responses,omitempty"`
+	Invalidations    []*Invalidation        `protobuf:"bytes,9,rep,name=invalidations,proto3" json:"invalidations,omitempty"`
+	Acknowledgements []*Acknowledge         `protobuf:"bytes,10,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Messages) Reset() {
+	*x = Messages{}
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Messages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Messages) ProtoMessage() {}
+
+func (x *Messages) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Messages.ProtoReflect.Descriptor instead.
+func (*Messages) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Messages) GetAccepts() []*Accept {
+	if x != nil {
+		return x.Accepts
+	}
+	return nil
+}
+
+func (x *Messages) GetAccepteds() []*Accepted {
+	if x != nil {
+		return x.Accepteds
+	}
+	return nil
+}
+
+func (x *Messages) GetPrepares() []*Prepare {
+	if x != nil {
+		return x.Prepares
+	}
+	return nil
+}
+
+func (x *Messages) GetVoteReplies() []*VoteReply {
+	if x != nil {
+		return x.VoteReplies
+	}
+	return nil
+}
+
+func (x *Messages) GetInquiries() []*Inquiry {
+	if x != nil {
+		return x.Inquiries
+	}
+	return nil
+}
+
+func (x *Messages) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *Messages) GetShardRequests() []*ShardRequest {
+	if x != nil {
+		return x.ShardRequests
+	}
+	return nil
+}
+
+func (x *Messages) GetShardResponses() []*ShardResponse {
+	if x != nil {
+		return x.ShardResponses
+	}
+	return nil
+}
+
+func (x *Messages) GetInvalidations() []*Invalidation {
+	if x != nil {
+		return x.Invalidations
+	}
+	return nil
+}
+
+func (x *Messages) GetAcknowledgements() []*Acknowledge {
+	if x != nil {
+		return x.Acknowledgements
+	}
+	return nil
+}
+
+// Invalidation makes the copies of a body stale whose version is below this one.
+type Invalidation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyHash       uint64                 `protobuf:"fixed64,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Invalidation) Reset() {
+	*x = Invalidation{}
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invalidation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invalidation) ProtoMessage() {}
+
+func (x *Invalidation) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
+func (*Invalidation) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Invalidation) GetKeyHash() uint64 {
+	if x != nil {
+		return x.KeyHash
+	}
+	return 0
+}
+
+func (x *Invalidation) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // RelayedBatch passes through a third server, because source and target cannot reach each other.
 type RelayedBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -577,7 +668,7 @@ type RelayedBatch struct {
 
 func (x *RelayedBatch) Reset() {
 	*x = RelayedBatch{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +680,7 @@ func (x *RelayedBatch) String() string {
 func (*RelayedBatch) ProtoMessage() {}
 
 func (x *RelayedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +693,7 @@ func (x *RelayedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedBatch.ProtoReflect.Descriptor instead.
 func (*RelayedBatch) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RelayedBatch) GetSource() uint32 {
@@ -645,7 +736,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +748,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +761,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Accept) GetShard() uint32 {
@@ -758,7 +849,7 @@ type Accepted struct {
 
 func (x *Accepted) Reset() {
 	*x = Accepted{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +861,7 @@ func (x *Accepted) String() string {
 func (*Accepted) ProtoMessage() {}
 
 func (x *Accepted) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +874,7 @@ func (x *Accepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accepted.ProtoReflect.Descriptor instead.
 func (*Accepted) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Accepted) GetShard() uint32 {
@@ -848,7 +939,7 @@ type Election struct {
 
 func (x *Election) Reset() {
 	*x = Election{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +951,7 @@ func (x *Election) String() string {
 func (*Election) ProtoMessage() {}
 
 func (x *Election) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +964,7 @@ func (x *Election) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Election.ProtoReflect.Descriptor instead.
 func (*Election) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Election) GetShard() uint32 {
@@ -966,7 +1057,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1069,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1082,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1040,7 +1131,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1143,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1156,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Prepare) GetAttemptTime() uint64 {
@@ -1148,7 +1239,7 @@ type VoteReply struct {
 
 func (x *VoteReply) Reset() {
 	*x = VoteReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1251,7 @@ func (x *VoteReply) String() string {
 func (*VoteReply) ProtoMessage() {}
 
 func (x *VoteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1264,7 @@ func (x *VoteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteReply.ProtoReflect.Descriptor instead.
 func (*VoteReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VoteReply) GetRun() uint64 {
@@ -1250,7 +1341,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1353,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1366,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Inquiry) GetId() uint64 {
@@ -1359,7 +1450,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1462,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1475,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1451,7 +1542,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1554,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1567,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardRequest) GetId() uint64 {
@@ -1535,7 +1626,7 @@ type ShardResponse struct {
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1638,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1651,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardResponse) GetId() uint64 {
@@ -1615,7 +1706,7 @@ type ShardRelease struct {
 
 func (x *ShardRelease) Reset() {
 	*x = ShardRelease{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1718,7 @@ func (x *ShardRelease) String() string {
 func (*ShardRelease) ProtoMessage() {}
 
 func (x *ShardRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1731,7 @@ func (x *ShardRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRelease.ProtoReflect.Descriptor instead.
 func (*ShardRelease) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardRelease) GetShard() uint32 {
@@ -1667,7 +1758,7 @@ type ForwardedCommit struct {
 
 func (x *ForwardedCommit) Reset() {
 	*x = ForwardedCommit{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1770,7 @@ func (x *ForwardedCommit) String() string {
 func (*ForwardedCommit) ProtoMessage() {}
 
 func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1783,7 @@ func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCommit.ProtoReflect.Descriptor instead.
 func (*ForwardedCommit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForwardedCommit) GetId() uint64 {
@@ -1725,7 +1816,7 @@ type CheckpointChunk struct {
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1828,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1841,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckpointChunk) GetShard() uint32 {
@@ -1814,7 +1905,7 @@ type CheckpointReply struct {
 
 func (x *CheckpointReply) Reset() {
 	*x = CheckpointReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1917,7 @@ func (x *CheckpointReply) String() string {
 func (*CheckpointReply) ProtoMessage() {}
 
 func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1930,7 @@ func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReply.ProtoReflect.Descriptor instead.
 func (*CheckpointReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointReply) GetShard() uint32 {
@@ -1874,7 +1965,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xe4\x0f\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\x82\v\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -1886,18 +1977,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\vunreachable\x18\b \x01(\bR\vunreachable\x12\x1a\n" +
 	"\bdegraded\x18\t \x01(\bR\bdegraded\x12\x12\n" +
 	"\x04time\x18\n" +
-	" \x01(\x04R\x04time\x120\n" +
-	"\aaccepts\x18\v \x03(\v2\x16.qgraph.wire.v1.AcceptR\aaccepts\x126\n" +
-	"\taccepteds\x18\f \x03(\v2\x18.qgraph.wire.v1.AcceptedR\taccepteds\x123\n" +
-	"\bprepares\x18\r \x03(\v2\x17.qgraph.wire.v1.PrepareR\bprepares\x12<\n" +
-	"\fvote_replies\x18\x0e \x03(\v2\x19.qgraph.wire.v1.VoteReplyR\vvoteReplies\x125\n" +
-	"\tinquiries\x18\x0f \x03(\v2\x17.qgraph.wire.v1.InquiryR\tinquiries\x120\n" +
-	"\aanswers\x18\x10 \x03(\v2\x16.qgraph.wire.v1.AnswerR\aanswers\x12C\n" +
-	"\x0eshard_requests\x18\x11 \x03(\v2\x1c.qgraph.wire.v1.ShardRequestR\rshardRequests\x12F\n" +
-	"\x0fshard_responses\x18\x12 \x03(\v2\x1d.qgraph.wire.v1.ShardResponseR\x0eshardResponses\x12-\n" +
-	"\x12invalidated_hashes\x18\x13 \x03(\x06R\x11invalidatedHashes\x121\n" +
-	"\x14invalidated_versions\x18\x14 \x03(\x04R\x13invalidatedVersions\x12G\n" +
-	"\x10acknowledgements\x18\x15 \x03(\v2\x1b.qgraph.wire.v1.AcknowledgeR\x10acknowledgements\x126\n" +
+	" \x01(\x04R\x04time\x12\x1a\n" +
+	"\bmessages\x18\v \x01(\fR\bmessages\x126\n" +
 	"\telections\x18\x16 \x03(\v2\x18.qgraph.wire.v1.ElectionR\telections\x12L\n" +
 	"\x11forwarded_commits\x18\x17 \x03(\v2\x1f.qgraph.wire.v1.ForwardedCommitR\x10forwardedCommits\x12I\n" +
 	"\x13forwarded_responses\x18\x18 \x03(\v2\x18.qgraph.wire.v1.ResponseR\x12forwardedResponses\x12%\n" +
@@ -1920,7 +2001,22 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"path_probe\x18= \x01(\bR\tpathProbe\x12(\n" +
 	"\x10heard_path_probe\x18> \x01(\bR\x0eheardPathProbe\x121\n" +
-	"\x15nearest_round_trip_us\x18? \x01(\rR\x12nearestRoundTripUs\"o\n" +
+	"\x15nearest_round_trip_us\x18? \x01(\rR\x12nearestRoundTripUs\"\xea\x04\n" +
+	"\bMessages\x120\n" +
+	"\aaccepts\x18\x01 \x03(\v2\x16.qgraph.wire.v1.AcceptR\aaccepts\x126\n" +
+	"\taccepteds\x18\x02 \x03(\v2\x18.qgraph.wire.v1.AcceptedR\taccepteds\x123\n" +
+	"\bprepares\x18\x03 \x03(\v2\x17.qgraph.wire.v1.PrepareR\bprepares\x12<\n" +
+	"\fvote_replies\x18\x04 \x03(\v2\x19.qgraph.wire.v1.VoteReplyR\vvoteReplies\x125\n" +
+	"\tinquiries\x18\x05 \x03(\v2\x17.qgraph.wire.v1.InquiryR\tinquiries\x120\n" +
+	"\aanswers\x18\x06 \x03(\v2\x16.qgraph.wire.v1.AnswerR\aanswers\x12C\n" +
+	"\x0eshard_requests\x18\a \x03(\v2\x1c.qgraph.wire.v1.ShardRequestR\rshardRequests\x12F\n" +
+	"\x0fshard_responses\x18\b \x03(\v2\x1d.qgraph.wire.v1.ShardResponseR\x0eshardResponses\x12B\n" +
+	"\rinvalidations\x18\t \x03(\v2\x1c.qgraph.wire.v1.InvalidationR\rinvalidations\x12G\n" +
+	"\x10acknowledgements\x18\n" +
+	" \x03(\v2\x1b.qgraph.wire.v1.AcknowledgeR\x10acknowledgements\"C\n" +
+	"\fInvalidation\x12\x19\n" +
+	"\bkey_hash\x18\x01 \x01(\x06R\akeyHash\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"o\n" +
 	"\fRelayedBatch\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12/\n" +
@@ -2072,90 +2168,93 @@ func file_qgraph_wire_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qgraph_wire_v1_peer_proto_goTypes = []any{
 	(ElectionKind)(0),         // 0: qgraph.wire.v1.ElectionKind
 	(InquiryKind)(0),          // 1: qgraph.wire.v1.InquiryKind
 	(AttemptState)(0),         // 2: qgraph.wire.v1.AttemptState
 	(*PeerBatch)(nil),         // 3: qgraph.wire.v1.PeerBatch
-	(*RelayedBatch)(nil),      // 4: qgraph.wire.v1.RelayedBatch
-	(*Accept)(nil),            // 5: qgraph.wire.v1.Accept
-	(*Accepted)(nil),          // 6: qgraph.wire.v1.Accepted
-	(*Election)(nil),          // 7: qgraph.wire.v1.Election
-	(*Route)(nil),             // 8: qgraph.wire.v1.Route
-	(*Prepare)(nil),           // 9: qgraph.wire.v1.Prepare
-	(*VoteReply)(nil),         // 10: qgraph.wire.v1.VoteReply
-	(*Inquiry)(nil),           // 11: qgraph.wire.v1.Inquiry
-	(*Answer)(nil),            // 12: qgraph.wire.v1.Answer
-	(*ShardRequest)(nil),      // 13: qgraph.wire.v1.ShardRequest
-	(*ShardResponse)(nil),     // 14: qgraph.wire.v1.ShardResponse
-	(*ShardRelease)(nil),      // 15: qgraph.wire.v1.ShardRelease
-	(*ForwardedCommit)(nil),   // 16: qgraph.wire.v1.ForwardedCommit
-	(*CheckpointChunk)(nil),   // 17: qgraph.wire.v1.CheckpointChunk
-	(*CheckpointReply)(nil),   // 18: qgraph.wire.v1.CheckpointReply
-	(*Acknowledge)(nil),       // 19: qgraph.wire.v1.Acknowledge
-	(*Response)(nil),          // 20: qgraph.wire.v1.Response
-	(*WatchSubscription)(nil), // 21: qgraph.wire.v1.WatchSubscription
-	(*WatchPush)(nil),         // 22: qgraph.wire.v1.WatchPush
-	(*Layout)(nil),            // 23: qgraph.wire.v1.Layout
-	(*Ballot)(nil),            // 24: qgraph.wire.v1.Ballot
-	(*Configuration)(nil),     // 25: qgraph.wire.v1.Configuration
-	(*Part)(nil),              // 26: qgraph.wire.v1.Part
-	(*Failure)(nil),           // 27: qgraph.wire.v1.Failure
-	(*ReadRequest)(nil),       // 28: qgraph.wire.v1.ReadRequest
-	(*ScanRequest)(nil),       // 29: qgraph.wire.v1.ScanRequest
-	(*Item)(nil),              // 30: qgraph.wire.v1.Item
-	(*RangeRead)(nil),         // 31: qgraph.wire.v1.RangeRead
-	(*Release)(nil),           // 32: qgraph.wire.v1.Release
-	(*Commit)(nil),            // 33: qgraph.wire.v1.Commit
+	(*Messages)(nil),          // 4: qgraph.wire.v1.Messages
+	(*Invalidation)(nil),      // 5: qgraph.wire.v1.Invalidation
+	(*RelayedBatch)(nil),      // 6: qgraph.wire.v1.RelayedBatch
+	(*Accept)(nil),            // 7: qgraph.wire.v1.Accept
+	(*Accepted)(nil),          // 8: qgraph.wire.v1.Accepted
+	(*Election)(nil),          // 9: qgraph.wire.v1.Election
+	(*Route)(nil),             // 10: qgraph.wire.v1.Route
+	(*Prepare)(nil),           // 11: qgraph.wire.v1.Prepare
+	(*VoteReply)(nil),         // 12: qgraph.wire.v1.VoteReply
+	(*Inquiry)(nil),           // 13: qgraph.wire.v1.Inquiry
+	(*Answer)(nil),            // 14: qgraph.wire.v1.Answer
+	(*ShardRequest)(nil),      // 15: qgraph.wire.v1.ShardRequest
+	(*ShardResponse)(nil),     // 16: qgraph.wire.v1.ShardResponse
+	(*ShardRelease)(nil),      // 17: qgraph.wire.v1.ShardRelease
+	(*ForwardedCommit)(nil),   // 18: qgraph.wire.v1.ForwardedCommit
+	(*CheckpointChunk)(nil),   // 19: qgraph.wire.v1.CheckpointChunk
+	(*CheckpointReply)(nil),   // 20: qgraph.wire.v1.CheckpointReply
+	(*Response)(nil),          // 21: qgraph.wire.v1.Response
+	(*WatchSubscription)(nil), // 22: qgraph.wire.v1.WatchSubscription
+	(*WatchPush)(nil),         // 23: qgraph.wire.v1.WatchPush
+	(*Layout)(nil),            // 24: qgraph.wire.v1.Layout
+	(*Acknowledge)(nil),       // 25: qgraph.wire.v1.Acknowledge
+	(*Ballot)(nil),            // 26: qgraph.wire.v1.Ballot
+	(*Configuration)(nil),     // 27: qgraph.wire.v1.Configuration
+	(*Part)(nil),              // 28: qgraph.wire.v1.Part
+	(*Failure)(nil),           // 29: qgraph.wire.v1.Failure
+	(*ReadRequest)(nil),       // 30: qgraph.wire.v1.ReadRequest
+	(*ScanRequest)(nil),       // 31: qgraph.wire.v1.ScanRequest
+	(*Item)(nil),              // 32: qgraph.wire.v1.Item
+	(*RangeRead)(nil),         // 33: qgraph.wire.v1.RangeRead
+	(*Release)(nil),           // 34: qgraph.wire.v1.Release
+	(*Commit)(nil),            // 35: qgraph.wire.v1.Commit
 }
 var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
-	5,  // 0: qgraph.wire.v1.PeerBatch.accepts:type_name -> qgraph.wire.v1.Accept
-	6,  // 1: qgraph.wire.v1.PeerBatch.accepteds:type_name -> qgraph.wire.v1.Accepted
-	9,  // 2: qgraph.wire.v1.PeerBatch.prepares:type_name -> qgraph.wire.v1.Prepare
-	10, // 3: qgraph.wire.v1.PeerBatch.vote_replies:type_name -> qgraph.wire.v1.VoteReply
-	11, // 4: qgraph.wire.v1.PeerBatch.inquiries:type_name -> qgraph.wire.v1.Inquiry
-	12, // 5: qgraph.wire.v1.PeerBatch.answers:type_name -> qgraph.wire.v1.Answer
-	13, // 6: qgraph.wire.v1.PeerBatch.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
-	14, // 7: qgraph.wire.v1.PeerBatch.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
-	19, // 8: qgraph.wire.v1.PeerBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
-	7,  // 9: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
-	16, // 10: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
-	20, // 11: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
-	15, // 12: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
-	8,  // 13: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
-	21, // 14: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
-	22, // 15: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
-	17, // 16: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
-	18, // 17: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
-	23, // 18: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
-	4,  // 19: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
-	3,  // 20: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
-	24, // 21: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
-	24, // 22: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
-	0,  // 23: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
-	24, // 24: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
-	24, // 25: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	24, // 26: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
-	25, // 27: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
-	26, // 28: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
-	27, // 29: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
-	1,  // 30: qgraph.wire.v1.Inquiry.kind:type_name -> qgraph.wire.v1.InquiryKind
-	2,  // 31: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
-	28, // 32: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
-	26, // 33: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
-	29, // 34: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
-	27, // 35: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
-	30, // 36: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
-	31, // 37: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
-	32, // 38: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
-	33, // 39: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
-	24, // 40: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	9,  // 0: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
+	18, // 1: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
+	21, // 2: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
+	17, // 3: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
+	10, // 4: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
+	22, // 5: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
+	23, // 6: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
+	19, // 7: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
+	20, // 8: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
+	24, // 9: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
+	6,  // 10: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
+	7,  // 11: qgraph.wire.v1.Messages.accepts:type_name -> qgraph.wire.v1.Accept
+	8,  // 12: qgraph.wire.v1.Messages.accepteds:type_name -> qgraph.wire.v1.Accepted
+	11, // 13: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
+	12, // 14: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
+	13, // 15: qgraph.wire.v1.Messages.inquiries:type_name -> qgraph.wire.v1.Inquiry
+	14, // 16: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
+	15, // 17: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
+	16, // 18: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
+	5,  // 19: qgraph.wire.v1.Messages.invalidations:type_name -> qgraph.wire.v1.Invalidation
+	25, // 20: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	3,  // 21: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
+	26, // 22: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
+	26, // 23: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
+	0,  // 24: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
+	26, // 25: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
+	26, // 26: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	26, // 27: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
+	27, // 28: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
+	28, // 29: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
+	29, // 30: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
+	1,  // 31: qgraph.wire.v1.Inquiry.kind:type_name -> qgraph.wire.v1.InquiryKind
+	2,  // 32: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
+	30, // 33: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
+	28, // 34: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
+	31, // 35: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
+	29, // 36: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
+	32, // 37: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
+	33, // 38: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
+	34, // 39: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
+	35, // 40: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
+	26, // 41: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_peer_proto_init() }
@@ -2173,7 +2272,7 @@ func file_qgraph_wire_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_peer_proto_rawDesc), len(file_qgraph_wire_v1_peer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

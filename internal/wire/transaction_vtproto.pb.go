@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -222,7 +223,7 @@ func (m *Part) CloneVT() *Part {
 	if m == nil {
 		return (*Part)(nil)
 	}
-	r := new(Part)
+	r := PartFromVTPool()
 	r.Shard = m.Shard
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*Read, len(rhs))
@@ -1509,6 +1510,46 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Part = sync.Pool{
+	New: func() interface{} {
+		return &Part{}
+	},
+}
+
+func (m *Part) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Reads {
+			mm.Reset()
+		}
+		f0 := m.Reads[:0]
+		for _, mm := range m.Writes {
+			mm.Reset()
+		}
+		f1 := m.Writes[:0]
+		for _, mm := range m.Adds {
+			mm.Reset()
+		}
+		f2 := m.Adds[:0]
+		for _, mm := range m.Ranges {
+			mm.Reset()
+		}
+		f3 := m.Ranges[:0]
+		m.Reset()
+		m.Reads = f0
+		m.Writes = f1
+		m.Adds = f2
+		m.Ranges = f3
+	}
+}
+func (m *Part) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Part.Put(m)
+	}
+}
+func PartFromVTPool() *Part {
+	return vtprotoPool_Part.Get().(*Part)
+}
 func (m *Content) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3211,7 +3252,14 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Reads = append(m.Reads, &Read{})
+			if len(m.Reads) == cap(m.Reads) {
+				m.Reads = append(m.Reads, &Read{})
+			} else {
+				m.Reads = m.Reads[:len(m.Reads)+1]
+				if m.Reads[len(m.Reads)-1] == nil {
+					m.Reads[len(m.Reads)-1] = &Read{}
+				}
+			}
 			if err := m.Reads[len(m.Reads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3245,7 +3293,14 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &Write{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &Write{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &Write{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3279,7 +3334,14 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Adds = append(m.Adds, &Add{})
+			if len(m.Adds) == cap(m.Adds) {
+				m.Adds = append(m.Adds, &Add{})
+			} else {
+				m.Adds = m.Adds[:len(m.Adds)+1]
+				if m.Adds[len(m.Adds)-1] == nil {
+					m.Adds[len(m.Adds)-1] = &Add{}
+				}
+			}
 			if err := m.Adds[len(m.Adds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3313,7 +3375,14 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Ranges = append(m.Ranges, &RangeRead{})
+			if len(m.Ranges) == cap(m.Ranges) {
+				m.Ranges = append(m.Ranges, &RangeRead{})
+			} else {
+				m.Ranges = m.Ranges[:len(m.Ranges)+1]
+				if m.Ranges[len(m.Ranges)-1] == nil {
+					m.Ranges[len(m.Ranges)-1] = &RangeRead{}
+				}
+			}
 			if err := m.Ranges[len(m.Ranges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5100,7 +5169,14 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Reads = append(m.Reads, &Read{})
+			if len(m.Reads) == cap(m.Reads) {
+				m.Reads = append(m.Reads, &Read{})
+			} else {
+				m.Reads = m.Reads[:len(m.Reads)+1]
+				if m.Reads[len(m.Reads)-1] == nil {
+					m.Reads[len(m.Reads)-1] = &Read{}
+				}
+			}
 			if err := m.Reads[len(m.Reads)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5134,7 +5210,14 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &Write{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &Write{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &Write{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5168,7 +5251,14 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Adds = append(m.Adds, &Add{})
+			if len(m.Adds) == cap(m.Adds) {
+				m.Adds = append(m.Adds, &Add{})
+			} else {
+				m.Adds = m.Adds[:len(m.Adds)+1]
+				if m.Adds[len(m.Adds)-1] == nil {
+					m.Adds[len(m.Adds)-1] = &Add{}
+				}
+			}
 			if err := m.Adds[len(m.Adds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5202,7 +5292,14 @@ func (m *Part) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Ranges = append(m.Ranges, &RangeRead{})
+			if len(m.Ranges) == cap(m.Ranges) {
+				m.Ranges = append(m.Ranges, &RangeRead{})
+			} else {
+				m.Ranges = m.Ranges[:len(m.Ranges)+1]
+				if m.Ranges[len(m.Ranges)-1] == nil {
+					m.Ranges[len(m.Ranges)-1] = &RangeRead{}
+				}
+			}
 			if err := m.Ranges[len(m.Ranges)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
