@@ -13,6 +13,7 @@ const gcPercent = 300
 // ConfigureRuntime sets the garbage collector for a process that runs one server with
 // Config.MemoryBytes set to memoryBytes. The variables GOGC and GOMEMLIMIT take precedence.
 func ConfigureRuntime(memoryBytes int) {
+	requestHugePages(cmp.Or(memoryBytes, DefaultMemoryBytes))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
