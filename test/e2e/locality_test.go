@@ -29,15 +29,32 @@ func countReplicas(layout *wire.Layout, keys []string) (replicaCounts map[uint32
 	return replicaCounts, uint64(len(seen))
 }
 
-func readAndWrite(t *testing.T, client *qgraph.Client, keys []string) {
+func readAndWrite(t *testing.T, client *qgraph.Client, keys []string) (attemptCount uint64) {
 	t.Helper()
+	var stats qgraph.Stats
 	requireNoError(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) error {
 		objects, err := tx.GetMany(keys...)
 		for _, object := range objects {
 			err = cmp.Or(err, tx.Put(object.Key, append([]byte("+"), object.Value...)))
 		}
 		return err
-	}))
+	}, qgraph.WithStats(&stats)))
+	return uint64(stats.Attempts)
+}
+
+// checkReplicasAgree returns an error while a replica has applied less than another of its shard, so
+// that no vote is counted for the next transaction.
+func checkReplicasAgree(answers map[uint32]status.Answer) error {
+	appliedIndexes := map[uint32]uint64{}
+	for _, answer := range answers {
+		for _, replica := range answer.Status.GetReplicas() {
+			if other, found := appliedIndexes[replica.Shard]; found && other != replica.AppliedIndex {
+				return fmt.Errorf("replicas of shard %d have applied indexes %d and %d", replica.Shard, other, replica.AppliedIndex)
+			}
+			appliedIndexes[replica.Shard] = replica.AppliedIndex
+		}
+	}
+	return nil
 }
 
 // counterDeltas holds the increase of each counter, by name and server ID.
@@ -80,19 +97,20 @@ func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
 		}
 		replicaCounts, shardCount := countReplicas(layout, keys)
 		before := caller.FetchStatuses(t.Context(), layout)
-		readAndWrite(t, client, keys)
+		attemptCount := readAndWrite(t, client, keys)
 		var deltas counterDeltas
 		waitUntil(t, func() error {
-			deltas = subtractCounters(t, caller.FetchStatuses(t.Context(), layout), before)
+			after := caller.FetchStatuses(t.Context(), layout)
+			deltas = subtractCounters(t, after, before)
 			for server, replicaCount := range replicaCounts {
 				if deltas["votes_applied"][server] < replicaCount {
 					return fmt.Errorf("votes applied by server: %v, expected %v", deltas["votes_applied"], replicaCounts)
 				}
 			}
-			return nil
+			return checkReplicasAgree(after)
 		})
 		t.Logf("%d shards on %d servers: %v", shardCount, len(replicaCounts), deltas)
-		checkLocality(t, deltas, replicaCounts, shardCount, home)
+		checkLocality(t, deltas, replicaCounts, shardCount, attemptCount, home)
 		if shardCount == 2 && replicaCounts[home] == 0 {
 			keysWithoutHome = keys
 		}
@@ -114,7 +132,7 @@ func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
 	}
 }
 
-func checkLocality(t *testing.T, deltas counterDeltas, replicaCounts map[uint32]uint64, shardCount uint64, home uint32) {
+func checkLocality(t *testing.T, deltas counterDeltas, replicaCounts map[uint32]uint64, shardCount, attemptCount uint64, home uint32) {
 	t.Helper()
 	for _, name := range []string{"prepares_handled", "votes_applied"} {
 		for server := range deltas[name] {
@@ -123,8 +141,10 @@ func checkLocality(t *testing.T, deltas counterDeltas, replicaCounts map[uint32]
 			}
 		}
 	}
-	// A slow machine can abort an attempt, so the bounds are per attempt.
-	attemptCount := deltas.sumCounter("commits_coordinated")
+	if deltas.sumCounter("commits_coordinated") != 1 {
+		t.Errorf("commits coordinated by server: %v, expected one in all", deltas["commits_coordinated"])
+	}
+	// A slow machine can abort an attempt, so the bound is per attempt.
 	if prepareCount := deltas.sumCounter("prepares_handled"); prepareCount < shardCount || prepareCount > attemptCount*shardCount {
 		t.Errorf("%d attempts on %d shards took %d prepares", attemptCount, shardCount, prepareCount)
 	}
