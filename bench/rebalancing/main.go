@@ -35,7 +35,7 @@ type experiment struct {
 }
 
 func main() {
-	e := &experiment{config: cluster.Config{ServerArguments: []string{"--replace-after=5s"}}}
+	e := &experiment{config: cluster.Config{ServerArguments: []string{"--replace-after=5s", "--enable-profiling"}}}
 	flag.StringVar(&e.config.Binary, "qgraph", "qgraph", "the qgraph executable")
 	flag.IntVar(&e.config.ServerCount, "servers", 10, "initial number of servers")
 	flag.IntVar(&e.config.BasePort, "base-port", 7400, "first port; each server takes two")
@@ -85,7 +85,7 @@ func (e *experiment) run(ctx context.Context) (err error) {
 		"--warm-up", warmUp.String(), "--start-at", strconv.FormatInt(start.Add(-warmUp).Unix(), 10))...)
 	bench.Stdout = reportFile
 	group.Go(bench.Run)
-	group.Go(e.newCommand(loadCtx, "chaos", "--workloads=reassign", "--rate=300", "--no-watches",
+	group.Go(e.newCommand(loadCtx, "chaos", "--workloads=reassign", "--rate=100", "--groups=64", "--no-watches",
 		"--duration", (time.Until(start) + e.duration).String(), "--output", filepath.Join(e.local.GetDirectory(), "chaos")).Run)
 	var results []stepResult
 	group.Go(func() (err error) {
