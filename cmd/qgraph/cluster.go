@@ -74,7 +74,7 @@ func (o *clusterOperation) sendRequest(ctx context.Context, request *wire.AdminR
 		requestCtx, cancel := context.WithTimeout(ctx, membershipRequestTimeout)
 		response, err := o.caller.Call(requestCtx, address, request)
 		cancel()
-		if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused {
+		if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused && refused.Failure.Code != wire.Code_CODE_UNAVAILABLE {
 			return nil, errors.New(refused.Failure.Message)
 		} else if err == nil {
 			return response.Layout, nil

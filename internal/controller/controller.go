@@ -27,7 +27,7 @@ const DefaultReplaceAfter = 10 * time.Minute
 const (
 	systemShard = 0
 	// The controller polls and steps at activeInterval while there is work, otherwise at idleInterval.
-	activeInterval = 100 * time.Millisecond
+	activeInterval = 250 * time.Millisecond
 	idleInterval   = time.Second
 	callTimeout    = 2 * time.Second
 )

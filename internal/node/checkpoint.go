@@ -19,6 +19,14 @@ const (
 	replicaKeyPrefix = 'r' // and the shard: wire.ReplicaCheckpoint
 )
 
+// Every checkpoint costs the Store a compaction, so those for installed and deleted replicas are
+// spaced out: an isolated install is prompt, and a series is batched (journal/rebalancing.md).
+const (
+	minInstallInterval = 100 * time.Millisecond
+	maxInstallInterval = time.Second
+	deletionInterval   = 15 * time.Second
+)
+
 // checkpointer moves the state of all replicas to the Store in one atomic batch, after which the
 // write-ahead log before it can go. Nothing else writes to a live partition, so the Store is always
 // at a checkpoint and a restart only has to replay the log.
@@ -26,7 +34,7 @@ type checkpointer struct {
 	isCheckpointing bool
 	captured        *checkpoint // waits for the write-ahead log
 	next            checkpoint  // what the next checkpoint must also do
-	isRequested     bool
+	installInterval time.Duration // between checkpoints that installs wait for
 
 	checkpointedAt    time.Duration
 	checkpointedBytes int // paxos.Host.GetLoggedBytes at that time
@@ -124,21 +132,23 @@ func (n *Node) replaceData(data *replicaData, state *wire.ShardState, generation
 
 func (n *Node) deletePartition(shard uint32, generation uint64) {
 	n.next.deletedRanges = append(n.next.deletedRanges, getPartitionRange(shard, generation, generation))
-	n.isRequested = true
 }
 
 // considerCheckpoint runs at the end of a flush, when the write-ahead log has every record so far.
 func (n *Node) considerCheckpoint() {
-	const minInterval = 100 * time.Millisecond
 	elapsed, loggedBytes := n.process.Now-n.checkpointedAt, n.paxos.GetLoggedBytes()-n.checkpointedBytes
 	isDue := loggedBytes > n.limits.CheckpointLogBytes || n.cache.NeedsCheckpoint() ||
-		(loggedBytes > 0 || n.cache.HasChanges()) && elapsed > n.getCheckpointInterval() || n.isRequested && elapsed > minInterval
+		(loggedBytes > 0 || n.cache.HasChanges()) && elapsed > n.getCheckpointInterval() ||
+		len(n.next.onDurable) > 0 && elapsed > n.installInterval || len(n.next.deletedRanges) > 0 && elapsed > deletionInterval
 	if n.isCheckpointing || !isDue {
 		return
 	}
+	if n.installInterval = min(2*n.installInterval, maxInstallInterval); n.installInterval == 0 || elapsed > 2*maxInstallInterval {
+		n.installInterval = minInstallInterval
+	}
 	captured := n.next
 	captured.logSequence, captured.listMutations = n.GetLogSequence(), n.captureState()
-	n.isCheckpointing, n.isRequested, n.captured, n.next = true, false, &captured, checkpoint{}
+	n.isCheckpointing, n.captured, n.next = true, &captured, checkpoint{}
 	n.checkpointedAt, n.checkpointedBytes = n.process.Now, n.paxos.GetLoggedBytes()
 	n.writeCheckpointOnceSynced()
 }

@@ -7,13 +7,13 @@ import (
 )
 
 // Limits on concurrent changes, per server. A server has slotCount slots for sending checkpoints and
-// as many for receiving them. A transfer takes one per slotBytes, so that 4 large shards or 16 small
+// as many for receiving them. A transfer takes one per slotBytes, so that 4 large shards or 32 small
 // ones move at once: the time to move a small one is nearly all waiting.
 const (
-	slotCount           = 16
-	slotBytes           = 4 << 20
-	maxSlotsPerTransfer = 4
-	maxHandoversPerStep = 4
+	slotCount           = 32
+	slotBytes           = 2 << 20
+	maxSlotsPerTransfer = 8
+	maxHandoversPerStep = 8
 )
 
 // ShardState is a shard as its leader reports it.
