@@ -33,6 +33,7 @@ type settings struct {
 	dataDirectory, serverCPUs                     string
 	basePort, qgraphThreadCount                   int
 	warmUp, duration                              time.Duration
+	isZipf                                        bool
 	fleet                                         fleet.Fleet
 }
 
@@ -66,7 +67,7 @@ func listScenarios(idiom string, levels ...int) (scenarios []scenario) {
 
 // The levels lie around each system's highest throughput.
 var contenders = []contender{
-	{"qgraph", startQgraph, slices.Concat(listScenarios(idiomPlain, 1, 256, 1024, 2048), listScenarios(idiomCounters, 1, 2048))},
+	{"qgraph", startQgraph, slices.Concat(listScenarios(idiomPlain, 1, 512, 1024, 2048), listScenarios(idiomCounters, 1, 4096))},
 	{"postgresql", startPostgres, slices.Concat(listScenarios(idiomRowLocks, 1, 64, 128, 256), listScenarios(idiomSerializable, 1, 96), listScenarios(idiomProcedure, 1, 128))},
 	{"etcd", startEtcd, listScenarios(idiomCompareAndSwap, 1, 256, 768)},
 }
@@ -101,6 +102,7 @@ func runComparison(ctx context.Context) (err error) {
 	flag.IntVar(&s.basePort, "base-port", 15400, "first of ten ports")
 	flag.DurationVar(&s.warmUp, "warm-up", time.Second, "time before each measurement")
 	flag.DurationVar(&s.duration, "duration", 3*time.Second, "time of each measurement")
+	flag.BoolVar(&s.isZipf, "zipf", false, "choose among the 50 hot depots by Zipf(1.0), not uniformly")
 	fleetName := flag.String("fleet", "small", "data set")
 	roundCount := flag.Int("rounds", 3, "number of times that each system is started and measured")
 	systemNames := flag.String("systems", "qgraph,postgresql,etcd", "systems to measure")
@@ -114,8 +116,8 @@ func runComparison(ctx context.Context) (err error) {
 		return err
 	}
 	measurements, err := runRounds(ctx, &s, strings.Split(*systemNames, ","), *roundCount)
-	fmt.Printf("\n%d members on cores %s, driver on %d cores, sync %d us, loopback %d us; median (range) of %d x %s\n",
-		memberCount, s.serverCPUs, machine.CoreCount, machine.SyncMicroseconds, machine.LoopbackMicroseconds, *roundCount, s.duration)
+	fmt.Printf("\n%d members on cores %s, driver on %d cores, sync %d us, loopback %d us; Zipf %t; median (range) of %d x %s\n",
+		memberCount, s.serverCPUs, machine.CoreCount, machine.SyncMicroseconds, machine.LoopbackMicroseconds, s.isZipf, *roundCount, s.duration)
 	err = errors.Join(err, printTable(os.Stdout, measurements))
 	if *jsonPath == "" {
 		return err

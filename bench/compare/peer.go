@@ -58,7 +58,7 @@ func (s *peerSystem) runScenario(ctx context.Context, scenario scenario) (*gener
 		defer sessions[worker].close()
 	}
 	distribution := fleet.DefaultDistribution
-	distribution.SingleDepot = scenario.SingleDepot
+	distribution.SingleDepot, distribution.Uniform = scenario.SingleDepot, !s.settings.isZipf
 	schedule := generator.Schedule{Start: time.Now(), WarmUp: s.settings.warmUp, Duration: s.settings.duration, DrainTimeout: 10 * time.Second}
 	recorder := generator.NewRecorder(schedule)
 

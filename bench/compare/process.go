@@ -70,7 +70,9 @@ func (g *processGroup) readCPUTime() (time.Duration, error) {
 	var ticks int
 	for _, process := range processes {
 		stat, err := process.Stat()
-		isMember := func(command *exec.Cmd) bool { return command.Process.Pid == stat.PID || command.Process.Pid == stat.PPID }
+		isMember := func(command *exec.Cmd) bool {
+			return command.Process.Pid == stat.PID || command.Process.Pid == stat.PPID
+		}
 		if err == nil && slices.ContainsFunc(g.commands, isMember) {
 			ticks += int(stat.UTime+stat.STime) + stat.CUTime + stat.CSTime
 		}

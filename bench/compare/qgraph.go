@@ -30,7 +30,7 @@ func startQgraph(ctx context.Context, settings *settings, directory string) (sys
 	}
 	s := &qgraphSystem{options: workload.NewOptions(workload.Reassign)}
 	s.options.Local, s.options.Client.Addresses, s.options.DataSet.Fleet = local, local.GetAddresses(), settings.fleet
-	s.options.WarmUp, s.options.Duration = settings.warmUp, settings.duration
+	s.options.WarmUp, s.options.Duration, s.options.HotUniform = settings.warmUp, settings.duration, !settings.isZipf
 	if _, err := executeStep(ctx, s.options, workload.StepLoad); err != nil {
 		s.stopServers()
 		return nil, err

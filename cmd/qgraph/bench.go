@@ -140,6 +140,7 @@ func addFleetFlags(flags *pflag.FlagSet, options *workload.Options) {
 	flags.BoolVar(&options.DataSet.HasReferences, "references", options.DataSet.HasReferences, "load references between depots, trucks and shipments, which board needs")
 	flags.BoolVar(&options.Counters, "counters", false, "change trucks and depots with server-evaluated operations")
 	flags.Float64Var(&options.HotFraction, "hot-fraction", options.HotFraction, "fraction of reassignments that choose one of 50 hot depots")
+	flags.BoolVar(&options.HotUniform, "hot-uniform", false, "choose among the hot depots uniformly, not by Zipf(1.0)")
 	flags.DurationVar(&options.HotPeriod, "hot-period", options.HotPeriod, "time between moves of the hot set (0: never)")
 }
 

@@ -46,6 +46,7 @@ type Settings struct {
 	WarmUp          time.Duration `json:"warm_up_ns"`
 	Duration        time.Duration `json:"duration_ns"`
 	HotFraction     float64       `json:"hot_fraction"`
+	HotUniform      bool          `json:"hot_uniform"`
 	HotPeriod       time.Duration `json:"hot_period_ns"`
 	// WideRate is the number of 1,000-object writes per second.
 	WideRate float64 `json:"wide_rate"`

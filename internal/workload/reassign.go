@@ -30,7 +30,7 @@ func (d *driver) listReassignSubsets() []string {
 
 // reassignShipment runs one reassignment.
 func (d *driver) reassignShipment(ctx context.Context, request generator.Request) generator.Outcome {
-	distribution := fleet.Distribution{HotFraction: d.HotFraction, HotPeriod: d.HotPeriod, SingleDepot: d.Workload == Hot}
+	distribution := fleet.Distribution{HotFraction: d.HotFraction, Uniform: d.HotUniform, HotPeriod: d.HotPeriod, SingleDepot: d.Workload == Hot}
 	choice := d.DataSet.ChooseReassignment(request.Random, distribution, request.Elapsed)
 	client := d.chooseClient(request)
 	isAffected := d.victims != nil && d.victims.isHomeOf(client)

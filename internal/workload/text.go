@@ -16,6 +16,9 @@ func (r *Report) FormatText() string {
 	if settings.Counters {
 		name += " with counters"
 	}
+	if settings.HotUniform {
+		name += " (uniform hot depots)"
+	}
 	fmt.Fprintf(&text, "%s on %d servers, %d shards, F=%d", name, r.ServerCount, r.ShardCount, r.FaultTolerance)
 	if settings.Workload != Churn {
 		fmt.Fprintf(&text, "; %d trucks, %d objects", r.DataSet.Trucks, r.DataSet.CountObjects())

@@ -32,6 +32,8 @@ type Distribution struct {
 	// HotFraction of the reassignments choose from the hot set by Zipf(1.0); the others choose
 	// uniformly from the remaining depots.
 	HotFraction float64
+	// Uniform replaces Zipf(1.0), whose first rank has 22% of the choices, by 2% for each hot depot.
+	Uniform bool
 	// HotPeriod is the time between two moves of the hot set. Zero: it never moves.
 	HotPeriod time.Duration
 	// SingleDepot makes every reassignment choose depot 0.
@@ -61,6 +63,9 @@ func (f Fleet) ChooseReassignment(random *rand.Rand, distribution Distribution, 
 	rank := HotDepotCount + random.Int64N(f.Depots-HotDepotCount)
 	if random.Float64() < distribution.HotFraction {
 		hotRank, _ := slices.BinarySearch(zipfThresholds, random.Float64())
+		if distribution.Uniform {
+			hotRank = random.IntN(HotDepotCount)
+		}
 		rank, choice.Hot = int64(hotRank), true
 	}
 	var shift int64
