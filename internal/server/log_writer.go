@@ -10,8 +10,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// syncMarkInterval is how soon an idle log records its last sync.
-const syncMarkInterval = 250 * time.Millisecond
+// A log that has been idle for syncMarkInterval, or up to twice that, records its last sync.
+const syncMarkInterval = 100 * time.Millisecond
 
 // logWriter is the group commit: one sync covers all batches that arrived during the previous one.
 type logWriter struct {
@@ -39,14 +39,18 @@ func (w *logWriter) run(ctx context.Context) error {
 	ticker := time.NewTicker(syncMarkInterval)
 	defer ticker.Stop()
 	var batches []*wire.LogBatch
+	isIdle := false
 	for {
 		var err error
 		select {
 		case <-w.wakeup:
 			batches = w.batches.take(batches, math.MaxInt)
-			err = w.writeBatches(batches)
+			err, isIdle = w.writeBatches(batches), false
 		case <-ticker.C:
-			err = w.log.MarkSynced()
+			if isIdle {
+				err = w.log.MarkSynced()
+			}
+			isIdle = true
 		case <-ctx.Done():
 			return w.log.MarkSynced()
 		}

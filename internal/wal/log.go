@@ -28,7 +28,6 @@ import (
 const DefaultSegmentBytes = 16 << 20
 
 const (
-	pageBytes = 4096
 	// A file grows by its own size, within these bounds, so an idle log stays small.
 	minGrowthBytes = 16 << 10
 	maxGrowthBytes = 1 << 20
@@ -51,10 +50,9 @@ type Log struct {
 	segments []segment // ascending by number; the last is open as file
 	spares   []segment // truncated segments, whose files can be reused
 
-	file         vfs.File
-	fileBytes    int64
-	bufferOffset int64  // where buffer belongs in file
-	buffer       []byte // records that are not written yet
+	file      vfs.File
+	fileBytes int64
+	buffer    pageBuffer
 
 	lastSequence   uint64
 	syncedSequence uint64
@@ -71,12 +69,12 @@ func (l *Log) Append(batch *wire.LogBatch) error {
 		if batch.Sequence != l.lastSequence+1 {
 			return fmt.Errorf("batch has sequence %d, expected %d", batch.Sequence, l.lastSequence+1)
 		}
-		if l.bufferOffset+int64(len(l.buffer)) >= int64(l.options.SegmentBytes) {
+		if l.buffer.getEndOffset() >= int64(l.options.SegmentBytes) {
 			if err := l.rotateSegment(); err != nil {
 				return err
 			}
 		}
-		if err := l.bufferBatch(batch); err != nil || len(l.buffer) < maxBufferBytes {
+		if err := l.bufferBatch(batch); err != nil || l.buffer.countUnwrittenBytes() < maxBufferBytes {
 			return err
 		}
 		return l.writeBuffer()
@@ -93,8 +91,7 @@ func (l *Log) MarkSynced() error {
 		if l.markedSequence == l.syncedSequence {
 			return nil
 		}
-		l.bufferRecord(kindSyncMark, 0)
-		return l.writeBuffer()
+		return l.writeMark(kindSyncMark)
 	})
 }
 
@@ -130,48 +127,46 @@ func (l *Log) bufferBatch(batch *wire.LogBatch) error {
 	if size > math.MaxInt32 {
 		return fmt.Errorf("batch %d has %d bytes, above the limit of %d", batch.Sequence, size, math.MaxInt32)
 	}
-	l.buffer = slices.Grow(l.buffer, recordHeaderBytes+size)
-	start := len(l.buffer) + recordHeaderBytes
-	if _, err := batch.MarshalToSizedBufferVT(l.buffer[start : start+size]); err != nil {
+	record := l.buffer.extend(recordHeaderBytes + size)
+	if _, err := batch.MarshalToSizedBufferVT(record[recordHeaderBytes:]); err != nil {
 		return err
 	}
-	l.bufferRecord(kindBatch, size)
+	l.fillRecordHeader(record, kindBatch)
 	l.lastSequence = batch.Sequence
 	return nil
 }
 
-// bufferRecord extends the buffer by a header and by the payload that is already behind it.
-func (l *Log) bufferRecord(kind recordKind, payloadBytes int) {
-	start := len(l.buffer)
-	l.buffer = slices.Grow(l.buffer, recordHeaderBytes)[:start+recordHeaderBytes+payloadBytes]
+func (l *Log) writeMark(kind recordKind) error {
+	l.fillRecordHeader(l.buffer.extend(recordHeaderBytes), kind)
+	return l.writeBuffer()
+}
+
+func (l *Log) fillRecordHeader(record []byte, kind recordKind) {
+	payload := record[recordHeaderBytes:]
 	recordHeader{
 		kind:            kind,
 		sequence:        l.lastSequence + 1,
 		syncedSequence:  l.syncedSequence,
-		payloadBytes:    uint32(payloadBytes),
-		payloadChecksum: computeChecksum(l.buffer[start+recordHeaderBytes:]),
-	}.encodeTo(l.buffer[start:], l.segments[len(l.segments)-1].salt)
+		payloadBytes:    uint32(len(payload)),
+		payloadChecksum: computeChecksum(payload),
+	}.encodeTo(record, l.segments[len(l.segments)-1].salt)
 	l.markedSequence = l.syncedSequence
 }
 
-// writeBuffer writes the buffered records, followed by zeros: up to the end of the page, so that the
-// kernel need not read it first, and further if the file has to grow.
+// writeBuffer writes the buffered records. If the file has to grow for a small write, zeros follow
+// them, so that the next writes find their blocks allocated.
 func (l *Log) writeBuffer() error {
-	end := l.bufferOffset + int64(len(l.buffer))
-	paddedEnd := end
-	if end > l.fileBytes && len(l.buffer) < maxGrowthBytes/4 {
+	end := l.buffer.getEndOffset()
+	if end > l.fileBytes && l.buffer.countUnwrittenBytes() < maxGrowthBytes/4 {
 		growth := min(max(l.fileBytes, minGrowthBytes), maxGrowthBytes)
-		paddedEnd = max(end, min(end+growth, int64(l.options.SegmentBytes)))
+		end = min(end+growth, int64(l.options.SegmentBytes))
 	}
-	paddedEnd = (paddedEnd + pageBytes - 1) / pageBytes * pageBytes
-	l.buffer = append(l.buffer, make([]byte, paddedEnd-end)...)
-	if _, err := l.file.WriteAt(l.buffer, l.bufferOffset); err != nil {
+	pages := l.buffer.padPages(end)
+	if _, err := l.file.WriteAt(pages, l.buffer.offset); err != nil {
 		return err
 	}
-	l.bufferOffset, l.fileBytes, l.buffer = end, max(l.fileBytes, paddedEnd), l.buffer[:0]
-	if cap(l.buffer) > 4*maxBufferBytes {
-		l.buffer = nil
-	}
+	l.fileBytes = max(l.fileBytes, l.buffer.offset+int64(len(pages)))
+	l.buffer.dropWritten()
 	return nil
 }
 
@@ -179,7 +174,7 @@ func (l *Log) syncFile() error {
 	if l.syncedSequence == l.lastSequence {
 		return nil
 	}
-	if len(l.buffer) > 0 {
+	if l.buffer.countUnwrittenBytes() > 0 {
 		if err := l.writeBuffer(); err != nil {
 			return err
 		}

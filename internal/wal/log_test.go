@@ -74,7 +74,7 @@ func (m *crashModel) runUntilFailure(t *testing.T, fs vfs.FS, random *rand.Rand)
 		return err
 	}
 	for index, batch := range batches {
-		if sequence := m.checkpoint + 1 + uint64(index); batch.String() != m.batches[sequence].String() {
+		if sequence := m.checkpoint + 1 + uint64(index); !batch.EqualVT(m.batches[sequence]) {
 			t.Fatalf("replayed batch %d with tag %d is not the last that was appended as %d", batch.Sequence, batch.Time, sequence)
 		}
 	}
@@ -190,6 +190,29 @@ func TestTruncationReusesFilesWithoutReplayingThem(t *testing.T) {
 	_, batches, err := openLog(fs, 997)
 	if err != nil || len(batches) != 3 {
 		t.Errorf("replayed %d batches, expected 3; error %v", len(batches), err)
+	}
+}
+
+func TestRealFileSystemKeepsBatchesOfAnySize(t *testing.T) {
+	options, random := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentBytes: 1 << 20}, rand.New(rand.NewPCG(1, 0))
+	var promiseCounts []int
+	for range 4 {
+		replayedCount := 0
+		log, err := Open(options, 0, func(batch *wire.LogBatch) error {
+			if !batch.EqualVT(newBatch(batch.Sequence, 7, promiseCounts[replayedCount])) {
+				t.Errorf("batch %d differs", batch.Sequence)
+			}
+			replayedCount++
+			return nil
+		})
+		if err != nil || replayedCount != len(promiseCounts) {
+			t.Fatalf("replayed %d of %d batches; error %v", replayedCount, len(promiseCounts), err)
+		}
+		for index := range 20 {
+			promiseCounts = append(promiseCounts, random.IntN(1<<index))
+			appendSyncedBatches(t, log, 1, promiseCounts[len(promiseCounts)-1])
+		}
+		requireSuccess(t, errors.Join(log.MarkSynced(), log.Close()))
 	}
 }
 

@@ -76,7 +76,7 @@ func (l *Log) replaySegment(current segment, isLast bool, replay func(*wire.LogB
 		if err := writeDurably(l.file, data[prefix.syncedEnd:prefix.end], int64(prefix.syncedEnd)); err != nil {
 			return err
 		}
-		l.bufferOffset = int64(prefix.end)
+		l.buffer.reset(data[:prefix.end])
 	}
 	for index, payload := range prefix.payloads {
 		sequence := current.firstSequence + uint64(index)

@@ -84,14 +84,17 @@ func (l *Log) rotateSegment() error {
 	}
 	if l.file != nil {
 		// The mark needs no sync: without it, Open only fails to notice a deleted last segment.
-		l.bufferRecord(kindSuccessorMark, 0)
-		if err := errors.Join(l.writeBuffer(), l.closeFile()); err != nil {
+		if err := errors.Join(l.writeMark(kindSuccessorMark), l.closeFile()); err != nil {
 			return err
 		}
 	}
 	l.segments = append(l.segments, segment{header, path})
-	l.bufferOffset, l.markedSequence = segmentHeaderBytes, l.lastSequence
-	return l.openFile(path)
+	l.markedSequence = l.lastSequence
+	l.buffer.reset(header.encode())
+	if err := l.openFile(path); err != nil {
+		return err
+	}
+	return bypassPageCache(l.file)
 }
 
 func drawSalt() uint64 {
