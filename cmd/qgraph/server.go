@@ -64,6 +64,7 @@ func (s *serverSettings) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "how long a server may be down before its replicas are rebuilt on others")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory for caches and queues")
 	flags.IntVar(&s.cpuCount, "cpus", 0, "threads that run at once (default: all available cores)")
+	flags.DurationVar(&config.CheckpointInterval, "checkpoint-interval", 0, "longest time between checkpoints; shorter restarts faster and writes more (default 1m)")
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit on client connections")
 	flags.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
 	flags.StringVar(&s.logFormat, "log-format", "text", "text or json")

@@ -52,6 +52,9 @@ type Config struct {
 	MemoryBytes int
 	// MaxConnections limits client sessions. Zero means DefaultMaxConnections.
 	MaxConnections int
+	// CheckpointInterval is the longest time between checkpoints, which bounds the log that a restart
+	// replays. Zero means a minute.
+	CheckpointInterval time.Duration
 	// FrameTimeout ends a connection on which one frame takes longer to arrive. Idle connections stay
 	// open. Zero means DefaultFrameTimeout.
 	FrameTimeout time.Duration
@@ -102,6 +105,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("the memory limit is %d bytes, below the minimum of %d MiB", c.MemoryBytes, minMemoryBytes>>20)
 	case c.ReplaceAfter < 0:
 		return fmt.Errorf("the delay before a replacement is %v, expected a positive duration", c.ReplaceAfter)
+	case c.CheckpointInterval < 0:
+		return fmt.Errorf("the checkpoint interval is %v, expected a positive duration", c.CheckpointInterval)
 	case c.MaxConnections < 0:
 		return fmt.Errorf("the connection limit is %d, expected a positive number", c.MaxConnections)
 	}

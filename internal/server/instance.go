@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,9 +111,11 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 	if err != nil {
 		return err
 	}
+	limits := node.DefaultLimits(config.MemoryBytes)
+	limits.CheckpointInterval = cmp.Or(config.CheckpointInterval, limits.CheckpointInterval)
 	i.node, err = node.New(node.Config{
 		Server: identity.server, Incarnation: incarnation, Layout: identity.layout,
-		Store: pooledStore{i.store, i.workers}, Limits: node.DefaultLimits(config.MemoryBytes),
+		Store: pooledStore{i.store, i.workers}, Limits: limits,
 	}, i)
 	if err != nil {
 		return err

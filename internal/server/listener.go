@@ -87,7 +87,11 @@ func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, principa
 	}
 	defer s.config.Authenticator.WatchValidity(principal, func(error) { conn.Close() })()
 	session := &session{server: s, instance: current, conn: conn, principal: principal}
-	if err := session.run(ctx); err != nil {
+	switch err := session.run(ctx); {
+	case errors.Is(err, transport.ErrQueueFull):
+		s.metrics.slowClients.Add(1)
+		s.logger.Warn("disconnected a client that does not read its responses", "error", err)
+	case err != nil:
 		s.logger.Debug("session ended", "client", conn.RemoteAddr().String(), "error", err)
 	}
 	return nil

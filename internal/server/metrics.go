@@ -23,6 +23,7 @@ type metrics struct {
 	traffic            transport.Counters
 	connections        atomic.Int64
 	refusedConnections atomic.Uint64
+	slowClients        atomic.Uint64
 	queueRefusals      atomic.Uint64
 	loopIterations     atomic.Uint64
 	rebuilds           atomic.Uint64
@@ -48,17 +49,18 @@ func (m *metrics) observeLogSync(duration time.Duration) {
 // addToStatus adds the counters and gauges of the process to those of the node.
 func (m *metrics) addToStatus(status *wire.NodeStatus) {
 	counters := map[string]uint64{
-		"log_syncs":             m.logSyncs.Load(),
-		"log_sync_microseconds": m.logSyncMicroseconds.Load(),
-		"frames_sent":           m.traffic.FramesSent.Load(),
-		"bytes_sent":            m.traffic.BytesSent.Load(),
-		"socket_writes":         m.traffic.Writes.Load(),
-		"frames_received":       m.traffic.FramesReceived.Load(),
-		"bytes_received":        m.traffic.BytesReceived.Load(),
-		"refused_connections":   m.refusedConnections.Load(),
-		"queue_refusals":        m.queueRefusals.Load(),
-		"loop_iterations":       m.loopIterations.Load(),
-		"corruption_rebuilds":   m.rebuilds.Load(),
+		"log_syncs":                  m.logSyncs.Load(),
+		"log_sync_microseconds":      m.logSyncMicroseconds.Load(),
+		"frames_sent":                m.traffic.FramesSent.Load(),
+		"bytes_sent":                 m.traffic.BytesSent.Load(),
+		"socket_writes":              m.traffic.Writes.Load(),
+		"frames_received":            m.traffic.FramesReceived.Load(),
+		"bytes_received":             m.traffic.BytesReceived.Load(),
+		"refused_connections":        m.refusedConnections.Load(),
+		"slow_client_disconnections": m.slowClients.Load(),
+		"queue_refusals":             m.queueRefusals.Load(),
+		"loop_iterations":            m.loopIterations.Load(),
+		"corruption_rebuilds":        m.rebuilds.Load(),
 	}
 	gauges := map[string]uint64{"connections": uint64(m.connections.Load())}
 	var usage syscall.Rusage

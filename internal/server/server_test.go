@@ -126,8 +126,8 @@ func TestDiskErrorStopsServerBeforeAcknowledgement(t *testing.T) {
 func TestFailedCheckpointStopsServerAndLosesNothing(t *testing.T) {
 	for _, pathPart := range []string{".sst", "MANIFEST"} {
 		t.Run(pathPart, func(t *testing.T) {
-			servers, addresses := startCluster(t, 3, server.Config{})
-			victim, data := servers[1], dataset{valueBytes: checkpointedValueBytes}
+			servers, addresses := startCluster(t, 3, server.Config{CheckpointInterval: 50 * time.Millisecond})
+			victim, data := servers[1], dataset{valueBytes: 1000}
 			victim.failOperations(errorfs.OpFileWrite, pathPart, syscall.ENOSPC)
 			data.waitForWrite(t, addresses)
 			if err := waitForExit(t, victim.exit); !errors.Is(err, syscall.ENOSPC) {
@@ -144,10 +144,10 @@ func TestFailedCheckpointStopsServerAndLosesNothing(t *testing.T) {
 }
 
 func TestPowerCutOfAllServersKeepsAcknowledgedCommits(t *testing.T) {
-	servers, addresses := startCluster(t, 3, server.Config{})
+	servers, addresses := startCluster(t, 3, server.Config{CheckpointInterval: 10 * time.Millisecond})
 	random := rand.New(rand.NewPCG(1, 0))
-	for generation, valueBytes := range []int{100, checkpointedValueBytes, 100, checkpointedValueBytes} {
-		data := dataset{generation, valueBytes}
+	for generation := range 8 {
+		data := dataset{generation, 1000}
 		data.waitForWrite(t, addresses)
 		// No disk may complete an operation between the copies, or they are not of one moment.
 		cut := make(chan struct{})
@@ -229,7 +229,7 @@ func TestInitAfterPeerHasDialled(t *testing.T) {
 		_, err := next.callAdmin(t, &wire.AdminRequest{Init: layout})
 		requireSuccess(t, err)
 		for _, dialled := range servers {
-			waitForPage(t, dialled.config.HTTPAddress, "/metrics", "qgraph_layout_version 1")
+			waitForPage(t, dialled.config.HTTPAddress, "/metrics", "qgraph_sessions ") // only a running node has it
 		}
 	}
 	for _, next := range servers {

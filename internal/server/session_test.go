@@ -116,7 +116,7 @@ func TestSlowReaderIsDisconnected(t *testing.T) {
 		return errors.New("the server keeps a client that reads nothing")
 	})
 	requireSuccess(t, data.read(newTestContext(t), t, addresses))
-	waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_sessions 0")
+	waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_slow_client_disconnections_total 1")
 }
 
 func TestConnectionLimitSparesPeers(t *testing.T) {

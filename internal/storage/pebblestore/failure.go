@@ -98,8 +98,7 @@ func (f *failure) runShutdown(shutdown func() error) error {
 // classifyOpenError marks as corruption whatever the operating system did not cause. Pebble leaves
 // several kinds of damage unmarked, such as an undecodable manifest or a missing table.
 func classifyOpenError(err error) error {
-	var errno syscall.Errno
-	if errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist) {
+	if errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
