@@ -19,6 +19,9 @@ type config struct {
 
 	networkLatency, clientLatency, diskLatency, flushDelay time.Duration
 
+	// latencySpread is the ratio of the slowest link to the fastest.
+	latencySpread time.Duration
+
 	clientCount, watcherCount int
 	// transactionCount is about how many transactions start while faults are injected.
 	transactionCount    int
@@ -40,7 +43,7 @@ func drawConfig(r random) config {
 		diskLatency:    r.drawDuration(50*time.Microsecond, 10*time.Millisecond),
 		flushDelay:     r.drawDuration(time.Microsecond, time.Millisecond),
 
-		clientCount: 2 + r.IntN(5), transactionCount: 150 + r.IntN(300),
+		clientCount: 2 + r.IntN(6), transactionCount: 150 + r.IntN(500),
 		watcherCount:        drawElement(r, 0, 0, 1, 3),
 		acknowledgementLoss: drawElement(r, 0, 0.1, 1),
 
@@ -49,6 +52,7 @@ func drawConfig(r random) config {
 		maxFaultDuration:         r.drawDuration(200*time.Millisecond, 4*time.Second),
 		recoveryCrashProbability: drawElement(r, 0, 0.3),
 	}
+	c.latencySpread = max(1, min(drawElement[time.Duration](r, 1, 4, 30), 20*time.Millisecond/c.networkLatency))
 	replicaCount := c.getReplicaCount()
 	c.serverCount = min(replicaCount+drawElement(r, 0, 0, 1, 1, 2, 3, 4, 6), 9)
 	// Each run leaves out most kinds, so that the rest combine often.

@@ -34,6 +34,8 @@ var faultKinds = []*faultKind{
 	{name: "client_death", weight: 1, inject: (*simulation).injectClientDeath},
 	{name: "lost_reply", weight: 2, inject: (*simulation).injectLostReplies},
 	{name: "step", weight: 6, inject: (*simulation).armRandomTrigger},
+	{name: "repeated_step", weight: 3, inject: (*simulation).armRepeatingTrigger},
+	{name: "deposition", weight: 3, inject: (*simulation).injectDeposition},
 	{name: "move", weight: 3, inject: (*simulation).injectMove, changesLayout: true},
 	{name: "growth", weight: 1, inject: (*simulation).injectGrowth, changesLayout: true},
 	{name: "forget", weight: 1, inject: (*simulation).injectForget, changesLayout: true},
@@ -250,12 +252,20 @@ func (s *simulation) injectFlapping() {
 	}
 }
 
-// injectLinkReset breaks one connection between live servers, with the messages in its buffers.
-func (s *simulation) injectLinkReset() {
-	first, second := s.drawProcess(), s.drawProcess()
-	if first == nil || second == nil || first.server == second.server {
-		return
+func (s *simulation) injectDeposition() {
+	if p := s.drawProcess(); p != nil {
+		s.deposeProcess(p, s.drawFaultDuration())
 	}
+}
+
+func (s *simulation) injectLinkReset() {
+	if first, second := s.drawProcess(), s.drawProcess(); first != nil && second != nil && first.server != second.server {
+		s.resetLink(first, second)
+	}
+}
+
+// resetLink breaks one connection between live servers, and loses what is sent before it reopens.
+func (s *simulation) resetLink(first, second *process) {
 	s.sendReset(first.server.id, second)
 	s.sendReset(second.server.id, first)
 	s.blockLink(first.server.id, second.server.id, s.drawFaultDuration()/32, false)

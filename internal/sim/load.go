@@ -95,7 +95,7 @@ func (s *simulation) runToSuccess(goal string, step func(*checkload.Worker) erro
 func (s *simulation) startLoad() {
 	names := checkload.ListWorkloads()
 	s.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	config := checkload.Config{Workloads: names[:1+s.random.IntN(4)], GroupCount: drawElement(s.random, 1, 1, 2, 4)}
+	config := checkload.Config{Workloads: names[:drawElement(s.random, 1, 1, 2, 3, 5)], GroupCount: drawElement(s.random, 1, 1, 2, 4, 8)}
 	s.tracef("workloads: %+v", config)
 	var err error
 	if s.suite, err = checkload.NewSuite(config, history.NewRecorder(1, func() time.Duration { return s.now }, &s.history)); err != nil {

@@ -101,8 +101,12 @@ func (s *simulation) deliverPeerBatch(sender *process, to uint32, data []byte) {
 // sendReset tells receiver that its connection to server from has broken.
 func (s *simulation) sendReset(from uint32, receiver *process) {
 	if arrival, arrives := s.drawArrival(s.getLink(from, receiver.server.id)); arrives {
-		s.runAt(arrival, func() { receiver.handleInput(int(from), func() { receiver.node.HandleLinkReset(from) }) })
+		s.runAt(arrival, func() { receiver.handleReset(from) })
 	}
+}
+
+func (p *process) handleReset(server uint32) {
+	p.handleInput(int(server), func() { p.node.HandleLinkReset(server) })
 }
 
 // resetConnections is what the kernel does for a process that was killed.

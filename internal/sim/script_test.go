@@ -34,6 +34,7 @@ func (c scenario) run(t *testing.T) {
 		for _, latency := range []*time.Duration{&s.config.networkLatency, &s.config.clientLatency, &s.config.diskLatency} {
 			*latency = min(*latency, 2*time.Millisecond)
 		}
+		s.config.latencySpread = 1
 		s.config.limits.Requests, s.config.limits.RequestsPerClient = 1024, 1024
 		s.config.faultPhase, s.config.transactionCount = 3*time.Second, 150
 		if c.configure != nil {

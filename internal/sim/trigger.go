@@ -126,6 +126,21 @@ var processFaults = []struct {
 	{"isolated", func(s *simulation, p *process, duration time.Duration) {
 		s.partitionServers([]*server{p.server}, false, duration)
 	}},
+	{"deposed", (*simulation).deposeProcess},
+}
+
+// deposeProcess isolates p and resets only its peers' ends of the connections. They fail over at
+// once, while p goes on leading until its failure detector times out.
+func (s *simulation) deposeProcess(p *process, duration time.Duration) {
+	for peer := range s.allProcesses {
+		if peer.server != p.server {
+			s.runAt(s.getLink(p.server.id, peer.server.id).lastArrival+time.Microsecond, func() { peer.handleReset(p.server.id) })
+		}
+	}
+	s.partitionServers([]*server{p.server}, false, duration)
+	for i := range time.Duration(4) {
+		s.runAfter(50*time.Millisecond*(i+1), func() { s.startBurst(0.5) })
+	}
 }
 
 // listCommittingConnections returns the connections that wait for the answer to a commit.
@@ -138,9 +153,35 @@ func (s *simulation) listCommittingConnections() (connections []*connection) {
 	return connections
 }
 
+// armRepeatingTrigger disturbs one step of many commits with short faults, so that Revoke, recovery
+// and failover race again and again.
+func (s *simulation) armRepeatingTrigger() {
+	t := &trigger{step: drawElement(s.random, slices.Concat(commitSteps[1:6], commitSteps[4:6], recoverySteps[1:4])...)}
+	remainingCount, kind := 4+s.random.IntN(16), s.random.IntN(4)
+	t.inject = func(sender, receiver *process) {
+		duration := s.random.drawDuration(5*time.Millisecond, 400*time.Millisecond)
+		switch {
+		case receiver == nil:
+		case kind == 0:
+			s.blockLink(sender.server.id, receiver.server.id, duration, true)
+		case kind == 1:
+			s.deposeProcess(drawElement(s.random, sender, receiver), duration)
+		default:
+			s.resetLink(sender, receiver)
+		}
+		s.runAfter(s.random.drawAround(duration), func() {
+			if remainingCount--; remainingCount > 0 && s.isInjectingFaults {
+				t.losesMessage, s.triggers = s.random.drawBool(0.5), append(s.triggers, t)
+				s.startBurst(0.5)
+			}
+		})
+	}
+	s.triggers = append(s.triggers, t)
+}
+
 func (s *simulation) armRandomTrigger() {
 	const maxTriggerCount = 6
-	if len(s.triggers) == maxTriggerCount {
+	if len(s.triggers) >= maxTriggerCount {
 		s.triggers = s.triggers[1:]
 	}
 	inject := func(sender, receiver *process) {
