@@ -23,7 +23,7 @@ type proposal struct{ index, hash uint64 }
 // index (S1), which is long before a client could notice.
 func (s *simulation) checkChosenEntries(sender *process, batch *wire.PeerBatch) {
 	for _, accept := range decodeMessages(batch).Accepts {
-		p, chosen := &sender.proposals[accept.Shard], s.chosenHashes[accept.Shard]
+		p, chosen := &sender.proposals[accept.Shard], s.logs[accept.Shard].chosenHashes
 		if p.round != accept.Round {
 			*p = proposals{round: accept.Round}
 		}

@@ -48,6 +48,8 @@ func (c *caller) applyTimeout() func() {
 // Run implements checkload.Client.
 func (c *caller) Run(options txn.Options, function func(*txn.Tx) error) error {
 	defer c.applyTimeout()()
+	// A read-write transaction that writes nothing reads prepared values, and must still be serializable.
+	options.ReadOnly = options.ReadOnly && c.client.simulation.random.drawBool(0.6)
 	return c.client.engine.Run(c.task, options, function)
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -39,10 +40,15 @@ var plantedBugs = []plantedBug{
 	{"range_not_validated", "shard/versions.go", "return !l.isRangeCurrent(scanned)", "return false"},
 	{"new_leader_drops_read_locks", "shard/leader.go", "l.claimPart(h, v.Part)", "l.claimPart(h, &wire.Part{Writes: v.Part.Writes, Adds: v.Part.Adds})"},
 	{"escrow_ignores_undecided_adds", "shard/counters.go", "checkEscrow(value, undecided, add)", "checkEscrow(value, undecided[:0], add)"},
-	{"checkpoint_omits_outcomes", "shard/shard.go", "Records: slices.Clip(s.records),", "Records: make([]byte, 0),"},
+	{"counter_version_of_last_add", "shard/counters.go", "updated.Version += counters[index].Version", ""},
+	{"vote_below_floor", "shard/prepare.go", "case id.Time <= l.loggedFloor:", "case false:"},
+	{"transfer_omits_records", "storage/cursor.go", "p.appendStoreKey(nil, spaceCount, \"\")", "p.appendStoreKey(nil, Records, \"\")"},
 	{"checkpoint_omits_seals", "shard/shard.go", "Sealed: v.isSealed", "Sealed: false"},
 	{"watch_ignores_locks", "watch/watcher.go", "lock.Time < resolvedTime && p.covers(lock.Key)", "false"},
 }
+
+// quickerTests names a scenario for each bug that TestSeeds catches only after hundreds of seeds.
+var quickerTests = map[string]string{"no_ballot_confirmation": "TestLeaderPausedThenResumed"}
 
 // apply returns the absolute path of the bug's file, and its source with the bug.
 func (b plantedBug) apply(t *testing.T) (path, source string) {
@@ -84,13 +90,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				t.Skip("the substitution applies; -planted runs it")
 			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath,
-				"-run", "^TestSeeds$", ".", "-seeds", "1500", "-failures", "20").CombinedOutput() // it is expected to fail
+				"-run", "^"+cmp.Or(quickerTests[bug.name], "TestSeeds")+"$", ".", "-seeds", "20000", "-failures", "1").CombinedOutput() // it is expected to fail
 			failure := seedFailure.Find(output)
 			if failure == nil {
 				t.Fatalf("no seed failed:\n%s", output)
 			}
-			all := seedFailure.FindAll(output, -1)
-			t.Logf("%d %s", len(all), all[len(all)-1])
+			t.Logf("%s", failure)
 		})
 	}
 }

@@ -62,7 +62,7 @@ type simulation struct {
 	noise             linkNoise
 	triggers          []*trigger
 
-	chosenHashes   []map[uint64]uint64 // by shard and log index
+	logs           []logTree // by shard
 	maxClusterTime uint64
 	err            error
 }
@@ -97,6 +97,7 @@ func (s *simulation) runScript(script func()) (result Result) {
 	s.waitUntil("recovery", livenessTimeout, s.checkConvergence)
 	s.finishLoad()
 	s.waitUntil("convergence", livenessTimeout, s.checkConvergence)
+	s.auditLogs()
 	s.checkReplicasAgree()
 	s.sumCounters()
 	return result
@@ -109,7 +110,7 @@ func (s *simulation) startCluster() {
 		}
 	}
 	for range s.config.shardCount {
-		s.chosenHashes = append(s.chosenHashes, map[uint64]uint64{})
+		s.logs = append(s.logs, logTree{entries: map[logPosition]loggedEntry{}, chosenHashes: map[uint64]uint64{}})
 	}
 	s.createLayout()
 	for _, v := range s.servers {

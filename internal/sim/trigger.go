@@ -34,12 +34,11 @@ func matchElection(kind wire.ElectionKind) func(*wire.PeerBatch) bool {
 }
 
 func matchConfiguration(isJoint bool) func(*wire.PeerBatch) bool {
-	const configurationKind = 1 // the first byte of the entry; see package paxos
 	return func(batch *wire.PeerBatch) bool {
 		for _, accept := range decodeMessages(batch).Accepts {
 			for _, entry := range accept.Entries {
 				configuration := &wire.Configuration{}
-				if entry[0] == configurationKind && configuration.UnmarshalVT(entry[1:]) == nil && isJoint == (len(configuration.Outgoing) > 0) {
+				if entry[0] == configurationEntry && configuration.UnmarshalVT(entry[1:]) == nil && isJoint == (len(configuration.Outgoing) > 0) {
 					return true
 				}
 			}
