@@ -261,7 +261,6 @@ func (n *Node) install(t *incomingTransfer, chunk *wire.CheckpointChunk) {
 	var received wire.ReplicaCheckpoint
 	if received.UnmarshalVT(chunk.Metadata) != nil || data.replica.GetPromise() != paxos.DecodeBallot(chunk.Ballot) || !data.replica.NeedsCheckpoint(received.Acceptor) {
 		n.endIncoming(t)
-		n.replyToChunk(t.server, chunk, true)
 		return
 	}
 	t.isEnded = true
@@ -274,9 +273,13 @@ func (n *Node) install(t *incomingTransfer, chunk *wire.CheckpointChunk) {
 	})
 }
 
+// endIncoming tells the sender, which may not have noticed the reason.
 func (n *Node) endIncoming(t *incomingTransfer) {
-	if !t.isEnded && !t.isWriting {
+	if t.isEnded {
+		return
+	}
+	if t.isEnded = true; !t.isWriting {
 		n.deletePartition(t.shard, t.id)
 	}
-	t.isEnded = true
+	n.replyToChunk(t.server, &wire.CheckpointChunk{Shard: t.shard, Transfer: t.id}, true)
 }

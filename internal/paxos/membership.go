@@ -200,7 +200,10 @@ func (r *Replica) handleRetire(from uint32, message *wire.Election) {
 	isOwnConfiguration := last.index == message.LastIndex && last.ballot == retiring
 	hasLaterConfiguration := last.index > message.LastIndex &&
 		(message.LastIndex <= r.appliedIndex || r.log.getEntry(message.LastIndex).ballot == retiring)
-	if hasLaterConfiguration || ballot.Less(r.promise) && !isOwnConfiguration && r.log.isBetterThan(retiring, message.LastIndex) {
+	// The sender has chosen an entry of its own ballot, so any entry of a lower ballot that it lacks
+	// will never be chosen.
+	isSuperseded := r.log.getLastBallot().Less(ballot)
+	if !isSuperseded && (hasLaterConfiguration || ballot.Less(r.promise) && !isOwnConfiguration && r.log.isBetterThan(retiring, message.LastIndex)) {
 		return
 	}
 	if !ballot.Less(r.promise) {

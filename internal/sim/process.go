@@ -174,7 +174,9 @@ func (p *process) SendToClient(client uint32, batch *wire.ResponseBatch) {
 
 // AppendLog implements node.Environment.
 func (p *process) AppendLog(batch *wire.LogBatch) {
-	for _, accept := range batch.Accepts {
+	for _, encoded := range batch.Accepts {
+		accept := &wire.Accept{}
+		p.simulation.decodeMessage(slices.Clone(encoded), accept)
 		p.simulation.logs[accept.Shard].addEntries(accept)
 	}
 	p.unwritten, p.appendedSequence = append(p.unwritten, batch), batch.Sequence

@@ -106,7 +106,7 @@ func (s *simulation) runScript(script func()) (result Result) {
 func (s *simulation) startCluster() {
 	for from := range s.links {
 		for to := range s.links[from] {
-			s.links[from][to].latency = s.random.drawDuration(s.config.networkLatency, s.config.networkLatency*s.config.latencySpread)
+			s.links[from][to].latency = s.random.drawDuration(s.config.networkLatency, s.config.networkLatency*max(s.config.latencySpread, 1))
 		}
 	}
 	for range s.config.shardCount {
