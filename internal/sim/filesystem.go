@@ -181,6 +181,7 @@ func (f *file) Sync() error {
 
 func (f *file) Stat() (vfs.FileInfo, error) { return fileInfo{size: int64(len(f.inode.cached))}, nil }
 func (*file) Close() error                  { return nil }
+func (*file) Fd() uintptr                   { return vfs.InvalidFd }
 
 type fileInfo struct {
 	vfs.FileInfo
