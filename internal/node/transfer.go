@@ -192,7 +192,7 @@ func (n *Node) handleTransfers(from uint32, batch *wire.PeerBatch) {
 		} else if t.isFullySent && t.acknowledgedCount == t.sentCount {
 			n.process.Counters.CheckpointsSent++
 			if n.endOutgoing(t); t.data.replica.IsLeading(t.ballot) {
-				t.data.replica.Probe(t.server)
+				t.data.replica.FinishTransfer(t.server)
 			}
 		}
 		n.advanceTransfers()

@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"math"
+	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -71,6 +72,22 @@ func (r *Replica) BeginInstall(state *wire.AcceptorState) {
 func (r *Replica) FinishInstall() {
 	r.isInstalling = false
 	r.activate()
+}
+
+// FinishTransfer tells a leader that server has installed its checkpoint.
+func (r *Replica) FinishTransfer(server uint32) {
+	if m, _ := r.proposer.findMember(server); m != nil {
+		m.isAfterTransfer = true
+		r.Probe(server)
+	}
+}
+
+// isLogNeededByTransfer stays true until the receiver has the entries that follow its checkpoint.
+// If they were dropped before that, it would need one transfer after another.
+func (r *Replica) isLogNeededByTransfer() bool {
+	return r.transferCount > 0 || r.isLeader() && slices.ContainsFunc(r.proposer.members, func(m *member) bool {
+		return m.isAfterTransfer && r.host.links.IsAlive(m.server)
+	})
 }
 
 // RetainLog asks the replica to keep its applied entries while a transfer that they follow is in

@@ -264,7 +264,7 @@ func (h *Host) TrimLogs() {
 	}
 	keptFraction := 0.9 * float64(h.limits.LogBytes) / float64(h.retainedLogBytes)
 	for r := range h.AllReplicas {
-		if r.transferCount == 0 || r.log.countBytes(0, r.appliedIndex) > max(h.limits.LogBytes, maxInflightBytes) {
+		if !r.isLogNeededByTransfer() || r.log.countBytes(0, r.appliedIndex) > max(h.limits.LogBytes, maxInflightBytes) {
 			r.log.dropPrefix(r.appliedIndex - uint64(keptFraction*float64(r.appliedIndex-r.log.baseIndex)))
 		}
 	}

@@ -23,7 +23,9 @@ type progress struct {
 	isProbing  bool
 	needsProbe bool
 	// isEstablished is set if the acceptor has acknowledged this ballot since its link's last reset.
-	isEstablished   bool
+	isEstablished bool
+	// isAfterTransfer is set from the end of a checkpoint transfer until the acceptor has caught up.
+	isAfterTransfer bool
 	sentChosenIndex uint64
 	waitingSince    time.Duration // for the next acknowledgement
 
@@ -174,6 +176,7 @@ func (r *Replica) handleAcknowledgement(m *member, index uint64) {
 		m.sentChosenIndex = 0
 		r.deferFlush()
 	}
+	m.isAfterTransfer = m.isAfterTransfer && index < r.appliedIndex
 	m.sentIndex, m.waitingSince = max(m.sentIndex, index), r.host.process.Now
 	if index == m.sentIndex {
 		m.setInflightBytes(0)

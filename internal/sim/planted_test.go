@@ -32,7 +32,7 @@ var plantedBugs = []plantedBug{
 	{"no_seal", "commit/recovery.go", "case hasAllReached(wire.AttemptState_ATTEMPT_STATE_SEALED):", "case hasAllReached(wire.AttemptState_ATTEMPT_STATE_PREPARED):"},
 	{"commit_after_revoke", "commit/coordinator.go", "r.phase != phasePreparing || !p.isPending", "r.phase == phaseDeciding || !p.isPending"},
 	{"forget_before_watermarks", "shard/forgetting.go", "isResolved := l.isResolved(r)", "isResolved := true"},
-	{"forget_unacknowledged", "shard/forgetting.go", "r.isFirstParticipant && !l.isAcknowledged[r.id]", "false"},
+	{"forget_unacknowledged", "shard/forgetting.go", "r.isFirstParticipant && l.unacknowledged[r.id]", "false"},
 	{"cached_read_not_validated", "txn/tx.go", "e.source == sourceCache || e.source == sourceServer", "e.source == sourceServer"},
 	{"rerun_while_in_doubt", "txn/commit.go", "committed, err = t.engine.Resolve(t.ctx, attempt)", "committed = false"},
 	{"speculative_read_validated_once", "txn/commit.go", "\tif t.hasSpeculativeRead() {", "\tif false {"},
