@@ -29,5 +29,5 @@ batches of a shard transfer, and a crash would leave a checkpoint that names mis
 | A failed flush is retried forever, while writers wait. | The first background error fails the store. Writes run on their own goroutine, so their callers can return. |
 | Corruption calls `Logger.Fatalf`. | The event listener records `storage.ErrCorrupt` instead. |
 | A failed manifest write calls `Fatalf`, which must not return. | The goroutine blocks, `Close` times out, and the server exits. |
-| `Open` does not mark all damage as corruption. | Every error of `Open` that is not the operating system's counts as corruption, and so does a missing file. |
+| `Open` does not mark a missing table or manifest as corruption. | Every error of `Open` that is not the operating system's counts as corruption, and so does a missing file. |
 | A damaged manifest record is taken for a torn tail, and an earlier state opens. | Not detected here. The log then either repeats the lost checkpoint, or has been truncated and reports the gap as corruption. |

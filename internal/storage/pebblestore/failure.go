@@ -96,7 +96,7 @@ func (f *failure) runShutdown(shutdown func() error) error {
 }
 
 // classifyOpenError marks as corruption whatever the operating system did not cause. Pebble leaves
-// several kinds of damage unmarked, such as an undecodable manifest or a missing table.
+// some damage unmarked, such as a missing manifest or table.
 func classifyOpenError(err error) error {
 	if errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
 		return err

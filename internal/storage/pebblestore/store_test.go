@@ -179,6 +179,24 @@ func TestFlippedBitIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestMissingFileIsCorruption(t *testing.T) {
+	for _, namePart := range []string{".sst", "MANIFEST-"} {
+		fs := vfs.NewMem()
+		store := openStore(t, newOptions(fs))
+		requireSuccess(t, errors.Join(store.Write(newFilledBatch(200, 1, 20)), store.Close()))
+		names, err := fs.List("/store")
+		requireSuccess(t, err)
+		for _, name := range names {
+			if strings.Contains(name, namePart) && !strings.HasPrefix(name, "marker") {
+				requireSuccess(t, fs.Remove("/store/"+name))
+			}
+		}
+		if _, err := Open(newOptions(fs)); !errors.Is(err, storage.ErrCorrupt) {
+			t.Errorf("without %s: error %v", namePart, err)
+		}
+	}
+}
+
 func TestFullDiskFailsWrite(t *testing.T) {
 	for _, pathPart := range []string{".sst", "MANIFEST"} {
 		for _, sync := range []bool{false, true} {
