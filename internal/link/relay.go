@@ -18,6 +18,7 @@ const (
 type path struct {
 	relay         uint32 // 0: direct
 	pathTestedAt  time.Duration
+	wasSuspected  bool // at the last tick
 	mustProbe     bool
 	hasHeardProbe bool
 }
@@ -27,10 +28,16 @@ func (t *Table) canRelay(l *link) bool {
 }
 
 func (t *Table) tickPath(l *link) {
-	now := t.process.Now
+	now, isSuspected := t.process.Now, t.IsSuspected(l.server)
+	// Later changes must not postpone the trial: a server that cannot hear this one may cause a reset
+	// with each of its pings.
+	if isSuspected && !l.wasSuspected {
+		l.pathTestedAt = max(l.changedAt, l.pathTestedAt)
+	}
+	l.wasSuspected = isSuspected
 	switch {
-	case t.IsSuspected(l.server):
-		if now-max(l.changedAt, l.pathTestedAt) < pathTrialInterval {
+	case isSuspected:
+		if now-l.pathTestedAt < pathTrialInterval {
 			return
 		}
 		if l.pathTestedAt = now; l.relay != 0 {
