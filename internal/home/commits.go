@@ -48,6 +48,11 @@ func (h *Home) commit(op operation, commit *wire.Commit) {
 }
 
 func (h *Home) subscribeToWrites(s *session, commit *wire.Commit, voteIndexes []uint64) {
+	for _, part := range commit.Parts {
+		if len(part.Writes) > 0 {
+			h.interest.Prefetch(keyspace.HashKey(part.Writes[0].Key))
+		}
+	}
 	for i, part := range commit.Parts {
 		if len(part.Writes) <= keyspace.MaxSubscribedWrites {
 			for _, write := range part.Writes {

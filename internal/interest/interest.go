@@ -2,80 +2,93 @@
 // It only saves aborts: validation alone carries safety.
 package interest
 
-import "math"
+import (
+	"math"
 
-const none = -1
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
+)
 
 type subscription struct {
 	hash       uint64
 	version    uint64
-	subscriber uint32
-	next       int32
+	subscriber uint32 // 0 in an empty slot
 }
 
-// Table maps key hashes to subscribers. It holds no pointers, so the garbage collector skips it.
+const minSlotCount = 64
+
+// Table maps key hashes to subscribers, which are positive. It is a hash table with linear probing
+// and no pointers: a key's subscriptions are adjacent, and the garbage collector skips it.
 type Table struct {
 	notify        func(subscriber uint32, hash, version uint64)
 	capacity      int
-	heads         map[uint64]int32
-	subscriptions []subscription
-	freeList      int32
-	evictionIndex int
+	count         int
+	slots         []subscription // a power of two of them, at most half in use
+	evictionIndex uint64
 }
 
 // NewTable returns a table of at most capacity subscriptions that passes invalidations to notify.
 func NewTable(capacity int, notify func(subscriber uint32, hash, version uint64)) *Table {
-	return &Table{notify: notify, capacity: max(capacity, 1), heads: map[uint64]int32{}, freeList: none}
+	return &Table{notify: notify, capacity: max(capacity, 1), slots: make([]subscription, minSlotCount)}
 }
+
+// getFirstIndex uses the upper bits, because the lower ones choose the shard.
+func (t *Table) getFirstIndex(hash uint64) uint64 { return hash >> 32 & t.getMask() }
+
+func (t *Table) getMask() uint64 { return uint64(len(t.slots) - 1) }
+
+// Prefetch loads the subscriptions of hash.
+func (t *Table) Prefetch(hash uint64) { prefetch.Head(t.slots[t.getFirstIndex(hash):], 64) }
 
 // Subscribe records that subscriber caches the given version. A full table invalidates another key.
 func (t *Table) Subscribe(subscriber uint32, hash, version uint64) {
-	if t.freeList == none && len(t.subscriptions) >= t.capacity {
-		t.evictionIndex = (t.evictionIndex + 1) % len(t.subscriptions)
-		t.Invalidate(t.subscriptions[t.evictionIndex].hash, math.MaxUint64)
+	for t.count >= t.capacity {
+		// An odd stride visits every slot, and spreads the evictions so that no part stays crowded.
+		t.evictionIndex += 0x9e3779b1
+		if evicted := t.slots[t.evictionIndex&t.getMask()]; evicted.subscriber != 0 {
+			t.invalidate(evicted.hash, math.MaxUint64, true)
+		}
 	}
-	head, found := t.heads[hash]
-	if !found {
-		head = none
+	if 2*t.count >= len(t.slots) {
+		old := t.slots
+		t.slots, t.count = make([]subscription, 2*len(old)), 0
+		for _, s := range old {
+			t.insert(s)
+		}
 	}
-	for index := head; index != none; index = t.subscriptions[index].next {
-		if s := &t.subscriptions[index]; s.subscriber == subscriber {
-			s.version = max(s.version, version)
+	t.insert(subscription{hash, version, subscriber})
+}
+
+func (t *Table) insert(added subscription) {
+	for index := t.getFirstIndex(added.hash); added.subscriber != 0; index = (index + 1) & t.getMask() {
+		switch s := &t.slots[index]; {
+		case s.subscriber == 0:
+			*s = added
+			t.count++
+			return
+		case s.hash == added.hash && s.subscriber == added.subscriber:
+			s.version = max(s.version, added.version)
 			return
 		}
 	}
-	index := t.freeList
-	if index == none {
-		index = int32(len(t.subscriptions))
-		t.subscriptions = append(t.subscriptions, subscription{})
-	} else {
-		t.freeList = t.subscriptions[index].next
-	}
-	t.subscriptions[index] = subscription{hash: hash, version: version, subscriber: subscriber, next: head}
-	t.heads[hash] = index
 }
 
 // Invalidate notifies and removes the subscribers whose copy is older than version.
-func (t *Table) Invalidate(hash, version uint64) {
-	index, found := t.heads[hash]
-	if !found {
-		return
-	}
-	head := int32(none)
-	for index != none {
-		s := &t.subscriptions[index]
-		next := s.next
-		if s.version >= version {
-			s.next, head = head, index
-		} else {
-			t.notify(s.subscriber, hash, version)
-			s.next, t.freeList = t.freeList, index
+func (t *Table) Invalidate(hash, version uint64) { t.invalidate(hash, version, false) }
+
+func (t *Table) invalidate(hash, version uint64, removesAll bool) {
+	// After the first removal, the rest of the run is inserted again, which closes the gaps.
+	hasGap := false
+	for index := t.getFirstIndex(hash); t.slots[index].subscriber != 0; index = (index + 1) & t.getMask() {
+		s := t.slots[index]
+		isStale := s.hash == hash && (s.version < version || removesAll)
+		if hasGap = hasGap || isStale; !hasGap {
+			continue
 		}
-		index = next
-	}
-	if head == none {
-		delete(t.heads, hash)
-	} else {
-		t.heads[hash] = head
+		t.slots[index] = subscription{}
+		if t.count--; isStale {
+			t.notify(s.subscriber, hash, version)
+		} else {
+			t.insert(s)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package interest
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -25,7 +26,35 @@ func TestFullTableInvalidatesWhatItEvicts(t *testing.T) {
 	for hash := range uint64(100) {
 		table.Subscribe(1, hash, 1)
 	}
-	if len(table.subscriptions) != 8 || len(table.heads)+len(isNotified) != 100 {
-		t.Fatalf("%d slots, %d keys kept and %d invalidated; expected 8 slots and 100 keys", len(table.subscriptions), len(table.heads), len(isNotified))
+	if table.count != 8 || table.count+len(isNotified) != 100 {
+		t.Fatalf("%d keys kept and %d invalidated; expected 8 and 92", table.count, len(isNotified))
+	}
+}
+
+func TestTableAgreesWithMapWhenHashesCollide(t *testing.T) {
+	type pair struct {
+		hash       uint64
+		subscriber uint32
+	}
+	random, expected := rand.New(rand.NewPCG(1, 2)), map[pair]uint64{}
+	table := NewTable(1000, func(subscriber uint32, hash, version uint64) {
+		if cached, found := expected[pair{hash, subscriber}]; !found || cached >= version {
+			t.Fatalf("subscriber %d was notified of version %d of %x without an older copy", subscriber, version, hash)
+		}
+		delete(expected, pair{hash, subscriber})
+	})
+	for range 50_000 {
+		hash, version := (random.Uint64N(16)-8)<<32|random.Uint64N(3), random.Uint64N(10)
+		if subscriber := random.Uint32N(5); subscriber != 0 {
+			table.Subscribe(subscriber, hash, version)
+			expected[pair{hash, subscriber}] = max(expected[pair{hash, subscriber}], version)
+			continue
+		}
+		table.Invalidate(hash, version)
+		for key, cached := range expected {
+			if key.hash == hash && cached < version || table.count != len(expected) {
+				t.Fatalf("%v at version %d survived version %d, or %d subscriptions are not %d", key, cached, version, table.count, len(expected))
+			}
+		}
 	}
 }

@@ -32,8 +32,8 @@ const (
 // at a checkpoint and a restart only has to replay the log.
 type checkpointer struct {
 	isCheckpointing bool
-	captured        *checkpoint // waits for the write-ahead log
-	next            checkpoint  // what the next checkpoint must also do
+	captured        *checkpoint   // waits for the write-ahead log
+	next            checkpoint    // what the next checkpoint must also do
 	installInterval time.Duration // between checkpoints that installs wait for
 
 	checkpointedAt    time.Duration

@@ -206,7 +206,10 @@ func (n *Node) handleMessage(from uint32, kind wire.MessageKind, encoded []byte)
 }
 
 func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
-	for rest := batch.Messages; len(rest) > 0; {
+	for rest, prefetchedCount := batch.Messages, 0; len(rest) > 0; prefetchedCount-- {
+		if prefetchedCount == 0 {
+			prefetchedCount = n.prefetchMessages(rest)
+		}
 		kind, encoded, next, err := wire.CutMessage(rest)
 		if rest = next; err == nil {
 			err = n.handleMessage(from, kind, encoded)

@@ -129,7 +129,9 @@ func (r *Replica) storeEntries(accept *wire.Accept) (matchIndex uint64) {
 // applyBacklog applies the entries that a follower knows to be chosen. Doing that for many at once
 // brings the shard's state into the processor's cache once.
 func (r *Replica) applyBacklog() {
+	r.prefetchBacklog()
 	r.applyChosen(r.chosenIndex)
+	r.machine.FinishBatch()
 	r.log.dropPrefix(min(r.replicatedIndex, r.appliedIndex))
 }
 

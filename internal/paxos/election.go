@@ -35,6 +35,10 @@ type proposer struct {
 	granted      memberSet
 	highestRound uint64
 	leadership
+
+	// A replica set of the usual size needs no further allocation, and so no further cache miss.
+	inlineMembers  [5]member
+	inlinePointers [5]*member
 }
 
 // member is what a proposer knows of one acceptor.
@@ -70,9 +74,14 @@ func (r *Replica) newMember(server uint32) *member {
 func (r *Replica) openProposer(phase phase) *proposer {
 	state := r.host.process
 	p := &proposer{phase: phase, highestRound: r.promise.Round}
+	p.members = p.inlinePointers[:0]
 	for _, server := range slices.Concat([]uint32{state.Server}, listServers(r.log.getLastConfiguration().Configuration)) {
 		if known, _ := p.findMember(server); known == nil {
 			m := r.newMember(server)
+			if index := len(p.members); index < len(p.inlineMembers) {
+				p.inlineMembers[index] = *m
+				m = &p.inlineMembers[index]
+			}
 			m.rosterIncarnation, m.isForgotten = m.incarnation, state.Layout.IsForgotten(server)
 			p.members = append(p.members, m)
 		}

@@ -19,20 +19,10 @@ type Body struct {
 	Content []byte
 }
 
-// countBodyBytes returns the size of what write stores, which is 0 for a deletion.
-func countBodyBytes(write *wire.Write, clock vclock.Clock) int {
-	if write.Delete {
-		return 0
-	}
-	return 8 + protowire.SizeBytes(len(clock)) + len(write.Content)
-}
+func (b Body) countBytes() int { return 8 + protowire.SizeBytes(len(b.Clock)) + len(b.Content) }
 
-// fillBody writes what write stores into data, whose length countBodyBytes has given.
-func fillBody(data []byte, write *wire.Write, version uint64, clock vclock.Clock) {
-	if !write.Delete {
-		header := protowire.AppendBytes(binary.LittleEndian.AppendUint64(data[:0], version), clock)
-		copy(data[len(header):], write.Content)
-	}
+func (b Body) appendTo(data []byte) []byte {
+	return append(protowire.AppendBytes(binary.LittleEndian.AppendUint64(data, b.Version), b.Clock), b.Content...)
 }
 
 // encodeBody returns what write stores, which is nil for a deletion.
@@ -40,9 +30,8 @@ func encodeBody(write *wire.Write, version uint64, clock vclock.Clock) []byte {
 	if write.Delete {
 		return nil
 	}
-	data := make([]byte, countBodyBytes(write, clock))
-	fillBody(data, write, version, clock)
-	return data
+	body := Body{version, clock, write.Content}
+	return body.appendTo(make([]byte, 0, body.countBytes()))
 }
 
 // DecodeBody parses a value of storage.Bodies. The result shares memory with data.

@@ -61,6 +61,8 @@ type Host struct {
 	tickUntil []time.Duration
 	tickCount int
 
+	pendingBodies []pendingBody // of the shard that is applying entries
+
 	// Reused messages:
 	decodedVote                    wire.Vote
 	decodedPart                    wire.Part

@@ -147,6 +147,7 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 	}
 	l.unchosen = removeAt(l.unchosen, 0)
 	l.execute(index, data)
+	l.FinishBatch()
 	switch kind, v := data[0], entry.vote; {
 	case kind == voteEntry:
 		if l.votes = append(l.votes, v); v.undecidedDependencyCount == 0 {

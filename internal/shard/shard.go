@@ -139,6 +139,7 @@ func (s *Shard) execute(index uint64, data []byte) {
 	case digestEntry:
 		request := &wire.DigestRequest{}
 		mustUnmarshal(encoded, request)
+		s.FinishBatch()
 		s.computeDigest(request)
 	default:
 		panic(fmt.Sprintf("chosen entry %d of shard %d has the unknown kind %d", index, s.number, kind))
@@ -183,7 +184,8 @@ func (s *Shard) buildOwnDecision(index uint64, v *wire.Vote) *wire.Decision {
 
 func (s *Shard) commit(index uint64, v *wire.Vote, decision *wire.Decision) {
 	for _, write := range v.Part.Writes {
-		fillBody(s.partition.Reserve(storage.Bodies, write.Key, countBodyBytes(write, decision.Clock)), write, index, decision.Clock)
+		s.partition.Prefetch(storage.Bodies, write.Key)
+		s.host.pendingBodies = append(s.host.pendingBodies, pendingBody{write.Key, write.Content, decision.Clock, index, write.Delete})
 		if write.Delete || write.ClearCounters {
 			s.partition.Put(storage.Counters, write.Key, nil)
 		}
@@ -194,4 +196,32 @@ func (s *Shard) commit(index uint64, v *wire.Vote, decision *wire.Decision) {
 	s.addRecord(record{
 		id: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}, run: v.Run, isCommitted: true, isFirstParticipant: v.Participants[0] == s.number, ownClock: decision.OwnClock,
 	})
+}
+
+// pendingBody is a committed write whose slot in the cache is being prefetched.
+type pendingBody struct {
+	key      string
+	content  []byte
+	clock    vclock.Clock
+	version  uint64
+	isDelete bool
+}
+
+// FinishBatch implements paxos.StateMachine. It stores the bodies of the commits applied so far.
+func (s *Shard) FinishBatch() {
+	pending := s.host.pendingBodies
+	for i := range min(len(pending), 64) {
+		s.partition.PrefetchItem(storage.Bodies, pending[i].key)
+	}
+	for _, p := range pending {
+		body, length := Body{p.version, p.clock, p.content}, 0
+		if !p.isDelete {
+			length = body.countBytes()
+		}
+		if data := s.partition.Reserve(storage.Bodies, p.key, length); data != nil {
+			body.appendTo(data[:0])
+		}
+	}
+	clear(pending)
+	s.host.pendingBodies = pending[:0]
 }

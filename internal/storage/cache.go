@@ -3,6 +3,8 @@ package storage
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 )
 
 // Space separates the kinds of items in a partition.
@@ -108,6 +110,21 @@ func (p *Partition) Get(space Space, key string) (value []byte, isCached bool) {
 	}
 	s.isReferenced = true
 	return s.item.getValue(), true
+}
+
+// Prefetch loads the slot of key.
+func (p *Partition) Prefetch(space Space, key string) {
+	prefetch.Head(p.slots[hashKey(space, key)&uint32(len(p.slots)-1):], 64)
+}
+
+// PrefetchItem follows Prefetch, and loads the item that is probably key's.
+func (p *Partition) PrefetchItem(space Space, key string) {
+	hash, mask := hashKey(space, key), uint32(len(p.slots)-1)
+	index := hash & mask
+	for p.slots[index].item != nil && p.slots[index].hash != hash {
+		index = (index + 1) & mask
+	}
+	prefetch.Head(p.slots[index].item, 384)
 }
 
 // Load reads a key for which Get has just failed, and later calls done with what Get would then

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	unsafe "unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // MessageKind is a field number of Messages.
@@ -70,4 +73,47 @@ func CutLengthPrefixed(data []byte) (field, rest []byte, ok bool) {
 	}
 	end := headerLength + int(length)
 	return data[headerLength:end:end], data[end:], true
+}
+
+// PeekTarget returns the shard of an encoded message for a replica, and the first key that it reads,
+// without decoding the rest. The key shares the message's memory.
+func PeekTarget(kind MessageKind, encoded []byte) (shard uint32, key string, ok bool) {
+	var shardField, keyField []byte
+	switch kind {
+	case KindAccept, KindAccepted:
+		shardField = findField(encoded, 1)
+	case KindInquiry:
+		shardField = findField(encoded, 2)
+	case KindShardRequest:
+		shardField, keyField = findField(encoded, 2), findField(findField(encoded, 3), 1)
+	case KindPrepare:
+		part := findField(encoded, 7)
+		shardField, keyField = findField(part, 1), findField(findField(part, 2), 1)
+	default:
+		return 0, "", false
+	}
+	value, _ := binary.Uvarint(shardField)
+	return uint32(value), unsafe.String(unsafe.SliceData(keyField), len(keyField)), true //nolint:gosec // messages are immutable
+}
+
+// findField returns the value of the first field with the given number, or nil. Fields are in order.
+func findField(message []byte, number protowire.Number) []byte {
+	for len(message) > 0 {
+		found, kind, tagBytes := protowire.ConsumeTag(message)
+		if tagBytes < 0 || found > number {
+			return nil
+		}
+		if message = message[tagBytes:]; found == number && kind == protowire.BytesType {
+			message, _, _ = CutLengthPrefixed(message)
+		}
+		if found == number {
+			return message
+		}
+		valueBytes := protowire.ConsumeFieldValue(found, kind, message)
+		if valueBytes < 0 {
+			return nil
+		}
+		message = message[valueBytes:]
+	}
+	return nil
 }

@@ -1,0 +1,6 @@
+package prefetch
+
+import "unsafe"
+
+//go:noescape
+func prefetchLines(address unsafe.Pointer, length uintptr)
