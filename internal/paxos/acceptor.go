@@ -131,7 +131,6 @@ func (r *Replica) storeEntries(accept *wire.Accept) (matchIndex uint64) {
 func (r *Replica) applyBacklog() {
 	r.prefetchBacklog()
 	r.applyChosen(r.chosenIndex)
-	r.machine.FinishBatch()
 	r.log.dropPrefix(min(r.replicatedIndex, r.appliedIndex))
 }
 
@@ -176,6 +175,7 @@ func (r *Replica) applyChosen(chosenIndex uint64) {
 		}
 		r.machine.Apply(r.appliedIndex, data)
 	}
+	r.machine.FinishBatch()
 }
 
 func (r *Replica) applyConfiguration() {

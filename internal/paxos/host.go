@@ -19,7 +19,7 @@ import (
 type StateMachine interface {
 	// Apply executes a chosen entry. Every index is passed, the log's own entries with nil data.
 	Apply(index uint64, data []byte)
-	// FinishBatch follows a follower's calls of Apply, which may leave work until then.
+	// FinishBatch follows each series of calls of Apply, which may leave work until then.
 	FinishBatch()
 	// StartLeading is called once the leader's first entry is applied.
 	StartLeading()
