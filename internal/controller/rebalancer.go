@@ -20,7 +20,9 @@ const planDelay = time.Second
 // successor plans again from the stored layout.
 type rebalancer struct {
 	*Controller
-	monitor *monitor
+	monitor     *monitor
+	throttle    throttle
+	movingCount int // the replicas and leaders that the last step started or found moving
 
 	inputs          string // describes the servers and their health
 	inputsChangedAt time.Time
@@ -78,11 +80,17 @@ func (r *rebalancer) planNextLayout(layout *wire.Layout, cluster placement.Clust
 	}
 	r.publishStatus(layout, cluster, states, downtimes)
 	next := layout.CloneVT()
-	changeCount := 0
+	changeCount, moveLimit := 0, r.throttle.update(reports, r.movingCount, computeMinMoveLimit(layout, cluster))
 	if r.target != nil {
-		next.Shards, changeCount = placement.PlanStep(layout, r.target, cluster, states)
+		next.Shards, changeCount = placement.PlanStep(layout, r.target, cluster, states, moveLimit)
 		// Balancing is suspended while a server is down, so it may be unfinished.
 		next.Rebalancing = r.GetStatus().RemainingReplicaCount > 0 || layout.Rebalancing && len(r.GetStatus().DownServers) > 0
+	}
+	r.movingCount = 0
+	for shard, set := range next.Shards {
+		if state := states[shard]; state.Leader != 0 && (set.Servers[0] != layout.Shards[shard].Servers[0] || !state.IsSettled(set)) {
+			r.movingCount += max(1, len(placement.Subtract(set.Servers, state.Voters)))
+		}
 	}
 	for _, server := range slices.Clone(next.Servers) {
 		server.Lost = cluster.Health[server.Id] == placement.Lost
@@ -92,6 +100,17 @@ func (r *rebalancer) planNextLayout(layout *wire.Layout, cluster placement.Clust
 		}
 	}
 	return next
+}
+
+// computeMinMoveLimit returns how many replicas move at once however much that slows commits. It is
+// higher while shards lack a replica.
+func computeMinMoveLimit(layout *wire.Layout, cluster placement.Cluster) int {
+	for _, server := range layout.Servers {
+		if layout.IsForgotten(server.Id) || cluster.Health[server.Id] == placement.Lost {
+			return 2 * len(layout.Servers)
+		}
+	}
+	return max(len(layout.Servers)/2, 8)
 }
 
 // commitStep stores next, unless the layout has changed since base. Even then, or
@@ -151,7 +170,10 @@ func (r *rebalancer) publishStatus(layout *wire.Layout, cluster placement.Cluste
 			status.RemainingHandoverCount++
 		}
 	}
-	status.IsBalanced = isReached
+	if status.IsBalanced = isReached; r.target == nil { // the last plan is the best estimate until there is a new one
+		status.RemainingReplicaCount = max(status.RemainingReplicaCount, r.GetStatus().GetRemainingReplicaCount())
+		status.RemainingBytes = max(status.RemainingBytes, r.GetStatus().GetRemainingBytes())
+	}
 	isOverdue := false
 	for _, id := range slices.Sorted(maps.Keys(downtimes)) {
 		if cluster.Health[id] == placement.Lost {

@@ -88,7 +88,7 @@ func rebalance(t *testing.T, layout *wire.Layout, cluster Cluster) (copyCount in
 	target := PlanTarget(layout, cluster)
 	for {
 		states := newSettledStates(layout, cluster)
-		sets, changeCount := PlanStep(layout, target, cluster, states)
+		sets, changeCount := PlanStep(layout, target, cluster, states, 1000)
 		if changeCount == 0 {
 			return copyCount
 		}

@@ -20,7 +20,7 @@ import (
 // MaxShardCount keeps an encoded layout within the size limit of one object.
 const MaxShardCount = 16384
 
-// setsPerServer is how many distinct replica sets a server starts in.
+// setsPerServer is how many distinct replica sets a server starts in. Each gives it up to 2F peers.
 const setsPerServer = 3
 
 // CountReplicas returns the size of a replica set, 2F+1.
@@ -28,12 +28,6 @@ func CountReplicas(layout *wire.Layout) int { return 2*int(layout.FaultTolerance
 
 // NewLayout returns version 1 of a cluster's layout. Each server needs a distinct positive ID.
 func NewLayout(clusterID uint64, servers []*wire.ServerInfo, shardCount, faultTolerance int) (*wire.Layout, error) {
-	return NewLayoutWithSets(clusterID, servers, shardCount, faultTolerance, setsPerServer)
-}
-
-// NewLayoutWithSets is NewLayout with each server in about setCount distinct replica sets, which
-// gives it about 2F × setCount replication peers.
-func NewLayoutWithSets(clusterID uint64, servers []*wire.ServerInfo, shardCount, faultTolerance, setCount int) (*wire.Layout, error) {
 	switch {
 	case clusterID == 0:
 		return nil, errors.New("the cluster ID must not be 0")
@@ -50,8 +44,7 @@ func NewLayoutWithSets(clusterID uint64, servers []*wire.ServerInfo, shardCount,
 		return nil, err
 	}
 	a := newAssignment(layout, shardCount, Cluster{})
-	a.peerLimit = computePeerLimit(layout, setCount)
-	a.fillSets(setCount)
+	a.fillSets()
 	a.balanceLoad(0)
 	a.limitPeers()
 	layout.Shards = a.orderSets(nil)
@@ -79,7 +72,7 @@ func checkServers(servers []*wire.ServerInfo) error {
 
 // fillSets deals the shards to a few replica sets, each made of the least loaded servers. Among
 // equally loaded servers it prefers those that are not yet peers.
-func (a *assignment) fillSets(setsPerServer int) {
+func (a *assignment) fillSets() {
 	shardCount := len(a.sets)
 	setCount := min(shardCount, (len(a.servers)*setsPerServer+a.replicaCount-1)/a.replicaCount)
 	memberships := make([]int, len(a.servers))

@@ -12,9 +12,9 @@ import (
 const peerTolerance = 0.13
 
 // computePeerLimit returns the number of peers per server that plans aim to stay within: those of
-// its initial replica sets, and of two more for the moves of later years.
-func computePeerLimit(layout *wire.Layout, setCount int) int {
-	return (setCount + 2) * (CountReplicas(layout) - 1)
+// its initial replica sets, and of two more for later moves.
+func computePeerLimit(layout *wire.Layout) int {
+	return (setsPerServer + 2) * (CountReplicas(layout) - 1)
 }
 
 // limitPeers ends the weakest peer relations of the servers that exceed the peer limit.

@@ -60,8 +60,9 @@ func (s transferSlots) reserve(shard int, source uint32, receivers []uint32) {
 
 // PlanStep returns the layout's replica sets with some replaced by those of target, and how many.
 // A shard goes to its target set in one change, so no intermediate set breaks the zone limit.
-// Shards with the fewest live replicas go first.
-func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, states []ShardState) (sets []*wire.ReplicaSet, changeCount int) {
+// Shards with the fewest live replicas go first. No change starts once moveLimit replicas and leaders
+// are moving in the whole cluster.
+func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, states []ShardState, moveLimit int) (sets []*wire.ReplicaSet, changeCount int) {
 	isDown := func(id uint32) bool { return !cluster.isLive(layout, id) }
 	slots := transferSlots{cluster: cluster, outgoing: map[uint32]int{}, incoming: map[uint32]int{}}
 	shardsByDownCount := make([][]int, CountReplicas(layout)+1)
@@ -72,6 +73,7 @@ func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, s
 		case state.Leader == 0:
 		case !state.IsSettled(set) && !slices.ContainsFunc(receivers, isDown):
 			slots.reserve(shard, state.Leader, receivers)
+			moveLimit -= len(receivers)
 		case !slices.Equal(set.Servers, target[shard].Servers): // settled, or stuck on a receiver that is down
 			downCount := len(state.Voters) - len(slices.DeleteFunc(slices.Clone(state.Voters), isDown))
 			shardsByDownCount[downCount] = append(shardsByDownCount[downCount], shard)
@@ -84,17 +86,21 @@ func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, s
 			state, next := states[shard], target[shard].Servers
 			receivers := Subtract(next, state.Voters)
 			switch {
+			case moveLimit <= 0:
+				return sets, changeCount
 			case len(receivers) > 0:
 				if slices.ContainsFunc(receivers, isDown) || !slots.hasRoom(shard, state.Leader, receivers) {
 					continue
 				}
 				slots.reserve(shard, state.Leader, receivers)
+				moveLimit -= len(receivers)
 			case state.IsSettled(sets[shard]) && next[0] != state.Leader && next[0] != sets[shard].Servers[0]:
 				if max(handovers[state.Leader], handovers[next[0]]) >= maxHandoversPerStep {
 					continue
 				}
 				handovers[state.Leader]++
 				handovers[next[0]]++
+				moveLimit--
 			}
 			sets[shard] = target[shard]
 			changeCount++

@@ -125,14 +125,17 @@ func TestStepWaitsForTransfersInProgress(t *testing.T) {
 	layout := newTestLayout(t, 5, 0, 256, 2)
 	layout.Servers = append(layout.Servers, newServers(6, 1, 0)...)
 	target, states := PlanTarget(layout, Cluster{}), newSettledStates(layout, Cluster{})
+	if _, changeCount := PlanStep(layout, target, Cluster{}, states, 0); changeCount != 0 {
+		t.Fatalf("a move limit of 0 allowed %d changes", changeCount)
+	}
 	for range 3 { // the states never advance
-		layout.Shards, _ = PlanStep(layout, target, Cluster{}, states)
+		layout.Shards, _ = PlanStep(layout, target, Cluster{}, states, 1000)
 	}
 	if count := countPositions(layout, 5)[6]; count != slotCount {
 		t.Fatalf("server 6 is receiving %d replicas, expected %d", count, slotCount)
 	}
 	cluster := Cluster{Health: map[uint32]Health{6: Lost}}
-	layout.Shards, _ = PlanStep(layout, PlanTarget(layout, cluster), cluster, states)
+	layout.Shards, _ = PlanStep(layout, PlanTarget(layout, cluster), cluster, states, 1000)
 	if count := countPositions(layout, 5)[6]; count != 0 {
 		t.Errorf("%d transfers to the lost server 6 were not cancelled", count)
 	}
