@@ -29,7 +29,7 @@ type Config struct {
 	// CacheBytes bounds the cache, which grows as it is used. Zero means DefaultCacheBytes, and a
 	// negative value disables the cache.
 	CacheBytes int
-	// DisableDiscovery restricts failover to Addresses. Set it if the client reaches the servers
+	// DisableDiscovery restricts all connections to Addresses. Set it if the client reaches the servers
 	// through proxies.
 	DisableDiscovery bool
 }

@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/vclock"
@@ -18,14 +20,64 @@ const (
 // Commit coordinates an attempt, and calls reply once: with its outcome, or with CODE_IN_DOUBT.
 // homeServer will cache the writes.
 func (t *Table) Commit(commit *wire.Commit, homeServer uint32, reply func(*wire.Response)) {
-	if commit.AttemptTime > t.process.GetClusterTime()+uint64(wire.MaxAttemptLead.Microseconds()) {
+	if t.isTooFarAhead(commit) {
 		reply(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_ATTEMPT_TIME, "attempt time %d is too far ahead of the cluster time", commit.AttemptTime)})
 		return
 	}
 	r := &row{attempt: wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, commit: commit, homeServer: homeServer, reply: reply}
-	t.insert(r, listShards(commit))
+	t.insert(r, t.process.DrawID(), listShards(commit))
 	r.run = r.id
 	t.sendPrepares(r)
+}
+
+func (t *Table) isTooFarAhead(commit *wire.Commit) bool {
+	return commit.AttemptTime > t.process.GetClusterTime()+uint64(wire.MaxAttemptLead.Microseconds())
+}
+
+// PrepareLocalParts sends, on behalf of coordinator, the Prepares for the shards that this server
+// leads, and returns those shards. A hot object's next transaction then need not wait for the round
+// trip to the coordinator. One shard is always left to the coordinator, so that it can still refuse.
+func (t *Table) PrepareLocalParts(commit *wire.Commit, run uint64, coordinator uint32) (preparedShards []uint32) {
+	if t.isTooFarAhead(commit) {
+		return nil
+	}
+	prepare := buildPrepare(commit, run, t.process.Server, t.computeAllowance(commit))
+	prepare.Coordinator = coordinator
+	for _, prepare.Part = range commit.Parts {
+		if t.routes.FindLeader(prepare.Part.Shard) == t.process.Server && len(preparedShards) < len(commit.Parts)-1 {
+			t.links.SendPrepare(t.process.Server, &prepare)
+			preparedShards = append(preparedShards, prepare.Part.Shard)
+		}
+	}
+	return preparedShards
+}
+
+// CommitPrepared is Commit for an attempt whose home server has called PrepareLocalParts.
+func (t *Table) CommitPrepared(forwarded *wire.ForwardedCommit, homeServer uint32, reply func(*wire.Response)) {
+	t.process.Counters.CommitsPreparedAtHome++
+	commit := forwarded.Commit
+	r := &row{attempt: wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, commit: commit, homeServer: homeServer, reply: reply, run: forwarded.Id}
+	t.insert(r, r.run, listShards(commit))
+	failure, isRoutable := t.routeParticipants(r)
+	for i := range r.participants {
+		if p := &r.participants[i]; slices.Contains(forwarded.PreparedShards, p.shard) {
+			p.isPending = true
+		} else if !isRoutable {
+			p.state = wire.AttemptState_ATTEMPT_STATE_ABORTED // it never gets a Prepare
+		}
+	}
+	if isRoutable {
+		t.sendPrepares(r)
+	} else {
+		t.abort(r, cmp.Or(failure, revoked)) // it holds locks, so it cannot wait for an election
+	}
+}
+
+func buildPrepare(commit *wire.Commit, run uint64, homeServer uint32, allowance time.Duration) wire.Prepare {
+	return wire.Prepare{
+		AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Run: run, Transaction: commit.Transaction, Priority: commit.Priority,
+		Participants: listShards(commit), HomeServer: homeServer, AllowanceMs: uint32(allowance.Milliseconds()),
+	}
 }
 
 func listShards(commit *wire.Commit) []uint32 {
@@ -67,15 +119,16 @@ func (t *Table) sendPrepares(r *row) {
 		return
 	}
 	t.setParked(r, false)
-	commit, shards := r.commit, listShards(r.commit)
-	r.phase, r.pendingCount, r.startedAt, r.allowance = phasePreparing, len(shards), t.process.Now, t.computeAllowance(commit)
-	prepare := wire.Prepare{
-		AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Run: r.run, Transaction: commit.Transaction, Priority: commit.Priority,
-		Participants: shards, HomeServer: r.homeServer, AllowanceMs: uint32(r.allowance.Milliseconds()),
-	}
+	commit := r.commit
+	r.phase, r.pendingCount, r.startedAt, r.allowance = phasePreparing, len(commit.Parts), t.process.Now, t.computeAllowance(commit)
+	prepare := buildPrepare(commit, r.run, r.homeServer, r.allowance)
 	for i := range r.participants {
-		r.participants[i].isPending, prepare.Part = true, commit.Parts[i]
-		t.links.SendPrepare(r.participants[i].server, &prepare)
+		if p := &r.participants[i]; p.isPending { // see CommitPrepared
+			t.links.ExpectReply(r.homeServer)
+		} else {
+			p.isPending, prepare.Part = true, commit.Parts[i]
+			t.links.SendPrepare(p.server, &prepare)
+		}
 	}
 	t.setTimer(r, voteTimeout)
 	r.commit = nil

@@ -28,7 +28,7 @@ func (t *Table) Recover(vote shard.UndecidedVote) {
 	t.process.Counters.Recoveries++
 	v := vote.GetVote()
 	r := &row{role: roleRecoverer, attempt: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}, run: v.Run, vote: vote}
-	t.insert(r, v.Participants)
+	t.insert(r, t.process.DrawID(), v.Participants)
 	t.startInquiry(r, phaseInquiring, wire.InquiryKind_INQUIRY_KIND_PROBE)
 }
 
@@ -37,7 +37,7 @@ func (t *Table) Recover(vote shard.UndecidedVote) {
 func (t *Table) Resolve(request *wire.ResolveRequest, reply func(*wire.Response)) {
 	t.process.Counters.Resolves++
 	r := &row{role: roleResolver, attempt: wire.AttemptID{Time: request.AttemptTime, Nonce: request.AttemptNonce}, reply: reply}
-	t.insert(r, request.Participants)
+	t.insert(r, t.process.DrawID(), request.Participants)
 	t.startInquiry(r, phaseInquiring, wire.InquiryKind_INQUIRY_KIND_PROBE)
 }
 

@@ -104,8 +104,8 @@ func (t *Table) CountRows() int { return len(t.rows) }
 // GetVoteLatency returns the smoothed time from Prepare to the last vote.
 func (t *Table) GetVoteLatency() time.Duration { return t.voteLatency }
 
-func (t *Table) insert(r *row, shards []uint32) {
-	r.id, r.startedAt = t.process.DrawID(), t.process.Now
+func (t *Table) insert(r *row, id uint64, shards []uint32) {
+	r.id, r.startedAt = id, t.process.Now
 	r.participants = make([]participant, len(shards))
 	for i, shard := range shards {
 		r.participants[i].shard = shard

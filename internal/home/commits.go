@@ -43,8 +43,11 @@ func (h *Home) commit(op operation, commit *wire.Commit) {
 	f := &forward{id: h.process.DrawID(), server: server, deadline: h.process.Now + forwardTimeout, reply: reply}
 	h.forwards[f.id] = f
 	h.activeForwards = append(h.activeForwards, f)
-	batch := h.links.SendRequest(server)
-	batch.ForwardedCommits = append(batch.ForwardedCommits, &wire.ForwardedCommit{Id: f.id, Commit: commit})
+	batch, forwarded := h.links.SendRequest(server), &wire.ForwardedCommit{Id: f.id, Commit: commit}
+	batch.ForwardedCommits = append(batch.ForwardedCommits, forwarded)
+	if commit.IsDirect {
+		forwarded.PreparedShards = h.commits.PrepareLocalParts(commit, f.id, server)
+	}
 }
 
 func (h *Home) subscribeToWrites(s *session, commit *wire.Commit, voteIndexes []uint64) {
@@ -97,15 +100,24 @@ func (h *Home) chooseCoordinator(commit *wire.Commit) uint32 {
 	return self
 }
 
-func (h *Home) handleForwarding(from uint32, batch *wire.PeerBatch) {
+// HandleForwardedCommits must precede the rest of batch, which may hold vote replies for them.
+func (h *Home) HandleForwardedCommits(from uint32, batch *wire.PeerBatch) {
 	for _, forwarded := range batch.ForwardedCommits {
-		// The home server has admitted the commit, so the number in progress is bounded.
-		h.commits.Commit(forwarded.Commit, from, func(response *wire.Response) {
+		reply := func(response *wire.Response) {
 			response.Id = forwarded.Id
 			outgoing := h.links.Send(from)
 			outgoing.ForwardedResponses = append(outgoing.ForwardedResponses, response)
-		})
+		}
+		// The home server has admitted the commit, so the number in progress is bounded.
+		if len(forwarded.PreparedShards) > 0 {
+			h.commits.CommitPrepared(forwarded, from, reply)
+		} else {
+			h.commits.Commit(forwarded.Commit, from, reply)
+		}
 	}
+}
+
+func (h *Home) handleForwardedResponses(batch *wire.PeerBatch) {
 	for _, response := range batch.ForwardedResponses {
 		if f := h.forwards[response.Id]; f != nil {
 			h.finishForward(f, response)

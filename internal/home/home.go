@@ -265,7 +265,7 @@ func (h *Home) HandleInvalidation(encoded []byte) error {
 
 // HandleBatch processes the forwarded commits and the watch messages in batch.
 func (h *Home) HandleBatch(from uint32, batch *wire.PeerBatch) {
-	h.handleForwarding(from, batch)
+	h.handleForwardedResponses(batch)
 	h.Watches.HandleBatch(from, batch)
 }
 

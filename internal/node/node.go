@@ -206,6 +206,7 @@ func (n *Node) handleMessage(from uint32, kind wire.MessageKind, encoded []byte)
 }
 
 func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
+	n.home.HandleForwardedCommits(from, batch)
 	for rest, prefetchedCount := batch.Messages, 0; len(rest) > 0; prefetchedCount-- {
 		if prefetchedCount == 0 {
 			prefetchedCount = n.prefetchMessages(rest)

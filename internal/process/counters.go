@@ -44,12 +44,13 @@ type Counters struct {
 	RecordsRetained       uint64 `name:"records_retained"`
 	RecordsExpired        uint64 `name:"records_expired"`
 
-	CommitsCoordinated uint64 `name:"commits_coordinated"`
-	AbortsCoordinated  uint64 `name:"aborts_coordinated"`
-	CommitMicroseconds uint64 `name:"commit_microseconds"`
-	CommitsForwarded   uint64 `name:"commits_forwarded"`
-	Recoveries         uint64 `name:"recoveries"`
-	Resolves           uint64 `name:"resolves"`
+	CommitsCoordinated    uint64 `name:"commits_coordinated"`
+	AbortsCoordinated     uint64 `name:"aborts_coordinated"`
+	CommitMicroseconds    uint64 `name:"commit_microseconds"`
+	CommitsForwarded      uint64 `name:"commits_forwarded"`
+	CommitsPreparedAtHome uint64 `name:"commits_prepared_at_home"`
+	Recoveries            uint64 `name:"recoveries"`
+	Resolves              uint64 `name:"resolves"`
 
 	Requests         uint64 `name:"requests"`
 	OverloadRefusals uint64 `name:"overload_refusals"`

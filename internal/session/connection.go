@@ -68,11 +68,11 @@ type connection struct {
 	roundTrip    time.Duration
 }
 
-func newConnection(s *Session, result dialResult) *connection {
+func newConnection(s *Session, result dialResult, cacheBytes int) *connection {
 	return &connection{
 		session:     s,
 		conn:        result.conn,
-		home:        txn.Home{ClusterID: result.welcome.ClusterId, ShardCount: result.welcome.ShardCount, Cache: txn.NewCache(s.config.CacheBytes)},
+		home:        txn.Home{ClusterID: result.welcome.ClusterId, ShardCount: result.welcome.ShardCount, Cache: txn.NewCache(cacheBytes)},
 		address:     result.address,
 		connectedAt: s.GetMonotonicTime(),
 		pending:     map[uint64]*call{},

@@ -238,7 +238,7 @@ func (s *Session) adoptConnectionLocked(result dialResult) {
 		}
 	}
 	s.setClusterTime(result.welcome.Time)
-	c := newConnection(s, result)
+	c := newConnection(s, result, s.config.CacheBytes)
 	s.connections = append(s.connections, c)
 	s.current.Store(c)
 	s.goroutines.Go(c.receiveBatches)

@@ -49,8 +49,9 @@ type Session struct {
 
 	mutex          sync.Mutex
 	connections    []*connection // the current one, and former ones that wait for responses
-	dial           *dialRound    // nil unless a new home server is being sought
-	lastDial       *dialRound    // the last round that failed, if none has succeeded since
+	directServers  []*directServer
+	dial           *dialRound // nil unless a new home server is being sought
+	lastDial       *dialRound // the last round that failed, if none has succeeded since
 	clusterID      uint64
 	discovered     []string
 	lastAddress    string

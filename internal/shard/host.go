@@ -8,6 +8,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -132,6 +133,7 @@ func (h *Host) HandlePrepare(from uint32, encoded []byte) error {
 		return err
 	}
 	h.Process.Counters.PreparesHandled++
+	from = cmp.Or(memory.prepare.Coordinator, from)
 	if l := h.findLeader(memory.part.Shard); l != nil {
 		l.handlePrepare(from, memory)
 		l.runRequests()

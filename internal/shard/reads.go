@@ -101,6 +101,7 @@ func (l *leader) buildItems(r *request) []*wire.Item {
 		item := l.buildItem(o, counter, r.from)
 		if counter == "" && r.holder.transaction != 0 && o.reservedBy != nil && o.reservedBy.transaction == r.holder.transaction {
 			l.handOverPreparedValue(o, item)
+			item.LeaderAddress = l.findDirectAddress(o)
 		}
 		items = append(items, item)
 		if responseBytes += len(item.Content); responseBytes > maxResponseBytes {

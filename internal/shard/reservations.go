@@ -15,7 +15,11 @@ const (
 	hotConflictCount = 3
 	conflictWindow   = time.Second
 	grantWindow      = 150 * time.Millisecond
-	maxTrackedKeys   = 1024
+	// Clients are told to bypass their home servers for backlogWindow after a grant that left
+	// backlogLength requests in the queue.
+	backlogLength  = 2
+	backlogWindow  = 2 * time.Second
+	maxTrackedKeys = 1024
 
 	minReservation = 10 * time.Millisecond
 	maxReservation = 250 * time.Millisecond
@@ -39,6 +43,7 @@ type reservationTable struct {
 type contention struct {
 	conflictCount int
 	expiresAt     time.Duration
+	backlogEndsAt time.Duration
 }
 
 func (l *leader) isHot(key string) bool {
@@ -163,6 +168,9 @@ func (l *leader) grantReservation(r *request, o *object) {
 	l.leaveReservationQueue(r)
 	if c := l.contention[o.key]; c != nil {
 		c.expiresAt = max(c.expiresAt, state.Now+grantWindow)
+		if len(o.reservationQueue) >= backlogLength {
+			c.backlogEndsAt = state.Now + backlogWindow
+		}
 	}
 }
 
@@ -193,6 +201,15 @@ func (o *object) findPreparedWrite() (*vote, *wire.Write) {
 		}
 	}
 	return nil, nil
+}
+
+// findDirectAddress returns this server's address if o has a backlog, and otherwise "".
+func (l *leader) findDirectAddress(o *object) string {
+	state := l.host.Process
+	if c := l.contention[o.key]; c != nil && state.Now < c.backlogEndsAt {
+		return state.Layout.FindServer(state.Server).GetAddress()
+	}
+	return ""
 }
 
 // handOverPreparedValue lets the next transaction run while the previous one commits. It can commit

@@ -17,11 +17,12 @@ const (
 
 // client is the txn.Runtime of one application process.
 type client struct {
-	simulation *simulation
-	number     int
-	engine     *txn.Engine
-	cacheBytes int
-	connection *connection // nil between connections
+	simulation        *simulation
+	number            int
+	engine            *txn.Engine
+	cacheBytes        int
+	connection        *connection   // nil between connections
+	directConnections []*connection // may include closed ones
 	// homeServers restricts the choice of a home server, unless it is empty.
 	homeServers []*server
 	tasks       []*task
@@ -50,19 +51,24 @@ func (c *client) connect() {
 	if len(candidates) == 0 {
 		candidates = slices.DeleteFunc(slices.Clone(s.servers), func(v *server) bool { return !s.isInjectingFaults && s.layout.IsForgotten(v.id) })
 	}
-	v := drawElement(s.random, candidates...)
-	p := v.findProcess(uint32(c.number))
+	c.connection = c.openConnection(drawElement(s.random, candidates...), c.cacheBytes)
+}
+
+// openConnection returns nil if v is down or paused.
+func (c *client) openConnection(v *server, cacheBytes int) *connection {
+	s, p := c.simulation, v.findProcess(uint32(c.number))
 	if p == nil || p.isPaused() {
-		return
+		return nil
 	}
-	home := &txn.Home{ClusterID: s.layout.ClusterId, ShardCount: uint32(s.config.shardCount), Cache: txn.NewCache(c.cacheBytes)}
+	home := &txn.Home{ClusterID: s.layout.ClusterId, ShardCount: uint32(s.config.shardCount), Cache: txn.NewCache(cacheBytes)}
 	opened := &connection{client: c, process: p, id: uint32(len(p.connections) + 1), home: home, openedAt: s.now}
 	opened.requestLink.latency, opened.responseLink.latency = s.config.clientLatency, s.config.clientLatency
-	p.connections, c.connection = append(p.connections, opened), opened
+	p.connections = append(p.connections, opened)
 	s.tracef("c%d connects to %v", c.number, p)
 	p.handleInput(clientSource, func() { p.node.OpenSession(opened.id, nil) })
 	c.setClusterTime(p.node.GetClusterTime())
 	opened.checkSilence(false)
+	return opened
 }
 
 func (c *client) setClusterTime(clusterTime uint64) {
@@ -98,9 +104,36 @@ func (c *client) Call(ctx context.Context, _ uint64, request *wire.Request) (res
 	if _, err := c.GetHome(ctx); err != nil {
 		return nil, false, err
 	}
+	return c.callOn(c.connection, request)
+}
+
+// CallServer implements txn.Runtime.
+func (c *client) CallServer(ctx context.Context, address string, _ uint64, request *wire.Request) (response *wire.Response, sent bool, err error) {
+	s := c.simulation
+	c.directConnections = slices.DeleteFunc(c.directConnections, func(direct *connection) bool { return direct.isClosed })
+	index := slices.IndexFunc(s.layout.Servers, func(info *wire.ServerInfo) bool { return info.Address == address })
+	if index < 0 || ctx.Err() != nil || len(c.homeServers) > 0 {
+		return nil, false, txn.ErrConnectionLost
+	}
+	v := s.getServer(s.layout.Servers[index].Id)
+	s.counters["sim_direct_calls"]++
+	for _, direct := range c.directConnections {
+		if direct.process.server == v {
+			return c.callOn(direct, request)
+		}
+	}
+	direct := c.openConnection(v, 0)
+	if direct == nil {
+		return nil, false, txn.ErrConnectionLost
+	}
+	c.directConnections = append(c.directConnections, direct)
+	return c.callOn(direct, request)
+}
+
+func (c *client) callOn(current *connection, request *wire.Request) (response *wire.Response, sent bool, err error) {
 	c.lastRequestID++
 	request.Id = c.lastRequestID
-	current, pending := c.connection, &call{task: c.simulation.runningTask, request: request}
+	pending := &call{task: c.simulation.runningTask, request: request}
 	current.calls = append(current.calls, pending)
 	batch := current.openBatch()
 	batch.Requests = append(batch.Requests, request)

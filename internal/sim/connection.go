@@ -133,7 +133,9 @@ func (c *connection) closeAtClient() {
 		return
 	}
 	s.tracef("c%d loses its connection to %v", c.client.number, p)
-	c.isClosed, c.client.connection = true, nil
+	if c.isClosed = true; c.client.connection == c {
+		c.client.connection = nil
+	}
 	c.client.engine.WakeWatchers()
 	c.client.wakeSleepers()
 	for _, pending := range c.calls {

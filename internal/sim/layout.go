@@ -14,7 +14,7 @@ import (
 func (s *simulation) addServer(layout *wire.Layout) *server {
 	v := &server{id: uint32(len(s.servers) + 1), disk: newDisk(layout)}
 	s.servers = append(s.servers, v)
-	layout.Servers = append(layout.Servers, &wire.ServerInfo{Id: v.id, Name: fmt.Sprint("server", v.id)})
+	layout.Servers = append(layout.Servers, &wire.ServerInfo{Id: v.id, Name: fmt.Sprint("server", v.id), Address: fmt.Sprint("address", v.id)})
 	return v
 }
 

@@ -70,7 +70,7 @@ var rarePaths = []string{
 	"records_forgotten", "records_retained", "records_expired",
 	"cold_restarts", "handovers", "log_truncations", "configuration_changes", "replicas_retired",
 	"checkpoints_sent", "checkpoints_installed", "storage_reads",
-	"lock_waits", "reservations", "expired_reservations", "dependent_votes", "dependent_aborts", "overload_refusals", "commits_forwarded",
+	"lock_waits", "reservations", "expired_reservations", "dependent_votes", "dependent_aborts", "commits_prepared_at_home", "overload_refusals", "commits_forwarded",
 	"speculative_reads", "watch_frames", "watch_reloads",
 	"sim_disks_replaced", "sim_disk_error_stops", "sim_clone_stops", "sim_corruptions_detected",
 	"sim_interrupted_recoveries", "sim_pending_errors", "sim_outcomes_expired",

@@ -288,6 +288,16 @@ func (c *Cache) storeWrites(commit *wire.Commit, response *wire.Response) {
 	}
 }
 
+// dropStaleCopies drops the copies that a refusal from another server than the home server names.
+func (c *Cache) dropStaleCopies(failure *wire.Failure) {
+	for _, key := range failure.StaleKeys {
+		c.drop(keyspace.HashKey(key))
+	}
+	for _, item := range failure.Items {
+		c.drop(keyspace.HashKey(item.Key))
+	}
+}
+
 func (c *Cache) dropWrites(commit *wire.Commit) {
 	for _, part := range commit.Parts {
 		for _, write := range part.Writes {

@@ -159,9 +159,10 @@ func (t *Tx) commit() error {
 		Priority:     t.priority,
 		RetryCount:   uint32(t.retries.failoverCount),
 		Parts:        t.buildParts(true),
+		IsDirect:     t.direct.address != "",
 	}
 	sentAt := runtime.GetMonotonicTime()
-	response, sent, err := runtime.Call(t.ctx, t.home.ClusterID, &wire.Request{Commit: commit})
+	response, sent, err := t.send(&wire.Request{Commit: commit}, commit.IsDirect)
 	if sent {
 		t.forgetEndedReservations()
 	}

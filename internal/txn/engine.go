@@ -51,6 +51,7 @@ type Stats struct {
 type Engine struct {
 	runtime Runtime
 	budget  retryBudget
+	hints   leaderHints
 	watches watchTable
 }
 

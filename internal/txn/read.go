@@ -119,6 +119,7 @@ func (t *Tx) fetchBodies(indexes []int) error {
 	var options readOptions
 	if !t.options.ReadOnly {
 		options = readOptions{mode: wire.ReadMode_READ_MODE_RESERVE, hasOtherReservation: hotCount > 1 || len(t.reservedKeys) > 0}
+		options.isDirect = t.chooseDirectRoute(indexes)
 	}
 	isOutdated := false
 	err := t.fetchItems(names, options, func(item *wire.Item) {
@@ -127,6 +128,9 @@ func (t *Tx) fetchBodies(indexes []int) error {
 			return
 		}
 		e, fetched := &t.entries[index], convertItem(item)
+		if !t.options.ReadOnly {
+			t.engine.setLeaderAddress(e.hash, item.LeaderAddress)
+		}
 		if item.Hot && !t.options.ReadOnly {
 			t.reservedKeys = append(t.reservedKeys, e.key)
 		}
@@ -155,6 +159,7 @@ type readOptions struct {
 	mode                wire.ReadMode
 	holdMilliseconds    uint32
 	hasOtherReservation bool
+	isDirect            bool
 }
 
 // fetchItems calls visit with the item of each of the distinct names. It splits large reads, and
@@ -175,7 +180,7 @@ func (t *Tx) fetchItems(names []itemName, options readOptions, visit func(*wire.
 				read.Counters[i] = name.counter
 			}
 		}
-		response, err := t.call(&wire.Request{Read: read})
+		response, err := t.callVia(&wire.Request{Read: read}, options.isDirect)
 		if err != nil {
 			return err
 		}

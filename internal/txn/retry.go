@@ -72,11 +72,14 @@ type retryState struct {
 }
 
 // call sends a request that may be repeated, until it succeeds or fails for good.
-func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
+func (t *Tx) call(request *wire.Request) (*wire.Response, error) { return t.callVia(request, false) }
+
+// callVia is call that uses the run's direct route if isDirect.
+func (t *Tx) callVia(request *wire.Request, isDirect bool) (*wire.Response, error) {
 	runtime := t.engine.runtime
 	for {
 		sentAt := runtime.GetMonotonicTime()
-		response, _, err := runtime.Call(t.ctx, t.home.ClusterID, request)
+		response, _, err := t.send(request, isDirect)
 		switch {
 		case errors.Is(err, ErrConnectionLost):
 			err = t.backOffAfterFailover()

@@ -33,6 +33,9 @@ type Runtime interface {
 	// for the response. With an error, sent is false only if no server can have received the
 	// request. ErrConnectionLost is the only error that the Engine retries.
 	Call(ctx context.Context, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error)
+	// CallServer is Call to the server at address. It returns an error with sent false if that
+	// server cannot be reached quickly. The response need not reach the Home's Cache.
+	CallServer(ctx context.Context, address string, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error)
 	// PostAcknowledgement and PostRelease send their message without waiting, and may lose it.
 	PostAcknowledgement(acknowledgement *wire.Acknowledge)
 	PostRelease(release *wire.Release)

@@ -94,6 +94,10 @@ func (r *scriptedRuntime) Call(_ context.Context, _ uint64, request *wire.Reques
 
 func (r *scriptedRuntime) GetHome(context.Context) (*Home, error) { return r.home, nil }
 
+func (*scriptedRuntime) CallServer(context.Context, string, uint64, *wire.Request) (*wire.Response, bool, error) {
+	return nil, false, ErrConnectionLost
+}
+
 func (r *scriptedRuntime) ChangeHome(context.Context, time.Duration) bool {
 	r.homeChangeCount++
 	return true

@@ -34,6 +34,7 @@ type run struct {
 	prefetched   itemSet // fresh items that the function has not read yet
 	refreshed    itemSet // fresh items for the next run
 	startedAt    time.Duration
+	direct       directRoute
 
 	readObjects    int // distinct bodies and counters
 	readCount      int // all reads, repeated ones included

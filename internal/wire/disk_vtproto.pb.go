@@ -7,13 +7,12 @@ package wire
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-	sync "sync"
-	unsafe "unsafe"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (

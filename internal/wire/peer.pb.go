@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1126,6 +1125,7 @@ type Prepare struct {
 	Part          *Part                  `protobuf:"bytes,7,opt,name=part,proto3" json:"part,omitempty"`
 	HomeServer    uint32                 `protobuf:"varint,8,opt,name=home_server,json=homeServer,proto3" json:"home_server,omitempty"`    // will cache the writes
 	AllowanceMs   uint32                 `protobuf:"varint,9,opt,name=allowance_ms,json=allowanceMs,proto3" json:"allowance_ms,omitempty"` // added to the timeouts of a large or retried attempt
+	Coordinator   uint32                 `protobuf:"varint,10,opt,name=coordinator,proto3" json:"coordinator,omitempty"`                   // if it is not the sender
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,6 +1219,13 @@ func (x *Prepare) GetHomeServer() uint32 {
 func (x *Prepare) GetAllowanceMs() uint32 {
 	if x != nil {
 		return x.AllowanceMs
+	}
+	return 0
+}
+
+func (x *Prepare) GetCoordinator() uint32 {
+	if x != nil {
+		return x.Coordinator
 	}
 	return 0
 }
@@ -1750,11 +1757,13 @@ func (x *ShardRelease) GetRelease() *Release {
 }
 
 type ForwardedCommit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Commit        *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Commit *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	// If not empty, the sender has sent these shards their one Prepare (S3), and id is the run.
+	PreparedShards []uint32 `protobuf:"varint,3,rep,packed,name=prepared_shards,json=preparedShards,proto3" json:"prepared_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ForwardedCommit) Reset() {
@@ -1797,6 +1806,13 @@ func (x *ForwardedCommit) GetId() uint64 {
 func (x *ForwardedCommit) GetCommit() *Commit {
 	if x != nil {
 		return x.Commit
+	}
+	return nil
+}
+
+func (x *ForwardedCommit) GetPreparedShards() []uint32 {
+	if x != nil {
+		return x.PreparedShards
 	}
 	return nil
 }
@@ -2060,7 +2076,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x18\n" +
-	"\aservers\x18\x04 \x03(\rR\aservers\"\xb3\x02\n" +
+	"\aservers\x18\x04 \x03(\rR\aservers\"\xd5\x02\n" +
 	"\aPrepare\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x10\n" +
@@ -2071,7 +2087,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x04part\x18\a \x01(\v2\x14.qgraph.wire.v1.PartR\x04part\x12\x1f\n" +
 	"\vhome_server\x18\b \x01(\rR\n" +
 	"homeServer\x12!\n" +
-	"\fallowance_ms\x18\t \x01(\rR\vallowanceMs\"\xe2\x01\n" +
+	"\fallowance_ms\x18\t \x01(\rR\vallowanceMs\x12 \n" +
+	"\vcoordinator\x18\n" +
+	" \x01(\rR\vcoordinator\"\xe2\x01\n" +
 	"\tVoteReply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2116,10 +2134,11 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"W\n" +
 	"\fShardRelease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
-	"\arelease\x18\x02 \x01(\v2\x17.qgraph.wire.v1.ReleaseR\arelease\"Q\n" +
+	"\arelease\x18\x02 \x01(\v2\x17.qgraph.wire.v1.ReleaseR\arelease\"z\n" +
 	"\x0fForwardedCommit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
-	"\x06commit\x18\x02 \x01(\v2\x16.qgraph.wire.v1.CommitR\x06commit\"\xd7\x01\n" +
+	"\x06commit\x18\x02 \x01(\v2\x16.qgraph.wire.v1.CommitR\x06commit\x12'\n" +
+	"\x0fprepared_shards\x18\x03 \x03(\rR\x0epreparedShards\"\xd7\x01\n" +
 	"\x0fCheckpointChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\x06ballot\x18\x02 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\x12\x1a\n" +

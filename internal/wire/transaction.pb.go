@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -240,8 +239,11 @@ type Item struct {
 	Hot bool `protobuf:"varint,9,opt,name=hot,proto3" json:"hot,omitempty"`
 	// Nonzero if the content is a prepared write that is not decided. It must not be cached.
 	SpeculativeBallot uint64 `protobuf:"fixed64,10,opt,name=speculative_ballot,json=speculativeBallot,proto3" json:"speculative_ballot,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if transactions queue for this reserved object: the client should read it, and commit, through
+	// this server, which leads its shard.
+	LeaderAddress string `protobuf:"bytes,11,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -342,6 +344,13 @@ func (x *Item) GetSpeculativeBallot() uint64 {
 		return x.SpeculativeBallot
 	}
 	return 0
+}
+
+func (x *Item) GetLeaderAddress() string {
+	if x != nil {
+		return x.LeaderAddress
+	}
+	return ""
 }
 
 // Read is one element of a read set. Its fields are copied from the Item that was read.
@@ -784,6 +793,7 @@ type Commit struct {
 	Priority      uint64                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`                       // the time of the first attempt; lower is older
 	RetryCount    uint32                 `protobuf:"varint,5,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"` // earlier attempts that failed with CODE_RETRY; extends the timeouts
 	Parts         []*Part                `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`                              // ascending by shard
+	IsDirect      bool                   `protobuf:"varint,7,opt,name=is_direct,json=isDirect,proto3" json:"is_direct,omitempty"`       // the receiver is expected to lead a hot object of the attempt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +868,13 @@ func (x *Commit) GetParts() []*Part {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Commit) GetIsDirect() bool {
+	if x != nil {
+		return x.IsDirect
+	}
+	return false
 }
 
 type Failure struct {
@@ -938,7 +955,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x04refs\x18\x02 \x03(\v2\x13.qgraph.wire.v1.RefR\x04refs\"-\n" +
 	"\x03Ref\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x99\x02\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xc0\x02\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\tR\acounter\x12\x18\n" +
@@ -951,7 +968,8 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"read_index\x18\b \x01(\x04R\treadIndex\x12\x10\n" +
 	"\x03hot\x18\t \x01(\bR\x03hot\x12-\n" +
 	"\x12speculative_ballot\x18\n" +
-	" \x01(\x06R\x11speculativeBallot\"\x93\x01\n" +
+	" \x01(\x06R\x11speculativeBallot\x12%\n" +
+	"\x0eleader_address\x18\v \x01(\tR\rleaderAddress\"\x93\x01\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\tR\acounter\x12\x18\n" +
@@ -985,7 +1003,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x05reads\x18\x02 \x03(\v2\x14.qgraph.wire.v1.ReadR\x05reads\x12-\n" +
 	"\x06writes\x18\x03 \x03(\v2\x15.qgraph.wire.v1.WriteR\x06writes\x12'\n" +
 	"\x04adds\x18\x04 \x03(\v2\x13.qgraph.wire.v1.AddR\x04adds\x121\n" +
-	"\x06ranges\x18\x05 \x03(\v2\x19.qgraph.wire.v1.RangeReadR\x06ranges\"\xdb\x01\n" +
+	"\x06ranges\x18\x05 \x03(\v2\x19.qgraph.wire.v1.RangeReadR\x06ranges\"\xf8\x01\n" +
 	"\x06Commit\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12 \n" +
@@ -993,7 +1011,8 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\bpriority\x18\x04 \x01(\x04R\bpriority\x12\x1f\n" +
 	"\vretry_count\x18\x05 \x01(\rR\n" +
 	"retryCount\x12*\n" +
-	"\x05parts\x18\x06 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\"\x98\x01\n" +
+	"\x05parts\x18\x06 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12\x1b\n" +
+	"\tis_direct\x18\a \x01(\bR\bisDirect\"\x98\x01\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.qgraph.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +

@@ -11,6 +11,7 @@ import (
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/cluster"
 	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
 )
 
@@ -134,5 +135,22 @@ func TestWatcherDetectsHalfAReassignment(t *testing.T) {
 		if violations := set.driver.violations.list(); initialCount != 0 || len(violations) != 1 {
 			t.Errorf("auditor %t: got violations %q, expected one for the second frame", isAuditor, violations)
 		}
+	}
+}
+
+func TestHotDepotBypassesHomeServersAndSurvivesItsLeader(t *testing.T) {
+	local := clustertest.Start(t, cluster.Config{ServerCount: 6, FaultTolerance: 1, ShardCount: 16})
+	options := newTestOptions(local, Hot)
+	options.Concurrency, options.ClientCount, options.Duration = 16, 16, 3*time.Second
+	layout, err := options.Caller.FetchLayout(t.Context(), options.Client.Addresses...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	leader := layout.FindServer(layout.Shards[keyspace.FindShard("bench/depot/0", 16)].Servers[0])
+	options.Fault = Fault{Kind: FaultKill, At: time.Second, Count: 1, Servers: []string{leader.Name}}
+	report := mustExecute(t, options)
+	expectSuccesses(t, report, "reassign")
+	if series := report.GetMainSeries(); len(series.Errors) > 0 || series.Timeline[2].Completed == 0 || report.Run.Servers.Counters["commits_prepared_at_home"] == 0 {
+		t.Errorf("expected direct commits, no errors, and commits after the fault:\n%s%v", report.FormatText(), report.Run.Servers.Counters)
 	}
 }

@@ -1,0 +1,105 @@
+package session
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/txn"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// maxDirectServers bounds the connections to the leaders of hot objects.
+	maxDirectServers = 8
+	// A direct connection closes when it has been unused for directIdleTimeout. A server that could
+	// not be reached is not dialed again for as long.
+	directIdleTimeout = 10 * time.Second
+	// directDialTimeout is how long a call waits for a new connection before it uses the home server.
+	directDialTimeout = 50 * time.Millisecond
+)
+
+// directServer is a server other than the home server. It has no cache, because a client receives
+// invalidations from its home server only.
+type directServer struct {
+	address    string
+	dialed     chan struct{} // closed once connection is final
+	connection *connection   // nil if the dial failed
+	usedAt     time.Duration // guarded by Session.mutex
+}
+
+// CallServer implements txn.Runtime.
+func (s *Session) CallServer(ctx context.Context, address string, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error) {
+	c := s.current.Load()
+	if c == nil || c.address != address {
+		c = s.getDirectConnection(ctx, address, clusterID)
+	}
+	if c == nil || c.home.ClusterID != clusterID || c.isPoorHome.Load() || ctx.Err() != nil {
+		return nil, false, txn.ErrConnectionLost
+	}
+	return c.call(ctx, request)
+}
+
+// getDirectConnection returns nil if there is no connection to address soon.
+func (s *Session) getDirectConnection(ctx context.Context, address string, clusterID uint64) *connection {
+	server := s.openDirectServer(address, clusterID)
+	if server == nil {
+		return nil
+	}
+	select {
+	case <-server.dialed:
+	default:
+		_ = s.Sleep(ctx, directDialTimeout, server.dialed) // the caller checks ctx
+	}
+	select {
+	case <-server.dialed:
+		return server.connection
+	default:
+		return nil
+	}
+}
+
+func (s *Session) openDirectServer(address string, clusterID uint64) *directServer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.directServers, func(server *directServer) bool { return server.address == address })
+	if index < 0 {
+		if s.config.DisableDiscovery || len(s.directServers) == maxDirectServers || s.lifetime.Err() != nil {
+			return nil
+		}
+		server := &directServer{address: address, dialed: make(chan struct{})}
+		index, s.directServers = len(s.directServers), append(s.directServers, server)
+		s.goroutines.Go(func() { s.runDirectServer(server, clusterID) })
+	}
+	s.directServers[index].usedAt = s.GetMonotonicTime()
+	return s.directServers[index]
+}
+
+// runDirectServer dials server, and removes it when it is idle or its connection has failed.
+func (s *Session) runDirectServer(server *directServer, clusterID uint64) {
+	result := s.dialAddress(s.lifetime, server.address, dialTarget{clusterID: clusterID, rejectsPoorHome: true})
+	if result.err == nil {
+		c := newConnection(s, result, 0)
+		server.connection = c
+		s.goroutines.Go(func() {
+			defer context.AfterFunc(s.lifetime, c.conn.Close)()
+			c.receiveBatches()
+		})
+		defer c.retire()
+	}
+	close(server.dialed)
+	for isExpired := false; !isExpired; {
+		isExpired = s.Sleep(s.lifetime, directIdleTimeout, nil) != nil || server.connection == nil || server.connection.isUnusable()
+		s.mutex.Lock()
+		if isExpired = isExpired || s.GetMonotonicTime()-server.usedAt >= directIdleTimeout; isExpired {
+			s.directServers = slices.DeleteFunc(s.directServers, func(other *directServer) bool { return other == server })
+		}
+		s.mutex.Unlock()
+	}
+}
+
+func (c *connection) isUnusable() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pending == nil || c.isPoorHome.Load()
+}
