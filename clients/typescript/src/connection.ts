@@ -1,0 +1,172 @@
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { destroySocket, openSocket } from "#socket";
+import { Cache } from "./cache.js";
+import { connectionLostSignal, convertFailure, QGraphError } from "./errors.js";
+import type { ClientOptions } from "./options.js";
+import * as wire from "./wire.js";
+
+const protocolVersion = 1;
+const livenessIntervalMs = 250;
+const idlePingMs = 2000;
+const acknowledgementDelayMs = 5;
+
+interface PendingCall {
+  request: wire.Request;
+  resolve(response: wire.Response): void;
+  reject(error: Error): void;
+}
+
+/** One WebSocket to a home server. Each binary message is one message of the client protocol. */
+export class Connection {
+  /** New for each connection, because subscriptions end with the connection. */
+  readonly cache: Cache;
+  readonly openedAtMs = performance.now();
+  readonly closeListeners = new Set<() => void>();
+  readonly batchListeners = new Set<(batch: wire.ResponseBatch) => void>();
+  isClosed = false;
+
+  readonly #socket: WebSocket;
+  readonly #pingTimeoutMs: number;
+  readonly #livenessTimer = setInterval(() => this.#checkLiveness(), livenessIntervalMs);
+  readonly #pendingCalls = new Map<bigint, PendingCall>();
+  #lastId = 0n;
+  #outgoing: wire.RequestBatch | undefined;
+  #isFlushScheduled = false;
+  #isRetired = false;
+  #clusterTime: bigint;
+  #receivedAtMs = performance.now();
+  #ping: { sentAtMs: number; bufferedBytes: number } | undefined;
+
+  /** Connects to the server at url and completes the handshake. */
+  static open(url: string, token: string, options: ClientOptions): Promise<Connection> {
+    const socket = openSocket(`${url.replace(/^http/, "ws")}/v1/session`, options.tls);
+    socket.binaryType = "arraybuffer";
+    return new Promise((resolve, reject) => {
+      const fail = (error: unknown) => {
+        clearTimeout(timer);
+        reject(error);
+        destroySocket(socket);
+      };
+      const timer = setTimeout(() => fail(new Error("handshake timed out")), options.pingTimeoutMs ?? 2000);
+      socket.onerror = (event) => fail(new Error((event as ErrorEvent).message || "connection failed"));
+      socket.onclose = () => fail(new Error("connection closed"));
+      socket.onopen = () => socket.send(toBinary(wire.HelloSchema, create(wire.HelloSchema, { protocolVersion, token })));
+      socket.onmessage = (event) => {
+        try {
+          resolve(new Connection(url, socket, decodeWelcome(event.data), options));
+          clearTimeout(timer);
+        } catch (error) {
+          fail(error);
+        }
+      };
+    });
+  }
+
+  private constructor(
+    readonly url: string,
+    socket: WebSocket,
+    readonly welcome: wire.Welcome,
+    options: ClientOptions,
+  ) {
+    this.cache = new Cache(options.cacheBytes ?? 32 << 20);
+    this.#socket = socket;
+    this.#pingTimeoutMs = options.pingTimeoutMs ?? 2000;
+    this.#clusterTime = welcome.time;
+    socket.onerror = socket.onclose = () => this.close();
+    socket.onmessage = (event) => this.#receive(event.data);
+  }
+
+  /** Returns an estimate of the cluster time, in microseconds. */
+  getClusterTime(): bigint {
+    return this.#clusterTime + BigInt(Math.round((performance.now() - this.#receivedAtMs) * 1000));
+  }
+
+  /** Sends request once. It rejects with connectionLostSignal if the connection ends first. */
+  call(request: wire.Request): Promise<wire.Response> {
+    if (this.isClosed) return Promise.reject(connectionLostSignal);
+    request.id = ++this.#lastId;
+    this.post((batch) => batch.requests.push(request));
+    return new Promise((resolve, reject) => this.#pendingCalls.set(request.id, { request, resolve, reject }));
+  }
+
+  /** Adds to the batch that is sent once the current task's promises have run. */
+  post(edit: (batch: wire.RequestBatch) => void): void {
+    edit((this.#outgoing ??= create(wire.RequestBatchSchema)));
+    if (this.#isFlushScheduled) return;
+    this.#isFlushScheduled = true;
+    queueMicrotask(() => this.#flush());
+  }
+
+  /** Sends acknowledgement with the next batch, or after a short delay. */
+  acknowledge(acknowledgement: wire.Acknowledge): void {
+    if (!this.#outgoing) setTimeout(() => this.#flush(), acknowledgementDelayMs);
+    (this.#outgoing ??= create(wire.RequestBatchSchema)).acknowledgements.push(acknowledgement);
+  }
+
+  /** Closes the connection once its calls have been answered. */
+  retire(): void {
+    this.#isRetired = true;
+  }
+
+  close(): void {
+    if (this.isClosed) return;
+    this.#flush();
+    this.isClosed = true;
+    clearInterval(this.#livenessTimer);
+    destroySocket(this.#socket);
+    for (const call of this.#pendingCalls.values()) call.reject(connectionLostSignal);
+    this.#pendingCalls.clear();
+    for (const listener of this.closeListeners) listener();
+  }
+
+  #flush(): void {
+    const batch = this.#outgoing;
+    this.#outgoing = undefined;
+    this.#isFlushScheduled = false;
+    if (batch && this.#socket.readyState === this.#socket.OPEN) this.#socket.send(toBinary(wire.RequestBatchSchema, batch));
+  }
+
+  #receive(data: ArrayBuffer): void {
+    if (this.isClosed) return;
+    let batch: wire.ResponseBatch;
+    try {
+      batch = fromBinary(wire.ResponseBatchSchema, new Uint8Array(data));
+    } catch {
+      return this.close();
+    }
+    this.#clusterTime = batch.time || this.getClusterTime();
+    this.#receivedAtMs = performance.now();
+    this.#ping = undefined;
+    for (const response of batch.responses) {
+      const call = this.#pendingCalls.get(response.id);
+      if (!call) continue;
+      this.#pendingCalls.delete(response.id);
+      this.cache.applyResponse(call.request, response);
+      call.resolve(response);
+    }
+    batch.invalidatedHashes.forEach((hash, index) => this.cache.invalidate(hash, batch.invalidatedVersions[index] ?? 0n));
+    for (const listener of this.batchListeners) listener(batch);
+  }
+
+  #checkLiveness(): void {
+    const nowMs = performance.now();
+    const bufferedBytes = this.#socket.bufferedAmount;
+    if (this.#isRetired && this.#pendingCalls.size === 0) return this.close();
+    if (!this.#ping) {
+      if (nowMs - this.#receivedAtMs < (this.#pendingCalls.size > 0 ? livenessIntervalMs : idlePingMs)) return;
+      this.#ping = { sentAtMs: nowMs, bufferedBytes };
+      this.post((batch) => (batch.ping = true));
+    } else if (bufferedBytes < this.#ping.bufferedBytes) {
+      this.#ping = { sentAtMs: nowMs, bufferedBytes }; // the ping waits behind an upload that makes progress
+    } else if (nowMs - this.#ping.sentAtMs > this.#pingTimeoutMs) {
+      this.close();
+    }
+  }
+}
+
+function decodeWelcome(data: ArrayBuffer): wire.Welcome {
+  const welcome = fromBinary(wire.WelcomeSchema, new Uint8Array(data));
+  if (welcome.failure) throw convertFailure(welcome.failure);
+  if (welcome.clusterId === 0n) throw new QGraphError("unavailable", "the server belongs to no cluster yet");
+  return welcome;
+}

@@ -1,0 +1,175 @@
+import { create } from "@bufbuild/protobuf";
+import type { Connection } from "./connection.js";
+import { conflictSignal, QGraphError } from "./errors.js";
+import { findShard, limits } from "./keyspace.js";
+import type { Stats } from "./options.js";
+import type { Requester } from "./requester.js";
+import * as wire from "./wire.js";
+
+/** What the runs of one transaction share. */
+export interface TransactionState {
+  readonly id: bigint;
+  readonly isReadOnly: boolean;
+  readonly stats: Stats;
+  /** Hot or held keys whose reservations have not ended. */
+  readonly reservedKeys: Set<string>;
+  requester: Requester;
+  priority: bigint;
+}
+
+/** Names a body (counter is "") or a counter. */
+export interface ItemName {
+  readonly key: string;
+  readonly counter: string;
+}
+
+/** A body's ID is its key. A counter's has a lone surrogate, which no key has. */
+export function getItemId({ key, counter }: ItemName): string {
+  return counter === "" ? key : `${key}\ud800${counter}`;
+}
+
+/** The parts of a commit or validation, by shard. */
+export class PartBuilder {
+  readonly #parts = new Map<number, wire.Part>();
+
+  constructor(readonly shardCount: number) {}
+
+  getPart(key: string): wire.Part {
+    const shard = findShard(key, this.shardCount);
+    let part = this.#parts.get(shard);
+    if (!part) this.#parts.set(shard, (part = create(wire.PartSchema, { shard })));
+    return part;
+  }
+
+  build(): wire.Part[] {
+    return [...this.#parts.values()].sort((first, second) => first.shard - second.shard);
+  }
+}
+
+/** What one run has read. The first copy of an item stays, so that reads are repeatable. */
+export class ReadSet {
+  readonly items = new Map<string, wire.Item>();
+  readonly #scannedKeys = new Set<string>(); // validated by their ranges
+  readonly #ranges: { prefix: string; range: wire.RangeRead }[] = [];
+  readonly #prefetched = new Map<string, wire.Item>();
+
+  constructor(
+    readonly state: TransactionState,
+    readonly home: Connection,
+  ) {}
+
+  isEmpty(): boolean {
+    return this.items.size === 0 && this.#ranges.length === 0;
+  }
+
+  /** Offers fresh items to later reads, without adding them to the read set. */
+  prefetch(items: wire.Item[]): void {
+    for (const item of items) this.#prefetched.set(getItemId(item), item);
+  }
+
+  /** A read-write transaction skips hot copies, so that its read joins the reservation queue. */
+  findLocalItem(name: ItemName): wire.Item | undefined {
+    const item = this.#prefetched.get(getItemId(name)) ?? (name.counter === "" ? this.home.cache.lookUp(name.key) : undefined);
+    return item?.hot && !this.state.isReadOnly ? undefined : item;
+  }
+
+  /** Adds the named items to the read set, with one round trip for those that are not local. */
+  async load(names: ItemName[], bypassCache = false): Promise<void> {
+    const { stats, isReadOnly } = this.state;
+    const missing = new Map<string, ItemName>();
+    for (const name of names) {
+      const id = getItemId(name);
+      if (this.items.has(id)) continue;
+      const item = bypassCache ? undefined : this.findLocalItem(name);
+      if (item) this.items.set(id, item);
+      else missing.set(id, name);
+      if (name.counter === "") stats[item && !this.#prefetched.has(id) ? "cacheHits" : "cacheMisses"]++;
+    }
+    this.#checkSize(missing.size);
+    if (missing.size === 0) return;
+    for (const item of await this.fetch([...missing.values()], isReadOnly ? wire.ReadMode.PLAIN : wire.ReadMode.RESERVE)) {
+      if (item.hot && !isReadOnly) this.state.reservedKeys.add(item.key);
+      if (!this.items.has(getItemId(item))) this.items.set(getItemId(item), item);
+    }
+  }
+
+  async loadOne(name: ItemName, bypassCache = false): Promise<wire.Item> {
+    await this.load([name], bypassCache);
+    return this.items.get(getItemId(name))!;
+  }
+
+  async prefetchTraversal(roots: string[], labels: readonly string[], depth: number, objectCount: number): Promise<void> {
+    const limit = Math.min(objectCount, limits.keysPerRead);
+    const traverse = { keys: roots.slice(0, limit), labels: [...labels], depth: Math.min(depth, limit), limit };
+    this.prefetch((await this.state.requester.call({ traverse })).items);
+  }
+
+  /** Reads distinct names from their leaders. It splits large reads and asks again for omitted items. */
+  async fetch(names: ItemName[], mode: wire.ReadMode, holdMs = 0): Promise<wire.Item[]> {
+    const { requester, id, priority } = this.state;
+    const pages: wire.Item[][] = [];
+    for (let remaining = names; remaining.length > 0; ) {
+      const requested = remaining.slice(0, limits.keysPerRead);
+      const keys = requested.map((name) => name.key);
+      const counters = requested.some((name) => name.counter !== "") ? requested.map((name) => name.counter) : [];
+      const reservation = mode === wire.ReadMode.PLAIN ? {} : { mode, holdMs, transaction: id, priority };
+      const { items } = await requester.call({ read: { keys, counters, ...reservation } });
+      if (items.length === 0) throw new QGraphError("protocol", "the server answered a read with none of the requested items");
+      pages.push(items);
+      const receivedIds = items.length < requested.length ? new Set(items.map(getItemId)) : undefined;
+      remaining = receivedIds ? remaining.filter((name) => !receivedIds.has(getItemId(name))) : remaining.slice(requested.length);
+    }
+    return pages.flat();
+  }
+
+  /** Scans from start towards end, and returns the keys found and the end of the range that was covered. */
+  async scanPage(prefix: string, start: string, end: string, limit: number): Promise<{ keys: string[]; end: string }> {
+    const shard = findShard(prefix, this.home.welcome.shardCount);
+    const { items, range } = await this.state.requester.call({ scan: { shard, start, end, limit: Math.min(limit, limits.keysPerRead) } });
+    if (!range?.end || range.end === start) throw new QGraphError("protocol", "the server answered a scan with an empty range");
+    this.#ranges.push({ prefix, range });
+    for (const item of items) {
+      const known = this.items.get(item.key);
+      if (!known) {
+        this.items.set(item.key, item);
+        this.#scannedKeys.add(item.key);
+        this.state.stats.cacheMisses++;
+      } else if (known.version !== item.version || known.absent) {
+        this.state.requester.conflictCount++;
+        throw conflictSignal;
+      }
+    }
+    this.#checkSize(0);
+    return { keys: items.map((item) => item.key), end: range.end };
+  }
+
+  #checkSize(addedCount: number): void {
+    const count = this.items.size + addedCount;
+    if (count > limits.readObjects) throw new QGraphError("too_large", `the transaction reads ${count} objects; the limit is ${limits.readObjects}`);
+  }
+
+  buildParts(): PartBuilder {
+    const parts = new PartBuilder(this.home.welcome.shardCount);
+    for (const [id, { key, counter, version, absent, speculativeBallot }] of this.items) {
+      if (!this.#scannedKeys.has(id)) parts.getPart(key).reads.push(create(wire.ReadSchema, { key, counter, version, absent, speculativeBallot }));
+    }
+    for (const { prefix, range } of this.#ranges) parts.getPart(prefix).ranges.push(range);
+    return parts;
+  }
+
+  /** Throws conflictSignal if the read set is stale (S8). The final validation also ends its reservations. */
+  async validate(isFinal: boolean): Promise<void> {
+    if (this.isEmpty()) return;
+    const { requester, reservedKeys, id } = this.state;
+    const transaction = isFinal && reservedKeys.size > 0 ? id : 0n;
+    await requester.call({ validate: { parts: this.buildParts().build(), transaction } });
+    if (isFinal) this.forgetEndedReservations();
+  }
+
+  /** A commit or a final validation ends the reservations of the keys that it reads. */
+  forgetEndedReservations(): void {
+    for (const key of this.state.reservedKeys) {
+      if (this.items.has(key) && !this.#scannedKeys.has(key)) this.state.reservedKeys.delete(key);
+    }
+  }
+}

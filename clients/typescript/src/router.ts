@@ -1,0 +1,112 @@
+import { Connection } from "./connection.js";
+import type { Deadline } from "./deadline.js";
+import { hasCode, QGraphError } from "./errors.js";
+import type { ClientOptions } from "./options.js";
+
+/** The least time between two voluntary changes of the home server. */
+const minHomeLifetimeMs = 1000;
+
+/** Keeps one connection to a home server, and fails over to the next server when it ends. */
+export class Router {
+  readonly #options: ClientOptions;
+  readonly #seedUrls: string[];
+  readonly #connections = new Set<Connection>(); // the home and retired ones
+  #urls: string[];
+  #home: Connection | undefined;
+  #connecting: Promise<Connection> | undefined;
+  #clusterId: bigint | undefined;
+  #isClosed = false;
+
+  constructor(options: ClientOptions) {
+    if (!options.urls?.length) throw new QGraphError("invalid", "urls is empty: expected at least one server's HTTP address");
+    this.#options = options;
+    this.#seedUrls = options.urls.map(normalizeUrl);
+    this.#urls = [...this.#seedUrls];
+  }
+
+  /** Returns an open connection. It fails with "unavailable" once every server has failed once. */
+  async getHome(deadline: Deadline): Promise<Connection> {
+    deadline.throwIfEnded();
+    while (!this.#home) await deadline.race((this.#connecting ??= this.#connect().finally(() => (this.#connecting = undefined))));
+    return this.#home;
+  }
+
+  /** Reports that a shard was unavailable through connection. Returns true if the next call uses another. */
+  changeHome(connection: Connection): boolean {
+    if (connection !== this.#home) return true;
+    if (this.#urls.length < 2 || performance.now() - connection.openedAtMs < minHomeLifetimeMs) return false;
+    this.#leaveHome(connection);
+    connection.retire();
+    return true;
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const connection of this.#connections) connection.close();
+  }
+
+  #throwIfClosed(): void {
+    if (this.#isClosed) throw new QGraphError("closed", "client is closed");
+  }
+
+  #leaveHome(connection: Connection): void {
+    if (connection !== this.#home) return;
+    this.#home = undefined;
+    this.#moveToEnd(connection.url);
+    queueMicrotask(() => this.#options.onConnectionChange?.(undefined));
+  }
+
+  #moveToEnd(url: string): void {
+    this.#urls = [...this.#urls.filter((other) => other !== url), url];
+  }
+
+  async #connect(): Promise<Connection> {
+    this.#throwIfClosed();
+    const { token = "" } = this.#options;
+    const tokenText = typeof token === "string" ? token : await token();
+    const reasons: string[] = [];
+    for (const url of [...this.#urls]) {
+      try {
+        return this.#adopt(await Connection.open(url, tokenText, this.#options));
+      } catch (error) {
+        this.#throwIfClosed();
+        if (hasCode(error, "permission_denied", "invalid")) throw error;
+        reasons.push(`${url}: ${(error as Error).message}`);
+        this.#moveToEnd(url);
+      }
+    }
+    throw new QGraphError("unavailable", `none of ${reasons.length} servers is reachable: ${reasons.slice(0, 3).join("; ")}`);
+  }
+
+  #adopt(connection: Connection): Connection {
+    const { clusterId, httpAddresses } = connection.welcome;
+    this.#clusterId ??= clusterId;
+    if (this.#isClosed || clusterId !== this.#clusterId) {
+      connection.close();
+      throw newClusterChangedError(this.#clusterId, clusterId);
+    }
+    if (this.#options.discoverServers ?? true) {
+      const known = new Set([...this.#seedUrls, ...httpAddresses.map((address) => `${new URL(connection.url).protocol}//${address}`)]);
+      // Known servers keep their order, so that the ones that failed stay last.
+      this.#urls = [...new Set([...this.#urls.filter((url) => known.has(url)), ...known])];
+    }
+    this.#connections.add(connection);
+    connection.closeListeners.add(() => {
+      this.#connections.delete(connection);
+      this.#leaveHome(connection);
+    });
+    queueMicrotask(() => this.#options.onConnectionChange?.(connection.url));
+    return (this.#home = connection);
+  }
+}
+
+export function newClusterChangedError(expected: bigint, actual: bigint): QGraphError {
+  return new QGraphError("unavailable", `the server belongs to cluster ${actual.toString(16)}, expected cluster ${expected.toString(16)}`);
+}
+
+function normalizeUrl(url: string): string {
+  if (!/^https?:\/\/[^/]/.test(url)) {
+    throw new QGraphError("invalid", `URL ${JSON.stringify(url)} is invalid: expected http://HOST:PORT or https://HOST:PORT`);
+  }
+  return url.replace(/\/+$/, "");
+}

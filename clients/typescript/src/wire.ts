@@ -1,0 +1,2 @@
+export * from "./generated/qgraph/wire/v1/client_pb.js";
+export * from "./generated/qgraph/wire/v1/transaction_pb.js";
