@@ -518,7 +518,7 @@ func (x *ScanRequest) GetLimit() uint32 {
 type ScanResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Objects       []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
-	NextAfter     string                 `protobuf:"bytes,2,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"` // empty on the last page
+	NextAfter     string                 `protobuf:"bytes,2,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"` // empty if no page follows
 	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`                      // opaque, for ScanCondition.version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -645,7 +645,7 @@ func (x *TraverseRequest) GetLimit() uint32 {
 
 type TraverseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Objects       []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`      // without the objects that the caller may not read
+	Objects       []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`      // absent ones included
 	Truncated     bool                   `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"` // limit ended the traversal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -856,7 +856,7 @@ type isCondition_Test interface {
 }
 
 type Condition_Version struct {
-	Version string `protobuf:"bytes,2,opt,name=version,proto3,oneof"` // the object has this Object.version
+	Version string `protobuf:"bytes,2,opt,name=version,proto3,oneof"` // the object has this Object.version, which is "" if it is absent
 }
 
 type Condition_Exists struct {
@@ -1660,8 +1660,8 @@ type Failure struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Outcome          Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=qgraph.v1.Outcome" json:"outcome,omitempty"`
 	Attempt          string                 `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                   // with OUTCOME_PENDING
-	FailedConditions []uint32               `protobuf:"varint,3,rep,packed,name=failed_conditions,json=failedConditions,proto3" json:"failed_conditions,omitempty"` // indexes into CommitRequest.conditions
-	Objects          []*Object              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`                                                   // the current objects of those conditions, up to 1 MiB
+	FailedConditions []uint32               `protobuf:"varint,3,rep,packed,name=failed_conditions,json=failedConditions,proto3" json:"failed_conditions,omitempty"` // indexes into CommitRequest.conditions; the first 100
+	Objects          []*Object              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`                                                   // the current objects of those conditions, as far as they fit in 4 KiB
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }

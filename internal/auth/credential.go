@@ -11,7 +11,7 @@ import (
 )
 
 // A certificate names its principal in a URI subject alternative name:
-// qgraph://server/NAME, or qgraph://client/NAME?read=PREFIX&write=PREFIX&admin=true.
+// qgraph://server/NAME, or qgraph://client/NAME?read=PREFIX&write=PREFIX&monitor=true&admin=true.
 const (
 	uriScheme  = "qgraph"
 	serverRole = "server"
@@ -28,6 +28,9 @@ type tokenClaims struct {
 
 func formatURI(role, name string, rights Rights) *url.URL {
 	query := url.Values{"read": rights.Read, "write": rights.Write}
+	if rights.Monitor {
+		query.Set("monitor", "true")
+	}
 	if rights.Admin {
 		query.Set("admin", "true")
 	}
@@ -46,7 +49,7 @@ func parseCertificate(certificate *x509.Certificate) (*Principal, error) {
 		case serverRole:
 			principal.IsServer, principal.Admin = true, true
 		case clientRole:
-			principal.Rights = Rights{Read: query["read"], Write: query["write"], Admin: query.Get("admin") == "true"}
+			principal.Rights = Rights{Read: query["read"], Write: query["write"], Monitor: query.Get("monitor") == "true", Admin: query.Get("admin") == "true"}
 		default:
 			return nil, fmt.Errorf("certificate has the unknown role %q", uri.Host)
 		}

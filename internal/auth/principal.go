@@ -18,7 +18,9 @@ import (
 type Rights struct {
 	Read  []string `json:"read,omitempty"`  // key prefixes that may be read
 	Write []string `json:"write,omitempty"` // key prefixes that may be read and written
-	Admin bool     `json:"admin,omitempty"` // all keys, system keys and administrative requests
+	// Monitor allows the metrics and the status page.
+	Monitor bool `json:"monitor,omitempty"`
+	Admin   bool `json:"admin,omitempty"` // all keys, system keys and administrative requests
 }
 
 // Principal is an authenticated identity. It is immutable.

@@ -210,16 +210,18 @@ func (x *PeerHello) GetTargetServer() uint32 {
 }
 
 type Welcome struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	Failure         *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	ClusterId       uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if the server has no cluster yet; it then answers only AdminRequest
-	ShardCount      uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Time            uint64                 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
-	Addresses       []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                         // servers that the client may fail over to
-	IsPoorHome      bool                   `protobuf:"varint,12,opt,name=is_poor_home,json=isPoorHome,proto3" json:"is_poor_home,omitempty"` // see ResponseBatch
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ProtocolVersion   uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	Failure           *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	ClusterId         uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if the server has no cluster yet; it then answers only AdminRequest
+	ShardCount        uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Time              uint64                 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
+	Addresses         []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                                          // servers that the client may fail over to
+	IsPoorHome        bool                   `protobuf:"varint,12,opt,name=is_poor_home,json=isPoorHome,proto3" json:"is_poor_home,omitempty"`                  // see ResponseBatch
+	HttpAddresses     []string               `protobuf:"bytes,7,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`             // the same, for a client that connects by WebSocket
+	IdempotencyPrefix string                 `protobuf:"bytes,8,opt,name=idempotency_prefix,json=idempotencyPrefix,proto3" json:"idempotency_prefix,omitempty"` // starts the keys of the principal's idempotency records
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -299,6 +301,20 @@ func (x *Welcome) GetIsPoorHome() bool {
 		return x.IsPoorHome
 	}
 	return false
+}
+
+func (x *Welcome) GetHttpAddresses() []string {
+	if x != nil {
+		return x.HttpAddresses
+	}
+	return nil
+}
+
+func (x *Welcome) GetIdempotencyPrefix() string {
+	if x != nil {
+		return x.IdempotencyPrefix
+	}
+	return ""
 }
 
 type RequestBatch struct {
@@ -1162,7 +1178,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
-	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\"\xfb\x01\n" +
+	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\"\xd1\x02\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1d\n" +
@@ -1173,7 +1189,9 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\x04R\x04time\x12\x1c\n" +
 	"\taddresses\x18\x06 \x03(\tR\taddresses\x12 \n" +
 	"\fis_poor_home\x18\f \x01(\bR\n" +
-	"isPoorHome\"\xd5\x01\n" +
+	"isPoorHome\x12%\n" +
+	"\x0ehttp_addresses\x18\a \x03(\tR\rhttpAddresses\x12-\n" +
+	"\x12idempotency_prefix\x18\b \x01(\tR\x11idempotencyPrefix\"\xd5\x01\n" +
 	"\fRequestBatch\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.qgraph.wire.v1.RequestR\brequests\x12G\n" +
 	"\x10acknowledgements\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.AcknowledgeR\x10acknowledgements\x123\n" +

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dalmoor-freight/qgraph/internal/auth"
+)
+
+const defaultCertificateLifetime = 365 * 24 * time.Hour
+
+func newCertsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "certs",
+		Short: "Create a cluster's certificate authority, and issue certificates and tokens",
+		Example: `  qgraph certs init
+  qgraph certs server s1 --host s1.example.com --host 10.0.0.1
+  qgraph certs client operator --admin
+  qgraph certs token board --write truck/ --write shipment/ --read depot/`,
+	}
+	issuer := new(auth.Issuer)
+	command.PersistentFlags().StringVar(&issuer.Directory, "dir", "certs", "directory `DIR` of the authority and of the issued certificates")
+	command.AddCommand(newCertsInitCommand(issuer), newCertsServerCommand(issuer), newCertsClientCommand(issuer),
+		newCertsTokenCommand(issuer), newCertsRevokeCommand(issuer))
+	return command
+}
+
+func newCertsInitCommand(issuer *auth.Issuer) *cobra.Command {
+	return &cobra.Command{
+		Use:   "init",
+		Short: "Create the certificate authority and the token signing key",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return reportFile(command, issuer.CreateAuthority(), issuer.GetTrustPath(), "give it to servers and clients as --tls-ca, and keep the *-key.pem files private")
+		},
+	}
+}
+
+func newCertsServerCommand(issuer *auth.Issuer) *cobra.Command {
+	command := &cobra.Command{Use: "server NAME --host HOST...", Short: "Issue a server's certificate", Args: cobra.ExactArgs(1)}
+	hosts := command.Flags().StringSlice("host", nil, "name or IP address by which the server is reached; repeat it for several")
+	lifetime := addLifetimeFlag(command, defaultCertificateLifetime)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		name := arguments[0]
+		return reportFile(command, issuer.IssueServer(name, *hosts, *lifetime), issuer.GetServerPath(name), "give it to that server as --tls-cert")
+	}
+	return command
+}
+
+func newCertsClientCommand(issuer *auth.Issuer) *cobra.Command {
+	command := &cobra.Command{Use: "client NAME", Short: "Issue a client's certificate", Args: cobra.ExactArgs(1)}
+	rights, lifetime := addRightsFlags(command), addLifetimeFlag(command, defaultCertificateLifetime)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		name := arguments[0]
+		return reportFile(command, issuer.IssueClient(name, *rights, *lifetime), issuer.GetClientPath(name), "pass it as --tls-cert")
+	}
+	return command
+}
+
+func newCertsTokenCommand(issuer *auth.Issuer) *cobra.Command {
+	command := &cobra.Command{Use: "token NAME", Short: "Print a signed token", Args: cobra.ExactArgs(1)}
+	rights, lifetime := addRightsFlags(command), addLifetimeFlag(command, 24*time.Hour)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		token, err := issuer.IssueToken(arguments[0], *rights, *lifetime)
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), token)
+		}
+		return err
+	}
+	return command
+}
+
+func newCertsRevokeCommand(issuer *auth.Issuer) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Revoke every certificate and token with this name",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return reportFile(command, issuer.Revoke(arguments[0]), issuer.GetTrustPath(), "copy it to every server, which reloads it without a restart")
+		},
+	}
+}
+
+func addLifetimeFlag(command *cobra.Command, defaultLifetime time.Duration) *time.Duration {
+	return command.Flags().Duration("lifetime", defaultLifetime, "how long the credential is valid")
+}
+
+// addRightsFlags defines the flags of a credential's rights, at least one of which must be given.
+func addRightsFlags(command *cobra.Command) *auth.Rights {
+	rights, flags := new(auth.Rights), command.Flags()
+	flags.StringArrayVar(&rights.Read, "read", nil, "allow reading the keys that start with `PREFIX` (\"\": all); repeat it for several")
+	flags.StringArrayVar(&rights.Write, "write", nil, "allow reading and writing the keys that start with `PREFIX`")
+	flags.BoolVar(&rights.Monitor, "monitor", false, "allow /metrics and the status page")
+	flags.BoolVar(&rights.Admin, "admin", false, "allow everything that a client can do")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if len(rights.Read)+len(rights.Write) == 0 && !rights.Monitor && !rights.Admin {
+			return errors.New("the credential would have no rights: pass --read, --write, --monitor or --admin")
+		}
+		return nil
+	}
+	return rights
+}
+
+// reportFile returns err, or else prints which file was written and what to do with it.
+func reportFile(command *cobra.Command, err error, path, advice string) error {
+	if err == nil {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "wrote %s; %s\n", path, advice)
+	}
+	return err
+}
