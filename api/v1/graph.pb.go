@@ -1559,10 +1559,12 @@ func (x *ResolveResponse) GetCommitted() bool {
 }
 
 type WatchRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// For the WebSocket endpoint, because a browser cannot set its headers.
-	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Keys       []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`                                // they need not exist
+	Prefixes   []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`                        // each contains a complete {tag}
+	IntervalMs uint32                 `protobuf:"varint,3,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // the least time between responses; 0: 100
+	// Only for the WebSocket endpoint, because a browser cannot set its headers.
+	Token         string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,6 +1606,20 @@ func (x *WatchRequest) GetKeys() []string {
 	return nil
 }
 
+func (x *WatchRequest) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
 func (x *WatchRequest) GetToken() string {
 	if x != nil {
 		return x.Token
@@ -1613,7 +1629,8 @@ func (x *WatchRequest) GetToken() string {
 
 type WatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Objects       []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	Objects       []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`  // those that changed, in key order
+	Initial       bool                   `protobuf:"varint,2,opt,name=initial,proto3" json:"initial,omitempty"` // the first response, which has every watched object
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1653,6 +1670,13 @@ func (x *WatchResponse) GetObjects() []*Object {
 		return x.Objects
 	}
 	return nil
+}
+
+func (x *WatchResponse) GetInitial() bool {
+	if x != nil {
+		return x.Initial
+	}
+	return false
 }
 
 // Failure is the detail of an error of Commit.
@@ -1829,12 +1853,16 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\tH\x00R\aattemptB\t\n" +
 	"\asubject\"/\n" +
 	"\x0fResolveResponse\x12\x1c\n" +
-	"\tcommitted\x18\x01 \x01(\bR\tcommitted\"8\n" +
+	"\tcommitted\x18\x01 \x01(\bR\tcommitted\"u\n" +
 	"\fWatchRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"<\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x1f\n" +
+	"\vinterval_ms\x18\x03 \x01(\rR\n" +
+	"intervalMs\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\"V\n" +
 	"\rWatchResponse\x12+\n" +
-	"\aobjects\x18\x01 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\"\xab\x01\n" +
+	"\aobjects\x18\x01 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12\x18\n" +
+	"\ainitial\x18\x02 \x01(\bR\ainitial\"\xab\x01\n" +
 	"\aFailure\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.qgraph.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\tR\aattempt\x12+\n" +

@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newServerCommand(),
 		newInitCommand(),
+		newCertsCommand(),
 		newStatusCommand(),
 		newClusterCommand(),
 		newVerifyCommand(),

@@ -29,6 +29,8 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 		return p.checkRange(request.Scan.Start, request.Scan.End)
 	case request.Traverse != nil:
 		return p.checkReadKeys(request.Traverse.Keys...)
+	case request.Watch != nil:
+		return p.checkWatch(request.Watch)
 	case request.Resolve != nil && len(p.Write) == 0:
 		return p.deny("resolve attempts: that needs a write right")
 	case request.Resolve != nil:
@@ -36,6 +38,15 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	default: // also every kind of request that is added later
 		return p.deny("send administrative requests: that needs the admin right")
 	}
+}
+
+func (p *Principal) checkWatch(watch *wire.WatchRequest) *wire.Failure {
+	for _, prefix := range watch.Prefixes {
+		if !p.CanRead(prefix) { // then every key that starts with it is readable too
+			return p.deny("watch prefix %q", prefix)
+		}
+	}
+	return p.checkReadKeys(watch.Keys...)
 }
 
 func (p *Principal) checkParts(parts []*wire.Part) *wire.Failure {

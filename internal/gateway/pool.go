@@ -29,13 +29,12 @@ type sessionPool struct {
 
 type pooledSession struct {
 	*session.Session
-	engine    *txn.Engine
 	userCount int // guarded by sessionPool.mutex, as is lastUse
 	lastUse   time.Time
 }
 
 // callRuntime is a session as HTTP calls use it.
-type callRuntime struct{ *session.Session }
+type callRuntime struct{ txn.Runtime }
 
 // PostAcknowledgement does nothing. An acknowledgement lets the cluster forget an outcome, and the
 // gateway cannot know whether its response reaches the caller.
@@ -43,7 +42,7 @@ func (callRuntime) PostAcknowledgement(*wire.Acknowledge) {}
 
 // Call charges the objects that are read to the HTTP call of ctx.
 func (r callRuntime) Call(ctx context.Context, clusterID uint64, request *wire.Request) (*wire.Response, bool, error) {
-	response, sent, err := r.Session.Call(ctx, clusterID, request)
+	response, sent, err := r.Runtime.Call(ctx, clusterID, request)
 	if byteCount := 0; len(response.GetItems()) > 0 {
 		for _, item := range response.Items {
 			byteCount += len(item.Key) + len(item.Content)
@@ -61,6 +60,7 @@ func newSessionPool(backend Backend) *sessionPool {
 func openSession(ctx context.Context, backend Backend, principal *auth.Principal, cacheBytes int) (*session.Session, error) {
 	return session.Connect(ctx, session.Config{
 		Addresses: []string{"local:0"}, DisableDiscovery: true, CacheBytes: cacheBytes,
+		WrapRuntime: func(runtime txn.Runtime) txn.Runtime { return callRuntime{runtime} },
 		Dial: func(ctx context.Context) (*transport.Conn, *wire.Welcome, error) {
 			return backend.DialLocal(ctx, principal)
 		},
@@ -93,7 +93,7 @@ func (p *sessionPool) findOrAdd(key string, opened *session.Session) (*pooledSes
 	}
 	pooled := p.sessions[key]
 	if pooled == nil && opened != nil {
-		pooled = &pooledSession{Session: opened, engine: txn.NewEngine(callRuntime{opened})}
+		pooled = &pooledSession{Session: opened}
 		p.sessions[key] = pooled
 	}
 	if pooled != nil {

@@ -66,7 +66,7 @@ func (s service) runTransaction(ctx context.Context, options txn.Options, functi
 			return err
 		}
 		share := ctx.Value(chargeKey{}).(*charge)
-		return pooled.engine.Run(ctx, options, func(tx *txn.Tx) error {
+		return pooled.Engine.Run(ctx, options, func(tx *txn.Tx) error {
 			share.resetReadBytes()
 			return function(tx, newEpoch(home.ClusterID))
 		})
@@ -153,11 +153,11 @@ func (s service) Resolve(ctx context.Context, request *qgraphv1.ResolveRequest) 
 	err := s.withSession(ctx, func(ctx context.Context, pooled *pooledSession) (err error) {
 		switch subject := request.Subject.(type) {
 		case *qgraphv1.ResolveRequest_IdempotencyKey:
-			response.Committed, err = pooled.engine.ResolveIdempotencyKey(ctx, subject.IdempotencyKey)
+			response.Committed, err = pooled.Engine.ResolveIdempotencyKey(ctx, subject.IdempotencyKey)
 		case *qgraphv1.ResolveRequest_Attempt:
 			var attempt txn.Attempt
 			if err = attempt.UnmarshalText([]byte(subject.Attempt)); err == nil {
-				response.Committed, err = pooled.engine.Resolve(ctx, attempt)
+				response.Committed, err = pooled.Engine.Resolve(ctx, attempt)
 			}
 		default:
 			err = fmt.Errorf("%w: set idempotencyKey or attempt", txn.ErrInvalid)

@@ -72,7 +72,7 @@ func newConnection(s *Session, result dialResult, cacheBytes int) *connection {
 	return &connection{
 		session:     s,
 		conn:        result.conn,
-		home:        txn.Home{ClusterID: result.welcome.ClusterId, ShardCount: result.welcome.ShardCount, Cache: txn.NewCache(cacheBytes)},
+		home:        txn.Home{ClusterID: result.welcome.ClusterId, ShardCount: result.welcome.ShardCount, Cache: txn.NewCache(cacheBytes), IdempotencyPrefix: result.welcome.IdempotencyPrefix},
 		address:     result.address,
 		connectedAt: s.GetMonotonicTime(),
 		pending:     map[uint64]*call{},

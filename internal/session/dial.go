@@ -160,13 +160,20 @@ func deliverResult(ctx context.Context, results chan<- dialResult, result dialRe
 	}
 }
 
+func (s *Session) openConn(ctx context.Context, address string) (*transport.Conn, *wire.Welcome, error) {
+	if s.config.Dial != nil {
+		return s.config.Dial(ctx)
+	}
+	return transport.Dial(ctx, address, s.config.Token, transport.Options{TLS: s.config.TLS, MaxQueueBytes: maxQueueBytes})
+}
+
 func isDenied(err error) bool { return errors.Is(err, txn.ErrPermissionDenied) }
 
 // dialAddress accepts a server of the given cluster. With clusterID 0 it accepts any cluster at a
 // configured address, and the previous cluster anywhere.
 func (s *Session) dialAddress(ctx context.Context, address string, target dialTarget) dialResult {
 	clusterID, startedAt := target.clusterID, s.GetMonotonicTime()
-	conn, welcome, err := transport.Dial(ctx, address, s.config.Token, transport.Options{TLS: s.config.TLS, MaxQueueBytes: maxQueueBytes})
+	conn, welcome, err := s.openConn(ctx, address)
 	if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused && refused.Failure.Code == wire.Code_CODE_PERMISSION_DENIED {
 		err = fmt.Errorf("%w: %w", txn.ErrPermissionDenied, err)
 	} else if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/transport"
 	"github.com/dalmoor-freight/qgraph/internal/txn"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -24,6 +25,10 @@ type Config struct {
 	Token            string
 	CacheBytes       int // 0: no cache
 	DisableDiscovery bool
+	// Dial, if set, replaces the network, for a session inside a server.
+	Dial func(ctx context.Context) (*transport.Conn, *wire.Welcome, error)
+	// WrapRuntime, if set, returns the runtime that Engine uses instead of the session itself.
+	WrapRuntime func(txn.Runtime) txn.Runtime
 }
 
 const (
@@ -70,7 +75,11 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 	}
 	config.Addresses = slices.Clone(config.Addresses)
 	s := &Session{config: config, startedAt: time.Now()}
-	s.Engine = txn.NewEngine(s)
+	var runtime txn.Runtime = s
+	if config.WrapRuntime != nil {
+		runtime = config.WrapRuntime(s)
+	}
+	s.Engine = txn.NewEngine(runtime)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	if _, err := s.getConnection(ctx); err != nil {
 		s.Close()

@@ -16,6 +16,8 @@ import (
 type Home struct {
 	ClusterID  uint64
 	ShardCount uint32
+	// IdempotencyPrefix starts the keys of the principal's idempotency records. Empty means the constant.
+	IdempotencyPrefix string
 	// Cache is new for each connection, because subscriptions end with the connection. The
 	// connection's reader passes each response to Cache.ApplyResponse, and then the invalidations
 	// of the same batch to Cache.Invalidate, and the batch to Engine.DeliverWatchFrames.

@@ -6,6 +6,7 @@ import { Requester, RetryBudget } from "./requester.js";
 import { Router } from "./router.js";
 import { Runner } from "./runner.js";
 import type { ReadTransaction, Transaction } from "./transaction.js";
+import { Watcher, type WatchOptions } from "./watcher.js";
 
 /** A connection to a qgraph cluster, with one bounded cache. Any number of calls may overlap. */
 export class Client {
@@ -45,6 +46,11 @@ export class Client {
   /** Returns whether the attempt of a PendingError committed, and waits until that is known. */
   resolve(attempt: string, options: CallOptions = {}): Promise<boolean> {
     return this.#runWithDeadline(options, (deadline) => resolveAttempt(this.#router, attempt, deadline));
+  }
+
+  /** Returns a watcher. The watch starts with the iteration, and its first frame includes every earlier commit. */
+  watch(options: WatchOptions): Watcher {
+    return new Watcher(this.#router, this.#budget, options);
   }
 
   /** Closes the connection. Calls in progress fail with "closed" or PendingError. */

@@ -25,7 +25,7 @@ export function hashKey(key: string): bigint {
 }
 
 /** Returns the text between the first "{" and the next "}", or "" if there is none. */
-export function findTag(key: string): string {
+function findTag(key: string): string {
   const start = key.indexOf("{");
   const end = start < 0 ? -1 : key.indexOf("}", start);
   return end < 0 ? "" : key.slice(start + 1, end);
@@ -80,6 +80,11 @@ export function isSystemKey(key: string): boolean {
 export function checkKey(key: string): void {
   checkName("key", key, limits.keyBytes);
   if (isSystemKey(key)) throw new QGraphError("invalid", `key ${quote(key)} starts with the reserved zero byte`);
+}
+
+export function checkPrefix(prefix: string): void {
+  checkKey(prefix);
+  if (findTag(prefix) === "") throw new QGraphError("invalid", `prefix ${quote(prefix)} must contain a whole {tag}`);
 }
 
 export function checkCount(name: string, count: number): void {

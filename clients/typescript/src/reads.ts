@@ -3,7 +3,7 @@ import type { Connection } from "./connection.js";
 import { conflictSignal, QGraphError } from "./errors.js";
 import { findShard, limits } from "./keyspace.js";
 import type { Stats } from "./options.js";
-import type { Requester } from "./requester.js";
+import { getItemId, type ItemName, type Requester } from "./requester.js";
 import * as wire from "./wire.js";
 
 /** What the runs of one transaction share. */
@@ -15,17 +15,6 @@ export interface TransactionState {
   readonly reservedKeys: Set<string>;
   requester: Requester;
   priority: bigint;
-}
-
-/** Names a body (counter is "") or a counter. */
-export interface ItemName {
-  readonly key: string;
-  readonly counter: string;
-}
-
-/** A body's ID is its key. A counter's has a lone surrogate, which no key has. */
-export function getItemId({ key, counter }: ItemName): string {
-  return counter === "" ? key : `${key}\ud800${counter}`;
 }
 
 /** The parts of a commit or validation, by shard. */
@@ -75,7 +64,7 @@ export class ReadSet {
 
   /** Adds the named items to the read set, with one round trip for those that are not local. */
   async load(names: ItemName[], bypassCache = false): Promise<void> {
-    const { stats, isReadOnly } = this.state;
+    const { stats, isReadOnly, requester, id: transaction, priority } = this.state;
     const missing = new Map<string, ItemName>();
     for (const name of names) {
       const id = getItemId(name);
@@ -87,7 +76,8 @@ export class ReadSet {
     }
     this.#checkSize(missing.size);
     if (missing.size === 0) return;
-    for (const item of await this.fetch([...missing.values()], isReadOnly ? wire.ReadMode.PLAIN : wire.ReadMode.RESERVE)) {
+    const reservation = isReadOnly ? undefined : { mode: wire.ReadMode.RESERVE, transaction, priority };
+    for (const item of await requester.readItems([...missing.values()], reservation)) {
       if (item.hot && !isReadOnly) this.state.reservedKeys.add(item.key);
       if (!this.items.has(getItemId(item))) this.items.set(getItemId(item), item);
     }
@@ -104,29 +94,10 @@ export class ReadSet {
     this.prefetch((await this.state.requester.call({ traverse })).items);
   }
 
-  /** Reads distinct names from their leaders. It splits large reads and asks again for omitted items. */
-  async fetch(names: ItemName[], mode: wire.ReadMode, holdMs = 0): Promise<wire.Item[]> {
-    const { requester, id, priority } = this.state;
-    const pages: wire.Item[][] = [];
-    for (let remaining = names; remaining.length > 0; ) {
-      const requested = remaining.slice(0, limits.keysPerRead);
-      const keys = requested.map((name) => name.key);
-      const counters = requested.some((name) => name.counter !== "") ? requested.map((name) => name.counter) : [];
-      const reservation = mode === wire.ReadMode.PLAIN ? {} : { mode, holdMs, transaction: id, priority };
-      const { items } = await requester.call({ read: { keys, counters, ...reservation } });
-      if (items.length === 0) throw new QGraphError("protocol", "the server answered a read with none of the requested items");
-      pages.push(items);
-      const receivedIds = items.length < requested.length ? new Set(items.map(getItemId)) : undefined;
-      remaining = receivedIds ? remaining.filter((name) => !receivedIds.has(getItemId(name))) : remaining.slice(requested.length);
-    }
-    return pages.flat();
-  }
-
   /** Scans from start towards end, and returns the keys found and the end of the range that was covered. */
   async scanPage(prefix: string, start: string, end: string, limit: number): Promise<{ keys: string[]; end: string }> {
     const shard = findShard(prefix, this.home.welcome.shardCount);
-    const { items, range } = await this.state.requester.call({ scan: { shard, start, end, limit: Math.min(limit, limits.keysPerRead) } });
-    if (!range?.end || range.end === start) throw new QGraphError("protocol", "the server answered a scan with an empty range");
+    const { items, range } = await this.state.requester.scan(shard, start, end, limit);
     this.#ranges.push({ prefix, range });
     for (const item of items) {
       const known = this.items.get(item.key);

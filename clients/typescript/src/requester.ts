@@ -1,9 +1,10 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import type { Connection } from "./connection.js";
 import { type Backoff, type Deadline, drawDelayMs } from "./deadline.js";
-import { conflictSignal, connectionLostSignal, convertFailure } from "./errors.js";
+import { conflictSignal, connectionLostSignal, convertFailure, QGraphError } from "./errors.js";
+import { limits } from "./keyspace.js";
 import type { Router } from "./router.js";
-import { Code, type Failure, type Item, RequestSchema, type Response } from "./wire.js";
+import { Code, type Failure, type Item, type RangeRead, type ReadMode, RequestSchema, type Response } from "./wire.js";
 
 const lockedBackoff = { firstMs: 1, limitMs: 32 };
 const overloadBackoff = { firstMs: 2, limitMs: 4 };
@@ -14,6 +15,25 @@ const immediateRerunCount = 6;
 const maxOverloadRetries = 2;
 const firstAttemptLeadMs = 250;
 const maxAttemptLeadMs = 60_000;
+
+/** Names a body (counter is "") or a counter. */
+export interface ItemName {
+  readonly key: string;
+  readonly counter: string;
+}
+
+/** A body's ID is its key. A counter's has a lone surrogate, which no key has. */
+export function getItemId({ key, counter }: ItemName): string {
+  return counter === "" ? key : `${key}\ud800${counter}`;
+}
+
+/** How a read reserves its keys. */
+export interface Reservation {
+  mode: ReadMode;
+  transaction: bigint;
+  priority: bigint;
+  holdMs?: number;
+}
 
 /** Allows a client 100 retries, and one more per 10 successes, so that it adds at most 10% to an overload. */
 export class RetryBudget {
@@ -63,6 +83,29 @@ export class Requester {
       if (!response.failure) return response;
       await this.handleFailure(response.failure, home);
     }
+  }
+
+  /** Reads distinct names from their leaders. It splits large reads and asks again for omitted items. */
+  async readItems(names: ItemName[], reservation?: Reservation): Promise<Item[]> {
+    let received: Item[] = [];
+    for (let remaining = names; remaining.length > 0; ) {
+      const requested = remaining.slice(0, limits.keysPerRead);
+      const keys = requested.map((name) => name.key);
+      const counters = requested.some((name) => name.counter !== "") ? requested.map((name) => name.counter) : [];
+      const { items } = await this.call({ read: { keys, counters, ...reservation } });
+      if (items.length === 0) throw new QGraphError("protocol", "the server answered a read with none of the requested items");
+      received = received.concat(items);
+      const receivedIds = items.length < requested.length ? new Set(items.map(getItemId)) : undefined;
+      remaining = receivedIds ? remaining.filter((name) => !receivedIds.has(getItemId(name))) : remaining.slice(requested.length);
+    }
+    return received;
+  }
+
+  /** Reads one page from start towards end. */
+  async scan(shard: number, start: string, end: string, limit: number): Promise<{ items: Item[]; range: RangeRead }> {
+    const { items, range } = await this.call({ scan: { shard, start, end, limit: Math.min(limit, limits.keysPerRead) } });
+    if (!range?.end || range.end === start) throw new QGraphError("protocol", "the server answered a scan with an empty range");
+    return { items, range };
   }
 
   /** Returns if the request should be sent again, and throws conflictSignal if the function must be rerun first. */

@@ -6,6 +6,7 @@ import { conflictSignal, convertFailure, PendingError, QGraphError, waitSignal }
 import { checkName, encodeText, hashKey, limits, quote } from "./keyspace.js";
 import { decodeItem, encodeContent } from "./object.js";
 import type { Stats } from "./options.js";
+import { drawRandom } from "./random.js";
 import { ReadSet, type TransactionState } from "./reads.js";
 import { Requester } from "./requester.js";
 import { Run, type Transaction } from "./transaction.js";
@@ -18,13 +19,6 @@ const conflictsBeforeHold = 3;
 const wideReadObjects = 32;
 /** An idempotency record holds the cluster time. A longer one marks a cancelled key. */
 const committedRecordBytes = 8;
-
-const randomPool = { values: new BigUint64Array(256), remainingCount: 0 };
-
-function drawRandom(): bigint {
-  if (randomPool.remainingCount === 0) randomPool.remainingCount = crypto.getRandomValues(randomPool.values).length;
-  return randomPool.values[--randomPool.remainingCount]!;
-}
 
 /** Runs one transaction function until it commits or fails for good. */
 export class Runner<T> implements TransactionState {
@@ -71,7 +65,7 @@ export class Runner<T> implements TransactionState {
     for (const item of held) this.reservedKeys.add(item.key);
     const holdMs = Math.round(Math.min(Math.max(2 * (run.startedAtMs - previous.startedAtMs), 10), 1000));
     try {
-      run.reads.prefetch(await run.reads.fetch(held, wire.ReadMode.HOLD, holdMs));
+      run.reads.prefetch(await requester.readItems(held, { mode: wire.ReadMode.HOLD, holdMs, transaction: this.id, priority: this.priority }));
     } catch (error) {
       if (error !== conflictSignal) throw error; // a refused hold costs only its benefit
     }

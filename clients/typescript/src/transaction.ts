@@ -1,5 +1,5 @@
 import { QGraphError, waitSignal } from "./errors.js";
-import { checkCount, checkKey, checkName, checkText, compareKeys, encodeText, findPrefixEnd, findTag, isSystemKey, limits, quote } from "./keyspace.js";
+import { checkCount, checkKey, checkName, checkPrefix, checkText, compareKeys, encodeText, findPrefixEnd, isSystemKey, limits, quote } from "./keyspace.js";
 import { decodeItem, type GraphObject, newNotFoundError, type Ref } from "./object.js";
 import type { ReadSet } from "./reads.js";
 import { applyChange, type Bounds, type Change, replacesBody, withAdd, withContent, withRefEdit, WriteSet } from "./writes.js";
@@ -95,8 +95,7 @@ export class Run implements Transaction {
   }
 
   async scan(prefix: string, { after = "", limit = Infinity }: ScanOptions = {}): Promise<GraphObject[]> {
-    checkKey(prefix);
-    if (findTag(prefix) === "") throw new QGraphError("invalid", `prefix ${quote(prefix)} must contain a whole {tag}`);
+    checkPrefix(prefix);
     checkText("after", after, limits.keyBytes);
     checkCount("limit", limit);
     return this.#read(1, async () => {

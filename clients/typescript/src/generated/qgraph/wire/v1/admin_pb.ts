@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Layout, NodeStatus } from "./layout_pb.js";
+import type { Layout, NodeStatus, ServerInfo } from "./layout_pb.js";
 import { file_qgraph_wire_v1_layout } from "./layout_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/admin.proto.
  */
 export const file_qgraph_wire_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEiXAoMQWRtaW5SZXF1ZXN0EiQKBGluaXQYASABKAsyFi5xZ3JhcGgud2lyZS52MS5MYXlvdXQSEgoKZ2V0X2xheW91dBgCIAEoCBISCgpnZXRfc3RhdHVzGAMgASgIIpwBCg1BZG1pblJlc3BvbnNlEiYKBmxheW91dBgBIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIqCgZzdGF0dXMYAiABKAsyGi5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAMgASgJEgwKBHpvbmUYBCABKAkSFAoMaHR0cF9hZGRyZXNzGAUgASgJQjFaL2dpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_layout]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEi/gEKDEFkbWluUmVxdWVzdBIkCgRpbml0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EhIKCmdldF9sYXlvdXQYAiABKAgSEgoKZ2V0X3N0YXR1cxgDIAEoCBIYChB3aXRoX3NoYXJkX2J5dGVzGBQgASgIEigKBGpvaW4YFSABKAsyGi5xZ3JhcGgud2lyZS52MS5TZXJ2ZXJJbmZvEg0KBWRyYWluGBYgAygJEg8KB3VuZHJhaW4YFyADKAkSDgoGZm9yZ2V0GBggASgJEiwKDG1lcmdlX2xheW91dBgZIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dCLLAgoNQWRtaW5SZXNwb25zZRImCgZsYXlvdXQYASABKAsyFi5xZ3JhcGgud2lyZS52MS5MYXlvdXQSKgoGc3RhdHVzGAIgASgLMhoucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgDIAEoCRIMCgR6b25lGAQgASgJEhQKDGh0dHBfYWRkcmVzcxgFIAEoCRI2CgtyZWJhbGFuY2luZxgUIAEoCzIhLnFncmFwaC53aXJlLnYxLlJlYmFsYW5jaW5nU3RhdHVzEkIKC3NoYXJkX2J5dGVzGBUgAygLMi0ucWdyYXBoLndpcmUudjEuQWRtaW5SZXNwb25zZS5TaGFyZEJ5dGVzRW50cnkaMQoPU2hhcmRCeXRlc0VudHJ5EgsKA2tleRgBIAEoDRINCgV2YWx1ZRgCIAEoBDoCOAEi3gEKEVJlYmFsYW5jaW5nU3RhdHVzEh8KF3JlbWFpbmluZ19yZXBsaWNhX2NvdW50GAEgASgNEhcKD3JlbWFpbmluZ19ieXRlcxgCIAEoBBIaChJtb3Zpbmdfc2hhcmRfY291bnQYAyABKA0SIAoYcmVtYWluaW5nX2hhbmRvdmVyX2NvdW50GAQgASgNEhQKDGRvd25fc2VydmVycxgFIAMoDRIUCgxsb3N0X3NlcnZlcnMYBiADKA0SEAoIb2JzdGFjbGUYByABKAkSEwoLaXNfYmFsYW5jZWQYCCABKAhCMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_layout]);
 
 /**
  * AdminRequest is answered by package server, outside the protocol state machine. One field is set.
@@ -36,6 +36,44 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
    * @generated from field: bool get_status = 3;
    */
   getStatus: boolean;
+
+  /**
+   * modifies get_status
+   *
+   * @generated from field: bool with_shard_bytes = 20;
+   */
+  withShardBytes: boolean;
+
+  /**
+   * add this server, whose id is unset; the response has the layout
+   *
+   * @generated from field: qgraph.wire.v1.ServerInfo join = 21;
+   */
+  join?: ServerInfo | undefined;
+
+  /**
+   * server names
+   *
+   * @generated from field: repeated string drain = 22;
+   */
+  drain: string[];
+
+  /**
+   * @generated from field: repeated string undrain = 23;
+   */
+  undrain: string[];
+
+  /**
+   * @generated from field: string forget = 24;
+   */
+  forget: string;
+
+  /**
+   * a server without a cluster adopts it, if it lists that server
+   *
+   * @generated from field: qgraph.wire.v1.Layout merge_layout = 25;
+   */
+  mergeLayout?: Layout | undefined;
 };
 
 /**
@@ -75,6 +113,20 @@ export type AdminResponse = Message<"qgraph.wire.v1.AdminResponse"> & {
    * @generated from field: string http_address = 5;
    */
   httpAddress: string;
+
+  /**
+   * with get_status, from the server that runs the controller
+   *
+   * @generated from field: qgraph.wire.v1.RebalancingStatus rebalancing = 20;
+   */
+  rebalancing?: RebalancingStatus | undefined;
+
+  /**
+   * by shard: the estimated size on disk
+   *
+   * @generated from field: map<uint32, uint64> shard_bytes = 21;
+   */
+  shardBytes: { [key: number]: bigint };
 };
 
 /**
@@ -83,4 +135,70 @@ export type AdminResponse = Message<"qgraph.wire.v1.AdminResponse"> & {
  */
 export const AdminResponseSchema: GenMessage<AdminResponse> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_admin, 1);
+
+/**
+ * RebalancingStatus is the progress of the placement controller.
+ *
+ * @generated from message qgraph.wire.v1.RebalancingStatus
+ */
+export type RebalancingStatus = Message<"qgraph.wire.v1.RebalancingStatus"> & {
+  /**
+   * replicas still to be copied, those in progress included
+   *
+   * @generated from field: uint32 remaining_replica_count = 1;
+   */
+  remainingReplicaCount: number;
+
+  /**
+   * their estimated size
+   *
+   * @generated from field: uint64 remaining_bytes = 2;
+   */
+  remainingBytes: bigint;
+
+  /**
+   * @generated from field: uint32 moving_shard_count = 3;
+   */
+  movingShardCount: number;
+
+  /**
+   * shards whose preferred leader is still to change
+   *
+   * @generated from field: uint32 remaining_handover_count = 4;
+   */
+  remainingHandoverCount: number;
+
+  /**
+   * @generated from field: repeated uint32 down_servers = 5;
+   */
+  downServers: number[];
+
+  /**
+   * down for so long that their replicas are rebuilt elsewhere
+   *
+   * @generated from field: repeated uint32 lost_servers = 6;
+   */
+  lostServers: number[];
+
+  /**
+   * why some work cannot proceed; empty if all can
+   *
+   * @generated from field: string obstacle = 7;
+   */
+  obstacle: string;
+
+  /**
+   * a plan for the current servers exists, and is complete
+   *
+   * @generated from field: bool is_balanced = 8;
+   */
+  isBalanced: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.RebalancingStatus.
+ * Use `create(RebalancingStatusSchema)` to create a new message.
+ */
+export const RebalancingStatusSchema: GenMessage<RebalancingStatus> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 2);
 

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/coder/websocket"
+
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const maxHelloBytes = 16 << 10
+
+// acceptSocket upgrades request and reads the first message, of at most maxBytes. It then calls
+// serve, whose context ends when the gateway closes.
+func (g *Gateway) acceptSocket(writer http.ResponseWriter, request *http.Request, maxBytes int64, serve func(context.Context, *websocket.Conn, []byte)) {
+	// The library's origin check is off because Protect has applied the stricter auth.OriginPolicy.
+	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	if err != nil {
+		return // Accept has answered
+	}
+	defer socket.CloseNow() //nolint:errcheck // fails only if it is closed already
+	socket.SetReadLimit(maxBytes)
+	ctx, cancel := context.WithTimeout(g.lifetime, transport.HandshakeTimeout)
+	_, first, err := socket.Read(ctx)
+	cancel()
+	if err == nil {
+		serve(g.lifetime, socket, first)
+	}
+}
+
+// serveSession carries the client protocol over a WebSocket, one message per binary message. The
+// TypeScript client uses it, and so has the same transactions, cache invalidation and watches as Go's.
+func (g *Gateway) serveSession(writer http.ResponseWriter, request *http.Request) {
+	g.acceptSocket(writer, request, maxHelloBytes, func(ctx context.Context, socket *websocket.Conn, hello []byte) {
+		conn, welcome := g.answerHello(ctx, request, hello)
+		welcome.ProtocolVersion = wire.ProtocolVersion
+		encoded, err := welcome.MarshalVT()
+		if err == nil {
+			err = socket.Write(ctx, websocket.MessageBinary, encoded)
+		}
+		if conn == nil {
+			_ = socket.Close(websocket.StatusPolicyViolation, "refused") // the Welcome has the reason
+			return
+		}
+		defer conn.Close()
+		if err == nil {
+			relayMessages(ctx, socket, conn)
+		}
+	})
+}
+
+// answerHello returns a nil connection if the Welcome is a refusal.
+func (g *Gateway) answerHello(ctx context.Context, request *http.Request, encoded []byte) (*transport.Conn, *wire.Welcome) {
+	refuse := func(code wire.Code, format string, arguments ...any) (*transport.Conn, *wire.Welcome) {
+		return nil, &wire.Welcome{Failure: wire.NewFailure(code, format, arguments...)}
+	}
+	var hello wire.Hello
+	if hello.UnmarshalVT(encoded) != nil || hello.ProtocolVersion != wire.ProtocolVersion {
+		return refuse(wire.Code_CODE_INVALID, "the first message must be a Hello of protocol version %d", wire.ProtocolVersion)
+	}
+	if hello.Peer != nil {
+		return refuse(wire.Code_CODE_PERMISSION_DENIED, "the HTTP port does not carry server messages")
+	}
+	principal, err := g.authenticator.Authenticate(request.TLS, hello.Token)
+	if err != nil {
+		return refuse(wire.Code_CODE_PERMISSION_DENIED, "%v", err)
+	}
+	conn, welcome, err := g.backend.DialLocal(ctx, principal)
+	if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused {
+		return nil, &wire.Welcome{Failure: refused.Failure}
+	} else if err != nil {
+		return refuse(wire.Code_CODE_UNAVAILABLE, "%v", err)
+	}
+	return conn, welcome
+}
+
+// relayMessages copies messages in both directions until either side ends.
+func relayMessages(ctx context.Context, socket *websocket.Conn, conn *transport.Conn) {
+	defer context.AfterFunc(ctx, conn.Close)()
+	go func() {
+		<-conn.Done()
+		_ = socket.CloseNow() // ends a blocked Read or Write
+	}()
+	// Read and Write get no cancellable context, which would cost a registration per message.
+	ctx = context.WithoutCancel(ctx)
+	socket.SetReadLimit(transport.DefaultMaxFrameBytes)
+	go func() {
+		defer conn.Close()
+		var message rawMessage
+		for conn.Receive(&message) == nil && socket.Write(ctx, websocket.MessageBinary, message) == nil {
+		}
+	}()
+	for {
+		_, payload, err := socket.Read(ctx)
+		if err != nil || conn.Send((*rawMessage)(&payload)) != nil {
+			return
+		}
+	}
+}
+
+// rawMessage is a transport.Message that stays encoded.
+type rawMessage []byte
+
+func (m *rawMessage) SizeVT() int { return len(*m) }
+
+func (m *rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, *m), nil }
+
+func (m *rawMessage) UnmarshalVTUnsafe(payload []byte) error {
+	*m = payload
+	return nil
+}
