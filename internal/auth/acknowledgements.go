@@ -1,0 +1,76 @@
+package auth
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// maxTrackedAttempts bounds each table of an AcknowledgementFilter. A dropped acknowledgement only
+// makes the cluster keep an outcome until its retention ends.
+const maxTrackedAttempts = 8192
+
+type attemptOnShard struct {
+	id    wire.AttemptID
+	shard uint32
+}
+
+// AcknowledgementFilter lets one session acknowledge only its own commits. Attempt IDs are not
+// secret, and acknowledging another client's would make its Resolve report a commit as an abort.
+// The zero value is ready, a nil filter allows everything, and it is safe for concurrent use.
+type AcknowledgementFilter struct {
+	mutex     sync.Mutex
+	lastID    uint64                    // the highest request ID so far
+	sent      map[uint64]attemptOnShard // by request ID
+	committed map[attemptOnShard]struct{}
+}
+
+// FilterRequests records the commits of batch, and removes the acknowledgements that the session may not send.
+func (f *AcknowledgementFilter) FilterRequests(batch *wire.RequestBatch) {
+	if f == nil {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	batch.Acknowledgements = slices.DeleteFunc(batch.Acknowledgements, func(acknowledgement *wire.Acknowledge) bool {
+		attempt := attemptOnShard{wire.AttemptID{Time: acknowledgement.AttemptTime, Nonce: acknowledgement.AttemptNonce}, acknowledgement.Shard}
+		_, isOwn := f.committed[attempt]
+		delete(f.committed, attempt)
+		return !isOwn
+	})
+	for _, request := range batch.Requests {
+		// With a repeated ID, another request's success could be taken for that of a commit.
+		if request.Id <= f.lastID {
+			delete(f.sent, request.Id)
+			continue
+		}
+		f.lastID = request.Id
+		if commit := request.Commit; len(commit.GetParts()) > 0 {
+			insertBounded(&f.sent, request.Id, attemptOnShard{wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, commit.Parts[0].Shard})
+		}
+	}
+}
+
+// ObserveResponses records which of the session's commits have succeeded.
+func (f *AcknowledgementFilter) ObserveResponses(batch *wire.ResponseBatch) {
+	if f == nil {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, response := range batch.Responses {
+		attempt, found := f.sent[response.Id]
+		delete(f.sent, response.Id)
+		if found && response.Failure == nil {
+			insertBounded(&f.committed, attempt, struct{}{})
+		}
+	}
+}
+
+func insertBounded[Key comparable, Value any](table *map[Key]Value, key Key, value Value) {
+	if *table == nil || len(*table) >= maxTrackedAttempts {
+		*table = map[Key]Value{}
+	}
+	(*table)[key] = value
+}

@@ -1,0 +1,108 @@
+import { callApi, createElement, createLink, createTable, formatBytes, setContent } from "./common.js";
+
+const refreshIntervalMs = 1000;
+const maxListedItems = 20;
+const stateClasses = { ready: "good", recovering: "warning", unreachable: "bad", forgotten: "muted", degraded: "warning", unavailable: "bad" };
+
+const formatCount = (count) => Math.round(count).toLocaleString("en");
+const formatMean = (microseconds, count) => (count > 0 ? `${(microseconds / count / 1000).toFixed(2)} ms` : "-");
+const createNote = (text) => createElement("p.muted", text);
+
+/** Returns how each counter of server has grown per second since the previous report. */
+function computeRates(server, report, previous) {
+  const before = previous?.servers.find((other) => other.id === server.id)?.counters;
+  if (!before || !server.counters) return {};
+  const seconds = (Date.parse(report.collected_at) - Date.parse(previous.collected_at)) / 1000;
+  return Object.fromEntries(Object.entries(server.counters).map(([name, value]) => [name, Math.max(value - before[name], 0) / seconds]));
+}
+
+function showSummary(report, rates) {
+  const sum = (name) => rates.reduce((total, rate) => total + (rate[name] ?? 0), 0);
+  const { shards, servers } = report;
+  const members = servers.filter((server) => server.state !== "forgotten");
+  const health = shards.unavailable > 0 ? ["bad", "Shards down"] : report.ready ? ["good", "Healthy"] : ["warning", "Degraded"];
+  const tiles = [
+    ["State", createElement(`span.${health[0]}`, health[1])],
+    ["Servers ready", `${members.filter((server) => server.state === "ready").length} of ${members.length}`],
+    ["Commits per second", formatCount(sum("commits_coordinated"))],
+    ["Mean commit latency", formatMean(sum("commit_microseconds"), sum("commits_coordinated"))],
+    ["Aborts per second", formatCount(sum("aborts_coordinated"))],
+    ["Pending attempts", formatCount(report.pending.attempt_count)],
+  ];
+  setContent("cluster", `cluster ${report.cluster_id}, survives ${report.fault_tolerance} failed servers`);
+  setContent("summary", tiles.map(([label, value]) => createElement("section", createNote(label), createElement("strong", value))));
+}
+
+function showServers({ servers }, rates) {
+  const rows = servers.map((server, index) => {
+    const rate = rates[index];
+    const notes = [server.draining && "draining", server.degraded && "takes no leadership", server.suspects && `cannot reach ${server.suspects.join(", ")}`];
+    const state = createElement(`span.${stateClasses[server.state]}`, [server.state, ...notes].filter(Boolean).join(", "));
+    state.title = server.error ?? "";
+    const figures = server.gauges && [
+      server.replica_count,
+      server.leader_count,
+      formatCount(rate.commits_coordinated ?? 0),
+      formatMean(rate.commit_microseconds, rate.commits_coordinated),
+      formatMean(rate.log_sync_microseconds, rate.log_syncs),
+      `${formatCount((rate.cpu_microseconds ?? 0) / 1e4)}%`,
+      formatBytes(server.gauges.resident_bytes ?? 0),
+      server.gauges.connections,
+    ];
+    return [createElement("b", server.id), state, server.address, server.zone || "-", ...(figures ?? Array(8).fill("-"))];
+  });
+  const headings = ["Server", "State", "Address", "Zone", "Replicas", "Leaders", "Commits/s", "Commit", "Log sync", "CPU", "Memory", "Clients"];
+  setContent("servers", createTable(headings, rows));
+}
+
+function showShards({ shards }) {
+  const states = new Map(shards.problems.flatMap((problem) => problem.shards.map((shard) => [shard, stateClasses[problem.state]])));
+  const cells = Array.from({ length: shards.total }, (_, shard) => Object.assign(createElement(`i.${states.get(shard) ?? "good"}`), { title: `shard ${shard}` }));
+  const problems = shards.problems.slice(0, maxListedItems).map(({ state, shards, remedy }) => {
+    return createElement("p", createElement(`b.${stateClasses[state]}`, `${shards.length} ${state}. `), remedy);
+  });
+  const counts = createNote(`${shards.healthy} healthy, ${shards.degraded} degraded, ${shards.unavailable} unavailable`);
+  setContent("shards", counts, createElement("div.shard-map", cells), problems);
+}
+
+function showRebalancing({ rebalancing }) {
+  const rows = [
+    ["Replicas left to copy", `${rebalancing.remaining_replica_count} (${formatBytes(rebalancing.remaining_bytes)})`],
+    ["Leaders left to move", rebalancing.remaining_handover_count],
+    ["Shards moving", rebalancing.moving_shard_count],
+    ["Replicas catching up", `${rebalancing.learner_count} (${formatBytes(rebalancing.transferred_bytes)} sent)`],
+  ];
+  const obstacle = rebalancing.obstacle ? [createElement("p.warning", rebalancing.obstacle)] : [];
+  setContent("rebalancing", Object.values(rebalancing).some(Boolean) ? [createTable([], rows), ...obstacle] : createNote("Idle."));
+}
+
+function showContention({ hot_keys: hotKeys, pending }) {
+  const links = hotKeys.slice(0, 5 * maxListedItems).map((key) => createLink(key));
+  setContent("hot", links.length > 0 ? createElement("div.links", links) : createNote("No object that you may read is contended."));
+  const rows = pending.attempts
+    .slice(0, maxListedItems)
+    .map((attempt) => [attempt.id, `${(attempt.age_ms / 1000).toFixed(0)} s`, attempt.participants.join(" "), attempt.blocked_by.join(" ")]);
+  const table = [createNote(`They lock ${pending.locked_object_count} objects.`), createTable(["Attempt", "Age", "Shards", "Waits for shards"], rows)];
+  setContent("pending", rows.length > 0 ? table : createNote("No attempt has been undecided for over a second."));
+}
+
+async function refreshReport(previous) {
+  const banner = document.getElementById("error");
+  let report = previous;
+  try {
+    report = await callApi("status");
+    const rates = report.servers.map((server) => computeRates(server, report, previous));
+    if (report.collected_at !== previous?.collected_at) {
+      for (const show of [showSummary, showServers, showShards, showRebalancing, showContention]) show(report, rates);
+    }
+    document.body.className = "current";
+    banner.hidden = true;
+  } catch (error) {
+    document.body.className = report ? "stale" : "";
+    banner.textContent = error.code ? error.message : "This server does not answer. Every other server has this page too.";
+    banner.hidden = false;
+  }
+  setTimeout(refreshReport, refreshIntervalMs, report);
+}
+
+refreshReport();
