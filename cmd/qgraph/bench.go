@@ -43,7 +43,7 @@ func newWorkloadCommand(name, description string) *cobra.Command {
 	connection := addConnectionFlags(command)
 	address := command.PersistentFlags().Lookup("address")
 	address.Usage, address.DefValue = "`HOST:PORT` of a server of an existing cluster (default: start a local one)", "[]"
-	getConfig := addLocalClusterFlags(command)
+	getConfig := addSecurableClusterFlags(command)
 	setDefault(flags, "base-port", "0")
 	setDefault(flags, "servers", "5")
 	cpuList := flags.String("pin-servers", "", "confine the local servers to the cores in `LIST`, such as 0-15")
@@ -181,7 +181,7 @@ func startLocalCluster(command *cobra.Command, config cluster.Config, options *w
 	if options.Local, err = cluster.Start(command.Context(), config); err != nil {
 		return err
 	}
-	options.Client.Addresses = options.Local.GetAddresses()
+	options.Client.Addresses, options.Client.TLS, options.Caller = options.Local.GetAddresses(), options.Local.GetClientTLS(), options.Local.GetCaller()
 	options.Latency, options.Jitter, options.Loss = config.Conditions.Latency, config.Conditions.Jitter, config.Conditions.Loss
 	return nil
 }

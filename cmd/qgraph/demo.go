@@ -2,10 +2,16 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	dispatchboard "github.com/dalmoor-freight/qgraph/examples/dispatch-board"
+	"github.com/dalmoor-freight/qgraph/internal/cluster"
 	"github.com/dalmoor-freight/qgraph/internal/workload"
 	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
 )
@@ -13,10 +19,10 @@ import (
 func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Run a local cluster with a fleet and live reassignments",
+		Short: "Run a local cluster with a fleet, live reassignments and a dispatch board",
 		Long: `Start a local cluster, load a fleet of 2,500 trucks, and move shipments between them until --duration
 has passed or SIGINT arrives. Then check that every shipment is on exactly one truck.
-Kill any two of the listed servers meanwhile: the reassignments continue.`,
+Open the dispatch board meanwhile, and kill any two servers: the board and the reassignments continue.`,
 		Args: cobra.NoArgs,
 	}
 	options, flags := workload.NewOptions(workload.Reassign), command.Flags()
@@ -30,15 +36,38 @@ Kill any two of the listed servers meanwhile: the reassignments continue.`,
 		if err != nil {
 			return err
 		}
+		listener, err := listenForBoard(&config)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
 		if err := startLocalCluster(command, config, &options); err != nil {
 			return err
 		}
+		board := &http.Server{Handler: dispatchboard.NewHandler(options.Local), ReadHeaderTimeout: 10 * time.Second}
+		go board.Serve(listener) //nolint:errcheck // it retries temporary errors, and returns at Close
+		defer board.Close()
 		servers := options.Local.GetServers()
 		for _, server := range servers {
 			command.PrintErrf("  %s  address %s  pid %d\n", server.ID, server.Address, server.PID)
 		}
-		command.PrintErrf("ready: status page http://%s/\n", servers[0].HTTPAddress)
+		command.PrintErrf("ready: dispatch board http://%s/  status page http://%s/\n", listener.Addr(), servers[0].HTTPAddress)
 		return errors.Join(executeWorkload(command, options, false), options.Local.Stop())
 	}
 	return command
+}
+
+// listenForBoard takes the port after the servers' ports, and makes the servers allow its origin.
+func listenForBoard(config *cluster.Config) (net.Listener, error) {
+	port := 0
+	if config.BasePort != 0 && config.ServerCount != 0 {
+		port = config.BasePort + 2*config.ServerCount
+	}
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+	if err != nil {
+		return nil, fmt.Errorf("the dispatch board needs a free port; try another --base-port: %w", err)
+	}
+	origin := "http://" + listener.Addr().String()
+	config.ServerArguments = append(config.ServerArguments, "--allow-origin", origin+","+strings.Replace(origin, "127.0.0.1", "localhost", 1))
+	return listener, nil
 }

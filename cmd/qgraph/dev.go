@@ -20,7 +20,7 @@ Prints a line that starts with "ready" once every shard serves. A server that di
 DIR/cluster.json lists each server's pid and command, and DIR/s1.log is the log of server s1.`,
 		Args: cobra.NoArgs,
 	}
-	getConfig := addLocalClusterFlags(command)
+	getConfig := addSecurableClusterFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config, err := getConfig()
 		if err != nil {
@@ -34,14 +34,28 @@ DIR/cluster.json lists each server's pid and command, and DIR/s1.log is the log 
 			return err
 		}
 		servers := local.GetServers()
-		_, err = fmt.Fprintf(command.OutOrStdout(), "ready: %d servers, address %s, status page http://%s/, data in %s\n",
-			len(servers), servers[0].Address, servers[0].HTTPAddress, local.GetDirectory())
+		_, err = fmt.Fprintf(command.OutOrStdout(), "ready: %d servers, address %s, status page %s/, data in %s\n",
+			len(servers), servers[0].Address, local.GetURL(0), local.GetDirectory())
+		if issuer := local.GetIssuer(); config.TLS {
+			command.PrintErrf("for client commands: export QGRAPH_TLS_CA=%s QGRAPH_TLS_CERT=%s\n", issuer.GetTrustPath(), issuer.GetClientPath(cluster.AdminName))
+		}
 		if err == nil {
 			<-ctx.Done()
 		}
 		return errors.Join(err, local.Stop())
 	}
 	return command
+}
+
+// addSecurableClusterFlags is addLocalClusterFlags with --tls.
+func addSecurableClusterFlags(command *cobra.Command) (getConfig func() (cluster.Config, error)) {
+	getPlainConfig := addLocalClusterFlags(command)
+	hasTLS := command.Flags().Bool("tls", false, "give the local cluster mutual TLS, with an authority and an administrator's certificate in DIR/certs")
+	return func() (cluster.Config, error) {
+		config, err := getPlainConfig()
+		config.TLS = *hasTLS
+		return config, err
+	}
 }
 
 // addLocalClusterFlags defines the flags of `qgraph dev`. Call getConfig after they are parsed.

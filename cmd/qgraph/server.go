@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/dalmoor-freight/qgraph/internal/auth"
 	"github.com/dalmoor-freight/qgraph/internal/controller"
 	"github.com/dalmoor-freight/qgraph/internal/server"
 )
@@ -18,6 +19,7 @@ import (
 // serverSettings holds the flags of `qgraph server`.
 type serverSettings struct {
 	config    server.Config
+	tlsFiles  auth.Files
 	cpuCount  int
 	logLevel  slog.Level
 	logFormat string
@@ -59,6 +61,12 @@ func (s *serverSettings) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.ListenAddress, "listen", defaultAddress, "`HOST:PORT` for clients and other servers")
 	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`HOST:PORT` at which others reach this server (default: --listen)")
 	flags.StringVar(&config.HTTPAddress, "http-listen", "127.0.0.1:7401", "`HOST:PORT` for /healthz, /metrics, the status page and the public API; empty disables them")
+	flags.StringVar(&s.tlsFiles.CA, "tls-ca", "", "`FILE` with the cluster's certificate authority; enables TLS and credentials")
+	flags.StringVar(&s.tlsFiles.Certificate, "tls-cert", "", "`FILE` with this server's certificate and key")
+	flags.StringVar(&s.tlsFiles.HTTPCertificate, "http-tls-cert", "", "`FILE` with another certificate and key for the HTTP port, such as one that browsers trust")
+	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS; whoever reaches a port has all rights")
+	flags.StringSliceVar(&config.AllowedOrigins, "allow-origin", nil, "`ORIGIN` of a web page that may use the HTTP port, such as https://board.example.com")
+	flags.StringSliceVar(&config.HTTPHostNames, "allow-host", nil, "without TLS: a further DNS `NAME` by which the HTTP port is reached")
 	flags.StringVar(&config.Zone, "zone", "", "failure domain, such as a rack; replica sets are spread over zones")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "`HOST:PORT` of one or more servers of the cluster to join; also records a member's changed address")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", controller.DefaultReplaceAfter, "how long a server may be down before its replicas are rebuilt on others")
@@ -82,6 +90,9 @@ func (s *serverSettings) buildConfig(logOutput io.Writer) (config server.Config,
 	}
 	if s.cpuCount < 0 {
 		return config, fmt.Errorf("--cpus is %d, expected a positive number", s.cpuCount)
+	}
+	if config.Authenticator, err = auth.NewAuthenticator(s.tlsFiles); err != nil {
+		return config, err
 	}
 	if config.Name == "" {
 		if config.Name, err = os.Hostname(); err != nil {

@@ -123,15 +123,15 @@ func (a *Authenticator) newListenerTLS(selectCertificate func(*credentials) *tls
 	}
 }
 
-// GetDialerTLS returns the configuration for one connection to another server.
+// GetDialerTLS returns the configuration for connections to other servers. It follows reloads,
+// except for the set of authorities.
 func (a *Authenticator) GetDialerTLS() *tls.Config {
 	if a == nil {
 		return nil
 	}
-	state := a.state.Load()
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
-		RootCAs: state.authorities, Certificates: []tls.Certificate{*state.certificate},
+		MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true, RootCAs: a.state.Load().authorities,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return a.state.Load().certificate, nil },
 		VerifyConnection: func(connection tls.ConnectionState) error {
 			principal, err := a.Authenticate(&connection, "")
 			if err == nil && !principal.IsServer {

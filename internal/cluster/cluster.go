@@ -6,6 +6,7 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -26,7 +27,8 @@ var errExitedDuringStart = errors.New("the cluster did not start")
 type Cluster struct {
 	config      Config
 	isTemporary bool
-	reservation io.Closer // nil with an explicit base port
+	clientTLS   *tls.Config // nil without Config.TLS
+	reservation io.Closer   // nil with an explicit base port
 
 	mutex       sync.Mutex
 	servers     []Server
@@ -69,6 +71,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.acquireResources(); err != nil {
 		return err
 	}
+	if err := c.createAuthority(); err != nil {
+		return err
+	}
 	for index := range c.config.ServerCount {
 		c.servers, c.processes = append(c.servers, c.config.describeServer(index)), append(c.processes, nil)
 	}
@@ -80,7 +85,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if hasLayout, err := c.waitForLayout(ctx); err != nil {
 		return err
 	} else if !hasLayout { // a new directory, or one whose first start was interrupted
-		config := InitConfig{Addresses: c.GetAddresses(), ShardCount: c.config.ShardCount, FaultTolerance: c.config.FaultTolerance}
+		config := InitConfig{Addresses: c.GetAddresses(), ShardCount: c.config.ShardCount, FaultTolerance: c.config.FaultTolerance, Caller: c.GetCaller()}
 		if _, _, err := Init(ctx, config); err != nil {
 			return err
 		}
@@ -110,7 +115,7 @@ func (c *Cluster) waitForLayout(ctx context.Context) (bool, error) {
 // ends as soon as it learns that.
 func (c *Cluster) isRemoved(server Server) bool {
 	return slices.ContainsFunc(c.GetAddresses(), func(address string) bool {
-		layout, err := status.Caller{}.FetchLayout(context.Background(), address)
+		layout, err := c.GetCaller().FetchLayout(context.Background(), address)
 		if err != nil {
 			return false
 		}
@@ -174,13 +179,13 @@ func (c *Cluster) GetAddresses() []string {
 
 // GetStatus returns a report on the cluster. A paused server delays it by a few seconds.
 func (c *Cluster) GetStatus(ctx context.Context) (*status.Report, error) {
-	return status.Caller{}.Collect(ctx, c.GetAddresses()...)
+	return c.GetCaller().Collect(ctx, c.GetAddresses()...)
 }
 
 // WaitUntilReady waits until every shard has a leader, and every running server that is not
 // forgotten votes in all its shards.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	_, err := status.Caller{}.WaitUntil(ctx, c.GetAddresses(), func(report *status.Report) error {
+	_, err := c.GetCaller().WaitUntil(ctx, c.GetAddresses(), func(report *status.Report) error {
 		for index, server := range c.GetServers() {
 			row := slices.IndexFunc(report.Servers, func(row status.Server) bool { return row.Address == server.Address })
 			if isRunning := c.IsRunning(index); row >= 0 && !isRunning {

@@ -43,6 +43,8 @@ type Config struct {
 	FaultTolerance int
 	// Conditions are injected into all traffic.
 	Conditions transport.Conditions
+	// TLS secures the cluster with an authority of its own, in Directory/certs.
+	TLS bool
 	// EnableFaults makes SetFaults work.
 	EnableFaults bool
 	// MemoryBytes and CPUCount are per server. Zero means a share of the machine.
@@ -117,6 +119,9 @@ func (c *Config) describeServer(index int) Server {
 	if c.Conditions != (transport.Conditions{}) {
 		server.Command = append(server.Command, "--inject-latency", c.Conditions.Latency.String(),
 			"--inject-jitter", c.Conditions.Jitter.String(), "--inject-loss", fmt.Sprint(c.Conditions.Loss))
+	}
+	if c.TLS {
+		server.Command = append(server.Command, "--tls-ca", c.getIssuer().GetTrustPath(), "--tls-cert", c.getIssuer().GetServerPath(id))
 	}
 	if c.EnableFaults {
 		server.Command = append(server.Command, "--enable-fault-injection")

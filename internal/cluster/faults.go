@@ -55,6 +55,9 @@ func (c *Cluster) startServerLocked(index int) error {
 	if process := c.processes[index]; process != nil && process.isRunning() {
 		return fmt.Errorf("server %s is already running", c.servers[index].ID)
 	}
+	if err := c.issueServerCertificate(c.servers[index].ID); err != nil {
+		return err
+	}
 	process, err := startProcess(c.servers[index], c.handleExit)
 	if err != nil {
 		return err
@@ -99,12 +102,12 @@ func (c *Cluster) SetFaults(ctx context.Context, index int, faults transport.Fau
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+server.HTTPAddress+transport.FaultsPath, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, c.GetURL(index)+transport.FaultsPath, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Close = true // the server may be killed before the next request
-	response, err := http.DefaultClient.Do(request)
+	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: c.clientTLS}}).Do(request)
 	if err != nil {
 		return fmt.Errorf("set faults of %s: %w", server.ID, err)
 	}

@@ -59,8 +59,14 @@ type Config struct {
 	// open. Zero means DefaultFrameTimeout.
 	FrameTimeout time.Duration
 
-	// Authenticator secures the port for clients and servers. Nil means plain TCP, with every right.
+	// Authenticator secures both ports. Nil means plain TCP, with every right.
 	Authenticator *auth.Authenticator
+	// Insecure allows a listener beyond loopback without an Authenticator.
+	Insecure bool
+	// AllowedOrigins lists the origins of other web pages that may use the HTTP port.
+	AllowedOrigins []string
+	// HTTPHostNames lists further DNS names by which an HTTP port without TLS is reached.
+	HTTPHostNames []string
 
 	// Conditions adds delay and loss to every connection. The zero value adds none.
 	Conditions transport.Conditions
@@ -110,5 +116,5 @@ func (c Config) validate() error {
 	case c.MaxConnections < 0:
 		return fmt.Errorf("the connection limit is %d, expected a positive number", c.MaxConnections)
 	}
-	return c.Conditions.Validate()
+	return cmp.Or(auth.OriginPolicy{AllowedOrigins: c.AllowedOrigins}.Validate(c.Authenticator != nil), c.Conditions.Validate())
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/dalmoor-freight/qgraph/internal/gateway"
 	"github.com/dalmoor-freight/qgraph/internal/transport"
 )
 
@@ -23,14 +25,21 @@ func (s *Server) serveHTTP(ctx context.Context) {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true) // for gRPC
+	protocols.SetHTTP2(true)
+	publicAPI := gateway.New(s, s.config.Authenticator)
+	defer publicAPI.Close()
 	server := &http.Server{
-		Handler:           s.addHandlers(s.config.Mux),
+		Handler:           publicAPI.Protect(s.getOriginPolicy(), s.addHandlers(s.config.Mux)),
 		Protocols:         protocols,
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
-	err := server.Serve(s.httpListener)
+	listener := s.httpListener
+	if config := s.config.Authenticator.GetHTTPTLS(); config != nil {
+		listener = tls.NewListener(listener, config)
+	}
+	err := server.Serve(listener)
 	if ctx.Err() == nil {
 		s.fail(fmt.Errorf("serve HTTP: %w", err))
 	}

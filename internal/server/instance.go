@@ -198,6 +198,7 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 	if session := i.sessions[client]; session != nil && i.ctx.Err() == nil {
 		session.requestCount -= len(batch.Responses)
 		batch.IsPoorHome = i.isPoorHome.Load()
+		session.acknowledgements.ObserveResponses(batch)
 		_ = session.conn.Send(batch) // an error has closed the connection, which ends the session
 	}
 }

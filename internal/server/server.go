@@ -70,6 +70,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	s.tasks.Go(func() { s.acceptConnections(lifetime) })
+	s.tasks.Go(func() { config.Authenticator.RunReloader(lifetime, s.logger) })
 	if s.httpListener != nil {
 		s.tasks.Go(func() { s.serveHTTP(lifetime) })
 	}
@@ -111,7 +112,10 @@ func (s *Server) open(ctx context.Context) (err error) {
 	if s.config.HTTPAddress != "" {
 		s.httpListener, err = new(net.ListenConfig).Listen(ctx, "tcp", s.config.HTTPAddress)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.checkListeners()
 }
 
 func (s *Server) close() error {

@@ -13,11 +13,12 @@ import (
 // session is one client's connection. Its goroutine decodes and checks requests, and answers those
 // that the node must not see.
 type session struct {
-	server    *Server
-	instance  *instance // nil if the server had no cluster when the client connected
-	conn      *transport.Conn
-	principal *auth.Principal
-	id        uint32 // 0 until the first request for the node
+	server           *Server
+	instance         *instance // nil if the server had no cluster when the client connected
+	conn             *transport.Conn
+	principal        *auth.Principal
+	acknowledgements *auth.AcknowledgementFilter // nil for an administrator
+	id               uint32                      // 0 until the first request for the node
 
 	requestCount int // requests that the node has not answered; only the event loop uses it
 }
@@ -26,6 +27,10 @@ func (s *session) run(ctx context.Context) error {
 	welcome := new(wire.Welcome)
 	if s.instance != nil {
 		ctx, welcome = s.instance.ctx, s.instance.newWelcome()
+	}
+	welcome.IdempotencyPrefix = s.principal.GetIdempotencyPrefix()
+	if !s.principal.Admin {
+		s.acknowledgements = new(auth.AcknowledgementFilter)
 	}
 	defer context.AfterFunc(ctx, s.conn.FlushAndClose)()
 	defer s.close()
@@ -51,6 +56,9 @@ func (i *instance) newWelcome() *wire.Welcome {
 	for _, server := range layout.Servers {
 		if !server.Draining && !layout.IsForgotten(server.Id) {
 			welcome.Addresses = append(welcome.Addresses, server.Address)
+			if server.HttpAddress != "" {
+				welcome.HttpAddresses = append(welcome.HttpAddresses, server.HttpAddress)
+			}
 		}
 	}
 	return welcome
@@ -67,6 +75,7 @@ func (s *session) handleBatch(ctx context.Context, batch *wire.RequestBatch, siz
 		}
 	}
 	batch.Requests = admitted
+	s.acknowledgements.FilterRequests(batch)
 	isEmpty := len(admitted)+len(batch.Acknowledgements)+len(batch.Releases) == 0 && !batch.Ping
 	isQueued := s.instance != nil && !isEmpty && s.queueBatch(batch, sizeBytes)
 	if !isQueued && len(admitted) > 0 {

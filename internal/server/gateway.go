@@ -1,0 +1,64 @@
+package server
+
+import (
+	"context"
+	"net"
+
+	"github.com/dalmoor-freight/qgraph/internal/auth"
+	"github.com/dalmoor-freight/qgraph/internal/status"
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// DialLocal implements gateway.Backend. The connection is served, limited and checked like a remote client's.
+func (s *Server) DialLocal(ctx context.Context, principal *auth.Principal) (*transport.Conn, *wire.Welcome, error) {
+	clientSide, serverSide := net.Pipe()
+	go func() { // ends with the connection, which the gateway closes before the server stops
+		conn := transport.NewConn(serverSide, transport.Options{MaxQueueBytes: maxClientQueueBytes})
+		if failure := s.serveClient(context.WithoutCancel(ctx), conn, principal); failure != nil {
+			conn.Refuse(failure)
+		}
+	}()
+	conn, welcome := transport.NewConn(clientSide, transport.Options{}), new(wire.Welcome)
+	err := conn.Receive(welcome)
+	if err == nil && welcome.Failure != nil {
+		err = &transport.RefusedError{Address: s.GetAddress(), Failure: welcome.Failure}
+	}
+	if err != nil {
+		conn.Close()
+		return nil, nil, err
+	}
+	return conn, welcome, nil
+}
+
+// CollectStatus implements gateway.Backend.
+func (s *Server) CollectStatus(ctx context.Context) (*status.Report, error) {
+	layout := s.GetLayout()
+	if layout == nil {
+		return nil, status.ErrNoCluster
+	}
+	caller := status.Caller{Options: transport.Options{TLS: s.config.Authenticator.GetDialerTLS()}}
+	return status.Aggregate(layout, caller.FetchStatuses(ctx, layout)), nil
+}
+
+// getOriginPolicy adds the names under which this server is configured to Config.AllowedOrigins.
+func (s *Server) getOriginPolicy() auth.OriginPolicy {
+	policy := auth.OriginPolicy{AllowedOrigins: s.config.AllowedOrigins, HostNames: s.config.HTTPHostNames}
+	for _, address := range []string{s.config.AdvertisedAddress, s.config.ListenAddress, s.config.HTTPAddress} {
+		if host, _, err := net.SplitHostPort(address); err == nil && host != "" {
+			policy.HostNames = append(policy.HostNames, host)
+		}
+	}
+	return policy
+}
+
+// checkListeners refuses a listener beyond loopback that has no TLS, unless Config.Insecure allows it.
+func (s *Server) checkListeners() error {
+	if s.config.Authenticator != nil || s.config.Insecure {
+		return nil
+	}
+	if err := auth.CheckPlaintextListener(s.listener.Addr()); err != nil || s.httpListener == nil {
+		return err
+	}
+	return auth.CheckPlaintextListener(s.httpListener.Addr())
+}
