@@ -1,0 +1,154 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdirSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { Client, type GraphObject, type Stats, type Transaction } from "@dalmoor-freight/qgraph";
+import { TestCluster } from "./cluster.js";
+
+let cluster: TestCluster;
+let client: Client;
+let other: Client;
+
+before(async () => {
+  cluster = await TestCluster.start("dev", "--servers", "3", "--fault-tolerance", "1");
+  [client, other] = await Promise.all([Client.connect({ urls: cluster.listUrls() }), Client.connect({ urls: cluster.listUrls().reverse() })]);
+});
+
+after(async () => {
+  client?.close();
+  other?.close();
+  await cluster.stop();
+});
+
+const listKeys = (objects: GraphObject[]) => objects.map((object) => object.key);
+const increment = async (tx: Transaction, key: string) => tx.putJson(key, (await tx.getJson<number>(key)) + 1);
+
+test("values and references round-trip, and a transaction reads its own writes", async () => {
+  const refs = [{ label: "", key: "b" }, { label: "né", key: "😀" }];
+  await client.update(async (tx) => {
+    tx.put("text/é", "\ufeffhé", refs);
+    tx.put("bytes", new Uint8Array([0, 255]));
+    tx.put("gone", "x");
+    tx.delete("gone");
+    assert.deepEqual((await tx.get("text/é")).refs, refs);
+  });
+  const [text, bytes, gone] = await other.view((tx) => tx.getMany(["text/é", "bytes", "gone"]));
+  assert.deepEqual([text.text(), text.refs, bytes.value, gone.exists], ["\ufeffhé", refs, new Uint8Array([0, 255]), false]);
+  await assert.rejects(other.view((tx) => tx.get("gone")), { code: "not_found" });
+});
+
+test("a cached read needs no request, and is never returned stale", async () => {
+  await client.update((tx) => tx.putJson("cached", 0));
+  let stats: Stats | undefined;
+  const cached = await client.view((tx) => tx.get("cached"), { onStats: (result) => (stats = result) });
+  assert.deepEqual([stats?.cacheHits, stats?.cacheMisses], [1, 0]);
+  cached.value.fill(0x39); // the caller owns its copy
+  assert.equal(await client.view((tx) => tx.getJson("cached")), 0);
+  for (let expected = 1; expected <= 50; expected++) {
+    await other.update((tx) => increment(tx, "cached"));
+    // An error that was computed from a stale copy must not reach the caller either.
+    await client.view(async (tx) => assert.equal(await tx.getJson("cached"), expected));
+  }
+});
+
+test("concurrent increments from two clients are all applied", async () => {
+  await client.update((tx) => tx.putJson("hot", 0));
+  await Promise.all(Array.from({ length: 200 }, (_, index) => (index % 2 ? client : other).update((tx) => increment(tx, "hot"), { timeoutMs: 60_000 })));
+  assert.equal(await client.view((tx) => tx.getJson("hot")), 200);
+});
+
+test("counters keep their bounds", async () => {
+  await client.update((tx) => (tx.put("depot", ""), tx.add("depot", "free", 10)));
+  const results = await Promise.allSettled(Array.from({ length: 15 }, () => other.update((tx) => tx.add("depot", "free", -1, { min: 0 }))));
+  assert.deepEqual(results.flatMap((result) => (result.status === "rejected" ? [result.reason.code] : [])), Array(5).fill("bound"));
+  await assert.rejects(client.update((tx) => (tx.add("depot", "free", -1, { min: 0 }), tx.add("depot", "free", 5))), { code: "bound" });
+  await assert.rejects(client.update((tx) => tx.add("absent", "free", 1)), { code: "not_found" });
+  assert.equal(await client.update((tx) => (tx.add("depot", "free", 2n ** 62n), tx.getCounter("depot", "free"))), 2n ** 62n);
+});
+
+test("scan pages in the servers' order, merges own writes and sees no phantoms", async () => {
+  const keys = ["{s}/a", "{s}/b", "{s}/\uff5e", "{s}/😀"];
+  await client.update((tx) => [keys[0]!, keys[2]!, "{s}/deleted", "{s}0"].forEach((key) => tx.put(key, "")));
+  await client.update(async (tx) => {
+    [keys[3]!, keys[1]!].forEach((key) => tx.put(key, ""));
+    tx.delete("{s}/deleted");
+    assert.deepEqual(listKeys(await tx.scan("{s}/")), keys);
+  });
+  assert.deepEqual(listKeys(await other.view((tx) => tx.scan("{s}/", { after: keys[0], limit: 2 }))), keys.slice(1, 3));
+  const append = async (tx: Transaction) => tx.put(`{p}/${(await tx.scan("{p}/")).length}/${Math.random()}`, "");
+  await Promise.all(Array.from({ length: 8 }, (_, index) => (index % 2 ? client : other).update(append)));
+  assert.equal(listKeys(await client.view((tx) => tx.scan("{p}/"))).map((key) => key.split("/")[1]).join(""), "01234567");
+});
+
+test("traverse follows labels, cycles and edited references", async () => {
+  await client.update((tx) => {
+    tx.put("g/1", "", [{ label: "next", key: "g/2" }, { label: "other", key: "g/9" }]);
+    tx.put("g/2", "", [{ label: "next", key: "g/1" }]);
+  });
+  const reached = await other.update((tx) => (tx.addRef("g/2", { label: "next", key: "g/3" }), tx.traverse(["g/1"], { labels: ["next"], depth: 5 })));
+  assert.deepEqual(reached.map((object) => [object.key, object.exists]), [["g/1", true], ["g/2", true], ["g/3", false]]);
+  await other.update((tx) => tx.removeRef("g/1", { label: "other", key: "g/9" }));
+  assert.deepEqual(listKeys(await client.view((tx) => tx.traverse(["g/1"], { depth: 2 }))), ["g/1", "g/2", "g/3"]);
+});
+
+test("errors and limits prevent the commit", async () => {
+  const own = new Error("the function's own");
+  await assert.rejects(client.update((tx) => (tx.put("never", ""), Promise.reject(own))), own);
+  await assert.rejects(client.update((tx) => (tx.put("never", ""), assert.throws(() => tx.put("large", new Uint8Array(1 << 20))))), { code: "too_large" });
+  await assert.rejects(client.view((tx) => (tx as Transaction).put("never", "")), { code: "read_only" });
+  await assert.rejects(client.update((tx) => tx.put("never", ""), { signal: AbortSignal.abort() }), { code: "aborted" });
+  for (const key of ["", "\0system", "\ud800"]) await assert.rejects(client.view((tx) => tx.get(key)), { code: "invalid" });
+  await assert.rejects(client.resolve("text"), { code: "invalid" });
+  const finished = await client.update((tx) => tx);
+  assert.throws(() => finished.put("never", ""), { code: "transaction_done" });
+  await client.update(async (tx) => {
+    await assert.rejects(tx.nest(() => (tx.put("never", ""), Promise.reject(own))), own);
+    tx.put("outer", "");
+  });
+  assert.deepEqual((await other.view((tx) => tx.getMany(["never", "outer"]))).map((object) => object.exists), [false, true]);
+});
+
+test("reads larger than one request or response are split", async () => {
+  const keys = Array.from({ length: 5000 }, (_, index) => `{wide}/${index}`);
+  await client.update((tx) => keys.forEach((key, index) => tx.put(key, key.padEnd(index < 12 ? 1_000_000 : 0))), { timeoutMs: 60_000 });
+  assert.deepEqual((await other.view((tx) => tx.getMany(keys))).map((object) => object.text().trim()), keys);
+  assert.equal((await other.view((tx) => tx.scan("{wide}/"))).length, keys.length);
+});
+
+test("an idempotency key commits once, and is shared with the HTTP API", async () => {
+  await client.update((tx) => tx.putJson("once", 0));
+  await Promise.all([client, other, client].map((each) => each.update((tx) => increment(tx, "once"), { idempotencyKey: "first" })));
+  const resolveKey = async (idempotencyKey: string) => (await fetch(`${cluster.listUrls()[0]}/v1/resolve`, { method: "POST", body: JSON.stringify({ idempotencyKey }) })).json();
+  assert.deepEqual([await resolveKey("first"), await resolveKey("second")], [{ committed: true }, { committed: false }]);
+  await assert.rejects(client.update((tx) => increment(tx, "once"), { idempotencyKey: "second" }), /cancelled/);
+  assert.equal(await client.view((tx) => tx.getJson("once")), 1);
+});
+
+test("wait reruns the function after a change, or times out", async () => {
+  const readSignal = (timeoutMs: number) => client.view(async (tx) => ((await tx.getMany(["signal"]))[0].exists ? "set" : tx.wait()), { timeoutMs });
+  await assert.rejects(readSignal(100), { code: "timeout" });
+  const waiting = readSignal(20_000);
+  await other.update((tx) => tx.put("signal", ""));
+  assert.equal(await waiting, "set");
+});
+
+test("a watch reports inserts and deletes under a prefix", async () => {
+  await other.update((tx) => tx.put("{w}/1", "a"));
+  const frames = [];
+  for await (const frame of client.watch({ keys: ["w/absent"], prefixes: ["{w}/"] })) {
+    frames.push(frame.objects.map((object) => [object.key, object.exists]));
+    if (!frame.initial) break;
+    await other.update((tx) => (tx.delete("{w}/1"), tx.put("{w}/2", "b")));
+  }
+  assert.deepEqual(frames, [[["w/absent", false], ["{w}/1", true]], [["{w}/1", false], ["{w}/2", true]]]);
+});
+
+test("the packed client runs its example outside the checkout", () => {
+  const project = join(cluster.directory, "project");
+  mkdirSync(project);
+  const archive = execFileSync("npm", ["pack", "--silent", "--pack-destination", project], { encoding: "utf8" }).trim();
+  execFileSync("npm", ["install", "--prefix", project, "--no-audit", "--no-fund", "--prefer-offline", join(project, archive)]);
+  execFileSync("cp", [join(project, "node_modules/@dalmoor-freight/qgraph/example/reassign.mjs"), project]);
+  assert.match(execFileSync("node", ["reassign.mjs", cluster.listUrls()[0]!], { cwd: project, encoding: "utf8" }), /is on example\/truck\/2/);
+});
