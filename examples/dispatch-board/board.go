@@ -6,6 +6,7 @@ import (
 	"embed"
 	"encoding/json"
 	"net/http"
+	"path"
 	"slices"
 	"sync"
 
@@ -27,7 +28,7 @@ type handler struct {
 func NewHandler(local *cluster.Cluster) http.Handler {
 	h, mux := &handler{cluster: local}, http.NewServeMux()
 	mux.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
-		http.ServeFileFS(writer, request, bundle, "bundle"+request.URL.Path)
+		http.ServeFileFS(writer, request, bundle, path.Join("bundle", request.URL.Path))
 	})
 	mux.HandleFunc("GET /demo/servers", h.listServers)
 	mux.Handle("POST /demo/servers/{id}/kill", h.newServerAction(local.Kill))

@@ -14,7 +14,7 @@ func (p *Principal) CheckHello(hello *wire.Hello) *wire.Failure {
 
 // CheckRequest returns a failure unless the principal's rights cover every key and range that
 // request names. A response, refusals included, holds only such objects, except for a traversal,
-// which the node filters with CanRead.
+// which the node checks with CanRead as it runs.
 func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	switch {
 	case p.Admin:

@@ -1,0 +1,105 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { TestCluster } from "../../../clients/typescript/test/cluster.js";
+import { launchBrowser, openWindow } from "./browser.js";
+
+let cluster: TestCluster;
+let browser: Browser;
+let boardUrl: string;
+
+before(async () => {
+  cluster = await TestCluster.start("demo", "--rate", "20");
+  boardUrl = /dispatch board (\S+)/.exec(cluster.output)![1]!;
+  browser = await launchBrowser("--host-resolver-rules=MAP rebound.test 127.0.0.1");
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster.stop();
+});
+
+const selectShipment = (shipment: number) => `[data-key="board/shipment/${shipment}"]`;
+const selectTruck = (truck: number) => `[data-key="board/truck/${truck}"]`;
+
+async function dragShipment(page: Page, shipment: number, truck: number, viewers: Page[]): Promise<void> {
+  await page.dragAndDrop(selectShipment(shipment), `${selectTruck(truck)} h3`);
+  for (const viewer of viewers) await viewer.waitForSelector(`${selectTruck(truck)} ${selectShipment(shipment)}`);
+}
+
+test("a dragged load moves in both windows, also after both windows' servers are killed", async () => {
+  const windows = await Promise.all([1, 2].map(() => openWindow(browser, `${boardUrl}?simulate=off`, { deviceScaleFactor: process.env.SCREENSHOT ? 1.5 : 1 })));
+  const [first, second] = windows as [Page, Page];
+  await dragShipment(first, 1, 202, windows);
+  await dragShipment(second, 1, 101, windows);
+  await dragShipment(first, 10, 303, windows);
+
+  for (const page of windows) {
+    const home = (await page.locator(".server:not(.down):has(.home)").getAttribute("data-server"))!;
+    await page.click(`[data-server="${home}"] button`);
+    for (const viewer of windows) await viewer.waitForSelector(`[data-server="${home}"].down`);
+  }
+  assert.equal(await first.locator(".server.down").count(), 2);
+  await dragShipment(first, 4, 301, windows);
+  await dragShipment(second, 20, 104, windows);
+
+  // A move without a mouse drag, and one that the transaction refuses.
+  await first.press(selectShipment(13), "Enter");
+  await first.click(`${selectTruck(102)} button`);
+  await second.waitForSelector(`${selectTruck(102)} ${selectShipment(13)}`);
+  await first.dragAndDrop(selectShipment(16), `${selectTruck(303)} h3`);
+  await first.dragAndDrop(selectShipment(15), `${selectTruck(303)} h3`);
+  await first.waitForSelector(".activity.refused >> text=/Truck 303 has .* free/");
+  await first.waitForFunction(() => document.getAnimations().length === 0 && !document.querySelector("[aria-busy=true]"));
+  assert.equal(await first.innerText("main"), await second.innerText("main"));
+  if (process.env.SCREENSHOT) await first.screenshot({ path: process.env.SCREENSHOT });
+
+  const status = await openWindow(browser, (await first.getAttribute("aside a", "href"))!);
+  await status.waitForSelector("#summary >> text=5 of 7");
+  await status.fill("#key", "board/shipment/13");
+  await status.press("#key", "Enter");
+  await status.click("#object a >> text=board/truck/102");
+  await status.waitForSelector("#object pre >> text=Truck 102");
+});
+
+test("a page of another origin cannot use the local API", async () => {
+  const [allowedUrl, targetUrl] = await Promise.all(cluster.listUrls().map((url) => fetch(`${url}/healthz`).then(() => [url], () => []))).then((urls) => urls.flat());
+  const page = await openWindow(browser, `${allowedUrl}/healthz`); // another port is another origin
+  const commit = JSON.stringify({ operations: [{ put: { key: "forged" } }] });
+  const socketEvent = await page.evaluate(
+    async ([url, boardUrl, body]) => {
+      await fetch(`${url}/v1/commit`, { method: "POST", mode: "no-cors", body }).catch(() => {});
+      for (let index = 1; index <= 7; index++) await fetch(`${boardUrl}demo/servers/s${index}/kill`, { method: "POST", mode: "no-cors" }).catch(() => {});
+      const socket = new WebSocket(`${url!.replace("http", "ws")}/v1/session`);
+      return (await new Promise<Event>((resolve) => (socket.onopen = socket.onerror = resolve))).type;
+    },
+    [targetUrl, boardUrl, commit],
+  );
+  assert.equal(socketEvent, "error");
+
+  const rebound = await openWindow(browser, `${targetUrl!.replace("127.0.0.1", "rebound.test")}/`);
+  assert.equal(await rebound.evaluate(async (body) => (await fetch("/v1/commit", { method: "POST", body })).status, commit), 403);
+  const { objects } = await (await fetch(`${targetUrl}/v1/get`, { method: "POST", body: '{"keys": ["forged"]}' })).json();
+  assert.equal(objects[0].exists, false);
+});
+
+test("the status page of a cluster with TLS shows only what a token allows", async (context) => {
+  const secured = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0", "--tls");
+  context.after(() => secured.stop());
+  const page = await openWindow(browser, `${secured.listUrls("https")[0]}/#key=note`, { ignoreHTTPSErrors: true });
+  const signIn = async (...rights: string[]) => {
+    await page.fill("#token", secured.runCerts("token", "viewer", ...rights));
+    await Promise.all([page.waitForEvent("load"), page.press("#token", "Enter")]);
+  };
+  await page.waitForSelector("#error >> text=no credential");
+  const markup = "<img src=x>";
+  const headers = { Authorization: `Bearer ${secured.runCerts("token", "writer", "--write", "note")}` };
+  await page.request.post(`${secured.listUrls("https")[0]}/v1/commit`, { headers, data: { operations: [{ put: { key: "note", value: markup } }] } });
+
+  await signIn("--monitor");
+  await page.waitForSelector("#summary >> text=1 of 1");
+  await page.waitForSelector('#object >> text=may not read key "note"');
+  await signIn("--read", "note");
+  await page.waitForSelector("#error >> text=needs the monitor right");
+  assert.equal(await page.innerText("#object pre"), markup);
+});
