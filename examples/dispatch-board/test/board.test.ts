@@ -52,7 +52,7 @@ test("a dragged load moves in both windows, also after both windows' servers are
   await first.waitForSelector(".activity.refused >> text=/Truck 303 has .* free/");
   await first.waitForFunction(() => document.getAnimations().length === 0 && !document.querySelector("[aria-busy=true]"));
   assert.equal(await first.innerText("main"), await second.innerText("main"));
-  if (process.env.SCREENSHOT) await first.screenshot({ path: process.env.SCREENSHOT });
+  if (process.env.SCREENSHOT) await first.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
 
   const status = await openWindow(browser, (await first.getAttribute("aside a", "href"))!);
   await status.waitForSelector("#summary >> text=5 of 7");
