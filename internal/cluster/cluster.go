@@ -96,7 +96,7 @@ func (c *Cluster) start(ctx context.Context) error {
 // waitForLayout returns true once a server has a layout, or false once all have answered without one.
 func (c *Cluster) waitForLayout(ctx context.Context) (bool, error) {
 	for addresses := c.GetAddresses(); len(addresses) > 0; {
-		switch _, err := (status.Caller{}).FetchLayout(ctx, addresses[0]); {
+		switch _, err := c.GetCaller().FetchLayout(ctx, addresses[0]); {
 		case err == nil:
 			return true, nil
 		case errors.Is(err, status.ErrNoCluster):

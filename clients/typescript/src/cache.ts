@@ -32,6 +32,10 @@ export class Cache {
     return item?.key === key ? item : undefined;
   }
 
+  isHot(key: string): boolean {
+    return this.#slots.peek(hashKey(key))?.hot ?? false;
+  }
+
   drop(key: string): void {
     this.#slots.delete(hashKey(key));
   }

@@ -76,11 +76,17 @@ export class ReadSet {
     }
     this.#checkSize(missing.size);
     if (missing.size === 0) return;
-    const reservation = isReadOnly ? undefined : { mode: wire.ReadMode.RESERVE, transaction, priority };
+    const reservation = isReadOnly ? undefined : { mode: wire.ReadMode.RESERVE, transaction, priority, hasOtherReservation: this.#holdsOthers(missing) };
     for (const item of await requester.readItems([...missing.values()], reservation)) {
       if (item.hot && !isReadOnly) this.state.reservedKeys.add(item.key);
       if (!this.items.has(getItemId(item))) this.items.set(getItemId(item), item);
     }
+  }
+
+  /** Reports whether a read of names would not be the transaction's only reservation. */
+  #holdsOthers(names: Map<string, ItemName>): boolean {
+    const isHot = (key: string) => this.#prefetched.get(key)?.hot ?? this.home.cache.isHot(key);
+    return this.state.reservedKeys.size > 0 || (names.size > 1 && [...names.values()].filter((name) => isHot(name.key)).length > 1);
   }
 
   async loadOne(name: ItemName, bypassCache = false): Promise<wire.Item> {
@@ -128,10 +134,19 @@ export class ReadSet {
     return parts;
   }
 
+  listSpeculativeItems(): wire.Item[] {
+    return [...this.items.values()].filter((item) => item.speculativeBallot !== 0n);
+  }
+
   /** Throws conflictSignal if the read set is stale (S8). The final validation also ends its reservations. */
   async validate(isFinal: boolean): Promise<void> {
     if (this.isEmpty()) return;
     const { requester, reservedKeys, id } = this.state;
+    // The writer of a speculative read may not have voted on the other shards yet, so their
+    // validation would miss its writes. A first round waits until it has committed.
+    const speculative = this.listSpeculativeItems();
+    if (speculative.length > 0) await requester.call({ validate: { parts: this.buildParts().build() } });
+    for (const item of speculative) this.items.set(getItemId(item), { ...item, speculativeBallot: 0n });
     const transaction = isFinal && reservedKeys.size > 0 ? id : 0n;
     await requester.call({ validate: { parts: this.buildParts().build(), transaction } });
     if (isFinal) this.forgetEndedReservations();

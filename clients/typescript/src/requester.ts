@@ -33,6 +33,7 @@ export interface Reservation {
   transaction: bigint;
   priority: bigint;
   holdMs?: number;
+  hasOtherReservation?: boolean;
 }
 
 /** Allows a client 100 retries, and one more per 10 successes, so that it adds at most 10% to an overload. */

@@ -134,13 +134,17 @@ export class Runner<T> implements TransactionState {
     run.reads.forgetEndedReservations();
     const response = await deadline.race(home.call(create(wire.RequestSchema, { commit }))).catch(() => undefined);
     if (!response || response.failure?.code === wire.Code.IN_DOUBT) await this.#resolveCommit(commit, home);
-    else if (response.failure) await this.#handleRefusal(response.failure, run, home);
+    else if (response.failure) return this.#handleRefusal(response.failure, run, home);
     home.acknowledge(create(wire.AcknowledgeSchema, { attemptTime: commit.attemptTime, attemptNonce: commit.attemptNonce, shard: commit.parts[0]!.shard }));
   }
 
-  async #handleRefusal(failure: wire.Failure, run: Run, home: Connection): Promise<never> {
+  async #handleRefusal(failure: wire.Failure, run: Run, home: Connection): Promise<void> {
     if ([wire.Code.BOUND, wire.Code.NOT_FOUND, wire.Code.TOO_LARGE].includes(failure.code)) {
-      await run.reads.validate(true); // the function may have chosen the operation because of a stale read
+      // The function may have chosen the operation because of a stale read, and the refusal may
+      // describe the state before a speculative write that the function has read.
+      const wasSpeculative = run.reads.listSpeculativeItems().length > 0;
+      await run.reads.validate(!wasSpeculative);
+      if (wasSpeculative) return this.#commit(run);
       throw convertFailure(failure);
     }
     await this.requester.handleFailure(failure, home);

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/admin.proto.
  */
 export const file_qgraph_wire_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEi/gEKDEFkbWluUmVxdWVzdBIkCgRpbml0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EhIKCmdldF9sYXlvdXQYAiABKAgSEgoKZ2V0X3N0YXR1cxgDIAEoCBIYChB3aXRoX3NoYXJkX2J5dGVzGBQgASgIEigKBGpvaW4YFSABKAsyGi5xZ3JhcGgud2lyZS52MS5TZXJ2ZXJJbmZvEg0KBWRyYWluGBYgAygJEg8KB3VuZHJhaW4YFyADKAkSDgoGZm9yZ2V0GBggASgJEiwKDG1lcmdlX2xheW91dBgZIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dCLLAgoNQWRtaW5SZXNwb25zZRImCgZsYXlvdXQYASABKAsyFi5xZ3JhcGgud2lyZS52MS5MYXlvdXQSKgoGc3RhdHVzGAIgASgLMhoucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgDIAEoCRIMCgR6b25lGAQgASgJEhQKDGh0dHBfYWRkcmVzcxgFIAEoCRI2CgtyZWJhbGFuY2luZxgUIAEoCzIhLnFncmFwaC53aXJlLnYxLlJlYmFsYW5jaW5nU3RhdHVzEkIKC3NoYXJkX2J5dGVzGBUgAygLMi0ucWdyYXBoLndpcmUudjEuQWRtaW5SZXNwb25zZS5TaGFyZEJ5dGVzRW50cnkaMQoPU2hhcmRCeXRlc0VudHJ5EgsKA2tleRgBIAEoDRINCgV2YWx1ZRgCIAEoBDoCOAEi3gEKEVJlYmFsYW5jaW5nU3RhdHVzEh8KF3JlbWFpbmluZ19yZXBsaWNhX2NvdW50GAEgASgNEhcKD3JlbWFpbmluZ19ieXRlcxgCIAEoBBIaChJtb3Zpbmdfc2hhcmRfY291bnQYAyABKA0SIAoYcmVtYWluaW5nX2hhbmRvdmVyX2NvdW50GAQgASgNEhQKDGRvd25fc2VydmVycxgFIAMoDRIUCgxsb3N0X3NlcnZlcnMYBiADKA0SEAoIb2JzdGFjbGUYByABKAkSEwoLaXNfYmFsYW5jZWQYCCABKAhCMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_layout]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEi5gIKDEFkbWluUmVxdWVzdBIkCgRpbml0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EhIKCmdldF9sYXlvdXQYAiABKAgSEgoKZ2V0X3N0YXR1cxgDIAEoCBIYChB3aXRoX3NoYXJkX2J5dGVzGBQgASgIEigKBGpvaW4YFSABKAsyGi5xZ3JhcGgud2lyZS52MS5TZXJ2ZXJJbmZvEg0KBWRyYWluGBYgAygJEg8KB3VuZHJhaW4YFyADKAkSDgoGZm9yZ2V0GBggASgJEiwKDG1lcmdlX2xheW91dBgZIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIzCgxzdGFydF9kaWdlc3QYGiABKAsyHS5xZ3JhcGgud2lyZS52MS5EaWdlc3RSZXF1ZXN0EjEKCmdldF9kaWdlc3QYGyABKAsyHS5xZ3JhcGgud2lyZS52MS5EaWdlc3RSZXF1ZXN0IvMCCg1BZG1pblJlc3BvbnNlEiYKBmxheW91dBgBIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIqCgZzdGF0dXMYAiABKAsyGi5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAMgASgJEgwKBHpvbmUYBCABKAkSFAoMaHR0cF9hZGRyZXNzGAUgASgJEjYKC3JlYmFsYW5jaW5nGBQgASgLMiEucWdyYXBoLndpcmUudjEuUmViYWxhbmNpbmdTdGF0dXMSQgoLc2hhcmRfYnl0ZXMYFSADKAsyLS5xZ3JhcGgud2lyZS52MS5BZG1pblJlc3BvbnNlLlNoYXJkQnl0ZXNFbnRyeRImCgZkaWdlc3QYFiABKAsyFi5xZ3JhcGgud2lyZS52MS5EaWdlc3QaMQoPU2hhcmRCeXRlc0VudHJ5EgsKA2tleRgBIAEoDRINCgV2YWx1ZRgCIAEoBDoCOAEi3gEKEVJlYmFsYW5jaW5nU3RhdHVzEh8KF3JlbWFpbmluZ19yZXBsaWNhX2NvdW50GAEgASgNEhcKD3JlbWFpbmluZ19ieXRlcxgCIAEoBBIaChJtb3Zpbmdfc2hhcmRfY291bnQYAyABKA0SIAoYcmVtYWluaW5nX2hhbmRvdmVyX2NvdW50GAQgASgNEhQKDGRvd25fc2VydmVycxgFIAMoDRIUCgxsb3N0X3NlcnZlcnMYBiADKA0SEAoIb2JzdGFjbGUYByABKAkSEwoLaXNfYmFsYW5jZWQYCCABKAgiQgoNRGlnZXN0UmVxdWVzdBINCgVzaGFyZBgBIAEoDRIKCgJpZBgCIAEoBhIWCg5saXN0ZWRfYnVja2V0cxgDIAMoDSK/AQoGRGlnZXN0EgoKAmlkGAEgASgGEg0KBWluZGV4GAIgASgEEhMKC2lzX2NvbXBsZXRlGAMgASgIEhIKCnN0YXRlX2hhc2gYBCABKAYSFQoNYnVja2V0X2hhc2hlcxgFIAMoBhISCgppdGVtX2NvdW50GAYgASgEEikKBWl0ZW1zGAcgAygLMhoucWdyYXBoLndpcmUudjEuSXRlbURpZ2VzdBIbChNhcmVfaXRlbXNfdHJ1bmNhdGVkGAggASgIIjYKCkl0ZW1EaWdlc3QSDQoFc3BhY2UYASABKA0SCwoDa2V5GAIgASgMEgwKBGhhc2gYAyABKAZCMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_layout]);
 
 /**
  * AdminRequest is answered by package server, outside the protocol state machine. One field is set.
@@ -74,6 +74,20 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
    * @generated from field: qgraph.wire.v1.Layout merge_layout = 25;
    */
   mergeLayout?: Layout | undefined;
+
+  /**
+   * sent to the shard's leader
+   *
+   * @generated from field: qgraph.wire.v1.DigestRequest start_digest = 26;
+   */
+  startDigest?: DigestRequest | undefined;
+
+  /**
+   * sent to each replica, until it has the result
+   *
+   * @generated from field: qgraph.wire.v1.DigestRequest get_digest = 27;
+   */
+  getDigest?: DigestRequest | undefined;
 };
 
 /**
@@ -127,6 +141,13 @@ export type AdminResponse = Message<"qgraph.wire.v1.AdminResponse"> & {
    * @generated from field: map<uint32, uint64> shard_bytes = 21;
    */
   shardBytes: { [key: number]: bigint };
+
+  /**
+   * unset unless the replica's last digest entry has the requested id
+   *
+   * @generated from field: qgraph.wire.v1.Digest digest = 22;
+   */
+  digest?: Digest | undefined;
 };
 
 /**
@@ -201,4 +222,126 @@ export type RebalancingStatus = Message<"qgraph.wire.v1.RebalancingStatus"> & {
  */
 export const RebalancingStatusSchema: GenMessage<RebalancingStatus> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_admin, 2);
+
+/**
+ * DigestRequest is also the log entry that makes each replica of a shard digest its state.
+ *
+ * @generated from message qgraph.wire.v1.DigestRequest
+ */
+export type DigestRequest = Message<"qgraph.wire.v1.DigestRequest"> & {
+  /**
+   * @generated from field: uint32 shard = 1;
+   */
+  shard: number;
+
+  /**
+   * @generated from field: fixed64 id = 2;
+   */
+  id: bigint;
+
+  /**
+   * the digest lists the items of these buckets
+   *
+   * @generated from field: repeated uint32 listed_buckets = 3;
+   */
+  listedBuckets: number[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.DigestRequest.
+ * Use `create(DigestRequestSchema)` to create a new message.
+ */
+export const DigestRequestSchema: GenMessage<DigestRequest> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 3);
+
+/**
+ * Digest summarizes a replica's state at one log index.
+ *
+ * @generated from message qgraph.wire.v1.Digest
+ */
+export type Digest = Message<"qgraph.wire.v1.Digest"> & {
+  /**
+   * @generated from field: fixed64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: uint64 index = 2;
+   */
+  index: bigint;
+
+  /**
+   * the fields below are set
+   *
+   * @generated from field: bool is_complete = 3;
+   */
+  isComplete: boolean;
+
+  /**
+   * of the undecided votes, outcome records in memory and floors
+   *
+   * @generated from field: fixed64 state_hash = 4;
+   */
+  stateHash: bigint;
+
+  /**
+   * of the stored items, bucketed by key
+   *
+   * @generated from field: repeated fixed64 bucket_hashes = 5;
+   */
+  bucketHashes: bigint[];
+
+  /**
+   * @generated from field: uint64 item_count = 6;
+   */
+  itemCount: bigint;
+
+  /**
+   * up to a size limit
+   *
+   * @generated from field: repeated qgraph.wire.v1.ItemDigest items = 7;
+   */
+  items: ItemDigest[];
+
+  /**
+   * @generated from field: bool are_items_truncated = 8;
+   */
+  areItemsTruncated: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Digest.
+ * Use `create(DigestSchema)` to create a new message.
+ */
+export const DigestSchema: GenMessage<Digest> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 4);
+
+/**
+ * @generated from message qgraph.wire.v1.ItemDigest
+ */
+export type ItemDigest = Message<"qgraph.wire.v1.ItemDigest"> & {
+  /**
+   * see package storage
+   *
+   * @generated from field: uint32 space = 1;
+   */
+  space: number;
+
+  /**
+   * @generated from field: bytes key = 2;
+   */
+  key: Uint8Array;
+
+  /**
+   * @generated from field: fixed64 hash = 3;
+   */
+  hash: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ItemDigest.
+ * Use `create(ItemDigestSchema)` to create a new message.
+ */
+export const ItemDigestSchema: GenMessage<ItemDigest> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 5);
 

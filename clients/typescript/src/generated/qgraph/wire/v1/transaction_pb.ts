@@ -75,8 +75,8 @@ export type Item = Message<"qgraph.wire.v1.Item"> & {
   counter: string;
 
   /**
-   * The log index of the vote that wrote the item. For an absent item, an opaque value that
-   * changes when the object is deleted.
+   * The log index of the vote that wrote the body. For a counter, an opaque value that changes with
+   * each add; for an absent item, one that changes when the object is deleted.
    *
    * @generated from field: uint64 version = 3;
    */

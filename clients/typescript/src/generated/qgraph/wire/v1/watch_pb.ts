@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/watch.proto.
  */
 export const file_qgraph_wire_v1_watch: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS93YXRjaC5wcm90bxIOcWdyYXBoLndpcmUudjEiegoMV2F0Y2hSZXF1ZXN0EgoKAmlkGAEgASgGEgwKBGtleXMYAiADKAkSEAoIcHJlZml4ZXMYAyADKAkSEwoLaW50ZXJ2YWxfbXMYBCABKA0SEAoIcG9zaXRpb24YBSABKAQSFwoPbG9hZGVkX3Bvc2l0aW9uGAYgASgEInoKCldhdGNoRnJhbWUSCgoCaWQYASABKAYSEAoIcG9zaXRpb24YAiABKAQSIwoFaXRlbXMYAyADKAsyFC5xZ3JhcGgud2lyZS52MS5JdGVtEhIKCmNvbnNpc3RlbnQYBCABKAgSFQoNcmVsb2FkX3NoYXJkcxgFIAMoDSKhAQoRV2F0Y2hTdWJzY3JpcHRpb24SDgoGc3RyZWFtGAEgASgGEhQKDG9wZW5zX3N0cmVhbRgCIAEoCBIVCg1jbG9zZXNfc3RyZWFtGAMgASgIEhAKCHNlcXVlbmNlGAQgASgEEg0KBXNoYXJkGAUgASgNEgwKBGtleXMYBiADKAkSEAoIcHJlZml4ZXMYByADKAkSDgoGcmVtb3ZlGAggASgIIuUBCglXYXRjaFB1c2gSDgoGc3RyZWFtGAEgASgGEiwKB2NoYW5nZXMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5XYXRjaENoYW5nZRIUCgxlbmRlZF9zaGFyZHMYAyADKA0SEAoIc2VxdWVuY2UYBCABKAQSFQoNcmVzb2x2ZWRfdGltZRgFIAEoBBIoCgVsb2NrcxgGIAMoCzIZLnFncmFwaC53aXJlLnYxLldhdGNoTG9jaxIaChJ1bmNvbmZpcm1lZF9zaGFyZHMYByADKA0SFQoNY2xvc2VzX3N0cmVhbRgIIAEoCCJUCgtXYXRjaENoYW5nZRIiCgRpdGVtGAEgASgLMhQucWdyYXBoLndpcmUudjEuSXRlbRIMCgR0aW1lGAIgASgEEhMKC2xhdGVzdF90aW1lGAMgASgEIiYKCVdhdGNoTG9jaxILCgNrZXkYASABKAkSDAoEdGltZRgCIAEoBEIxWi9naXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_transaction]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS93YXRjaC5wcm90bxIOcWdyYXBoLndpcmUudjEiegoMV2F0Y2hSZXF1ZXN0EgoKAmlkGAEgASgGEgwKBGtleXMYAiADKAkSEAoIcHJlZml4ZXMYAyADKAkSEwoLaW50ZXJ2YWxfbXMYBCABKA0SEAoIcG9zaXRpb24YBSABKAQSFwoPbG9hZGVkX3Bvc2l0aW9uGAYgASgEInoKCldhdGNoRnJhbWUSCgoCaWQYASABKAYSEAoIcG9zaXRpb24YAiABKAQSIwoFaXRlbXMYAyADKAsyFC5xZ3JhcGgud2lyZS52MS5JdGVtEhIKCmNvbnNpc3RlbnQYBCABKAgSFQoNcmVsb2FkX3NoYXJkcxgFIAMoDSKhAQoRV2F0Y2hTdWJzY3JpcHRpb24SDgoGc3RyZWFtGAEgASgGEhQKDG9wZW5zX3N0cmVhbRgCIAEoCBIVCg1jbG9zZXNfc3RyZWFtGAMgASgIEhAKCHNlcXVlbmNlGAQgASgEEg0KBXNoYXJkGAUgASgNEgwKBGtleXMYBiADKAkSEAoIcHJlZml4ZXMYByADKAkSDgoGcmVtb3ZlGAggASgIItoBCglXYXRjaFB1c2gSDgoGc3RyZWFtGAEgASgGEiwKB2NoYW5nZXMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5XYXRjaENoYW5nZRIUCgxlbmRlZF9zaGFyZHMYAyADKA0SEAoIc2VxdWVuY2UYBCABKAQSDgoGc2hhcmRzGAUgAygNEhYKDnJlc29sdmVkX3RpbWVzGAYgAygEEigKBWxvY2tzGAcgAygLMhkucWdyYXBoLndpcmUudjEuV2F0Y2hMb2NrEhUKDWNsb3Nlc19zdHJlYW0YCCABKAgiVAoLV2F0Y2hDaGFuZ2USIgoEaXRlbRgBIAEoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SDAoEdGltZRgCIAEoBBITCgtsYXRlc3RfdGltZRgDIAEoBCImCglXYXRjaExvY2sSCwoDa2V5GAEgASgJEgwKBHRpbWUYAiABKARCMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction]);
 
 /**
  * WatchRequest opens a watch if it has keys or prefixes. Otherwise it reports the progress of an
@@ -203,22 +203,22 @@ export type WatchPush = Message<"qgraph.wire.v1.WatchPush"> & {
   sequence: bigint;
 
   /**
-   * If nonzero, every change with a commit time below this has been pushed, except for the keys of
-   * locks and for unconfirmed_shards.
+   * Every change of these shards with a commit time below the parallel element of resolved_times
+   * has been pushed, except for the keys of locks.
    *
-   * @generated from field: uint64 resolved_time = 5;
+   * @generated from field: repeated uint32 shards = 5;
    */
-  resolvedTime: bigint;
+  shards: number[];
 
   /**
-   * @generated from field: repeated qgraph.wire.v1.WatchLock locks = 6;
+   * @generated from field: repeated uint64 resolved_times = 6;
+   */
+  resolvedTimes: bigint[];
+
+  /**
+   * @generated from field: repeated qgraph.wire.v1.WatchLock locks = 7;
    */
   locks: WatchLock[];
-
-  /**
-   * @generated from field: repeated uint32 unconfirmed_shards = 7;
-   */
-  unconfirmedShards: number[];
 
   /**
    * @generated from field: bool closes_stream = 8;
