@@ -7,10 +7,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// maxTrackedAttempts bounds each table of an AcknowledgementFilter. A dropped acknowledgement only
-// makes the cluster keep an outcome until its retention ends.
-const maxTrackedAttempts = 8192
-
 type attemptOnShard struct {
 	id    wire.AttemptID
 	shard uint32
@@ -18,6 +14,7 @@ type attemptOnShard struct {
 
 // AcknowledgementFilter lets one session acknowledge only its own commits. Attempt IDs are not
 // secret, and acknowledging another client's would make its Resolve report a commit as an abort.
+// A dropped acknowledgement only makes the cluster keep an outcome until its retention ends.
 // The zero value is ready, a nil filter allows everything, and it is safe for concurrent use.
 type AcknowledgementFilter struct {
 	mutex     sync.Mutex
@@ -66,11 +63,4 @@ func (f *AcknowledgementFilter) ObserveResponses(batch *wire.ResponseBatch) {
 			insertBounded(&f.committed, attempt, struct{}{})
 		}
 	}
-}
-
-func insertBounded[Key comparable, Value any](table *map[Key]Value, key Key, value Value) {
-	if *table == nil || len(*table) >= maxTrackedAttempts {
-		*table = map[Key]Value{}
-	}
-	(*table)[key] = value
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -34,6 +35,27 @@ type Authenticator struct {
 type credentials struct {
 	*trust
 	certificate, httpCertificate *tls.Certificate
+
+	mutex sync.Mutex
+	// verifiedTokens saves a signature check per HTTP call. Each reload starts an empty one.
+	verifiedTokens map[string]*Principal
+}
+
+func (c *credentials) verifyToken(token string) (*Principal, error) {
+	c.mutex.Lock()
+	principal := c.verifiedTokens[token]
+	c.mutex.Unlock()
+	if principal != nil {
+		return principal, nil
+	}
+	principal, err := parseToken(token, c.tokenKeys)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	insertBounded(&c.verifiedTokens, token, principal)
+	return principal, nil
 }
 
 // NewAuthenticator loads files. It returns nil if none is named.
@@ -151,7 +173,7 @@ func (a *Authenticator) Authenticate(connection *tls.ConnectionState, token stri
 	case a == nil:
 		return Anonymous, nil
 	case token != "":
-		principal, err = parseToken(token, a.state.Load().tokenKeys)
+		principal, err = a.state.Load().verifyToken(token)
 	case connection != nil && len(connection.VerifiedChains) > 0:
 		principal, err = parseCertificate(connection.VerifiedChains[0][0])
 	default:

@@ -182,3 +182,13 @@ func TestPlaintextListenerMustBeLoopback(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkAuthenticateToken(b *testing.B) {
+	issuer, authenticator := createAuthority(b)
+	token, err := issuer.IssueToken("alice", Rights{Read: []string{"a"}}, time.Hour)
+	requireNoError(b, err)
+	for b.Loop() {
+		_, err := authenticator.Authenticate(nil, token)
+		requireNoError(b, err)
+	}
+}

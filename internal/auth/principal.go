@@ -82,7 +82,7 @@ func (p *Principal) CanReadRange(start, end string) bool {
 		if !strings.HasPrefix(start, prefix) {
 			return false
 		}
-		limit := findPrefixEnd(prefix)
+		limit := keyspace.FindPrefixEnd(prefix)
 		return limit == "" || end != "" && end <= limit
 	}
 	return slices.ContainsFunc(p.Read, covers) || slices.ContainsFunc(p.Write, covers)
@@ -90,16 +90,4 @@ func (p *Principal) CanReadRange(start, end string) bool {
 
 func hasAnyPrefix(key string, prefixes []string) bool {
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
-}
-
-// findPrefixEnd returns the least string above every key that starts with prefix, or "" if there is none.
-func findPrefixEnd(prefix string) string {
-	end := []byte(prefix)
-	for index := len(end) - 1; index >= 0; index-- {
-		if end[index] != 0xff {
-			end[index]++
-			return string(end[:index+1])
-		}
-	}
-	return ""
 }

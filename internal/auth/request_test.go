@@ -60,7 +60,7 @@ func TestCheckRequest(t *testing.T) {
 }
 
 func TestAllowedRangeHoldsOnlyReadableKeys(t *testing.T) {
-	text := rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]string{"\x00", "a", "b", "\xff"}), 0, 3), func(parts []string) string { return strings.Join(parts, "") })
+	text := rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]string{"\x00", "a", "b", "\x7f", "\u0080", "\U0010FFFF"}), 0, 3), func(parts []string) string { return strings.Join(parts, "") })
 	rapid.Check(t, func(t *rapid.T) {
 		principal := &Principal{Name: "p", Rights: Rights{Read: rapid.SliceOfN(text, 0, 2).Draw(t, "read")}}
 		start, end := text.Draw(t, "start"), text.Draw(t, "end")

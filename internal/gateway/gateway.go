@@ -6,6 +6,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"strings"
 
@@ -56,6 +57,9 @@ func (g *Gateway) Close() {
 func (g *Gateway) register(mux *http.ServeMux) {
 	options := []connect.HandlerOption{
 		connect.WithReadMaxBytes(maxRequestBytes),
+		// Responses are not compressed: most clients offer gzip unasked, and it multiplies the time of a
+		// large read (journal/public-api.md). A reverse proxy can compress for slow links.
+		connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 	}
 	path, handler := qgraphv1.NewGraphServiceHandler(service{g}, options...)
