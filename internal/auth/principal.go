@@ -10,8 +10,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
 )
 
 // Rights lists what a credential allows. The empty prefix matches every application key.
@@ -79,11 +81,7 @@ func (p *Principal) CanReadRange(start, end string) bool {
 		return false
 	}
 	covers := func(prefix string) bool {
-		if !strings.HasPrefix(start, prefix) {
-			return false
-		}
-		limit := keyspace.FindPrefixEnd(prefix)
-		return limit == "" || end != "" && end <= limit
+		return prefix == "" || strings.HasPrefix(start, prefix) && utf8.ValidString(prefix) && end != "" && end <= txn.FindPrefixEnd(prefix)
 	}
 	return slices.ContainsFunc(p.Read, covers) || slices.ContainsFunc(p.Write, covers)
 }

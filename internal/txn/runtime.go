@@ -3,6 +3,8 @@
 //
 // The package starts no goroutine, reads no clock and does not depend on the order of a map. It
 // blocks only inside a Runtime, so the deterministic simulator runs the production code.
+//
+// clients/typescript is a port of this package: a change to its safety rules belongs there too.
 package txn
 
 import (

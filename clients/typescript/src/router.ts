@@ -5,6 +5,7 @@ import type { ClientOptions } from "./options.js";
 
 /** The least time between two voluntary changes of the home server. */
 const minHomeLifetimeMs = 1000;
+const minPoorHomeLifetimeMs = 5000;
 
 /** Keeps one connection to a home server, and fails over to the next server when it ends. */
 export class Router {
@@ -31,10 +32,10 @@ export class Router {
     return this.#home;
   }
 
-  /** Reports that a shard was unavailable through connection. Returns true if the next call uses another. */
-  changeHome(connection: Connection): boolean {
+  /** Leaves connection, whose server may be cut off or stopping. Returns true if the next call uses another. */
+  changeHome(connection: Connection, minLifetimeMs = minHomeLifetimeMs): boolean {
     if (connection !== this.#home) return true;
-    if (this.#urls.length < 2 || performance.now() - connection.openedAtMs < minHomeLifetimeMs) return false;
+    if (this.#urls.length < 2 || performance.now() - connection.openedAtMs < minLifetimeMs) return false;
     this.#leaveHome(connection);
     connection.retire();
     return true;
@@ -94,6 +95,10 @@ export class Router {
     connection.closeListeners.add(() => {
       this.#connections.delete(connection);
       this.#leaveHome(connection);
+    });
+    connection.batchListeners.add((batch) => {
+      // If the server was poor from the start, the others may be too, and each move discards the cache.
+      if (batch.isPoorHome) this.changeHome(connection, connection.welcome.isPoorHome ? minPoorHomeLifetimeMs : 0);
     });
     queueMicrotask(() => this.#options.onConnectionChange?.(connection.url));
     return (this.#home = connection);

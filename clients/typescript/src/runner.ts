@@ -26,6 +26,7 @@ export class Runner<T> implements TransactionState {
   readonly stats: Stats = { attempts: 0, cacheHits: 0, cacheMisses: 0, replayed: false };
   readonly reservedKeys = new Set<string>();
   priority = 0n;
+  #holdCount = 0;
 
   constructor(
     public requester: Requester,
@@ -64,6 +65,12 @@ export class Runner<T> implements TransactionState {
     const held = [...previous.reads.items.values()].filter((item) => this.isReadOnly || !item.hot); // a hot key has its own queue
     for (const item of held) this.reservedKeys.add(item.key);
     const holdMs = Math.round(Math.min(Math.max(2 * (run.startedAtMs - previous.startedAtMs), 10), 1000));
+    if (++this.#holdCount > 1 && this.isReadOnly) {
+      // Repeated holds of all clients start together, and so leave writers the time in between.
+      const periodMicroseconds = 2 ** (Math.floor(Math.log2(holdMs * 1000)) + 2);
+      await requester.deadline.sleep((periodMicroseconds - (Number(home.getClusterTime()) % periodMicroseconds)) / 1000);
+      run.startedAtMs = performance.now();
+    }
     try {
       run.reads.prefetch(await requester.readItems(held, { mode: wire.ReadMode.HOLD, holdMs, transaction: this.id, priority: this.priority }));
     } catch (error) {

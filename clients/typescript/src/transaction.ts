@@ -59,7 +59,7 @@ const firstValidationReadCount = 500;
 /** One execution of a transaction function. */
 export class Run implements Transaction {
   readonly writes = new WriteSet();
-  readonly startedAtMs = performance.now();
+  startedAtMs = performance.now();
   isRunning = true;
   /** Ends the run whatever the function does: a read failed, or a rerun is due. */
   runError: unknown;
