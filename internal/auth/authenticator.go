@@ -216,10 +216,10 @@ func (a *Authenticator) WatchValidity(principal *Principal, onInvalid func(error
 	return cancel
 }
 
-// CheckPlaintextListener returns an error unless a listener's bound address is a loopback address.
-func CheckPlaintextListener(address net.Addr) error {
-	if tcp, ok := address.(*net.TCPAddr); ok && tcp.IP.IsLoopback() {
-		return nil
+// CheckPlaintextAddress returns an error unless a listener on address would be on loopback.
+func CheckPlaintextAddress(address string) error {
+	if resolved, err := net.ResolveTCPAddr("tcp", address); err != nil || resolved.IP.IsLoopback() {
+		return err
 	}
 	return fmt.Errorf("refusing to listen on %s without TLS, because every host that reaches it would have all rights: "+
 		"pass --tls-ca and --tls-cert (see `qgraph certs`), or --insecure", address)

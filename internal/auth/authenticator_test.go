@@ -176,8 +176,8 @@ func FuzzParseTrust(f *testing.F) {
 }
 
 func TestPlaintextListenerMustBeLoopback(t *testing.T) {
-	for host, isAllowed := range map[string]bool{"127.0.0.1": true, "::1": true, "0.0.0.0": false, "::": false, "192.0.2.1": false} {
-		if err := CheckPlaintextListener(&net.TCPAddr{IP: net.ParseIP(host)}); (err == nil) != isAllowed {
+	for host, isAllowed := range map[string]bool{"127.0.0.1": true, "::1": true, "": false, "0.0.0.0": false, "::": false, "192.0.2.1": false} {
+		if err := CheckPlaintextAddress(net.JoinHostPort(host, "7400")); (err == nil) != isAllowed {
 			t.Errorf("%s: error is %v, expected allowed=%v", host, err, isAllowed)
 		}
 	}

@@ -229,3 +229,14 @@ func (c securedCluster) testCommands(t *testing.T) {
 		t.Errorf("get with the administrator's certificate printed %q", output)
 	}
 }
+
+// The address is checked before it is bound, so this test opens no port.
+func TestServerRefusesPlaintextBeyondLoopback(t *testing.T) {
+	for _, addresses := range [][2]string{{"0.0.0.0:0", ""}, {"127.0.0.1:0", ":0"}} {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		output, err := exec.CommandContext(ctx, clustertest.BuildBinary(t), "server", "--data-dir", t.TempDir(), "--listen", addresses[0], "--http-listen", addresses[1]).CombinedOutput()
+		if cancel(); err == nil || !strings.Contains(string(output), "--insecure") {
+			t.Errorf("%v: got %q and %v, expected a refusal that names --insecure", addresses, output, err)
+		}
+	}
+}

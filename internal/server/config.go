@@ -116,5 +116,16 @@ func (c Config) validate() error {
 	case c.MaxConnections < 0:
 		return fmt.Errorf("the connection limit is %d, expected a positive number", c.MaxConnections)
 	}
-	return cmp.Or(auth.OriginPolicy{AllowedOrigins: c.AllowedOrigins}.Validate(c.Authenticator != nil), c.Conditions.Validate())
+	return cmp.Or(c.checkListenAddresses(), auth.OriginPolicy{AllowedOrigins: c.AllowedOrigins}.Validate(c.Authenticator != nil), c.Conditions.Validate())
+}
+
+// checkListenAddresses refuses an address beyond loopback without TLS, unless Insecure allows it.
+func (c Config) checkListenAddresses() error {
+	if c.Authenticator != nil || c.Insecure {
+		return nil
+	}
+	if err := auth.CheckPlaintextAddress(c.ListenAddress); err != nil || c.HTTPAddress == "" {
+		return err
+	}
+	return auth.CheckPlaintextAddress(c.HTTPAddress)
 }

@@ -51,14 +51,3 @@ func (s *Server) getOriginPolicy() auth.OriginPolicy {
 	}
 	return policy
 }
-
-// checkListeners refuses a listener beyond loopback that has no TLS, unless Config.Insecure allows it.
-func (s *Server) checkListeners() error {
-	if s.config.Authenticator != nil || s.config.Insecure {
-		return nil
-	}
-	if err := auth.CheckPlaintextListener(s.listener.Addr()); err != nil || s.httpListener == nil {
-		return err
-	}
-	return auth.CheckPlaintextListener(s.httpListener.Addr())
-}

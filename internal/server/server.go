@@ -112,10 +112,7 @@ func (s *Server) open(ctx context.Context) (err error) {
 	if s.config.HTTPAddress != "" {
 		s.httpListener, err = new(net.ListenConfig).Listen(ctx, "tcp", s.config.HTTPAddress)
 	}
-	if err != nil {
-		return err
-	}
-	return s.checkListeners()
+	return err
 }
 
 func (s *Server) close() error {

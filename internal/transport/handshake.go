@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -63,6 +64,8 @@ func dial(ctx context.Context, address string, hello *wire.Hello, connectTimeout
 		return err
 	})
 	switch {
+	case errors.Is(err, io.EOF) && options.TLS == nil:
+		err = fmt.Errorf("handshake with %s: %w (if the server uses TLS, the client needs its certificate authority)", address, err)
 	case err != nil:
 		err = fmt.Errorf("handshake with %s: %w", address, err)
 	case welcome.Failure != nil:
