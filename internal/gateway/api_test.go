@@ -79,6 +79,8 @@ func testBadInput(t *testing.T, first, _ caller) {
 	} {
 		first.expect(t, "/v1/"+test[0], test[1], 400, test[2])
 	}
+	first.expect(t, "/v1/commit", `{"operations": [{"put": {"key": "large", "value": "`+strings.Repeat("x", 1e6)+`"}}]}`, 200, "")
+	first.expect(t, "/v1/get", `{"keys": ["large"`+strings.Repeat(`, "large"`, 50_000)+`]}`, 400, "64 MiB")
 	first.expect(t, "/v1/get", strings.Repeat(" ", 33<<20), 429, "larger than")
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -23,13 +24,13 @@ func (s service) Commit(ctx context.Context, request *qgraphv1.CommitRequest) (*
 	var stats txn.Stats
 	var failure *qgraphv1.Failure
 	options := txn.Options{IdempotencyKey: request.IdempotencyKey, HasIdempotencyKey: request.IdempotencyKey != "", Stats: &stats}
-	err := s.runTransaction(ctx, options, func(tx *txn.Tx, versions epoch) error {
+	err := s.runTransaction(ctx, options, func(ctx context.Context, tx *txn.Tx, versions epoch) error {
 		failure = new(qgraphv1.Failure)
 		if err := checkConditions(tx, versions, request.Conditions, failure); err != nil {
 			return err
 		}
 		for index, operation := range request.Operations {
-			if err := applyOperation(tx, operation); err != nil {
+			if err := cmp.Or(ctx.Err(), applyOperation(tx, operation)); err != nil {
 				return fmt.Errorf("%w (operations[%d])", err, index)
 			}
 		}
@@ -49,7 +50,7 @@ func checkConditions(tx *txn.Tx, versions epoch, conditions []*qgraphv1.Conditio
 			keys = append(keys, condition.Key)
 		}
 	}
-	objects, err := tx.GetMany(keys...)
+	objects, err := readObjects(tx, keys)
 	if err != nil {
 		return err
 	}

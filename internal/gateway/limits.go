@@ -34,6 +34,8 @@ const (
 	responseMargin = 50 * time.Millisecond
 )
 
+var errReadTooLarge = fmt.Errorf("%w: the call reads more than %d MiB; ask for fewer objects", txn.ErrTooLarge, maxReadBytes>>20)
+
 // admission counts the unary calls in progress and their bytes.
 type admission struct{ requestCount, byteCount atomic.Int64 }
 
@@ -57,7 +59,7 @@ func (c *charge) addReadBytes(byteCount int) error {
 	if err := c.add(&c.readBytes, byteCount); err != nil || c.readBytes <= maxReadBytes {
 		return err
 	}
-	return fmt.Errorf("%w: the call reads more than %d MiB; ask for fewer objects", txn.ErrTooLarge, maxReadBytes>>20)
+	return errReadTooLarge
 }
 
 func (c *charge) resetReadBytes() {

@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/txn"
 )
 
@@ -59,7 +61,7 @@ func (s service) withSession(ctx context.Context, use func(context.Context, *poo
 	return use(ctx, pooled)
 }
 
-func (s service) runTransaction(ctx context.Context, options txn.Options, function func(*txn.Tx, epoch) error) error {
+func (s service) runTransaction(ctx context.Context, options txn.Options, function func(context.Context, *txn.Tx, epoch) error) error {
 	return s.withSession(ctx, func(ctx context.Context, pooled *pooledSession) error {
 		home, err := pooled.GetHome(ctx)
 		if err != nil {
@@ -68,14 +70,14 @@ func (s service) runTransaction(ctx context.Context, options txn.Options, functi
 		share := ctx.Value(chargeKey{}).(*charge)
 		return pooled.Engine.Run(ctx, options, func(tx *txn.Tx) error {
 			share.resetReadBytes()
-			return function(tx, newEpoch(home.ClusterID))
+			return function(ctx, tx, newEpoch(home.ClusterID))
 		})
 	})
 }
 
 // runView returns the response that read computed from current objects.
 func runView[Response any](ctx context.Context, s service, read func(*txn.Tx, epoch) (*Response, error)) (response *Response, err error) {
-	err = s.runTransaction(ctx, txn.Options{ReadOnly: true}, func(tx *txn.Tx, versions epoch) (err error) {
+	err = s.runTransaction(ctx, txn.Options{ReadOnly: true}, func(_ context.Context, tx *txn.Tx, versions epoch) (err error) {
 		response, err = read(tx, versions)
 		return err
 	})
@@ -84,7 +86,7 @@ func runView[Response any](ctx context.Context, s service, read func(*txn.Tx, ep
 
 func (s service) Get(ctx context.Context, request *qgraphv1.GetRequest) (*qgraphv1.GetResponse, error) {
 	return runView(ctx, s, func(tx *txn.Tx, versions epoch) (*qgraphv1.GetResponse, error) {
-		objects, err := tx.GetMany(request.Keys...)
+		objects, err := readObjects(tx, request.Keys)
 		if err != nil {
 			return nil, err
 		}
@@ -98,6 +100,31 @@ func (s service) Get(ctx context.Context, request *qgraphv1.GetRequest) (*qgraph
 		}
 		return response, nil
 	})
+}
+
+// readObjects is Tx.GetMany, which would copy an object for each repetition of its key.
+func readObjects(tx *txn.Tx, keys []string) ([]txn.Object, error) {
+	if len(keys) > keyspace.MaxReadObjects {
+		return nil, fmt.Errorf("%w: the call names %d keys; the limit is %d", txn.ErrTooLarge, len(keys), keyspace.MaxReadObjects)
+	}
+	distinctKeys := slices.Compact(slices.Sorted(slices.Values(keys)))
+	distinct, err := tx.GetMany(distinctKeys...)
+	if err != nil {
+		return nil, err
+	}
+	objects, byteCount := make([]txn.Object, len(keys)), 0
+	for index, key := range keys {
+		position, _ := slices.BinarySearch(distinctKeys, key)
+		objects[index] = distinct[position]
+		byteCount += len(objects[index].Value)
+		for _, ref := range objects[index].Refs {
+			byteCount += len(ref.Label) + len(ref.Key)
+		}
+		if byteCount > maxReadBytes {
+			return nil, errReadTooLarge
+		}
+	}
+	return objects, nil
 }
 
 func (s service) Scan(ctx context.Context, request *qgraphv1.ScanRequest) (*qgraphv1.ScanResponse, error) {
