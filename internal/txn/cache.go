@@ -40,6 +40,7 @@ type slot struct {
 	absent        bool
 	hot           bool
 	referenced    bool
+	isUsed        bool
 }
 
 func (s *slot) isOlderThan(other *slot) bool {
@@ -52,21 +53,16 @@ func (s *slot) isOlderThan(other *slot) bool {
 	return s.version < other.version || (s.version == other.version && other.data != nil && s.readIndex < other.readIndex)
 }
 
-// slotOverheadBytes covers a slot and its map entry, with the spare capacity of both tables.
-const slotOverheadBytes = 112
-
 // stripeBytes is the least capacity of a stripe, so that a small cache has a single one.
 const (
 	stripeBytes    = 8 << 20
 	maxStripeCount = 16
 )
 
-// stripe is an independently locked part of a Cache, with CLOCK eviction.
+// stripe is an independently locked part of a Cache.
 type stripe struct {
-	mutex     sync.Mutex
-	indexes   map[uint64]int32
-	slots     []slot
-	hand      int
+	mutex sync.Mutex
+	slotTable
 	freeBytes int
 	waiters   map[uint64][]chan struct{}
 }
@@ -95,16 +91,9 @@ func (c *Cache) lockStripe(hash uint64) *stripe {
 	return s
 }
 
-func (s *stripe) findLocked(hash uint64) *slot {
-	if index, found := s.indexes[hash]; found {
-		return &s.slots[index]
-	}
-	return nil
-}
-
 func (c *Cache) lookUp(key string, hash uint64) (body, bool) {
 	s := c.lockStripe(hash)
-	known := s.findLocked(hash)
+	known := s.find(hash)
 	if known == nil {
 		s.mutex.Unlock()
 		return body{}, false
@@ -131,7 +120,7 @@ func (c *Cache) store(key string, b body, isOwnWrite bool) {
 		return
 	}
 	added := slot{
-		hash: hash, version: b.version, readIndex: b.readIndex,
+		isUsed: true, hash: hash, version: b.version, readIndex: b.readIndex,
 		contentLength: uint32(len(b.content)), keyLength: uint16(len(key)), absent: b.absent, hot: b.hot,
 	}
 	// Speculative content is not cached, but its hot mark is.
@@ -147,19 +136,15 @@ func (c *Cache) store(key string, b body, isOwnWrite bool) {
 	}
 	s.storeLocked(added, isOwnWrite)
 	for s.freeBytes < 0 {
-		s.evictLocked()
+		s.freeBytes += slotOverheadBytes + cap(s.evict().data)
 	}
 }
 
 func (s *stripe) storeLocked(added slot, keepHot bool) {
-	known := s.findLocked(added.hash)
+	known := s.find(added.hash)
 	switch {
 	case known == nil:
-		if s.indexes == nil {
-			s.indexes = map[uint64]int32{}
-		}
-		s.indexes[added.hash] = int32(len(s.slots))
-		s.slots = append(s.slots, added)
+		s.insert(added)
 		s.freeBytes -= slotOverheadBytes + cap(added.data)
 	case !added.isOlderThan(known):
 		added.referenced = known.referenced
@@ -173,23 +158,6 @@ func (s *stripe) storeLocked(added slot, keepHot bool) {
 			s.clearLocked(known)
 		}
 	}
-}
-
-// evictLocked advances the hand by one slot, and evicts that slot unless it was referenced.
-func (s *stripe) evictLocked() {
-	s.hand = (s.hand + 1) % len(s.slots)
-	victim := &s.slots[s.hand]
-	if victim.referenced {
-		victim.referenced = false
-		return
-	}
-	s.freeBytes += slotOverheadBytes + cap(victim.data)
-	last := len(s.slots) - 1
-	s.indexes[s.slots[last].hash] = int32(s.hand)
-	delete(s.indexes, victim.hash)
-	*victim = s.slots[last]
-	s.slots[last] = slot{}
-	s.slots = s.slots[:last]
 }
 
 func (s *stripe) clearLocked(known *slot) {
@@ -214,7 +182,7 @@ func signalWake(wake chan<- struct{}) {
 func (c *Cache) drop(hash uint64) {
 	s := c.lockStripe(hash)
 	defer s.mutex.Unlock()
-	if known := s.findLocked(hash); known != nil {
+	if known := s.find(hash); known != nil {
 		s.clearLocked(known)
 	}
 }
@@ -223,7 +191,7 @@ func (c *Cache) invalidateHash(hash, version uint64) {
 	s := c.lockStripe(hash)
 	defer s.mutex.Unlock()
 	s.wakeLocked(hash)
-	known := s.findLocked(hash)
+	known := s.find(hash)
 	if known == nil {
 		return
 	}
