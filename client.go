@@ -35,7 +35,8 @@ type Config struct {
 }
 
 // Client runs transactions on one cluster. It is safe for concurrent use, and one is enough for a
-// process: its transactions share one cache and one connection.
+// process: its transactions share one cache and their connections. It has one connection until it is
+// busy, and then connects to the leaders that it reads from, which saves round trips.
 type Client struct {
 	session *session.Session
 }

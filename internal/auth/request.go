@@ -33,7 +33,7 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 		return p.checkWatch(request.Watch)
 	case request.Resolve != nil && len(p.Write) == 0:
 		return p.deny("resolve attempts: that needs a write right")
-	case request.Resolve != nil:
+	case request.Resolve != nil, request.Routes:
 		return nil
 	default: // also every kind of request that is added later
 		return p.deny("send administrative requests: that needs the admin right")

@@ -193,6 +193,8 @@ func (h *Home) handleRequest(s *session, request *wire.Request) {
 		h.validate(op, request.Validate)
 	case request.Scan != nil:
 		h.scan(op, request.Scan)
+	case request.Routes:
+		h.finish(op, &wire.Response{Routes: h.buildRoutes()})
 	case request.Traverse != nil:
 		h.traverse(op, request.Traverse)
 	default:

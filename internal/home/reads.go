@@ -43,8 +43,8 @@ func (h *Home) splitRead(request *wire.ReadRequest) []call {
 			end++
 		}
 		read := &reads[i]
-		read.Keys, read.Mode, read.Transaction, read.Priority, read.HoldMs = keys[start:end], request.Mode, request.Transaction, request.Priority, request.HoldMs
-		read.HasOtherReservation = request.HasOtherReservation
+		read.Keys = keys[start:end]
+		read.SetOptions(request)
 		if len(counters) > 0 {
 			read.Counters = counters[start:end]
 		}

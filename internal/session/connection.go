@@ -45,6 +45,7 @@ type connection struct {
 	home        txn.Home
 	address     string
 	connectedAt time.Duration
+	isDirect    bool // not to a home server
 
 	// Guarded by session.mutex, which is locked before mutex.
 	isSuspected bool // it reported a shard unavailable
@@ -81,22 +82,33 @@ func newConnection(s *Session, result dialResult, cacheBytes int) *connection {
 }
 
 func (c *connection) call(ctx context.Context, request *wire.Request) (response *wire.Response, sent bool, err error) {
-	waiting := callPool.Get().(*call)
-	waiting.request, waiting.size = request, request.SizeVT()
-	if err := c.enqueue(waiting); err != nil {
+	started, err := c.startCall(request)
+	if err != nil {
 		return nil, false, err
 	}
+	response, err = started.wait(ctx)
+	return response, true, err
+}
+
+func (c *connection) startCall(request *wire.Request) (*call, error) {
+	started := callPool.Get().(*call)
+	started.request, started.size = request, request.SizeVT()
+	return started, c.enqueue(started)
+}
+
+// wait may be called once. A call that nobody waits for stays pending, so that its response still
+// updates the cache.
+func (c *call) wait(ctx context.Context) (*wire.Response, error) {
 	select {
-	case response = <-waiting.response:
+	case response := <-c.response:
+		c.request = nil
+		if callPool.Put(c); response == nil {
+			return nil, txn.ErrConnectionLost
+		}
+		return response, nil
 	case <-ctx.Done():
-		return nil, true, ctx.Err() // the call stays pending, so that its response still updates the cache
+		return nil, ctx.Err()
 	}
-	waiting.request = nil
-	callPool.Put(waiting)
-	if response == nil {
-		return nil, true, txn.ErrConnectionLost
-	}
-	return response, true, nil
 }
 
 func (c *connection) enqueue(waiting *call) error {
@@ -198,23 +210,34 @@ func (c *connection) receiveBatches() {
 			c.session.leavePoorHome(c)
 		}
 		calls = c.takeCalls(batch, calls[:0])
+		cache := c.getCache()
 		for i, waiting := range calls {
 			if waiting != nil {
-				c.home.Cache.ApplyResponse(waiting.request, batch.Responses[i])
+				cache.ApplyResponse(waiting.request, batch.Responses[i])
 				waiting.response <- batch.Responses[i]
 			}
 		}
-		c.home.Cache.Invalidate(batch)
+		cache.Invalidate(batch)
 		c.session.Engine.DeliverWatchFrames(batch)
 	}
 	c.session.removeConnection(c)
-	c.session.Engine.WakeWatchers()
+	if !c.isDirect {
+		c.session.Engine.WakeWatchers()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, waiting := range c.pending {
 		waiting.response <- nil
 	}
 	c.pending = nil
+}
+
+// getCache lets a direct connection fill and invalidate the home connection's cache.
+func (c *connection) getCache() *txn.Cache {
+	if home := c.session.current.Load(); c.isDirect && home != nil && home.home.ClusterID == c.home.ClusterID {
+		return home.home.Cache
+	}
+	return c.home.Cache
 }
 
 // takeCalls appends the call of each response, or nil, to calls.

@@ -2,7 +2,8 @@ package session
 
 import (
 	"context"
-	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/txn"
@@ -10,8 +11,9 @@ import (
 )
 
 const (
-	// maxDirectServers bounds the connections to the leaders of hot objects.
-	maxDirectServers = 8
+	// maxDirectConnections bounds the direct connections of all clients in a process, so that the
+	// application keeps its file descriptors.
+	maxDirectConnections = 4096
 	// A direct connection closes when it has been unused for directIdleTimeout. A server that could
 	// not be reached is not dialed again for as long.
 	directIdleTimeout = 10 * time.Second
@@ -19,8 +21,9 @@ const (
 	directDialTimeout = 50 * time.Millisecond
 )
 
-// directServer is a server other than the home server. It has no cache, because a client receives
-// invalidations from its home server only.
+var directConnectionCount atomic.Int64
+
+// directServer is a server other than the home server.
 type directServer struct {
 	address    string
 	dialed     chan struct{} // closed once connection is final
@@ -62,17 +65,40 @@ func (s *Session) getDirectConnection(ctx context.Context, address string, clust
 func (s *Session) openDirectServer(address string, clusterID uint64) *directServer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.directServers, func(server *directServer) bool { return server.address == address })
-	if index < 0 {
-		if s.config.DisableDiscovery || len(s.directServers) == maxDirectServers || s.lifetime.Err() != nil {
+	server := s.directServers[address]
+	if server == nil {
+		if s.config.DisableDiscovery || directConnectionCount.Load() >= maxDirectConnections || s.lifetime.Err() != nil {
 			return nil
 		}
-		server := &directServer{address: address, dialed: make(chan struct{})}
-		index, s.directServers = len(s.directServers), append(s.directServers, server)
+		directConnectionCount.Add(1)
+		server = &directServer{address: strings.Clone(address), dialed: make(chan struct{})}
+		s.directServers[server.address] = server
 		s.goroutines.Go(func() { s.runDirectServer(server, clusterID) })
 	}
-	s.directServers[index].usedAt = s.GetMonotonicTime()
-	return s.directServers[index]
+	server.usedAt = s.GetMonotonicTime()
+	return server
+}
+
+// findResponsiveConnection returns nil if server is nil, is not connected yet, or may have failed.
+func (server *directServer) findResponsiveConnection() *connection {
+	if server == nil {
+		return nil
+	}
+	select {
+	case <-server.dialed:
+	default:
+		return nil
+	}
+	c := server.connection
+	if c == nil || c.isPoorHome.Load() {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pending == nil || c.pingSentAt != 0 {
+		return nil
+	}
+	return c
 }
 
 // runDirectServer dials server, and removes it when it is idle or its connection has failed.
@@ -80,7 +106,7 @@ func (s *Session) runDirectServer(server *directServer, clusterID uint64) {
 	result := s.dialAddress(s.lifetime, server.address, dialTarget{clusterID: clusterID, rejectsPoorHome: true})
 	if result.err == nil {
 		c := newConnection(s, result, 0)
-		server.connection = c
+		c.isDirect, server.connection = true, c
 		s.goroutines.Go(func() {
 			defer context.AfterFunc(s.lifetime, c.conn.Close)()
 			c.receiveBatches()
@@ -92,7 +118,8 @@ func (s *Session) runDirectServer(server *directServer, clusterID uint64) {
 		isExpired = s.Sleep(s.lifetime, directIdleTimeout, nil) != nil || server.connection == nil || server.connection.isUnusable()
 		s.mutex.Lock()
 		if isExpired = isExpired || s.GetMonotonicTime()-server.usedAt >= directIdleTimeout; isExpired {
-			s.directServers = slices.DeleteFunc(s.directServers, func(other *directServer) bool { return other == server })
+			delete(s.directServers, server.address)
+			directConnectionCount.Add(-1)
 		}
 		s.mutex.Unlock()
 	}

@@ -52,9 +52,11 @@ type Session struct {
 	current    atomic.Pointer[connection] // written under mutex; nil while disconnected
 	timeOffset atomic.Int64               // cluster time minus monotonic time, in microseconds
 
+	router
+
 	mutex          sync.Mutex
 	connections    []*connection // the current one, and former ones that wait for responses
-	directServers  []*directServer
+	directServers  map[string]*directServer
 	dial           *dialRound // nil unless a new home server is being sought
 	lastDial       *dialRound // the last round that failed, if none has succeeded since
 	clusterID      uint64
@@ -74,7 +76,7 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 		}
 	}
 	config.Addresses = slices.Clone(config.Addresses)
-	s := &Session{config: config, startedAt: time.Now()}
+	s := &Session{config: config, startedAt: time.Now(), directServers: map[string]*directServer{}}
 	var runtime txn.Runtime = s
 	if config.WrapRuntime != nil {
 		runtime = config.WrapRuntime(s)
@@ -165,7 +167,7 @@ func (s *Session) Call(ctx context.Context, clusterID uint64, request *wire.Requ
 	if c.home.ClusterID != clusterID {
 		return nil, false, txn.NewClusterChangedError(clusterID, c.home.ClusterID)
 	}
-	return c.call(ctx, request)
+	return s.routeCall(ctx, c, request)
 }
 
 // CallRaw sends one request to the home server, without retries. The caller checks Response.Failure.

@@ -45,6 +45,9 @@ func CheckRequest(request *Request, shardCount uint32) *Failure {
 		operationCount++
 		c.checkWatch(request.Watch)
 	}
+	if request.Routes {
+		operationCount++
+	}
 	if request.Admin != nil {
 		operationCount++
 	}

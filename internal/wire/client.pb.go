@@ -483,6 +483,7 @@ type Request struct {
 	Scan          *ScanRequest           `protobuf:"bytes,6,opt,name=scan,proto3" json:"scan,omitempty"`
 	Traverse      *TraverseRequest       `protobuf:"bytes,7,opt,name=traverse,proto3" json:"traverse,omitempty"`
 	Admin         *AdminRequest          `protobuf:"bytes,8,opt,name=admin,proto3" json:"admin,omitempty"`
+	Routes        bool                   `protobuf:"varint,30,opt,name=routes,proto3" json:"routes,omitempty"`
 	Watch         *WatchRequest          `protobuf:"bytes,15,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -574,6 +575,13 @@ func (x *Request) GetAdmin() *AdminRequest {
 	return nil
 }
 
+func (x *Request) GetRoutes() bool {
+	if x != nil {
+		return x.Routes
+	}
+	return false
+}
+
 func (x *Request) GetWatch() *WatchRequest {
 	if x != nil {
 		return x.Watch
@@ -596,6 +604,7 @@ type Response struct {
 	Range         *RangeRead     `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`          // for scan: the range that items cover
 	Truncated     bool           `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"` // for scan and traverse: a limit ended the result early
 	Admin         *AdminResponse `protobuf:"bytes,9,opt,name=admin,proto3" json:"admin,omitempty"`
+	Routes        *Routes        `protobuf:"bytes,30,opt,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +702,91 @@ func (x *Response) GetAdmin() *AdminResponse {
 	return nil
 }
 
+func (x *Response) GetRoutes() *Routes {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+// Routes lets a client bypass its home server. A server is its position in addresses, from 1, or 0
+// if it is unknown or unfit.
+type Routes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Self          uint32                 `protobuf:"varint,2,opt,name=self,proto3" json:"self,omitempty"`                // the sender
+	Leaders       []uint32               `protobuf:"varint,3,rep,packed,name=leaders,proto3" json:"leaders,omitempty"`   // by shard
+	Replicas      []uint32               `protobuf:"varint,4,rep,packed,name=replicas,proto3" json:"replicas,omitempty"` // replica_count per shard
+	ReplicaCount  uint32                 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Routes) Reset() {
+	*x = Routes{}
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Routes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Routes) ProtoMessage() {}
+
+func (x *Routes) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Routes.ProtoReflect.Descriptor instead.
+func (*Routes) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Routes) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Routes) GetSelf() uint32 {
+	if x != nil {
+		return x.Self
+	}
+	return 0
+}
+
+func (x *Routes) GetLeaders() []uint32 {
+	if x != nil {
+		return x.Leaders
+	}
+	return nil
+}
+
+func (x *Routes) GetReplicas() []uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Routes) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
 type ReadRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Keys        []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -710,7 +804,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +816,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +829,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRequest) GetKeys() []string {
@@ -798,7 +892,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +904,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +917,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ValidateRequest) GetParts() []*Part {
@@ -853,7 +947,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +959,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +972,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolveRequest) GetAttemptTime() uint64 {
@@ -916,7 +1010,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1022,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1035,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanRequest) GetShard() uint32 {
@@ -984,7 +1078,7 @@ type TraverseRequest struct {
 
 func (x *TraverseRequest) Reset() {
 	*x = TraverseRequest{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1090,7 @@ func (x *TraverseRequest) String() string {
 func (*TraverseRequest) ProtoMessage() {}
 
 func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1103,7 @@ func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraverseRequest.ProtoReflect.Descriptor instead.
 func (*TraverseRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TraverseRequest) GetKeys() []string {
@@ -1053,7 +1147,7 @@ type Acknowledge struct {
 
 func (x *Acknowledge) Reset() {
 	*x = Acknowledge{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1159,7 @@ func (x *Acknowledge) String() string {
 func (*Acknowledge) ProtoMessage() {}
 
 func (x *Acknowledge) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1172,7 @@ func (x *Acknowledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledge.ProtoReflect.Descriptor instead.
 func (*Acknowledge) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Acknowledge) GetAttemptTime() uint64 {
@@ -1114,7 +1208,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1220,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_client_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1233,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Release) GetTransaction() uint64 {
@@ -1204,7 +1298,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\x04R\x04time\x12 \n" +
 	"\fis_poor_home\x18\f \x01(\bR\n" +
 	"isPoorHome\x12=\n" +
-	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\"\xc7\x03\n" +
+	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\"\xdf\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x04read\x18\x02 \x01(\v2\x1b.qgraph.wire.v1.ReadRequestR\x04read\x12.\n" +
@@ -1213,8 +1307,9 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\aresolve\x18\x05 \x01(\v2\x1e.qgraph.wire.v1.ResolveRequestR\aresolve\x12/\n" +
 	"\x04scan\x18\x06 \x01(\v2\x1b.qgraph.wire.v1.ScanRequestR\x04scan\x12;\n" +
 	"\btraverse\x18\a \x01(\v2\x1f.qgraph.wire.v1.TraverseRequestR\btraverse\x122\n" +
-	"\x05admin\x18\b \x01(\v2\x1c.qgraph.wire.v1.AdminRequestR\x05admin\x122\n" +
-	"\x05watch\x18\x0f \x01(\v2\x1c.qgraph.wire.v1.WatchRequestR\x05watch\"\xd4\x02\n" +
+	"\x05admin\x18\b \x01(\v2\x1c.qgraph.wire.v1.AdminRequestR\x05admin\x12\x16\n" +
+	"\x06routes\x18\x1e \x01(\bR\x06routes\x122\n" +
+	"\x05watch\x18\x0f \x01(\v2\x1c.qgraph.wire.v1.WatchRequestR\x05watch\"\x84\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12*\n" +
@@ -1224,7 +1319,14 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12/\n" +
 	"\x05range\x18\a \x01(\v2\x19.qgraph.wire.v1.RangeReadR\x05range\x12\x1c\n" +
 	"\ttruncated\x18\b \x01(\bR\ttruncated\x123\n" +
-	"\x05admin\x18\t \x01(\v2\x1d.qgraph.wire.v1.AdminResponseR\x05admin\"\xf6\x01\n" +
+	"\x05admin\x18\t \x01(\v2\x1d.qgraph.wire.v1.AdminResponseR\x05admin\x12.\n" +
+	"\x06routes\x18\x1e \x01(\v2\x16.qgraph.wire.v1.RoutesR\x06routes\"\x95\x01\n" +
+	"\x06Routes\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x12\n" +
+	"\x04self\x18\x02 \x01(\rR\x04self\x12\x18\n" +
+	"\aleaders\x18\x03 \x03(\rR\aleaders\x12\x1a\n" +
+	"\breplicas\x18\x04 \x03(\rR\breplicas\x12#\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xf6\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bcounters\x18\x02 \x03(\tR\bcounters\x12,\n" +
@@ -1276,7 +1378,7 @@ func file_qgraph_wire_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_qgraph_wire_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_qgraph_wire_v1_client_proto_goTypes = []any{
 	(ReadMode)(0),           // 0: qgraph.wire.v1.ReadMode
 	(*Hello)(nil),           // 1: qgraph.wire.v1.Hello
@@ -1286,50 +1388,52 @@ var file_qgraph_wire_v1_client_proto_goTypes = []any{
 	(*ResponseBatch)(nil),   // 5: qgraph.wire.v1.ResponseBatch
 	(*Request)(nil),         // 6: qgraph.wire.v1.Request
 	(*Response)(nil),        // 7: qgraph.wire.v1.Response
-	(*ReadRequest)(nil),     // 8: qgraph.wire.v1.ReadRequest
-	(*ValidateRequest)(nil), // 9: qgraph.wire.v1.ValidateRequest
-	(*ResolveRequest)(nil),  // 10: qgraph.wire.v1.ResolveRequest
-	(*ScanRequest)(nil),     // 11: qgraph.wire.v1.ScanRequest
-	(*TraverseRequest)(nil), // 12: qgraph.wire.v1.TraverseRequest
-	(*Acknowledge)(nil),     // 13: qgraph.wire.v1.Acknowledge
-	(*Release)(nil),         // 14: qgraph.wire.v1.Release
-	(*Failure)(nil),         // 15: qgraph.wire.v1.Failure
-	(*WatchFrame)(nil),      // 16: qgraph.wire.v1.WatchFrame
-	(*Commit)(nil),          // 17: qgraph.wire.v1.Commit
-	(*AdminRequest)(nil),    // 18: qgraph.wire.v1.AdminRequest
-	(*WatchRequest)(nil),    // 19: qgraph.wire.v1.WatchRequest
-	(*Item)(nil),            // 20: qgraph.wire.v1.Item
-	(*RangeRead)(nil),       // 21: qgraph.wire.v1.RangeRead
-	(*AdminResponse)(nil),   // 22: qgraph.wire.v1.AdminResponse
-	(*Part)(nil),            // 23: qgraph.wire.v1.Part
+	(*Routes)(nil),          // 8: qgraph.wire.v1.Routes
+	(*ReadRequest)(nil),     // 9: qgraph.wire.v1.ReadRequest
+	(*ValidateRequest)(nil), // 10: qgraph.wire.v1.ValidateRequest
+	(*ResolveRequest)(nil),  // 11: qgraph.wire.v1.ResolveRequest
+	(*ScanRequest)(nil),     // 12: qgraph.wire.v1.ScanRequest
+	(*TraverseRequest)(nil), // 13: qgraph.wire.v1.TraverseRequest
+	(*Acknowledge)(nil),     // 14: qgraph.wire.v1.Acknowledge
+	(*Release)(nil),         // 15: qgraph.wire.v1.Release
+	(*Failure)(nil),         // 16: qgraph.wire.v1.Failure
+	(*WatchFrame)(nil),      // 17: qgraph.wire.v1.WatchFrame
+	(*Commit)(nil),          // 18: qgraph.wire.v1.Commit
+	(*AdminRequest)(nil),    // 19: qgraph.wire.v1.AdminRequest
+	(*WatchRequest)(nil),    // 20: qgraph.wire.v1.WatchRequest
+	(*Item)(nil),            // 21: qgraph.wire.v1.Item
+	(*RangeRead)(nil),       // 22: qgraph.wire.v1.RangeRead
+	(*AdminResponse)(nil),   // 23: qgraph.wire.v1.AdminResponse
+	(*Part)(nil),            // 24: qgraph.wire.v1.Part
 }
 var file_qgraph_wire_v1_client_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.Hello.peer:type_name -> qgraph.wire.v1.PeerHello
-	15, // 1: qgraph.wire.v1.Welcome.failure:type_name -> qgraph.wire.v1.Failure
+	16, // 1: qgraph.wire.v1.Welcome.failure:type_name -> qgraph.wire.v1.Failure
 	6,  // 2: qgraph.wire.v1.RequestBatch.requests:type_name -> qgraph.wire.v1.Request
-	13, // 3: qgraph.wire.v1.RequestBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
-	14, // 4: qgraph.wire.v1.RequestBatch.releases:type_name -> qgraph.wire.v1.Release
+	14, // 3: qgraph.wire.v1.RequestBatch.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	15, // 4: qgraph.wire.v1.RequestBatch.releases:type_name -> qgraph.wire.v1.Release
 	7,  // 5: qgraph.wire.v1.ResponseBatch.responses:type_name -> qgraph.wire.v1.Response
-	16, // 6: qgraph.wire.v1.ResponseBatch.watch_frames:type_name -> qgraph.wire.v1.WatchFrame
-	8,  // 7: qgraph.wire.v1.Request.read:type_name -> qgraph.wire.v1.ReadRequest
-	17, // 8: qgraph.wire.v1.Request.commit:type_name -> qgraph.wire.v1.Commit
-	9,  // 9: qgraph.wire.v1.Request.validate:type_name -> qgraph.wire.v1.ValidateRequest
-	10, // 10: qgraph.wire.v1.Request.resolve:type_name -> qgraph.wire.v1.ResolveRequest
-	11, // 11: qgraph.wire.v1.Request.scan:type_name -> qgraph.wire.v1.ScanRequest
-	12, // 12: qgraph.wire.v1.Request.traverse:type_name -> qgraph.wire.v1.TraverseRequest
-	18, // 13: qgraph.wire.v1.Request.admin:type_name -> qgraph.wire.v1.AdminRequest
-	19, // 14: qgraph.wire.v1.Request.watch:type_name -> qgraph.wire.v1.WatchRequest
-	15, // 15: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
-	20, // 16: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
-	21, // 17: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
-	22, // 18: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
-	0,  // 19: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
-	23, // 20: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 6: qgraph.wire.v1.ResponseBatch.watch_frames:type_name -> qgraph.wire.v1.WatchFrame
+	9,  // 7: qgraph.wire.v1.Request.read:type_name -> qgraph.wire.v1.ReadRequest
+	18, // 8: qgraph.wire.v1.Request.commit:type_name -> qgraph.wire.v1.Commit
+	10, // 9: qgraph.wire.v1.Request.validate:type_name -> qgraph.wire.v1.ValidateRequest
+	11, // 10: qgraph.wire.v1.Request.resolve:type_name -> qgraph.wire.v1.ResolveRequest
+	12, // 11: qgraph.wire.v1.Request.scan:type_name -> qgraph.wire.v1.ScanRequest
+	13, // 12: qgraph.wire.v1.Request.traverse:type_name -> qgraph.wire.v1.TraverseRequest
+	19, // 13: qgraph.wire.v1.Request.admin:type_name -> qgraph.wire.v1.AdminRequest
+	20, // 14: qgraph.wire.v1.Request.watch:type_name -> qgraph.wire.v1.WatchRequest
+	16, // 15: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
+	21, // 16: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
+	22, // 17: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
+	23, // 18: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
+	8,  // 19: qgraph.wire.v1.Response.routes:type_name -> qgraph.wire.v1.Routes
+	0,  // 20: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
+	24, // 21: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_client_proto_init() }
@@ -1346,7 +1450,7 @@ func file_qgraph_wire_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_client_proto_rawDesc), len(file_qgraph_wire_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,3 +40,15 @@ func (l *Layout) FindServer(id uint32) *ServerInfo {
 
 // IsForgotten reports whether an operator has declared the server lost for good.
 func (l *Layout) IsForgotten(id uint32) bool { return slices.Contains(l.Forgotten, id) }
+
+// CopyOptions returns a request like r without its keys.
+func (r *ReadRequest) CopyOptions() *ReadRequest {
+	part := new(ReadRequest)
+	part.SetOptions(r)
+	return part
+}
+
+// SetOptions copies everything but the keys and counters from other.
+func (r *ReadRequest) SetOptions(other *ReadRequest) {
+	r.Mode, r.Transaction, r.Priority, r.HoldMs, r.HasOtherReservation = other.Mode, other.Transaction, other.Priority, other.HoldMs, other.HasOtherReservation
+}
