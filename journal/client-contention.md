@@ -55,3 +55,7 @@ finished 99% of views within 3 s (1,885 ms), and the shorter one did not.
 
 `TestWideViewsAndWritersDoNotStarveEachOther` keeps this workload. Reads at a past commit time would remove
 the conflict altogether, but need old versions at the leaders and a replacement for S8.
+
+The collapse is not permanent. At 0.5 ms, after one second's arrivals were released at once, writes were
+back to their normal latency within about 0.5 s. But alignment does not add capacity: on a machine so
+busy that a reassignment alone took 300 ms, `qgraph bench board` still collapsed.
