@@ -33,6 +33,7 @@ var faultKinds = []*faultKind{
 	{name: "degraded", weight: 1, inject: (*simulation).injectDegradation},
 	{name: "client_death", weight: 1, inject: (*simulation).injectClientDeath},
 	{name: "lost_reply", weight: 2, inject: (*simulation).injectLostReplies},
+	{name: "duplicate_commit", weight: 2, inject: (*simulation).injectDuplicateCommit},
 	{name: "step", weight: 6, inject: (*simulation).armRandomTrigger},
 	{name: "repeated_step", weight: 3, inject: (*simulation).armRepeatingTrigger},
 	{name: "deposition", weight: 3, inject: (*simulation).injectDeposition},
@@ -174,10 +175,19 @@ func (s *simulation) injectClone() {
 	if len(v.processes) == 1 && s.markFaulty(v) {
 		s.startProcess(v, v.disk.clone(s.random))
 	}
+	s.rerouteClones(v)
+}
+
+// rerouteClones keeps changing which of v's two processes each peer reaches.
+func (s *simulation) rerouteClones(v *server) {
+	if len(v.processes) < 2 {
+		return
+	}
 	v.routingSalt = s.random.Uint64()
 	for _, p := range v.processes {
-		p.isClone = p.isClone || len(v.processes) > 1
+		p.isClone = true
 	}
+	s.runAfter(s.drawFaultDuration(), func() { s.rerouteClones(v) })
 }
 
 func (s *simulation) injectDiskError() {

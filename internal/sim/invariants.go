@@ -83,6 +83,19 @@ func (s *simulation) checkStatus(status *wire.NodeStatus) error {
 	return nil
 }
 
+// checkIdle finds table rows that outlive their work.
+func (s *simulation) checkIdle() error {
+	for p := range s.allProcesses {
+		gauges := p.getStatus().Gauges
+		for _, name := range []string{"attempts_in_progress", "requests_in_progress", "waiting_requests", "outgoing_transfers"} {
+			if gauges[name] > 0 && !s.layout.IsForgotten(p.server.id) {
+				return fmt.Errorf("%v has %s = %d", p, name, gauges[name])
+			}
+		}
+	}
+	return nil
+}
+
 // checkReplicasAgree waits until checkpoints have written every replica's items, and they are equal.
 func (s *simulation) checkReplicasAgree() {
 	s.waitUntil("equal replicas", livenessTimeout, func() error {

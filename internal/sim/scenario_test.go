@@ -157,6 +157,26 @@ func TestOldEmptyOrClonedDataDirectory(t *testing.T) {
 	}
 }
 
+func TestCommitsGoOnWhileAServerRunsTwice(t *testing.T) {
+	scenario{configure: configureSize(5, 1, 2), counters: []string{"configuration_changes"}, script: func(s *simulation) {
+		cloned := drawElement(s.random, s.listReplicaServers(0)...)
+		s.startProcess(cloned, cloned.disk.clone(s.random))
+		s.rerouteClones(cloned)
+		for range 8 {
+			s.expectCommit(s.listOtherServers(cloned), 3*time.Second, 0, 1)
+			s.runFor(250 * time.Millisecond)
+		}
+	}}.run(t)
+}
+
+func TestAttemptSentTwiceStaysAtomic(t *testing.T) {
+	scenario{
+		faults:    []string{"duplicate_commit", "slow_link"},
+		configure: func(c *config) { c.shardCount, c.meanFaultGap = 3, 40*time.Millisecond },
+		counters:  []string{"sim_fault_duplicate_commit"},
+	}.run(t)
+}
+
 func TestSyncErrorTornTailOrFlippedBit(t *testing.T) {
 	scenario{
 		faults:    []string{"disk_error", "flipped_bit", "crash"},

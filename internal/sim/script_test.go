@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/txn"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -55,15 +54,6 @@ func (c scenario) run(t *testing.T) {
 func configureSize(serverCount, faultTolerance, shardCount int) func(*config) {
 	return func(c *config) {
 		c.serverCount, c.faultTolerance, c.shardCount = serverCount, faultTolerance, shardCount
-	}
-}
-
-// findKey returns a key on shard that no workload uses.
-func (s *simulation) findKey(shard int) string {
-	for suffix := 0; ; suffix++ {
-		if key := fmt.Sprint("script/", suffix); int(keyspace.FindShard(key, uint32(s.config.shardCount))) == shard {
-			return key
-		}
 	}
 }
 

@@ -97,6 +97,7 @@ func (s *simulation) runScript(script func()) (result Result) {
 	s.waitUntil("recovery", livenessTimeout, s.checkConvergence)
 	s.finishLoad()
 	s.waitUntil("convergence", livenessTimeout, s.checkConvergence)
+	s.waitUntil("the end of all work", livenessTimeout, s.checkIdle)
 	s.auditLogs()
 	s.checkReplicasAgree()
 	s.sumCounters()
