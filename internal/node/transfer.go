@@ -265,7 +265,9 @@ func (n *Node) install(t *incomingTransfer, chunk *wire.CheckpointChunk) {
 	}
 	t.isEnded = true
 	n.replaceData(data, received.Shard, t.id)
-	data.replica.BeginInstall(received.Acceptor)
+	if data.replica.BeginInstall(received.Acceptor); data.replica.IsVoter() {
+		n.installInterval = minInstallInterval // the shard may need this vote, and has none until the checkpoint
+	}
 	n.next.onDurable = append(n.next.onDurable, func() {
 		n.process.Counters.CheckpointsInstalled++
 		data.replica.FinishInstall()

@@ -113,7 +113,7 @@ func (r *Replica) GetStatus() *wire.ReplicaStatus {
 	}
 	last := r.log.getLastConfiguration()
 	status := &wire.ReplicaStatus{
-		Shard: r.shard, IsLeader: r.IsServing(), IsVoter: r.isVoter(), Leader: r.leader,
+		Shard: r.shard, IsLeader: r.IsServing(), IsVoter: r.IsVoter(), Leader: r.leader,
 		Configuration: last.Configuration, ConfigurationChosen: last.index <= r.appliedIndex,
 		LastIndex: r.log.getLastIndex(), AppliedIndex: r.appliedIndex,
 	}
@@ -129,8 +129,8 @@ func (r *Replica) GetStatus() *wire.ReplicaStatus {
 	return status
 }
 
-// isVoter reports whether the last chosen configuration is final and names this process.
-func (r *Replica) isVoter() bool {
+// IsVoter reports whether the last chosen configuration is final and names this process.
+func (r *Replica) IsVoter() bool {
 	if !r.hasData() {
 		return false
 	}

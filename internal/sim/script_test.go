@@ -34,7 +34,8 @@ func (c scenario) run(t *testing.T) {
 			*latency = min(*latency, 2*time.Millisecond)
 		}
 		s.config.latencySpread = 1
-		s.config.limits.Requests, s.config.limits.RequestsPerClient = 1024, 1024
+		limits := &s.config.limits
+		limits.Requests, limits.CacheBytes, limits.UnsyncedLogBytes = 1024, 16<<20, 16<<20
 		s.config.faultPhase, s.config.transactionCount = 3*time.Second, 150
 		if c.configure != nil {
 			c.configure(&s.config)
