@@ -86,7 +86,9 @@ func (c *connection) call(ctx context.Context, request *wire.Request) (response 
 	if err != nil {
 		return nil, false, err
 	}
-	response, err = started.wait(ctx)
+	if response, err = started.wait(ctx); c.isDirect && request.Commit != nil && err == nil && response.Failure == nil {
+		c.session.directCommits.Store(request.Commit.AttemptNonce, c)
+	}
 	return response, true, err
 }
 

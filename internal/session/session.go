@@ -53,6 +53,9 @@ type Session struct {
 	timeOffset atomic.Int64               // cluster time minus monotonic time, in microseconds
 
 	router
+	// directCommits maps the nonce of a commit that a direct connection has reported to that
+	// connection, until it is acknowledged: a server accepts that only from the committing session.
+	directCommits sync.Map
 
 	mutex          sync.Mutex
 	connections    []*connection // the current one, and former ones that wait for responses
@@ -182,7 +185,9 @@ func (s *Session) CallRaw(ctx context.Context, request *wire.Request) (*wire.Res
 
 // PostAcknowledgement implements txn.Runtime.
 func (s *Session) PostAcknowledgement(acknowledgement *wire.Acknowledge) {
-	if c := s.current.Load(); c != nil {
+	if direct, found := s.directCommits.LoadAndDelete(acknowledgement.AttemptNonce); found {
+		direct.(*connection).postAcknowledgement(acknowledgement)
+	} else if c := s.current.Load(); c != nil {
 		c.postAcknowledgement(acknowledgement)
 	}
 }
