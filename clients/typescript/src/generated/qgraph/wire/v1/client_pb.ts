@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/client.proto.
  */
 export const file_qgraph_wire_v1_client: GenFile = /*@__PURE__*/
-  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9jbGllbnQucHJvdG8SDnFncmFwaC53aXJlLnYxIlkKBUhlbGxvEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SDQoFdG9rZW4YAiABKAkSJwoEcGVlchgDIAEoCzIZLnFncmFwaC53aXJlLnYxLlBlZXJIZWxsbyJsCglQZWVySGVsbG8SEgoKY2x1c3Rlcl9pZBgBIAEoBhIOCgZzZXJ2ZXIYAiABKA0SEwoLaW5jYXJuYXRpb24YAyABKAYSDwoHYWRkcmVzcxgEIAEoCRIVCg10YXJnZXRfc2VydmVyGAUgASgNIuEBCgdXZWxjb21lEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SKAoHZmFpbHVyZRgCIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSEgoKY2x1c3Rlcl9pZBgDIAEoBhITCgtzaGFyZF9jb3VudBgEIAEoDRIMCgR0aW1lGAUgASgEEhEKCWFkZHJlc3NlcxgGIAMoCRIUCgxpc19wb29yX2hvbWUYDCABKAgSFgoOaHR0cF9hZGRyZXNzZXMYByADKAkSGgoSaWRlbXBvdGVuY3lfcHJlZml4GAggASgJIqkBCgxSZXF1ZXN0QmF0Y2gSKQoIcmVxdWVzdHMYASADKAsyFy5xZ3JhcGgud2lyZS52MS5SZXF1ZXN0EjUKEGFja25vd2xlZGdlbWVudHMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5BY2tub3dsZWRnZRIpCghyZWxlYXNlcxgDIAMoCzIXLnFncmFwaC53aXJlLnYxLlJlbGVhc2USDAoEcGluZxgEIAEoCCLMAQoNUmVzcG9uc2VCYXRjaBIrCglyZXNwb25zZXMYASADKAsyGC5xZ3JhcGgud2lyZS52MS5SZXNwb25zZRIaChJpbnZhbGlkYXRlZF9oYXNoZXMYAiADKAYSHAoUaW52YWxpZGF0ZWRfdmVyc2lvbnMYAyADKAQSDAoEdGltZRgEIAEoBBIUCgxpc19wb29yX2hvbWUYDCABKAgSMAoMd2F0Y2hfZnJhbWVzGA8gAygLMhoucWdyYXBoLndpcmUudjEuV2F0Y2hGcmFtZSKEAwoHUmVxdWVzdBIKCgJpZBgBIAEoBBIpCgRyZWFkGAIgASgLMhsucWdyYXBoLndpcmUudjEuUmVhZFJlcXVlc3QSJgoGY29tbWl0GAMgASgLMhYucWdyYXBoLndpcmUudjEuQ29tbWl0EjEKCHZhbGlkYXRlGAQgASgLMh8ucWdyYXBoLndpcmUudjEuVmFsaWRhdGVSZXF1ZXN0Ei8KB3Jlc29sdmUYBSABKAsyHi5xZ3JhcGgud2lyZS52MS5SZXNvbHZlUmVxdWVzdBIpCgRzY2FuGAYgASgLMhsucWdyYXBoLndpcmUudjEuU2NhblJlcXVlc3QSMQoIdHJhdmVyc2UYByABKAsyHy5xZ3JhcGgud2lyZS52MS5UcmF2ZXJzZVJlcXVlc3QSKwoFYWRtaW4YCCABKAsyHC5xZ3JhcGgud2lyZS52MS5BZG1pblJlcXVlc3QSKwoFd2F0Y2gYDyABKAsyHC5xZ3JhcGgud2lyZS52MS5XYXRjaFJlcXVlc3QiiAIKCFJlc3BvbnNlEgoKAmlkGAEgASgEEigKB2ZhaWx1cmUYAiABKAsyFy5xZ3JhcGgud2lyZS52MS5GYWlsdXJlEiMKBWl0ZW1zGAMgAygLMhQucWdyYXBoLndpcmUudjEuSXRlbRIUCgx2b3RlX2luZGV4ZXMYBCADKAQSDQoFY2xvY2sYBSABKAwSEQoJY29tbWl0dGVkGAYgASgIEigKBXJhbmdlGAcgASgLMhkucWdyYXBoLndpcmUudjEuUmFuZ2VSZWFkEhEKCXRydW5jYXRlZBgIIAEoCBIsCgVhZG1pbhgJIAEoCzIdLnFncmFwaC53aXJlLnYxLkFkbWluUmVzcG9uc2UirAEKC1JlYWRSZXF1ZXN0EgwKBGtleXMYASADKAkSEAoIY291bnRlcnMYAiADKAkSJgoEbW9kZRgDIAEoDjIYLnFncmFwaC53aXJlLnYxLlJlYWRNb2RlEhMKC3RyYW5zYWN0aW9uGAQgASgGEhAKCHByaW9yaXR5GAUgASgEEg8KB2hvbGRfbXMYBiABKA0SHQoVaGFzX290aGVyX3Jlc2VydmF0aW9uGA8gASgIIksKD1ZhbGlkYXRlUmVxdWVzdBIjCgVwYXJ0cxgBIAMoCzIULnFncmFwaC53aXJlLnYxLlBhcnQSEwoLdHJhbnNhY3Rpb24YAiABKAYiUwoOUmVzb2x2ZVJlcXVlc3QSFAoMYXR0ZW1wdF90aW1lGAEgASgEEhUKDWF0dGVtcHRfbm9uY2UYAiABKAYSFAoMcGFydGljaXBhbnRzGAMgAygNIkcKC1NjYW5SZXF1ZXN0Eg0KBXNoYXJkGAEgASgNEg0KBXN0YXJ0GAIgASgJEgsKA2VuZBgDIAEoCRINCgVsaW1pdBgEIAEoDSJNCg9UcmF2ZXJzZVJlcXVlc3QSDAoEa2V5cxgBIAMoCRIOCgZsYWJlbHMYAiADKAkSDQoFZGVwdGgYAyABKA0SDQoFbGltaXQYBCABKA0iSQoLQWNrbm93bGVkZ2USFAoMYXR0ZW1wdF90aW1lGAEgASgEEhUKDWF0dGVtcHRfbm9uY2UYAiABKAYSDQoFc2hhcmQYAyABKA0iOwoHUmVsZWFzZRITCgt0cmFuc2FjdGlvbhgBIAEoBhIMCgRrZXlzGAIgAygJEg0KBXdhdGNoGA8gASgGKkoKCFJlYWRNb2RlEhMKD1JFQURfTU9ERV9QTEFJThAAEhUKEVJFQURfTU9ERV9SRVNFUlZFEAESEgoOUkVBRF9NT0RFX0hPTEQQAkIxWi9naXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_transaction, file_qgraph_wire_v1_admin, file_qgraph_wire_v1_watch]);
+  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9jbGllbnQucHJvdG8SDnFncmFwaC53aXJlLnYxIlkKBUhlbGxvEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SDQoFdG9rZW4YAiABKAkSJwoEcGVlchgDIAEoCzIZLnFncmFwaC53aXJlLnYxLlBlZXJIZWxsbyJsCglQZWVySGVsbG8SEgoKY2x1c3Rlcl9pZBgBIAEoBhIOCgZzZXJ2ZXIYAiABKA0SEwoLaW5jYXJuYXRpb24YAyABKAYSDwoHYWRkcmVzcxgEIAEoCRIVCg10YXJnZXRfc2VydmVyGAUgASgNIuEBCgdXZWxjb21lEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SKAoHZmFpbHVyZRgCIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSEgoKY2x1c3Rlcl9pZBgDIAEoBhITCgtzaGFyZF9jb3VudBgEIAEoDRIMCgR0aW1lGAUgASgEEhEKCWFkZHJlc3NlcxgGIAMoCRIUCgxpc19wb29yX2hvbWUYDCABKAgSFgoOaHR0cF9hZGRyZXNzZXMYByADKAkSGgoSaWRlbXBvdGVuY3lfcHJlZml4GAggASgJIqkBCgxSZXF1ZXN0QmF0Y2gSKQoIcmVxdWVzdHMYASADKAsyFy5xZ3JhcGgud2lyZS52MS5SZXF1ZXN0EjUKEGFja25vd2xlZGdlbWVudHMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5BY2tub3dsZWRnZRIpCghyZWxlYXNlcxgDIAMoCzIXLnFncmFwaC53aXJlLnYxLlJlbGVhc2USDAoEcGluZxgEIAEoCCLMAQoNUmVzcG9uc2VCYXRjaBIrCglyZXNwb25zZXMYASADKAsyGC5xZ3JhcGgud2lyZS52MS5SZXNwb25zZRIaChJpbnZhbGlkYXRlZF9oYXNoZXMYAiADKAYSHAoUaW52YWxpZGF0ZWRfdmVyc2lvbnMYAyADKAQSDAoEdGltZRgEIAEoBBIUCgxpc19wb29yX2hvbWUYDCABKAgSMAoMd2F0Y2hfZnJhbWVzGA8gAygLMhoucWdyYXBoLndpcmUudjEuV2F0Y2hGcmFtZSKUAwoHUmVxdWVzdBIKCgJpZBgBIAEoBBIpCgRyZWFkGAIgASgLMhsucWdyYXBoLndpcmUudjEuUmVhZFJlcXVlc3QSJgoGY29tbWl0GAMgASgLMhYucWdyYXBoLndpcmUudjEuQ29tbWl0EjEKCHZhbGlkYXRlGAQgASgLMh8ucWdyYXBoLndpcmUudjEuVmFsaWRhdGVSZXF1ZXN0Ei8KB3Jlc29sdmUYBSABKAsyHi5xZ3JhcGgud2lyZS52MS5SZXNvbHZlUmVxdWVzdBIpCgRzY2FuGAYgASgLMhsucWdyYXBoLndpcmUudjEuU2NhblJlcXVlc3QSMQoIdHJhdmVyc2UYByABKAsyHy5xZ3JhcGgud2lyZS52MS5UcmF2ZXJzZVJlcXVlc3QSKwoFYWRtaW4YCCABKAsyHC5xZ3JhcGgud2lyZS52MS5BZG1pblJlcXVlc3QSDgoGcm91dGVzGB4gASgIEisKBXdhdGNoGA8gASgLMhwucWdyYXBoLndpcmUudjEuV2F0Y2hSZXF1ZXN0IrACCghSZXNwb25zZRIKCgJpZBgBIAEoBBIoCgdmYWlsdXJlGAIgASgLMhcucWdyYXBoLndpcmUudjEuRmFpbHVyZRIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SFAoMdm90ZV9pbmRleGVzGAQgAygEEg0KBWNsb2NrGAUgASgMEhEKCWNvbW1pdHRlZBgGIAEoCBIoCgVyYW5nZRgHIAEoCzIZLnFncmFwaC53aXJlLnYxLlJhbmdlUmVhZBIRCgl0cnVuY2F0ZWQYCCABKAgSLAoFYWRtaW4YCSABKAsyHS5xZ3JhcGgud2lyZS52MS5BZG1pblJlc3BvbnNlEiYKBnJvdXRlcxgeIAEoCzIWLnFncmFwaC53aXJlLnYxLlJvdXRlcyJjCgZSb3V0ZXMSEQoJYWRkcmVzc2VzGAEgAygJEgwKBHNlbGYYAiABKA0SDwoHbGVhZGVycxgDIAMoDRIQCghyZXBsaWNhcxgEIAMoDRIVCg1yZXBsaWNhX2NvdW50GAUgASgNIqwBCgtSZWFkUmVxdWVzdBIMCgRrZXlzGAEgAygJEhAKCGNvdW50ZXJzGAIgAygJEiYKBG1vZGUYAyABKA4yGC5xZ3JhcGgud2lyZS52MS5SZWFkTW9kZRITCgt0cmFuc2FjdGlvbhgEIAEoBhIQCghwcmlvcml0eRgFIAEoBBIPCgdob2xkX21zGAYgASgNEh0KFWhhc19vdGhlcl9yZXNlcnZhdGlvbhgPIAEoCCJLCg9WYWxpZGF0ZVJlcXVlc3QSIwoFcGFydHMYASADKAsyFC5xZ3JhcGgud2lyZS52MS5QYXJ0EhMKC3RyYW5zYWN0aW9uGAIgASgGIlMKDlJlc29sdmVSZXF1ZXN0EhQKDGF0dGVtcHRfdGltZRgBIAEoBBIVCg1hdHRlbXB0X25vbmNlGAIgASgGEhQKDHBhcnRpY2lwYW50cxgDIAMoDSJHCgtTY2FuUmVxdWVzdBINCgVzaGFyZBgBIAEoDRINCgVzdGFydBgCIAEoCRILCgNlbmQYAyABKAkSDQoFbGltaXQYBCABKA0iTQoPVHJhdmVyc2VSZXF1ZXN0EgwKBGtleXMYASADKAkSDgoGbGFiZWxzGAIgAygJEg0KBWRlcHRoGAMgASgNEg0KBWxpbWl0GAQgASgNIkkKC0Fja25vd2xlZGdlEhQKDGF0dGVtcHRfdGltZRgBIAEoBBIVCg1hdHRlbXB0X25vbmNlGAIgASgGEg0KBXNoYXJkGAMgASgNIjsKB1JlbGVhc2USEwoLdHJhbnNhY3Rpb24YASABKAYSDAoEa2V5cxgCIAMoCRINCgV3YXRjaBgPIAEoBipKCghSZWFkTW9kZRITCg9SRUFEX01PREVfUExBSU4QABIVChFSRUFEX01PREVfUkVTRVJWRRABEhIKDlJFQURfTU9ERV9IT0xEEAJCMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction, file_qgraph_wire_v1_admin, file_qgraph_wire_v1_watch]);
 
 /**
  * @generated from message qgraph.wire.v1.Hello
@@ -279,6 +279,11 @@ export type Request = Message<"qgraph.wire.v1.Request"> & {
   admin?: AdminRequest | undefined;
 
   /**
+   * @generated from field: bool routes = 30;
+   */
+  routes: boolean;
+
+  /**
    * @generated from field: qgraph.wire.v1.WatchRequest watch = 15;
    */
   watch?: WatchRequest | undefined;
@@ -354,6 +359,11 @@ export type Response = Message<"qgraph.wire.v1.Response"> & {
    * @generated from field: qgraph.wire.v1.AdminResponse admin = 9;
    */
   admin?: AdminResponse | undefined;
+
+  /**
+   * @generated from field: qgraph.wire.v1.Routes routes = 30;
+   */
+  routes?: Routes | undefined;
 };
 
 /**
@@ -362,6 +372,52 @@ export type Response = Message<"qgraph.wire.v1.Response"> & {
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_client, 6);
+
+/**
+ * Routes lets a client bypass its home server. A server is its position in addresses, from 1, or 0
+ * if it is unknown or unfit.
+ *
+ * @generated from message qgraph.wire.v1.Routes
+ */
+export type Routes = Message<"qgraph.wire.v1.Routes"> & {
+  /**
+   * @generated from field: repeated string addresses = 1;
+   */
+  addresses: string[];
+
+  /**
+   * the sender
+   *
+   * @generated from field: uint32 self = 2;
+   */
+  self: number;
+
+  /**
+   * by shard
+   *
+   * @generated from field: repeated uint32 leaders = 3;
+   */
+  leaders: number[];
+
+  /**
+   * replica_count per shard
+   *
+   * @generated from field: repeated uint32 replicas = 4;
+   */
+  replicas: number[];
+
+  /**
+   * @generated from field: uint32 replica_count = 5;
+   */
+  replicaCount: number;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Routes.
+ * Use `create(RoutesSchema)` to create a new message.
+ */
+export const RoutesSchema: GenMessage<Routes> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_client, 7);
 
 /**
  * @generated from message qgraph.wire.v1.ReadRequest
@@ -413,7 +469,7 @@ export type ReadRequest = Message<"qgraph.wire.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 7);
+  messageDesc(file_qgraph_wire_v1_client, 8);
 
 /**
  * ValidateRequest checks a read set (S8). Its parts have reads and ranges only.
@@ -441,7 +497,7 @@ export type ValidateRequest = Message<"qgraph.wire.v1.ValidateRequest"> & {
  * Use `create(ValidateRequestSchema)` to create a new message.
  */
 export const ValidateRequestSchema: GenMessage<ValidateRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 8);
+  messageDesc(file_qgraph_wire_v1_client, 9);
 
 /**
  * ResolveRequest asks for the outcome of an attempt that was never acknowledged. The server
@@ -473,7 +529,7 @@ export type ResolveRequest = Message<"qgraph.wire.v1.ResolveRequest"> & {
  * Use `create(ResolveRequestSchema)` to create a new message.
  */
 export const ResolveRequestSchema: GenMessage<ResolveRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 9);
+  messageDesc(file_qgraph_wire_v1_client, 10);
 
 /**
  * ScanRequest reads bodies with keys in [start, end) on one shard. Only keys with a {tag} can be
@@ -510,7 +566,7 @@ export type ScanRequest = Message<"qgraph.wire.v1.ScanRequest"> & {
  * Use `create(ScanRequestSchema)` to create a new message.
  */
 export const ScanRequestSchema: GenMessage<ScanRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 10);
+  messageDesc(file_qgraph_wire_v1_client, 11);
 
 /**
  * @generated from message qgraph.wire.v1.TraverseRequest
@@ -544,7 +600,7 @@ export type TraverseRequest = Message<"qgraph.wire.v1.TraverseRequest"> & {
  * Use `create(TraverseRequestSchema)` to create a new message.
  */
 export const TraverseRequestSchema: GenMessage<TraverseRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 11);
+  messageDesc(file_qgraph_wire_v1_client, 12);
 
 /**
  * Acknowledge tells the attempt's first participant that the application has seen the commit, so
@@ -574,7 +630,7 @@ export type Acknowledge = Message<"qgraph.wire.v1.Acknowledge"> & {
  * Use `create(AcknowledgeSchema)` to create a new message.
  */
 export const AcknowledgeSchema: GenMessage<Acknowledge> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 12);
+  messageDesc(file_qgraph_wire_v1_client, 13);
 
 /**
  * Release ends the reservations of a transaction that stops without a commit or validation.
@@ -605,7 +661,7 @@ export type Release = Message<"qgraph.wire.v1.Release"> & {
  * Use `create(ReleaseSchema)` to create a new message.
  */
 export const ReleaseSchema: GenMessage<Release> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 13);
+  messageDesc(file_qgraph_wire_v1_client, 14);
 
 /**
  * @generated from enum qgraph.wire.v1.ReadMode
