@@ -2,6 +2,7 @@ package auth
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -118,6 +119,38 @@ func TestRevocationEndsOpenConnections(t *testing.T) {
 	}
 	if err := <-invalid; !strings.Contains(err.Error(), "revoked") {
 		t.Errorf("error is %q, expected a revocation", err)
+	}
+}
+
+func TestTwoAuthoritiesAreTrustedDuringAReplacement(t *testing.T) {
+	old, authenticator := createAuthority(t)
+	replacement, _ := createAuthority(t)
+	var combined []byte
+	for _, issuer := range []Issuer{old, replacement} {
+		content, err := os.ReadFile(issuer.GetTrustPath())
+		requireNoError(t, err)
+		combined = append(combined, content...)
+	}
+	requireNoError(t, os.WriteFile(old.GetTrustPath(), combined, 0o644))
+	requireNoError(t, os.Rename(replacement.GetServerPath("s1"), old.GetServerPath("s1")))
+	requireNoError(t, authenticator.Reload())
+	for _, issuer := range []Issuer{old, replacement} {
+		token, err := issuer.IssueToken("alice", Rights{Admin: true}, time.Hour)
+		requireNoError(t, errors.Join(err, issuer.IssueClient("alice", Rights{Admin: true}, time.Hour)))
+		config, err := LoadClientTLS(old.GetTrustPath(), issuer.GetClientPath("alice"))
+		requireNoError(t, err)
+		_, certificateErr := authenticateHandshake(authenticator, config)
+		_, tokenErr := authenticator.Authenticate(nil, token)
+		requireNoError(t, errors.Join(certificateErr, tokenErr))
+	}
+}
+
+func TestWildcardOriginExcludesClientCertificates(t *testing.T) {
+	policy, request := OriginPolicy{AllowedOrigins: []string{"*"}}, httptest.NewRequest("POST", "https://db.test", nil)
+	request.Header.Set("Origin", "https://other.test")
+	requireNoError(t, policy.CheckRequest(request))
+	if request.TLS.PeerCertificates = []*x509.Certificate{{}}; policy.CheckRequest(request) == nil {
+		t.Error("any origin may use the browser's client certificate")
 	}
 }
 

@@ -70,6 +70,12 @@ func TestSecuredCluster(t *testing.T) {
 	t.Run("monitor", c.testMonitor)
 	t.Run("revocation", c.testRevocation)
 	t.Run("commands", c.testCommands)
+	t.Run("join", func(t *testing.T) {
+		index, err := local.AddServer()
+		requireNoError(t, err)
+		requireNoError(t, local.WaitUntilReady(t.Context()))
+		caller{url: local.GetURL(index), tls: trustOnly}.expect(t, "/v1/status", "", 401, "no credential")
+	})
 	t.Run("no TLS", func(t *testing.T) {
 		if _, _, err := transport.Dial(t.Context(), local.GetAddresses()[0], "", transport.Options{}); err == nil {
 			t.Error("a connection without TLS was accepted")
