@@ -64,7 +64,6 @@ type Host struct {
 	unapplied    []unappliedReplica // followers with chosen entries to apply, by deadline
 	confirming   []*Replica         // leaders that wait for ballot confirmations
 
-	hedges []hedge
 	logWriter
 	// The Accept being handled, and the one being built.
 	received, built wire.Accept
@@ -214,7 +213,6 @@ func (h *Host) Tick() {
 
 // Flush runs the confirmations that have a quorum and turns appended entries into Accept messages.
 func (h *Host) Flush() {
-	h.startHedges()
 	confirming := h.confirming
 	h.confirming = nil
 	for _, r := range confirming {

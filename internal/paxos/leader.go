@@ -20,8 +20,6 @@ type leadership struct {
 	firstIndex     uint64 // the empty entry that opened this ballot
 	publishedIndex uint64 // entries up to here are in the write-ahead log and may be sent
 	mustPublish    bool
-	isBroadcastDue bool // the next flush sends to every acceptor
-	hedgeUntil     time.Duration
 	deferredUntil  uint64 // a Host.periodNumber; 0 if nothing is deferred
 	electedAt      time.Duration
 	quorumLostAt   time.Duration
@@ -201,7 +199,6 @@ func (r *Replica) tickLeader() bool {
 		return true
 	}
 	if p.deferredUntil != 0 && r.host.periodNumber >= p.deferredUntil {
-		p.isBroadcastDue = true
 		r.Expedite()
 	}
 	isReplicating := r.retransmit()

@@ -96,13 +96,11 @@ func (r *Replica) flush() {
 	if isPublishing {
 		shared = r.publish()
 	}
-	eager := r.chooseEagerMembers(shared)
-	for i, m := range p.members[1:] {
+	for _, m := range p.members[1:] {
 		switch {
 		case !r.host.links.IsAlive(m.server):
 		case m.isProbing || m.sentIndex < r.log.baseIndex:
 			r.sendProbe(m)
-		case eager&(2<<i) == 0:
 		case shared.data != nil && m.sentIndex == shared.after && *m.serverInflightBytes < maxInflightBytes:
 			r.sendAccept(m, shared)
 		case m.sentIndex < p.publishedIndex:
@@ -186,7 +184,6 @@ func (r *Replica) handleAcknowledgement(m *member, index uint64) {
 		m.setInflightBytes(r.log.countBytes(max(index, m.matchIndex), m.sentIndex))
 	}
 	if m.sentIndex < r.proposer.publishedIndex {
-		r.proposer.isBroadcastDue = r.proposer.isBroadcastDue || r.log.countBytes(m.sentIndex, r.proposer.publishedIndex) > maxAcceptBytes
 		r.scheduleFlush()
 	} else if m.sentChosenIndex < r.appliedIndex {
 		r.deferFlush()
@@ -206,7 +203,6 @@ func (r *Replica) retransmit() (isBehind bool) {
 		if isWaiting && r.host.process.Now-m.waitingSince > retransmissionTimeout+4*r.host.links.GetRoundTrip(m.server) {
 			r.startProbing(m, m.sentIndex)
 		} else if !m.isProbing && m.sentIndex < p.publishedIndex {
-			p.isBroadcastDue = true
 			r.scheduleFlush()
 		}
 	}
