@@ -59,7 +59,7 @@ func (c contentionScenario) measure(t *testing.T) map[string]*generator.Series {
 		}
 	}
 	for range c.clientCount {
-		s.addClient(1 << 20)
+		s.addClient(64 << 20)
 	}
 	schedule := generator.Schedule{Start: convertToTime(s.now), WarmUp: warmUp, Duration: time.Duration(*contentionSeconds) * time.Second}
 	r := &contentionRun{simulation: s, recorder: generator.NewRecorder(schedule), end: s.now + warmUp + schedule.Duration}
@@ -74,8 +74,8 @@ func (c contentionScenario) measure(t *testing.T) map[string]*generator.Series {
 	if c.wideRate > 0 {
 		r.startStream("wide", c.wideRate, txn.Options{}, r.chooseWideWrite)
 	}
-	for s.runFor(r.end - s.now); r.inFlight > 0; s.runFor(pollInterval) {
-		s.eventCount = 0
+	for ; s.now < r.end || r.inFlight > 0; s.eventCount = 0 {
+		s.runFor(pollInterval)
 	}
 	return r.reportResults(t)
 }
