@@ -58,14 +58,19 @@ type fixture struct {
 	local    *cluster.Cluster
 	layout   *wire.Layout
 	clients  []*qgraph.Client
-	prefixes []string // by shard
+	prefixes []string      // by shard
+	timeout  time.Duration // of a stream's transactions
 }
 
 func newFixture(t *testing.T, serverCount, clientCount int) *fixture {
-	f := &fixture{T: t}
+	return newFixtureWithLatency(t, serverCount, clientCount, 500*time.Microsecond)
+}
+
+func newFixtureWithLatency(t *testing.T, serverCount, clientCount int, latency time.Duration) *fixture {
+	f := &fixture{T: t, timeout: 10 * time.Second}
 	f.local = clustertest.Start(t, cluster.Config{
 		ServerCount: serverCount, ShardCount: chooseSize(32, 256), MemoryBytes: chooseSize(256<<20, 1<<30),
-		Conditions: transport.Conditions{Latency: 500 * time.Microsecond},
+		Conditions: transport.Conditions{Latency: latency},
 	})
 	var err error
 	f.layout, err = status.Caller{}.FetchLayout(t.Context(), f.local.GetAddresses()...)
@@ -139,7 +144,7 @@ func incrementAll(tx *qgraph.Tx, keys ...string) error {
 // newStream returns an open loop of increments.
 func (f *fixture) newStream(name string, rate float64, drawKeys func(*rand.Rand) []string) generator.Stream {
 	return generator.Stream{Name: name, Rate: rate, MaxInFlight: 50_000, Execute: func(ctx context.Context, request generator.Request) generator.Outcome {
-		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		ctx, cancel := context.WithTimeout(ctx, f.timeout)
 		defer cancel()
 		keys := drawKeys(request.Random)
 		class, isExpected := classifyError(drawElement(request.Random, f.clients).Update(ctx, func(tx *qgraph.Tx) error { return incrementAll(tx, keys...) }))

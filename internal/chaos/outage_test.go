@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,7 +92,15 @@ func (f *fixture) measureHotDepots(servers []uint32, stop, restart func(index in
 // countBlockedKeys counts the keys that a new client cannot update.
 func (f *fixture) countBlockedKeys(keys []string) int {
 	client := timedClient{f.connect(), 10 * time.Second}
-	return len(slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-		return client.update(func(tx *qgraph.Tx) error { return incrementAll(tx, key) }) == nil
-	}))
+	var blockedCount atomic.Int64
+	var group sync.WaitGroup
+	for _, key := range keys {
+		group.Go(func() {
+			if client.update(func(tx *qgraph.Tx) error { return incrementAll(tx, key) }) != nil {
+				blockedCount.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	return int(blockedCount.Load())
 }

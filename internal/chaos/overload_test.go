@@ -281,3 +281,28 @@ func TestEveryClientReconnectsAtOnce(t *testing.T) {
 		t.Errorf("the servers have %d sockets, expected at most %d", socketCount, limit)
 	}
 }
+
+// The latency limits one depot to about 50 commits per second, so the test needs little CPU.
+func TestOverloadOfOneHotDepotKeepsGoodput(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithLatency(t, 5, 4, 4*time.Millisecond)
+	newStream := func(rate float64) generator.Stream {
+		return f.newStream("depot", rate, func(random *rand.Rand) []string { return []string{drawKey(random, f.prefixes), "depot"} })
+	}
+	f.timeout = chooseSize(time.Second, 5*time.Second)
+	closedLoop := newStream(0)
+	closedLoop.Concurrency = 16
+	load := f.startStreams(closedLoop)
+	end := load.waitSeconds(chooseSize(2, 5))
+	capacity := load.stop()["depot"].SummarizeRange(1, end).PerSecond
+
+	load = f.startStreams(newStream(3*capacity + 1))
+	end = load.waitSeconds(chooseSize(4, 20))
+	overload := load.stop()["depot"]
+	goodput := overload.SummarizeRange(end/2, end).PerSecond
+	t.Logf("capacity %.0f/s, goodput %.0f/s; errors %v", capacity, goodput, overload.Errors)
+	checkTarget(t, "percentage of capacity lost", 100*(1-goodput/capacity), 20)
+	if goodput == 0 {
+		t.Error("nothing commits during the overload")
+	}
+}
