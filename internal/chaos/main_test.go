@@ -22,6 +22,7 @@ import (
 
 var (
 	isLong       = flag.Bool("long", false, "run at full size, and assert the speed targets; needs about 8 cores")
+	depotRate    = flag.Float64("depot-rate", 2000, "with -long: transactions per second on the 50 hot depots")
 	longDuration = flag.Duration("outage", 5*time.Minute, "with -long: the time for which a shard has no majority")
 )
 

@@ -60,7 +60,7 @@ func (f *fixture) measureHotDepots(servers []uint32, stop, restart func(index in
 			return []string{drawKey(random, shipmentPrefixes), drawKey(random, healthy), drawKey(random, healthy), drawElement(random, depots)}
 		})
 	}
-	rate := chooseSize(50.0, 1600)
+	rate := chooseSize(50, 0.8**depotRate)
 	load := f.startStreams(newStream("healthy", rate, healthy), newStream("lost", rate/4, lost))
 	outageStart := load.waitSeconds(chooseSize(2, 8))
 	f.apply(stop, servers)

@@ -48,6 +48,13 @@ type call struct {
 // startCalls sends each call to its shard's leader, and calls done with the merged response.
 func (h *Home) startCalls(s *session, calls []call, subscribes bool, done func(*wire.Response)) {
 	group := &callGroup{session: s, pendingCount: len(calls), response: &wire.Response{}, subscribes: subscribes, done: done}
+	// A read that is bound to fail must not reserve hot objects on the healthy shards.
+	for i := range calls {
+		if failure := h.routes.CheckAvailability(calls[i].request.Shard); failure != nil {
+			done(&wire.Response{Failure: failure})
+			return
+		}
+	}
 	for i := range calls {
 		c := &calls[i]
 		c.group, c.request.Id, c.startedAt = group, h.process.DrawID(), h.process.Now

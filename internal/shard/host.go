@@ -179,7 +179,7 @@ func (h *Host) HandleAcknowledge(encoded []byte) error {
 func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	for _, release := range batch.Releases {
 		if l := h.findLeader(release.Shard); l != nil {
-			l.endReservations(release.Release.GetTransaction())
+			l.releaseTransaction(release.Release.GetTransaction())
 			l.runRequests()
 		}
 	}

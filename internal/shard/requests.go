@@ -26,6 +26,7 @@ type request struct {
 	barrier   uint64
 	deadline  time.Duration
 	loadCount int
+	arrivedAt time.Duration
 	queuedAt  *object // in that object's reservation queue
 
 	isWaiting, isRunnable, isFinished bool
@@ -41,7 +42,7 @@ type requestQueue struct {
 
 // startRequest evaluates r for the first time, and queues it if it does not finish.
 func (l *leader) startRequest(r *request) {
-	r.barrier = l.replica.GetLastIndex()
+	r.barrier, r.arrivedAt = l.replica.GetLastIndex(), l.host.Process.Now
 	l.evaluate(r)
 	if r.isFinished {
 		return
@@ -172,7 +173,11 @@ func (l *leader) sendFailure(r *request, failure *wire.Failure) {
 func (l *leader) tickRequests() {
 	for _, r := range l.waiting {
 		if !r.isFinished && r.inquiry == nil && l.host.Process.Now > r.deadline {
-			l.refuse(r, wire.NewFailure(wire.Code_CODE_RETRY, "a request waited over %v at shard %d", waitTimeout, l.number))
+			code := wire.Code_CODE_RETRY
+			if r.queuedAt != nil {
+				code = wire.Code_CODE_LOCKED // a long reservation queue is no sign of a failover
+			}
+			l.refuse(r, wire.NewFailure(code, "a request waited over %v at shard %d", waitTimeout, l.number))
 		}
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(r *request) bool { return r.isFinished })

@@ -44,6 +44,9 @@ type contention struct {
 	conflictCount int
 	expiresAt     time.Duration
 	backlogEndsAt time.Duration
+	// grantInterval is the smoothed time between two grants while requests wait. lastGrantAt is 0
+	// if the last grant emptied the queue.
+	grantInterval, lastGrantAt time.Duration
 }
 
 func (l *leader) isHot(key string) bool {
@@ -121,7 +124,11 @@ func (l *leader) reserve(r *request, o *object) bool {
 	for position > 0 && r.holder.isOlderThan(o.reservationQueue[position-1].holder) {
 		position--
 	}
-	if o.reservedBy != nil || hasQueuedWrite || position > 0 {
+	mustWait := o.reservedBy != nil || hasQueuedWrite || position > 0
+	if (mustWait || r.queuedAt == o) && l.refuseIfTooLate(r, o, position) {
+		return false
+	}
+	if mustWait {
 		if r.queuedAt != o {
 			l.leaveReservationQueue(r)
 			r.queuedAt, o.reservationQueue = o, slices.Insert(o.reservationQueue, position, r)
@@ -131,6 +138,39 @@ func (l *leader) reserve(r *request, o *object) bool {
 	}
 	l.grantReservation(r, o)
 	return true
+}
+
+// refuseIfTooLate refuses r, which has position requests ahead of it, unless its turn will leave it
+// time to commit. Otherwise an overloaded queue would serve only transactions that are about to
+// time out, and none would commit. A new request needs a margin, because the estimate varies.
+func (l *leader) refuseIfTooLate(r *request, o *object, position int) bool {
+	c, timeout := l.contention[o.key], time.Duration(r.message.Read.TimeoutMs)*time.Millisecond
+	if c == nil || timeout == 0 {
+		return false
+	}
+	needed := time.Duration(position+1) * c.grantInterval
+	if r.queuedAt != o {
+		needed += needed / 3
+	}
+	if l.host.Process.Now-r.arrivedAt+needed <= timeout {
+		return false
+	}
+	l.host.Process.Counters.OverloadRefusals++
+	l.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "%d transactions wait for the hot object %.100q, which is too many for this one's deadline", len(o.reservationQueue), o.key))
+	return true
+}
+
+// releaseTransaction drops the reservations of a transaction that has ended, and its queued reads.
+func (l *leader) releaseTransaction(transaction uint64) {
+	if l.reservations[transaction] != nil {
+		l.endReservations(transaction)
+		return
+	}
+	for _, r := range l.waiting {
+		if r.queuedAt != nil && r.loadCount == 0 && r.holder.transaction == transaction {
+			l.refuse(r, wire.NewFailure(wire.Code_CODE_RETRY, "the transaction has ended"))
+		}
+	}
 }
 
 // preemptReservation takes o from its holder for an older transaction. Every deadlock of
@@ -168,6 +208,12 @@ func (l *leader) grantReservation(r *request, o *object) {
 	l.leaveReservationQueue(r)
 	if c := l.contention[o.key]; c != nil {
 		c.expiresAt = max(c.expiresAt, state.Now+grantWindow)
+		if c.lastGrantAt != 0 {
+			c.grantInterval += (min(state.Now-c.lastGrantAt, maxReservation) - c.grantInterval) / 32
+		}
+		if c.lastGrantAt = 0; len(o.reservationQueue) > 0 {
+			c.lastGrantAt = state.Now
+		}
 		if len(o.reservationQueue) >= backlogLength {
 			c.backlogEndsAt = state.Now + backlogWindow
 		}

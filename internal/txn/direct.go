@@ -76,7 +76,7 @@ func (t *Tx) send(request *wire.Request, isDirect bool) (response *wire.Response
 	}
 	response, sent, err = runtime.CallServer(t.ctx, t.direct.address, t.home.ClusterID, request)
 	failure := response.GetFailure()
-	if err != nil || failure != nil && failure.Code != wire.Code_CODE_STALE && failure.Code != wire.Code_CODE_LOCKED {
+	if err != nil || failure != nil && !isCausedByContention(failure.Code) {
 		t.engine.setLeaderAddress(t.direct.hash, "")
 		t.direct = directRoute{}
 	}
@@ -91,4 +91,8 @@ func (t *Tx) send(request *wire.Request, isDirect bool) (response *wire.Response
 		t.home.Cache.dropWrites(request.Commit)
 	}
 	return response, sent, err
+}
+
+func isCausedByContention(code wire.Code) bool {
+	return code == wire.Code_CODE_STALE || code == wire.Code_CODE_LOCKED || code == wire.Code_CODE_OVERLOADED
 }

@@ -140,6 +140,11 @@ func (t *Tx) fetchBodies(indexes []int) error {
 		}
 		e.body, e.source = fetched, sourceServer
 	})
+	if err != nil && !errors.Is(err, errConflict) && !t.options.ReadOnly {
+		for _, index := range indexes { // a part of the read may have been granted a reservation, or wait for one
+			t.reservedKeys = append(t.reservedKeys, t.entries[index].key)
+		}
+	}
 	if err == nil && isOutdated {
 		t.retries.conflictCount++
 		return errConflict

@@ -78,6 +78,10 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) { return t.call
 func (t *Tx) callVia(request *wire.Request, isDirect bool) (*wire.Response, error) {
 	runtime := t.engine.runtime
 	for {
+		if deadline, hasDeadline := t.ctx.Deadline(); hasDeadline && request.Read.GetMode() == wire.ReadMode_READ_MODE_RESERVE {
+			// The package's only use of a real clock. Simulated contexts have no deadline.
+			request.Read.TimeoutMs = uint32(min(max(time.Until(deadline), time.Millisecond), time.Hour).Milliseconds())
+		}
 		sentAt := runtime.GetMonotonicTime()
 		response, _, err := t.send(request, isDirect)
 		switch {
@@ -93,7 +97,7 @@ func (t *Tx) callVia(request *wire.Request, isDirect bool) (*wire.Response, erro
 			return nil, err
 		}
 		// A message that was handed over is immutable, and the next call sets another ID.
-		request = &wire.Request{Read: request.Read, Validate: request.Validate, Scan: request.Scan, Traverse: request.Traverse, Watch: request.Watch}
+		request = &wire.Request{Read: request.Read.CloneVT(), Validate: request.Validate, Scan: request.Scan, Traverse: request.Traverse, Watch: request.Watch}
 	}
 }
 

@@ -798,8 +798,11 @@ type ReadRequest struct {
 	// The transaction has, or is asking for, another reservation. Waiting for a younger one could
 	// deadlock, so it takes that one's reservation (wound-wait).
 	HasOtherReservation bool `protobuf:"varint,15,opt,name=has_other_reservation,json=hasOtherReservation,proto3" json:"has_other_reservation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The time left until the transaction's deadline; 0: none. A read whose turn in a reservation
+	// queue would come too late is refused with CODE_OVERLOADED.
+	TimeoutMs     uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -879,6 +882,13 @@ func (x *ReadRequest) GetHasOtherReservation() bool {
 		return x.HasOtherReservation
 	}
 	return false
+}
+
+func (x *ReadRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 // ValidateRequest checks a read set (S8). Its parts have reads and ranges only.
@@ -1326,7 +1336,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04self\x18\x02 \x01(\rR\x04self\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\rR\aleaders\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\rR\breplicas\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xf6\x01\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\x95\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bcounters\x18\x02 \x03(\tR\bcounters\x12,\n" +
@@ -1334,7 +1344,9 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\vtransaction\x18\x04 \x01(\x06R\vtransaction\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x04R\bpriority\x12\x17\n" +
 	"\ahold_ms\x18\x06 \x01(\rR\x06holdMs\x122\n" +
-	"\x15has_other_reservation\x18\x0f \x01(\bR\x13hasOtherReservation\"_\n" +
+	"\x15has_other_reservation\x18\x0f \x01(\bR\x13hasOtherReservation\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\"_\n" +
 	"\x0fValidateRequest\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\"|\n" +
