@@ -19,12 +19,11 @@ const (
 	replicaKeyPrefix = 'r' // and the shard: wire.ReplicaCheckpoint
 )
 
-// Every checkpoint costs the Store a compaction, so those for installed and deleted replicas are
-// spaced out: an isolated install is prompt, and a series is batched (journal/rebalancing.md).
+// Every write costs the Store a compaction, so installs and deletions of replicas are batched
+// (journal/rebalancing.md).
 const (
-	minInstallInterval = 100 * time.Millisecond
-	maxInstallInterval = time.Second
-	deletionInterval   = 15 * time.Second
+	installInterval  = 250 * time.Millisecond
+	deletionInterval = 15 * time.Second
 )
 
 // checkpointer moves the state of all replicas to the Store in one atomic batch, after which the
@@ -32,9 +31,11 @@ const (
 // at a checkpoint and a restart only has to replay the log.
 type checkpointer struct {
 	isCheckpointing bool
-	captured        *checkpoint   // waits for the write-ahead log
-	next            checkpoint    // what the next checkpoint must also do
-	installInterval time.Duration // between checkpoints that installs wait for
+	captured        *checkpoint // waits for the write-ahead log
+	next            checkpoint  // what the next checkpoint must also do
+	installedAt     time.Duration
+	// minLogSequence is the batch that the write-ahead log had synced when a replica was last installed.
+	minLogSequence uint64
 
 	checkpointedAt    time.Duration
 	checkpointedBytes int // paxos.Host.GetLoggedBytes at that time
@@ -43,8 +44,15 @@ type checkpointer struct {
 type checkpoint struct {
 	logSequence   uint64
 	deletedRanges []storage.KeyRange
-	onDurable     []func()
+	installs      []install
+	isPartial     bool // saves only the installed replicas
 	listMutations func() ([]storage.Mutation, error)
+}
+
+// install is a replica whose state a transfer has replaced. It accepts nothing until onDurable is called.
+type install struct {
+	data      *replicaData
+	onDurable func()
 }
 
 func encodeReplicaKey(shard uint32) []byte {
@@ -93,6 +101,8 @@ func (n *Node) loadReplica(key, value []byte) error {
 	data.generation = saved.Generation
 	data.shard.RestoreState(saved.Shard, n.cache.OpenPartition(number, saved.Generation))
 	replica.RestoreCheckpoint(saved.Acceptor)
+	replica.SkipReplayThrough(saved.LogSequence)
+	n.minLogSequence = max(n.minLogSequence, saved.LogSequence)
 	return nil
 }
 
@@ -121,8 +131,8 @@ func (n *Node) deleteUnusedPartitions(snapshot storage.Snapshot) error {
 	return n.store.Write(batch)
 }
 
-// replaceData switches a replica to another generation. The next checkpoint makes the switch durable
-// and deletes the old generation, atomically (S13).
+// replaceData switches a replica to another generation. The switch is durable, atomically, once the
+// replica's record is saved (S13). The next checkpoint deletes the old generation.
 func (n *Node) replaceData(data *replicaData, state *wire.ShardState, generation uint64) {
 	number := data.replica.GetShard()
 	n.deletePartition(number, data.generation)
@@ -139,12 +149,13 @@ func (n *Node) considerCheckpoint() {
 	elapsed, loggedBytes := n.process.Now-n.checkpointedAt, n.paxos.GetLoggedBytes()-n.checkpointedBytes
 	isDue := loggedBytes > n.limits.CheckpointLogBytes || n.cache.NeedsCheckpoint() ||
 		(loggedBytes > 0 || n.cache.HasChanges()) && elapsed > n.getCheckpointInterval() ||
-		len(n.next.onDurable) > 0 && elapsed > n.installInterval || len(n.next.deletedRanges) > 0 && elapsed > deletionInterval
-	if n.isCheckpointing || !isDue {
+		len(n.next.deletedRanges) > 0 && elapsed > deletionInterval
+	if n.isCheckpointing {
 		return
 	}
-	if n.installInterval = min(2*n.installInterval, maxInstallInterval); n.installInterval == 0 || elapsed > 2*maxInstallInterval {
-		n.installInterval = minInstallInterval
+	if !isDue {
+		n.considerSavingInstalls()
+		return
 	}
 	captured := n.next
 	captured.logSequence, captured.listMutations = n.GetLogSequence(), n.captureState()
@@ -153,36 +164,61 @@ func (n *Node) considerCheckpoint() {
 	n.writeCheckpointOnceSynced()
 }
 
+// considerSavingInstalls makes installed replicas durable without a checkpoint of all the others.
+// Their items are in the Store already, so their records suffice, each with the position in the
+// write-ahead log from which it continues. Their old generations go with the next checkpoint.
+func (n *Node) considerSavingInstalls() {
+	if len(n.next.installs) == 0 || n.process.Now-n.installedAt < installInterval {
+		return
+	}
+	captured := &checkpoint{logSequence: n.GetLogSequence(), installs: n.next.installs, isPartial: true}
+	var records []storeRecord
+	for _, pending := range captured.installs {
+		records = append(records, pending.data.captureRecord(captured.logSequence))
+	}
+	captured.listMutations = func() ([]storage.Mutation, error) { return appendRecords(nil, records) }
+	n.isCheckpointing, n.captured, n.next.installs, n.installedAt = true, captured, nil, n.process.Now
+	n.writeCheckpointOnceSynced()
+}
+
 // getCheckpointInterval differs between servers, so that a replica set does not checkpoint at once.
 func (n *Node) getCheckpointInterval() time.Duration {
 	return n.limits.CheckpointInterval - n.limits.CheckpointInterval/512*time.Duration(n.process.Incarnation%256)
 }
 
+// storeRecord is a key of the Store and a value that is still to be encoded.
+type storeRecord struct {
+	key     []byte
+	message interface{ MarshalVT() ([]byte, error) }
+}
+
+func (d *replicaData) captureRecord(logSequence uint64) storeRecord {
+	return storeRecord{encodeReplicaKey(d.replica.GetShard()), &wire.ReplicaCheckpoint{
+		Acceptor: d.replica.CaptureCheckpoint(), Shard: d.shard.CaptureState(), Generation: d.generation, LogSequence: logSequence,
+	}}
+}
+
+func appendRecords(mutations []storage.Mutation, records []storeRecord) ([]storage.Mutation, error) {
+	for _, r := range records {
+		value, err := r.message.MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		mutations = append(mutations, storage.Mutation{Key: r.key, Value: value})
+	}
+	return mutations, nil
+}
+
 // captureState returns a function that lists the current state as mutations, on any goroutine.
 func (n *Node) captureState() func() ([]storage.Mutation, error) {
-	type record struct {
-		key     []byte
-		message interface{ MarshalVT() ([]byte, error) }
-	}
-	records := []record{{[]byte(nodeKey), &wire.NodeCheckpoint{FormatVersion: formatVersion, LogSequence: n.GetLogSequence(), Time: n.GetClusterTime()}}}
-	for number, data := range n.replicas {
+	records := []storeRecord{{[]byte(nodeKey), &wire.NodeCheckpoint{FormatVersion: formatVersion, LogSequence: n.GetLogSequence(), Time: n.GetClusterTime()}}}
+	for _, data := range n.replicas {
 		if data != nil {
-			saved := &wire.ReplicaCheckpoint{Acceptor: data.replica.CaptureCheckpoint(), Shard: data.shard.CaptureState(), Generation: data.generation}
-			records = append(records, record{encodeReplicaKey(uint32(number)), saved})
+			records = append(records, data.captureRecord(0))
 		}
 	}
 	listChanges := n.cache.Freeze()
-	return func() ([]storage.Mutation, error) {
-		mutations := listChanges()
-		for _, r := range records {
-			value, err := r.message.MarshalVT()
-			if err != nil {
-				return nil, err
-			}
-			mutations = append(mutations, storage.Mutation{Key: r.key, Value: value})
-		}
-		return mutations, nil
-	}
+	return func() ([]storage.Mutation, error) { return appendRecords(listChanges(), records) }
 }
 
 // writeCheckpointOnceSynced waits for the log, so that a restart never finds it behind the Store.
@@ -199,12 +235,14 @@ func (n *Node) writeCheckpointOnceSynced() {
 		}
 		return n.store.Write(&storage.Batch{DeletedRanges: c.deletedRanges, Mutations: mutations, Sync: true})
 	}, func() {
-		n.process.Counters.Checkpoints++
 		n.isCheckpointing = false
-		n.cache.FinishCheckpoint()
-		n.env.TruncateLog(c.logSequence)
-		for _, callback := range c.onDurable {
-			callback()
+		if !c.isPartial {
+			n.process.Counters.Checkpoints++
+			n.cache.FinishCheckpoint()
+			n.env.TruncateLog(c.logSequence)
+		}
+		for _, saved := range c.installs {
+			saved.onDurable()
 		}
 	})
 }

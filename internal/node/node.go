@@ -100,6 +100,15 @@ func (n *Node) Replay(batch *wire.LogBatch) error {
 	return nil
 }
 
+// FinishReplay follows the last Replay. It fails if the write-ahead log has lost a batch that the
+// Store relies on: a later batch would reuse its sequence, and the next replay would skip it.
+func (n *Node) FinishReplay() error {
+	if sequence := n.GetLogSequence(); sequence < n.minLogSequence {
+		return fmt.Errorf("%w: the write-ahead log ends at batch %d, but had reached batch %d", storage.ErrCorrupt, sequence, n.minLogSequence)
+	}
+	return nil
+}
+
 // Start begins normal operation. now is the environment's monotonic clock.
 func (n *Node) Start(now time.Duration) {
 	n.startTime = now - n.process.Now

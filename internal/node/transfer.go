@@ -13,8 +13,11 @@ import (
 
 const (
 	// A server streams this many checkpoints at once, each with this many unacknowledged chunks.
-	maxStreamCount      = 4
-	maxChunksInFlight   = 4
+	maxStreamCount    = 4
+	maxChunksInFlight = 4
+	// Received items reach the Store in synced batches of this size. It adds such a batch as a table
+	// of its own, which causes far less compaction than writes that mix several shards.
+	incomingBatchBytes  = 2 << 20
 	transferIdleTimeout = 30 * time.Second
 )
 
@@ -45,13 +48,15 @@ type outgoingTransfer struct {
 
 // incomingTransfer writes to a new generation, named by the transfer's ID.
 type incomingTransfer struct {
-	shard, server uint32
-	id            uint64
-	nextSequence  uint64
-	queue         []*wire.CheckpointChunk
-	activeAt      time.Duration
-	isWriting     bool
-	isEnded       bool
+	shard, server  uint32
+	id             uint64
+	nextSequence   uint64
+	queue          []*wire.CheckpointChunk
+	unwritten      []storage.Mutation // only the work of writeChunk uses these
+	unwrittenBytes int
+	activeAt       time.Duration
+	isWriting      bool
+	isEnded        bool
 }
 
 func (n *Node) queueTransfer(replica *paxos.Replica, server uint32) {
@@ -225,7 +230,7 @@ func (n *Node) handleChunk(from uint32, chunk *wire.CheckpointChunk) {
 	n.writeChunk(t)
 }
 
-// writeChunk needs no sync: the checkpoint that installs the generation follows it in the Store.
+// writeChunk handles the next queued chunk. All items are in the Store before the last is installed.
 func (n *Node) writeChunk(t *incomingTransfer) {
 	if t.isWriting || len(t.queue) == 0 {
 		return
@@ -233,13 +238,16 @@ func (n *Node) writeChunk(t *incomingTransfer) {
 	chunk := t.queue[0]
 	t.isWriting, t.queue = true, t.queue[1:]
 	n.env.RunAsync(func() error {
-		if len(chunk.Keys) == 0 {
+		prefix := storage.EncodePartitionPrefix(t.shard, t.id)
+		for i, key := range chunk.Keys {
+			t.unwritten = append(t.unwritten, storage.Mutation{Key: slices.Concat(prefix, key), Value: chunk.Values[i]})
+			t.unwrittenBytes += len(key) + len(chunk.Values[i])
+		}
+		if len(t.unwritten) == 0 || t.unwrittenBytes < incomingBatchBytes && len(chunk.Metadata) == 0 {
 			return nil
 		}
-		prefix, batch := storage.EncodePartitionPrefix(t.shard, t.id), &storage.Batch{}
-		for i, key := range chunk.Keys {
-			batch.Mutations = append(batch.Mutations, storage.Mutation{Key: slices.Concat(prefix, key), Value: chunk.Values[i]})
-		}
+		batch := &storage.Batch{Mutations: t.unwritten, Sync: true}
+		t.unwritten, t.unwrittenBytes = nil, 0
 		return n.store.Write(batch)
 	}, func() {
 		t.isWriting, t.activeAt = false, n.process.Now
@@ -266,13 +274,13 @@ func (n *Node) install(t *incomingTransfer, chunk *wire.CheckpointChunk) {
 	t.isEnded = true
 	n.replaceData(data, received.Shard, t.id)
 	if data.replica.BeginInstall(received.Acceptor); data.replica.IsVoter() {
-		n.installInterval = minInstallInterval // the shard may need this vote, and has none until the checkpoint
+		n.installedAt = -installInterval // the shard may need this vote, and has none until the install is saved
 	}
-	n.next.onDurable = append(n.next.onDurable, func() {
+	n.next.installs = append(n.next.installs, install{data, func() {
 		n.process.Counters.CheckpointsInstalled++
 		data.replica.FinishInstall()
 		n.replyToChunk(t.server, chunk, false)
-	})
+	}})
 }
 
 // endIncoming tells the sender, which may not have noticed the reason.

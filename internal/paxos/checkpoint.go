@@ -45,6 +45,10 @@ func (r *Replica) RestoreCheckpoint(state *wire.AcceptorState) {
 	r.host.havePeersChanged = true
 }
 
+// SkipReplayThrough follows RestoreCheckpoint of a state that was captured after the given batch of
+// the write-ahead log, whose accepts it therefore covers.
+func (r *Replica) SkipReplayThrough(sequence uint64) { r.skippedSequence = sequence }
+
 // NeedsCheckpoint reports whether a checkpoint from the current leader would advance the replica.
 // If its log already has the checkpoint's last entry, it must keep the entries after it (S1), and
 // only a checkpoint at least as long replaces a tombstone (S13).

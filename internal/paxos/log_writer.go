@@ -145,7 +145,9 @@ func (h *Host) Replay(batch *wire.LogBatch) error {
 		if err != nil {
 			return err
 		}
-		h.OpenReplica(accept.Shard).replayAccept(accept)
+		if r := h.OpenReplica(accept.Shard); batch.Sequence > r.skippedSequence {
+			r.replayAccept(accept)
+		}
 		h.loggedBytes += len(encoded)
 	}
 	for _, promise := range batch.Promises {

@@ -22,6 +22,7 @@ type Replica struct {
 	// appliedIndex as it would if the leader's notice were still on its way.
 	chosenIndex, replicatedIndex uint64
 	logSequence                  uint64 // the write-ahead log batch with the replica's last record
+	skippedSequence              uint64 // replay ignores the accepts of the batches up to this one
 	isTombstone                  bool   // the data is deleted; the log is only its last position (S13)
 	isInstalling                 bool   // a checkpoint has replaced the state, and is not durable yet
 	hasBeenVoter                 bool

@@ -121,7 +121,10 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 		return err
 	}
 	i.logWriter.log, err = wal.Open(wal.Options{FS: config.FS, Directory: directory.getPath(logName)}, i.node.GetLogSequence(), i.node.Replay)
-	return err
+	if err != nil {
+		return err
+	}
+	return i.node.FinishReplay()
 }
 
 // startTask runs task on a goroutine. Its error stops the instance.

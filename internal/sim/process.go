@@ -71,7 +71,10 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 		return nil, err
 	}
 	options := wal.Options{FS: d.files, Directory: "wal", SegmentBytes: s.config.segmentBytes}
-	if p.log, err = wal.Open(options, p.node.GetLogSequence(), p.node.Replay); err != nil {
+	if p.log, err = wal.Open(options, p.node.GetLogSequence(), p.node.Replay); err == nil {
+		err = p.node.FinishReplay()
+	}
+	if err != nil {
 		p.isDead = true
 		return nil, err
 	}

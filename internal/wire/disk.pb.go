@@ -611,10 +611,12 @@ func (x *NodeCheckpoint) GetTime() uint64 {
 
 // ReplicaCheckpoint is a replica's state apart from its stored items.
 type ReplicaCheckpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Acceptor      *AcceptorState         `protobuf:"bytes,1,opt,name=acceptor,proto3" json:"acceptor,omitempty"`
-	Shard         *ShardState            `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // the prefix of its stored items
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Acceptor   *AcceptorState         `protobuf:"bytes,1,opt,name=acceptor,proto3" json:"acceptor,omitempty"`
+	Shard      *ShardState            `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"` // the prefix of its stored items
+	// Set if the replica was installed after the NodeCheckpoint: replay skips its accepts up to here.
+	LogSequence   uint64 `protobuf:"varint,4,opt,name=log_sequence,json=logSequence,proto3" json:"log_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *ReplicaCheckpoint) GetShard() *ShardState {
 func (x *ReplicaCheckpoint) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReplicaCheckpoint) GetLogSequence() uint64 {
+	if x != nil {
+		return x.LogSequence
 	}
 	return 0
 }
@@ -956,13 +965,14 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x0eNodeCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\flog_sequence\x18\x02 \x01(\x04R\vlogSequence\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x04R\x04time\"\xa0\x01\n" +
+	"\x04time\x18\x03 \x01(\x04R\x04time\"\xc3\x01\n" +
 	"\x11ReplicaCheckpoint\x129\n" +
 	"\bacceptor\x18\x01 \x01(\v2\x1d.qgraph.wire.v1.AcceptorStateR\bacceptor\x120\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1a.qgraph.wire.v1.ShardStateR\x05shard\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xb4\x03\n" +
+	"generation\x12!\n" +
+	"\flog_sequence\x18\x04 \x01(\x04R\vlogSequence\"\xb4\x03\n" +
 	"\rAcceptorState\x120\n" +
 	"\apromise\x18\x01 \x01(\v2\x16.qgraph.wire.v1.BallotR\apromise\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12=\n" +

@@ -252,6 +252,7 @@ func (m *ReplicaCheckpoint) CloneVT() *ReplicaCheckpoint {
 	r.Acceptor = m.Acceptor.CloneVT()
 	r.Shard = m.Shard.CloneVT()
 	r.Generation = m.Generation
+	r.LogSequence = m.LogSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -668,6 +669,9 @@ func (this *ReplicaCheckpoint) EqualVT(that *ReplicaCheckpoint) bool {
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.LogSequence != that.LogSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1380,6 +1384,11 @@ func (m *ReplicaCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -1900,6 +1909,9 @@ func (m *ReplicaCheckpoint) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.LogSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3526,6 +3538,25 @@ func (m *ReplicaCheckpoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogSequence", wireType)
+			}
+			m.LogSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5667,6 +5698,25 @@ func (m *ReplicaCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogSequence", wireType)
+			}
+			m.LogSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
