@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/dalmoor-freight/qgraph/internal/status"
 	"github.com/dalmoor-freight/qgraph/internal/workload"
 )
 
@@ -32,6 +33,7 @@ type experiment struct {
 	benchFlags string
 	duration   time.Duration
 	local      *cluster.Cluster
+	killed     []int
 }
 
 func main() {
@@ -81,7 +83,7 @@ func (e *experiment) run(ctx context.Context) (err error) {
 	defer reportFile.Close()
 	start := time.Now().Add(5*time.Second + warmUp).Truncate(time.Second)
 	group, loadCtx := errgroup.WithContext(ctx)
-	bench := e.newCommand(loadCtx, append(benchArguments, "--steps=run,check", "--json", "--duration", e.duration.String(),
+	bench := e.newCommand(loadCtx, append(benchArguments, "--steps=run,check", "--bulk-concurrency=128", "--json", "--duration", e.duration.String(),
 		"--warm-up", warmUp.String(), "--start-at", strconv.FormatInt(start.Add(-warmUp).Unix(), 10))...)
 	bench.Stdout = reportFile
 	group.Go(bench.Run)
@@ -102,20 +104,36 @@ func (e *experiment) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(printResults(results, report), e.newCommand(ctx, "verify", "--skip-references").Run())
+	return errors.Join(printResults(results, report), e.verifyReplicas(ctx))
 }
 
 func printResults(results []stepResult, report *workload.Report) error {
 	series, table := report.GetMainSeries(), tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
-	_, _ = fmt.Fprintln(table, "step\tseconds\ttxn/s\tmisses\tp50 ms\tp99 ms\tmax ms\tcopies\tminimum\tMB copied\tMB/s\tstores MB\tbatches/txn\tCPU us/txn\t")
+	_, _ = fmt.Fprintln(table, "step\tseconds\ttxn/s\tmisses\tp50 ms\tp99 ms\tmax ms\tcopies\tminimum\tMB copied\tMB/s\tMB written\tstores MB\tbatches/txn\tCPU us/txn\t")
 	for _, r := range results {
 		summary, seconds := series.SummarizeRange(int(r.start.Seconds()), int(r.end.Seconds())+1), (r.end - r.start).Seconds()
 		megabytes, commitCount := float64(r.counters["transferred_bytes"])/1e6, summary.PerSecond*seconds
-		_, _ = fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%d\t%.1f\t%.1f\t%.0f\t%d\t%d\t%.0f\t%.1f\t%.0f\t%.1f\t%.0f\t\n",
+		_, _ = fmt.Fprintf(table, "%s\t%.1f\t%.0f\t%d\t%.1f\t%.1f\t%.0f\t%d\t%d\t%.0f\t%.1f\t%.0f\t%.0f\t%.1f\t%.0f\t\n",
 			r.name, seconds, summary.PerSecond, summary.Misses, summary.P50, summary.P99, summary.Max,
-			r.counters["checkpoints_installed"], r.minimumCopyCount, megabytes, megabytes/seconds, float64(r.storeBytes)/1e6,
+			r.counters["checkpoints_installed"], r.minimumCopyCount, megabytes, megabytes/seconds, float64(r.writtenBytes)/1e6, float64(r.storeBytes)/1e6,
 			float64(r.counters["batches_sent"])/commitCount, float64(r.counters["cpu_microseconds"])/commitCount)
 	}
 	_, _ = fmt.Fprintf(table, "errors: %v; invariants: %s\n", series.Errors, report.Invariants)
 	return table.Flush()
+}
+
+// verifyReplicas restarts the servers that a step has killed, and compares the replicas.
+func (e *experiment) verifyReplicas(ctx context.Context) error {
+	for _, index := range e.killed {
+		if err := e.local.Restart(index); err != nil {
+			return err
+		}
+	}
+	_, err := status.Caller{}.WaitUntil(ctx, e.local.GetAddresses(), func(report *status.Report) error {
+		if report.Shards.Healthy < report.Shards.Total {
+			return errors.New("some shards lack a replica")
+		}
+		return nil
+	})
+	return errors.Join(err, e.newCommand(ctx, "verify", "--skip-references").Run())
 }

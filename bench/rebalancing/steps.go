@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/dalmoor-freight/qgraph/internal/status"
 )
 
@@ -21,7 +23,8 @@ type stepResult struct {
 	start, end       time.Duration     // since the start of the measurement
 	counters         map[string]uint64 // the increase during the step, summed over the servers
 	minimumCopyCount int
-	storeBytes       int64 // of the running servers, at the end
+	writtenBytes     uint64 // to the disk, by the servers that run at the end
+	storeBytes       int64  // of the running servers, at the end
 }
 
 // step is one step in progress. It sums the counters from poll to poll, since servers come and go.
@@ -37,11 +40,15 @@ func (e *experiment) runSteps(ctx context.Context, start time.Time) (results []s
 		if s.report, err = e.local.GetStatus(ctx); err != nil {
 			return nil, err
 		}
+		writtenBefore := e.measureWrittenBytes()
 		s.start = time.Since(start)
 		if err := s.perform(ctx); err != nil {
 			return nil, fmt.Errorf("step %s: %w\n%s", name, err, s.report.FormatText())
 		}
 		s.end, s.storeBytes = time.Since(start), e.measureStoreBytes()
+		for pid, written := range e.measureWrittenBytes() {
+			s.writtenBytes += written - writtenBefore[pid]
+		}
 		log.Printf("%s took %v", name, (s.end - s.start).Round(time.Millisecond))
 		results = append(results, s.stepResult)
 	}
@@ -79,7 +86,7 @@ func (s *step) perform(ctx context.Context) error {
 		return errors.Join(err, s.waitUntilBalanced(ctx, memberCount))
 	case "kill":
 		for _, index := range s.chooseServers(count) {
-			err = errors.Join(err, s.local.Kill(index))
+			s.killed, err = append(s.killed, index), errors.Join(err, s.local.Kill(index))
 		}
 		s.minimumCopyCount = 0
 		return errors.Join(err, s.waitUntil(ctx, func() bool { return s.report.Shards.Degraded > 0 && s.report.Shards.Unavailable == 0 }))
@@ -165,6 +172,19 @@ func (s *step) addCounters(report *status.Report) {
 		}
 	}
 	s.report = report
+}
+
+// measureWrittenBytes returns what each running server has written to the disk, by process ID.
+func (e *experiment) measureWrittenBytes() map[int]uint64 {
+	written := map[int]uint64{}
+	for _, server := range e.local.GetServers() {
+		if process, err := procfs.NewProc(server.PID); err == nil {
+			if usage, err := process.IO(); err == nil {
+				written[server.PID] = usage.WriteBytes
+			}
+		}
+	}
+	return written
 }
 
 func (e *experiment) measureStoreBytes() (total int64) {

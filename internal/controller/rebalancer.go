@@ -84,7 +84,7 @@ func (r *rebalancer) planNextLayout(layout *wire.Layout, cluster placement.Clust
 	if r.target != nil {
 		next.Shards, changeCount = placement.PlanStep(layout, r.target, cluster, states, moveLimit)
 		// Balancing is suspended while a server is down, so it may be unfinished.
-		next.Rebalancing = r.GetStatus().RemainingReplicaCount > 0 || layout.Rebalancing && len(r.GetStatus().DownServers) > 0
+		next.Rebalancing = hasBalancingMoves(layout, cluster, r.target) || layout.Rebalancing && len(r.GetStatus().DownServers) > 0
 	}
 	r.movingCount = 0
 	for shard, set := range next.Shards {
@@ -100,6 +100,18 @@ func (r *rebalancer) planNextLayout(layout *wire.Layout, cluster placement.Clust
 		}
 	}
 	return next
+}
+
+// hasBalancingMoves reports whether target takes a replica from a server that stays.
+func hasBalancingMoves(layout *wire.Layout, cluster placement.Cluster, target []*wire.ReplicaSet) bool {
+	for shard, set := range layout.Shards {
+		for _, id := range placement.Subtract(set.Servers, target[shard].Servers) {
+			if !cluster.MustLeave(layout, id) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // computeMinMoveLimit returns how many replicas move at once however much that slows commits. It is
@@ -191,7 +203,7 @@ func (r *rebalancer) publishStatus(layout *wire.Layout, cluster placement.Cluste
 func describeObstacle(layout *wire.Layout, cluster placement.Cluster, isOverdue bool, leaderlessCount int) string {
 	remainingCount := 0
 	for _, server := range layout.Servers {
-		if !server.Draining && !layout.IsForgotten(server.Id) && cluster.Health[server.Id] != placement.Lost {
+		if !cluster.MustLeave(layout, server.Id) {
 			remainingCount++
 		}
 	}

@@ -47,6 +47,11 @@ func (c Cluster) isLive(layout *wire.Layout, id uint32) bool {
 	return c.Health[id] == Live && !layout.IsForgotten(id)
 }
 
+// MustLeave reports whether a server is draining, forgotten or lost.
+func (c Cluster) MustLeave(layout *wire.Layout, id uint32) bool {
+	return layout.FindServer(id).GetDraining() || layout.IsForgotten(id) || c.Health[id] == Lost
+}
+
 // findLeavingServers returns the servers to empty: the forgotten, the lost and the draining, in that
 // order of priority, for as long as 2F+1 others remain.
 func (c Cluster) findLeavingServers(layout *wire.Layout) map[uint32]bool {

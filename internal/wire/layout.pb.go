@@ -32,7 +32,7 @@ type Layout struct {
 	Shards         []*ReplicaSet          `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	Forgotten      []uint32               `protobuf:"varint,6,rep,packed,name=forgotten,proto3" json:"forgotten,omitempty"`                      // ascending
 	LastServerId   uint32                 `protobuf:"varint,7,opt,name=last_server_id,json=lastServerId,proto3" json:"last_server_id,omitempty"` // the highest id ever assigned, if a server has been removed
-	Rebalancing    bool                   `protobuf:"varint,8,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                         // the controller has begun a plan, which its successor finishes
+	Rebalancing    bool                   `protobuf:"varint,8,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                         // the controller has begun to balance loads, which its successor finishes
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
