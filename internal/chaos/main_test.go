@@ -64,15 +64,13 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, serverCount, clientCount int) *fixture {
-	return newFixtureWithLatency(t, serverCount, clientCount, 500*time.Microsecond)
+	return newFixtureOfConfig(t, cluster.Config{ServerCount: serverCount, Conditions: transport.Conditions{Latency: 500 * time.Microsecond}}, clientCount)
 }
 
-func newFixtureWithLatency(t *testing.T, serverCount, clientCount int, latency time.Duration) *fixture {
+func newFixtureOfConfig(t *testing.T, config cluster.Config, clientCount int) *fixture {
 	f := &fixture{T: t, timeout: 10 * time.Second}
-	f.local = clustertest.Start(t, cluster.Config{
-		ServerCount: serverCount, ShardCount: chooseSize(32, 256), MemoryBytes: chooseSize(256<<20, 1<<30),
-		Conditions: transport.Conditions{Latency: latency},
-	})
+	config.ShardCount, config.MemoryBytes = chooseSize(32, 256), chooseSize(256<<20, 512<<20)
+	f.local = clustertest.Start(t, config)
 	var err error
 	f.layout, err = status.Caller{}.FetchLayout(t.Context(), f.local.GetAddresses()...)
 	f.check(err)

@@ -16,6 +16,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/dalmoor-freight/qgraph/internal/transport"
 	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
 )
 
@@ -226,7 +228,7 @@ func TestOverloadAtThreeTimesCapacityKeepsGoodput(t *testing.T) {
 	if !*isLong {
 		t.Skip("measures speed; run with -long")
 	}
-	f := newFixture(t, 5, 20)
+	f := newFixtureOfConfig(t, cluster.Config{ServerCount: 5, CPUCount: 1}, 20) // leaves the other cores to the load
 	closedLoop := f.newUniformStream("load", 0, f.prefixes, f.prefixes)
 	closedLoop.Concurrency = 1000
 	load := f.startStreams(closedLoop)
@@ -285,7 +287,7 @@ func TestEveryClientReconnectsAtOnce(t *testing.T) {
 // The latency limits one depot to about 50 commits per second, so the test needs little CPU.
 func TestOverloadOfOneHotDepotKeepsGoodput(t *testing.T) {
 	t.Parallel()
-	f := newFixtureWithLatency(t, 5, 4, 4*time.Millisecond)
+	f := newFixtureOfConfig(t, cluster.Config{ServerCount: 5, Conditions: transport.Conditions{Latency: 4 * time.Millisecond}}, 4)
 	newStream := func(rate float64) generator.Stream {
 		return f.newStream("depot", rate, func(random *rand.Rand) []string { return []string{drawKey(random, f.prefixes), "depot"} })
 	}

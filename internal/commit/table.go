@@ -101,6 +101,9 @@ func NewTable(state *process.State, links *link.Table, routes *route.Table, wate
 // CountRows returns the number of attempts in progress.
 func (t *Table) CountRows() int { return len(t.rows) }
 
+// CountParkedRows returns the number of attempts that wait for a shard's leader.
+func (t *Table) CountParkedRows() int { return t.parkedCount }
+
 // GetVoteLatency returns the smoothed time from Prepare to the last vote.
 func (t *Table) GetVoteLatency() time.Duration { return t.voteLatency }
 

@@ -172,6 +172,10 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 		batch.Sequence, batch.Round, batch.EchoedRound = l.sentSequence, t.round, l.receivedRound
 		batch.Unreachable, batch.Degraded = l.isSilent, t.isDegraded
 		batch.Time = t.process.GetClusterTime()
+		// Sending to a server that this one cannot hear would hide the cut from both.
+		if now := t.process.Now; now-l.heardAt > silenceTimeout && l.expectingSince == 0 {
+			l.expectReply(now)
+		}
 		if batch.Ping {
 			l.recordPing(t.process.Now, t.round)
 			batch.NearestRoundTripUs = uint32(t.nearestRoundTrip.Microseconds())

@@ -93,6 +93,24 @@ func TestCutLinkWorksThroughARelayUntilItHeals(t *testing.T) {
 	}
 }
 
+func TestServerThatOnlySendsNoticesThatItHearsNothing(t *testing.T) {
+	n := newNetwork()
+	a, b := n.endpoints[0], n.endpoints[1]
+	a.SetReplicationPeers(nil)
+	b.SetReplicationPeers(nil)
+	for sender := uint32(2); sender <= 4; sender++ {
+		n.isCut[[2]uint32{sender, 1}] = true
+	}
+	for range 10 {
+		a.Send(2)
+		b.SendRequest(1)
+		n.runFor(100 * time.Millisecond)
+	}
+	if b.IsAlive(1) {
+		t.Error("server 2 trusts a server that has not received its requests for a second")
+	}
+}
+
 func TestOnlyAnIsolatedServerIsCutOff(t *testing.T) {
 	n := newNetwork()
 	for other := uint32(2); other <= 4; other++ {
