@@ -2,95 +2,31 @@ package sim
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
 	"flag"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/planted"
 )
 
 var runsPlantedBugs = flag.Bool("planted", false, "check that each planted bug is caught; rebuilds the simulator for each")
 
-// plantedBug is one substitution in a production source file. It reaches the compiler through
-// "go test -overlay", so no production build contains it.
-type plantedBug struct {
-	name               string
-	path               string // relative to internal/
-	original, replaced string
-}
-
-var plantedBugs = []plantedBug{
-	{"acknowledge_before_sync", "paxos/log_writer.go", "c.sequence <= h.syncedSequence {", "c.run == nil || c.sequence <= h.syncedSequence {"},
-	{"log_never_synced", "wal/log.go", "err := l.file.SyncData();", "err := error(nil);"},
-	{"trust_restarted_disk", "paxos/quorum.go", "m.incarnation != 0 && m.incarnation == voter.Incarnation", "m.incarnation != 0"},
-	{"promise_to_worse_log", "paxos/election.go", "HasBetterLog: r.log.isBetterThan(", "HasBetterLog: false && r.log.isBetterThan("},
-	{"no_ballot_confirmation", "paxos/leader.go", "!p.quorum.isMet(confirmed)", "confirmed == 0"},
-	{"no_seal", "commit/recovery.go", "case hasAllReached(wire.AttemptState_ATTEMPT_STATE_SEALED):", "case hasAllReached(wire.AttemptState_ATTEMPT_STATE_PREPARED):"},
-	{"commit_after_revoke", "commit/coordinator.go", "r.phase != phasePreparing || !p.isPending", "r.phase == phaseDeciding || !p.isPending"},
-	{"forget_before_watermarks", "shard/forgetting.go", "isResolved := l.isResolved(r)", "isResolved := true"},
-	{"forget_unacknowledged", "shard/forgetting.go", "r.isFirstParticipant && l.unacknowledged[r.id]", "false"},
-	{"cached_read_not_validated", "txn/tx.go", "e.source == sourceCache || e.source == sourceServer", "e.source == sourceServer"},
-	{"rerun_while_in_doubt", "txn/commit.go", "committed, err = t.engine.Resolve(t.ctx, attempt)", "committed = false"},
-	{"speculative_read_validated_once", "txn/commit.go", "\tif t.hasSpeculativeRead() {", "\tif false {"},
-	{"read_ignores_prepared_write", "shard/reads.go", "c.holder.vote.index <= barrier", "false"},
-	{"range_not_validated", "shard/versions.go", "return !l.isRangeCurrent(scanned)", "return false"},
-	{"new_leader_drops_read_locks", "shard/leader.go", "l.claimPart(h, v.Part)", "l.claimPart(h, &wire.Part{Writes: v.Part.Writes, Adds: v.Part.Adds})"},
-	{"escrow_ignores_undecided_adds", "shard/counters.go", "checkEscrow(value, undecided, add)", "checkEscrow(value, undecided[:0], add)"},
-	{"counter_version_of_last_add", "shard/counters.go", "updated.Version += counters[index].Version", ""},
-	{"vote_below_floor", "shard/prepare.go", "case id.Time <= l.loggedFloor:", "case false:"},
-	{"transfer_omits_records", "storage/cursor.go", "p.appendStoreKey(nil, spaceCount, \"\")", "p.appendStoreKey(nil, Records, \"\")"},
-	{"checkpoint_omits_seals", "shard/shard.go", "Sealed: v.isSealed", "Sealed: false"},
-	{"watch_ignores_locks", "watch/watcher.go", "lock.Time < resolvedTime && p.covers(lock.Key)", "false"},
-}
-
 // quickerTests names a scenario for each bug that TestSeeds catches only after hundreds of seeds.
 var quickerTests = map[string]string{"no_ballot_confirmation": "TestLeaderPausedThenResumed"}
-
-// apply returns the absolute path of the bug's file, and its source with the bug.
-func (b plantedBug) apply(t *testing.T) (path, source string) {
-	t.Helper()
-	path, err := filepath.Abs(filepath.Join("..", b.path))
-	if err != nil {
-		t.Fatal(err)
-	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if count := strings.Count(string(data), b.original); count != 1 {
-		t.Fatalf("%s contains %q %d times, expected once; update the planted bug %s", b.path, b.original, count, b.name)
-	}
-	return path, strings.Replace(string(data), b.original, b.replaced, 1)
-}
-
-func (b plantedBug) writeOverlay(t *testing.T) (overlayPath string) {
-	t.Helper()
-	path, source := b.apply(t)
-	directory := t.TempDir()
-	sourcePath, overlayPath := filepath.Join(directory, "planted.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: sourcePath}})
-	if err := errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	return overlayPath
-}
 
 // seedFailure matches the report of a failed run, and no build error.
 var seedFailure = regexp.MustCompile(`seed \d+: at .{1,120}`)
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range plantedBugs {
-		t.Run(bug.name, func(t *testing.T) {
-			overlayPath := bug.writeOverlay(t)
+	for _, bug := range planted.Bugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			overlayPath := bug.WriteOverlay(t)
 			if !*runsPlantedBugs {
 				t.Skip("the substitution applies; -planted runs it")
 			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath,
-				"-run", "^"+cmp.Or(quickerTests[bug.name], "TestSeeds")+"$", ".", "-seeds", "20000", "-failures", "1").CombinedOutput() // it is expected to fail
+				"-run", "^"+cmp.Or(quickerTests[bug.Name], "TestSeeds")+"$", ".", "-seeds", "20000", "-failures", "1").CombinedOutput() // it is expected to fail
 			failure := seedFailure.Find(output)
 			if failure == nil {
 				t.Fatalf("no seed failed:\n%s", output)
