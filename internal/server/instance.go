@@ -37,7 +37,7 @@ type instance struct {
 	workers   *workerPool
 	mesh      *transport.Mesh
 
-	wakeup       chan struct{}
+	poller       *transport.Poller
 	peerEvents   *queue[event] // also completions and calls
 	clientEvents *queue[event]
 
@@ -46,6 +46,7 @@ type instance struct {
 	drained       chan struct{} // closed when a drain has removed the server from the layout
 	clusterTime   atomic.Uint64 // as of the last flush
 	lastClientID  atomic.Uint32
+	isDelivering  atomic.Bool // the event loop is reading sockets, and takes clientEvents next
 	isPoorHome    atomic.Bool
 	isDraining    atomic.Bool // a graceful stop has begun
 	isRefusing    atomic.Bool // it has handed over leadership, and takes no new request
@@ -62,14 +63,22 @@ type instance struct {
 
 var _ node.Environment = (*instance)(nil)
 
-func newInstance(ctx context.Context, server *Server) *instance {
-	i := &instance{server: server, wakeup: make(chan struct{}, 1), layoutChanged: make(chan struct{}, 1), drained: make(chan struct{}), sessions: map[uint32]*session{}}
+func newInstance(ctx context.Context, server *Server) (*instance, error) {
+	poller, err := transport.NewPoller()
+	if err != nil {
+		return nil, err
+	}
+	i := &instance{server: server, poller: poller, layoutChanged: make(chan struct{}, 1), drained: make(chan struct{}), sessions: map[uint32]*session{}}
 	i.ctx, i.cancel = context.WithCancelCause(ctx)
-	i.peerEvents = newQueue[event](min(server.config.MemoryBytes/32, maxPeerQueueBytes), i.wakeup)
-	i.clientEvents = newQueue[event](maxClientQueueWeight, i.wakeup)
+	i.peerEvents = newQueue[event](min(server.config.MemoryBytes/32, maxPeerQueueBytes), poller.Wake)
+	i.clientEvents = newQueue[event](maxClientQueueWeight, func() {
+		if !i.isDelivering.Load() {
+			poller.Wake()
+		}
+	})
 	i.workers = &workerPool{tasks: &i.tasks, limit: workerCount}
-	i.logWriter = newLogWriter(server.metrics, i.wakeup)
-	return i
+	i.logWriter = newLogWriter(server.metrics, poller.Wake)
+	return i, nil
 }
 
 // start recovers the node from the disk, and starts its goroutines.
@@ -79,10 +88,12 @@ func (i *instance) start() error {
 	i.layout.Store(identity.layout)
 	i.mesh = transport.NewMesh(transport.MeshConfig{
 		Server: identity.server, Incarnation: incarnation, Address: server.GetAddress(), Layout: identity.layout,
-		Options:     server.getPeerOptions(),
-		Logger:      server.logger,
-		HandleBatch: i.receivePeerBatch,
-		HandleReset: func(peer uint32) { i.peerEvents.pushBlocking(event{source: peer}, eventOverheadBytes) },
+		Options:           server.getPeerOptions(),
+		Logger:            server.logger,
+		Poller:            i.poller,
+		HandlePolledBatch: func(from uint32, batch *wire.PeerBatch) { i.node.HandlePeerBatch(from, batch) },
+		HandleBatch:       i.receivePeerBatch,
+		HandleReset:       func(peer uint32) { i.peerEvents.pushBlocking(event{source: peer}, eventOverheadBytes) },
 	})
 	if err := checkMembership(identity.layout, identity.server, identity.name); err != nil {
 		return err
@@ -172,6 +183,7 @@ func (i *instance) close() error {
 	result := make(chan error, 1)
 	go func() {
 		i.tasks.Wait()
+		i.poller.Close() // in case the event loop never started
 		err := i.logWriter.close()
 		if i.store != nil {
 			err = errors.Join(err, i.store.Close())

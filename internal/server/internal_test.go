@@ -12,7 +12,7 @@ import (
 
 func TestQueueIsBoundedAndOrdered(t *testing.T) {
 	wakeup := make(chan struct{}, 1)
-	q := newQueue[int](10, wakeup)
+	q := newQueue[int](10, func() { signal(wakeup) })
 	if !q.pushUnlessFull(1, 6) || !q.pushUnlessFull(2, 6) || q.pushUnlessFull(0, 1) {
 		t.Fatal("expected room for two items of weight 6")
 	}

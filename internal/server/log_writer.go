@@ -22,12 +22,12 @@ type logWriter struct {
 
 	truncatedSequence atomic.Uint64 // 0 unless a truncation is due
 	syncedSequence    atomic.Uint64
-	synced            chan struct{} // signalled when syncedSequence rises
+	reportSync        func() // called when syncedSequence rises
 }
 
-func newLogWriter(metrics *metrics, synced chan struct{}) *logWriter {
+func newLogWriter(metrics *metrics, reportSync func()) *logWriter {
 	wakeup := make(chan struct{}, 1)
-	return &logWriter{metrics: metrics, wakeup: wakeup, batches: newQueue[*wire.LogBatch](math.MaxInt, wakeup), synced: synced}
+	return &logWriter{metrics: metrics, wakeup: wakeup, batches: newQueue[*wire.LogBatch](math.MaxInt, func() { signal(wakeup) }), reportSync: reportSync}
 }
 
 func (w *logWriter) requestTruncation(sequence uint64) {
@@ -77,7 +77,7 @@ func (w *logWriter) writeBatches(batches []*wire.LogBatch) error {
 		return err
 	}
 	w.syncedSequence.Store(w.log.GetLastSequence())
-	signal(w.synced)
+	w.reportSync()
 	w.metrics.observeLogSync(time.Since(start))
 	return nil
 }

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"math"
+	"runtime"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/node"
@@ -12,14 +14,15 @@ import (
 const (
 	eventOverheadBytes   = 512
 	requestWeight        = 2 << 10
-	maxPeerQueueBytes    = 64 << 20
+	maxPeerQueueBytes    = 4 << 20
 	maxClientQueueWeight = 8192 * requestWeight
 
-	// One iteration of the loop takes at most this much from each queue, so that ticks and replies
-	// stay timely. Work in progress, which comes from peers, gets more than new work does.
-	peerBytesPerIteration    = 4 << 20
+	// One iteration of the loop starts at most this much new work, so that ticks and replies stay timely.
 	clientWeightPerIteration = 512 * requestWeight
 )
+
+// tickSlack lets an iteration run a tick early, which saves a wake-up.
+const tickSlack = time.Millisecond
 
 // event is an input of the node: a call, a peer's batch, a client's requests, or else a link reset.
 type event struct {
@@ -60,29 +63,32 @@ func (i *instance) call(ctx context.Context, function func()) bool {
 // runEventLoop gives the node all inputs that have arrived and then flushes it once, so batches grow
 // by themselves when the server is busy.
 func (i *instance) runEventLoop() error {
-	ticker := time.NewTicker(node.TickInterval)
-	defer ticker.Stop()
+	defer i.poller.Close()
 	var events []event
+	var start, nextTick time.Duration
 	for {
-		isTickDue := false
-		select {
-		case <-i.wakeup:
-		case <-ticker.C:
-			isTickDue = true
-		}
+		now := i.getMonotonicTime()
+		i.poller.Wait(0, nextTick-now)
 		if i.ctx.Err() != nil {
 			return nil
 		}
-		i.node.SetTime(i.getMonotonicTime())
+		start = i.getMonotonicTime()
+		i.node.SetTime(start)
 		if sequence := i.logWriter.syncedSequence.Load(); sequence > i.syncedSequence {
 			i.syncedSequence = sequence
 			i.node.HandleLogSynced(sequence)
 		}
-		events = i.peerEvents.take(events, peerBytesPerIteration)
+		// A connection's queued reset or first batch precedes its polled batches.
+		events = i.peerEvents.take(events, math.MaxInt)
 		i.handleEvents(events)
+		i.isDelivering.Store(true)
+		i.poller.Deliver()
+		i.isDelivering.Store(false)
 		events = i.clientEvents.take(events, clientWeightPerIteration)
 		i.handleEvents(events)
+		isTickDue := start+tickSlack >= nextTick
 		if isTickDue {
+			nextTick = max(nextTick, start-node.TickInterval/2) + node.TickInterval
 			i.checkLag()
 			i.node.Tick()
 			i.isPoorHome.Store(i.node.IsPoorHome() || i.isDraining.Load())
@@ -90,6 +96,11 @@ func (i *instance) runEventLoop() error {
 		i.node.Flush()
 		i.clusterTime.Store(i.node.GetClusterTime())
 		i.server.metrics.loopIterations.Add(1)
+		if isTickDue {
+			// The loop never parks. The runtime would take it for a goroutine that has to be preempted,
+			// and its monitor thread would then poll every 20 us.
+			runtime.Gosched()
+		}
 	}
 }
 

@@ -5,8 +5,8 @@ import "sync"
 // queue hands items from any number of goroutines to one consumer, which takes many at a time. Each
 // item has a weight, and the queue is full while the weights add up to its limit.
 type queue[T any] struct {
-	limit  int
-	wakeup chan struct{} // of capacity 1; signalled when the queue stops being empty
+	limit int
+	wake  func() // called when the queue stops being empty
 
 	mutex    sync.Mutex
 	hasSpace sync.Cond
@@ -20,8 +20,8 @@ type weighted[T any] struct {
 	weight int
 }
 
-func newQueue[T any](limit int, wakeup chan struct{}) *queue[T] {
-	q := &queue[T]{limit: limit, wakeup: wakeup}
+func newQueue[T any](limit int, wake func()) *queue[T] {
+	q := &queue[T]{limit: limit, wake: wake}
 	q.hasSpace.L = &q.mutex
 	return q
 }
@@ -59,7 +59,7 @@ func (q *queue[T]) appendAndUnlock(item T, weight int) {
 	}
 	q.mutex.Unlock()
 	if wasEmpty {
-		signal(q.wakeup)
+		q.wake()
 	}
 }
 
@@ -72,7 +72,7 @@ func (q *queue[T]) take(buffer []T, maxWeight int) []T {
 	takenWeight := 0
 	for _, next := range q.items {
 		if takenWeight >= maxWeight {
-			signal(q.wakeup)
+			q.wake()
 			break
 		}
 		buffer, takenWeight = append(buffer, next.item), takenWeight+next.weight

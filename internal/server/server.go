@@ -5,8 +5,8 @@
 // counters. Once it has a cluster it runs an instance, which is one incarnation of the node with its
 // store, log, peer connections and sessions. Corruption replaces the instance by an empty one.
 //
-// One goroutine, the event loop, owns the node. Everything that blocks or can run in parallel is
-// elsewhere: a reader and a writer per connection (which decode, check and encode), the log writer
+// One goroutine, the event loop, owns the node, and reads and writes the sockets. Everything that
+// blocks or takes long is elsewhere: handshakes, large and administrative requests, the log writer
 // and a worker pool for the store.
 package server
 
@@ -159,7 +159,10 @@ func (s *Server) runInstances(lifetime context.Context, stop <-chan struct{}) er
 }
 
 func (s *Server) runInstance(lifetime context.Context, stop <-chan struct{}, announceStart func()) error {
-	current := newInstance(lifetime, s)
+	current, err := newInstance(lifetime, s)
+	if err != nil {
+		return err
+	}
 	if err := current.start(); err != nil {
 		return errors.Join(err, current.close())
 	}
@@ -174,7 +177,7 @@ func (s *Server) runInstance(lifetime context.Context, stop <-chan struct{}, ann
 	}
 	s.instance.Store(nil)
 	current.Stop(errStopping)
-	err := context.Cause(current.ctx)
+	err = context.Cause(current.ctx)
 	if errors.Is(err, errStopping) {
 		err = nil
 	}

@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/auth"
 	"github.com/dalmoor-freight/qgraph/internal/transport"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// session is one client's connection. Its goroutine decodes and checks requests, and answers those
+// maxPolledFrameBytes is the largest frame of a client that the event loop decodes and checks itself.
+const maxPolledFrameBytes = 128 << 10
+
+// session is one client's connection. It decodes and checks requests, and answers those
 // that the node must not see.
 type session struct {
 	server           *Server
@@ -27,6 +31,8 @@ func (s *session) run(ctx context.Context) error {
 	welcome := new(wire.Welcome)
 	if s.instance != nil {
 		ctx, welcome = s.instance.ctx, s.instance.newWelcome()
+		shardCount := welcome.ShardCount
+		s.conn.Attach(s.instance.poller, func(payload []byte) bool { return s.handlePayload(ctx, payload, shardCount) })
 	}
 	welcome.IdempotencyPrefix = s.principal.GetIdempotencyPrefix()
 	if !s.principal.Admin {
@@ -47,6 +53,18 @@ func (s *session) run(ctx context.Context) error {
 		}
 		s.handleBatch(ctx, &frame.RequestBatch, size, welcome.ShardCount)
 	}
+}
+
+// handlePayload runs on the event loop. It leaves a frame that is large, undecodable or administrative
+// to the session's goroutine.
+func (s *session) handlePayload(ctx context.Context, payload []byte, shardCount uint32) (isHandled bool) {
+	batch := new(wire.RequestBatch)
+	if len(payload) > maxPolledFrameBytes || batch.UnmarshalVTUnsafe(payload) != nil ||
+		slices.ContainsFunc(batch.Requests, func(request *wire.Request) bool { return request.Admin != nil }) {
+		return false
+	}
+	s.handleBatch(ctx, batch, len(payload), shardCount)
+	return true
 }
 
 func (i *instance) newWelcome() *wire.Welcome {

@@ -83,8 +83,12 @@ type Conn struct {
 	done    chan struct{}
 
 	// Injected faults, set before the first Send.
-	outgoing *delayLine
-	incoming *delayedReader
+	outgoing     *delayLine
+	incomingLine *delayLine
+	incoming     *delayedReader // started by the first Receive that needs it
+
+	polled   atomic.Pointer[polledConn] // nil until Attach
+	isClosed atomic.Bool
 
 	mutex       sync.Mutex
 	queue       []queuedFrame
@@ -118,6 +122,9 @@ func NewConn(stream net.Conn, options Options) *Conn {
 // Send queues message, which must not change afterwards. It never blocks. If the queue is full, it
 // closes the connection and returns ErrQueueFull. After an error, no byte of message is ever sent.
 func (c *Conn) Send(message Message) error {
+	if polled := c.polled.Load(); polled != nil {
+		return polled.send(message)
+	}
 	frame := queuedFrame{message: message, size: message.SizeVT()}
 	c.mutex.Lock()
 	if err := c.err; err != nil || c.flushing {
@@ -143,6 +150,9 @@ func (c *Conn) Send(message Message) error {
 
 // GetQueuedBytes returns the size of the frames that have not been written yet.
 func (c *Conn) GetQueuedBytes() int {
+	if polled := c.polled.Load(); polled != nil {
+		return polled.countQueuedBytes()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.queuedBytes
@@ -164,7 +174,12 @@ func (c *Conn) ReceiveSized(message Message) (int, error) {
 func (c *Conn) receive(message Message, maxBytes int) (int, error) {
 	var payload []byte
 	var err error
-	if c.incoming != nil {
+	if polled := c.polled.Load(); polled != nil {
+		payload, err = polled.receiveDeclined()
+	} else if c.incomingLine != nil {
+		if c.incoming == nil {
+			c.incoming = startDelayedReader(c, c.incomingLine)
+		}
 		payload, err = c.incoming.readPayload()
 	} else {
 		payload, err = c.reader.readPayload(maxBytes)
@@ -172,12 +187,16 @@ func (c *Conn) receive(message Message, maxBytes int) (int, error) {
 	if err != nil {
 		return 0, c.fail(err)
 	}
-	c.options.Counters.FramesReceived.Add(1)
-	c.options.Counters.BytesReceived.Add(uint64(frameHeaderBytes + len(payload)))
+	c.countReceivedFrame(payload)
 	if err := message.UnmarshalVTUnsafe(payload); err != nil {
 		return 0, c.fail(fmt.Errorf("%w: decode %T: %w", ErrCorruptFrame, message, err))
 	}
 	return len(payload), nil
+}
+
+func (c *Conn) countReceivedFrame(payload []byte) {
+	c.options.Counters.FramesReceived.Add(1)
+	c.options.Counters.BytesReceived.Add(uint64(frameHeaderBytes + len(payload)))
 }
 
 // SetReadDeadline makes Receive fail, which closes the connection, after deadline. Zero means never.
@@ -208,11 +227,21 @@ func (c *Conn) FlushAndClose() {
 	c.flushing = true
 	c.mutex.Unlock()
 	signal(c.wakeup)
+	if polled := c.polled.Load(); polled != nil {
+		polled.closeAfterOutput()
+	}
 	select {
 	case <-c.done:
 	case <-time.After(flushTimeout):
 		c.Close()
 	}
+}
+
+// getError returns the error of a connection that is closed or closing.
+func (c *Conn) getError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return cmp.Or(c.err, net.ErrClosed)
 }
 
 // fail closes the connection, and returns the first error that did so.
@@ -223,8 +252,12 @@ func (c *Conn) fail(cause error) error {
 		return err
 	}
 	c.err, c.queue = cause, nil
+	c.isClosed.Store(true)
 	c.mutex.Unlock()
 	_ = c.socket.Close() // cause is the error to report
+	if polled := c.polled.Load(); polled != nil {
+		polled.forget()
+	}
 	close(c.done)
 	signal(c.wakeup)
 	return cause
@@ -243,6 +276,8 @@ func (c *Conn) runWriter() {
 		c.mutex.Unlock()
 		writtenBytes = 0
 		switch {
+		case c.polled.Load() != nil:
+			return
 		case isFinished:
 			c.Close()
 			return

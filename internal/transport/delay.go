@@ -9,6 +9,7 @@ import (
 
 const (
 	defaultMinRetransmissionTimeout = 200 * time.Millisecond
+	cutRecheckInterval              = 10 * time.Millisecond
 	segmentBytes                    = 1448 // the TCP payload of a 1500-byte packet
 
 	// A delayedReader stops reading, as a full receive window would, at either limit.
@@ -59,6 +60,14 @@ func (l *delayLine) isDue(due time.Duration) bool {
 		return false
 	}
 	return due == 0 || due <= getMonotonicTime()+timerSlack
+}
+
+// getRecheckTime returns when to call isDue again, for a caller that cannot wait for a change of faults.
+func (l *delayLine) getRecheckTime(due time.Duration) time.Duration {
+	if l.isClient && l.injector.state.Load().CutClients {
+		return getMonotonicTime() + cutRecheckInterval
+	}
+	return due
 }
 
 // countDue returns the length of the prefix of frames that may pass.

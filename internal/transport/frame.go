@@ -2,6 +2,7 @@
 //
 // A Conn exchanges frames. Dial and Accept open one with the Hello/Welcome handshake. A Mesh keeps
 // one Conn per pair of servers. An Injector adds delay, loss and partitions for local clusters.
+// A Poller lets an event loop read and write its connections itself.
 package transport
 
 import (
@@ -43,6 +44,21 @@ func computeChecksum(length, payload []byte) uint32 {
 	return crc32.Update(crc32.Update(0, checksumTable, length), checksumTable, payload)
 }
 
+func decodePayloadSize(header []byte, maxBytes int) (int, error) {
+	size := binary.LittleEndian.Uint32(header)
+	if uint64(size) > uint64(maxBytes) {
+		return 0, fmt.Errorf("%w: %d bytes, the limit is %d", ErrFrameTooLarge, size, maxBytes)
+	}
+	return int(size), nil
+}
+
+func verifyChecksum(header, payload []byte) error {
+	if checksum, expected := computeChecksum(header[:4], payload), binary.LittleEndian.Uint32(header[4:]); checksum != expected {
+		return fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorruptFrame, checksum, expected)
+	}
+	return nil
+}
+
 // appendFrame appends message, whose SizeVT is size, to buffer.
 func appendFrame(buffer []byte, message Message, size int) ([]byte, error) {
 	start := len(buffer)
@@ -65,7 +81,8 @@ func appendFrame(buffer []byte, message Message, size int) ([]byte, error) {
 type frameReader struct {
 	source     io.Reader
 	buffer     []byte
-	start, end int // the unconsumed bytes of buffer
+	start, end int                    // the unconsumed bytes of buffer
+	header     [frameHeaderBytes]byte // of the frame being read
 	// startTimer, unless it is nil, is called when a frame has begun to arrive and is incomplete.
 	startTimer func() *time.Timer
 }
@@ -104,21 +121,27 @@ func (r *frameReader) readPayload(maxBytes int) ([]byte, error) {
 			return nil, convertEOF(err)
 		}
 	}
-	header := r.buffer[r.start : r.start+frameHeaderBytes]
-	size, expectedChecksum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
-	if uint64(size) > uint64(maxBytes) {
-		return nil, fmt.Errorf("%w: %d bytes, the limit is %d", ErrFrameTooLarge, size, maxBytes)
+	copy(r.header[:], r.buffer[r.start:])
+	size, err := decodePayloadSize(r.header[:], maxBytes)
+	if err != nil {
+		return nil, err
 	}
-	checksum := computeChecksum(header[:4], nil)
 	r.start += frameHeaderBytes
-	payload, err := r.readBytes(int(size))
+	payload, err := r.readBytes(size)
 	if err != nil {
 		return nil, convertEOF(err)
 	}
-	if checksum = crc32.Update(checksum, checksumTable, payload); checksum != expectedChecksum {
-		return nil, fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorruptFrame, checksum, expectedChecksum)
+	if err := verifyChecksum(r.header[:], payload); err != nil {
+		return nil, err
 	}
 	return payload, nil
+}
+
+// takeBuffered returns the unconsumed bytes, and releases the buffer.
+func (r *frameReader) takeBuffered() []byte {
+	unconsumed := r.buffer[r.start:r.end]
+	r.buffer, r.start, r.end = nil, 0, 0
+	return unconsumed
 }
 
 // readBytes returns the next size bytes. It allocates at most a small multiple of the bytes that

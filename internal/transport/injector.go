@@ -126,7 +126,7 @@ func (i *Injector) attachPeer(conn *Conn) {
 }
 
 func (i *Injector) attachClient(conn *Conn) {
-	conn.incoming = startDelayedReader(conn, i.newDelayLine(conn, true))
+	conn.incomingLine = i.newDelayLine(conn, true)
 	outgoing := i.newDelayLine(conn, true)
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()

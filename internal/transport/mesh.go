@@ -28,15 +28,21 @@ type MeshConfig struct {
 	// that server; they must return for Close to return.
 	HandleBatch func(from uint32, batch *wire.PeerBatch)
 	HandleReset func(server uint32)
+
+	// Poller may be nil. Otherwise Poller.Deliver passes all batches but the first of each connection to
+	// HandlePolledBatch, which may keep the fields of batch and not batch itself.
+	Poller            *Poller
+	HandlePolledBatch func(from uint32, batch *wire.PeerBatch)
 }
 
 // Mesh keeps at most one connection to each other server, which either side dials when it has
 // something to send. It delivers a batch at most once and in order, and never resends one.
 type Mesh struct {
-	config    MeshConfig
-	ctx       context.Context
-	cancel    context.CancelFunc
-	waitGroup sync.WaitGroup
+	config      MeshConfig
+	ctx         context.Context
+	cancel      context.CancelFunc
+	waitGroup   sync.WaitGroup
+	polledBatch wire.PeerBatch // reused by Poller.Deliver
 
 	mutex  sync.RWMutex
 	layout *wire.Layout
@@ -61,7 +67,7 @@ func (m *Mesh) SetLayout(layout *wire.Layout) {
 	m.layout = layout
 }
 
-// Send queues batch for another server. It never blocks.
+// Send sends or queues batch for another server. It never blocks, and does not keep batch.
 func (m *Mesh) Send(server uint32, batch *wire.PeerBatch) {
 	if m.config.Options.Injector.dropsTo(server) {
 		return

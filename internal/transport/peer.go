@@ -57,7 +57,10 @@ func (p *peer) send(batch *wire.PeerBatch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.conn != nil {
-		_ = p.conn.Send(batch.CloneVT()) // an error has closed the connection, which run reports
+		if p.conn.polled.Load() == nil {
+			batch = batch.CloneVT()
+		}
+		_ = p.conn.Send(batch) // an error has closed the connection, which run reports
 	} else if !p.isStopped && !p.isOverflowingLocked() {
 		p.pending = append(p.pending, batch.CloneVT())
 		p.pendingBytes += batch.SizeVT() + queuedFrameOverheadBytes
@@ -213,6 +216,9 @@ func (p *peer) adoptLocked(conn *Conn, welcome *wire.Welcome) {
 	if injector := p.mesh.config.Options.Injector; injector != nil {
 		injector.attachPeer(conn)
 	}
+	if poller := p.mesh.config.Poller; poller != nil {
+		conn.Attach(poller, p.newPayloadHandler())
+	}
 	if welcome != nil {
 		_ = conn.SendWelcome(welcome)
 	}
@@ -220,6 +226,22 @@ func (p *peer) adoptLocked(conn *Conn, welcome *wire.Welcome) {
 		_ = conn.Send(batch)
 	}
 	p.conn, p.pending, p.pendingBytes = conn, nil, 0
+}
+
+// newPayloadHandler returns the handler of one attached connection. It leaves the first batch to
+// receiveBatches, which ends the outage, and so it does an undecodable one.
+func (p *peer) newPayloadHandler() func(payload []byte) bool {
+	config, batch, isFirst := &p.mesh.config, &p.mesh.polledBatch, true
+	return func(payload []byte) bool {
+		if *batch = (wire.PeerBatch{}); isFirst || batch.UnmarshalVTUnsafe(payload) != nil {
+			isFirst = false
+			return false
+		}
+		if !config.Options.Injector.dropsFrom(p.server) {
+			config.HandlePolledBatch(p.server, batch)
+		}
+		return true
+	}
 }
 
 func (p *peer) receiveBatches(ctx context.Context, conn *Conn) error {

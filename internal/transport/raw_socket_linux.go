@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -21,6 +22,7 @@ type rawSocket struct {
 	*net.TCPConn
 	raw         syscall.RawConn
 	read, write rawTransfer
+	polled      atomic.Pointer[polledSocket] // takes over after detach
 }
 
 // rawTransfer holds the arguments and results of one direction, so that a call allocates nothing.
@@ -71,9 +73,20 @@ func wrapSocket(socket net.Conn) net.Conn {
 	return s
 }
 
+func (s *rawSocket) Close() error {
+	err := s.TCPConn.Close() // first, so that a concurrent detach either fails or is seen below
+	if polled := s.polled.Load(); polled != nil {
+		return polled.Close()
+	}
+	return err
+}
+
 func (s *rawSocket) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
+	}
+	if polled := s.polled.Load(); polled != nil {
+		return polled.Read(buffer)
 	}
 	count, err := s.read.run(s.raw.Read, "read", buffer)
 	if count == 0 && err == nil {
@@ -83,6 +96,9 @@ func (s *rawSocket) Read(buffer []byte) (int, error) {
 }
 
 func (s *rawSocket) Write(buffer []byte) (written int, err error) {
+	if polled := s.polled.Load(); polled != nil {
+		return polled.Write(buffer)
+	}
 	for count := 0; written < len(buffer) && err == nil; written += count {
 		count, err = s.write.run(s.raw.Write, "write", buffer[written:])
 	}

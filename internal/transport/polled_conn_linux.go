@@ -1,0 +1,268 @@
+package transport
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxReadBytesPerEvent bounds what one connection adds to one iteration of the event loop.
+const maxReadBytesPerEvent = 512 << 10
+
+// polledConn is the state of a Conn that is attached to a Poller.
+type polledConn struct {
+	conn     *Conn
+	poller   *Poller
+	socket   *polledSocket
+	handle   func(payload []byte) bool
+	declined chan []byte // of capacity 1
+	// isReceiving is true while Receive waits, and the poller therefore delivers frames.
+	isReceiving atomic.Bool
+
+	// Only the poller uses these.
+	splitter   frameSplitter
+	frameTimer *time.Timer
+	inbox      []delayedPayload // read and not yet delivered
+	inboxBytes int
+	isAtEnd    bool // the inbox ends with an error
+	isStarted  bool
+	mayDeliver bool // isReceiving as of the last Poller.Wait
+	isPending  bool // in poller.pending
+
+	mutex       sync.Mutex
+	output      *[]byte // encoded frames, or nil
+	writtenEnd  int     // the prefix of output that the socket has
+	dueEnd      int     // the prefix of output that may be written
+	delays      []frameDelay
+	isRequested bool // the poller will call writeOutput
+	isClosing   bool
+}
+
+// frameDelay holds back the frame that follows those of the earlier delays.
+type frameDelay struct {
+	frameBytes int
+	due        time.Duration
+}
+
+// send encodes message, and writes it from the calling goroutine if it is due.
+func (p *polledConn) send(message Message) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	c := p.conn
+	if p.isClosing || c.isClosed.Load() {
+		return c.getError()
+	}
+	if p.output == nil {
+		p.output = writeBuffers.Get().(*[]byte)
+		*p.output = (*p.output)[:0]
+	} else if queuedBytes := len(*p.output) - p.writtenEnd; queuedBytes >= c.options.MaxQueueBytes {
+		return c.fail(fmt.Errorf("%w: %d bytes wait for %s", ErrQueueFull, queuedBytes, c.RemoteAddr()))
+	}
+	size := message.SizeVT()
+	output, err := appendFrame(*p.output, message, size)
+	if err != nil {
+		return c.fail(err)
+	}
+	*p.output = output
+	c.options.Counters.FramesSent.Add(1)
+	if c.outgoing == nil {
+		p.dueEnd = len(output)
+	} else {
+		p.delays = append(p.delays, frameDelay{frameHeaderBytes + size, c.outgoing.drawDueTime(size)})
+	}
+	if !p.isRequested {
+		if _, isDone := p.writeOutputLocked(); !isDone {
+			p.isRequested = true
+			p.poller.requestService(p)
+		}
+	}
+	return nil
+}
+
+// writeOutput is writeOutputLocked for the poller.
+func (p *polledConn) writeOutput() (due time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	due, isDone := p.writeOutputLocked()
+	if p.isRequested = !isDone; isDone && p.isClosing {
+		p.conn.Close()
+	}
+	return due
+}
+
+// writeOutputLocked writes the frames that are due, until the socket is full. It returns when the next
+// delayed frame is due, or never.
+func (p *polledConn) writeOutputLocked() (due time.Duration, isDone bool) {
+	c, dueCount := p.conn, 0
+	for ; dueCount < len(p.delays) && c.outgoing.isDue(p.delays[dueCount].due); dueCount++ {
+		p.dueEnd += p.delays[dueCount].frameBytes
+	}
+	if due, p.delays = never, dropPrefix(p.delays, dueCount); len(p.delays) > 0 {
+		due = c.outgoing.getRecheckTime(p.delays[0].due)
+	}
+	isWritable, err := p.socket.writeUnsent()
+	for isWritable && err == nil && p.writtenEnd < p.dueEnd {
+		chunk := (*p.output)[p.writtenEnd:min(p.dueEnd, p.writtenEnd+writeChunkBytes)]
+		p.writtenEnd += len(chunk)
+		c.options.Counters.Writes.Add(1)
+		c.options.Counters.BytesSent.Add(uint64(len(chunk)))
+		if _, err = c.stream.Write(chunk); err == nil {
+			isWritable, err = p.socket.writeUnsent()
+		}
+	}
+	if err != nil {
+		_ = c.fail(err)
+		return never, true
+	}
+	p.dropWrittenLocked()
+	return due, isWritable && p.output == nil
+}
+
+func (p *polledConn) dropWrittenLocked() {
+	switch {
+	case p.output == nil || p.writtenEnd < len(*p.output)/2:
+	case p.writtenEnd < len(*p.output):
+		*p.output = dropPrefix(*p.output, p.writtenEnd)
+		p.writtenEnd, p.dueEnd = 0, p.dueEnd-p.writtenEnd
+	default:
+		if cap(*p.output) <= maxPooledBufferBytes {
+			writeBuffers.Put(p.output)
+		}
+		p.output, p.writtenEnd, p.dueEnd = nil, 0, 0
+	}
+}
+
+// dropPrefix removes count elements. It keeps the capacity, unless that would move more than count.
+func dropPrefix[T any](elements []T, count int) []T {
+	if len(elements) > 2*count {
+		return elements[count:]
+	}
+	return elements[:copy(elements, elements[count:])]
+}
+
+func (p *polledConn) countQueuedBytes() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.output == nil {
+		return 0
+	}
+	return len(*p.output) - p.writtenEnd
+}
+
+// closeAfterOutput refuses further frames, and closes the connection once the earlier are written.
+func (p *polledConn) closeAfterOutput() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosing = true; !p.isRequested {
+		p.conn.Close()
+	}
+}
+
+// receiveDeclined lets the poller deliver frames, until the handler declines one or an error occurs.
+func (p *polledConn) receiveDeclined() ([]byte, error) {
+	p.isReceiving.Store(true)
+	p.poller.requestService(p)
+	select {
+	case payload := <-p.declined:
+		return payload, nil
+	case <-p.conn.done:
+		return nil, net.ErrClosed
+	}
+}
+
+// readInput moves frames from the socket to the inbox. It returns false if the socket has more.
+func (p *polledConn) readInput(buffer []byte) (isDrained bool) {
+	p.socket.readBudget = maxReadBytesPerEvent
+	readBytes := 0
+	for !p.isAtEnd {
+		count, err := p.conn.stream.Read(buffer)
+		readBytes += count
+		p.splitInput(buffer[:count])
+		if err == errWouldBlock { //nolint:errorlint // never wrapped
+			break
+		} else if err != nil && p.splitter.isInFrame() {
+			p.addToInbox(nil, convertEOF(err))
+		} else if err != nil {
+			p.addToInbox(nil, err)
+		}
+	}
+	if start := p.conn.reader.startTimer; start != nil && p.frameTimer == nil && p.splitter.isInFrame() {
+		p.frameTimer = start()
+	}
+	return readBytes < maxReadBytesPerEvent/2
+}
+
+func (p *polledConn) splitInput(data []byte) {
+	for len(data) > 0 && !p.isAtEnd {
+		payload, rest, err := p.splitter.cutPayload(data, p.conn.options.MaxFrameBytes)
+		if data = rest; payload != nil || err != nil {
+			p.addToInbox(payload, err)
+		}
+	}
+}
+
+func (p *polledConn) addToInbox(payload []byte, err error) {
+	p.stopFrameTimer()
+	element := delayedPayload{payload: payload, err: err}
+	if line := p.conn.incomingLine; line != nil {
+		element.due = line.drawDueTime(len(payload))
+	}
+	p.inbox, p.isAtEnd = append(p.inbox, element), p.isAtEnd || err != nil
+	p.inboxBytes += len(payload) + queuedFrameOverheadBytes
+}
+
+func (p *polledConn) stopFrameTimer() {
+	if p.frameTimer != nil {
+		p.frameTimer.Stop()
+		p.frameTimer = nil
+	}
+}
+
+// deliverInput passes the frames that are due to the handler.
+func (p *polledConn) deliverInput() {
+	c, count := p.conn, 0
+	for ; count < len(p.inbox) && p.mayDeliver && !c.isClosed.Load(); count++ {
+		next := p.inbox[count]
+		if c.incomingLine != nil && !c.incomingLine.isDue(next.due) {
+			break
+		}
+		p.inbox[count] = delayedPayload{}
+		p.inboxBytes -= len(next.payload) + queuedFrameOverheadBytes
+		switch {
+		case next.err != nil:
+			_ = c.fail(next.err)
+		case p.handle(next.payload):
+			c.countReceivedFrame(next.payload)
+		default:
+			p.mayDeliver = false
+			p.isReceiving.Store(false)
+			p.declined <- next.payload
+		}
+	}
+	p.inbox = dropPrefix(p.inbox, count)
+}
+
+// getDeliveryTime returns when deliverInput has work, or never.
+func (p *polledConn) getDeliveryTime() time.Duration {
+	switch line := p.conn.incomingLine; {
+	case len(p.inbox) == 0 || !p.mayDeliver:
+		return never
+	case line == nil:
+		return 0
+	default:
+		return line.getRecheckTime(p.inbox[0].due)
+	}
+}
+
+// updateWatch stops reading while the inbox is full, as a full receive window would.
+func (p *polledConn) updateWatch() {
+	isReading := p.isStarted && !p.isAtEnd && p.inboxBytes < maxDelayedBytes && (p.mayDeliver || len(p.inbox) == 0)
+	if !isReading {
+		p.stopFrameTimer()
+	}
+	if err := p.socket.watch(isReading); err != nil {
+		_ = p.conn.fail(err)
+	}
+}
