@@ -27,6 +27,8 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 		return p.checkParts(request.Validate.Parts)
 	case request.Scan != nil:
 		return p.checkRange(request.Scan.Start, request.Scan.End)
+	case request.Snapshot != nil:
+		return p.checkRange(request.Snapshot.Start, request.Snapshot.End)
 	case request.Traverse != nil:
 		return p.checkReadKeys(request.Traverse.Keys...)
 	case request.Watch != nil:

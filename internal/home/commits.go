@@ -11,7 +11,7 @@ import (
 // forwardTimeout is longer than a coordinator takes to answer an ordinary attempt.
 const forwardTimeout = 5 * time.Second
 
-// forwardTable has the commits that another server coordinates.
+// forwardTable has the commits that another server coordinates, and the steps of snapshots.
 type forwardTable struct {
 	forwards       map[uint64]*forward
 	activeForwards []*forward // may include finished ones
@@ -40,14 +40,19 @@ func (h *Home) commit(op operation, commit *wire.Commit) {
 		return
 	}
 	h.process.Counters.CommitsForwarded++
+	batch, forwarded := h.links.SendRequest(server), &wire.ForwardedCommit{Id: h.startForward(server, reply), Commit: commit}
+	batch.ForwardedCommits = append(batch.ForwardedCommits, forwarded)
+	if commit.IsDirect {
+		forwarded.PreparedShards = h.commits.PrepareLocalParts(commit, forwarded.Id, server)
+	}
+}
+
+// startForward returns the ID of a request to server, whose response goes to reply.
+func (h *Home) startForward(server uint32, reply func(*wire.Response)) uint64 {
 	f := &forward{id: h.process.DrawID(), server: server, deadline: h.process.Now + forwardTimeout, reply: reply}
 	h.forwards[f.id] = f
 	h.activeForwards = append(h.activeForwards, f)
-	batch, forwarded := h.links.SendRequest(server), &wire.ForwardedCommit{Id: f.id, Commit: commit}
-	batch.ForwardedCommits = append(batch.ForwardedCommits, forwarded)
-	if commit.IsDirect {
-		forwarded.PreparedShards = h.commits.PrepareLocalParts(commit, f.id, server)
-	}
+	return f.id
 }
 
 func (h *Home) subscribeToWrites(s *session, commit *wire.Commit, voteIndexes []uint64) {

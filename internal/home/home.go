@@ -197,6 +197,8 @@ func (h *Home) handleRequest(s *session, request *wire.Request) {
 		h.scan(op, request.Scan)
 	case request.Routes:
 		h.finish(op, &wire.Response{Routes: h.buildRoutes()})
+	case request.Snapshot != nil:
+		h.forwardSnapshotRequest(op, request.Snapshot)
 	case request.Traverse != nil:
 		h.traverse(op, request.Traverse)
 	default:

@@ -64,6 +64,8 @@ type Host struct {
 
 	pendingBodies []pendingBody // of the shard that is applying entries
 
+	snapshotTable
+
 	// Reused messages:
 	decodedVote                    wire.Vote
 	decodedPart                    wire.Part
@@ -175,7 +177,7 @@ func (h *Host) HandleAcknowledge(encoded []byte) error {
 	return err
 }
 
-// HandleBatch processes the releases, watermarks and watch subscriptions in batch.
+// HandleBatch processes the releases, watermarks, watch subscriptions and snapshot requests in batch.
 func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	for _, release := range batch.Releases {
 		if l := h.findLeader(release.Shard); l != nil {
@@ -185,6 +187,7 @@ func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	}
 	h.handleWatermarks(from, batch)
 	h.Watches.HandleBatch(from, batch)
+	h.handleSnapshotRequests(from, batch)
 }
 
 func (h *Host) sendAnswer(server uint32, inquiry *wire.Inquiry, answer *wire.Answer) {
@@ -238,6 +241,7 @@ func (h *Host) Tick() {
 	}
 	h.queryWatermarks()
 	h.Watches.Tick()
+	h.expireSnapshots()
 }
 
 // CountLeaders returns the number of shards that this server leads.
@@ -269,6 +273,7 @@ func (h *Host) AddStatus(status *wire.NodeStatus) {
 		}
 	}
 	slices.Sort(status.HotKeys)
+	status.Gauges["snapshots"] = uint64(len(h.snapshots))
 	status.Gauges["hot_objects"] = uint64(len(status.HotKeys))
 	status.HotKeys = status.HotKeys[:min(len(status.HotKeys), maxSampleCount)]
 }

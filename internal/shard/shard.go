@@ -40,6 +40,8 @@ type Shard struct {
 
 	leader *leader
 	digest *wire.Digest // of the last digest entry
+
+	recordingPins []*pin
 }
 
 // loggedVote is a Vote entry without a chosen decision. It stays encoded until it commits.
@@ -183,6 +185,9 @@ func (s *Shard) buildOwnDecision(index uint64, v *wire.Vote) *wire.Decision {
 }
 
 func (s *Shard) commit(index uint64, v *wire.Vote, decision *wire.Decision) {
+	if len(s.recordingPins) > 0 {
+		s.recordCommit(index, v, decision.OwnClock)
+	}
 	for _, write := range v.Part.Writes {
 		s.partition.Prefetch(storage.Bodies, write.Key)
 		s.host.pendingBodies = append(s.host.pendingBodies, pendingBody{write.Key, write.Content, decision.Clock, index, write.Delete})

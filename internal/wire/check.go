@@ -48,6 +48,11 @@ func CheckRequest(request *Request, shardCount uint32) *Failure {
 	if request.Routes {
 		operationCount++
 	}
+	if request.Snapshot != nil {
+		operationCount++
+		c.require(request.Snapshot.Shard < shardCount && SnapshotStep_name[int32(request.Snapshot.Step)] != "", "snapshot request names a shard or step that does not exist")
+		c.checkRange(request.Snapshot.Start, request.Snapshot.End)
+	}
 	if request.Admin != nil {
 		operationCount++
 	}

@@ -485,6 +485,7 @@ type Request struct {
 	Admin         *AdminRequest          `protobuf:"bytes,8,opt,name=admin,proto3" json:"admin,omitempty"`
 	Routes        bool                   `protobuf:"varint,30,opt,name=routes,proto3" json:"routes,omitempty"`
 	Watch         *WatchRequest          `protobuf:"bytes,15,opt,name=watch,proto3" json:"watch,omitempty"`
+	Snapshot      *SnapshotRequest       `protobuf:"bytes,16,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +590,13 @@ func (x *Request) GetWatch() *WatchRequest {
 	return nil
 }
 
+func (x *Request) GetSnapshot() *SnapshotRequest {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
 // Response reports success if failure is unset.
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -598,13 +606,14 @@ type Response struct {
 	// For scan: in key order. For traverse: in breadth-first order, absent objects included.
 	Items []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	// For commit: the vote index of each part, which is the version of that part's writes.
-	VoteIndexes   []uint64       `protobuf:"varint,4,rep,packed,name=vote_indexes,json=voteIndexes,proto3" json:"vote_indexes,omitempty"`
-	Clock         []byte         `protobuf:"bytes,5,opt,name=clock,proto3" json:"clock,omitempty"`          // for commit: the clock that is stored with the writes
-	Committed     bool           `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"` // for resolve
-	Range         *RangeRead     `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`          // for scan: the range that items cover
-	Truncated     bool           `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"` // for scan and traverse: a limit ended the result early
-	Admin         *AdminResponse `protobuf:"bytes,9,opt,name=admin,proto3" json:"admin,omitempty"`
-	Routes        *Routes        `protobuf:"bytes,30,opt,name=routes,proto3" json:"routes,omitempty"`
+	VoteIndexes   []uint64          `protobuf:"varint,4,rep,packed,name=vote_indexes,json=voteIndexes,proto3" json:"vote_indexes,omitempty"`
+	Clock         []byte            `protobuf:"bytes,5,opt,name=clock,proto3" json:"clock,omitempty"`          // for commit: the clock that is stored with the writes
+	Committed     bool              `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"` // for resolve
+	Range         *RangeRead        `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`          // for scan: the range that items cover
+	Truncated     bool              `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"` // for scan and traverse: a limit ended the result early
+	Admin         *AdminResponse    `protobuf:"bytes,9,opt,name=admin,proto3" json:"admin,omitempty"`
+	Snapshot      *SnapshotResponse `protobuf:"bytes,16,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Routes        *Routes           `protobuf:"bytes,30,opt,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +707,13 @@ func (x *Response) GetTruncated() bool {
 func (x *Response) GetAdmin() *AdminResponse {
 	if x != nil {
 		return x.Admin
+	}
+	return nil
+}
+
+func (x *Response) GetSnapshot() *SnapshotResponse {
+	if x != nil {
+		return x.Snapshot
 	}
 	return nil
 }
@@ -1271,7 +1287,7 @@ var File_qgraph_wire_v1_client_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\n" +
-	"\x1bqgraph/wire/v1/client.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/admin.proto\x1a\x1aqgraph/wire/v1/watch.proto\"w\n" +
+	"\x1bqgraph/wire/v1/client.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/admin.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x1aqgraph/wire/v1/watch.proto\"w\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12-\n" +
@@ -1308,7 +1324,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\x04R\x04time\x12 \n" +
 	"\fis_poor_home\x18\f \x01(\bR\n" +
 	"isPoorHome\x12=\n" +
-	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\"\xdf\x03\n" +
+	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\"\x9c\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x04read\x18\x02 \x01(\v2\x1b.qgraph.wire.v1.ReadRequestR\x04read\x12.\n" +
@@ -1319,7 +1335,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\btraverse\x18\a \x01(\v2\x1f.qgraph.wire.v1.TraverseRequestR\btraverse\x122\n" +
 	"\x05admin\x18\b \x01(\v2\x1c.qgraph.wire.v1.AdminRequestR\x05admin\x12\x16\n" +
 	"\x06routes\x18\x1e \x01(\bR\x06routes\x122\n" +
-	"\x05watch\x18\x0f \x01(\v2\x1c.qgraph.wire.v1.WatchRequestR\x05watch\"\x84\x03\n" +
+	"\x05watch\x18\x0f \x01(\v2\x1c.qgraph.wire.v1.WatchRequestR\x05watch\x12;\n" +
+	"\bsnapshot\x18\x10 \x01(\v2\x1f.qgraph.wire.v1.SnapshotRequestR\bsnapshot\"\xc2\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12*\n" +
@@ -1329,7 +1346,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x12/\n" +
 	"\x05range\x18\a \x01(\v2\x19.qgraph.wire.v1.RangeReadR\x05range\x12\x1c\n" +
 	"\ttruncated\x18\b \x01(\bR\ttruncated\x123\n" +
-	"\x05admin\x18\t \x01(\v2\x1d.qgraph.wire.v1.AdminResponseR\x05admin\x12.\n" +
+	"\x05admin\x18\t \x01(\v2\x1d.qgraph.wire.v1.AdminResponseR\x05admin\x12<\n" +
+	"\bsnapshot\x18\x10 \x01(\v2 .qgraph.wire.v1.SnapshotResponseR\bsnapshot\x12.\n" +
 	"\x06routes\x18\x1e \x01(\v2\x16.qgraph.wire.v1.RoutesR\x06routes\"\x95\x01\n" +
 	"\x06Routes\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x12\n" +
@@ -1392,31 +1410,33 @@ func file_qgraph_wire_v1_client_proto_rawDescGZIP() []byte {
 var file_qgraph_wire_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_qgraph_wire_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_qgraph_wire_v1_client_proto_goTypes = []any{
-	(ReadMode)(0),           // 0: qgraph.wire.v1.ReadMode
-	(*Hello)(nil),           // 1: qgraph.wire.v1.Hello
-	(*PeerHello)(nil),       // 2: qgraph.wire.v1.PeerHello
-	(*Welcome)(nil),         // 3: qgraph.wire.v1.Welcome
-	(*RequestBatch)(nil),    // 4: qgraph.wire.v1.RequestBatch
-	(*ResponseBatch)(nil),   // 5: qgraph.wire.v1.ResponseBatch
-	(*Request)(nil),         // 6: qgraph.wire.v1.Request
-	(*Response)(nil),        // 7: qgraph.wire.v1.Response
-	(*Routes)(nil),          // 8: qgraph.wire.v1.Routes
-	(*ReadRequest)(nil),     // 9: qgraph.wire.v1.ReadRequest
-	(*ValidateRequest)(nil), // 10: qgraph.wire.v1.ValidateRequest
-	(*ResolveRequest)(nil),  // 11: qgraph.wire.v1.ResolveRequest
-	(*ScanRequest)(nil),     // 12: qgraph.wire.v1.ScanRequest
-	(*TraverseRequest)(nil), // 13: qgraph.wire.v1.TraverseRequest
-	(*Acknowledge)(nil),     // 14: qgraph.wire.v1.Acknowledge
-	(*Release)(nil),         // 15: qgraph.wire.v1.Release
-	(*Failure)(nil),         // 16: qgraph.wire.v1.Failure
-	(*WatchFrame)(nil),      // 17: qgraph.wire.v1.WatchFrame
-	(*Commit)(nil),          // 18: qgraph.wire.v1.Commit
-	(*AdminRequest)(nil),    // 19: qgraph.wire.v1.AdminRequest
-	(*WatchRequest)(nil),    // 20: qgraph.wire.v1.WatchRequest
-	(*Item)(nil),            // 21: qgraph.wire.v1.Item
-	(*RangeRead)(nil),       // 22: qgraph.wire.v1.RangeRead
-	(*AdminResponse)(nil),   // 23: qgraph.wire.v1.AdminResponse
-	(*Part)(nil),            // 24: qgraph.wire.v1.Part
+	(ReadMode)(0),            // 0: qgraph.wire.v1.ReadMode
+	(*Hello)(nil),            // 1: qgraph.wire.v1.Hello
+	(*PeerHello)(nil),        // 2: qgraph.wire.v1.PeerHello
+	(*Welcome)(nil),          // 3: qgraph.wire.v1.Welcome
+	(*RequestBatch)(nil),     // 4: qgraph.wire.v1.RequestBatch
+	(*ResponseBatch)(nil),    // 5: qgraph.wire.v1.ResponseBatch
+	(*Request)(nil),          // 6: qgraph.wire.v1.Request
+	(*Response)(nil),         // 7: qgraph.wire.v1.Response
+	(*Routes)(nil),           // 8: qgraph.wire.v1.Routes
+	(*ReadRequest)(nil),      // 9: qgraph.wire.v1.ReadRequest
+	(*ValidateRequest)(nil),  // 10: qgraph.wire.v1.ValidateRequest
+	(*ResolveRequest)(nil),   // 11: qgraph.wire.v1.ResolveRequest
+	(*ScanRequest)(nil),      // 12: qgraph.wire.v1.ScanRequest
+	(*TraverseRequest)(nil),  // 13: qgraph.wire.v1.TraverseRequest
+	(*Acknowledge)(nil),      // 14: qgraph.wire.v1.Acknowledge
+	(*Release)(nil),          // 15: qgraph.wire.v1.Release
+	(*Failure)(nil),          // 16: qgraph.wire.v1.Failure
+	(*WatchFrame)(nil),       // 17: qgraph.wire.v1.WatchFrame
+	(*Commit)(nil),           // 18: qgraph.wire.v1.Commit
+	(*AdminRequest)(nil),     // 19: qgraph.wire.v1.AdminRequest
+	(*WatchRequest)(nil),     // 20: qgraph.wire.v1.WatchRequest
+	(*SnapshotRequest)(nil),  // 21: qgraph.wire.v1.SnapshotRequest
+	(*Item)(nil),             // 22: qgraph.wire.v1.Item
+	(*RangeRead)(nil),        // 23: qgraph.wire.v1.RangeRead
+	(*AdminResponse)(nil),    // 24: qgraph.wire.v1.AdminResponse
+	(*SnapshotResponse)(nil), // 25: qgraph.wire.v1.SnapshotResponse
+	(*Part)(nil),             // 26: qgraph.wire.v1.Part
 }
 var file_qgraph_wire_v1_client_proto_depIdxs = []int32{
 	2,  // 0: qgraph.wire.v1.Hello.peer:type_name -> qgraph.wire.v1.PeerHello
@@ -1434,18 +1454,20 @@ var file_qgraph_wire_v1_client_proto_depIdxs = []int32{
 	13, // 12: qgraph.wire.v1.Request.traverse:type_name -> qgraph.wire.v1.TraverseRequest
 	19, // 13: qgraph.wire.v1.Request.admin:type_name -> qgraph.wire.v1.AdminRequest
 	20, // 14: qgraph.wire.v1.Request.watch:type_name -> qgraph.wire.v1.WatchRequest
-	16, // 15: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
-	21, // 16: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
-	22, // 17: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
-	23, // 18: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
-	8,  // 19: qgraph.wire.v1.Response.routes:type_name -> qgraph.wire.v1.Routes
-	0,  // 20: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
-	24, // 21: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 15: qgraph.wire.v1.Request.snapshot:type_name -> qgraph.wire.v1.SnapshotRequest
+	16, // 16: qgraph.wire.v1.Response.failure:type_name -> qgraph.wire.v1.Failure
+	22, // 17: qgraph.wire.v1.Response.items:type_name -> qgraph.wire.v1.Item
+	23, // 18: qgraph.wire.v1.Response.range:type_name -> qgraph.wire.v1.RangeRead
+	24, // 19: qgraph.wire.v1.Response.admin:type_name -> qgraph.wire.v1.AdminResponse
+	25, // 20: qgraph.wire.v1.Response.snapshot:type_name -> qgraph.wire.v1.SnapshotResponse
+	8,  // 21: qgraph.wire.v1.Response.routes:type_name -> qgraph.wire.v1.Routes
+	0,  // 22: qgraph.wire.v1.ReadRequest.mode:type_name -> qgraph.wire.v1.ReadMode
+	26, // 23: qgraph.wire.v1.ValidateRequest.parts:type_name -> qgraph.wire.v1.Part
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_client_proto_init() }
@@ -1455,6 +1477,7 @@ func file_qgraph_wire_v1_client_proto_init() {
 	}
 	file_qgraph_wire_v1_transaction_proto_init()
 	file_qgraph_wire_v1_admin_proto_init()
+	file_qgraph_wire_v1_snapshot_proto_init()
 	file_qgraph_wire_v1_watch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

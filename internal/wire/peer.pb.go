@@ -202,33 +202,34 @@ func (AttemptState) EnumDescriptor() ([]byte, []int) {
 type PeerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The link header; see package link.
-	Incarnation        uint64               `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	TargetIncarnation  uint64               `protobuf:"fixed64,2,opt,name=target_incarnation,json=targetIncarnation,proto3" json:"target_incarnation,omitempty"`
-	Sequence           uint64               `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Round              uint64               `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	EchoedRound        uint64               `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
-	Ping               bool                 `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
-	Resync             bool                 `protobuf:"varint,7,opt,name=resync,proto3" json:"resync,omitempty"`
-	Unreachable        bool                 `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Degraded           bool                 `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
-	Time               uint64               `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
-	Messages           []byte               `protobuf:"bytes,11,opt,name=messages,proto3" json:"messages,omitempty"` // an encoded Messages, which is handled before the fields below
-	Elections          []*Election          `protobuf:"bytes,22,rep,name=elections,proto3" json:"elections,omitempty"`
-	ForwardedCommits   []*ForwardedCommit   `protobuf:"bytes,23,rep,name=forwarded_commits,json=forwardedCommits,proto3" json:"forwarded_commits,omitempty"`
-	ForwardedResponses []*Response          `protobuf:"bytes,24,rep,name=forwarded_responses,json=forwardedResponses,proto3" json:"forwarded_responses,omitempty"`
-	ContendedRuns      []uint64             `protobuf:"fixed64,25,rep,packed,name=contended_runs,json=contendedRuns,proto3" json:"contended_runs,omitempty"` // runs whose locks other transactions wait for
-	Releases           []*ShardRelease      `protobuf:"bytes,26,rep,name=releases,proto3" json:"releases,omitempty"`
-	Routes             []*Route             `protobuf:"bytes,27,rep,name=routes,proto3" json:"routes,omitempty"`
-	RouteQueries       []uint32             `protobuf:"varint,28,rep,packed,name=route_queries,json=routeQueries,proto3" json:"route_queries,omitempty"`
-	WatchSubscriptions []*WatchSubscription `protobuf:"bytes,50,rep,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
-	WatchPushes        []*WatchPush         `protobuf:"bytes,51,rep,name=watch_pushes,json=watchPushes,proto3" json:"watch_pushes,omitempty"`
-	WatermarkQueries   []uint32             `protobuf:"varint,29,rep,packed,name=watermark_queries,json=watermarkQueries,proto3" json:"watermark_queries,omitempty"`
-	WatermarkShards    []uint32             `protobuf:"varint,30,rep,packed,name=watermark_shards,json=watermarkShards,proto3" json:"watermark_shards,omitempty"`
-	Watermarks         []uint64             `protobuf:"varint,31,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"` // parallel to watermark_shards
-	CheckpointChunks   []*CheckpointChunk   `protobuf:"bytes,32,rep,name=checkpoint_chunks,json=checkpointChunks,proto3" json:"checkpoint_chunks,omitempty"`
-	CheckpointReplies  []*CheckpointReply   `protobuf:"bytes,33,rep,name=checkpoint_replies,json=checkpointReplies,proto3" json:"checkpoint_replies,omitempty"`
-	LayoutDigest       uint64               `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"` // sent with pings and after a change
-	Layout             *Layout              `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
+	Incarnation        uint64                      `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	TargetIncarnation  uint64                      `protobuf:"fixed64,2,opt,name=target_incarnation,json=targetIncarnation,proto3" json:"target_incarnation,omitempty"`
+	Sequence           uint64                      `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Round              uint64                      `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	EchoedRound        uint64                      `protobuf:"varint,5,opt,name=echoed_round,json=echoedRound,proto3" json:"echoed_round,omitempty"`
+	Ping               bool                        `protobuf:"varint,6,opt,name=ping,proto3" json:"ping,omitempty"`
+	Resync             bool                        `protobuf:"varint,7,opt,name=resync,proto3" json:"resync,omitempty"`
+	Unreachable        bool                        `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Degraded           bool                        `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	Time               uint64                      `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
+	Messages           []byte                      `protobuf:"bytes,11,opt,name=messages,proto3" json:"messages,omitempty"` // an encoded Messages, which is handled before the fields below
+	Elections          []*Election                 `protobuf:"bytes,22,rep,name=elections,proto3" json:"elections,omitempty"`
+	ForwardedCommits   []*ForwardedCommit          `protobuf:"bytes,23,rep,name=forwarded_commits,json=forwardedCommits,proto3" json:"forwarded_commits,omitempty"`
+	ForwardedResponses []*Response                 `protobuf:"bytes,24,rep,name=forwarded_responses,json=forwardedResponses,proto3" json:"forwarded_responses,omitempty"`
+	ContendedRuns      []uint64                    `protobuf:"fixed64,25,rep,packed,name=contended_runs,json=contendedRuns,proto3" json:"contended_runs,omitempty"` // runs whose locks other transactions wait for
+	Releases           []*ShardRelease             `protobuf:"bytes,26,rep,name=releases,proto3" json:"releases,omitempty"`
+	Routes             []*Route                    `protobuf:"bytes,27,rep,name=routes,proto3" json:"routes,omitempty"`
+	RouteQueries       []uint32                    `protobuf:"varint,28,rep,packed,name=route_queries,json=routeQueries,proto3" json:"route_queries,omitempty"`
+	WatchSubscriptions []*WatchSubscription        `protobuf:"bytes,50,rep,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
+	WatchPushes        []*WatchPush                `protobuf:"bytes,51,rep,name=watch_pushes,json=watchPushes,proto3" json:"watch_pushes,omitempty"`
+	SnapshotRequests   []*ForwardedSnapshotRequest `protobuf:"bytes,70,rep,name=snapshot_requests,json=snapshotRequests,proto3" json:"snapshot_requests,omitempty"`
+	WatermarkQueries   []uint32                    `protobuf:"varint,29,rep,packed,name=watermark_queries,json=watermarkQueries,proto3" json:"watermark_queries,omitempty"`
+	WatermarkShards    []uint32                    `protobuf:"varint,30,rep,packed,name=watermark_shards,json=watermarkShards,proto3" json:"watermark_shards,omitempty"`
+	Watermarks         []uint64                    `protobuf:"varint,31,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"` // parallel to watermark_shards
+	CheckpointChunks   []*CheckpointChunk          `protobuf:"bytes,32,rep,name=checkpoint_chunks,json=checkpointChunks,proto3" json:"checkpoint_chunks,omitempty"`
+	CheckpointReplies  []*CheckpointReply          `protobuf:"bytes,33,rep,name=checkpoint_replies,json=checkpointReplies,proto3" json:"checkpoint_replies,omitempty"`
+	LayoutDigest       uint64                      `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"` // sent with pings and after a change
+	Layout             *Layout                     `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Paths; see package link.
 	Relayed            []*RelayedBatch `protobuf:"bytes,60,rep,name=relayed,proto3" json:"relayed,omitempty"`
 	PathProbe          bool            `protobuf:"varint,61,opt,name=path_probe,json=pathProbe,proto3" json:"path_probe,omitempty"` // tests the direct path; the batch is not numbered and has no other field
@@ -404,6 +405,13 @@ func (x *PeerBatch) GetWatchSubscriptions() []*WatchSubscription {
 func (x *PeerBatch) GetWatchPushes() []*WatchPush {
 	if x != nil {
 		return x.WatchPushes
+	}
+	return nil
+}
+
+func (x *PeerBatch) GetSnapshotRequests() []*ForwardedSnapshotRequest {
+	if x != nil {
+		return x.SnapshotRequests
 	}
 	return nil
 }
@@ -1982,7 +1990,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\x82\v\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xd9\v\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2004,7 +2012,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x06routes\x18\x1b \x03(\v2\x15.qgraph.wire.v1.RouteR\x06routes\x12#\n" +
 	"\rroute_queries\x18\x1c \x03(\rR\frouteQueries\x12R\n" +
 	"\x13watch_subscriptions\x182 \x03(\v2!.qgraph.wire.v1.WatchSubscriptionR\x12watchSubscriptions\x12<\n" +
-	"\fwatch_pushes\x183 \x03(\v2\x19.qgraph.wire.v1.WatchPushR\vwatchPushes\x12+\n" +
+	"\fwatch_pushes\x183 \x03(\v2\x19.qgraph.wire.v1.WatchPushR\vwatchPushes\x12U\n" +
+	"\x11snapshot_requests\x18F \x03(\v2(.qgraph.wire.v1.ForwardedSnapshotRequestR\x10snapshotRequests\x12+\n" +
 	"\x11watermark_queries\x18\x1d \x03(\rR\x10watermarkQueries\x12)\n" +
 	"\x10watermark_shards\x18\x1e \x03(\rR\x0fwatermarkShards\x12\x1e\n" +
 	"\n" +
@@ -2190,42 +2199,43 @@ func file_qgraph_wire_v1_peer_proto_rawDescGZIP() []byte {
 var file_qgraph_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qgraph_wire_v1_peer_proto_goTypes = []any{
-	(ElectionKind)(0),         // 0: qgraph.wire.v1.ElectionKind
-	(InquiryKind)(0),          // 1: qgraph.wire.v1.InquiryKind
-	(AttemptState)(0),         // 2: qgraph.wire.v1.AttemptState
-	(*PeerBatch)(nil),         // 3: qgraph.wire.v1.PeerBatch
-	(*Messages)(nil),          // 4: qgraph.wire.v1.Messages
-	(*Invalidation)(nil),      // 5: qgraph.wire.v1.Invalidation
-	(*RelayedBatch)(nil),      // 6: qgraph.wire.v1.RelayedBatch
-	(*Accept)(nil),            // 7: qgraph.wire.v1.Accept
-	(*Accepted)(nil),          // 8: qgraph.wire.v1.Accepted
-	(*Election)(nil),          // 9: qgraph.wire.v1.Election
-	(*Route)(nil),             // 10: qgraph.wire.v1.Route
-	(*Prepare)(nil),           // 11: qgraph.wire.v1.Prepare
-	(*VoteReply)(nil),         // 12: qgraph.wire.v1.VoteReply
-	(*Inquiry)(nil),           // 13: qgraph.wire.v1.Inquiry
-	(*Answer)(nil),            // 14: qgraph.wire.v1.Answer
-	(*ShardRequest)(nil),      // 15: qgraph.wire.v1.ShardRequest
-	(*ShardResponse)(nil),     // 16: qgraph.wire.v1.ShardResponse
-	(*ShardRelease)(nil),      // 17: qgraph.wire.v1.ShardRelease
-	(*ForwardedCommit)(nil),   // 18: qgraph.wire.v1.ForwardedCommit
-	(*CheckpointChunk)(nil),   // 19: qgraph.wire.v1.CheckpointChunk
-	(*CheckpointReply)(nil),   // 20: qgraph.wire.v1.CheckpointReply
-	(*Response)(nil),          // 21: qgraph.wire.v1.Response
-	(*WatchSubscription)(nil), // 22: qgraph.wire.v1.WatchSubscription
-	(*WatchPush)(nil),         // 23: qgraph.wire.v1.WatchPush
-	(*Layout)(nil),            // 24: qgraph.wire.v1.Layout
-	(*Acknowledge)(nil),       // 25: qgraph.wire.v1.Acknowledge
-	(*Ballot)(nil),            // 26: qgraph.wire.v1.Ballot
-	(*Configuration)(nil),     // 27: qgraph.wire.v1.Configuration
-	(*Part)(nil),              // 28: qgraph.wire.v1.Part
-	(*Failure)(nil),           // 29: qgraph.wire.v1.Failure
-	(*ReadRequest)(nil),       // 30: qgraph.wire.v1.ReadRequest
-	(*ScanRequest)(nil),       // 31: qgraph.wire.v1.ScanRequest
-	(*Item)(nil),              // 32: qgraph.wire.v1.Item
-	(*RangeRead)(nil),         // 33: qgraph.wire.v1.RangeRead
-	(*Release)(nil),           // 34: qgraph.wire.v1.Release
-	(*Commit)(nil),            // 35: qgraph.wire.v1.Commit
+	(ElectionKind)(0),                // 0: qgraph.wire.v1.ElectionKind
+	(InquiryKind)(0),                 // 1: qgraph.wire.v1.InquiryKind
+	(AttemptState)(0),                // 2: qgraph.wire.v1.AttemptState
+	(*PeerBatch)(nil),                // 3: qgraph.wire.v1.PeerBatch
+	(*Messages)(nil),                 // 4: qgraph.wire.v1.Messages
+	(*Invalidation)(nil),             // 5: qgraph.wire.v1.Invalidation
+	(*RelayedBatch)(nil),             // 6: qgraph.wire.v1.RelayedBatch
+	(*Accept)(nil),                   // 7: qgraph.wire.v1.Accept
+	(*Accepted)(nil),                 // 8: qgraph.wire.v1.Accepted
+	(*Election)(nil),                 // 9: qgraph.wire.v1.Election
+	(*Route)(nil),                    // 10: qgraph.wire.v1.Route
+	(*Prepare)(nil),                  // 11: qgraph.wire.v1.Prepare
+	(*VoteReply)(nil),                // 12: qgraph.wire.v1.VoteReply
+	(*Inquiry)(nil),                  // 13: qgraph.wire.v1.Inquiry
+	(*Answer)(nil),                   // 14: qgraph.wire.v1.Answer
+	(*ShardRequest)(nil),             // 15: qgraph.wire.v1.ShardRequest
+	(*ShardResponse)(nil),            // 16: qgraph.wire.v1.ShardResponse
+	(*ShardRelease)(nil),             // 17: qgraph.wire.v1.ShardRelease
+	(*ForwardedCommit)(nil),          // 18: qgraph.wire.v1.ForwardedCommit
+	(*CheckpointChunk)(nil),          // 19: qgraph.wire.v1.CheckpointChunk
+	(*CheckpointReply)(nil),          // 20: qgraph.wire.v1.CheckpointReply
+	(*Response)(nil),                 // 21: qgraph.wire.v1.Response
+	(*WatchSubscription)(nil),        // 22: qgraph.wire.v1.WatchSubscription
+	(*WatchPush)(nil),                // 23: qgraph.wire.v1.WatchPush
+	(*ForwardedSnapshotRequest)(nil), // 24: qgraph.wire.v1.ForwardedSnapshotRequest
+	(*Layout)(nil),                   // 25: qgraph.wire.v1.Layout
+	(*Acknowledge)(nil),              // 26: qgraph.wire.v1.Acknowledge
+	(*Ballot)(nil),                   // 27: qgraph.wire.v1.Ballot
+	(*Configuration)(nil),            // 28: qgraph.wire.v1.Configuration
+	(*Part)(nil),                     // 29: qgraph.wire.v1.Part
+	(*Failure)(nil),                  // 30: qgraph.wire.v1.Failure
+	(*ReadRequest)(nil),              // 31: qgraph.wire.v1.ReadRequest
+	(*ScanRequest)(nil),              // 32: qgraph.wire.v1.ScanRequest
+	(*Item)(nil),                     // 33: qgraph.wire.v1.Item
+	(*RangeRead)(nil),                // 34: qgraph.wire.v1.RangeRead
+	(*Release)(nil),                  // 35: qgraph.wire.v1.Release
+	(*Commit)(nil),                   // 36: qgraph.wire.v1.Commit
 }
 var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	9,  // 0: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
@@ -2235,46 +2245,47 @@ var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	10, // 4: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
 	22, // 5: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
 	23, // 6: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
-	19, // 7: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
-	20, // 8: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
-	24, // 9: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
-	6,  // 10: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
-	7,  // 11: qgraph.wire.v1.Messages.accepts:type_name -> qgraph.wire.v1.Accept
-	8,  // 12: qgraph.wire.v1.Messages.accepteds:type_name -> qgraph.wire.v1.Accepted
-	11, // 13: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
-	12, // 14: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
-	13, // 15: qgraph.wire.v1.Messages.inquiries:type_name -> qgraph.wire.v1.Inquiry
-	14, // 16: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
-	15, // 17: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
-	16, // 18: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
-	5,  // 19: qgraph.wire.v1.Messages.invalidations:type_name -> qgraph.wire.v1.Invalidation
-	25, // 20: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
-	3,  // 21: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
-	26, // 22: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
-	26, // 23: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
-	0,  // 24: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
-	26, // 25: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
-	26, // 26: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	26, // 27: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
-	27, // 28: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
-	28, // 29: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
-	29, // 30: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
-	1,  // 31: qgraph.wire.v1.Inquiry.kind:type_name -> qgraph.wire.v1.InquiryKind
-	2,  // 32: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
-	30, // 33: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
-	28, // 34: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
-	31, // 35: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
-	29, // 36: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
-	32, // 37: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
-	33, // 38: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
-	34, // 39: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
-	35, // 40: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
-	26, // 41: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	24, // 7: qgraph.wire.v1.PeerBatch.snapshot_requests:type_name -> qgraph.wire.v1.ForwardedSnapshotRequest
+	19, // 8: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
+	20, // 9: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
+	25, // 10: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
+	6,  // 11: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
+	7,  // 12: qgraph.wire.v1.Messages.accepts:type_name -> qgraph.wire.v1.Accept
+	8,  // 13: qgraph.wire.v1.Messages.accepteds:type_name -> qgraph.wire.v1.Accepted
+	11, // 14: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
+	12, // 15: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
+	13, // 16: qgraph.wire.v1.Messages.inquiries:type_name -> qgraph.wire.v1.Inquiry
+	14, // 17: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
+	15, // 18: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
+	16, // 19: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
+	5,  // 20: qgraph.wire.v1.Messages.invalidations:type_name -> qgraph.wire.v1.Invalidation
+	26, // 21: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	3,  // 22: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
+	27, // 23: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
+	27, // 24: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
+	0,  // 25: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
+	27, // 26: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
+	27, // 27: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	27, // 28: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
+	28, // 29: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
+	29, // 30: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
+	30, // 31: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
+	1,  // 32: qgraph.wire.v1.Inquiry.kind:type_name -> qgraph.wire.v1.InquiryKind
+	2,  // 33: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
+	31, // 34: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
+	29, // 35: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
+	32, // 36: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
+	30, // 37: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
+	33, // 38: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
+	34, // 39: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
+	35, // 40: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
+	36, // 41: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
+	27, // 42: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_peer_proto_init() }
@@ -2285,6 +2296,7 @@ func file_qgraph_wire_v1_peer_proto_init() {
 	file_qgraph_wire_v1_transaction_proto_init()
 	file_qgraph_wire_v1_layout_proto_init()
 	file_qgraph_wire_v1_client_proto_init()
+	file_qgraph_wire_v1_snapshot_proto_init()
 	file_qgraph_wire_v1_watch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

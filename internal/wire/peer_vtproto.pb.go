@@ -105,6 +105,13 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 		}
 		r.WatchPushes = tmpContainer
 	}
+	if rhs := m.SnapshotRequests; rhs != nil {
+		tmpContainer := make([]*ForwardedSnapshotRequest, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SnapshotRequests = tmpContainer
+	}
 	if rhs := m.WatermarkQueries; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -922,6 +929,23 @@ func (this *PeerBatch) EqualVT(that *PeerBatch) bool {
 	}
 	if this.NearestRoundTripUs != that.NearestRoundTripUs {
 		return false
+	}
+	if len(this.SnapshotRequests) != len(that.SnapshotRequests) {
+		return false
+	}
+	for i, vx := range this.SnapshotRequests {
+		vy := that.SnapshotRequests[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ForwardedSnapshotRequest{}
+			}
+			if q == nil {
+				q = &ForwardedSnapshotRequest{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1748,6 +1772,20 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SnapshotRequests) > 0 {
+		for iNdEx := len(m.SnapshotRequests) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SnapshotRequests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.NearestRoundTripUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NearestRoundTripUs))
@@ -3689,6 +3727,12 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.NearestRoundTripUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NearestRoundTripUs))
 	}
+	if len(m.SnapshotRequests) > 0 {
+		for _, e := range m.SnapshotRequests {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5303,6 +5347,40 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotRequests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SnapshotRequests = append(m.SnapshotRequests, &ForwardedSnapshotRequest{})
+			if err := m.SnapshotRequests[len(m.SnapshotRequests)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9868,6 +9946,40 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotRequests", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SnapshotRequests = append(m.SnapshotRequests, &ForwardedSnapshotRequest{})
+			if err := m.SnapshotRequests[len(m.SnapshotRequests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

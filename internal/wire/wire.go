@@ -24,6 +24,9 @@ func (id AttemptID) String() string { return fmt.Sprintf("%x-%016x", id.Time, id
 // MaxAttemptLead is how far an attempt's time may be ahead of the cluster time.
 const MaxAttemptLead = 2 * time.Minute
 
+// SnapshotExpiry is how long a server keeps the pins of a snapshot that gets no request.
+const SnapshotExpiry = 30 * time.Second
+
 // NewFailure returns a Failure with a formatted message.
 func NewFailure(code Code, format string, arguments ...any) *Failure {
 	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}

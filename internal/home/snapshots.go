@@ -1,0 +1,30 @@
+package home
+
+import "github.com/dalmoor-freight/qgraph/internal/wire"
+
+// forwardSnapshotRequest passes one step of a snapshot to the server that has the pin, or to the
+// shard's leader for a new pin. The client repeats a step that gets no answer.
+func (h *Home) forwardSnapshotRequest(op operation, request *wire.SnapshotRequest) {
+	server := request.Server
+	if request.Step == wire.SnapshotStep_SNAPSHOT_STEP_PIN {
+		if server = h.routes.FindLeader(request.Shard); server == 0 {
+			h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", request.Shard)})
+			return
+		}
+	} else if h.process.Layout.FindServer(server) == nil {
+		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_NOT_FOUND, "the cluster has no server %d", server)})
+		return
+	}
+	id := h.startForward(server, func(response *wire.Response) {
+		switch response.Failure.GetCode() {
+		case wire.Code_CODE_NOT_LEADER:
+			h.routes.HandleNotLeader(server, request.Shard)
+			response.Failure = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: response.Failure.Message}
+		case wire.Code_CODE_IN_DOUBT:
+			response.Failure = wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %d did not answer", server)
+		}
+		h.finish(op, response)
+	})
+	batch := h.links.SendRequest(server)
+	batch.SnapshotRequests = append(batch.SnapshotRequests, &wire.ForwardedSnapshotRequest{Id: id, Request: request})
+}

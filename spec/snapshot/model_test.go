@@ -1,0 +1,47 @@
+package snapshot
+
+import (
+	"flag"
+	"testing"
+)
+
+var isExhaustive = flag.Bool("large", false, "also search the scenarios with millions of states")
+
+// Every transaction changes something, because a read-only one writes no log entry.
+var (
+	scenarios      = []Scenario{{"ww", "w-", "-w"}, {"rw", "w-", "-w"}, {"aa", "a-", "-a"}, {"ww", "rw", "w-"}}
+	largeScenarios = []Scenario{{"ww", "ww", "w-"}, {"aa", "aa", "-a"}, {"rw", "wr", "w-"}, {"-ww", "ww-", "w--"}}
+)
+
+func TestRulesHold(t *testing.T) {
+	searched := scenarios
+	if *isExhaustive {
+		searched = append(searched, largeScenarios...)
+	}
+	for _, scenario := range searched {
+		t.Run(scenario[0]+","+scenario[1]+","+scenario[2], func(t *testing.T) {
+			t.Parallel()
+			stateCount, violation := Search(scenario, "")
+			if t.Logf("%d states", stateCount); violation != "" {
+				t.Error(violation)
+			}
+		})
+	}
+}
+
+func TestEveryMutationIsCaught(t *testing.T) {
+	for mutation, scenario := range map[Mutation]Scenario{
+		markBeforeAllPins: scenarios[0], markUnconfirmed: scenarios[0], skipUndecided: scenarios[0], ignoreOtherMarkers: scenarios[0],
+		ignoreLogOrder: scenarios[2], ignoreDependencies: scenarios[0], ignoreReadOnly: scenarios[1], excludeInOnePass: largeScenarios[3],
+	} {
+		t.Run(string(mutation), func(t *testing.T) {
+			if t.Parallel(); mutation == excludeInOnePass && !*isExhaustive {
+				t.Skip("it needs three shards; -large runs it")
+			}
+			_, violation := Search(scenario, mutation)
+			if t.Log(violation); violation == "" {
+				t.Error("the mutation violates no property")
+			}
+		})
+	}
+}
