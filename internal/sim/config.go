@@ -23,6 +23,7 @@ type config struct {
 	latencySpread time.Duration
 
 	clientCount, watcherCount int
+	takesSnapshots            bool
 	// transactionCount is about how many transactions start while faults are injected.
 	transactionCount    int
 	acknowledgementLoss float64
@@ -64,6 +65,7 @@ func drawConfig(r random) config {
 			}
 		}
 	}
+	c.takesSnapshots = r.drawBool(0.5)
 	return c
 }
 

@@ -18,6 +18,8 @@ type load struct {
 	suite        *checkload.Suite
 	workers      []*worker
 	watchers     []*watcher
+	snapshots    []*capturedSnapshot
+	snapshotTask *task
 	isLoadEnding bool
 	isStateFinal bool
 	// expiredAttempts are pending attempts whose outcome is past the retention period.
@@ -114,6 +116,7 @@ func (s *simulation) startLoad() {
 		}
 	}
 	s.startWatchers()
+	s.startSnapshots()
 }
 
 // runWorker ends with the first request that succeeds after the load was told to end.
@@ -160,6 +163,7 @@ func (s *simulation) finishLoad() {
 		}
 		return nil
 	})
+	s.waitForLastSnapshot()
 	s.runToSuccess("resolving", func(w *checkload.Worker) error {
 		for range 2 * s.suite.CountPending() {
 			if _, err := w.ResolveNext(); err != nil && !errors.Is(err, txn.ErrOutcomeExpired) {
@@ -176,4 +180,5 @@ func (s *simulation) finishLoad() {
 	if err := result.Err(); err != nil {
 		s.failf("%w", err)
 	}
+	s.checkSnapshots()
 }

@@ -73,7 +73,7 @@ var rarePaths = []string{
 	"lock_waits", "reservations", "expired_reservations", "dependent_votes", "dependent_aborts", "commits_prepared_at_home", "overload_refusals", "commits_forwarded",
 	"speculative_reads", "watch_frames", "watch_reloads",
 	"sim_disks_replaced", "sim_disk_error_stops", "sim_clone_stops", "sim_corruptions_detected",
-	"sim_interrupted_recoveries", "sim_pending_errors", "sim_outcomes_expired",
+	"sim_interrupted_recoveries", "sim_pending_errors", "sim_outcomes_expired", "sim_snapshots", "sim_snapshots_interrupted",
 }
 
 func TestSeeds(t *testing.T) {

@@ -31,11 +31,13 @@ func (s *simulation) startSnapshots() {
 	c := s.addClient(0)
 	s.snapshotTask = c.startTask(func(t *task) {
 		for !t.isStopped {
+			t.deadline = never // a fault may have cancelled the last call
 			isLast := s.isLoadEnding
 			if isLast || len(s.snapshots) < maxSnapshotCount {
 				err := s.takeSnapshot(c, t)
 				if errors.Is(err, snapshot.ErrInterrupted) {
 					s.counters["sim_snapshots_interrupted"]++
+					s.tracef("%v", err)
 				} else if s.checkClientError(err); isLast && err == nil {
 					return
 				}

@@ -79,6 +79,13 @@ func checkCounterName(counter string) error {
 	return checkText("counter name", counter, keyspace.MaxCounterNameBytes)
 }
 
+func checkCounterCount(key string, count int) error {
+	if count > keyspace.MaxCountersPerKey {
+		return fmt.Errorf("%w: object %q has more than %d counters", ErrTooLarge, key, keyspace.MaxCountersPerKey)
+	}
+	return nil
+}
+
 func (c *change) findAdd(counter string) int {
 	return slices.IndexFunc(c.adds, func(add *wire.Add) bool { return add.Counter == counter })
 }
@@ -99,7 +106,7 @@ func (t *Tx) Add(key, counter string, delta int64, bounds ...Bound) error {
 			c.adds = append(c.adds, nil)
 			c.operationBytes += int32(len(key) + len(counter))
 		} else {
-			return c, fmt.Errorf("%w: object %q has more than %d counters", ErrTooLarge, key, keyspace.MaxCountersPerKey)
+			return c, checkCounterCount(key, index+1)
 		}
 		merged := mergeAdd(c.adds[index], delta, bounds)
 		if merged == nil {

@@ -108,9 +108,16 @@ func (t *Tx) checkRef(ref Ref) error {
 	return checkText("reference label", ref.Label, keyspace.MaxKeyBytes)
 }
 
-func (c change) withContent(key string, value []byte, refs []Ref) (change, error) {
+func checkContentSize(key string, value []byte, refs []Ref) error {
 	if size := getContentSize(value, refs); size > keyspace.MaxObjectBytes {
-		return c, fmt.Errorf("%w: object %q has %d bytes; the limit is %d (1 MiB)", ErrTooLarge, key, size, keyspace.MaxObjectBytes)
+		return fmt.Errorf("%w: object %q has %d bytes; the limit is %d (1 MiB)", ErrTooLarge, key, size, keyspace.MaxObjectBytes)
+	}
+	return nil
+}
+
+func (c change) withContent(key string, value []byte, refs []Ref) (change, error) {
+	if err := checkContentSize(key, value, refs); err != nil {
+		return c, err
 	}
 	for _, edit := range c.edits {
 		c.operationBytes -= int32(edit.SizeVT())

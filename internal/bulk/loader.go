@@ -1,0 +1,136 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/session"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	workerCount         = 32
+	queuedBatchCount    = 2 // per worker
+	objectOverheadBytes = 128
+	fieldOverheadBytes  = 48
+)
+
+// Object is what a Loader writes. Writing it twice has the same result as writing it once.
+type Object struct {
+	Key   string
+	Value []byte
+	Refs  []txn.Ref
+	// If ReplacesCounters is set, Counters are all the object's counters. Otherwise it keeps those it has.
+	ReplacesCounters bool
+	Counters         []*wire.SnapshotCounter
+}
+
+func (o *Object) estimateBytes() int {
+	size := objectOverheadBytes + len(o.Key) + len(o.Value)
+	for _, ref := range o.Refs {
+		size += fieldOverheadBytes + len(ref.Label) + len(ref.Key)
+	}
+	for _, counter := range o.Counters {
+		size += fieldOverheadBytes + len(o.Key) + len(counter.Name)
+	}
+	return size
+}
+
+func (o *Object) write(tx *txn.Tx) error {
+	var err error
+	if o.ReplacesCounters {
+		err = tx.Delete(o.Key)
+	}
+	err = errors.Join(err, tx.Put(o.Key, o.Value, o.Refs...))
+	for _, counter := range o.Counters {
+		err = errors.Join(err, tx.Add(o.Key, counter.Name, counter.Value))
+	}
+	return err
+}
+
+// Loader writes objects concurrently. One worker has all batches of a shard, so of two objects with
+// the same key the later one wins. A Loader is not safe for concurrent use.
+type Loader struct {
+	ctx        context.Context
+	fail       context.CancelCauseFunc
+	shardCount uint32
+	batcher    *Batcher[Object]
+	queues     []chan []Object
+	unfinished sync.WaitGroup // batches
+}
+
+// NewLoader returns a Loader, which the caller closes. reportProgress is called concurrently, with the
+// size of each committed batch.
+func NewLoader(ctx context.Context, connected *session.Session, options txn.Options, reportProgress func(objectCount int)) (*Loader, error) {
+	home, err := connected.GetHome(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l := &Loader{shardCount: home.ShardCount}
+	l.ctx, l.fail = context.WithCancelCause(ctx)
+	l.batcher = NewBatcher(home.ShardCount, func(shard uint32, objects []Object) bool {
+		l.unfinished.Add(1)
+		l.queues[shard%workerCount] <- objects
+		return l.ctx.Err() == nil
+	})
+	for range workerCount {
+		queue := make(chan []Object, queuedBatchCount)
+		l.queues = append(l.queues, queue)
+		go func() {
+			for objects := range queue {
+				if err := writeBatch(l.ctx, connected.Engine, options, objects); err != nil {
+					l.fail(err)
+				} else {
+					reportProgress(len(objects))
+				}
+				l.unfinished.Done()
+			}
+		}()
+	}
+	return l, nil
+}
+
+func writeBatch(ctx context.Context, engine *txn.Engine, options txn.Options, objects []Object) error {
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	err := Retry(func() error {
+		return engine.Run(ctx, options, func(tx *txn.Tx) error {
+			for i := range objects {
+				if err := objects[i].write(tx); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("write a batch of %d objects: %w", len(objects), err)
+	}
+	return nil
+}
+
+// Add queues object, whose memory the Loader keeps. It returns the error of any earlier batch.
+func (l *Loader) Add(object Object) error {
+	l.batcher.Add(keyspace.FindShard(object.Key, l.shardCount), object, object.estimateBytes())
+	return context.Cause(l.ctx)
+}
+
+// Flush returns nil once every object so far is committed.
+func (l *Loader) Flush() error {
+	l.batcher.Flush()
+	l.unfinished.Wait()
+	return context.Cause(l.ctx)
+}
+
+// Close discards the objects that are not committed, and ends the workers.
+func (l *Loader) Close() {
+	l.fail(nil)
+	l.unfinished.Wait()
+	for _, queue := range l.queues {
+		close(queue)
+	}
+}
