@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,39 +12,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
 	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
-)
-
-const (
-	// bulkBatchSize is the mean number of objects in a transaction of the load or check step.
-	bulkBatchSize = 256
-	// bulkRetryTimeout is how long such a transaction is repeated while the cluster refuses it.
-	bulkRetryTimeout = 2 * time.Minute
 )
 
 // batchByShard yields the objects with IDs in [start, end), in batches that each lie on one shard.
 func (d *driver) batchByShard(start, end int64) iter.Seq[[]fleet.Object] {
 	return func(yield func([]fleet.Object) bool) {
-		batches := make([][]fleet.Object, len(d.layout.Shards))
+		batcher := bulk.NewBatcher(uint32(len(d.layout.Shards)), func(_ uint32, batch []fleet.Object) bool { return yield(batch) })
 		for id := start; id < end; id++ {
-			object := d.DataSet.GetObject(id)
-			shard := d.findShard(d.formatKey(object))
-			if batches[shard] == nil { // random sizes keep the shards from filling at the same time
-				batches[shard] = make([]fleet.Object, 0, bulkBatchSize/2+rand.IntN(bulkBatchSize))
-			}
-			if batches[shard] = append(batches[shard], object); len(batches[shard]) == cap(batches[shard]) {
-				if !yield(batches[shard]) {
-					return
-				}
-				batches[shard] = nil
-			}
-		}
-		for _, batch := range batches {
-			if batch != nil && !yield(batch) {
+			if object := d.DataSet.GetObject(id); !batcher.Add(d.findShard(d.formatKey(object)), object, 0) {
 				return
 			}
 		}
+		batcher.Flush()
 	}
 }
 
@@ -62,12 +43,7 @@ func processInBulk[Item any](ctx context.Context, d *driver, items iter.Seq[Item
 		client := d.bulkClients.get(itemCount)
 		itemCount++
 		group.Go(func() error {
-			for deadline := time.Now().Add(bulkRetryTimeout); ; time.Sleep(rand.N(100 * time.Millisecond)) {
-				err := process(groupCtx, client, item)
-				if (!errors.Is(err, qgraph.ErrOverloaded) && !errors.Is(err, qgraph.ErrUnavailable)) || time.Now().After(deadline) {
-					return err
-				}
-			}
+			return bulk.Retry(func() error { return process(groupCtx, client, item) })
 		})
 	}
 	if err := group.Wait(); err != nil {
