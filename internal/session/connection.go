@@ -18,6 +18,12 @@ const (
 	maxRequestBytes = 64 << 20
 	// batchBytes is the size at which a batch is sent without waiting for more requests.
 	batchBytes = 256 << 10
+	// From minDelayedCalls pending calls on, a batch waits until it has 1/batchesInFlight of them, or
+	// for maxBatchDelay. By Little's law that takes the same fraction of a call's latency, and it saves
+	// system calls on both sides (journal/client-cpu.md).
+	minDelayedCalls = 16
+	batchesInFlight = 4
+	maxBatchDelay   = 2 * time.Millisecond
 
 	// While calls are pending, a timer ticks once per round trip, within these limits. Ticks are
 	// counted instead of time, so that a pause of this process does not look like a silent server.
@@ -61,6 +67,8 @@ type connection struct {
 	batch        *wire.RequestBatch // not yet sent, or nil
 	batchBytes   int
 	isFlushing   bool // a goroutine is about to send batch
+	isDelaying   bool // delayTimer will send batch
+	delayTimer   *time.Timer
 	isRetired    bool // closes when no call is pending
 	timer        *time.Timer
 	isTicking    bool
@@ -131,12 +139,43 @@ func (c *connection) enqueue(waiting *call) error {
 	c.pendingBytes += waiting.size
 	batch := c.openBatchLocked()
 	batch.Requests = append(batch.Requests, waiting.request)
-	if c.batchBytes += waiting.size; c.batchBytes >= batchBytes {
+	switch c.batchBytes += waiting.size; {
+	case c.batchBytes >= batchBytes:
 		c.sendBatchLocked()
-	} else {
+	case len(c.pending) < minDelayedCalls || holdsReservation(waiting.request):
 		c.scheduleFlushLocked()
+	case c.isBatchDueLocked():
+		c.sendBatchLocked()
+	default:
+		c.delayFlushLocked()
 	}
 	return nil
+}
+
+// holdsReservation reports whether other transactions are known to queue behind that of request.
+func holdsReservation(request *wire.Request) bool {
+	return request.Commit.GetIsDirect() || request.Read.GetHasOtherReservation()
+}
+
+func (c *connection) isBatchDueLocked() bool {
+	return len(c.pending) < minDelayedCalls || len(c.batch.Requests) >= len(c.pending)/batchesInFlight
+}
+
+func (c *connection) delayFlushLocked() {
+	switch {
+	case c.isDelaying:
+	case c.delayTimer == nil:
+		c.delayTimer = time.AfterFunc(maxBatchDelay, c.flush)
+	default:
+		c.delayTimer.Reset(maxBatchDelay)
+	}
+	c.isDelaying = true
+}
+
+func (c *connection) flush() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sendBatchLocked()
 }
 
 // postAcknowledgement lets the acknowledgement wait for the next request or tick.
@@ -168,6 +207,10 @@ func (c *connection) sendBatchLocked() {
 		_ = c.conn.Send(c.batch) // an error closes the connection, which the reader reports
 		c.batch, c.batchBytes = nil, 0
 	}
+	if c.isDelaying {
+		c.isDelaying = false
+		c.delayTimer.Stop()
+	}
 }
 
 // scheduleFlushLocked sends the batch at once if there is no concurrency. Otherwise it lets the
@@ -191,9 +234,7 @@ func (c *connection) scheduleFlushLocked() {
 }
 
 func (c *connection) flushAndClose() {
-	c.mutex.Lock()
-	c.sendBatchLocked()
-	c.mutex.Unlock()
+	c.flush()
 	c.conn.FlushAndClose()
 }
 
@@ -257,6 +298,9 @@ func (c *connection) takeCalls(batch *wire.ResponseBatch, calls []*call) []*call
 			c.pendingBytes -= waiting.size
 		}
 		calls = append(calls, waiting)
+	}
+	if c.isDelaying && c.isBatchDueLocked() {
+		c.sendBatchLocked()
 	}
 	return calls
 }
