@@ -11,7 +11,6 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -82,7 +81,7 @@ type measurement struct {
 
 func main() {
 	log.SetFlags(log.Ltime)
-	debug.SetGCPercent(workload.DriverGCPercent)
+	workload.ConfigureRuntime()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runComparison(ctx)
 	stop()

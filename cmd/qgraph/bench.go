@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"runtime/pprof"
 	"strconv"
 	"time"
@@ -187,9 +186,7 @@ func startLocalCluster(command *cobra.Command, config cluster.Config, options *w
 }
 
 func executeWorkload(command *cobra.Command, options workload.Options, asJSON bool) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(workload.DriverGCPercent)
-	}
+	workload.ConfigureRuntime()
 	options.Progress = command.ErrOrStderr()
 	report, err := workload.Execute(command.Context(), options)
 	if report == nil {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"os"
 	"runtime/debug"
+
+	"github.com/dalmoor-freight/qgraph/internal/hugepages"
 )
 
 // gcPercent trades memory for CPU while the heap is far below the limit. The caches make up most of
@@ -13,7 +15,7 @@ const gcPercent = 300
 // ConfigureRuntime sets the garbage collector for a process that runs one server with
 // Config.MemoryBytes set to memoryBytes. The variables GOGC and GOMEMLIMIT take precedence.
 func ConfigureRuntime(memoryBytes int) {
-	requestHugePages(cmp.Or(memoryBytes, DefaultMemoryBytes))
+	hugepages.Request(cmp.Or(memoryBytes, DefaultMemoryBytes))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

@@ -22,9 +22,6 @@ const (
 	Churn    = "churn"
 )
 
-// DriverGCPercent is the GOGC of a process that drives a benchmark. It trades memory for CPU.
-const DriverGCPercent = 300
-
 // The steps of a benchmark, in order.
 const (
 	StepLoad  = "load"
