@@ -18,9 +18,10 @@ const (
 	// A client is busy from this many calls per routeLifetime. The others keep a single connection.
 	busyCallCount = 50
 	routeLifetime = time.Second
-	// With more calls in flight per server, one connection's larger batches are worth more.
-	maxRoutedCallsPerServer = 3
-	maxRoutedKeys           = 8
+	// More calls in flight mean a heavy load or a congested network, where one connection's larger
+	// batches are worth more than a round trip (journal/client-routing.md).
+	maxRoutedCalls = 6
+	maxRoutedKeys  = 8
 	// routingPause follows a server's report that a shard is unavailable, which the home server judges.
 	routingPause = 3 * time.Second
 )
@@ -52,7 +53,7 @@ func (s *Session) getRoutes(home *connection, inFlightCount int64) *routeTable {
 		}
 	}
 	routes := s.routes.Load()
-	if routes == nil || routes.clusterID != home.home.ClusterID || now < s.pausedUntil.Load() || inFlightCount > maxRoutedCallsPerServer*int64(len(routes.Addresses)) {
+	if routes == nil || routes.clusterID != home.home.ClusterID || now < s.pausedUntil.Load() || inFlightCount > maxRoutedCalls {
 		return nil
 	}
 	return routes
