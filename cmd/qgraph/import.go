@@ -56,7 +56,7 @@ func importObjects(ctx context.Context, connected *session.Session, input io.Rea
 	}
 	defer loader.Close()
 	badRowCount := 0
-	err = importer.Read(input, options, importer.Handler{HandleObject: loader.Add, HandleBadRow: func(err error) {
+	err = importer.Read(input, options, importer.Handler{HandleObject: loader.Add, HandleNotice: progress.Report, HandleBadRow: func(err error) {
 		badRowCount++
 		progress.Report(err.Error())
 	}})

@@ -21,27 +21,37 @@ type column struct {
 	encodedName []byte
 }
 
-func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {
+// dialect is what the header tells of a CSV input.
+type dialect struct {
+	headerLine int
+	delimiter  rune
+	isPadded   bool // a space follows each delimiter
+}
+
+func (d dialect) newReader(input io.Reader) *csv.Reader {
 	records := csv.NewReader(input)
-	records.Comma, records.FieldsPerRecord, records.ReuseRecord = delimiter, -1, true
+	records.Comma, records.TrimLeadingSpace, records.FieldsPerRecord, records.ReuseRecord = d.delimiter, d.isPadded, -1, true
 	return records
 }
 
-// findHeader returns the first line with the key's column name, and the delimiter that makes it so.
-func (s *schema) findHeader(head []byte) (lineNumber int, delimiter rune, err error) {
+// findHeader finds the first line with the key's column name, and the delimiter that makes it so.
+func (s *schema) findHeader(head []byte) (dialect, error) {
+	lineNumber := 0
 	for line := range bytes.Lines(head) {
 		if lineNumber++; lineNumber > maxTitleRowCount {
 			break
 		}
 		for _, delimiter := range ",;\t|" {
-			cells, _ := newCSVReader(bytes.NewReader(line), delimiter).Read() // a malformed line is not the header
+			paddedCount := bytes.Count(line, []byte{byte(delimiter), ' '})
+			d := dialect{lineNumber, delimiter, delimiter != '\t' && paddedCount > 0 && paddedCount == bytes.Count(line, []byte{byte(delimiter)})}
+			cells, _ := d.newReader(bytes.NewReader(line)).Read() // a malformed line is not the header
 			if slices.ContainsFunc(cells, func(cell string) bool { return s.findField(cell).kind == keyField }) {
-				return lineNumber, delimiter, nil
+				return d, nil
 			}
 		}
 	}
 	firstLine, _, _ := bytes.Cut(bytes.TrimSpace(head), []byte("\n"))
-	return 0, 0, fmt.Errorf("the CSV input has no header with a column %q; name the key's column with --key-field. It starts with %.100q", s.keyName, firstLine)
+	return dialect{}, fmt.Errorf("the CSV input has no header with a column %q; name the key's column with --key-field. It starts with %.100q", s.keyName, firstLine)
 }
 
 func (s *schema) parseHeader(cells []string) (columns []column, err error) {
@@ -82,13 +92,12 @@ func (l *rowLimiter) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (r *reader) readCSV(input io.Reader, head []byte) error {
-	headerLine, delimiter, err := r.findHeader(head)
-	if err != nil {
-		return err
+func (r *reader) readCSV(input io.Reader, d dialect) error {
+	limiter, headerLine := &rowLimiter{Reader: input}, d.headerLine
+	if headerLine > 1 {
+		r.HandleNotice(fmt.Sprintf("the header is on line %d; the lines above it are skipped", headerLine))
 	}
-	limiter := &rowLimiter{Reader: input}
-	records := newCSVReader(limiter, delimiter)
+	records := d.newReader(limiter)
 	var columns []column
 	for line := 0; ; limiter.rowBytes = 0 {
 		cells, err := records.Read()

@@ -47,6 +47,8 @@ type Handler struct {
 	HandleObject func(bulk.Object) error
 	// HandleBadRow gets an error that names the line.
 	HandleBadRow func(error)
+	// HandleNotice gets a conclusion about the input that the user should see.
+	HandleNotice func(string)
 }
 
 // Read passes every row of input to handler. It fails only if it cannot continue.
@@ -73,24 +75,30 @@ func Read(input io.Reader, options Options, handler Handler) error {
 	if bytes.ContainsRune(head, '\r') && !bytes.ContainsRune(head, '\n') {
 		head, lines = bytes.ReplaceAll(head, []byte("\r"), []byte("\n")), carriageReturnReader{text}
 	}
-	r := &reader{Handler: handler, schema: newSchema(options)}
-	switch start := bytes.TrimSpace(head); {
-	case options.Format != "" && options.Format != "csv" && options.Format != "jsonl":
-		return fmt.Errorf("format is %q, expected jsonl or csv", options.Format)
-	case len(start) == 0 && len(head) < headBytes:
-		return nil
-	case options.Format != "csv" && (bytes.HasPrefix(start, []byte("[")) || bytes.HasPrefix(start, []byte("{\n")) || bytes.HasPrefix(start, []byte("{\r"))):
-		return errors.New("the input is a JSON array or indented JSON, expected one object per line; convert it with `jq -c '.[]'` or `jq -c .`")
-	case options.Format == "jsonl", options.Format == "" && bytes.HasPrefix(start, []byte("{")):
-		return r.readJSONLines(lines)
-	default:
-		return r.readCSV(lines, head)
-	}
+	return (&reader{Handler: handler, schema: newSchema(options)}).readRows(lines, head, options.Format)
 }
 
 type reader struct {
 	Handler
 	schema
+}
+
+func (r *reader) readRows(lines io.Reader, head []byte, format string) error {
+	d, headerErr := r.findHeader(head)
+	switch start := bytes.TrimSpace(head); {
+	case format != "" && format != "csv" && format != "jsonl":
+		return fmt.Errorf("format is %q, expected jsonl or csv", format)
+	case len(start) == 0 && len(head) < headBytes:
+		return nil
+	case format != "csv" && (bytes.HasPrefix(start, []byte("[")) || bytes.HasPrefix(start, []byte("{\n")) || bytes.HasPrefix(start, []byte("{\r"))):
+		return errors.New("the input is a JSON array or indented JSON, expected one object per line; convert it with `jq -c '.[]'` or `jq -c .`")
+	case format == "jsonl", format == "" && (bytes.HasPrefix(start, []byte("{")) || headerErr != nil && bytes.Contains(head, []byte("\n{\""))):
+		return r.readJSONLines(lines)
+	case headerErr != nil:
+		return headerErr
+	default:
+		return r.readCSV(lines, d)
+	}
 }
 
 // emitRow passes on the object of a row on lines firstLine to lastLine, or its error.

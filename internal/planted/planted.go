@@ -42,6 +42,10 @@ var Bugs = []Bug{
 	{"transfer_omits_records", "storage/cursor.go", "p.appendStoreKey(nil, spaceCount, \"\")", "p.appendStoreKey(nil, Records, \"\")"},
 	{"checkpoint_omits_seals", "shard/shard.go", "Sealed: v.isSealed", "Sealed: false"},
 	{"watch_ignores_locks", "watch/watcher.go", "lock.Time < resolvedTime && p.covers(lock.Key)", "false"},
+	{"snapshot_ignores_markers", "snapshot/selection.go", "entry.Index > pins[entry.Shard].marker", "entry.Index == 0"},
+	{"snapshot_ignores_log_order", "snapshot/selection.go", "commit.VoteIndex > firstExcludedIndex", "firstExcludedIndex == 0"},
+	{"snapshot_ignores_dependencies", "snapshot/selection.go", "return isVoteExcluded[index]", "return false"},
+	{"snapshot_skips_undecided_votes", "shard/snapshots.go", "s.undecided[0].index <= p.marker", "false"},
 }
 
 // apply returns the absolute path of the bug's file, and its source with the bug.

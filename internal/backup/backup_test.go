@@ -1,0 +1,212 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/auth"
+	"github.com/dalmoor-freight/qgraph/internal/checkload"
+	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/history"
+	"github.com/dalmoor-freight/qgraph/internal/session"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectError(t *testing.T, err error, message string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), message) {
+		t.Errorf("got %v, expected an error with %q", err, message)
+	}
+}
+
+func connect(t *testing.T, config session.Config) *session.Session {
+	t.Helper()
+	connected, err := session.Connect(t.Context(), config)
+	requireNoError(t, err)
+	t.Cleanup(connected.Close)
+	return connected
+}
+
+func startSmallCluster(t *testing.T) *session.Session {
+	return connect(t, session.Config{Addresses: clustertest.Start(t, cluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 7}).GetAddresses()})
+}
+
+// loadClient implements checkload.Client.
+type loadClient struct {
+	ctx    context.Context
+	engine *txn.Engine
+}
+
+func (c loadClient) Run(options txn.Options, function func(*txn.Tx) error) error {
+	return c.engine.Run(c.ctx, options, function)
+}
+
+func (c loadClient) Resolve(attempt txn.Attempt) (bool, error) {
+	return c.engine.Resolve(c.ctx, attempt)
+}
+
+// faultProgress calls injectFault after the first snapshot is captured, and counts the restarts.
+type faultProgress struct {
+	silentProgress
+	injectFault  func()
+	restartCount int
+}
+
+func (p *faultProgress) Start(string, int64) {
+	if p.restartCount == 0 {
+		p.injectFault()
+	}
+}
+
+func (p *faultProgress) Report(string) { p.restartCount++ }
+
+func TestBackupUnderLoadRestoresIntoAnotherCluster(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	source := clustertest.Start(t, cluster.Config{ServerCount: 5, ShardCount: 32})
+	client := loadClient{ctx, connect(t, session.Config{Addresses: source.GetAddresses(), CacheBytes: 1 << 20}).Engine}
+	var recorded history.History
+	startedAt := time.Now()
+	recorder := history.NewRecorder(1, func() time.Duration { return time.Since(startedAt) }, &recorded)
+	suite, err := checkload.NewSuite(checkload.Config{Workloads: []string{"reassign", "bank", "counters", "list-append", "create-delete"}, GroupCount: 16}, recorder)
+	requireNoError(t, err)
+	requireNoError(t, suite.NewWorker(client, 0).SetUp())
+	var workers sync.WaitGroup
+	var isEnding atomic.Bool
+	var stepCount atomic.Int64
+	for seed := range uint64(32) {
+		workers.Go(func() {
+			for worker := suite.NewWorker(client, seed); !isEnding.Load() && ctx.Err() == nil; stepCount.Add(1) {
+				_ = worker.Step() // the history has the outcome
+			}
+		})
+	}
+
+	startTimes, directory := map[string]time.Duration{}, t.TempDir()
+	for restartCount, injectFault := range []func(){func() {}, func() { requireNoError(t, source.Kill(1)) }} {
+		for goal := stepCount.Load() + 500; stepCount.Load() < goal && ctx.Err() == nil; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		path, progress := filepath.Join(directory, fmt.Sprint(restartCount)), &faultProgress{injectFault: injectFault}
+		startTimes[path] = recorder.GetTime()
+		_, err := Backup(ctx, connect(t, session.Config{Addresses: source.GetAddresses()}), Destination{Path: path}, progress)
+		if requireNoError(t, err); progress.restartCount < restartCount {
+			t.Error("the backup did not restart after it had lost a server's pins")
+		}
+	}
+	isEnding.Store(true)
+	workers.Wait()
+	requireNoError(t, suite.NewWorker(client, 0).CheckFinalState())
+	if entries, _ := os.ReadDir(directory); len(entries) != len(startTimes) {
+		t.Errorf("the directory has %v, expected only the backups", entries)
+	}
+
+	for path, startTime := range startTimes {
+		file, err := os.ReadFile(path)
+		requireNoError(t, err)
+		target := startSmallCluster(t)
+		_, err = Restore(ctx, target, bytes.NewReader(file), silentProgress{})
+		requireNoError(t, err)
+		requireNoError(t, suite.CheckSnapshot(&recorded, startTime, loadClient{ctx, target.Engine}))
+	}
+}
+
+func exportLines(t *testing.T, connected *session.Session, prefix string) ([]string, error) {
+	var output bytes.Buffer
+	_, err := Export(t.Context(), connected, prefix, Destination{Stream: &output}, silentProgress{})
+	return slices.Sorted(strings.Lines(output.String())), err
+}
+
+func TestRestoreRefusesDamageAndContinuesAfterAnInterruption(t *testing.T) {
+	const objectCount = 40
+	ctx, target := t.Context(), startSmallCluster(t)
+	file, blockEnds := buildFile(t, objectCount)
+	_, err := Restore(ctx, target, bytes.NewReader(file[:len(file)-1]), silentProgress{})
+	expectError(t, err, "truncated")
+	if lines, err := exportLines(t, target, ""); err != nil || len(lines) > 0 {
+		t.Fatalf("after a refused restore: got %v and %q, expected an empty cluster", err, lines)
+	}
+
+	interrupted := &restorer{session: target, snapshot: 1, progress: silentProgress{}, checkpointBytes: 100}
+	expectError(t, interrupted.run(ctx, io.MultiReader(bytes.NewReader(file[:blockEnds[25]]), iotest.ErrReader(os.ErrClosed)), objectCount), "again to continue")
+	if state, err := interrupted.begin(ctx); err != nil || state.RestoredCount == 0 {
+		t.Fatalf("got %v and %v, expected a checkpoint", state, err)
+	}
+	_, err = Backup(ctx, target, Destination{Stream: io.Discard}, silentProgress{})
+	expectError(t, err, "unfinished restore")
+	_, err = (&restorer{session: target, snapshot: 2}).begin(ctx)
+	expectError(t, err, "another backup")
+
+	_, err = Restore(ctx, target, bytes.NewReader(file), silentProgress{})
+	requireNoError(t, err)
+	lines, err := exportLines(t, target, "")
+	if requireNoError(t, err); len(lines) != objectCount || strings.Count(strings.Join(lines, ""), `"counters":{"count":7}`) != objectCount {
+		t.Errorf("got %q, expected %d objects with a count of 7", lines, objectCount)
+	}
+	_, err = Restore(ctx, target, bytes.NewReader(file), silentProgress{})
+	expectError(t, err, "not empty")
+}
+
+func TestRestoreKeepsIdempotencyKeys(t *testing.T) {
+	source, target := startSmallCluster(t), startSmallCluster(t)
+	var stats txn.Stats
+	options := txn.Options{IdempotencyKey: "order/1", HasIdempotencyKey: true, Stats: &stats}
+	putOrder := func(tx *txn.Tx) error { return tx.Put("order/1", nil) }
+	requireNoError(t, source.Engine.Run(t.Context(), options, putOrder))
+	var file bytes.Buffer
+	_, err := Backup(t.Context(), source, Destination{Stream: &file}, silentProgress{})
+	requireNoError(t, err)
+	_, err = Restore(t.Context(), target, bytes.NewReader(file.Bytes()), silentProgress{})
+	requireNoError(t, err)
+	if requireNoError(t, target.Engine.Run(t.Context(), options, putOrder)); !stats.Replayed {
+		t.Error("the transaction committed again after the restore")
+	}
+}
+
+func TestSnapshotsNeedRights(t *testing.T) {
+	local := clustertest.Start(t, cluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 4, TLS: true})
+	requireNoError(t, connect(t, session.Config{Addresses: local.GetAddresses(), TLS: local.GetClientTLS()}).Engine.Run(t.Context(), txn.Options{}, func(tx *txn.Tx) error {
+		return errors.Join(tx.Put("truck/1", []byte("a")), tx.Put("wage/1", []byte("b")))
+	}))
+	issuer := local.GetIssuer()
+	requireNoError(t, issuer.IssueClient("reader", auth.Rights{Write: []string{"truck/"}}, time.Hour))
+	config, err := auth.LoadClientTLS(issuer.GetTrustPath(), issuer.GetClientPath("reader"))
+	requireNoError(t, err)
+	restricted := connect(t, session.Config{Addresses: local.GetAddresses(), TLS: config})
+
+	if lines, err := exportLines(t, restricted, "truck/"); err != nil || !slices.Equal(lines, []string{`{"key":"truck/1","value":"a"}` + "\n"}) {
+		t.Errorf("got %v and %q, expected truck/1", err, lines)
+	}
+	file, _ := buildFile(t, 1)
+	_, exportErr := exportLines(t, restricted, "")
+	_, prefixErr := exportLines(t, restricted, "wage/")
+	_, backupErr := Backup(t.Context(), restricted, Destination{Stream: io.Discard}, silentProgress{})
+	_, restoreErr := Restore(t.Context(), restricted, bytes.NewReader(file), silentProgress{})
+	for name, err := range map[string]error{"export": exportErr, "export of another prefix": prefixErr, "backup": backupErr, "restore": restoreErr} {
+		if !errors.Is(err, txn.ErrPermissionDenied) {
+			t.Errorf("%s: got %v, expected %v", name, err, txn.ErrPermissionDenied)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/snapshot"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+func TestSnapshotExpiresUnlessRenewed(t *testing.T) {
+	configure := func(c *config) {
+		configureSize(3, 1, 2)(c)
+		c.takesSnapshots, c.watcherCount, c.faultPhase = false, 0, 4*wire.SnapshotExpiry
+	}
+	visitInOrder := func(ctx context.Context, count int, visit func(context.Context, int) error) (err error) {
+		for index := range count {
+			err = errors.Join(err, visit(ctx, index))
+		}
+		return err
+	}
+	scenario{configure: configure, script: func(s *simulation) {
+		c, result := s.addClient(0), errors.New("the client has not finished")
+		ignoreObject := func(*wire.SnapshotObject) error { return nil }
+		c.startTask(func(t *task) {
+			taken, err := snapshot.New(t, snapshot.Config{Runtime: c, ForEach: visitInOrder})
+			if err == nil {
+				err = taken.Capture(t)
+			}
+			for end := s.now + wire.SnapshotExpiry + snapshot.RenewalInterval; err == nil && s.now < end; err = t.sleep(snapshot.RenewalInterval) {
+				taken.Renew(t)
+			}
+			if err != nil {
+				result = err
+				return
+			}
+			if err := errors.Join(taken.ReadShard(t, 0, ignoreObject), t.sleep(wire.SnapshotExpiry+snapshot.RenewalInterval)); err != nil {
+				result = fmt.Errorf("the renewed snapshot: %w", err)
+			} else if err := taken.ReadShard(t, 1, ignoreObject); !errors.Is(err, snapshot.ErrInterrupted) {
+				result = fmt.Errorf("the abandoned snapshot: got %q, expected %w", fmt.Sprint(err), snapshot.ErrInterrupted)
+			} else {
+				result = nil
+			}
+		})
+		s.waitUntil("the expiry", 3*wire.SnapshotExpiry, func() error { return result })
+		for p := range s.allProcesses {
+			if count := p.node.GetStatus().Gauges["snapshots"]; count != 0 {
+				s.failf("%v still has %d snapshots", p, count)
+			}
+		}
+	}}.run(t)
+}
