@@ -14,6 +14,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
 )
 
 const (
@@ -30,6 +31,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	clustertest.LockMachine()
 	if err := runTests(m); err != nil {
 		log.Fatal(err)
 	}

@@ -18,7 +18,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Create a cluster from running servers",
 		Long: `Create a cluster from running servers, and wait until every shard serves.
 List every server, as arguments or in --address, by an address at which the others and all clients reach it.
-If the servers already form a cluster, nothing changes.`,
+If the servers already form a cluster, nothing changes. If the command is interrupted, run it again.`,
 		Example: "  qgraph init db1:7400 db2:7400 db3:7400 db4:7400 db5:7400",
 	}
 	connection := addConnectionFlags(command)

@@ -46,7 +46,7 @@ func checkShape(serverCount, shardCount, faultTolerance int) error {
 
 // Init creates a cluster, retrying each server until ctx ends. If the servers already form a
 // cluster, it changes nothing and returns that cluster's layout with isNew false. It does not wait
-// for the shards to elect leaders.
+// for the shards to elect leaders. After an interruption or a server's crash it may be called again.
 func Init(ctx context.Context, config InitConfig) (layout *wire.Layout, isNew bool, err error) {
 	if err := checkShape(len(config.Addresses), config.ShardCount, config.FaultTolerance); err != nil {
 		return nil, false, err
@@ -55,8 +55,8 @@ func Init(ctx context.Context, config InitConfig) (layout *wire.Layout, isNew bo
 	if err != nil {
 		return nil, false, err
 	}
-	// A server without a cluster is never initialized into an existing one: it may have lost its
-	// disk, and must then rejoin as a learner (S11).
+	// A server without a cluster is never prepared for an existing one: it may have lost its disk, and
+	// must then rejoin as a learner (S11). The servers that run contact it.
 	if layout, err := findExistingLayout(config.Addresses, responses); layout != nil || err != nil {
 		return layout, false, err
 	}
@@ -74,8 +74,11 @@ func Init(ctx context.Context, config InitConfig) (layout *wire.Layout, isNew bo
 	if layout, err = placement.NewLayout(max(1, rand.Uint64()), servers, config.ShardCount, config.FaultTolerance); err != nil {
 		return nil, false, err
 	}
-	if _, err := callAll(ctx, config, &wire.AdminRequest{Init: layout}); err != nil {
-		return nil, false, err
+	// No server starts until all have stored the layout.
+	for _, request := range []*wire.AdminRequest{{Init: layout}, {MergeLayout: layout}} {
+		if _, err := callAll(ctx, config, request); err != nil {
+			return nil, false, err
+		}
 	}
 	return layout, true, nil
 }

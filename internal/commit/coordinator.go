@@ -168,6 +168,7 @@ func (t *Table) handleVoteReply(r *row, reply *wire.VoteReply) {
 	if r.pendingCount--; r.pendingCount == 0 {
 		latency := t.process.Now - r.startedAt
 		t.process.Counters.CommitMicroseconds += uint64(latency.Microseconds())
+		t.process.CommitLatency.Observe(latency)
 		t.voteLatency += (min(latency, voteTimeout) - t.voteLatency) / 32
 		t.commit(r)
 	}

@@ -56,6 +56,7 @@ func (n *Node) GetStatus() *wire.NodeStatus {
 	status := &wire.NodeStatus{
 		Server: state.Server, Incarnation: state.Incarnation, Ready: true, Degraded: n.links.IsDegraded(state.Server),
 		LayoutVersion: state.Layout.Version, Counters: state.Counters.ToMap(), RoutableShardCount: uint32(n.routes.CountRoutable()),
+		CommitLatencyCounts: slices.Clone(state.CommitLatency[:]),
 		Gauges: map[string]uint64{
 			"led_shards":                uint64(n.CountLedShards()),
 			"attempts_in_progress":      uint64(n.commits.CountRows()),

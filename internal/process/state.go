@@ -11,10 +11,11 @@ import (
 
 // State is shared by the components of one node.
 type State struct {
-	Server      uint32
-	Incarnation uint64
-	Layout      *wire.Layout
-	Counters    Counters
+	Server        uint32
+	Incarnation   uint64
+	Layout        *wire.Layout
+	Counters      Counters
+	CommitLatency wire.LatencyHistogram
 	// Now is the local monotonic time. It is positive, so zero can stand for "never".
 	Now time.Duration
 

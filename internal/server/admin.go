@@ -12,7 +12,7 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 	response := &wire.AdminResponse{ServerName: s.config.Name, Zone: s.config.Zone, HttpAddress: s.GetHTTPAddress()}
 	switch {
 	case request.Init != nil:
-		return response, s.createCluster(ctx, request.Init)
+		return response, s.prepareCluster(request.Init)
 	case request.MergeLayout != nil:
 		if failure := s.adoptLayout(ctx, request.MergeLayout); failure != nil {
 			return nil, failure

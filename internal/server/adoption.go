@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/transport"
@@ -12,6 +11,18 @@ import (
 // adoptionTimeout is below transport.HandshakeTimeout, so that the dialling peer gets an answer.
 const adoptionTimeout = 3 * time.Second
 
+// newIdentity returns this server's identity in a layout that came from the network.
+func (s *Server) newIdentity(layout *wire.Layout) (*identity, *wire.Failure) {
+	if err := checkLayout(layout); err != nil {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	self := layout.FindServerByName(s.config.Name)
+	if self == nil || layout.IsForgotten(self.Id) {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "cluster %016x has no server named %q", layout.ClusterId, s.config.Name)
+	}
+	return &identity{server: self.Id, name: s.config.Name, layout: layout}, nil
+}
+
 // adoptLayout makes layout's cluster this server's if it has none, and waits until the node runs. It
 // fails if the server belongs to another cluster.
 func (s *Server) adoptLayout(ctx context.Context, layout *wire.Layout) *wire.Failure {
@@ -19,11 +30,11 @@ func (s *Server) adoptLayout(ctx context.Context, layout *wire.Layout) *wire.Fai
 		return wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
 	if s.GetLayout() == nil {
-		self := layout.FindServerByName(s.config.Name)
-		if self == nil || layout.IsForgotten(self.Id) {
-			return wire.NewFailure(wire.Code_CODE_INVALID, "cluster %016x has no server named %q", layout.ClusterId, s.config.Name)
+		created, failure := s.newIdentity(layout)
+		if failure != nil {
+			return failure
 		}
-		isCreated, err := s.directory.createIdentity(&identity{server: self.Id, name: s.config.Name, layout: layout})
+		isCreated, err := s.directory.createIdentity(created)
 		if err != nil {
 			s.fail(err)
 			return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%v", err)
@@ -45,7 +56,7 @@ func (s *Server) adoptLayout(ctx context.Context, layout *wire.Layout) *wire.Fai
 }
 
 // adoptPeerLayout joins the cluster of a peer that has dialled this server. The server's disk was
-// wiped, or its init is still to come, so it creates no log.
+// wiped, or the cluster is being created.
 func (s *Server) adoptPeerLayout(ctx context.Context, hello *wire.PeerHello) *wire.Failure {
 	if !s.isFetching.CompareAndSwap(false, true) {
 		return s.newNotRunningFailure()
@@ -62,28 +73,4 @@ func (s *Server) adoptPeerLayout(ctx context.Context, hello *wire.PeerHello) *wi
 		return wire.NewFailure(wire.Code_CODE_INVALID, "this server is named %q, which is not server %d of cluster %016x", s.config.Name, hello.TargetServer, hello.ClusterId)
 	}
 	return s.adoptLayout(ctx, layout)
-}
-
-// createCluster handles AdminRequest.init. A repetition changes nothing.
-func (s *Server) createCluster(ctx context.Context, layout *wire.Layout) *wire.Failure {
-	if !s.isNew || s.metrics.rebuilds.Load() > 0 {
-		return wire.NewFailure(wire.Code_CODE_INVALID, "server %s already belongs to cluster %016x", s.config.Name, s.GetLayout().ClusterId)
-	}
-	if failure := s.adoptLayout(ctx, layout); failure != nil {
-		return failure
-	}
-	current := s.instance.Load()
-	if current == nil || !current.call(ctx, func() { current.bootstrap(layout) }) {
-		return s.newNotRunningFailure()
-	}
-	return nil
-}
-
-// bootstrap creates the first logs. All replicas must start from the same configuration, so a server
-// that has learned of a later placement stays empty and receives checkpoints instead.
-func (i *instance) bootstrap(initial *wire.Layout) {
-	if !i.isBootstrapped && slices.EqualFunc(initial.Shards, i.node.GetLayout().Shards, (*wire.ReplicaSet).EqualVT) {
-		i.isBootstrapped = true
-		i.node.Bootstrap()
-	}
 }

@@ -17,11 +17,12 @@ import (
 
 // The entries of a data directory.
 const (
-	lockName     = "LOCK"
-	identityName = "identity"
-	dataName     = "data"
-	logName      = "data/wal"
-	storeName    = "data/store"
+	lockName      = "LOCK"
+	identityName  = "identity"
+	bootstrapName = "bootstrap" // an identity that `qgraph init` has prepared
+	dataName      = "data"
+	logName       = "data/wal"
+	storeName     = "data/store"
 	// The first corrupt data is kept for good, since it is the most complete. The latest replaces others.
 	firstQuarantineName  = "corrupt-first"
 	latestQuarantineName = "corrupt-latest"
@@ -80,7 +81,7 @@ func (d *dataDirectory) hasEntry(name string) bool {
 }
 
 func (d *dataDirectory) loadIdentity(serverName string, logger *slog.Logger) error {
-	loaded, err := d.readIdentity()
+	loaded, err := d.readIdentityFile(identityName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && d.hasEntry(dataName):
 		return fmt.Errorf("it has data but no %s file, so its server and cluster are unknown; empty it to rebuild this server from the other replicas", identityName)
@@ -101,8 +102,8 @@ func (d *dataDirectory) loadIdentity(serverName string, logger *slog.Logger) err
 	return wal.SyncDirectory(d.fs, d.path) // the last process may have died between a rename and its sync
 }
 
-func (d *dataDirectory) readIdentity() (*identity, error) {
-	file, err := d.fs.Open(d.getPath(identityName))
+func (d *dataDirectory) readIdentityFile(name string) (*identity, error) {
+	file, err := d.fs.Open(d.getPath(name))
 	if err != nil {
 		return nil, err
 	}
@@ -113,14 +114,22 @@ func (d *dataDirectory) readIdentity() (*identity, error) {
 	return decodeIdentity(data)
 }
 
-// createIdentity saves created unless there is an identity already, and reports whether it did.
+// createIdentity saves created unless there is an identity already, and reports whether it did. A
+// server that has been prepared for that cluster starts from the initial layout instead.
 func (d *dataDirectory) createIdentity(created *identity) (bool, error) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	if d.getIdentity() != nil {
 		return false, nil
 	}
-	err := d.saveIdentityLocked(created)
+	prepared, err := d.readBootstrap(created.layout.ClusterId)
+	if err != nil {
+		return false, err
+	}
+	if prepared != nil && prepared.server == created.server {
+		created = prepared
+	}
+	err = d.saveIdentityLocked(created)
 	return err == nil, err
 }
 
@@ -131,14 +140,21 @@ func (d *dataDirectory) saveIdentity(saved *identity) error {
 }
 
 func (d *dataDirectory) saveIdentityLocked(saved *identity) error {
+	err := d.writeIdentityFile(identityName, saved)
+	if err == nil {
+		d.identity.Store(saved)
+	}
+	return err
+}
+
+func (d *dataDirectory) writeIdentityFile(name string, saved *identity) error {
 	data, err := saved.encode()
 	if err == nil {
-		err = d.replaceFile(identityName, data)
+		err = d.replaceFile(name, data)
 	}
 	if err != nil {
-		return fmt.Errorf("write %s: %w", d.getPath(identityName), err)
+		return fmt.Errorf("write %s: %w", d.getPath(name), err)
 	}
-	d.identity.Store(saved)
 	return nil
 }
 
@@ -168,7 +184,7 @@ func (d *dataDirectory) quarantineData(fileNames ...string) (path string, err er
 	if path = d.getPath(firstQuarantineName); d.hasEntry(firstQuarantineName) {
 		path = d.getPath(latestQuarantineName)
 	}
-	if err := errors.Join(d.fs.RemoveAll(path), d.fs.MkdirAll(d.getPath(dataName), 0o700)); err != nil {
+	if err := errors.Join(d.fs.RemoveAll(path), d.fs.RemoveAll(d.getPath(bootstrapName)), d.fs.MkdirAll(d.getPath(dataName), 0o700)); err != nil {
 		return "", err
 	}
 	if err := d.renameDurably(d.getPath(dataName), path); err != nil {

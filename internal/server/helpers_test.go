@@ -55,23 +55,25 @@ func waitUntil(t testing.TB, check func() error) {
 	}
 }
 
-// waitForPage waits until the body of an HTTP response has a line that starts with prefix.
+// checkPage returns an error unless the body of an HTTP response has a line that starts with prefix.
+func checkPage(t testing.TB, address, path, prefix string) error {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+path, nil)
+	requireSuccess(t, err)
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if body, _ := io.ReadAll(response.Body); !strings.Contains("\n"+string(body), "\n"+prefix) {
+		return fmt.Errorf("%s%s has no line %q: %.300s", address, path, prefix, body)
+	}
+	return nil
+}
+
 func waitForPage(t testing.TB, address, path, prefix string) {
 	t.Helper()
-	waitUntil(t, func() error {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+path, nil)
-		requireSuccess(t, err)
-		request.Close = true
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = response.Body.Close() }()
-		if body, _ := io.ReadAll(response.Body); !strings.Contains("\n"+string(body), "\n"+prefix) {
-			return fmt.Errorf("%s%s has no line %q: %.300s", address, path, prefix, body)
-		}
-		return nil
-	})
+	waitUntil(t, func() error { return checkPage(t, address, path, prefix) })
 }
 
 // dataset is one generation of objectCount objects, which cover all shards.

@@ -56,7 +56,6 @@ type instance struct {
 	startTime      time.Time
 	sessions       map[uint32]*session
 	syncedSequence uint64
-	isBootstrapped bool
 	lag            lagDetector
 	isDegraded     bool // because of lag
 }
@@ -101,13 +100,21 @@ func (i *instance) start() error {
 	if err := i.recoverNode(identity, incarnation); err != nil {
 		return err
 	}
+	isBootstrapDue, err := i.isBootstrapDue(identity.layout)
+	if err != nil {
+		return err
+	}
 	i.startTime = time.Now()
 	i.node.Start(i.getMonotonicTime())
+	if isBootstrapDue {
+		i.node.Bootstrap()
+	}
 	i.clusterTime.Store(i.node.GetClusterTime())
 	i.startTask(i.runEventLoop)
 	i.startTask(func() error { return i.logWriter.run(i.ctx) })
 	i.startTask(func() error { return i.saveLayouts(*identity) })
 	i.startTask(i.watchStore)
+	i.startTask(i.removeBootstrapFile)
 	server.logger.Info("started", "cluster", fmt.Sprintf("%016x", identity.layout.ClusterId), "server", identity.server,
 		"incarnation", fmt.Sprintf("%016x", incarnation), "recovery_time", time.Since(beginning).Round(time.Millisecond))
 	return nil

@@ -109,6 +109,20 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	for name, value := range status.Gauges {
 		send(name, "", prometheus.GaugeValue, value)
 	}
+	output <- newCommitHistogram(status)
+}
+
+func newCommitHistogram(status *wire.NodeStatus) prometheus.Metric {
+	var counts wire.LatencyHistogram
+	copy(counts[:], status.CommitLatencyCounts)
+	buckets, total := map[float64]uint64{}, uint64(0)
+	for index, count := range counts {
+		if total += count; index < len(wire.LatencyBounds) {
+			buckets[wire.LatencyBounds[index].Seconds()] = total
+		}
+	}
+	description := prometheus.NewDesc(metricPrefix+"commit_seconds", "Time from a commit's arrival at its coordinator to its last chosen vote.", nil, nil)
+	return prometheus.MustNewConstHistogram(description, total, float64(status.Counters["commit_microseconds"])/1e6, buckets)
 }
 
 // summarizeStatus returns the fields of status that suit gauges.

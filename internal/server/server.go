@@ -41,9 +41,7 @@ type Server struct {
 	fail         context.CancelCauseFunc // stops the server with an error
 	tasks        sync.WaitGroup
 
-	// isNew is true if the directory was empty at process start. Only then may this process create
-	// logs: an older one may have voted in them.
-	isNew   bool
+	isNew   bool          // the directory had no identity at process start
 	adopted chan struct{} // closed once the directory has an identity
 	started chan struct{} // closed once the first instance runs
 

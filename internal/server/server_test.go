@@ -196,46 +196,17 @@ func newSingleServerLayout(clusterID uint64, name, address string) *wire.Layout 
 	}
 }
 
-func TestInitIsAcceptedOnlyByNewServer(t *testing.T) {
-	servers, addresses := startServers(t, 1, server.Config{})
-	only, layout := servers[0], newSingleServerLayout(7, "s1", addresses[0])
-	sendInit := func(layout *wire.Layout) error {
-		_, err := only.callAdmin(t, &wire.AdminRequest{Init: layout})
-		return err
-	}
-	requireErrorContaining(t, dataset{}.write(newTestContext(t), addresses), "no cluster yet")
-	requireErrorContaining(t, sendInit(&wire.Layout{ClusterId: 7}), "no shards")
-	requireErrorContaining(t, sendInit(&wire.Layout{ClusterId: 7, Shards: layout.Shards}), "unknown or repeated")
-	requireErrorContaining(t, sendInit(newSingleServerLayout(7, "other", addresses[0])), `no server named "s1"`)
-	requireSuccess(t, sendInit(layout))
+func TestMetricsHaveCommitHistogram(t *testing.T) {
+	servers, addresses := startCluster(t, 1, server.Config{})
 	dataset{}.waitForWrite(t, addresses)
-	requireSuccess(t, sendInit(layout))
-	requireErrorContaining(t, sendInit(newSingleServerLayout(8, "s1", addresses[0])), "belongs to cluster 0000000000000007")
-	only.stop()
-	requireSuccess(t, <-only.exit)
-	only.start(t)
-	only.waitUntilReady(t)
-	requireErrorContaining(t, sendInit(layout), "already belongs to cluster")
-	dataset{}.waitForRead(t, addresses)
-}
-
-func TestInitAfterPeerHasDialled(t *testing.T) {
-	servers, addresses := startServers(t, 3, server.Config{})
-	layout := &wire.Layout{ClusterId: 7, Version: 1, FaultTolerance: 1, Shards: []*wire.ReplicaSet{{Servers: []uint32{1, 2, 3}}}}
-	for index, next := range servers {
-		layout.Servers = append(layout.Servers, &wire.ServerInfo{Id: uint32(index + 1), Name: next.config.Name, Address: addresses[index]})
-	}
-	for _, next := range servers {
-		_, err := next.callAdmin(t, &wire.AdminRequest{Init: layout})
+	waitUntil(t, func() error {
+		response, err := servers[0].callAdmin(t, &wire.AdminRequest{GetStatus: true})
 		requireSuccess(t, err)
-		for _, dialled := range servers {
-			waitForPage(t, dialled.config.HTTPAddress, "/metrics", "qgraph_sessions ") // only a running node has it
-		}
-	}
-	for _, next := range servers {
-		next.waitUntilReady(t)
-	}
-	requireSuccess(t, dataset{}.write(newTestContext(t), addresses))
+		commitCount := response.Status.Counters["commits_coordinated"]
+		return errors.Join(
+			checkPage(t, servers[0].config.HTTPAddress, "/metrics", fmt.Sprintf("qgraph_commit_seconds_count %d\n", max(commitCount, 1))),
+			checkPage(t, servers[0].config.HTTPAddress, "/metrics", `qgraph_commit_seconds_bucket{le="0.001"} `))
+	})
 }
 
 func TestStatusHasProcessCounters(t *testing.T) {

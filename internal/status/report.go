@@ -31,6 +31,8 @@ type Report struct {
 	Pending        Pending     `json:"pending"`
 	Rebalancing    Rebalancing `json:"rebalancing"`
 	HotKeys        []string    `json:"hot_keys"`
+	// LatencyBoundsMs holds the upper bound of each histogram bucket.
+	LatencyBoundsMs []float64 `json:"latency_bounds_ms"`
 }
 
 // Server is one server's row of a Report.
@@ -49,6 +51,8 @@ type Server struct {
 	Suspects     []string          `json:"suspects,omitempty"` // servers that this one cannot reach
 	Counters     map[string]uint64 `json:"counters,omitempty"`
 	Gauges       map[string]uint64 `json:"gauges,omitempty"`
+	// CommitLatencyCounts counts commits by bucket of Report.LatencyBoundsMs, and then the slower ones.
+	CommitLatencyCounts []uint64 `json:"commit_latency_counts,omitempty"`
 }
 
 // Pending summarizes the attempts that have been undecided for over a second.
@@ -76,6 +80,9 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 		LayoutVersion:  layout.Version,
 		FaultTolerance: layout.FaultTolerance,
 		HotKeys:        []string{},
+	}
+	for _, bound := range wire.LatencyBounds {
+		report.LatencyBoundsMs = append(report.LatencyBoundsMs, float64(bound.Microseconds())/1000)
 	}
 	for _, info := range layout.Servers {
 		report.Servers = append(report.Servers, describeServer(layout, info, answers[info.Id]))
@@ -114,7 +121,7 @@ func describeServer(layout *wire.Layout, info *wire.ServerInfo, answer Answer) S
 		ID: info.Name, Number: info.Id, Address: info.Address, HTTPAddress: info.HttpAddress, Zone: info.Zone,
 		Draining: info.Draining, Degraded: status.GetDegraded(), ReplicaCount: len(status.GetReplicas()),
 		Suspects: getServerNames(layout, status.GetSuspectedServers()),
-		Counters: status.GetCounters(), Gauges: status.GetGauges(),
+		Counters: status.GetCounters(), Gauges: status.GetGauges(), CommitLatencyCounts: status.GetCommitLatencyCounts(),
 	}
 	switch {
 	case layout.IsForgotten(info.Id):

@@ -24,7 +24,7 @@ const (
 // AdminRequest is answered by package server, outside the protocol state machine. One field is set.
 type AdminRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Init           *Layout                `protobuf:"bytes,1,opt,name=init,proto3" json:"init,omitempty"` // create this cluster; sent to each of its servers
+	Init           *Layout                `protobuf:"bytes,1,opt,name=init,proto3" json:"init,omitempty"` // store this new cluster's layout; once all its servers have, merge_layout starts them
 	GetLayout      bool                   `protobuf:"varint,2,opt,name=get_layout,json=getLayout,proto3" json:"get_layout,omitempty"`
 	GetStatus      bool                   `protobuf:"varint,3,opt,name=get_status,json=getStatus,proto3" json:"get_status,omitempty"`
 	WithShardBytes bool                   `protobuf:"varint,20,opt,name=with_shard_bytes,json=withShardBytes,proto3" json:"with_shard_bytes,omitempty"` // modifies get_status

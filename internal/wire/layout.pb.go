@@ -433,8 +433,10 @@ type NodeStatus struct {
 	Counters                 map[string]uint64      `protobuf:"bytes,12,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // monotonic since process start
 	Gauges                   map[string]uint64      `protobuf:"bytes,13,rep,name=gauges,proto3" json:"gauges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RoutableShardCount       uint32                 `protobuf:"varint,14,opt,name=routable_shard_count,json=routableShardCount,proto3" json:"routable_shard_count,omitempty"` // shards whose leader this server knows and can reach
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Commits coordinated since process start, by bucket of wire.LatencyBounds, and then the slower ones.
+	CommitLatencyCounts []uint64 `protobuf:"varint,40,rep,packed,name=commit_latency_counts,json=commitLatencyCounts,proto3" json:"commit_latency_counts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -563,6 +565,13 @@ func (x *NodeStatus) GetRoutableShardCount() uint32 {
 		return x.RoutableShardCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetCommitLatencyCounts() []uint64 {
+	if x != nil {
+		return x.CommitLatencyCounts
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -808,7 +817,7 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\boutgoing\x18\x02 \x03(\v2\x15.qgraph.wire.v1.VoterR\boutgoing\"@\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\x90\x06\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xc4\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12 \n" +
@@ -825,7 +834,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\bhot_keys\x18\v \x03(\tR\ahotKeys\x12D\n" +
 	"\bcounters\x18\f \x03(\v2(.qgraph.wire.v1.NodeStatus.CountersEntryR\bcounters\x12>\n" +
 	"\x06gauges\x18\r \x03(\v2&.qgraph.wire.v1.NodeStatus.GaugesEntryR\x06gauges\x120\n" +
-	"\x14routable_shard_count\x18\x0e \x01(\rR\x12routableShardCount\x1a;\n" +
+	"\x14routable_shard_count\x18\x0e \x01(\rR\x12routableShardCount\x122\n" +
+	"\x15commit_latency_counts\x18( \x03(\x04R\x13commitLatencyCounts\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +

@@ -30,8 +30,9 @@ var buildBinary = sync.OnceValues(func() (_ string, err error) {
 	return path, nil
 })
 
-// Main runs the tests, and then deletes the binary. Call it from TestMain.
+// Main calls LockMachine, runs the tests, and then deletes the binary. Call it from TestMain.
 func Main(m *testing.M) {
+	LockMachine()
 	exitCode := m.Run()
 	_ = os.RemoveAll(binaryDirectory) // does nothing for ""
 	os.Exit(exitCode)

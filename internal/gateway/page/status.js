@@ -16,7 +16,27 @@ function computeRates(server, report, previous) {
   return Object.fromEntries(Object.entries(server.counters).map(([name, value]) => [name, Math.max(value - before[name], 0) / seconds]));
 }
 
-function showSummary(report, rates) {
+/** Returns the median and the 99th percentile of the commits that servers have coordinated since the previous report. */
+function formatPercentiles(servers, report, previous) {
+  const bounds = report.latency_bounds_ms;
+  const counts = Array(bounds.length + 1).fill(0);
+  for (const server of servers) {
+    const before = previous?.servers.find((other) => other.id === server.id)?.commit_latency_counts;
+    if (before) server.commit_latency_counts?.forEach((count, index) => (counts[index] += Math.max(count - before[index], 0)));
+  }
+  const total = counts.reduce((sum, count) => sum + count);
+  const formatPercentile = (fraction) => {
+    let [rank, index] = [fraction * total, 0];
+    while (rank > counts[index]) rank -= counts[index++];
+    const lower = bounds[index - 1] ?? 0;
+    if (index === bounds.length) return `over ${formatCount(lower)}`;
+    const milliseconds = lower + ((bounds[index] - lower) * rank) / counts[index];
+    return milliseconds.toFixed(milliseconds < 10 ? 1 : 0);
+  };
+  return total > 0 ? `${formatPercentile(0.5)} / ${formatPercentile(0.99)} ms` : "-";
+}
+
+function showSummary(report, rates, previous) {
   const sum = (name) => rates.reduce((total, rate) => total + (rate[name] ?? 0), 0);
   const { shards, servers } = report;
   const members = servers.filter((server) => server.state !== "forgotten");
@@ -25,7 +45,7 @@ function showSummary(report, rates) {
     ["State", createElement(`span.${health[0]}`, health[1])],
     ["Servers ready", `${members.filter((server) => server.state === "ready").length} of ${members.length}`],
     ["Commits per second", formatCount(sum("commits_coordinated"))],
-    ["Mean commit latency", formatMean(sum("commit_microseconds"), sum("commits_coordinated"))],
+    ["Commit latency, p50 / p99", formatPercentiles(servers, report, previous)],
     ["Aborts per second", formatCount(sum("aborts_coordinated"))],
     ["Pending attempts", formatCount(report.pending.attempt_count)],
   ];
@@ -33,8 +53,8 @@ function showSummary(report, rates) {
   setContent("summary", tiles.map(([label, value]) => createElement("section", createNote(label), createElement("strong", value))));
 }
 
-function showServers({ servers }, rates) {
-  const rows = servers.map((server, index) => {
+function showServers(report, rates, previous) {
+  const rows = report.servers.map((server, index) => {
     const rate = rates[index];
     const notes = [server.draining && "draining", server.degraded && "takes no leadership", server.suspects && `cannot reach ${server.suspects.join(", ")}`];
     const state = createElement(`span.${stateClasses[server.state]}`, [server.state, ...notes].filter(Boolean).join(", "));
@@ -43,7 +63,7 @@ function showServers({ servers }, rates) {
       server.replica_count,
       server.leader_count,
       formatCount(rate.commits_coordinated ?? 0),
-      formatMean(rate.commit_microseconds, rate.commits_coordinated),
+      formatPercentiles([server], report, previous),
       formatMean(rate.log_sync_microseconds, rate.log_syncs),
       `${formatCount((rate.cpu_microseconds ?? 0) / 1e4)}%`,
       formatBytes(server.gauges.resident_bytes ?? 0),
@@ -51,7 +71,7 @@ function showServers({ servers }, rates) {
     ];
     return [createElement("b", server.id), state, server.address, server.zone || "-", ...(figures ?? Array(8).fill("-"))];
   });
-  const headings = ["Server", "State", "Address", "Zone", "Replicas", "Leaders", "Commits/s", "Commit", "Log sync", "CPU", "Memory", "Clients"];
+  const headings = ["Server", "State", "Address", "Zone", "Replicas", "Leaders", "Commits/s", "Commit p50 / p99", "Log sync", "CPU", "Memory", "Clients"];
   setContent("servers", createTable(headings, rows));
 }
 
@@ -93,7 +113,7 @@ async function refreshReport(previous) {
     report = await callApi("status");
     const rates = report.servers.map((server) => computeRates(server, report, previous));
     if (report.collected_at !== previous?.collected_at) {
-      for (const show of [showSummary, showServers, showShards, showRebalancing, showContention]) show(report, rates);
+      for (const show of [showSummary, showServers, showShards, showRebalancing, showContention]) show(report, rates, previous);
     }
     document.body.className = "current";
     banner.hidden = true;
