@@ -56,6 +56,7 @@ type instance struct {
 	startTime      time.Time
 	sessions       map[uint32]*session
 	syncedSequence uint64
+	pacer          pacer
 	lag            lagDetector
 	isDegraded     bool // because of lag
 }

@@ -61,47 +61,57 @@ func (i *instance) call(ctx context.Context, function func()) bool {
 }
 
 // runEventLoop gives the node all inputs that have arrived and then flushes it once, so batches grow
-// by themselves when the server is busy.
+// by themselves when the server is busy. The pacer makes them grow when its machine is.
 func (i *instance) runEventLoop() error {
 	defer i.poller.Close()
 	var events []event
 	var start, nextTick time.Duration
 	for {
 		now := i.getMonotonicTime()
-		i.poller.Wait(0, nextTick-now)
+		i.poller.Wait(start+i.pacer.interval-now, nextTick-now)
 		if i.ctx.Err() != nil {
 			return nil
 		}
 		start = i.getMonotonicTime()
 		i.node.SetTime(start)
-		if sequence := i.logWriter.syncedSequence.Load(); sequence > i.syncedSequence {
-			i.syncedSequence = sequence
-			i.node.HandleLogSynced(sequence)
-		}
-		// A connection's queued reset or first batch precedes its polled batches.
-		events = i.peerEvents.take(events, math.MaxInt)
-		i.handleEvents(events)
-		i.isDelivering.Store(true)
-		i.poller.Deliver()
-		i.isDelivering.Store(false)
-		events = i.clientEvents.take(events, clientWeightPerIteration)
-		i.handleEvents(events)
-		isTickDue := start+tickSlack >= nextTick
-		if isTickDue {
+		events = i.handleInputs(events)
+		if start+max(i.pacer.interval, tickSlack) >= nextTick {
 			nextTick = max(nextTick, start-node.TickInterval/2) + node.TickInterval
-			i.checkLag()
-			i.node.Tick()
-			i.isPoorHome.Store(i.node.IsPoorHome() || i.isDraining.Load())
+			i.runTick()
 		}
 		i.node.Flush()
 		i.clusterTime.Store(i.node.GetClusterTime())
 		i.server.metrics.loopIterations.Add(1)
-		if isTickDue {
-			// The loop never parks. The runtime would take it for a goroutine that has to be preempted,
-			// and its monitor thread would then poll every 20 us.
-			runtime.Gosched()
-		}
 	}
+}
+
+// handleInputs returns buffer for the next call.
+func (i *instance) handleInputs(buffer []event) []event {
+	if sequence := i.logWriter.syncedSequence.Load(); sequence > i.syncedSequence {
+		i.syncedSequence = sequence
+		i.node.HandleLogSynced(sequence)
+	}
+	// A connection's queued reset or first batch precedes its polled batches.
+	buffer = i.peerEvents.take(buffer, math.MaxInt)
+	i.handleEvents(buffer)
+	i.isDelivering.Store(true)
+	i.poller.Deliver()
+	i.isDelivering.Store(false)
+	buffer = i.clientEvents.take(buffer, clientWeightPerIteration)
+	i.handleEvents(buffer)
+	return buffer
+}
+
+func (i *instance) runTick() {
+	i.checkLag()
+	i.node.Tick()
+	i.isPoorHome.Store(i.node.IsPoorHome() || i.isDraining.Load())
+	i.pacer.endTick(i.readLoopStatistics)
+	// The loop never parks. The runtime would take it for a goroutine that has to be preempted, and its
+	// monitor thread would then poll every 20 us.
+	runtime.Gosched()
+	i.pacer.beginTick(i.readLoopStatistics)
+	i.server.metrics.paceMicroseconds.Store(uint64(i.pacer.interval.Microseconds()))
 }
 
 func (i *instance) handleEvents(events []event) {

@@ -26,6 +26,7 @@ type metrics struct {
 	slowClients        atomic.Uint64
 	queueRefusals      atomic.Uint64
 	loopIterations     atomic.Uint64
+	paceMicroseconds   atomic.Uint64
 	rebuilds           atomic.Uint64
 
 	logSyncs, logSyncMicroseconds atomic.Uint64
@@ -62,7 +63,7 @@ func (m *metrics) addToStatus(status *wire.NodeStatus) {
 		"loop_iterations":            m.loopIterations.Load(),
 		"corruption_rebuilds":        m.rebuilds.Load(),
 	}
-	gauges := map[string]uint64{"connections": uint64(m.connections.Load())}
+	gauges := map[string]uint64{"connections": uint64(m.connections.Load()), "pace_microseconds": m.paceMicroseconds.Load()}
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		counters["cpu_microseconds"] = uint64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000

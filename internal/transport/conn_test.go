@@ -2,12 +2,14 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,15 +96,41 @@ func newTestInjector(t testing.TB, conditions Conditions) *Injector {
 	return injector
 }
 
-func TestCallAdminOverTLS(t *testing.T) {
+func newTestTLS(t testing.TB) (serverTLS, clientTLS *tls.Config) {
 	issuer := auth.Issuer{Directory: t.TempDir()}
 	requireNoError(t, issuer.CreateAuthority())
 	requireNoError(t, issuer.IssueServer("s1", []string{"127.0.0.1"}, time.Hour))
 	authenticator, err := auth.NewAuthenticator(auth.Files{CA: issuer.GetTrustPath(), Certificate: issuer.GetServerPath("s1")})
 	requireNoError(t, err)
-	clientTLS, err := auth.LoadClientTLS(issuer.GetTrustPath(), "")
+	clientTLS, err = auth.LoadClientTLS(issuer.GetTrustPath(), "")
 	requireNoError(t, err)
-	address := startEchoServer(t, Options{TLS: authenticator.GetListenerTLS()})
+	return authenticator.GetListenerTLS(), clientTLS
+}
+
+// startPoller runs an event loop that never wakes by itself, so a lost wake-up fails the test.
+func startPoller(t testing.TB) *Poller {
+	poller, err := NewPoller()
+	requireNoError(t, err)
+	var isStopped atomic.Bool
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		defer poller.Close()
+		for !isStopped.Load() {
+			poller.Wait(0, time.Hour)
+			poller.Deliver()
+		}
+	})
+	t.Cleanup(func() {
+		isStopped.Store(true)
+		poller.Wake()
+		loop.Wait()
+	})
+	return poller
+}
+
+func TestCallAdminOverTLS(t *testing.T) {
+	serverTLS, clientTLS := newTestTLS(t)
+	address := startEchoServer(t, Options{TLS: serverTLS})
 
 	response, err := CallAdmin(t.Context(), address, "", Options{TLS: clientTLS}, &wire.AdminRequest{GetLayout: true})
 	if err != nil || response.ServerName != "echo" {

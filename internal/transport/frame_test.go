@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -132,6 +134,33 @@ func FuzzReadPayload(f *testing.F) {
 				t.Fatalf("the payload at offset %d differs from the stream", offset)
 			}
 			offset += len(payload)
+		}
+	})
+}
+
+func FuzzSplitterAgreesWithReader(f *testing.F) {
+	for _, chunkBytes := range []uint16{0, 6, 4000, 60000} {
+		f.Add(append(encodeFrames(f, "", "token", strings.Repeat("x", 5000), ""), 1, 0, 0, 0, 1, 2, 3, 4, 5), chunkBytes)
+	}
+	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"), uint16(3))
+	f.Fuzz(func(t *testing.T, stream []byte, chunkBytes uint16) {
+		reader, splitter := frameReader{source: bytes.NewReader(stream)}, frameSplitter{}
+		for data := range slices.Chunk(stream, 1+int(chunkBytes)) {
+			for len(data) > 0 {
+				payload, rest, err := splitter.cutPayload(data, 1<<20)
+				if data = rest; payload == nil && err == nil {
+					continue
+				}
+				expected, expectedErr := reader.readPayload(1 << 20)
+				if fmt.Sprint(err) != fmt.Sprint(expectedErr) || err == nil && !bytes.Equal(payload, expected) {
+					t.Fatalf("got %q, %v, expected %q, %v", payload, err, expected, expectedErr)
+				} else if err != nil {
+					return
+				}
+			}
+		}
+		if payload, err := reader.readPayload(1 << 20); err == nil {
+			t.Fatalf("the splitter missed payload %q", payload)
 		}
 	})
 }

@@ -40,8 +40,10 @@ func startTestServer(t *testing.T, id uint32, options Options) *testServer {
 	options.Counters = &server.counters
 	server.mesh.Store(NewMesh(MeshConfig{
 		Server: id, Address: server.address, Layout: &wire.Layout{ClusterId: 7}, Options: options,
-		HandleBatch: func(from uint32, batch *wire.PeerBatch) { server.events <- meshEvent{from, batch} },
-		HandleReset: func(id uint32) { server.events <- meshEvent{server: id} },
+		HandleBatch:       func(from uint32, batch *wire.PeerBatch) { server.events <- meshEvent{from, batch} },
+		Poller:            startPoller(t),
+		HandlePolledBatch: func(from uint32, batch *wire.PeerBatch) { server.events <- meshEvent{from, batch.CloneVT()} },
+		HandleReset:       func(id uint32) { server.events <- meshEvent{server: id} },
 	}))
 	server.stop = func() {
 		stopListener()

@@ -139,6 +139,15 @@ func (s *polledSocket) setEventsLocked(events uint32) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, operation, s.descriptor, &unix.EpollEvent{Events: events, Fd: s.key}))
 }
 
+// control calls function unless the socket is closed.
+func (s *polledSocket) control(function func(descriptor int)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.descriptor >= 0 {
+		function(s.descriptor)
+	}
+}
+
 func (s *polledSocket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

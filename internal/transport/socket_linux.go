@@ -50,8 +50,10 @@ func getMinRetransmissionTimeout(socket net.Conn) time.Duration {
 }
 
 // controlSocket calls control unless socket is closed or is not a TCP socket.
-func controlSocket(socket net.Conn, control func(descriptor int)) {
-	if tcp, ok := socket.(syscall.Conn); ok {
+func controlSocket(socket any, control func(descriptor int)) {
+	if raw, ok := socket.(*rawSocket); ok && raw.polled.Load() != nil {
+		raw.polled.Load().control(control)
+	} else if tcp, ok := socket.(syscall.Conn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) { control(int(descriptor)) })
 		}

@@ -3,7 +3,6 @@ package transport
 import (
 	"math"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -19,10 +18,9 @@ func dropPackets(t testing.TB, socket any, fraction float64) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
 		{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32},
 	}
-	raw, err := socket.(syscall.Conn).SyscallConn()
-	requireNoError(t, err)
-	_ = raw.Control(func(descriptor uintptr) { // fails only for a closed socket
-		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	var err error
+	controlSocket(socket, func(descriptor int) {
+		err = unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	})
 	requireNoError(t, err)
 }

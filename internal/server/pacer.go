@@ -1,0 +1,81 @@
+package server
+
+import (
+	"fmt"
+	"os"
+	"time"
+)
+
+// The constants come from journal/flush-pacing.md.
+const (
+	// Below this run-queue delay per wake-up the machine has an idle core, and pacing only adds latency.
+	idleRunQueueDelay = 60 * time.Microsecond
+	// The interval is this multiple of the further delay, up to maxPaceInterval.
+	paceGain        = 8
+	maxPaceInterval = 8 * time.Millisecond
+	// An interval in which fewer frames arrive batches too little to be worth its latency. It applies in
+	// full from twice as many.
+	minFramesPerInterval = 4
+	// The run-queue delay is measured during one tick of this many.
+	ticksPerSample = 4
+	// A new sample has 1/smoothingFactor of the weight.
+	smoothingFactor = 8
+)
+
+// pacer sets the least time between two iterations of the event loop. While threads wait for a core,
+// fewer wake-ups, frames and syncs are faster than immediate ones. The interval is proportional to
+// that wait, so servers that share a machine settle where it just keeps up.
+type pacer struct {
+	interval time.Duration
+
+	runQueueDelay   time.Duration // per wake-up, smoothed
+	framesPerSecond float64       // received, smoothed
+
+	tickCount   int
+	sampleStart loopStatistics
+}
+
+// loopStatistics has cumulative counts of the event loop and of the thread that runs it.
+type loopStatistics struct {
+	time          time.Duration
+	frameCount    uint64
+	thread        int
+	runQueueDelay time.Duration // zero where the system does not report it
+	wakeupCount   int64
+}
+
+// readLoopStatistics runs on the event loop.
+func (i *instance) readLoopStatistics() loopStatistics {
+	statistics := loopStatistics{time: i.getMonotonicTime(), frameCount: i.server.metrics.traffic.FramesReceived.Load(), thread: getThreadID()}
+	if text, err := os.ReadFile("/proc/thread-self/schedstat"); err == nil {
+		var runTime time.Duration
+		_, _ = fmt.Sscan(string(text), &runTime, &statistics.runQueueDelay, &statistics.wakeupCount) // a wakeupCount of 0 is ignored
+	}
+	return statistics
+}
+
+// beginTick and endTick enclose a time in which the event loop normally stays on one thread.
+func (p *pacer) beginTick(read func() loopStatistics) {
+	if p.tickCount++; p.tickCount%ticksPerSample == 0 {
+		p.sampleStart = read()
+	}
+}
+
+func (p *pacer) endTick(read func() loopStatistics) {
+	if p.tickCount > 0 && p.tickCount%ticksPerSample == 0 {
+		p.recordSample(p.sampleStart, read())
+	}
+}
+
+func (p *pacer) recordSample(start, end loopStatistics) {
+	if wakeupCount := end.wakeupCount - start.wakeupCount; start.thread == end.thread && wakeupCount >= 0 {
+		delay := (end.runQueueDelay - start.runQueueDelay) / time.Duration(max(wakeupCount, 1))
+		p.runQueueDelay += (min(delay, maxPaceInterval) - p.runQueueDelay) / smoothingFactor
+	}
+	if end.time > start.time {
+		p.framesPerSecond += (float64(end.frameCount-start.frameCount)/(end.time-start.time).Seconds() - p.framesPerSecond) / smoothingFactor
+	}
+	interval := min(max(paceGain*(p.runQueueDelay-idleRunQueueDelay), 0), maxPaceInterval)
+	fraction := min(max(p.framesPerSecond*interval.Seconds()/minFramesPerInterval-1, 0), 1)
+	p.interval = time.Duration(float64(interval) * fraction)
+}

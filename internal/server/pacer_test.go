@@ -1,0 +1,31 @@
+package server
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPacerNeedsBothContentionAndTraffic(t *testing.T) {
+	var pacer pacer // each step starts from the state of the one before
+	for _, step := range []struct {
+		name                     string
+		runQueueDelay            time.Duration
+		framesPerTick            uint64
+		minInterval, maxInterval time.Duration
+	}{
+		{"busy server, idle machine", 20 * time.Microsecond, 1000, 0, 0},
+		{"busy machine", 500 * time.Microsecond, 100, time.Millisecond, maxPaceInterval - 1},
+		{"overloaded machine", time.Second, 100, maxPaceInterval, maxPaceInterval},
+		{"overloaded machine, one client", time.Second, 3, 0, 0},
+		{"idle machine again", 20 * time.Microsecond, 1000, 0, 0},
+	} {
+		for range 100 {
+			pacer.recordSample(loopStatistics{}, loopStatistics{
+				time: 10 * time.Millisecond, frameCount: step.framesPerTick, runQueueDelay: 2 * step.runQueueDelay, wakeupCount: 2,
+			})
+		}
+		if pacer.interval < step.minInterval || pacer.interval > step.maxInterval {
+			t.Errorf("%s: the interval is %v, expected %v to %v", step.name, pacer.interval, step.minInterval, step.maxInterval)
+		}
+	}
+}
