@@ -222,7 +222,8 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 		session.requestCount -= len(batch.Responses)
 		batch.IsPoorHome = i.isPoorHome.Load()
 		session.acknowledgements.ObserveResponses(batch)
-		_ = session.conn.Send(batch) // an error has closed the connection, which ends the session
+		// An error has closed the connection, which ends the session.
+		session.isEvicted = errors.Is(session.conn.Send(batch), transport.ErrQueueFull)
 	}
 }
 

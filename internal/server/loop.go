@@ -119,6 +119,7 @@ func (i *instance) handleEvents(events []event) {
 		switch {
 		case next.batch != nil:
 			i.node.HandlePeerBatch(next.source, next.batch)
+		case next.requests != nil && next.session.isEvicted:
 		case next.requests != nil:
 			next.session.requestCount += len(next.requests.Requests)
 			i.node.HandleRequests(next.session.id, next.requests)

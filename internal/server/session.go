@@ -24,7 +24,9 @@ type session struct {
 	acknowledgements *auth.AcknowledgementFilter // nil for an administrator
 	id               uint32                      // 0 until the first request for the node
 
-	requestCount int // requests that the node has not answered; only the event loop uses it
+	// Only the event loop uses these.
+	requestCount int  // requests that the node has not answered
+	isEvicted    bool // the client did not read its responses, so its queued requests are dropped
 }
 
 func (s *session) run(ctx context.Context) error {
