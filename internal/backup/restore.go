@@ -181,16 +181,12 @@ func (r *restorer) writeObjects(ctx context.Context, input io.Reader, skippedCou
 }
 
 func (r *restorer) addObject(loader *bulk.Loader, object *wire.SnapshotObject) error {
-	decoded, err := decodeObject(object)
-	if err != nil {
-		return err
-	}
 	// An idempotency record starts with its cluster time, and each cluster has a time of its own.
-	if strings.HasPrefix(decoded.Key, txn.IdempotencyPrefix) && len(decoded.Value) >= 8 {
-		binary.BigEndian.PutUint64(decoded.Value, r.session.GetClusterTime())
+	if strings.HasPrefix(object.Key, txn.IdempotencyPrefix) {
+		if record, err := decodeObject(object); err == nil && len(record.Value) >= 8 {
+			binary.BigEndian.PutUint64(record.Value, r.session.GetClusterTime())
+			object.Content = txn.EncodeContent(record.Value, record.Refs)
+		}
 	}
-	for _, counter := range object.Counters {
-		counter.Name = strings.Clone(counter.Name) // so that a queued object does not keep its block
-	}
-	return loader.Add(bulk.Object{Key: decoded.Key, Value: decoded.Value, Refs: decoded.Refs, ReplacesCounters: len(object.Counters) > 0, Counters: object.Counters})
+	return loader.AddEncoded(object, len(object.Counters) > 0)
 }

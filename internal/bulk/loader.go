@@ -1,8 +1,8 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -15,8 +15,7 @@ import (
 const (
 	workerCount         = 32
 	queuedBatchCount    = 2 // per worker
-	objectOverheadBytes = 128
-	fieldOverheadBytes  = 48
+	objectOverheadBytes = 64
 )
 
 // Object is what a Loader writes. Writing it twice has the same result as writing it once.
@@ -29,25 +28,21 @@ type Object struct {
 	Counters         []*wire.SnapshotCounter
 }
 
-func (o *Object) estimateBytes() int {
-	size := objectOverheadBytes + len(o.Key) + len(o.Value)
-	for _, ref := range o.Refs {
-		size += fieldOverheadBytes + len(ref.Label) + len(ref.Key)
-	}
-	for _, counter := range o.Counters {
-		size += fieldOverheadBytes + len(o.Key) + len(counter.Name)
-	}
-	return size
+// queuedObject has one buffer for an object, so that it keeps none of its input alive.
+type queuedObject struct {
+	encoded          []byte // a wire.SnapshotObject
+	replacesCounters bool
 }
 
-func (o *Object) write(tx *txn.Tx) error {
-	var err error
-	if o.ReplacesCounters {
-		err = tx.Delete(o.Key)
+func (o queuedObject) write(tx *txn.Tx) error {
+	var object wire.SnapshotObject
+	err := object.UnmarshalVTUnsafe(o.encoded)
+	if o.replacesCounters {
+		err = cmp.Or(err, tx.Delete(object.Key))
 	}
-	err = errors.Join(err, tx.Put(o.Key, o.Value, o.Refs...))
-	for _, counter := range o.Counters {
-		err = errors.Join(err, tx.Add(o.Key, counter.Name, counter.Value))
+	err = cmp.Or(err, tx.PutEncoded(object.Key, object.Content))
+	for _, counter := range object.Counters {
+		err = cmp.Or(err, tx.Add(object.Key, counter.Name, counter.Value))
 	}
 	return err
 }
@@ -58,8 +53,8 @@ type Loader struct {
 	ctx        context.Context
 	fail       context.CancelCauseFunc
 	shardCount uint32
-	batcher    *Batcher[Object]
-	queues     []chan []Object
+	batcher    *Batcher[queuedObject]
+	queues     []chan []queuedObject
 	unfinished sync.WaitGroup // batches
 }
 
@@ -72,13 +67,13 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 	}
 	l := &Loader{shardCount: home.ShardCount}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
-	l.batcher = NewBatcher(home.ShardCount, func(shard uint32, objects []Object) bool {
+	l.batcher = NewBatcher(home.ShardCount, func(shard uint32, objects []queuedObject) bool {
 		l.unfinished.Add(1)
 		l.queues[shard%workerCount] <- objects
 		return l.ctx.Err() == nil
 	})
 	for range workerCount {
-		queue := make(chan []Object, queuedBatchCount)
+		queue := make(chan []queuedObject, queuedBatchCount)
 		l.queues = append(l.queues, queue)
 		go func() {
 			for objects := range queue {
@@ -94,7 +89,7 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 	return l, nil
 }
 
-func writeBatch(ctx context.Context, engine *txn.Engine, options txn.Options, objects []Object) error {
+func writeBatch(ctx context.Context, engine *txn.Engine, options txn.Options, objects []queuedObject) error {
 	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	err := Retry(func() error {
@@ -113,9 +108,17 @@ func writeBatch(ctx context.Context, engine *txn.Engine, options txn.Options, ob
 	return nil
 }
 
-// Add queues object, whose memory the Loader keeps. It returns the error of any earlier batch.
+// Add queues a copy of object. It returns the error of any earlier batch.
 func (l *Loader) Add(object Object) error {
-	l.batcher.Add(keyspace.FindShard(object.Key, l.shardCount), object, object.estimateBytes())
+	return l.AddEncoded(&wire.SnapshotObject{Key: object.Key, Content: txn.EncodeContent(object.Value, object.Refs), Counters: object.Counters}, object.ReplacesCounters)
+}
+
+// AddEncoded is Add for an object with encoded content.
+func (l *Loader) AddEncoded(object *wire.SnapshotObject, replacesCounters bool) error {
+	encoded := wire.Encode(object)
+	// A transaction's size counts the key once per counter.
+	size := objectOverheadBytes + len(encoded) + len(object.Counters)*len(object.Key)
+	l.batcher.Add(keyspace.FindShard(object.Key, l.shardCount), queuedObject{encoded, replacesCounters}, size)
 	return context.Cause(l.ctx)
 }
 

@@ -18,7 +18,7 @@ const maxTitleRowCount = 20
 type column struct {
 	field
 	header      string
-	encodedName []byte
+	encodedName string
 }
 
 // dialect is what the header tells of a CSV input.
@@ -152,8 +152,8 @@ func parseCells(cells []string, columns []column, parsed *row) (err error) {
 			parsed.addData(columns[i].encodedName, encodeString(cell))
 		case columns[i].kind == valueField:
 			err = cmp.Or(err, parsed.setField(columns[i].field, cell))
-		default: // a copy, so that a queued object does not keep the whole record
-			err = cmp.Or(err, parsed.setField(columns[i].field, strings.Clone(strings.TrimSpace(cell))))
+		default:
+			err = cmp.Or(err, parsed.setField(columns[i].field, strings.TrimSpace(cell)))
 		}
 	}
 	return err

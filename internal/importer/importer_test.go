@@ -96,7 +96,7 @@ func TestBadRowIsReportedWithItsLine(t *testing.T) {
 	}
 	for row, message := range map[string]string{
 		`{"key":"c"`: "invalid JSON", `7`: "not a JSON object", `{"value":1}`: "key field", `{"key":{}}`: "expected a string", `{"key":"\u0000c"}`: "reserved prefix",
-		`{"key":"c","value":1,"weight":2}`: "would be lost", `{"key":"c","value_base64":"*"}`: "value_base64", `{"key":"c","refs":[{"label":"x"}]}`: "key is empty",
+		`{"key":"c","value":1,"weight":2}`: "would be lost", `{"key":"c","value_base64":"*"}`: "value_base64", `{"key":"c","refs":[{"label":"x"}]}`: "refs is",
 		`{"key":"c","counters":{"n":1.5}}`: "64-bit integer", `{"key":"c","refs":7}`: "refs is", "{\"key\":\"\xeb\"}": "--encoding",
 		`{"key":"c","value":"` + strings.Repeat("v", 1<<20) + `"}`: "1 MiB", strings.Repeat("v", maxRowBytes+1): "longer than",
 	} {

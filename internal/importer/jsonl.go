@@ -8,32 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/dalmoor-freight/qgraph/internal/txn"
 )
 
-// member is a member of a JSON object, with its value as it was written.
-type member struct {
-	name    string
-	encoded []byte
-}
-
-// splitMembers returns the members of an object, in order of their names.
-func splitMembers(encoded []byte) ([]member, error) {
-	var values map[string]json.RawMessage
-	err := json.Unmarshal(encoded, &values)
-	if _, isTypeError := errors.AsType[*json.UnmarshalTypeError](err); isTypeError {
-		return nil, fmt.Errorf("%#.40q is not a JSON object", encoded)
-	} else if err != nil {
-		return nil, fmt.Errorf("invalid JSON: %w", err)
-	}
-	members := make([]member, 0, len(values))
-	for name, value := range values {
-		members = append(members, member{name, value})
-	}
-	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.name, b.name) })
-	return members, nil
-}
+// maxBracketCount bounds the recursion of gjson.Valid. encoding/json checks a line with more.
+const maxBracketCount = 10_000
 
 func (r *reader) readJSONLines(input io.Reader) error {
 	lines := bufio.NewReaderSize(input, maxRowBytes)
@@ -63,42 +46,91 @@ func (r *reader) readJSONLines(input io.Reader) error {
 	}
 }
 
+// parseJSON uses gjson, which is several times faster than encoding/json and keeps the order of
+// members and the spelling of numbers, but does not describe errors.
+func parseJSON(encoded []byte) (gjson.Result, error) {
+	if bytes.Count(encoded, []byte("["))+bytes.Count(encoded, []byte("{")) > maxBracketCount || !gjson.ValidBytes(encoded) {
+		if err := json.Unmarshal(encoded, new(json.RawMessage)); err != nil {
+			return gjson.Result{}, fmt.Errorf("invalid JSON: %w", err)
+		}
+	}
+	return gjson.ParseBytes(encoded), nil
+}
+
+// visitMembers calls visit for each member of an object or element of an array, until the first error.
+func visitMembers(value gjson.Result, visit func(name, value gjson.Result) error) (err error) {
+	value.ForEach(func(name, member gjson.Result) bool {
+		err = visit(name, member)
+		return err == nil
+	})
+	return err
+}
+
 func (s *schema) parseLine(line []byte, parsed *row) error {
 	if !utf8.Valid(line) {
 		return errNotUTF8
 	}
-	members, err := splitMembers(line)
-	for _, m := range members {
-		err = cmp.Or(err, parsed.setJSONField(s.findField(m.name), m))
+	object, err := parseJSON(line)
+	if err != nil || !object.IsObject() {
+		return cmp.Or(err, fmt.Errorf("%#.40q is not a JSON object", line))
 	}
-	return err
+	return visitMembers(object, func(name, value gjson.Result) error {
+		f := s.findField(name.Str)
+		if f.kind == dataField {
+			parsed.addData(name.Raw, value.Raw)
+			return nil
+		}
+		return parsed.setJSONField(f, value)
+	})
 }
 
 // setJSONField takes the text of a string, and any other value as it was written. null is absent.
-func (r *row) setJSONField(f field, m member) error {
-	switch first := m.encoded[0]; {
-	case f.kind == dataField:
-		r.addData(encodeString(m.name), m.encoded)
+func (r *row) setJSONField(f field, value gjson.Result) error {
+	switch {
+	case value.Type == gjson.Null:
 		return nil
-	case first == 'n':
-		return nil
-	case first == '"':
-		text := string(m.encoded[1 : len(m.encoded)-1])
-		if bytes.IndexByte(m.encoded, '\\') >= 0 {
-			if err := json.Unmarshal(m.encoded, &text); err != nil {
-				return err
-			}
-		}
-		return r.setField(f, text)
-	case first == '[' && f.kind == refField:
-		var keys []json.RawMessage
-		err := json.Unmarshal(m.encoded, &keys)
-		for _, key := range keys {
-			err = cmp.Or(err, r.setJSONField(f, member{m.name, key}))
-		}
-		return err
-	case (f.kind == keyField || f.kind == refField || f.kind == base64Field) && first != '-' && (first < '0' || first > '9'):
-		return fmt.Errorf("field %q is %#.40q, expected a string or a number", m.name, m.encoded)
+	case f.kind == refsField:
+		return r.addRefs(value)
+	case f.kind == countersField:
+		return r.setCounters(value)
+	case f.kind == refField && value.IsArray():
+		return visitMembers(value, func(_, key gjson.Result) error { return r.setJSONField(f, key) })
+	case value.Type == gjson.String:
+		return r.setField(f, value.Str)
+	case value.Type != gjson.Number && f.kind != valueField:
+		return fmt.Errorf("a key, reference, counter or value_base64 is %#.40q, expected a string or a number", value.Raw)
 	}
-	return r.setField(f, string(m.encoded))
+	return r.setField(f, value.Raw)
+}
+
+func (r *row) setCounters(counters gjson.Result) error {
+	if !counters.IsObject() {
+		return fmt.Errorf(`counters is %#.60q, expected {"NAME": INTEGER, ...}`, counters.Raw)
+	}
+	r.ReplacesCounters = true
+	return visitMembers(counters, func(name, value gjson.Result) error {
+		return r.setJSONField(field{kind: counterField, name: name.Str}, value)
+	})
+}
+
+func (r *row) addRefs(refs gjson.Result) error {
+	malformed := func() error {
+		return fmt.Errorf(`refs is %#.60q, expected [{"label": LABEL, "key": KEY}, ...] or {LABEL: KEY, ...}`, refs.Raw)
+	}
+	switch {
+	case refs.IsObject():
+		return visitMembers(refs, func(label, keys gjson.Result) error {
+			return r.setJSONField(field{kind: refField, name: label.Str}, keys)
+		})
+	case !refs.IsArray():
+		return malformed()
+	}
+	return visitMembers(refs, func(_, ref gjson.Result) error {
+		label, key := ref.Get("label"), ref.Get("key")
+		if key.Type != gjson.String || label.Type != gjson.String && label.Type != gjson.Null {
+			return malformed()
+		}
+		r.Refs = append(r.Refs, txn.Ref{Label: label.Str, Key: key.Str})
+		return nil
+	})
 }

@@ -1,12 +1,10 @@
 package importer
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,7 +23,7 @@ type row struct {
 	data     []byte // the data fields, as the members of a JSON object
 }
 
-func (r *row) addData(encodedName, encodedValue []byte) {
+func (r *row) addData(encodedName, encodedValue string) {
 	separator := byte(',')
 	if r.data == nil {
 		separator = '{'
@@ -45,10 +43,12 @@ func (r *row) setField(f field, text string) error {
 	case trimmed == "":
 	case f.kind == refField:
 		r.Refs = append(r.Refs, txn.Ref{Label: f.name, Key: f.keyPrefix + text})
-	case f.kind == refsField:
-		return r.addRefs([]byte(trimmed))
-	case f.kind == countersField:
-		return r.setCounters([]byte(trimmed))
+	case f.kind == refsField, f.kind == countersField:
+		value, err := parseJSON([]byte(trimmed))
+		if err != nil {
+			return fmt.Errorf("refs or counters: %w", err)
+		}
+		return r.setJSONField(f, value)
 	default:
 		value, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(trimmed, "="))
 		if err != nil {
@@ -89,46 +89,16 @@ func (r *row) setCounter(name, text string) error {
 	return nil
 }
 
-func (r *row) setCounters(encoded []byte) error {
-	var counters map[string]json.Number
-	if err := json.Unmarshal(encoded, &counters); err != nil {
-		return fmt.Errorf(`counters is %#.60q, expected {"NAME": INTEGER, ...}`, encoded)
-	}
-	r.ReplacesCounters = true
-	for _, name := range slices.Sorted(maps.Keys(counters)) {
-		if err := r.setCounter(name, string(counters[name])); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *row) addRefs(encoded []byte) error {
-	var refs []txn.Ref
-	if json.Unmarshal(encoded, &refs) == nil {
-		r.Refs = append(r.Refs, refs...)
-		return nil
-	}
-	members, err := splitMembers(encoded)
-	if err != nil {
-		return fmt.Errorf(`refs is %#.60q, expected [{"label": LABEL, "key": KEY}, ...] or {LABEL: KEY, ...}`, encoded)
-	}
-	for _, m := range members {
-		err = errors.Join(err, r.setJSONField(field{kind: refField, name: m.name}, m))
-	}
-	return err
-}
-
 // encodeString returns text as a JSON string.
-func encodeString(text string) []byte {
+func encodeString(text string) string {
 	if !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character == '"' || character == '\\' }) {
-		return []byte(`"` + text + `"`)
+		return `"` + text + `"`
 	}
-	var buffer bytes.Buffer
+	var buffer strings.Builder
 	encoder := json.NewEncoder(&buffer)
 	encoder.SetEscapeHTML(false)
 	_ = encoder.Encode(text) // a string always encodes
-	return bytes.TrimSpace(buffer.Bytes())
+	return strings.TrimSpace(buffer.String())
 }
 
 func (s *schema) buildObject(r *row) (bulk.Object, error) {

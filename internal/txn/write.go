@@ -119,11 +119,15 @@ func (c change) withContent(key string, value []byte, refs []Ref) (change, error
 	if err := checkContentSize(key, value, refs); err != nil {
 		return c, err
 	}
+	return c.withEncodedContent(encodeContent(value, refs)), nil
+}
+
+func (c change) withEncodedContent(content []byte) change {
 	for _, edit := range c.edits {
 		c.operationBytes -= int32(edit.SizeVT())
 	}
-	c.kind, c.content, c.edits = changePut, encodeContent(value, refs), nil
-	return c, nil
+	c.kind, c.content, c.edits = changePut, content, nil
+	return c
 }
 
 // Put replaces the value and references of an object, or creates it.

@@ -9,8 +9,8 @@ var isExhaustive = flag.Bool("large", false, "also search the scenarios with mil
 
 // Every transaction changes something, because a read-only one writes no log entry.
 var (
-	scenarios      = []Scenario{{"ww", "w-", "-w"}, {"rw", "w-", "-w"}, {"aa", "a-", "-a"}, {"ww", "rw", "w-"}}
-	largeScenarios = []Scenario{{"ww", "ww", "w-"}, {"aa", "aa", "-a"}, {"rw", "wr", "w-"}, {"-ww", "ww-", "w--"}}
+	scenarios      = []Scenario{{"ww", "w-", "-w"}, {"rw", "w-", "-w"}}
+	largeScenarios = []Scenario{{"aa", "a-", "-a"}, {"ww", "rw", "w-"}, {"ww", "ww", "w-"}, {"rw", "wr", "w-"}, {"-ww", "ww-", "w--"}}
 )
 
 func TestRulesHold(t *testing.T) {
@@ -32,7 +32,7 @@ func TestRulesHold(t *testing.T) {
 func TestEveryMutationIsCaught(t *testing.T) {
 	for mutation, scenario := range map[Mutation]Scenario{
 		markBeforeAllPins: scenarios[0], markUnconfirmed: scenarios[0], skipUndecided: scenarios[0], ignoreOtherMarkers: scenarios[0],
-		ignoreLogOrder: scenarios[2], ignoreDependencies: scenarios[0], ignoreReadOnly: scenarios[1], excludeInOnePass: largeScenarios[3],
+		ignoreLogOrder: largeScenarios[0], ignoreDependencies: scenarios[0], ignoreReadOnly: scenarios[1], excludeInOnePass: largeScenarios[4],
 	} {
 		t.Run(string(mutation), func(t *testing.T) {
 			if t.Parallel(); mutation == excludeInOnePass && !*isExhaustive {

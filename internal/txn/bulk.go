@@ -14,3 +14,11 @@ func CheckObject(key string, value []byte, refs []Ref, counters []string) error 
 	}
 	return err
 }
+
+// EncodeContent returns the wire.Content of an object.
+func EncodeContent(value []byte, refs []Ref) []byte { return encodeContent(value, refs) }
+
+// PutEncoded is Put with an encoded wire.Content, which it does not copy and only the server checks.
+func (t *Tx) PutEncoded(key string, content []byte) error {
+	return t.modify(key, func(c change) (change, error) { return c.withEncodedContent(content), nil })
+}
