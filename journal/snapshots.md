@@ -1,0 +1,76 @@
+# Snapshots for backup and export
+
+## Problem
+
+A backup reads 1024 independent logs under full load. It must hold back no write, include every commit
+acknowledged before it began, and be a prefix of a serial order.
+
+## Options
+
+Only the last was built; the others were rejected on paper.
+
+| option | why not |
+|---|---|
+| Marker entries, with a snapshot number in every vote and `Decide` | The starting design. It adds a field to three messages and to recovery, a log entry kind and replicated state. It is also not closed under dependent votes: one is appended before its dependency's `Decide`, so it can precede the marker while its dependency is past another shard's. |
+| Cut at a commit time, as watches do | A commit that recovery decides has only bounds on its time, so any recovery near the cut restarts the backup. Recoveries are most common at the highest load. |
+| One read-only transaction | It is limited to 100,000 objects, and its holds refuse writers. |
+| Pin, mark, and let the client select among the commits in between | Chosen. |
+
+A commit entry already has the index of each of its transaction's votes (the own clock, kept for S5). So
+the chosen logs alone tell whether a set of indexes is a consistent cut, and how to lower it to one. The
+commit path gains one length check, and it does not matter who decided a commit or what a leader showed early.
+
+Two rounds are needed. With pins alone, a transaction that one pinned state contains may be missing from
+another shard, and a pinned state cannot be rolled back. Markers taken after the last pin bound a window
+in which a consistent cut must lie: the instant between the two rounds is one.
+
+## Model
+
+`go test ./spec/snapshot -large -v`. A scenario gives each transaction's access to each shard.
+
+| scenario | states |
+|---|---|
+| `rw, w-, -w` | 101,926 |
+| `ww, w-, -w` | 367,155 |
+| `aa, a-, -a` | 3,429,188 |
+| `rw, wr, w-` | 3,893,483 |
+| `ww, rw, w-` | 6,636,405 |
+| `-ww, ww-, w--` | 15,815,325 |
+| `ww, ww, w-` | 15,897,176 |
+
+No state violates a property, and each of eight mutations does. `aa, aa, -a` did not finish in 400 s and
+was dropped. Stopping the exclusion after one pass is wrong only with three shards.
+
+The simulator takes snapshots in half of its runs, and checks each as a read-only transaction against the
+history. Four planted bugs are caught:
+
+| bug | first failing seed |
+|---|---|
+| ignore other shards' markers | 2 |
+| do not wait for undecided votes | 25 |
+| keep a vote that follows an excluded commit entry | 109 |
+| keep a vote that depends on an excluded vote | 1985 |
+
+## Details
+
+- A commit entry stores the resulting counter values, which may count an excluded add that was decided
+  earlier. The snapshot sums the included deltas instead.
+- A pin has a random ID. Otherwise a delayed duplicate of the pin request could, after an expiry, pin a
+  later state under the same name.
+- A snapshot is not closed under real time. Of two independent transactions during the backup, it may have
+  the later one only. The starting design has the same property, and avoiding it takes a cut at one instant.
+- A pin lives in one process, so losing that process restarts the backup. Pins on several replicas would avoid
+  that, at several times the retained disk space. It would matter for a backup that outlasts the time
+  between server failures.
+
+## Import speed
+
+2,000,000 rows of 175 bytes, on a machine with a load of four to seven per core. The importing process is
+the limit, not the servers.
+
+| version | CPU time of the importer |
+|---|---|
+| `encoding/json` into a map of raw members, and again for the references | 42 s |
+| gjson, and one encoded buffer per queued object | 18 s |
+
+The two changes were not measured apart. CSV, which has no JSON to parse, took 20 s before them.
