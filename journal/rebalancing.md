@@ -1,0 +1,57 @@
+# Rebalancing without hurting the load
+
+All measurements are single runs of `bench/rebalancing` on a 32-core machine that was busy with other work
+(load average 60 to 185). Latencies there are noisy, so the decisions rest on profiles, bytes and counts.
+
+## A target and steps
+
+The controller computes a whole target once per change of the servers, and then commits a few shards of it at
+a time. A shard goes to its final replica set in one layout change, so no replica is copied twice.
+
+The first version kept everything in memory. But rebalancing moves the leader of shard 0, and with it the
+controller. Its successor would have waited `--replace-after` again for a server that was half replaced, and
+would have stopped balancing at the 15% that starts it. The layout now records both facts. Setting the second
+flag for every plan was a mistake: a rebuild that changed controllers went on to balance, and copied 1,152
+replicas instead of 1,024.
+
+## Checkpoints were the cost
+
+Growing from 10 to 30 servers and draining 20 again overloaded the cluster until a third of the shards had no
+leader. Copying was not the cause: the data was 200 MB. In a profile of growing from 10 to 13, a third of each
+server's CPU went to Pebble compactions. Each installed or deleted replica asked for a checkpoint of the whole
+server, up to ten a second. Each checkpoint's tables span all shards, so each caused a rewrite of the base level.
+
+| change, cumulative | effect |
+|---|---|
+| none | 10 to 13 servers: 28 s, CPU per commit +33% |
+| deletions wait up to 15 s, installs up to 1 s; 32 small shards per step instead of 16, steps every 250 ms | 15 s, CPU per commit +11%; no compaction left in the profile of a source |
+| an install saves only its own record, with the log batch from which it continues; its items are ingested as their own tables | rebuilding 2 of 10 servers wrote 4.6 GB to disk instead of 8.4 GB, and took 29 s instead of 43 s. The earlier run also copied 12% more, through the mistake above. |
+| Pebble's `IngestSplit` (not kept) | 4.0 GB during the rebuild and 0.7 GB more just after it, with a peak of 2.9 GB on disk instead of 1.9 GB |
+
+That rebuild copies 540 MB, so write amplification is still about 7. The likely cause, not confirmed, is that a
+1 MB shard lands inside an 8 MB table, which is then rewritten; larger shards would then do better.
+
+Saving one record brought a new hazard, which the simulator showed at once: a flipped bit in the last synced
+batch of the log looks like a torn tail. Its sequence would be reused, and the next replay would skip it for the
+installed replica. Recovery now treats a log that ends before any replica's record as corrupt. Removing the
+skip itself is *not* caught by the simulator's default seeds.
+
+## Pacing
+
+Fixed limits per server cannot know how busy the cluster is. The controller now sums the servers' commit latency
+each second, raises a cluster-wide limit on moves by half, and halves it when the mean is 30% above its baseline.
+
+| 1,000 txn/s | p99 at 10 servers | growing | at 30 | shrinking | seconds to grow, shrink |
+|---|--:|--:|--:|--:|--:|
+| fixed limits | 238 ms | 778 ms | 245 ms | 1,270 ms | 25, 31 |
+| paced | 40 ms | 129 ms | 136 ms | 106 ms | 54, 54 |
+
+The price is time. On a machine whose latency varies by itself the limit stays near its minimum, and one run at
+a load average of 170 to 240 took 154 s to grow and had not finished shrinking after 87 s. The minimum is four
+times higher while shards lack a replica.
+
+## Slow servers
+
+A server hands over its leadership when its event loop stalls. On one overloaded machine every server would do
+that, and the leaders would pile up on the last few. So a server does it only if fewer than F servers with lower
+IDs are degraded.
