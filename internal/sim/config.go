@@ -24,6 +24,8 @@ type config struct {
 
 	clientCount, watcherCount int
 	takesSnapshots            bool
+	// workloads, unless empty, replaces the drawn workloads.
+	workloads []string
 	// transactionCount is about how many transactions start while faults are injected.
 	transactionCount    int
 	acknowledgementLoss float64

@@ -100,6 +100,9 @@ func (s *simulation) startLoad() {
 	names := checkload.ListWorkloads()
 	s.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	config := checkload.Config{Workloads: names[:drawElement(s.random, 1, 1, 2, 3, 5)], GroupCount: drawElement(s.random, 1, 1, 2, 4, 8)}
+	if len(s.config.workloads) > 0 {
+		config = checkload.Config{Workloads: s.config.workloads}
+	}
 	s.tracef("workloads: %+v", config)
 	var err error
 	if s.suite, err = checkload.NewSuite(config, history.NewRecorder(1, func() time.Duration { return s.now }, &s.history)); err != nil {

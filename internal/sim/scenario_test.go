@@ -318,6 +318,18 @@ func TestDeletedObjectStaysDeletedOnALaggingOrMovedReplica(t *testing.T) {
 	}
 }
 
+// A new leader may apply the decisions of undecided adds in another order than a reader has seen.
+func TestCounterReadsAcrossFailovers(t *testing.T) {
+	scenario{
+		faults: []string{"deposition", "slow_link"},
+		configure: func(c *config) {
+			configureSize(5, 1, 8)(c)
+			c.workloads, c.clientCount, c.transactionCount = []string{"counters"}, 8, 3000
+			c.meanFaultGap, c.maxFaultDuration = 40*time.Millisecond, 150*time.Millisecond
+		},
+	}.run(t)
+}
+
 // Some watchers are slow, and all lose their connections and their leaders.
 func TestSlowOrReconnectingWatcher(t *testing.T) {
 	scenario{
