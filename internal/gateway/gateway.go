@@ -60,7 +60,8 @@ func (g *Gateway) register(mux *http.ServeMux) {
 		// Responses are not compressed: most clients offer gzip unasked, and it multiplies the time of a
 		// large read (journal/public-api.md). A reverse proxy can compress for slow links.
 		connect.WithCompressMinBytes(math.MaxInt),
-		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithCodec(binaryCodec{}),
+		g.admission.limitDecompression(),
 	}
 	path, handler := qgraphv1.NewGraphServiceHandler(service{g}, options...)
 	handler = g.requireCredential(g.admission.limitRequests(handler))

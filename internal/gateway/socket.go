@@ -1,17 +1,25 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
+	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-const maxHelloBytes = 16 << 10
+const (
+	maxHelloBytes = 16 << 10
+	// unchargedMessageBytes lets small messages pass while large ones have used up maxActiveBytes.
+	unchargedMessageBytes = 32 << 10
+)
 
 // acceptSocket upgrades request and reads the first message, of at most maxBytes. It then calls
 // serve, whose context ends when the gateway closes.
@@ -47,7 +55,7 @@ func (g *Gateway) serveSession(writer http.ResponseWriter, request *http.Request
 		}
 		defer conn.Close()
 		if err == nil {
-			relayMessages(ctx, socket, conn)
+			g.relayMessages(ctx, socket, conn)
 		}
 	})
 }
@@ -78,7 +86,7 @@ func (g *Gateway) answerHello(ctx context.Context, request *http.Request, encode
 }
 
 // relayMessages copies messages in both directions until either side ends.
-func relayMessages(ctx context.Context, socket *websocket.Conn, conn *transport.Conn) {
+func (g *Gateway) relayMessages(ctx context.Context, socket *websocket.Conn, conn *transport.Conn) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	go func() {
 		<-conn.Done()
@@ -94,11 +102,30 @@ func relayMessages(ctx context.Context, socket *websocket.Conn, conn *transport.
 		}
 	}()
 	for {
-		_, payload, err := socket.Read(ctx)
+		payload, err := g.readMessage(ctx, socket)
+		if errors.Is(err, txn.ErrOverloaded) {
+			_ = socket.Close(websocket.StatusTryAgainLater, "the server is receiving too many large messages") // the session ends anyway
+		}
 		if err != nil || conn.Send((*rawMessage)(&payload)) != nil {
 			return
 		}
 	}
+}
+
+// readMessage charges a message's bytes beyond unchargedMessageBytes until it is complete.
+func (g *Gateway) readMessage(ctx context.Context, socket *websocket.Conn) ([]byte, error) {
+	_, reader, err := socket.Reader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	start, err := io.ReadAll(io.LimitReader(reader, unchargedMessageBytes))
+	if err != nil || len(start) < unchargedMessageBytes {
+		return start, err
+	}
+	defer time.AfterFunc(transferTimeout, func() { _ = socket.CloseNow() }).Stop()
+	share := &charge{admission: &g.admission}
+	defer func() { g.admission.byteCount.Add(-share.requestBytes) }()
+	return io.ReadAll(io.MultiReader(bytes.NewReader(start), chargedBody{io.NopCloser(reader), share}))
 }
 
 // rawMessage is a transport.Message that stays encoded.

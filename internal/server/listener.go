@@ -19,6 +19,8 @@ const (
 	acceptRetryDelay  = 50 * time.Millisecond
 	// maxClientQueueBytes is how much output may wait for a client before it is disconnected.
 	maxClientQueueBytes = 32 << 20
+	// minFrameBudgetBytes lets the largest frame pass, however little memory the server has.
+	minFrameBudgetBytes = 128 << 20
 )
 
 func (s *Server) getPeerOptions() transport.Options {
@@ -86,6 +88,7 @@ func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, principa
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s: %s", s.config.Name, reason)
 	}
 	defer s.config.Authenticator.WatchValidity(principal, func(error) { conn.Close() })()
+	conn.GuardClient(&s.metrics.frameBudget)
 	session := &session{server: s, instance: current, conn: conn, principal: principal}
 	switch err := session.run(ctx); {
 	case errors.Is(err, transport.ErrQueueFull):

@@ -21,6 +21,7 @@ const metricPrefix = "qgraph_"
 // metrics counts what happens outside the node, since process start.
 type metrics struct {
 	traffic            transport.Counters
+	frameBudget        transport.Budget // of all clients
 	connections        atomic.Int64
 	refusedConnections atomic.Uint64
 	slowClients        atomic.Uint64
@@ -64,6 +65,7 @@ func (m *metrics) addToStatus(status *wire.NodeStatus) {
 		"corruption_rebuilds":        m.rebuilds.Load(),
 	}
 	gauges := map[string]uint64{"connections": uint64(m.connections.Load()), "pace_microseconds": m.paceMicroseconds.Load()}
+	gauges["incomplete_frame_bytes"] = uint64(m.frameBudget.GetUsedBytes())
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		counters["cpu_microseconds"] = uint64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000

@@ -60,6 +60,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	s := &Server{config: config, logger: config.Logger, metrics: newMetrics(), adopted: make(chan struct{}), started: make(chan struct{})}
+	s.metrics.frameBudget.LimitBytes = max(config.MemoryBytes/8, minFrameBudgetBytes)
 	// lifetime outlasts ctx by the graceful stop.
 	lifetime, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	s.fail = fail

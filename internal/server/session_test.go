@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"strings"
@@ -40,10 +39,18 @@ func sendRequest(t *testing.T, conn *transport.Conn, request *wire.Request) *wir
 	}
 }
 
-func requireDisconnection(t *testing.T, socket net.Conn) {
+// requireRejection expects a failure that contains message, and then the end of the connection.
+func requireRejection(t *testing.T, conn *transport.Conn, message string) {
 	t.Helper()
-	if _, err := io.Copy(io.Discard, socket); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatal("the server kept the connection open")
+	var batch wire.ResponseBatch
+	for len(batch.Responses) == 0 {
+		requireSuccess(t, conn.Receive(&batch))
+	}
+	if response := batch.Responses[0]; response.Id != 0 || !strings.Contains(response.Failure.GetMessage(), message) {
+		t.Errorf("response is %v, expected ID 0 and a failure with %q", response, message)
+	}
+	if err := conn.Receive(new(wire.ResponseBatch)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("Receive returned %v, expected a closed connection", err)
 	}
 }
 
@@ -74,17 +81,19 @@ func TestInvalidRequestIsRefusedAndSessionContinues(t *testing.T) {
 func TestMalformedOrSlowFrameEndsOnlyItsSession(t *testing.T) {
 	_, addresses := startCluster(t, 1, server.Config{FrameTimeout: 200 * time.Millisecond})
 	idle, _, _ := openSession(t, addresses[0])
-	for name, data := range map[string][]byte{
-		"wrong checksum": {1, 0, 0, 0, 1, 2, 3, 4, 5},
-		"oversized":      append(binary.LittleEndian.AppendUint32(nil, 1<<31), 0, 0, 0, 0),
-		"slow header":    {9, 0},
-		"slow payload":   {9, 0, 0, 0, 1, 2, 3, 4, 5},
+	for _, test := range []struct {
+		data    []byte
+		message string
+	}{
+		{[]byte{1, 0, 0, 0, 1, 2, 3, 4, 5}, "checksum"},
+		{encodeHeader(1 << 31), "frame too large: 2147483648 bytes"},
+		{[]byte{9, 0}, "within 200ms"},
+		{[]byte{9, 0, 0, 0, 1, 2, 3, 4, 5}, "within 200ms"},
 	} {
-		t.Log(name)
-		_, socket, _ := openSession(t, addresses[0])
-		_, err := socket.Write(data)
+		conn, socket, _ := openSession(t, addresses[0])
+		_, err := socket.Write(test.data)
 		requireSuccess(t, err)
-		requireDisconnection(t, socket)
+		requireRejection(t, conn, test.message)
 	}
 	if response := sendRequest(t, idle, newReadRequest("a")); len(response.Items) != 1 {
 		t.Errorf("response on the idle session: %v", response)
@@ -97,8 +106,46 @@ func TestFrameOfMillionsOfEmptyRequestsEndsSession(t *testing.T) {
 	batch := new(wire.RequestBatch)
 	batch.ProtoReflect().SetUnknown(bytes.Repeat([]byte{0x0a, 0}, 2<<20)) // field 1, length 0
 	requireSuccess(t, conn.Send(batch))
-	if err := conn.Receive(new(wire.ResponseBatch)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("Receive returned %v, expected a closed connection", err)
+	requireRejection(t, conn, "2097152 messages and strings")
+}
+
+func encodeHeader(payloadBytes uint32) []byte {
+	return append(binary.LittleEndian.AppendUint32(nil, payloadBytes), 0, 0, 0, 0)
+}
+
+func TestMalformedHelloIsAnswered(t *testing.T) {
+	_, addresses := startServers(t, 1, server.Config{})
+	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", addresses[0])
+	requireSuccess(t, err)
+	_, err = socket.Write([]byte("GET / HTTP/1.1\r\n\r\n"))
+	conn, welcome := transport.NewConn(socket, transport.Options{}), new(wire.Welcome)
+	defer conn.Close()
+	if requireSuccess(t, errors.Join(err, conn.Receive(welcome))); !strings.Contains(welcome.Failure.GetMessage(), "expected the Hello") {
+		t.Errorf("got %v, expected a failure", welcome)
+	}
+}
+
+// Sessions of a server without a cluster are read by goroutines, and the others by the event loop.
+func TestIncompleteFramesShareOneBudget(t *testing.T) {
+	for name, start := range map[string]func(*testing.T, int, server.Config) ([]*testServer, []string){"new": startServers, "running": startCluster} {
+		t.Run(name, func(t *testing.T) {
+			const frameBytes = 80 << 20 // the budget is 128 MiB
+			servers, addresses := start(t, 1, server.Config{})
+			incomplete := append(encodeHeader(frameBytes), make([]byte, frameBytes-1)...)
+			first, socket, _ := openSession(t, addresses[0])
+			_, err := socket.Write(incomplete)
+			requireSuccess(t, err)
+			waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_incomplete_frame_bytes 8.38")
+
+			second, socket, _ := openSession(t, addresses[0])
+			go socket.Write(incomplete) //nolint:errcheck // the server closes the connection
+			requireRejection(t, second, "too many large frames")
+			_, err = servers[0].callAdmin(t, &wire.AdminRequest{GetLayout: true})
+			requireSuccess(t, err)
+
+			first.Close()
+			waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_incomplete_frame_bytes 0\n")
+		})
 	}
 }
 

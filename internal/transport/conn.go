@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 const (
@@ -95,6 +97,9 @@ type Conn struct {
 	queuedBytes int // includes the frames that the writer has taken and not yet written
 	flushing    bool
 	err         error
+	// newRejection builds the answer to a bad frame; nil means none. rejection is the cause once one is sent.
+	newRejection func(*wire.Failure) Message
+	rejection    error
 }
 
 // NewConn starts exchanging frames on stream, without a handshake. It ignores options.TLS and
@@ -112,7 +117,7 @@ func NewConn(stream net.Conn, options Options) *Conn {
 		c.socket = secured.NetConn() // closing a tls.Conn can block
 	}
 	if timeout := options.FrameTimeout; timeout > 0 {
-		expire := func() { _ = c.fail(fmt.Errorf("a frame did not arrive in full within %s", timeout)) }
+		expire := func() { _ = c.reject(fmt.Errorf("%w: it did not arrive in full within %s", errFrameTimeout, timeout)) }
 		c.reader.startTimer = func() *time.Timer { return time.AfterFunc(timeout, expire) }
 	}
 	go c.runWriter()
@@ -185,11 +190,11 @@ func (c *Conn) receive(message Message, maxBytes int) (int, error) {
 		payload, err = c.reader.readPayload(maxBytes)
 	}
 	if err != nil {
-		return 0, c.fail(err)
+		return 0, c.reject(err)
 	}
 	c.countReceivedFrame(payload)
 	if err := message.UnmarshalVTUnsafe(payload); err != nil {
-		return 0, c.fail(fmt.Errorf("%w: decode %T: %w", ErrCorruptFrame, message, err))
+		return 0, c.reject(fmt.Errorf("%w: cannot decode its %d bytes: %w", ErrCorruptFrame, len(payload), err))
 	}
 	return len(payload), nil
 }
@@ -251,7 +256,9 @@ func (c *Conn) fail(cause error) error {
 		c.mutex.Unlock()
 		return err
 	}
+	cause = cmp.Or(c.rejection, cause)
 	c.err, c.queue = cause, nil
+	c.reader.charge.close()
 	c.isClosed.Store(true)
 	c.mutex.Unlock()
 	_ = c.socket.Close() // cause is the error to report

@@ -85,6 +85,7 @@ type frameReader struct {
 	header     [frameHeaderBytes]byte // of the frame being read
 	// startTimer, unless it is nil, is called when a frame has begun to arrive and is incomplete.
 	startTimer func() *time.Timer
+	charge     *charge
 }
 
 // hasWholeFrame reports whether the next frame is in the buffer.
@@ -151,10 +152,15 @@ func (r *frameReader) readBytes(size int) ([]byte, error) {
 		r.start += size
 		return slices.Clone(r.buffer[r.start-size : r.start]), nil
 	}
-	payload := make([]byte, 0, min(size, 4*len(r.buffer)))
+	defer r.charge.setBytes(0) //nolint:errcheck // only an increase can fail
+	var payload []byte
 	for len(payload) < size {
 		if len(payload) == cap(payload) {
-			payload = append(make([]byte, 0, min(size, 4*len(payload))), payload...)
+			capacity := min(size, 4*max(len(payload), len(r.buffer)))
+			if err := r.charge.setBytes(capacity); err != nil {
+				return nil, err
+			}
+			payload = append(make([]byte, 0, capacity), payload...)
 		}
 		free := payload[len(payload):cap(payload)]
 		var count int

@@ -66,6 +66,8 @@ func dial(ctx context.Context, address string, hello *wire.Hello, connectTimeout
 	switch {
 	case errors.Is(err, io.EOF) && options.TLS == nil:
 		err = fmt.Errorf("handshake with %s: %w (if the server uses TLS, the client needs its certificate authority)", address, err)
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, ErrFrameTooLarge):
+		err = fmt.Errorf("handshake with %s: %w (the address must be a server's --listen, not its --http-listen)", address, err)
 	case err != nil:
 		err = fmt.Errorf("handshake with %s: %w", address, err)
 	case welcome.Failure != nil:
@@ -113,10 +115,15 @@ func Accept(ctx context.Context, socket net.Conn, options Options) (*Conn, *wire
 		socket = tls.Server(socket, options.TLS)
 	}
 	conn, hello := NewConn(socket, options), new(wire.Hello)
+	conn.setRejection(func(failure *wire.Failure) Message {
+		failure.Message += "; expected the Hello of qgraph's own protocol, without HTTP"
+		return &wire.Welcome{ProtocolVersion: wire.ProtocolVersion, Failure: failure}
+	})
 	err := conn.runWithContext(ctx, func() error {
 		_, err := conn.receive(hello, maxHelloBytes)
 		return err
 	})
+	conn.setRejection(nil)
 	if err == nil && hello.ProtocolVersion != wire.ProtocolVersion {
 		failure := newVersionFailure(hello.ProtocolVersion, wire.ProtocolVersion)
 		conn.Refuse(failure)

@@ -201,6 +201,10 @@ func (p *polledConn) splitInput(data []byte) {
 			p.addToInbox(payload, err)
 		}
 	}
+	if err := p.conn.reader.charge.setBytes(cap(p.splitter.partial)); err != nil {
+		p.splitter.partial = nil
+		p.addToInbox(nil, err)
+	}
 }
 
 func (p *polledConn) addToInbox(payload []byte, err error) {
@@ -231,6 +235,9 @@ func (p *polledConn) deliverInput() {
 		p.inbox[count] = delayedPayload{}
 		p.inboxBytes -= len(next.payload) + queuedFrameOverheadBytes
 		switch {
+		case next.err != nil && describeBadFrame(next.err) != nil:
+			p.mayDeliver = false
+			go c.reject(next.err) //nolint:errcheck // Receive returns the error
 		case next.err != nil:
 			_ = c.fail(next.err)
 		case p.handle(next.payload):
