@@ -108,7 +108,10 @@ func newTestTLS(t testing.TB) (serverTLS, clientTLS *tls.Config) {
 }
 
 // startPoller runs an event loop that never wakes by itself, so a lost wake-up fails the test.
-func startPoller(t testing.TB) *Poller {
+func startPoller(t testing.TB) *Poller { return startLockedPoller(t, new(sync.Mutex)) }
+
+// startLockedPoller holds deliveryMutex during each Deliver.
+func startLockedPoller(t testing.TB, deliveryMutex *sync.Mutex) *Poller {
 	poller, err := NewPoller()
 	requireNoError(t, err)
 	var isStopped atomic.Bool
@@ -117,7 +120,9 @@ func startPoller(t testing.TB) *Poller {
 		defer poller.Close()
 		for !isStopped.Load() {
 			poller.Wait(0, time.Hour)
+			deliveryMutex.Lock()
 			poller.Deliver()
+			deliveryMutex.Unlock()
 		}
 	})
 	t.Cleanup(func() {

@@ -38,12 +38,19 @@ func startTestServer(t *testing.T, id uint32, options Options) *testServer {
 	})
 	server.address = server.listener.Addr().String()
 	options.Counters = &server.counters
+	// A server's event loop takes resets and first batches between two calls of Deliver, never during one.
+	var deliveryMutex sync.Mutex
+	addQueuedEvent := func(event meshEvent) {
+		deliveryMutex.Lock()
+		defer deliveryMutex.Unlock()
+		server.events <- event
+	}
 	server.mesh.Store(NewMesh(MeshConfig{
 		Server: id, Address: server.address, Layout: &wire.Layout{ClusterId: 7}, Options: options,
-		HandleBatch:       func(from uint32, batch *wire.PeerBatch) { server.events <- meshEvent{from, batch} },
-		Poller:            startPoller(t),
+		HandleBatch:       func(from uint32, batch *wire.PeerBatch) { addQueuedEvent(meshEvent{from, batch}) },
+		Poller:            startLockedPoller(t, &deliveryMutex),
 		HandlePolledBatch: func(from uint32, batch *wire.PeerBatch) { server.events <- meshEvent{from, batch.CloneVT()} },
-		HandleReset:       func(id uint32) { server.events <- meshEvent{server: id} },
+		HandleReset:       func(id uint32) { addQueuedEvent(meshEvent{server: id}) },
 	}))
 	server.stop = func() {
 		stopListener()

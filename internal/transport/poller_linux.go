@@ -63,20 +63,24 @@ func NewPoller() (*Poller, error) {
 // Attach moves a connection from Dial or Accept, on which nothing has been sent since, to poller. Send
 // then encodes its message at once. While Receive waits, Poller.Deliver calls handle with each
 // frame's payload, which is never reused. Receive returns only the frames for which handle returns
-// false, and the next frame waits for the next Receive. An error closes the connection.
+// false, and the next frame waits for the next Receive. An error closes the connection. An in-process
+// connection has no socket to poll, so its Receive keeps returning every frame.
 func (c *Conn) Attach(poller *Poller, handle func(payload []byte) (isHandled bool)) {
-	if err := poller.add(c, handle); err != nil {
+	raw, isRaw := c.socket.(*rawSocket)
+	if !isRaw {
+		return
+	}
+	if err := poller.add(c, raw, handle); err != nil {
 		_ = c.fail(err)
 	} else if c.isClosed.Load() {
 		c.polled.Load().forget() // a concurrent Close may have missed it
 	}
 }
 
-func (p *Poller) add(c *Conn, handle func([]byte) bool) error {
+func (p *Poller) add(c *Conn, raw *rawSocket, handle func([]byte) bool) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	raw, isRaw := c.socket.(*rawSocket)
-	if !isRaw || p.conns == nil {
+	if p.conns == nil {
 		return net.ErrClosed
 	}
 	for p.lastKey++; p.lastKey <= wakeupKey || p.conns[p.lastKey] != nil; {
