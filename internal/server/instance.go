@@ -230,7 +230,8 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 // AppendLog implements node.Environment.
 func (i *instance) AppendLog(batch *wire.LogBatch) {
 	if i.ctx.Err() == nil {
-		i.logWriter.batches.push(batch)
+		i.logWriter.add(batch)
+		i.requestLogSync() // before the sends of the same flush
 	}
 }
 

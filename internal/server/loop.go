@@ -80,6 +80,7 @@ func (i *instance) runEventLoop() error {
 			i.runTick()
 		}
 		i.node.Flush()
+		i.requestLogSync()
 		i.clusterTime.Store(i.node.GetClusterTime())
 		i.server.metrics.loopIterations.Add(1)
 	}
@@ -100,6 +101,10 @@ func (i *instance) handleInputs(buffer []event) []event {
 	buffer = i.clientEvents.take(buffer, clientWeightPerIteration)
 	i.handleEvents(buffer)
 	return buffer
+}
+
+func (i *instance) requestLogSync() {
+	i.logWriter.requestSync(i.getMonotonicTime(), i.pacer.getSyncInterval())
 }
 
 func (i *instance) runTick() {

@@ -16,6 +16,10 @@ const (
 	// An interval in which fewer frames arrive batches too little to be worth its latency. It applies in
 	// full from twice as many.
 	minFramesPerInterval = 4
+	// A sync costs as much as ten frames, and the disk is shared too, so the interval between syncs is
+	// this multiple of the interval beyond syncPaceThreshold.
+	syncPaceGain      = 3
+	syncPaceThreshold = 500 * time.Microsecond
 	// The run-queue delay is measured during one tick of this many.
 	ticksPerSample = 4
 	// A new sample has 1/smoothingFactor of the weight.
@@ -52,6 +56,11 @@ func (i *instance) readLoopStatistics() loopStatistics {
 		_, _ = fmt.Sscan(string(text), &runTime, &statistics.runQueueDelay, &statistics.wakeupCount) // a wakeupCount of 0 is ignored
 	}
 	return statistics
+}
+
+// getSyncInterval returns the least time between the starts of two log syncs.
+func (p *pacer) getSyncInterval() time.Duration {
+	return syncPaceGain * max(p.interval-syncPaceThreshold, 0)
 }
 
 // beginTick and endTick enclose a time in which the event loop normally stays on one thread.
