@@ -56,6 +56,9 @@ type instance struct {
 	startTime      time.Time
 	sessions       map[uint32]*session
 	syncedSequence uint64
+	iterationStart time.Duration
+	lastSyncTime   time.Duration // when the log writer was last signalled
+	nextSyncTime   time.Duration // 0 unless batches wait for that signal
 	pacer          pacer
 	lag            lagDetector
 	isDegraded     bool // because of lag
@@ -230,8 +233,11 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 // AppendLog implements node.Environment.
 func (i *instance) AppendLog(batch *wire.LogBatch) {
 	if i.ctx.Err() == nil {
-		i.logWriter.add(batch)
-		i.requestLogSync() // before the sends of the same flush
+		i.logWriter.batches.push(batch)
+		if i.nextSyncTime == 0 {
+			i.nextSyncTime = i.pacer.getSyncTime(i.iterationStart, i.lastSyncTime)
+		}
+		i.requestSyncIfDue() // before the sends of the same flush
 	}
 }
 

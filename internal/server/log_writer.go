@@ -18,11 +18,7 @@ type logWriter struct {
 	log     *wal.Log
 	metrics *metrics
 	wakeup  chan struct{}
-	batches *queue[*wire.LogBatch] // bounded by node.Limits.UnsyncedLogBytes
-
-	// Only the event loop uses these.
-	hasUnrequested bool
-	requestTime    time.Duration
+	batches *queue[*wire.LogBatch] // bounded by node.Limits.UnsyncedLogBytes; written after a signal to wakeup
 
 	truncatedSequence atomic.Uint64 // 0 unless a truncation is due
 	syncedSequence    atomic.Uint64
@@ -32,20 +28,6 @@ type logWriter struct {
 func newLogWriter(metrics *metrics, reportSync func()) *logWriter {
 	wakeup := make(chan struct{}, 1)
 	return &logWriter{metrics: metrics, wakeup: wakeup, batches: newQueue[*wire.LogBatch](math.MaxInt, func() {}), reportSync: reportSync}
-}
-
-// add queues batch for the next requestSync.
-func (w *logWriter) add(batch *wire.LogBatch) {
-	w.batches.push(batch)
-	w.hasUnrequested = true
-}
-
-// requestSync starts writing the queued batches, unless the last request is less than minInterval ago.
-func (w *logWriter) requestSync(now, minInterval time.Duration) {
-	if w.hasUnrequested && now-w.requestTime >= minInterval {
-		w.hasUnrequested, w.requestTime = false, now
-		signal(w.wakeup)
-	}
 }
 
 func (w *logWriter) requestTruncation(sequence uint64) {

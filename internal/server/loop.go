@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/node"
+	"github.com/dalmoor-freight/qgraph/internal/transport"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -65,14 +66,19 @@ func (i *instance) call(ctx context.Context, function func()) bool {
 func (i *instance) runEventLoop() error {
 	defer i.poller.Close()
 	var events []event
-	var start, nextTick time.Duration
+	var nextTick time.Duration
 	for {
-		now := i.getMonotonicTime()
-		i.poller.Wait(start+i.pacer.interval-now, nextTick-now)
+		now, deadline := i.getMonotonicTime(), nextTick
+		if i.nextSyncTime != 0 {
+			// A paced loop waits for its next iteration.
+			deadline = min(deadline, max(i.nextSyncTime, i.iterationStart+i.pacer.interval))
+		}
+		i.poller.Wait(i.iterationStart+i.pacer.interval-now, deadline-now)
 		if i.ctx.Err() != nil {
 			return nil
 		}
-		start = i.getMonotonicTime()
+		start := i.getMonotonicTime()
+		i.iterationStart = start
 		i.node.SetTime(start)
 		events = i.handleInputs(events)
 		if start+max(i.pacer.interval, tickSlack) >= nextTick {
@@ -80,7 +86,7 @@ func (i *instance) runEventLoop() error {
 			i.runTick()
 		}
 		i.node.Flush()
-		i.requestLogSync()
+		i.requestSyncIfDue()
 		i.clusterTime.Store(i.node.GetClusterTime())
 		i.server.metrics.loopIterations.Add(1)
 	}
@@ -103,8 +109,11 @@ func (i *instance) handleInputs(buffer []event) []event {
 	return buffer
 }
 
-func (i *instance) requestLogSync() {
-	i.logWriter.requestSync(i.getMonotonicTime(), i.pacer.getSyncInterval())
+func (i *instance) requestSyncIfDue() {
+	if now := i.getMonotonicTime(); i.nextSyncTime != 0 && now+transport.TimerSlack >= i.nextSyncTime {
+		i.lastSyncTime, i.nextSyncTime = now, 0
+		signal(i.logWriter.wakeup)
+	}
 }
 
 func (i *instance) runTick() {

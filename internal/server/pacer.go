@@ -8,10 +8,11 @@ import (
 
 // The constants come from journal/flush-pacing.md.
 const (
-	// Below this run-queue delay per wake-up the machine has an idle core, and pacing only adds latency.
+	// A wake-up may wait for a core this much longer than it then runs, before pacing begins. Until then
+	// the machine has idle cores or the iterations are long already, and pacing only adds latency.
 	idleRunQueueDelay = 60 * time.Microsecond
 	// The interval is this multiple of the further delay, up to maxPaceInterval.
-	paceGain        = 8
+	paceGain        = 16
 	maxPaceInterval = 8 * time.Millisecond
 	// An interval in which fewer frames arrive batches too little to be worth its latency. It applies in
 	// full from twice as many.
@@ -20,6 +21,9 @@ const (
 	// this multiple of the interval beyond syncPaceThreshold.
 	syncPaceGain      = 3
 	syncPaceThreshold = 500 * time.Microsecond
+	// Without pacing, a sync waits until this long after the start of the iteration that needs it, so
+	// that it covers the entries that other leaders send for the same transaction.
+	syncGroupingDelay = 150 * time.Microsecond
 	// The run-queue delay is measured during one tick of this many.
 	ticksPerSample = 4
 	// A new sample has 1/smoothingFactor of the weight.
@@ -32,7 +36,7 @@ const (
 type pacer struct {
 	interval time.Duration
 
-	runQueueDelay   time.Duration // per wake-up, smoothed
+	runQueueDelay   time.Duration // per wake-up and less its run time, smoothed
 	framesPerSecond float64       // received, smoothed
 
 	tickCount   int
@@ -45,6 +49,7 @@ type loopStatistics struct {
 	frameCount    uint64
 	thread        int
 	runQueueDelay time.Duration // zero where the system does not report it
+	runTime       time.Duration
 	wakeupCount   int64
 }
 
@@ -52,15 +57,17 @@ type loopStatistics struct {
 func (i *instance) readLoopStatistics() loopStatistics {
 	statistics := loopStatistics{time: i.getMonotonicTime(), frameCount: i.server.metrics.traffic.FramesReceived.Load(), thread: getThreadID()}
 	if text, err := os.ReadFile("/proc/thread-self/schedstat"); err == nil {
-		var runTime time.Duration
-		_, _ = fmt.Sscan(string(text), &runTime, &statistics.runQueueDelay, &statistics.wakeupCount) // a wakeupCount of 0 is ignored
+		_, _ = fmt.Sscan(string(text), &statistics.runTime, &statistics.runQueueDelay, &statistics.wakeupCount) // a wakeupCount of 0 is ignored
 	}
 	return statistics
 }
 
-// getSyncInterval returns the least time between the starts of two log syncs.
-func (p *pacer) getSyncInterval() time.Duration {
-	return syncPaceGain * max(p.interval-syncPaceThreshold, 0)
+// getSyncTime returns when to request a sync for entries from the iteration that began at start.
+func (p *pacer) getSyncTime(start, lastSyncTime time.Duration) time.Duration {
+	if p.interval == 0 {
+		return start + syncGroupingDelay
+	}
+	return max(start, lastSyncTime+syncPaceGain*max(p.interval-syncPaceThreshold, 0))
 }
 
 // beginTick and endTick enclose a time in which the event loop normally stays on one thread.
@@ -78,8 +85,8 @@ func (p *pacer) endTick(read func() loopStatistics) {
 
 func (p *pacer) recordSample(start, end loopStatistics) {
 	if wakeupCount := end.wakeupCount - start.wakeupCount; start.thread == end.thread && wakeupCount >= 0 {
-		delay := (end.runQueueDelay - start.runQueueDelay) / time.Duration(max(wakeupCount, 1))
-		p.runQueueDelay += (min(delay, maxPaceInterval) - p.runQueueDelay) / smoothingFactor
+		delay := (end.runQueueDelay - start.runQueueDelay - (end.runTime - start.runTime)) / time.Duration(max(wakeupCount, 1))
+		p.runQueueDelay += (min(max(delay, -maxPaceInterval), maxPaceInterval) - p.runQueueDelay) / smoothingFactor
 	}
 	if end.time > start.time {
 		p.framesPerSecond += (float64(end.frameCount-start.frameCount)/(end.time-start.time).Seconds() - p.framesPerSecond) / smoothingFactor
