@@ -2,7 +2,7 @@
 
 ## One event loop
 
-The node is single-threaded, so the loop does nothing else: each connection's goroutines decode, check and encode, one
+The node is single-threaded, and at first the loop did nothing else; it now also serves the sockets ([why](io-path.md)). One
 goroutine writes the log, and up to 16 workers read the store. The loop takes whatever has arrived, peers first, and
 flushes once. Peers' queues push back on TCP when full, because dropping a batch costs a resynchronization. Clients are
 refused at once instead, because they can retry elsewhere.

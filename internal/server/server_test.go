@@ -42,7 +42,11 @@ func (s *testServer) start(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	exit := make(chan error, 1)
 	var running sync.WaitGroup
-	running.Go(func() { exit <- server.Run(ctx, config) })
+	running.Go(func() {
+		err := server.Run(ctx, config)
+		t.Logf("server %s ended with error %v", config.Name, err)
+		exit <- err
+	})
 	s.exit, s.stop = exit, func() { cancel(); running.Wait() }
 	t.Cleanup(s.stop)
 }
