@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/session"
@@ -13,9 +14,8 @@ import (
 )
 
 const (
-	workerCount         = 32
-	queuedBatchCount    = 2 // per worker
-	objectOverheadBytes = 64
+	maxUnfinishedBatches = 96
+	objectOverheadBytes  = 64
 )
 
 // Object is what a Loader writes. Writing it twice has the same result as writing it once.
@@ -47,15 +47,14 @@ func (o queuedObject) write(tx *txn.Tx) error {
 	return err
 }
 
-// Loader writes objects concurrently. One worker has all batches of a shard, so of two objects with
-// the same key the later one wins. A Loader is not safe for concurrent use.
+// Loader writes objects concurrently. A shard's batches commit in order, so of two objects with the same
+// key the later one wins. A Loader is not safe for concurrent use.
 type Loader struct {
 	ctx        context.Context
 	fail       context.CancelCauseFunc
 	shardCount uint32
 	batcher    *Batcher[queuedObject]
-	queues     []chan []queuedObject
-	unfinished sync.WaitGroup // batches
+	unfinished errgroup.Group // a goroutine per batch
 }
 
 // NewLoader returns a Loader, which the caller closes. reportProgress is called concurrently, with the
@@ -67,25 +66,25 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 	}
 	l := &Loader{shardCount: home.ShardCount}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
+	l.unfinished.SetLimit(maxUnfinishedBatches)
+	lastDone := make([]chan struct{}, home.ShardCount) // by shard; closed when its last batch has ended
 	l.batcher = NewBatcher(home.ShardCount, func(shard uint32, objects []queuedObject) bool {
-		l.unfinished.Add(1)
-		l.queues[shard%workerCount] <- objects
+		previousDone, done := lastDone[shard], make(chan struct{})
+		lastDone[shard] = done
+		l.unfinished.Go(func() error {
+			defer close(done)
+			if previousDone != nil {
+				<-previousDone
+			}
+			if err := writeBatch(l.ctx, connected.Engine, options, objects); err != nil {
+				l.fail(err)
+			} else {
+				reportProgress(len(objects))
+			}
+			return nil
+		})
 		return l.ctx.Err() == nil
 	})
-	for range workerCount {
-		queue := make(chan []queuedObject, queuedBatchCount)
-		l.queues = append(l.queues, queue)
-		go func() {
-			for objects := range queue {
-				if err := writeBatch(l.ctx, connected.Engine, options, objects); err != nil {
-					l.fail(err)
-				} else {
-					reportProgress(len(objects))
-				}
-				l.unfinished.Done()
-			}
-		}()
-	}
 	return l, nil
 }
 
@@ -125,15 +124,12 @@ func (l *Loader) AddEncoded(object *wire.SnapshotObject, replacesCounters bool) 
 // Flush returns nil once every object so far is committed.
 func (l *Loader) Flush() error {
 	l.batcher.Flush()
-	l.unfinished.Wait()
+	_ = l.unfinished.Wait() // failures go to l.fail
 	return context.Cause(l.ctx)
 }
 
-// Close discards the objects that are not committed, and ends the workers.
+// Close discards the objects that are not committed.
 func (l *Loader) Close() {
 	l.fail(nil)
-	l.unfinished.Wait()
-	for _, queue := range l.queues {
-		close(queue)
-	}
+	_ = l.unfinished.Wait() // failures go to l.fail
 }
