@@ -57,6 +57,10 @@ history. Four planted bugs are caught:
   earlier. The snapshot sums the included deltas instead.
 - A pin has a random ID. Otherwise a delayed duplicate of the pin request could, after an expiry, pin a
   later state under the same name.
+- At first the server with the pin also had to set the marker, and so still had to lead. On an overloaded
+  machine one export failed after 14 s, the time of five attempts. Its message was not kept, but any handover
+  among 1024 shards between the rounds ended an attempt. A marker is only a log index, so now any current
+  leader names it, and the pin's server waits until it has applied that far.
 - A snapshot is not closed under real time. Of two independent transactions during the backup, it may have
   the later one only. The starting design has the same property, and avoiding it takes a cut at one instant.
 - A pin lives in one process, so losing that process restarts the backup. Pins on several replicas would avoid

@@ -3,16 +3,21 @@ package home
 import "github.com/dalmoor-freight/qgraph/internal/wire"
 
 // forwardSnapshotRequest passes one step of a snapshot to the server that has the pin, or to the
-// shard's leader for a new pin. The client repeats a step that gets no answer.
+// shard's leader for a new pin or a marker. The client repeats a step that gets no answer.
 func (h *Home) forwardSnapshotRequest(op operation, request *wire.SnapshotRequest) {
 	server := request.Server
-	if request.Step == wire.SnapshotStep_SNAPSHOT_STEP_PIN {
+	if request.Step.NeedsLeader() {
 		if server = h.routes.FindLeader(request.Shard); server == 0 {
 			h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", request.Shard)})
 			return
 		}
 	} else if h.process.Layout.FindServer(server) == nil {
 		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_NOT_FOUND, "the cluster has no server %d", server)})
+		return
+	}
+	if h.links.IsSuspected(server) {
+		h.links.Ping(server) // its answer would end the suspicion
+		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %d is unreachable", server)})
 		return
 	}
 	id := h.startForward(server, func(response *wire.Response) {

@@ -47,7 +47,7 @@ type pin struct {
 	bodies, counters pageReader
 }
 
-var pinLost = &wire.Failure{Code: wire.Code_CODE_NOT_FOUND, Message: "the snapshot has expired, has outgrown its memory limit, or was lost in a failover or restart"}
+var pinLost = &wire.Failure{Code: wire.Code_CODE_NOT_FOUND, Message: "the snapshot has expired, has outgrown its memory limit, or was lost with its replica"}
 
 func (h *Host) handleSnapshotRequests(from uint32, batch *wire.PeerBatch) {
 	for _, forwarded := range batch.SnapshotRequests {
@@ -70,12 +70,12 @@ func (h *Host) handleSnapshotRequest(request *wire.SnapshotRequest, reply snapsh
 	switch step := request.Step; {
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_PIN:
 		reply(h.openPin(s, request))
+	case step == wire.SnapshotStep_SNAPSHOT_STEP_MARK:
+		h.findMarker(request.Shard, reply)
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_RENEW:
 		reply(nil, nil)
 	case p == nil || p.id != request.Pin:
 		reply(nil, pinLost)
-	case step == wire.SnapshotStep_SNAPSHOT_STEP_MARK:
-		p.mark(reply)
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_READ_BODIES:
 		p.bodies.readPage(h.RunAsync, request.Position, reply)
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_READ_COUNTERS:
@@ -84,6 +84,7 @@ func (h *Host) handleSnapshotRequest(request *wire.SnapshotRequest, reply snapsh
 		p.close()
 		reply(nil, nil)
 	default:
+		p.setMarker(request.Marker)
 		reply(p.listCommits(request.Position, step == wire.SnapshotStep_SNAPSHOT_STEP_READ_COMMITS))
 	}
 }
@@ -120,22 +121,27 @@ func (h *Host) openPin(s *snapshot, request *wire.SnapshotRequest) (*wire.Snapsh
 	return &wire.SnapshotResponse{Server: h.Process.Server, Pin: s.pins[l.number].id}, nil
 }
 
-// mark sets the marker past every vote that any leader had reported when the request arrived.
-func (p *pin) mark(reply snapshotReply) {
-	switch {
-	case p.marker != unmarked:
-		reply(&wire.SnapshotResponse{Marker: p.marker}, nil)
-	case p.shard.host.findLeader(p.shard.number) == nil:
-		reply(nil, pinLost)
-	default:
-		p.shard.replica.ConfirmBallot(func(isConfirmed bool) {
-			if !isConfirmed {
-				reply(nil, pinLost)
-				return
-			}
-			p.marker = min(p.marker, p.shard.replica.GetAppliedIndex())
-			reply(&wire.SnapshotResponse{Marker: p.marker}, nil)
-		})
+// findMarker answers with an index past every vote that any leader had reported when the request arrived.
+func (h *Host) findMarker(shard uint32, reply snapshotReply) {
+	l := h.findLeader(shard)
+	if l == nil {
+		reply(nil, notLeader)
+		return
+	}
+	l.replica.ConfirmBallot(func(isConfirmed bool) {
+		if isConfirmed {
+			reply(&wire.SnapshotResponse{Marker: l.replica.GetAppliedIndex()}, nil)
+		} else {
+			reply(nil, notLeader)
+		}
+	})
+}
+
+// setMarker drops the commits of later votes. Only the first call has an effect.
+func (p *pin) setMarker(marker uint64) {
+	if p.marker == unmarked {
+		p.marker = marker
+		p.commits = slices.DeleteFunc(p.commits, func(commit *wire.SnapshotCommit) bool { return commit.VoteIndex > marker })
 	}
 }
 
@@ -175,8 +181,10 @@ func (s *snapshot) encodeChanges(part *wire.Part) []byte {
 func (p *pin) listCommits(position uint64, hasChanges bool) (*wire.SnapshotResponse, *wire.Failure) {
 	switch s := p.shard; {
 	case p.isComplete:
-	case p.marker == unmarked || !slices.Contains(s.recordingPins, p):
+	case !slices.Contains(s.recordingPins, p):
 		return nil, pinLost
+	case s.replica.GetAppliedIndex() < p.marker:
+		return nil, wire.NewFailure(wire.Code_CODE_RETRY, "server %d has not applied index %d of shard %d", s.host.Process.Server, p.marker, s.number)
 	case len(s.undecided) > 0 && s.undecided[0].index <= p.marker:
 		return nil, wire.NewFailure(wire.Code_CODE_RETRY, "the vote at index %d of shard %d is undecided", s.undecided[0].index, s.number)
 	default:

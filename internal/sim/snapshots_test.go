@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/snapshot"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
@@ -49,6 +50,25 @@ func TestSnapshotExpiresUnlessRenewed(t *testing.T) {
 			if count := p.node.GetStatus().Gauges["snapshots"]; count != 0 {
 				s.failf("%v still has %d snapshots", p, count)
 			}
+		}
+	}}.run(t)
+}
+
+func TestSnapshotSurvivesHandovers(t *testing.T) {
+	configure := func(c *config) {
+		configureSize(3, 1, 4)(c)
+		c.takesSnapshots, c.limits.LogBytes = true, 16<<20 // a replica that lags must not need a checkpoint
+	}
+	scenario{configure: configure, counters: []string{"handovers", "sim_snapshots"}, script: func(s *simulation) {
+		for end := s.now + s.config.faultPhase; s.now < end; {
+			p := s.waitForLeader(uint32(s.random.IntN(s.config.shardCount)))
+			for _, isDegraded := range []bool{true, false} {
+				p.handleInput(localSource, func() { p.node.SetDegraded(isDegraded) })
+				s.runFor(40 * time.Millisecond)
+			}
+		}
+		if count := s.counters["sim_snapshots_interrupted"]; count > 0 {
+			s.failf("%d snapshots were interrupted", count)
 		}
 	}}.run(t)
 }

@@ -20,7 +20,7 @@ const (
 	RenewalInterval = wire.SnapshotExpiry / 6
 	// A step is repeated for stepTimeout, but only maxUnansweredCount times if its pin's server is silent.
 	stepTimeout        = 15 * time.Second
-	maxUnansweredCount = 4
+	maxUnansweredCount = 10
 	minRetryDelay      = 2 * time.Millisecond
 	maxRetryDelay      = 200 * time.Millisecond
 )
@@ -150,7 +150,7 @@ func (s *Snapshot) allPages(ctx context.Context, shard int, step wire.SnapshotSt
 func (s *Snapshot) sendStep(ctx context.Context, shard int, step wire.SnapshotStep, position int) (*wire.Response, error) {
 	response, _, err := s.config.Runtime.Call(ctx, s.ClusterID, &wire.Request{Snapshot: &wire.SnapshotRequest{
 		Snapshot: s.ID, Start: s.config.Start, End: s.config.End,
-		Step: step, Shard: uint32(shard), Server: s.pins[shard].server, Pin: s.pins[shard].id, Position: uint64(position),
+		Step: step, Shard: uint32(shard), Server: s.pins[shard].server, Pin: s.pins[shard].id, Marker: s.pins[shard].marker, Position: uint64(position),
 	}})
 	return response, err
 }
@@ -174,7 +174,7 @@ func (s *Snapshot) runStep(ctx context.Context, shard int, step wire.SnapshotSte
 		switch failure.Code {
 		case wire.Code_CODE_RETRY, wire.Code_CODE_OVERLOADED, wire.Code_CODE_NOT_FOUND:
 		case wire.Code_CODE_UNAVAILABLE:
-			if delay = maxRetryDelay; step != wire.SnapshotStep_SNAPSHOT_STEP_PIN {
+			if delay = maxRetryDelay; !step.NeedsLeader() {
 				unansweredCount++
 			}
 		default:

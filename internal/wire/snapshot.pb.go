@@ -27,7 +27,7 @@ type SnapshotStep int32
 
 const (
 	SnapshotStep_SNAPSHOT_STEP_PIN           SnapshotStep = 0 // keep the stored items as they are, and record the commits that follow
-	SnapshotStep_SNAPSHOT_STEP_MARK          SnapshotStep = 1 // once every shard is pinned: record no commit of a later vote
+	SnapshotStep_SNAPSHOT_STEP_MARK          SnapshotStep = 1 // once every shard is pinned: get a marker from the current leader
 	SnapshotStep_SNAPSHOT_STEP_LIST_COMMITS  SnapshotStep = 2 // CODE_RETRY until each vote up to the marker is decided
 	SnapshotStep_SNAPSHOT_STEP_READ_COMMITS  SnapshotStep = 3 // the same list, with the changes
 	SnapshotStep_SNAPSHOT_STEP_READ_BODIES   SnapshotStep = 4
@@ -94,9 +94,10 @@ type SnapshotRequest struct {
 	End           string                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`             // empty: no upper bound
 	Step          SnapshotStep           `protobuf:"varint,4,opt,name=step,proto3,enum=qgraph.wire.v1.SnapshotStep" json:"step,omitempty"`
 	Shard         uint32                 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	Server        uint32                 `protobuf:"varint,6,opt,name=server,proto3" json:"server,omitempty"` // that has the pin; unset for a pin, which goes to the leader
+	Server        uint32                 `protobuf:"varint,6,opt,name=server,proto3" json:"server,omitempty"` // that has the pin; PIN and MARK go to the leader instead
 	Pin           uint64                 `protobuf:"fixed64,7,opt,name=pin,proto3" json:"pin,omitempty"`
 	Position      uint64                 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"` // the count of commits or pages already received
+	Marker        uint64                 `protobuf:"varint,9,opt,name=marker,proto3" json:"marker,omitempty"`     // for LIST_COMMITS
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +184,13 @@ func (x *SnapshotRequest) GetPin() uint64 {
 func (x *SnapshotRequest) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *SnapshotRequest) GetMarker() uint64 {
+	if x != nil {
+		return x.Marker
 	}
 	return 0
 }
@@ -645,7 +653,7 @@ var File_qgraph_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\"\xe3\x01\n" +
+	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\"\xfb\x01\n" +
 	"\x0fSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x10\n" +
@@ -654,7 +662,8 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06server\x18\x06 \x01(\rR\x06server\x12\x10\n" +
 	"\x03pin\x18\a \x01(\x06R\x03pin\x12\x1a\n" +
-	"\bposition\x18\b \x01(\x04R\bposition\"\xd5\x01\n" +
+	"\bposition\x18\b \x01(\x04R\bposition\x12\x16\n" +
+	"\x06marker\x18\t \x01(\x04R\x06marker\"\xd5\x01\n" +
 	"\x10SnapshotResponse\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\x06R\x03pin\x12\x16\n" +

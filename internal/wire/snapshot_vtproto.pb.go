@@ -34,6 +34,7 @@ func (m *SnapshotRequest) CloneVT() *SnapshotRequest {
 	r.Server = m.Server
 	r.Pin = m.Pin
 	r.Position = m.Position
+	r.Marker = m.Marker
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -256,6 +257,9 @@ func (this *SnapshotRequest) EqualVT(that *SnapshotRequest) bool {
 		return false
 	}
 	if this.Position != that.Position {
+		return false
+	}
+	if this.Marker != that.Marker {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -544,6 +548,11 @@ func (m *SnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Marker != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Marker))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Position != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
@@ -1055,6 +1064,9 @@ func (m *SnapshotRequest) SizeVT() (n int) {
 	if m.Position != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
 	}
+	if m.Marker != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Marker))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1415,6 +1427,25 @@ func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Position |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marker", wireType)
+			}
+			m.Marker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Marker |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2666,6 +2697,25 @@ func (m *SnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Position |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marker", wireType)
+			}
+			m.Marker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Marker |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,6 +27,11 @@ const MaxAttemptLead = 2 * time.Minute
 // SnapshotExpiry is how long a server keeps the pins of a snapshot that gets no request.
 const SnapshotExpiry = 30 * time.Second
 
+// NeedsLeader reports whether the step goes to the shard's leader, instead of the server with the pin.
+func (s SnapshotStep) NeedsLeader() bool {
+	return s == SnapshotStep_SNAPSHOT_STEP_PIN || s == SnapshotStep_SNAPSHOT_STEP_MARK
+}
+
 // NewFailure returns a Failure with a formatted message.
 func NewFailure(code Code, format string, arguments ...any) *Failure {
 	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
