@@ -30,7 +30,7 @@ func TestChaosCommandCatchesPlantedBugs(t *testing.T) {
 				t.Fatalf("go build: %v\n%s", err, output)
 			}
 			output, err := exec.CommandContext(t.Context(), binary, "chaos", "--duration", "15s", "--seed", "1", "--shards", "16", "--groups", "4", "--rate", "300",
-				"--latency", "1ms", "--faults", "restart-loop", "--workloads", workloads, "--no-watches", "--output", t.TempDir()).CombinedOutput()
+				"--latency", "1ms", "--loss", "0.01", "--faults", "restart-loop", "--workloads", workloads, "--no-watches", "--output", t.TempDir()).CombinedOutput()
 			counterexample := regexp.MustCompile(`broken: .*(\n +.*)+`).Find(output)
 			if err == nil || counterexample == nil {
 				t.Fatalf("the run did not fail with a counterexample:\n%s", output)

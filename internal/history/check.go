@@ -36,6 +36,8 @@ type checker struct {
 	nodes        map[ID]node
 	graph        graph
 	result       Result
+	// origin is subtracted from printed times. It is nonzero for clocks that count from 1970.
+	origin time.Duration
 }
 
 // Check checks history in O(n log n) time for n operations, plus the keys in each scanned range.
@@ -46,6 +48,9 @@ func Check(history *History, options Options) *Result {
 	c := &checker{nodes: make(map[ID]node, len(history.Attempts))}
 	c.result.ViolationCounts = map[ViolationKind]int{}
 	c.loadAttempts(history.Attempts)
+	if len(history.Attempts) > 0 && history.Attempts[0].StartTime > 365*24*time.Hour {
+		c.origin = history.Attempts[0].StartTime
+	}
 	c.loadOutcomes(history.Outcomes, options.MaxClockSkew)
 	c.inferCommits()
 	c.checkRequests()
@@ -88,7 +93,7 @@ func (c *checker) loadOutcomes(outcomes []Outcome, maxClockSkew time.Duration) {
 		if t.status == pending {
 			t.status = reported
 		} else if t.status != reported {
-			c.report(TwoOutcomes, fmt.Sprintf("%v was reported %v, and at %v %v", t.ID, t.status, outcome.Time, reported), n)
+			c.report(TwoOutcomes, fmt.Sprintf("%v was reported %v, and at %v %v", t.ID, t.status, outcome.Time-c.origin, reported), n)
 		}
 	}
 }
@@ -168,9 +173,9 @@ func (c *checker) report(kind ViolationKind, description string, involved ...nod
 		t := c.transactions[n]
 		end := "never acknowledged"
 		if t.endTime != never {
-			end = fmt.Sprint("acknowledged ", t.endTime)
+			end = fmt.Sprint("acknowledged ", t.endTime-c.origin)
 		}
-		description += fmt.Sprintf("\n    %v %s (%v, started %v, %s):%s", t.ID, t.Name, t.status, t.StartTime, end, t.format())
+		description += fmt.Sprintf("\n    %v %s (%v, started %v, %s):%s", t.ID, t.Name, t.status, t.StartTime-c.origin, end, t.format())
 	}
 	c.result.Violations = append(c.result.Violations, Violation{Kind: kind, Description: description})
 }
