@@ -44,10 +44,14 @@ func (f *fixture) measureUsage() map[int]usage {
 func (f *fixture) watchUsage() (check func()) {
 	baseline := f.measureUsage()
 	var growth usage
+	var memoryTrend []int64
 	ctx, cancel := context.WithCancel(f.Context())
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
-		for sleep(ctx, 200*time.Millisecond) {
+		for sampleCount := 1; sleep(ctx, 200*time.Millisecond); sampleCount++ {
+			if sampleCount%150 == 25 {
+				memoryTrend = append(memoryTrend, growth.residentMiB)
+			}
 			for pid, current := range f.measureUsage() {
 				if initial, found := baseline[pid]; found {
 					growth.residentMiB = max(growth.residentMiB, current.residentMiB-initial.residentMiB)
@@ -61,7 +65,7 @@ func (f *fixture) watchUsage() (check func()) {
 		sampler.Wait()
 		// Each client may move to the server, and each peer may dial it while an old connection closes.
 		limit := usage{256, int64(len(f.clients) + 2*len(f.layout.Servers))}
-		f.Logf("largest growth of a server: %+v (limit %+v)", growth, limit)
+		f.Logf("largest growth of a server: %+v (limit %+v); in MiB after 5 s and then every 30 s: %v", growth, limit, memoryTrend)
 		if growth.residentMiB > limit.residentMiB || growth.socketCount > limit.socketCount {
 			f.Error("a server's memory or connections grew beyond the limit")
 		}
