@@ -44,6 +44,7 @@ or else the YAML file given by --config, whose keys are the flag names ("data-di
 				runtime.GOMAXPROCS(settings.cpuCount)
 			}
 			server.ConfigureRuntime(config.MemoryBytes)
+			config.Services = append(config.Services, server.PaceGarbageCollector)
 			return server.Run(command.Context(), config)
 		},
 	}
