@@ -160,16 +160,8 @@ func (t *Table) handleVoteReply(r *row, reply *wire.VoteReply) {
 	if r.phase != phasePreparing || !p.isPending {
 		return // after a Revoke the coordinator never commits on votes (S4)
 	}
-	if reply.IsAcceptance {
-		p.acceptanceCount++
-	} else {
-		p.voteIndex, p.inherited, p.quorumSize = reply.Index, reply.Clock, reply.QuorumSize
-		r.commitTime = max(r.commitTime, reply.Time)
-	}
-	if p.voteIndex == 0 || p.acceptanceCount < p.quorumSize {
-		return
-	}
-	p.isPending = false
+	p.isPending, p.voteIndex, p.inherited = false, reply.Index, reply.Clock
+	r.commitTime = max(r.commitTime, reply.Time)
 	if reply.Committed {
 		p.state = wire.AttemptState_ATTEMPT_STATE_COMMITTED
 	}

@@ -66,8 +66,6 @@ type participant struct {
 	voteIndex uint64
 	inherited vclock.Clock
 	sentAt    time.Duration
-	// The proposed vote is chosen once acceptanceCount reaches a nonzero quorumSize.
-	acceptanceCount, quorumSize uint32
 }
 
 func (r *row) findParticipant(shard uint32) *participant {

@@ -80,8 +80,7 @@ func (r *Replica) handleAccept(from uint32, accept *wire.Accept, encoded []byte)
 	}
 	matchIndex := r.storeEntries(accept)
 	if len(accept.Entries) > 0 || accept.ReplyRequested {
-		requested := r.filterReports(reports{accept.ReportedRuns, accept.ReportedCoordinators})
-		r.host.continueAfterSync(continuation{replica: r, server: from, ballot: ballot, index: matchIndex, reports: requested})
+		r.host.continueAfterSync(continuation{replica: r, server: from, ballot: ballot, index: matchIndex})
 	}
 }
 

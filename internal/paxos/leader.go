@@ -20,8 +20,7 @@ type leadership struct {
 	firstIndex     uint64 // the empty entry that opened this ballot
 	publishedIndex uint64 // entries up to here are in the write-ahead log and may be sent
 	mustPublish    bool
-	reports        reports // for the entries after publishedIndex
-	deferredUntil  uint64  // a Host.periodNumber; 0 if nothing is deferred
+	deferredUntil  uint64 // a Host.periodNumber; 0 if nothing is deferred
 	electedAt      time.Duration
 	quorumLostAt   time.Duration
 	confirmations  []confirmation

@@ -33,7 +33,6 @@ type continuation struct {
 	server   uint32
 	ballot   Ballot
 	index    uint64
-	reports  reports
 	run      func()
 }
 
@@ -68,12 +67,9 @@ func (h *Host) continueAfterSync(c continuation) {
 func (c *continuation) execute() {
 	if c.run != nil {
 		c.run()
-		return
+	} else {
+		c.replica.acknowledge(c.server, c.ballot, c.index)
 	}
-	if c.replica.promise == c.ballot {
-		c.replica.sendReports(c.reports)
-	}
-	c.replica.acknowledge(c.server, c.ballot, c.index)
 }
 
 // TakeLogBatch returns the records to append to the write-ahead log, or nil.

@@ -68,25 +68,16 @@ func (r *Replica) publish() encodedAccept {
 	if p.publishedIndex == lastIndex {
 		return encodedAccept{}
 	}
-	requested := p.reports
-	if p.reports = (reports{}); !r.hasStableConfiguration() {
-		requested = reports{}
-	}
-	accept := r.encodeReportedAccept(p.publishedIndex, lastIndex, math.MaxInt, false, requested)
+	accept := r.encodeAccept(p.publishedIndex, lastIndex, math.MaxInt, false)
 	p.publishedIndex = lastIndex
 	r.host.logAccept(r, accept.data)
-	r.host.continueAfterSync(continuation{replica: r, server: r.host.process.Server, ballot: r.promise, index: lastIndex, reports: r.filterReports(requested)})
+	r.host.continueAfterSync(continuation{replica: r, server: r.host.process.Server, ballot: r.promise, index: lastIndex})
 	return accept
 }
 
 func (r *Replica) encodeAccept(after, through uint64, maxBytes int, isReplyRequested bool) encodedAccept {
-	return r.encodeReportedAccept(after, through, maxBytes, isReplyRequested, reports{})
-}
-
-func (r *Replica) encodeReportedAccept(after, through uint64, maxBytes int, isReplyRequested bool, requested reports) encodedAccept {
 	accept := &r.host.built
 	r.log.fillAccept(accept, r.shard, r.promise, after, through, maxBytes)
-	accept.ReportedRuns, accept.ReportedCoordinators = requested.runs, requested.coordinators
 	accept.ChosenIndex, accept.ReplicatedIndex, accept.ReplyRequested = r.appliedIndex, r.log.baseIndex, isReplyRequested
 	through = after + uint64(len(accept.Entries))
 	return encodedAccept{wire.Encode(accept), after, through, min(r.appliedIndex, through), r.log.countBytes(after, through)}

@@ -128,9 +128,7 @@ func (l *leader) logAbort(v *vote, isDecide bool) {
 
 // deferInquiry reports whether an inquiry about v has to wait for v's dependencies.
 func (l *leader) deferInquiry(from uint32, inquiry *wire.Inquiry, v *vote) bool {
-	// The coordinator may learn before the leader that a proposed vote is chosen.
-	isEarlyCommit := v.isProposed && inquiry.Kind == wire.InquiryKind_INQUIRY_KIND_COMMIT && v.index > l.replica.GetAppliedIndex()
-	if v.undecidedDependencyCount == 0 && !isEarlyCommit || v.isDecideLogged {
+	if v.undecidedDependencyCount == 0 || v.isDecideLogged {
 		return false
 	}
 	isRevoke := inquiry.Kind == wire.InquiryKind_INQUIRY_KIND_REVOKE && !v.isSealLogged

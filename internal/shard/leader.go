@@ -21,8 +21,7 @@ const (
 // leader is the state of a shard at the end of its leader's log.
 type leader struct {
 	*Shard
-	firstIndex        uint64
-	lastProposedIndex uint64
+	firstIndex uint64
 	// ballotTag tells this leader's unchosen indexes from those of any other.
 	ballotTag uint64
 	unchosen  []ownEntry // by ascending index
@@ -59,7 +58,6 @@ type vote struct {
 	isAbortLogged  bool
 	isAcknowledged bool
 	isRecovering   bool
-	isProposed     bool // the acceptors report to the coordinator
 	isReported     bool // the coordinator knows that others wait
 
 	inheritedClock vclock.Clock
@@ -155,9 +153,6 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 		if l.votes = append(l.votes, v); v.undecidedDependencyCount == 0 {
 			l.sendVote(v)
 		}
-		if v.isProposed {
-			l.handleDeferredInquiries(v)
-		}
 	case kind == decidedVoteEntry:
 		l.revealCommit(v, &wire.Decision{Clock: v.Clock})
 		l.publishCommit(v, v.Clock, l.host.Process.GetClusterTime())
@@ -186,23 +181,11 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 }
 
 // sendVote tells the coordinator that v is chosen.
-func (l *leader) sendVote(v *vote) { l.sendVoteReply(v, 0) }
-
-// proposeVote lets the coordinator learn from the acceptors that v, the last entry, is chosen.
-func (l *leader) proposeVote(v *vote) {
-	if quorumSize := l.replica.RequestReports(v.Coordinator, v.Run); quorumSize > 0 {
-		l.sendVoteReply(v, quorumSize)
-		v.isProposed, l.lastProposedIndex = true, v.index
-	}
-}
-
-func (l *leader) sendVoteReply(v *vote, quorumSize int) {
-	if !v.isProposed {
-		v.replyTime, v.isUnreported = l.host.Process.GetClusterTime(), false
-	}
+func (l *leader) sendVote(v *vote) {
+	v.replyTime, v.isUnreported = l.host.Process.GetClusterTime(), false
 	l.host.Links.SendVoteReply(v.Coordinator, &wire.VoteReply{
 		Run: v.Run, Shard: l.number, Index: v.index, Clock: v.inheritedClock, Watermark: l.host.Watermarks[l.number], Committed: v.Decided,
-		Time: v.replyTime, QuorumSize: uint32(quorumSize),
+		Time: v.replyTime,
 	})
 }
 

@@ -327,7 +327,6 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 		}
 	}
 	dependencies := l.collectDependencies(part, reads)
-	hasPreparedRead := slices.ContainsFunc(reads, func(o *object) bool { return findPreparedVersion(part, o) != 0 })
 	loggedReads := part.Reads[:0] // a write lock covers the read of the same body
 	for i, read := range part.Reads {
 		if read.Counter != "" || !reads[i].isWrittenBy(h) {
@@ -358,10 +357,6 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 	v.linkDependencies(dependencies)
 	if v.homeServer, v.inheritedClock = prepare.HomeServer, v.Clock; !v.Decided {
 		v.inheritedClock = l.host.merger.Finish()
-		// A vote on a prepared value must not be counted, or get its time, before that value's commit.
-		if !hasPreparedRead {
-			l.proposeVote(v)
-		}
 	}
 	l.wakeWaiters(h)
 }

@@ -128,11 +128,8 @@ func (h *Host) findMarker(shard uint32, reply snapshotReply) {
 		reply(nil, notLeader)
 		return
 	}
-	minMarker := l.lastProposedIndex // which the acceptors may have reported
 	l.replica.ConfirmBallot(func(isConfirmed bool) {
-		if isConfirmed && l.replica.GetAppliedIndex() < minMarker {
-			reply(nil, wire.NewFailure(wire.Code_CODE_RETRY, "the vote at index %d of shard %d is not known to be chosen", minMarker, shard))
-		} else if isConfirmed {
+		if isConfirmed {
 			reply(&wire.SnapshotResponse{Marker: l.replica.GetAppliedIndex()}, nil)
 		} else {
 			reply(nil, notLeader)

@@ -1,7 +1,5 @@
 package shard
 
-import "slices"
-
 // IsServing implements watch.Leaders.
 func (h *Host) IsServing(shard uint32) bool { return h.findLeader(shard) != nil }
 
@@ -10,17 +8,11 @@ func (h *Host) ConfirmBallot(shard uint32, done func(isConfirmed bool)) {
 	h.shards[shard].replica.ConfirmBallot(done)
 }
 
-// VisitLockedKeys implements watch.Leaders. A vote that is neither chosen nor proposed needs no
-// mention: its reply, and so its commit time, lies in the future.
+// VisitLockedKeys implements watch.Leaders. A vote that is not chosen yet needs no mention: its
+// reply, and so its commit time, lies in the future.
 func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64)) {
 	l := h.findLeader(shard)
-	votes := slices.Clip(l.votes)
-	for _, entry := range l.unchosen {
-		if v := entry.vote; v != nil && v.index == entry.index && v.isProposed {
-			votes = append(votes, v)
-		}
-	}
-	for _, v := range votes {
+	for _, v := range l.votes {
 		for _, write := range v.Part.Writes {
 			if l.objects[write.Key].findWriter() == v {
 				visit(write.Key, v.replyTime)

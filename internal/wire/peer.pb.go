@@ -738,12 +738,8 @@ type Accept struct {
 	ChosenIndex     uint64                 `protobuf:"varint,8,opt,name=chosen_index,json=chosenIndex,proto3" json:"chosen_index,omitempty"`
 	ReplicatedIndex uint64                 `protobuf:"varint,9,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"` // every replica has the log up to here
 	ReplyRequested  bool                   `protobuf:"varint,10,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`   // reply even though entries is empty
-	// Parallel lists. Once entries are synced, a voter reports its acceptance to each run's coordinator.
-	// Only the first transmission has them, so no acceptor reports twice.
-	ReportedRuns         []uint64 `protobuf:"fixed64,11,rep,packed,name=reported_runs,json=reportedRuns,proto3" json:"reported_runs,omitempty"`
-	ReportedCoordinators []uint32 `protobuf:"varint,12,rep,packed,name=reported_coordinators,json=reportedCoordinators,proto3" json:"reported_coordinators,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
@@ -844,20 +840,6 @@ func (x *Accept) GetReplyRequested() bool {
 		return x.ReplyRequested
 	}
 	return false
-}
-
-func (x *Accept) GetReportedRuns() []uint64 {
-	if x != nil {
-		return x.ReportedRuns
-	}
-	return nil
-}
-
-func (x *Accept) GetReportedCoordinators() []uint32 {
-	if x != nil {
-		return x.ReportedCoordinators
-	}
-	return nil
 }
 
 // Accepted is phase 2b, or the refusal of an Accept.
@@ -1258,18 +1240,15 @@ func (x *Prepare) GetCoordinator() uint32 {
 
 // VoteReply reports a chosen vote or, if failure is set, a refusal.
 type VoteReply struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Run       uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	Shard     uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Index     uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Clock     []byte                 `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"` // inherited from the versions that the part read or overwrote
-	Watermark uint64                 `protobuf:"varint,5,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	Time      uint64                 `protobuf:"varint,15,opt,name=time,proto3" json:"time,omitempty"`          // when the reply was made; the highest of an attempt is its commit time
-	Committed bool                   `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"` // the only participant committed with its vote
-	Failure   *Failure               `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
-	// If nonzero, the vote is only proposed. It is chosen once this many voters have sent is_acceptance.
-	QuorumSize    uint32 `protobuf:"varint,8,opt,name=quorum_size,json=quorumSize,proto3" json:"quorum_size,omitempty"`
-	IsAcceptance  bool   `protobuf:"varint,9,opt,name=is_acceptance,json=isAcceptance,proto3" json:"is_acceptance,omitempty"` // phase 2b from one voter, with only run and shard
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Clock         []byte                 `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"` // inherited from the versions that the part read or overwrote
+	Watermark     uint64                 `protobuf:"varint,5,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Time          uint64                 `protobuf:"varint,15,opt,name=time,proto3" json:"time,omitempty"`          // when the reply was made; the highest of an attempt is its commit time
+	Committed     bool                   `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"` // the only participant committed with its vote
+	Failure       *Failure               `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1358,20 +1337,6 @@ func (x *VoteReply) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
-}
-
-func (x *VoteReply) GetQuorumSize() uint32 {
-	if x != nil {
-		return x.QuorumSize
-	}
-	return 0
-}
-
-func (x *VoteReply) GetIsAcceptance() bool {
-	if x != nil {
-		return x.IsAcceptance
-	}
-	return false
 }
 
 // Inquiry is a message about an attempt that may be repeated. Each gets an Answer.
@@ -2081,7 +2046,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\fRelayedBatch\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12/\n" +
-	"\x05batch\x18\x03 \x01(\v2\x19.qgraph.wire.v1.PeerBatchR\x05batch\"\xe4\x03\n" +
+	"\x05batch\x18\x03 \x01(\v2\x19.qgraph.wire.v1.PeerBatchR\x05batch\"\x8a\x03\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12 \n" +
@@ -2093,9 +2058,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\fchosen_index\x18\b \x01(\x04R\vchosenIndex\x12)\n" +
 	"\x10replicated_index\x18\t \x01(\x04R\x0freplicatedIndex\x12'\n" +
 	"\x0freply_requested\x18\n" +
-	" \x01(\bR\x0ereplyRequested\x12#\n" +
-	"\rreported_runs\x18\v \x03(\x06R\freportedRuns\x123\n" +
-	"\x15reported_coordinators\x18\f \x03(\rR\x14reportedCoordinators\"\xb5\x01\n" +
+	" \x01(\bR\x0ereplyRequested\"\xb5\x01\n" +
 	"\bAccepted\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12 \n" +
@@ -2135,7 +2098,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"homeServer\x12!\n" +
 	"\fallowance_ms\x18\t \x01(\rR\vallowanceMs\x12 \n" +
 	"\vcoordinator\x18\n" +
-	" \x01(\rR\vcoordinator\"\xa8\x02\n" +
+	" \x01(\rR\vcoordinator\"\xe2\x01\n" +
 	"\tVoteReply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2144,10 +2107,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x12\n" +
 	"\x04time\x18\x0f \x01(\x04R\x04time\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x121\n" +
-	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1f\n" +
-	"\vquorum_size\x18\b \x01(\rR\n" +
-	"quorumSize\x12#\n" +
-	"\ris_acceptance\x18\t \x01(\bR\fisAcceptance\"\x8e\x02\n" +
+	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\"\x8e\x02\n" +
 	"\aInquiry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12/\n" +
