@@ -155,7 +155,6 @@ func (n *Node) considerCheckpoint() {
 	}
 	if !isDue {
 		n.considerSavingInstalls()
-		n.writeChanges()
 		return
 	}
 	captured := n.next
@@ -180,20 +179,6 @@ func (n *Node) considerSavingInstalls() {
 	captured.listMutations = func() ([]storage.Mutation, error) { return appendRecords(nil, records) }
 	n.isCheckpointing, n.captured, n.next.installs, n.installedAt = true, captured, nil, n.process.Now
 	n.writeCheckpointOnceSynced()
-}
-
-// writeChanges passes the applied writes to the Store at once, one unsynced batch at a time. The Store
-// is then ahead of its checkpoint, which is safe because replaying a write only sets its value again.
-func (n *Node) writeChanges() {
-	if n.isCheckpointing || !n.cache.HasChanges() {
-		return
-	}
-	n.isCheckpointing = true
-	listChanges := n.cache.Freeze()
-	n.env.RunAsync(func() error { return n.store.Write(&storage.Batch{Mutations: listChanges()}) }, func() {
-		n.isCheckpointing = false
-		n.cache.FinishCheckpoint()
-	})
 }
 
 // getCheckpointInterval differs between servers, so that a replica set does not checkpoint at once.

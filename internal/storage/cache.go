@@ -159,7 +159,6 @@ func (p *Partition) Load(space Space, key string, done func(value []byte)) {
 			value, _ := p.Get(space, key)
 			callback(value)
 		}
-		p.dropIfStored(loaded)
 	})
 }
 
@@ -272,31 +271,10 @@ func (c *Cache) Freeze() (listMutations func() []Mutation) {
 
 // FinishCheckpoint reports that the Store has the frozen changes.
 func (c *Cache) FinishCheckpoint() {
-	c.durableEpoch = c.epoch - 1
 	for _, p := range c.frozenPartitions {
-		for _, it := range p.frozen {
-			p.dropIfStored(it)
-		}
 		p.frozen = nil
 	}
-	c.frozenPartitions, c.frozenBytes = nil, 0
-}
-
-// dropIfStored removes the key of it unless the Store lacks its last change, so that the next read
-// comes from the Store.
-func (p *Partition) dropIfStored(it item) {
-	space, key := it.getSpace(), string(it.getKey())
-	hash, mask := hashKey(space, key), uint32(len(p.slots)-1)
-	s := p.find(space, key, hash)
-	if s.item == nil || s.epoch > p.cache.durableEpoch || p.isLoading(it) {
-		return
-	}
-	index := hash & mask
-	for &p.slots[index] != s {
-		index = (index + 1) & mask
-	}
-	p.cache.usedBytes -= s.item.countBytes()
-	p.remove(index)
+	c.frozenPartitions, c.frozenBytes, c.durableEpoch = nil, 0, c.epoch-1
 }
 
 // DecodePartitionPrefix is the inverse of EncodePartitionPrefix, for a key that starts with one.

@@ -25,7 +25,7 @@ import (
 type Options struct {
 	FS        vfs.FS
 	Directory string // created if absent
-	// MemoryBytes is the server's memory limit, of which the caches and memtables take about three eighths.
+	// MemoryBytes is the server's memory limit, of which the caches and memtables take about a sixth.
 	MemoryBytes int
 	Logger      *slog.Logger // nil discards
 }
@@ -68,8 +68,8 @@ func newPebbleOptions(options Options, failure *failure) *pebble.Options {
 		FS:                 options.FS,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          int64(options.MemoryBytes / 8 * 3),
-		MemTableSize:       uint64(min(options.MemoryBytes/16, 128<<20)),
+		CacheSize:          int64(options.MemoryBytes / 8),
+		MemTableSize:       uint64(min(options.MemoryBytes/64, 64<<20)),
 		// A stalled write delays a checkpoint, so allow more sublevels than Pebble's default of 12.
 		L0StopWritesThreshold:       24,
 		MemTableStopWritesThreshold: 3,
