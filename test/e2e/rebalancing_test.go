@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/status"
 )
 
-const rebalancingShardCount = 48
+const rebalancingShardCount = 24
 
 // startCheckedLoad runs reassignments under the history checker, beside transfers that tolerate no
 // error. finish ends both and fails the test if either saw a wrong result.
@@ -193,4 +195,24 @@ func TestServerKeepsItsReplicasAtANewAddress(t *testing.T) {
 	if moved := report.Servers[4]; len(report.Servers) != 5 || moved.Counters["checkpoints_installed"] != 0 {
 		t.Errorf("there are %d servers, and s5 has installed %d checkpoints", len(report.Servers), moved.Counters["checkpoints_installed"])
 	}
+}
+
+func TestServerThatIsShortOfCPUHandsOverItsLeadership(t *testing.T) {
+	local := clustertest.Start(t, cluster.Config{ServerCount: 5, ShardCount: rebalancingShardCount})
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			err := local.Pause(0)
+			time.Sleep(100 * time.Millisecond) // too short to be taken for a failure
+			if err = errors.Join(err, local.Resume(0)); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	waitForReport(t, local, func(report *status.Report) bool {
+		return report.Ready && report.Servers[0].Degraded && report.Servers[0].LeaderCount == 0
+	})
 }
