@@ -71,7 +71,13 @@ type Config struct {
 // Controller is one server's part in changing the layout.
 type Controller struct {
 	Config
-	status atomic.Pointer[wire.RebalancingStatus]
+	progress atomic.Pointer[progress] // nil unless this server rebalances
+}
+
+// progress is a status, and the layout for which it was computed.
+type progress struct {
+	status *wire.RebalancingStatus
+	layout *wire.Layout
 }
 
 // New returns a Controller that does nothing by itself until Run is called.
@@ -83,7 +89,13 @@ func (c *Controller) GetStatus() *wire.RebalancingStatus {
 	if c == nil {
 		return nil
 	}
-	return c.status.Load()
+	latest := c.progress.Load()
+	if latest == nil {
+		return nil
+	}
+	status, layout := latest.status.CloneVT(), c.Node.GetLayout()
+	status.IsBalanced = status.IsBalanced && layout.Version == latest.layout.Version && len(layout.Forgotten) == len(latest.layout.Forgotten)
+	return status
 }
 
 // Run keeps this server's directory entry current and, whenever the server leads shard 0, rebalances

@@ -159,11 +159,15 @@ func requireResult(t *testing.T, controller *Controller, request *wire.AdminRequ
 func TestJoinAndDrainMoveTheMinimumWithTwoControllers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, controller := startCluster(t, 5)
+		time.Sleep(5 * time.Second)
 		var names []string
 		for number := 6; number <= 10; number++ {
 			joining := newServerInfo(number)
 			joining.Id, names = 0, append(names, joining.Name)
 			requireResult(t, controller, &wire.AdminRequest{Join: joining}, "")
+		}
+		if controller.GetStatus().GetIsBalanced() {
+			t.Fatal("the status is balanced before the new servers have any replica")
 		}
 		time.Sleep(20 * time.Second)
 		if count := f.countReplicas(10); count < 27 || !controller.GetStatus().IsBalanced {

@@ -42,7 +42,7 @@ func (c *Controller) rebalance(ctx context.Context) {
 			c.Logger.Warn("cannot change the layout; retrying", "error", err)
 		}
 	}
-	c.status.Store(nil)
+	c.progress.Store(nil)
 	cancel()
 	r.monitor.group.Wait()
 }
@@ -52,7 +52,7 @@ func (r *rebalancer) runStep(ctx context.Context) error {
 	layout := r.Node.GetLayout()
 	reports, downtimes, isComplete := r.monitor.observe(ctx, layout)
 	if !isComplete {
-		r.status.Store(&wire.RebalancingStatus{})
+		r.progress.Store(&progress{&wire.RebalancingStatus{}, layout})
 		return nil
 	}
 	cluster := placement.Cluster{Health: placement.ClassifyServers(layout, downtimes, r.ReplaceAfter)}
@@ -196,7 +196,8 @@ func (r *rebalancer) publishStatus(layout *wire.Layout, cluster placement.Cluste
 		}
 	}
 	status.Obstacle = describeObstacle(layout, cluster, isOverdue, leaderlessCount)
-	r.logProgress(r.status.Swap(status), status)
+	r.logProgress(r.GetStatus(), status)
+	r.progress.Store(&progress{status, layout})
 	r.monitor.isActive.Store(!status.IsBalanced)
 }
 

@@ -107,7 +107,8 @@ func summarizeShards(layout *wire.Layout, answers map[uint32]Answer, views []sha
 		if plan := answer.Rebalancing; plan != nil {
 			rebalancing = Rebalancing{
 				RemainingReplicaCount: plan.RemainingReplicaCount, RemainingBytes: plan.RemainingBytes,
-				RemainingHandoverCount: plan.RemainingHandoverCount, IsBalanced: plan.IsBalanced, Obstacle: plan.Obstacle,
+				RemainingHandoverCount: plan.RemainingHandoverCount, Obstacle: plan.Obstacle,
+				IsBalanced: plan.IsBalanced && answer.Status.GetLayoutVersion() >= layout.Version,
 			}
 		}
 	}
