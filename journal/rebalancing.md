@@ -1,7 +1,7 @@
 # Rebalancing without hurting the load
 
 All measurements are single runs of `bench/rebalancing` on a 32-core machine that was busy with other work
-(load average 60 to 185). Latencies there are noisy, so the decisions rest on profiles, bytes and counts.
+(load average 60 to 240). Latencies there are noisy, so the decisions rest on profiles, bytes and counts.
 
 ## A target and steps
 
