@@ -165,7 +165,7 @@ func (s *Session) chooseCoordinator(home *connection, routes *routeTable, commit
 			return slices.Contains(routes.Replicas[part.Shard*routes.ReplicaCount:][:routes.ReplicaCount], server)
 		})
 	}
-	if !isReplica(routes.Self) {
+	if !isReplica(routes.Self) || len(routes.Addresses) == 0 { // the routes omit degraded servers
 		return home
 	}
 	serverCount := uint32(len(routes.Addresses))
