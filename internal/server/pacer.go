@@ -20,7 +20,9 @@ const (
 	// A sync costs as much as ten frames, and the disk is shared too, so the interval between syncs is
 	// this multiple of the interval beyond syncPaceThreshold.
 	syncPaceGain      = 3
-	syncPaceThreshold = 500 * time.Microsecond
+	syncPaceThreshold = time.Millisecond
+	// The samples are noisy, so that interval loses only 1/syncDecayFactor per sample.
+	syncDecayFactor = 16
 	// Without pacing, a sync waits until this long after the start of the iteration that needs it, so
 	// that it covers the entries that other leaders send for the same transaction.
 	syncGroupingDelay = 150 * time.Microsecond
@@ -34,7 +36,8 @@ const (
 // fewer wake-ups, frames and syncs are faster than immediate ones. The interval is proportional to
 // that wait, so servers that share a machine settle where it just keeps up.
 type pacer struct {
-	interval time.Duration
+	interval     time.Duration
+	syncInterval time.Duration // the least time between two log syncs
 
 	runQueueDelay   time.Duration // per wake-up and less its run time, smoothed
 	framesPerSecond float64       // received, smoothed
@@ -64,10 +67,10 @@ func (i *instance) readLoopStatistics() loopStatistics {
 
 // getSyncTime returns when to request a sync for entries from the iteration that began at start.
 func (p *pacer) getSyncTime(start, lastSyncTime time.Duration) time.Duration {
-	if p.interval == 0 {
+	if p.interval == 0 && p.syncInterval < syncGroupingDelay {
 		return start + syncGroupingDelay
 	}
-	return max(start, lastSyncTime+syncPaceGain*max(p.interval-syncPaceThreshold, 0))
+	return max(start, lastSyncTime+p.syncInterval)
 }
 
 // beginTick and endTick enclose a time in which the event loop normally stays on one thread.
@@ -94,4 +97,5 @@ func (p *pacer) recordSample(start, end loopStatistics) {
 	interval := min(max(paceGain*(p.runQueueDelay-idleRunQueueDelay), 0), maxPaceInterval)
 	fraction := min(max(p.framesPerSecond*interval.Seconds()/minFramesPerInterval-1, 0), 1)
 	p.interval = time.Duration(float64(interval) * fraction)
+	p.syncInterval = max(syncPaceGain*(p.interval-syncPaceThreshold), p.syncInterval-p.syncInterval/syncDecayFactor)
 }
