@@ -39,7 +39,7 @@ A fixed tick that suits the overloaded machine adds its latency to every hop of 
 ## Two wrong guesses
 
 **Group commit paces syncs by itself.** It does, but at the point where the disk is saturated and each sync is slow. Spacing
-the syncs cut their latency from 4.2 to 2.2 ms and freed a quarter of the CPU. They are now three intervals apart.
+the syncs cut their latency from 4.2 to 2.2 ms and freed a quarter of the CPU. They are now three times the interval less 1 ms apart.
 
 **Any run-queue delay means that the machine is full.** Five servers on 8 cores wait for a core too, but their iterations are
 long and their frames full already, and a hot depot's rate is bound by the latency of a hop. The first rule cost the hot depot a third.
@@ -50,13 +50,15 @@ The interval is 16 times the amount by which a wake-up waits longer than it then
 zero while fewer than four frames would arrive in it, so that another program's load does not slow a single client further.
 `qgraph_pace_microseconds` shows it. Without `schedstat`, as on macOS, there is no pacing.
 
-Alternating runs of this rule (with the [grouping of syncs](io-path.md)) and of no pacing:
+Alternating runs. Both rows were measured with the [grouping of syncs](io-path.md), which a paced loop skipped.
 
 | | no pacing | the rule |
 |---|--:|--:|
+| 120 servers, txn/s | 1,916; 1,928; 2,209 | 4,933; 5,691; 5,870 |
 | 30 servers, 1,500 txn/s, p50 / p99 in ms | 307 / 1,196; 311 / 729 | 92 / 215; 76 / 166 |
-| five servers, txn/s (the machine slowed from run to run; the sampled interval was zero) | 9,465; 7,534 | 8,046; 6,915 |
-| one hot depot, txn/s | 1,161; 1,080 | 976; 1,083 |
 
-The p99 of 120 servers stayed above 1.4 s in every closed-loop run. A server whose disk is the limit while its CPU is idle has
+The samples are noisy: four of 120 servers showed intervals from 0 to 6.5 ms at one moment. Letting the interval between syncs
+fall by only a sixteenth per sample raised 5,259, 6,098 and 5,647 txn/s to 5,864, 6,286 and 6,569, with 2.2 syncs per commit instead of 3.3.
+
+The p99 of 120 servers stayed above 1 s in every closed-loop run. A server whose disk is the limit while its CPU is idle has
 only group commit.

@@ -41,10 +41,9 @@ With five servers, each holds replicas of all four shards of a transaction, and 
 | 50 us | 2.22, 1.73 | 6.5, 6.0 |
 | 200 us | 2.80, 2.16 | 5.8, 5.7 |
 
-So a sync now starts 100 to 150 us after the start of the iteration that needs it, which costs nothing once iterations are
-longer than that. Three alternating pairs gave a p50 of 2.33, 2.03 and 2.16 ms with it and 2.53, 2.56 and 2.14 ms
-without, and 6.8 syncs instead of 8.2. In a large cluster a server seldom has two shards of one transaction, and an
-unloaded one pays the delay for nothing.
+Commit 3277642 therefore started a sync 100 to 150 us after the iteration that needed it. Three alternating pairs gave a p50 of
+2.33, 2.03 and 2.16 ms with it and 2.53, 2.56 and 2.14 ms without, and 6.8 syncs instead of 8.2. But five loaded servers were 7 to 16%
+slower in all of five pairs, and a hot depot up to 16%, so it was removed.
 
 ## What did not help
 
@@ -59,6 +58,8 @@ log writes, which would move the hand-off to a kernel worker thread and hide its
 `O_DSYNC` are in [the log's journal](write-ahead-log.md).
 
 ## What remains
+
+Thirty idle servers use 1.3 cores (1.6 before; one run each). Their ticks and pings are unchanged.
 
 A system-wide profile of 30 paced servers on 8 cores, as shares of the busy time: TCP sends 21%, the node about 19%, the log
 writer 11%, socket reads 7%, the Go scheduler and its monitor thread 10%. With 120 servers a commit takes over 60 frames, because

@@ -56,9 +56,8 @@ type instance struct {
 	startTime      time.Time
 	sessions       map[uint32]*session
 	syncedSequence uint64
-	iterationStart time.Duration
 	lastSyncTime   time.Duration // when the log writer was last signalled
-	nextSyncTime   time.Duration // 0 unless batches wait for that signal
+	needsSync      bool          // batches wait for that signal
 	pacer          pacer
 	lag            lagDetector
 	isDegraded     bool // because of lag
@@ -234,9 +233,7 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 func (i *instance) AppendLog(batch *wire.LogBatch) {
 	if i.ctx.Err() == nil {
 		i.logWriter.batches.push(batch)
-		if i.nextSyncTime == 0 {
-			i.nextSyncTime = i.pacer.getSyncTime(i.iterationStart, i.lastSyncTime)
-		}
+		i.needsSync = true
 		i.requestSyncIfDue() // before the sends of the same flush
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/node"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -66,19 +65,18 @@ func (i *instance) call(ctx context.Context, function func()) bool {
 func (i *instance) runEventLoop() error {
 	defer i.poller.Close()
 	var events []event
-	var nextTick time.Duration
+	var start, nextTick time.Duration
 	for {
-		now, deadline := i.getMonotonicTime(), nextTick
-		if i.nextSyncTime != 0 {
-			// A paced loop waits for its next iteration.
-			deadline = min(deadline, max(i.nextSyncTime, i.iterationStart+i.pacer.interval))
+		now := i.getMonotonicTime()
+		deadline := nextTick
+		if i.needsSync {
+			deadline = min(deadline, max(i.lastSyncTime+i.pacer.syncInterval, start+i.pacer.interval))
 		}
-		i.poller.Wait(i.iterationStart+i.pacer.interval-now, deadline-now)
+		i.poller.Wait(start+i.pacer.interval-now, deadline-now)
 		if i.ctx.Err() != nil {
 			return nil
 		}
-		start := i.getMonotonicTime()
-		i.iterationStart = start
+		start = i.getMonotonicTime()
 		i.node.SetTime(start)
 		events = i.handleInputs(events)
 		if start+max(i.pacer.interval, tickSlack) >= nextTick {
@@ -110,8 +108,8 @@ func (i *instance) handleInputs(buffer []event) []event {
 }
 
 func (i *instance) requestSyncIfDue() {
-	if now := i.getMonotonicTime(); i.nextSyncTime != 0 && now+transport.TimerSlack >= i.nextSyncTime {
-		i.lastSyncTime, i.nextSyncTime = now, 0
+	if now := i.getMonotonicTime(); i.needsSync && now-i.lastSyncTime >= i.pacer.syncInterval {
+		i.lastSyncTime, i.needsSync = now, false
 		signal(i.logWriter.wakeup)
 	}
 }

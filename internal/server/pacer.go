@@ -23,9 +23,6 @@ const (
 	syncPaceThreshold = time.Millisecond
 	// The samples are noisy, so that interval loses only 1/syncDecayFactor per sample.
 	syncDecayFactor = 16
-	// Without pacing, a sync waits until this long after the start of the iteration that needs it, so
-	// that it covers the entries that other leaders send for the same transaction.
-	syncGroupingDelay = 150 * time.Microsecond
 	// The run-queue delay is measured during one tick of this many.
 	ticksPerSample = 4
 	// A new sample has 1/smoothingFactor of the weight.
@@ -63,14 +60,6 @@ func (i *instance) readLoopStatistics() loopStatistics {
 		_, _ = fmt.Sscan(string(text), &statistics.runTime, &statistics.runQueueDelay, &statistics.wakeupCount) // a wakeupCount of 0 is ignored
 	}
 	return statistics
-}
-
-// getSyncTime returns when to request a sync for entries from the iteration that began at start.
-func (p *pacer) getSyncTime(start, lastSyncTime time.Duration) time.Duration {
-	if p.interval == 0 && p.syncInterval < syncGroupingDelay {
-		return start + syncGroupingDelay
-	}
-	return max(start, lastSyncTime+p.syncInterval)
 }
 
 // beginTick and endTick enclose a time in which the event loop normally stays on one thread.

@@ -210,7 +210,7 @@ func TestInjectedConditionsDelayBothDirectionsInOrder(t *testing.T) {
 		sendRequest(t, conn, id)
 	}
 	expectResponse(t, conn, 0)
-	if elapsed := time.Since(start); elapsed < 2*(latency-TimerSlack) {
+	if elapsed := time.Since(start); elapsed < 2*(latency-timerSlack) {
 		t.Errorf("the round trip took %s with a one-way latency of %s", elapsed, latency)
 	}
 	for id := uint64(1); id < count; id++ {

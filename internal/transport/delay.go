@@ -59,7 +59,7 @@ func (l *delayLine) isDue(due time.Duration) bool {
 	if l.isClient && l.injector.state.Load().CutClients {
 		return false
 	}
-	return due == 0 || due <= getMonotonicTime()+TimerSlack
+	return due == 0 || due <= getMonotonicTime()+timerSlack
 }
 
 // getRecheckTime returns when to call isDue again, for a caller that cannot wait for a change of faults.

@@ -191,12 +191,12 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 	}
 	for {
 		outputTime, inputTime := p.writePending()
-		if now = getMonotonicTime(); now+TimerSlack < pauseEnd {
+		if now = getMonotonicTime(); now+timerSlack < pauseEnd {
 			sleepOn(nil, min(pauseEnd, outputTime)-now)
 			continue
 		}
 		end := min(deadline, inputTime)
-		if p.isWoken.Swap(false) || now+TimerSlack >= end {
+		if p.isWoken.Swap(false) || now+timerSlack >= end {
 			return
 		}
 		p.isSleeping.Store(true)
@@ -212,9 +212,9 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 }
 
 // sleepOn reports whether a descriptor became ready within timeout. Unlike epoll_wait, ppoll takes
-// timeouts below a millisecond. The kernel adds up to TimerSlack to them.
+// timeouts below a millisecond. The kernel adds up to timerSlack to them.
 func sleepOn(descriptors []unix.PollFd, timeout time.Duration) bool {
-	specification := unix.NsecToTimespec(max(0, timeout-TimerSlack).Nanoseconds())
+	specification := unix.NsecToTimespec(max(0, timeout-timerSlack).Nanoseconds())
 	count, _ := unix.Ppoll(descriptors, &specification, nil) // the caller repeats an interrupted call
 	return count > 0
 }

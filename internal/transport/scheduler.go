@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// TimerSlack lets one timer expiry serve all frames of one flush. A frame may leave this much
+// timerSlack lets one timer expiry serve all frames of one flush. A frame may leave this much
 // early, which about offsets the time that a wake-up takes.
-const TimerSlack = 50 * time.Microsecond
+const timerSlack = 50 * time.Microsecond
 
 var processStart = time.Now()
 
@@ -54,7 +54,7 @@ func (s *scheduler) schedule(due time.Duration, channel chan struct{}) {
 		index--
 	}
 	s.wakeups = slices.Insert(s.wakeups, index, scheduledWakeup{due, channel})
-	if len(s.wakeups) == 1 || due+TimerSlack < s.expiry {
+	if len(s.wakeups) == 1 || due+timerSlack < s.expiry {
 		s.expiry = due
 		s.timer.reset(due - getMonotonicTime())
 	}
@@ -64,7 +64,7 @@ func (s *scheduler) signalDue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now, count := getMonotonicTime(), 0
-	for ; count < len(s.wakeups) && s.wakeups[count].due <= now+TimerSlack; count++ {
+	for ; count < len(s.wakeups) && s.wakeups[count].due <= now+timerSlack; count++ {
 		signal(s.wakeups[count].channel)
 	}
 	s.wakeups = slices.Delete(s.wakeups, 0, count)
