@@ -57,6 +57,9 @@ Alternating runs. Both rows were measured with the [grouping of syncs](io-path.m
 | 120 servers, txn/s | 1,916; 1,928; 2,209 | 4,933; 5,691; 5,870 |
 | 30 servers, 1,500 txn/s, p50 / p99 in ms | 307 / 1,196; 311 / 729 | 92 / 215; 76 / 166 |
 
+Without that grouping, five servers on 8 cores are within the noise of no pacing: 9,560, 8,949 and 7,229 txn/s against 7,937, 7,873
+and 7,905, and a hot depot 1,682, 1,121 and 968 against 974, 1,171 and 1,632.
+
 The samples are noisy: four of 120 servers showed intervals from 0 to 6.5 ms at one moment. Letting the interval between syncs
 fall by only a sixteenth per sample raised 5,259, 6,098 and 5,647 txn/s to 5,864, 6,286 and 6,569, with 2.2 syncs per commit instead of 3.3.
 
