@@ -1,0 +1,105 @@
+package main
+
+import (
+	"testing"
+	"time"
+)
+
+const testStallLimit = 5 * time.Second
+
+// newCall returns a committed call from second start to second end. reads has pairs of item and version.
+func newCall(version string, start, end int, writtenItem string, reads ...string) *Transaction {
+	t := &Transaction{Version: version, Start: time.Duration(start) * time.Second, End: time.Duration(end) * time.Second, Outcome: outcomeCommitted}
+	for index := 0; index < len(reads); index += 2 {
+		t.Reads = append(t.Reads, Access{Item: reads[index], Version: reads[index+1]})
+	}
+	if writtenItem != "" {
+		t.Writes = []Access{{Item: writtenItem, Version: version}}
+	}
+	return t
+}
+
+func newState(x, y string) []Access {
+	return []Access{{Item: "x", Version: x}, {Item: "y", Version: y}}
+}
+
+// validRun is a record without violations, with names for the parts that the planted ones change.
+type validRun struct {
+	*Record
+	writeX, writeY, view, pending, replay, add, bound, counterView, final, refusedProbe, lastProbe *Transaction
+	watch                                                                                          *Snapshots
+}
+
+func newValidRun() *validRun {
+	r := &validRun{
+		Record: newRecord(),
+		writeX: newCall("a", 0, 2, "x", "x", "", "y", ""), writeY: newCall("b", 1, 3, "y", "x", "a", "y", ""),
+		view: newCall("c", 4, 5, "", "x", "a", "y", "b"), pending: newCall("d", 6, 7, "x", "x", "a"),
+		replay: newCall("e", 9, 10, ""), add: newCall("f", 0, 1, "receipt", "receipt", ""),
+		bound: newCall("g", 2, 3, "receipt", "receipt", "f"), counterView: newCall("h", 4, 5, "", "receipt", "f"),
+		final: newCall("i", 40, 41, "", "x", "d"), refusedProbe: newCall("j", 10, 12, ""), lastProbe: newCall("k", 20, 21, ""),
+		watch: &Snapshots{States: [][]Access{newState("", ""), newState("a", "b"), newState("d", "b")}, CurrentAt: 40 * time.Second},
+	}
+	r.pending.Outcome, r.pending.Resolutions, r.pending.ResolvedAt = outcomePending, []bool{true, true}, 8*time.Second
+	r.pending.IdempotencyKey, r.replay.IdempotencyKey, r.replay.Outcome = "key", "key", outcomeReplayed
+	r.add.Adds, r.bound.Adds, r.counterView.Counters = map[string]int64{"n": 7}, map[string]int64{"n": 7}, map[string]int64{"n": 7}
+	r.bound.Outcome, r.final.Workload = outcomeBound, finalWorkload
+	r.refusedProbe.Outcome, r.refusedProbe.Shards, r.lastProbe.Shards = outcomeRefused, []int{1}, []int{1}
+	r.FaultTolerance, r.ServerCount, r.LoadEnd = 2, 9, 30*time.Second
+	outage := []Interval{{9 * time.Second, 20 * time.Second}}
+	r.Outages = map[string][]Interval{"s1": outage, "s2": outage, "s3": outage}
+	r.Replicas[1] = map[string]bool{"s1": true, "s2": true, "s3": true}
+	r.Transactions = []*Transaction{r.writeX, r.writeY, r.view, r.pending, r.replay, r.add, r.bound, r.counterView, r.final, r.refusedProbe, r.lastProbe}
+	r.Snapshots = []*Snapshots{r.watch}
+	return r
+}
+
+func TestValidRecordPasses(t *testing.T) {
+	if violations := checkRecord(newValidRun().Record, testStallLimit).violations; len(violations) > 0 {
+		t.Errorf("violations = %v, expected none", violations)
+	}
+}
+
+func TestPlantedViolationsAreRejected(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		expected promise
+		plant    func(*validRun)
+	}{
+		{"lost commit", promiseDurable, func(r *validRun) { r.final.Reads[0].Version = "a" }},
+		{"write skew", promiseSerializable, func(r *validRun) { r.writeY.Reads[0].Version = "" }},
+		{"read skew", promiseSerializable, func(r *validRun) { r.view.Start, r.view.Reads[0].Version = 0, "" }},
+		{"view older than an earlier view", promiseSerializable, func(r *validRun) {
+			r.Transactions = append(r.Transactions, newCall("l", 0, 30, "z", "z", ""), newCall("m", 1, 2, "", "z", "l"), newCall("n", 3, 4, "", "z", ""))
+		}},
+		{"item in two locations", promiseSerializable, func(r *validRun) { r.view.Reads[0].Location = "truck/1,truck/2" }},
+		{"stale read", promiseFresh, func(r *validRun) { r.view.Reads[1].Version = "" }},
+		{"error from a stale read", promiseFresh, func(r *validRun) { r.view.Outcome, r.view.Reads[1].Version = outcomeValidated, "" }},
+		{"lost update", promiseFresh, func(r *validRun) { r.pending.Start, r.pending.Reads[0].Version = 0, "" }},
+		{"visible refused write", promiseOneOutcome, func(r *validRun) { r.writeY.Outcome = outcomeRefused }},
+		{"visible write resolved as aborted", promiseOneOutcome, func(r *validRun) { r.pending.Resolutions = []bool{false, false} }},
+		{"two outcomes", promiseOneOutcome, func(r *validRun) { r.pending.Resolutions[1] = false }},
+		{"no outcome", promiseOneOutcome, func(r *validRun) { r.refusedProbe.Outcome = outcomePending }},
+		{"blocked without an error", promiseFailFast, func(r *validRun) { r.refusedProbe.Outcome = outcomeTimeout }},
+		{"stall with two servers down", promiseAvailable, func(r *validRun) { delete(r.Outages, "s3") }},
+		{"stall with three other servers down", promiseAvailable, func(r *validRun) { delete(r.Replicas[1], "s3") }},
+		{"stall after the servers returned", promiseAvailable, func(r *validRun) { r.lastProbe.End = 26 * time.Second }},
+		{"doubled add", promiseCounters, func(r *validRun) { r.add.Adds["n"], r.bound.Adds["n"], r.counterView.Counters["n"] = 6, 7, 12 }},
+		{"counter out of bounds", promiseCounters, func(r *validRun) { r.add.Adds["n"], r.counterView.Counters["n"] = 13, 13 }},
+		{"ErrBound without a cause", promiseCounters, func(r *validRun) { r.bound.Adds["n"] = 5 }},
+		{"key committed twice", promiseIdempotent, func(r *validRun) { r.replay.Outcome = outcomeCommitted }},
+		{"replay without a commit", promiseIdempotent, func(r *validRun) { r.replay.IdempotencyKey = "other" }},
+		{"frame without a dependency", promiseSnapshots, func(r *validRun) { r.watch.States[1] = newState("", "b") }},
+		{"frame goes back", promiseSnapshots, func(r *validRun) { r.watch.States[0], r.watch.States[1] = r.watch.States[1], r.watch.States[0] }},
+		{"stale first frame", promiseSnapshots, func(r *validRun) { r.watch.Start = 3 * time.Second }},
+		{"watch never catches up", promiseSnapshots, func(r *validRun) { r.watch.States = r.watch.States[:2] }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			run := newValidRun()
+			test.plant(run)
+			if violations := checkRecord(run.Record, testStallLimit).violations; len(violations[test.expected]) == 0 {
+				t.Errorf("violations = %v, expected one of %q", violations, test.expected)
+			}
+		})
+	}
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+const modulePath = "github.com/dalmoor-freight/qgraph"
+
+func TestAuditImportsNoInternalPackage(t *testing.T) {
+	imports, err := exec.CommandContext(t.Context(), "go", "list", "-f", "{{.Imports}}", ".").Output()
+	if err != nil || !strings.Contains(string(imports), modulePath) || strings.Contains(string(imports), modulePath+"/") {
+		t.Errorf("imports = %s, error %v; expected only the root package of %s", imports, err, modulePath)
+	}
+}
+
+func TestShortRunKeepsEveryPromise(t *testing.T) {
+	directory := t.TempDir()
+	o := options{
+		binary: filepath.Join(directory, "qgraph"), outputDirectory: filepath.Join(directory, "output"),
+		serverCount: 7, rate: 200, duration: 15 * time.Second, faultDuration: 2 * time.Second, stallLimit: 10 * time.Second,
+	}
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", o.binary, modulePath+"/cmd/qgraph").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	if _, err := runAudit(t.Context(), o); err != nil {
+		t.Fatal(err)
+	}
+	record, err := readRecord(filepath.Join(o.outputDirectory, "record.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := checkRecord(record, o.stallLimit)
+	report.printSummary(t.Output())
+	if len(report.violations) > 0 || len(record.Faults) == 0 || report.checkCount[promiseDurable] == 0 {
+		t.Fatal("expected faults, commits and no violation")
+	}
+
+	// Every write is read at the end or overwritten, so withdrawing any one acknowledgement must be noticed.
+	for _, transaction := range record.Transactions {
+		if transaction.Outcome == outcomeCommitted && len(transaction.Writes) > 0 {
+			transaction.Outcome = outcomeRefused
+			break
+		}
+	}
+	if len(checkRecord(record, o.stallLimit).violations[promiseOneOutcome]) == 0 {
+		t.Error("a visible write that was reported as refused is no violation")
+	}
+}
