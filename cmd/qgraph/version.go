@@ -23,8 +23,14 @@ func newVersionCommand() *cobra.Command {
 	}
 }
 
-// getVersion returns the module version that the go command derived from the tag or commit.
+// version is set by scripts/release, through the linker.
+var version string
+
+// getVersion returns version, or else the module version that the go command derived from the tag or commit.
 func getVersion() string {
+	if version != "" {
+		return version
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,6 +92,12 @@ func (a *Authenticator) Reload() (err error) {
 	}
 	a.state.Store(&loaded)
 	return nil
+}
+
+// GetCertificateExpiry returns when the first of the server's certificates expires.
+func (a *Authenticator) GetCertificateExpiry() time.Time {
+	state := a.state.Load()
+	return slices.MinFunc([]time.Time{state.certificate.Leaf.NotAfter, state.httpCertificate.Leaf.NotAfter}, time.Time.Compare)
 }
 
 // RunReloader calls Reload every RecheckInterval until ctx ends.

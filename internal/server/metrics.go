@@ -84,6 +84,10 @@ func (m *metrics) addToStatus(status *wire.NodeStatus) {
 func (s *Server) newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(s.metrics.logSyncSeconds, statusCollector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if authenticator := s.config.Authenticator; authenticator != nil {
+		options := prometheus.GaugeOpts{Name: metricPrefix + "certificate_expiry_seconds", Help: "Unix time at which a certificate of this server expires."}
+		registry.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(authenticator.GetCertificateExpiry().Unix()) }))
+	}
 	return registry
 }
 

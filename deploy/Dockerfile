@@ -1,0 +1,20 @@
+# Build it in the repository's root: docker build -f deploy/Dockerfile --build-arg VERSION=v1.0.0 -t qgraph .
+FROM golang:1.26 AS build
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG VERSION=devel
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X main.version=$VERSION" -o /output/qgraph ./cmd/qgraph \
+    && mkdir -p /output/state/qgraph
+
+FROM scratch
+COPY --from=build /output/qgraph /qgraph
+COPY --from=build --chown=65532:65532 /output/state /var/lib
+USER 65532:65532
+VOLUME /var/lib/qgraph
+EXPOSE 7400 7401
+# Mount a directory with qgraph.yaml and the certificates at /etc/qgraph.
+ENV QGRAPH_CONFIG=/etc/qgraph/qgraph.yaml
+ENTRYPOINT ["/qgraph"]
+CMD ["server"]

@@ -1,0 +1,91 @@
+# Prometheus alert rules for one cluster, scraped as the job "qgraph". See docs/runbook.md.
+groups:
+  - name: qgraph
+    rules:
+      - alert: QgraphShardsUnavailable
+        expr: qgraph_leaderless_shards > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards on {{ $labels.instance }} have no leader. `qgraph status` names the servers that they wait for."
+
+      - alert: QgraphPendingAttempts
+        expr: qgraph_pending_attempts > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Undecided commits hold locks on {{ $labels.instance }}. They end when their shards have a majority again."
+
+      - alert: QgraphSeveralServersDown
+        expr: count(up{job="qgraph"} == 0) >= 2
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} servers are down. With fault tolerance 2, one more failure can stop shards."
+
+      - alert: QgraphServerDown
+        expr: up{job="qgraph"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its replicas are rebuilt elsewhere after --replace-after."
+
+      - alert: QgraphServerNotReady
+        expr: qgraph_ready == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not vote in all its shards. Its /healthz gives the reason."
+
+      - alert: QgraphServerDegraded
+        expr: qgraph_degraded == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} takes no leadership, because its disk, CPU or network is slow."
+
+      - alert: QgraphServerRestarting
+        expr: changes(process_start_time_seconds{job="qgraph"}[15m]) >= 3
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Its log has the cause, such as a full disk."
+
+      - alert: QgraphCorruptData
+        expr: increase(qgraph_corruption_rebuilds_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt data and rebuilt it from its peers. Check its disk."
+
+      - alert: QgraphSlowCommits
+        expr: histogram_quantile(0.99, sum by (le) (rate(qgraph_commit_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The 99th percentile of commit latency is {{ $value | humanizeDuration }}."
+
+      - alert: QgraphSlowDisk
+        expr: histogram_quantile(0.99, rate(qgraph_log_sync_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The 99th percentile of log syncs on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+
+      - alert: QgraphFrequentAborts
+        expr: sum(rate(qgraph_aborts_coordinated_total[5m])) > 10 + 0.2 * sum(rate(qgraph_commits_coordinated_total[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize }} attempts abort per second. `qgraph status` lists the hot keys."
+
+      - alert: QgraphOverloaded
+        expr: rate(qgraph_overload_refusals_total[5m]) + rate(qgraph_queue_refusals_total[5m]) + rate(qgraph_refused_connections_total[5m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests or connections per second."
+
+      - alert: QgraphCertificateExpiring
+        expr: qgraph_certificate_expiry_seconds - time() < 21 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
