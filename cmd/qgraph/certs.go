@@ -20,6 +20,8 @@ func newCertsCommand() *cobra.Command {
   qgraph certs server s1 --host s1.example.com --host 10.0.0.1
   qgraph certs client operator --admin
   qgraph certs token board --write truck/ --write shipment/ --read depot/`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	issuer := new(auth.Issuer)
 	command.PersistentFlags().StringVar(&issuer.Directory, "dir", "certs", "directory `DIR` of the authority and of the issued certificates")

@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"net"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -36,8 +39,13 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	return connection
 }
 
-// loadTLS returns nil for plain TCP.
+// loadTLS checks the flags, and returns nil for plain TCP.
 func (c *connectionFlags) loadTLS() (*tls.Config, error) {
+	for _, address := range c.addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
+			return nil, fmt.Errorf("--address is %q, expected HOST:PORT, such as %s", address, defaultAddress)
+		}
+	}
 	if c.caPath != "" {
 		return auth.LoadClientTLS(c.caPath, c.certificatePath)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "qgraph:", err)
+		fmt.Fprintln(os.Stderr, "qgraph:", strings.TrimPrefix(err.Error(), "qgraph: ")) // the client's errors have the prefix
 		os.Exit(1)
 	}
 }
@@ -34,8 +35,6 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
 	root.AddCommand(
-		newChaosCommand(),
-		newBenchCommand(),
 		newDemoCommand(),
 		newDevCommand(),
 		newServerCommand(),
@@ -43,16 +42,36 @@ func newRootCommand() *cobra.Command {
 		newCertsCommand(),
 		newStatusCommand(),
 		newClusterCommand(),
-		newImportCommand(),
-		newExportCommand(),
-		newBackupCommand(),
-		newRestoreCommand(),
 		newVerifyCommand(),
 		newGetCommand(),
 		newPutCommand(),
 		newDeleteCommand(),
 		newWatchCommand(),
+		newImportCommand(),
+		newExportCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newBenchCommand(),
+		newChaosCommand(),
 		newVersionCommand(),
 	)
+	for _, command := range root.Commands() {
+		addUsageToArgumentErrors(command)
+	}
 	return root
+}
+
+// addUsageToArgumentErrors applies to command and its subcommands.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if checkArguments := command.Args; checkArguments != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := checkArguments(command, arguments); err != nil {
+				return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
 }

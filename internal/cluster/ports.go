@@ -43,7 +43,7 @@ func checkPorts(basePort, portCount int) error {
 	for port := basePort; port < basePort+portCount; port++ {
 		listener, err := net.Listen("tcp", formatAddress(port))
 		if err != nil {
-			return fmt.Errorf("port %d is not free: %w", port, err)
+			return fmt.Errorf("port %d is not free; stop its process or choose another --base-port: %w", port, err)
 		}
 		_ = listener.Close()
 	}

@@ -16,10 +16,15 @@ import (
 )
 
 const (
-	statusTimeout     = 2 * time.Second
-	httpHeaderTimeout = 10 * time.Second
-	httpIdleTimeout   = 2 * time.Minute
+	statusTimeout = 2 * time.Second
+	// healthGracePeriod is how long /healthz waits for a shard's leader, so that it does not fail at every handover.
+	healthGracePeriod  = 800 * time.Millisecond
+	healthPollInterval = 20 * time.Millisecond
+	httpHeaderTimeout  = 10 * time.Second
+	httpIdleTimeout    = 2 * time.Minute
 )
+
+const shardsUnreadyReason = "the server does not vote in all its shards yet, or one of them has no leader"
 
 func (s *Server) serveHTTP(ctx context.Context) {
 	protocols := new(http.Protocols)
@@ -63,7 +68,12 @@ func (s *Server) addHandlers(mux *http.ServeMux) *http.ServeMux {
 func (s *Server) serveHealth(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
 	defer cancel()
-	if reason := s.findUnreadyReason(ctx); reason != "" {
+	reason, deadline := s.findUnreadyReason(ctx), time.Now().Add(healthGracePeriod)
+	for reason == shardsUnreadyReason && time.Now().Before(deadline) {
+		time.Sleep(healthPollInterval)
+		reason = s.findUnreadyReason(ctx)
+	}
+	if reason != "" {
 		http.Error(writer, "not ready: "+reason, http.StatusServiceUnavailable)
 		return
 	}
@@ -85,6 +95,6 @@ func (s *Server) findUnreadyReason(ctx context.Context) string {
 	case status.Degraded:
 		return "the server is stopping or slow"
 	default:
-		return "the server does not vote in all its shards yet, or one of them has no leader"
+		return shardsUnreadyReason
 	}
 }

@@ -45,6 +45,9 @@ func TestMeshRecoversFromASilentPartition(t *testing.T) {
 			if len(second.events) > 0 {
 				t.Fatal("the partition let a batch or a reset through")
 			}
+			if duration > 2*peerUserTimeout && first.counters.Resets.Load() == 0 {
+				t.Error("the sender kept a connection on which nothing was acknowledged")
+			}
 			for _, socket := range sockets {
 				dropPackets(t, socket, 0)
 			}

@@ -3,7 +3,15 @@ package snapshot
 import (
 	"flag"
 	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
 )
+
+// TestMain keeps these long searches from starving the servers of other packages' tests.
+func TestMain(m *testing.M) {
+	clustertest.LockMachine()
+	m.Run()
+}
 
 var isExhaustive = flag.Bool("large", false, "also search the scenarios with millions of states")
 

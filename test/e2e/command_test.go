@@ -239,7 +239,9 @@ func TestBadArgumentsFail(t *testing.T) {
 	expectFailure(t, "loss (1.5)", "dev", "--loss", "1.5", "--base-port", "0")
 	expectFailure(t, "--servers (0)", "dev", "--servers", "0", "--base-port", "0")
 	expectFailure(t, "--data-dir", "server")
-	expectFailure(t, "arg", "get")
+	expectFailure(t, "usage: qgraph get KEY", "get")
+	expectFailure(t, "unknown command", "certs", "issue")
+	expectFailure(t, "expected HOST:PORT", "status", "--address", "http://127.0.0.1:7400")
 	expectFailure(t, "unknown command", "stats")
 	if version := expectSuccess(t, "version"); !strings.HasPrefix(version, "qgraph ") {
 		t.Errorf("version printed %q", version)

@@ -67,12 +67,24 @@ func (d counterDeltas) sumCounter(name string) (total uint64) {
 	return total
 }
 
-func subtractCounters(t *testing.T, after, before map[uint32]status.Answer) counterDeltas {
+// fetchAllStatuses asks again until every server has answered in time. Counters only grow, so that hides nothing.
+func fetchAllStatuses(t *testing.T, layout *wire.Layout) (answers map[uint32]status.Answer) {
+	t.Helper()
+	waitUntil(t, func() (err error) {
+		answers = status.Caller{}.FetchStatuses(t.Context(), layout)
+		for _, answer := range answers {
+			err = cmp.Or(err, answer.Err)
+		}
+		return err
+	})
+	return answers
+}
+
+func subtractCounters(after, before map[uint32]status.Answer) counterDeltas {
 	deltas := counterDeltas{}
 	for _, name := range []string{"commits_coordinated", "commits_forwarded", "prepares_handled", "votes_applied"} {
 		deltas[name] = map[uint32]uint64{}
 		for server, answer := range after {
-			requireNoError(t, cmp.Or(answer.Err, before[server].Err))
 			if delta := answer.Status.Counters[name] - before[server].Status.Counters[name]; delta > 0 {
 				deltas[name][server] = delta
 			}
@@ -90,18 +102,20 @@ func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
 	client := connectTo(t, local, home-1)
 
 	var keysWithoutHome []string
+	hasSingleAttempt := false
 	for transaction := range 12 {
 		var keys []string
 		for index := range 1 + transaction%4 {
 			keys = append(keys, fmt.Sprintf("object/%d/%d", transaction, index))
 		}
 		replicaCounts, shardCount := countReplicas(layout, keys)
-		before := caller.FetchStatuses(t.Context(), layout)
+		before := fetchAllStatuses(t, layout)
 		attemptCount := readAndWrite(t, client, keys)
+		hasSingleAttempt = hasSingleAttempt || attemptCount == 1 && shardCount > 1
 		var deltas counterDeltas
 		waitUntil(t, func() error {
-			after := caller.FetchStatuses(t.Context(), layout)
-			deltas = subtractCounters(t, after, before)
+			after := fetchAllStatuses(t, layout)
+			deltas = subtractCounters(after, before)
 			for server, replicaCount := range replicaCounts {
 				if deltas["votes_applied"][server] < replicaCount {
 					return fmt.Errorf("votes applied by server: %v, expected %v", deltas["votes_applied"], replicaCounts)
@@ -114,6 +128,10 @@ func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
 		if shardCount == 2 && replicaCounts[home] == 0 {
 			keysWithoutHome = keys
 		}
+	}
+
+	if !hasSingleAttempt {
+		t.Error("every transaction on several shards took more than one attempt")
 	}
 
 	// The counters could miss a dependency, so remove every other server.

@@ -93,7 +93,7 @@ function showRebalancing({ rebalancing }) {
     ["Replicas catching up", `${rebalancing.learner_count} (${formatBytes(rebalancing.transferred_bytes)} sent)`],
   ];
   const obstacle = rebalancing.obstacle ? [createElement("p.warning", rebalancing.obstacle)] : [];
-  setContent("rebalancing", Object.values(rebalancing).some(Boolean) ? [createTable([], rows), ...obstacle] : createNote("Idle."));
+  setContent("rebalancing", Object.values({ ...rebalancing, is_balanced: false }).some(Boolean) ? [createTable([], rows), ...obstacle] : createNote("Idle."));
 }
 
 function showContention({ hot_keys: hotKeys, pending }) {
