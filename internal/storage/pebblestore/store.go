@@ -65,7 +65,7 @@ func Open(options Options) (*Store, error) {
 
 func newPebbleOptions(options Options, failure *failure) *pebble.Options {
 	result := &pebble.Options{
-		FS:                 options.FS,
+		FS:                 checksumFS{options.FS},
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          int64(options.MemoryBytes / 8),

@@ -179,6 +179,24 @@ func TestFlippedBitIsNeverServed(t *testing.T) {
 	}
 }
 
+// Pebble's own report of this mismatch would take several minutes.
+func TestFlippedBitInLargeBlockBypassesPebblesSearch(t *testing.T) {
+	fs := vfs.NewMem()
+	store := openStore(t, newOptions(fs))
+	requireSuccess(t, errors.Join(store.Write(newFilledBatch(1, 1, 8<<20)), store.Close()))
+	names, err := fs.List("/store")
+	requireSuccess(t, err)
+	tableIndex := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
+	data, err := fs.UnsafeGetFileDataBuffer("/store/" + names[tableIndex])
+	requireSuccess(t, err)
+	data[len(data)/2] ^= 1
+	store = openStore(t, newOptions(fs))
+	if _, err := store.Get(formatKey(0)); !errors.Is(err, storage.ErrCorrupt) || !strings.Contains(err.Error(), "mismatch in the block of") {
+		t.Errorf("Get returned %v, expected the checksum error of tableFile", err)
+	}
+	requireSuccess(t, store.Close())
+}
+
 func TestMissingFileIsCorruption(t *testing.T) {
 	for _, namePart := range []string{".sst", "MANIFEST-"} {
 		fs := vfs.NewMem()

@@ -1,0 +1,48 @@
+package pebblestore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+// largeBlockBytes is the size from which checksumFS verifies a block. Pebble reads a local table one
+// block at a time, apart from the footer, which is far smaller.
+const largeBlockBytes = 16 << 10
+
+// checksumFS verifies the large blocks of tables before Pebble does. On a mismatch, Pebble searches for
+// a flipped bit by checksumming the block up to 327,680 times, which takes minutes for a large value.
+type checksumFS struct{ vfs.FS }
+
+func (fs checksumFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return &tableFile{File: file, path: name}, nil
+}
+
+func (fs checksumFS) Unwrap() vfs.FS { return fs.FS }
+
+type tableFile struct {
+	vfs.File
+	path string
+}
+
+func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	if err != nil || count < largeBlockBytes {
+		return count, err
+	}
+	content, trailer := data[:count-block.TrailerLen], data[count-block.TrailerLen:]
+	checksummer := block.Checksummer{Type: block.ChecksumTypeCRC32c}
+	if checksummer.Checksum(content, trailer[0]) != binary.LittleEndian.Uint32(trailer[1:]) {
+		return 0, fmt.Errorf("%w: %s: checksum mismatch in the block of %d bytes at offset %d", storage.ErrCorrupt, f.path, count, offset)
+	}
+	return count, nil
+}
