@@ -19,7 +19,8 @@ Ingestion was chosen, mostly for the memory: a batch is a second copy of all dir
 takes 2 to 3.5 ms either way, so every synced batch is ingested and there is no threshold.
 
 An ingestion is durable at once and does not flush a memtable that it does not overlap. It would overtake the unsynced
-batches of a shard transfer, and a crash would leave a checkpoint that names missing objects. So the store flushes first.
+batches of a shard transfer, and a crash would leave a checkpoint that names missing objects. So the store flushed first.
+Once transfers were ingested too, only the cleanup at a start still wrote unsynced batches, and that path was removed.
 `Excise` would free a deleted range sooner than a range deletion, but it also removes the range from open snapshots.
 
 ## Pebble's failure handling

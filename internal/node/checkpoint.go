@@ -233,7 +233,7 @@ func (n *Node) writeCheckpointOnceSynced() {
 		if err != nil {
 			return err
 		}
-		return n.store.Write(&storage.Batch{DeletedRanges: c.deletedRanges, Mutations: mutations, Sync: true})
+		return n.store.Write(&storage.Batch{DeletedRanges: c.deletedRanges, Mutations: mutations})
 	}, func() {
 		n.isCheckpointing = false
 		if !c.isPartial {

@@ -15,7 +15,7 @@ const (
 	// A server streams this many checkpoints at once, each with this many unacknowledged chunks.
 	maxStreamCount    = 4
 	maxChunksInFlight = 4
-	// Received items reach the Store in synced batches of this size. It adds such a batch as a table
+	// Received items reach the Store in batches of this size. It adds such a batch as a table
 	// of its own, which causes far less compaction than writes that mix several shards.
 	incomingBatchBytes  = 2 << 20
 	transferIdleTimeout = 30 * time.Second
@@ -246,7 +246,7 @@ func (n *Node) writeChunk(t *incomingTransfer) {
 		if len(t.unwritten) == 0 || t.unwrittenBytes < incomingBatchBytes && len(chunk.Metadata) == 0 {
 			return nil
 		}
-		batch := &storage.Batch{Mutations: t.unwritten, Sync: true}
+		batch := &storage.Batch{Mutations: t.unwritten}
 		t.unwritten, t.unwrittenBytes = nil, 0
 		return n.store.Write(batch)
 	}, func() {

@@ -10,10 +10,10 @@ import (
 
 type itemTree = btree.BTreeG[storage.Mutation]
 
-// memoryStore is a storage.Store whose crash keeps any prefix of the unsynced batches.
+// memoryStore is a storage.Store whose crash keeps any prefix of the batches that failed.
 type memoryStore struct {
 	items *itemTree
-	// fallbacks has the state before each batch since the last sync.
+	// fallbacks has the state before each batch since the last that succeeded.
 	fallbacks []*itemTree
 	failures  *failureInjector
 }
@@ -47,7 +47,7 @@ func (s *memoryStore) Write(batch *storage.Batch) error {
 		}
 	}
 	err := s.failures.countOperation()
-	if err == nil && batch.Sync {
+	if err == nil {
 		s.fallbacks = nil
 	}
 	return err

@@ -11,8 +11,7 @@ var ErrCorrupt = errors.New("stored data is corrupt")
 type Store interface {
 	// Get returns a copy of the value, or nil if key is absent.
 	Get(key []byte) ([]byte, error)
-	// Write applies batch atomically. A crash keeps a prefix of the batches, which includes every
-	// batch up to the last one whose Write returned with Sync set.
+	// Write applies batch atomically, and returns once it is durable.
 	Write(batch *Batch) error
 	// OpenSnapshot returns the state after every Write that has returned.
 	OpenSnapshot() Snapshot
@@ -31,7 +30,6 @@ type Snapshot interface {
 type Batch struct {
 	DeletedRanges []KeyRange
 	Mutations     []Mutation
-	Sync          bool
 }
 
 // KeyRange is the keys in [Start, End).

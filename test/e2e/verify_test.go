@@ -22,7 +22,7 @@ import (
 func plantDifference(t *testing.T, server cluster.Server, key string) {
 	store, err := pebblestore.Open(pebblestore.Options{FS: vfs.Default, Directory: filepath.Join(server.DataDirectory, "data", "store"), MemoryBytes: 64 << 20})
 	requireNoError(t, err)
-	batch := &storage.Batch{Sync: true}
+	batch := &storage.Batch{}
 	requireNoError(t, store.OpenSnapshot().Scan([]byte{0}, []byte{0xff}, func(storeKey, value []byte) bool {
 		if bytes.HasSuffix(storeKey, []byte(key)) {
 			batch.Mutations = append(batch.Mutations, storage.Mutation{Key: bytes.Clone(storeKey), Value: slices.Concat(value, []byte{0x0a, 0})})

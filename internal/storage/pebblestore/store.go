@@ -1,8 +1,8 @@
 // Package pebblestore implements storage.Store over Pebble, with Pebble's own write-ahead log off.
 //
-// Pebble flushes memtables oldest first, a batch never spans two of them, and one manifest edit
-// installs each flush. A crash therefore keeps a prefix of the unsynced batches. A synced batch
-// flushes those, and is then written as tables and ingested (journal/object-store.md).
+// Every batch is written as tables and ingested, which is durable after one manifest edit
+// (journal/object-store.md). Nothing may write to a memtable: Pebble queues an ingestion that overlaps
+// one behind it, and without its log a crash then loses the ingestion.
 package pebblestore
 
 import (
@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -25,7 +24,7 @@ import (
 type Options struct {
 	FS        vfs.FS
 	Directory string // created if absent
-	// MemoryBytes is the server's memory limit, of which the caches and memtables take about a sixth.
+	// MemoryBytes is the server's memory limit, of which the caches take an eighth.
 	MemoryBytes int
 	Logger      *slog.Logger // nil discards
 }
@@ -37,8 +36,7 @@ type Store struct {
 	pebbleOptions *pebble.Options
 	failure       *failure
 
-	writeMutex   sync.Mutex // orders the batches
-	hasUnflushed bool
+	writeMutex sync.Mutex // guards the ingest directory
 
 	mutex     sync.Mutex
 	snapshots map[*snapshot]struct{}
@@ -69,13 +67,9 @@ func newPebbleOptions(options Options, failure *failure) *pebble.Options {
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          int64(options.MemoryBytes / 8),
-		MemTableSize:       uint64(min(options.MemoryBytes/64, 64<<20)),
 		// A stalled write delays a checkpoint, so allow more sublevels than Pebble's default of 12.
-		L0StopWritesThreshold:       24,
-		MemTableStopWritesThreshold: 3,
-		LBaseMaxBytes:               256 << 20,
-		// A range deletion reclaims no space while it is in a memtable.
-		FlushDelayDeleteRange: time.Second,
+		L0StopWritesThreshold: 24,
+		LBaseMaxBytes:         256 << 20,
 		// The second compaction starts only when the first falls behind.
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		MaxOpenFiles:               4096,
@@ -113,7 +107,7 @@ func (s *Store) Failed() <-chan struct{} { return s.failure.failed }
 // Err returns the store's first failure, or nil.
 func (s *Store) Err() error { return s.failure.getError() }
 
-// Close closes open snapshots and the store, dropping unsynced batches. No other call may be in
+// Close closes open snapshots and the store. No other call may be in
 // progress. If a failure has left Pebble unable to close, the error is ErrCloseTimeout.
 func (s *Store) Close() error {
 	return s.failure.runShutdown(func() error {
@@ -166,7 +160,7 @@ func (s *snapshot) Close() error {
 	return s.view.Close()
 }
 
-// EstimateBytes returns about how much disk space the keys take, without those in memtables.
+// EstimateBytes returns about how much disk space the keys take.
 func (s *Store) EstimateBytes(keys storage.KeyRange) (uint64, error) {
 	size, err := s.db.EstimateDiskUsage(keys.Start, keys.End)
 	return size, s.failure.record(err)

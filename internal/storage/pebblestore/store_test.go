@@ -49,7 +49,7 @@ func formatKey(index int) []byte { return fmt.Appendf(nil, "key/%09d", index) }
 
 // newFilledBatch sets count keys, stride apart and in random order, to incompressible values.
 func newFilledBatch(count, stride, valueBytes int) *storage.Batch {
-	batch, random := &storage.Batch{Sync: true}, rand.NewChaCha8([32]byte{})
+	batch, random := &storage.Batch{}, rand.NewChaCha8([32]byte{})
 	for _, index := range rand.New(random).Perm(count) {
 		value := make([]byte, valueBytes)
 		_, _ = random.Read(value)
@@ -61,7 +61,7 @@ func newFilledBatch(count, stride, valueBytes int) *storage.Batch {
 // newRandomBatch returns a batch and the state that it makes of state.
 func newRandomBatch(random *rand.Rand, state map[string]string) (*storage.Batch, map[string]string) {
 	const keyCount = 200
-	batch, next := &storage.Batch{Sync: random.IntN(4) == 0}, maps.Clone(state)
+	batch, next := &storage.Batch{}, maps.Clone(state)
 	for range random.IntN(4) {
 		start := random.IntN(keyCount)
 		deleted := storage.KeyRange{Start: formatKey(start), End: formatKey(start + random.IntN(40))}
@@ -79,17 +79,14 @@ func newRandomBatch(random *rand.Rand, state map[string]string) (*storage.Batch,
 	return batch, next
 }
 
-func TestCrashKeepsPrefixUpToLastSync(t *testing.T) {
+func TestCrashKeepsEveryWrite(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	fs, candidates := vfs.NewCrashableMem(), []map[string]string{{}}
+	fs, state := vfs.NewCrashableMem(), map[string]string{}
 	for round := range 60 {
 		store := openStore(t, newOptions(fs))
-		state, err := readAll(store.OpenSnapshot())
-		requireSuccess(t, err)
-		if !slices.ContainsFunc(candidates, func(candidate map[string]string) bool { return maps.Equal(candidate, state) }) {
-			t.Fatalf("round %d: the state is none of the %d since the last sync", round, len(candidates))
+		if recovered, err := readAll(store.OpenSnapshot()); err != nil || !maps.Equal(recovered, state) {
+			t.Fatalf("round %d: the recovered state differs from the written one; error %v", round, err)
 		}
-		candidates = []map[string]string{state}
 		for range random.IntN(12) {
 			snapshot := store.OpenSnapshot()
 			batch, next := newRandomBatch(random, state)
@@ -101,10 +98,7 @@ func TestCrashKeepsPrefixUpToLastSync(t *testing.T) {
 			if value, err := store.Get(key); err != nil || string(value) != next[string(key)] || (value != nil) != (len(value) > 0) {
 				t.Fatalf("round %d: Get(%s) returned %d bytes, expected %d; error %v", round, key, len(value), len(next[string(key)]), err)
 			}
-			if batch.Sync {
-				candidates = nil
-			}
-			state, candidates = next, append(candidates, next)
+			state = next
 		}
 		fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
 		requireSuccess(t, store.Close())
@@ -126,18 +120,16 @@ func TestBatchOfSeveralTablesDeletesRangesFirst(t *testing.T) {
 }
 
 func TestRangeDeletionReclaimsSpace(t *testing.T) {
-	for _, sync := range []bool{false, true} {
-		store := openStore(t, newOptions(vfs.NewMem()))
-		requireSuccess(t, store.Write(newFilledBatch(20_000, 1, 1000)))
-		requireSuccess(t, store.Write(newFilledBatch(10_000, 2, 1000)))
-		requireSuccess(t, store.Write(&storage.Batch{DeletedRanges: []storage.KeyRange{{Start: formatKey(1000), End: formatKey(19_000)}}, Sync: sync}))
-		for deadline := time.Now().Add(30 * time.Second); store.db.Metrics().DiskSpaceUsage() > 12<<20; time.Sleep(20 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("sync=%t: %d bytes are in use for 2 MB of data", sync, store.db.Metrics().DiskSpaceUsage())
-			}
+	store := openStore(t, newOptions(vfs.NewMem()))
+	requireSuccess(t, store.Write(newFilledBatch(20_000, 1, 1000)))
+	requireSuccess(t, store.Write(newFilledBatch(10_000, 2, 1000)))
+	requireSuccess(t, store.Write(&storage.Batch{DeletedRanges: []storage.KeyRange{{Start: formatKey(1000), End: formatKey(19_000)}}}))
+	for deadline := time.Now().Add(30 * time.Second); store.db.Metrics().DiskSpaceUsage() > 12<<20; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d bytes are in use for 2 MB of data", store.db.Metrics().DiskSpaceUsage())
 		}
-		requireSuccess(t, store.Close())
 	}
+	requireSuccess(t, store.Close())
 }
 
 func TestFlippedBitIsNeverServed(t *testing.T) {
@@ -217,31 +209,24 @@ func TestMissingFileIsCorruption(t *testing.T) {
 
 func TestFullDiskFailsWrite(t *testing.T) {
 	for _, pathPart := range []string{".sst", "MANIFEST"} {
-		for _, sync := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s/sync=%t", pathPart, sync), func(t *testing.T) {
-				t.Parallel()
-				var isFull atomic.Bool
-				store := openStore(t, newOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-					if isFull.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, pathPart) {
-						return syscall.ENOSPC
-					}
-					return nil
-				}))))
-				isFull.Store(true)
-				batch := newFilledBatch(300, 1, 1000)
-				batch.Sync = sync
-				var err error
-				for count := 0; err == nil && count < 1000; count++ {
-					err = store.Write(batch)
+		t.Run(pathPart, func(t *testing.T) {
+			t.Parallel()
+			var isFull atomic.Bool
+			store := openStore(t, newOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if isFull.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, pathPart) {
+					return syscall.ENOSPC
 				}
-				if !errors.Is(err, syscall.ENOSPC) || errors.Is(err, storage.ErrCorrupt) || !errors.Is(store.Err(), syscall.ENOSPC) {
-					t.Errorf("Write returned %v and Err %v, expected ENOSPC", err, store.Err())
-				}
-				if err := store.Close(); err != nil && !errors.Is(err, ErrCloseTimeout) {
-					t.Error(err)
-				}
-			})
-		}
+				return nil
+			}))))
+			isFull.Store(true)
+			err := store.Write(newFilledBatch(300, 1, 1000))
+			if !errors.Is(err, syscall.ENOSPC) || errors.Is(err, storage.ErrCorrupt) || !errors.Is(store.Err(), syscall.ENOSPC) {
+				t.Errorf("Write returned %v and Err %v, expected ENOSPC", err, store.Err())
+			}
+			if err := store.Close(); err != nil && !errors.Is(err, ErrCloseTimeout) {
+				t.Error(err)
+			}
+		})
 	}
 }
 

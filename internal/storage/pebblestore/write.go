@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,18 +25,12 @@ const (
 
 // Write implements storage.Store.
 func (s *Store) Write(batch *storage.Batch) error {
-	// A memtable inserts in order several times faster, and a table takes no other order.
 	mutations := slices.Clone(batch.Mutations)
 	slices.SortFunc(mutations, func(a, b storage.Mutation) int { return bytes.Compare(a.Key, b.Key) })
 	ranges := mergeRanges(batch.DeletedRanges)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.failure.runOperation(func() error {
-		if batch.Sync {
-			return s.ingest(ranges, mutations)
-		}
-		return s.apply(ranges, mutations)
-	})
+	return s.failure.runOperation(func() error { return s.ingest(ranges, mutations) })
 }
 
 // mergeRanges returns the union of ranges as ascending, disjoint and non-empty ranges.
@@ -57,53 +50,9 @@ func mergeRanges(ranges []storage.KeyRange) []storage.KeyRange {
 	return merged
 }
 
-// apply writes a batch to the memtable.
-func (s *Store) apply(ranges []storage.KeyRange, mutations []storage.Mutation) error {
-	batch := s.db.NewBatch()
-	for _, deleted := range ranges {
-		if err := batch.DeleteRange(deleted.Start, deleted.End, nil); err != nil {
-			return err
-		}
-	}
-	for _, mutation := range mutations {
-		var err error
-		if mutation.Value == nil {
-			err = batch.Delete(mutation.Key, nil)
-		} else {
-			err = batch.Set(mutation.Key, mutation.Value, nil)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	s.hasUnflushed = true
-	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
-}
-
-func (s *Store) flush() error {
-	if !s.hasUnflushed {
-		return nil
-	}
-	flushed, err := s.db.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-flushed:
-		s.hasUnflushed = false
-		return nil
-	case <-s.failure.failed:
-		return s.failure.err
-	}
-}
-
 // ingest writes a batch as tables and adds them in one manifest edit. The keys of a table share one
 // sequence number, and a range deletion covers only lower ones, so it spares the batch's mutations.
 func (s *Store) ingest(ranges []storage.KeyRange, mutations []storage.Mutation) error {
-	// An ingestion is durable at once, so it would otherwise overtake the batches in the memtable.
-	if err := s.flush(); err != nil {
-		return err
-	}
 	var paths []string
 	for len(ranges) > 0 || len(mutations) > 0 {
 		path := s.options.FS.PathJoin(s.options.Directory, ingestDirectoryName, fmt.Sprintf("%06d.sst", len(paths)))
