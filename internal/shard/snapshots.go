@@ -13,8 +13,8 @@ import (
 // that it applies afterwards of the votes up to a marker. Package snapshot selects among those commits.
 // A pin follows the chosen log only, so it outlives its server's leadership.
 const (
-	maxSnapshotCount = 8
-	// maxRecordedBytes bounds the recorded commits of all of a server's pins.
+	// maxSnapshotCount and maxRecordedBytes bound each snapshotUsage.
+	maxSnapshotCount    = 8
 	maxRecordedBytes    = 256 << 20
 	commitOverheadBytes = 192
 	unmarked            = math.MaxUint64
@@ -22,8 +22,20 @@ const (
 
 // snapshotTable has the snapshots with a pin on this server.
 type snapshotTable struct {
-	snapshots     []*snapshot
-	recordedBytes int
+	snapshots []*snapshot
+	// Any read right allows an export, so exports must not use up the limits of backups.
+	backupUsage, exportUsage snapshotUsage
+}
+
+// snapshotUsage is what one kind of snapshot holds on this server.
+type snapshotUsage struct{ snapshotCount, recordedBytes int }
+
+// getUsage tells backups by their start key: only the admin right covers the system keys.
+func (t *snapshotTable) getUsage(start string) *snapshotUsage {
+	if start == "" {
+		return &t.backupUsage
+	}
+	return &t.exportUsage
 }
 
 type snapshot struct {
@@ -101,15 +113,16 @@ func (h *Host) findSnapshot(request *wire.SnapshotRequest) *snapshot {
 
 // openPin adds the request's shard to s, which is nil for the server's first pin of that snapshot.
 func (h *Host) openPin(s *snapshot, request *wire.SnapshotRequest) (*wire.SnapshotResponse, *wire.Failure) {
-	l := h.findLeader(request.Shard)
+	l, usage := h.findLeader(request.Shard), h.getUsage(request.Start)
 	switch {
 	case l == nil:
 		return nil, notLeader
-	case s == nil && len(h.snapshots) >= maxSnapshotCount:
-		return nil, wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %d already has %d snapshots", h.Process.Server, len(h.snapshots))
+	case s == nil && usage.snapshotCount >= maxSnapshotCount:
+		return nil, wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %d already has %d snapshots of this kind", h.Process.Server, usage.snapshotCount)
 	case s == nil:
 		s = &snapshot{id: request.Snapshot, start: request.Start, end: request.End, expiresAt: h.Process.Now + wire.SnapshotExpiry, pins: make([]*pin, len(h.shards))}
 		h.snapshots = append(h.snapshots, s)
+		usage.snapshotCount++
 	}
 	if s.pins[l.number] == nil {
 		p := &pin{id: h.Process.DrawID(), snapshot: s, shard: l.Shard, marker: unmarked}
@@ -157,7 +170,8 @@ func (s *Shard) recordCommit(voteIndex uint64, v *wire.Vote, ownClock []byte) {
 		}
 		size := commitOverheadBytes + commit.SizeVT()
 		p.commits, p.recordedBytes = append(p.commits, commit), p.recordedBytes+size
-		if s.host.recordedBytes += size; s.host.recordedBytes > maxRecordedBytes {
+		usage := s.host.getUsage(p.snapshot.start)
+		if usage.recordedBytes += size; usage.recordedBytes > maxRecordedBytes {
 			p.close()
 		}
 	}
@@ -213,8 +227,10 @@ func (p *pin) close() {
 	p.stopRecording()
 	p.bodies.close(h.RunAsync)
 	p.counters.close(h.RunAsync)
-	s.pins[p.shard.number], h.recordedBytes = nil, h.recordedBytes-p.recordedBytes
+	usage := h.getUsage(s.start)
+	s.pins[p.shard.number], usage.recordedBytes = nil, usage.recordedBytes-p.recordedBytes
 	if s.pinCount--; s.pinCount == 0 {
+		usage.snapshotCount--
 		h.snapshots = slices.DeleteFunc(h.snapshots, func(other *snapshot) bool { return other == s })
 	}
 }

@@ -11,16 +11,45 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
+func visitInOrder(ctx context.Context, count int, visit func(context.Context, int) error) (err error) {
+	for index := range count {
+		err = errors.Join(err, visit(ctx, index))
+	}
+	return err
+}
+
+func TestExportsDoNotBlockABackup(t *testing.T) {
+	configure := func(c *config) {
+		configureSize(3, 1, 1)(c)
+		c.takesSnapshots, c.watcherCount, c.faultPhase = false, 0, wire.SnapshotExpiry
+	}
+	scenario{configure: configure, script: func(s *simulation) {
+		s.waitForConvergence()
+		c, result := s.addClient(0), errors.New("the client has not finished")
+		c.startTask(func(t *task) {
+			capture := func(start string) error {
+				taken, err := snapshot.New(t, snapshot.Config{Runtime: c, Start: start, ForEach: visitInOrder})
+				if err != nil {
+					return err
+				}
+				return taken.Capture(t)
+			}
+			exportCount := 0
+			for exportCount < 20 && capture("a") == nil {
+				exportCount++
+			}
+			if result = capture(""); exportCount != 8 {
+				result = fmt.Errorf("%d exports were captured, expected 8", exportCount)
+			}
+		})
+		s.waitUntil("the backup", wire.SnapshotExpiry*2/3, func() error { return result })
+	}}.run(t)
+}
+
 func TestSnapshotExpiresUnlessRenewed(t *testing.T) {
 	configure := func(c *config) {
 		configureSize(3, 1, 2)(c)
 		c.takesSnapshots, c.watcherCount, c.faultPhase = false, 0, 4*wire.SnapshotExpiry
-	}
-	visitInOrder := func(ctx context.Context, count int, visit func(context.Context, int) error) (err error) {
-		for index := range count {
-			err = errors.Join(err, visit(ctx, index))
-		}
-		return err
 	}
 	scenario{configure: configure, script: func(s *simulation) {
 		c, result := s.addClient(0), errors.New("the client has not finished")
