@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/dalmoor-freight/qgraph/internal/atomicfile"
 )
 
 const (
@@ -68,13 +70,13 @@ func (i Issuer) CreateAuthority() error {
 	if err != nil {
 		return err
 	}
-	if err := writeFile(filepath.Join(i.Directory, authorityKeyFile), append(key, certificate...), 0o600); err != nil {
+	if err := atomicfile.WriteBytes(filepath.Join(i.Directory, authorityKeyFile), append(key, certificate...), 0o600); err != nil {
 		return err
 	}
-	if err := writeFile(filepath.Join(i.Directory, tokenKeyFile), encodedTokenKey, 0o600); err != nil {
+	if err := atomicfile.WriteBytes(filepath.Join(i.Directory, tokenKeyFile), encodedTokenKey, 0o600); err != nil {
 		return err
 	}
-	return writeFile(i.GetTrustPath(), append(certificate, encodePEM(publicKeyBlock, tokenPublicKey)...), 0o644)
+	return atomicfile.WriteBytes(i.GetTrustPath(), append(certificate, encodePEM(publicKeyBlock, tokenPublicKey)...), 0o644)
 }
 
 // IssueServer writes a certificate for a server that is reached at hosts (names or IP addresses).
@@ -117,7 +119,7 @@ func (i Issuer) issueCertificate(template *x509.Certificate, role, name string, 
 	if err != nil {
 		return err
 	}
-	return writeFile(i.getCredentialPath(role, name), append(certificate, key...), 0o600)
+	return atomicfile.WriteBytes(i.getCredentialPath(role, name), append(certificate, key...), 0o600)
 }
 
 // IssueToken returns a signed token. It needs only the token signing key.
@@ -151,7 +153,7 @@ func (i Issuer) Revoke(name string) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(i.GetTrustPath(), fmt.Appendf(content, "%s%s\n", revokedLinePrefix, name), 0o644)
+	return atomicfile.WriteBytes(i.GetTrustPath(), fmt.Appendf(content, "%s%s\n", revokedLinePrefix, name), 0o644)
 }
 
 // createCertificate returns a certificate and its new key in PEM form. A nil authority self-signs.
@@ -181,17 +183,4 @@ func generateKey() (*ecdsa.PrivateKey, []byte, error) {
 
 func encodePEM(blockType string, content []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})
-}
-
-// writeFile replaces path atomically, so that a server that reloads it never sees a partial file.
-func writeFile(path string, content []byte, mode os.FileMode) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), path)
 }

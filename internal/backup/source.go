@@ -7,14 +7,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dalmoor-freight/qgraph/internal/atomicfile"
 	"github.com/dalmoor-freight/qgraph/internal/session"
 	"github.com/dalmoor-freight/qgraph/internal/snapshot"
 	"github.com/dalmoor-freight/qgraph/internal/txn"
@@ -90,23 +89,7 @@ func writeAtomically(path string, write func(io.Writer) error) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file; - means standard output", path)
 	}
-	directory := filepath.Dir(path)
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(0o600))
-	if err != nil {
-		return fmt.Errorf("create %s: %w", path, err)
-	}
-	defer func() { _ = file.Cleanup() }() // does nothing after the rename
-	if err := write(file); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	parent, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return atomicfile.Write(path, 0o600, write)
 }
 
 func runConcurrently(ctx context.Context, limit, count int, visit func(context.Context, int) error) error {

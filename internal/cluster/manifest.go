@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+
+	"github.com/dalmoor-freight/qgraph/internal/atomicfile"
 )
 
 const manifestName = "cluster.json"
@@ -51,11 +53,7 @@ func writeManifest(directory string, servers []Server) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(directory, manifestName)
-	if err := os.WriteFile(path+".tmp", append(data, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return atomicfile.WriteBytes(filepath.Join(directory, manifestName), append(data, '\n'), 0o644)
 }
 
 // adoptExisting takes the server count and the ports of the cluster in c.Directory, if there is one.

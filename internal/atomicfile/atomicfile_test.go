@@ -1,0 +1,33 @@
+package atomicfile
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestFileIsReplacedOnlyByACompleteWrite(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "file")
+	if err := errors.Join(WriteBytes(path, []byte("first"), 0o644), WriteBytes(path, []byte("second"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	err := Write(path, 0o644, func(output io.Writer) error {
+		_, err := io.WriteString(output, "partial")
+		return errors.Join(err, io.ErrUnexpectedEOF)
+	})
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("Write returned %v, expected %v", err, io.ErrUnexpectedEOF)
+	}
+	if content, err := os.ReadFile(path); string(content) != "second" {
+		t.Errorf("the file has %q, expected the second content; error %v", content, err)
+	}
+	if info, err := os.Stat(path); err != nil || info.Mode() != 0o600 {
+		t.Errorf("the file is %+v, expected mode 0600; error %v", info, err)
+	}
+	if entries, err := os.ReadDir(directory); len(entries) != 1 {
+		t.Errorf("the directory has %v, expected no temporary file; error %v", entries, err)
+	}
+}
