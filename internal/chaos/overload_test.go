@@ -242,9 +242,16 @@ func TestOverloadAtThreeTimesCapacityKeepsGoodput(t *testing.T) {
 	background := f.startStreams(f.newUniformStream("background", capacity/10, f.prefixes, f.prefixes))
 	start := background.waitSeconds(4)
 	checkUsage := f.watchUsage()
-	load = f.startStreams(f.newUniformStream("load", 2.9*capacity, f.prefixes, f.prefixes))
+	var streams []generator.Stream // one goroutine cannot issue the whole rate on time
+	for index := range 8 {
+		streams = append(streams, f.newUniformStream(strconv.Itoa(index), 2.9*capacity/8, f.prefixes, f.prefixes))
+	}
+	load = f.startStreams(streams...)
 	duration := load.waitSeconds(10)
-	overload := load.stop()["load"]
+	overload := &generator.Series{}
+	for _, series := range load.stop() {
+		overload.Merge(series)
+	}
 	end = start + duration
 	background.waitSeconds(5)
 	checkUsage()
@@ -253,6 +260,7 @@ func TestOverloadAtThreeTimesCapacityKeepsGoodput(t *testing.T) {
 	t.Logf("capacity %.0f/s, goodput %.0f/s; errors %v", capacity, goodput, overload.Errors)
 	checkTarget(t, "percentage of capacity lost", 100*(1-goodput/capacity), 20)
 	checkTarget(t, "p99 of a refusal in ms", overload.ErrorP99, 10)
+	t.Logf("p99 of a refusal in the second half: %v ms", overload.SummarizeRange(duration/2, duration).ErrorP99)
 	f.checkRecovery(series, start, end)
 }
 

@@ -206,16 +206,16 @@ func (h *Home) handleRequest(s *session, request *wire.Request) {
 	}
 }
 
-var saturated = &wire.Failure{Code: wire.Code_CODE_OVERLOADED, Message: "the server receives more requests than the cluster completes"}
+var saturated = &wire.Failure{Code: wire.Code_CODE_OVERLOADED, IsSaturated: true, Message: "the server receives more requests than the cluster completes"}
 
 func (h *Home) admit(op operation, endsTransaction bool) *wire.Failure {
 	switch {
+	case h.shedder.shouldRefuse(h.process.Now, h.countActiveRequests(), endsTransaction):
+		return saturated
 	case op.session.requestCount >= h.limits.RequestsPerClient:
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the client has %d requests in progress", op.session.requestCount)
 	case h.requestCount >= h.limits.Requests || h.requestCount > 0 && h.requestBytes+op.bytes > h.limits.RequestBytes:
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the server has %d requests of %d bytes in progress", h.requestCount, h.requestBytes)
-	case h.shedder.shouldRefuse(h.process.Now, h.countActiveRequests(), endsTransaction):
-		return saturated
 	}
 	op.session.requestCount++
 	h.requestCount++

@@ -12,7 +12,7 @@ const (
 
 	sheddingBacklog  = 100 * time.Millisecond
 	minSheddingLimit = 256
-	sheddingHold     = time.Second
+	sheddingHold     = 3 * time.Second // outlasts the limit that a refusal sets in a client
 
 	rateWindow = 100 * time.Millisecond
 	// With faster votes, a backlog consists of requests that wait for locks, not for the servers.

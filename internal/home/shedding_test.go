@@ -30,8 +30,8 @@ func TestOnlyALastingBacklogOfASaturatedServerIsShed(t *testing.T) {
 		if s.shouldRefuse(now, 1500, false) != test.isShed || s.shouldRefuse(now, 1500, true) || s.shouldRefuse(now, 500, false) {
 			t.Errorf("%s: expected shedding = %t, and then only of reads beyond 100 ms of work", test.name, test.isShed)
 		}
-		if runFor(2*time.Second, 10); s.shouldRefuse(now, 8000, false) {
-			t.Errorf("%s: the server still sheds load 2 s later", test.name)
+		if runFor(sheddingHold+time.Second, 10); s.shouldRefuse(now, 8000, false) {
+			t.Errorf("%s: the server still sheds load after the overload", test.name)
 		}
 	}
 }

@@ -103,6 +103,7 @@ func (i *instance) handleInputs(buffer []event) []event {
 	i.poller.Deliver()
 	i.isDelivering.Store(false)
 	buffer = i.clientEvents.take(buffer, clientWeightPerIteration)
+	i.clientBacklog.recordIteration(i.getMonotonicTime(), i.clientEvents.isEmpty())
 	i.handleEvents(buffer)
 	return buffer
 }

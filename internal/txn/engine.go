@@ -49,10 +49,11 @@ type Stats struct {
 
 // Engine runs the transactions of one client. It is safe for concurrent use if its Runtime is.
 type Engine struct {
-	runtime Runtime
-	budget  retryBudget
-	hints   leaderHints
-	watches watchTable
+	runtime  Runtime
+	budget   retryBudget
+	throttle throttle
+	hints    leaderHints
+	watches  watchTable
 }
 
 // NewEngine returns an Engine that uses runtime.
@@ -60,7 +61,11 @@ func NewEngine(runtime Runtime) *Engine { return &Engine{runtime: runtime} }
 
 // Run runs function until it commits or fails. The result is nil if it committed, a *PendingError
 // if the outcome is unknown, and any other error if it never will commit.
-func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) error) error {
+func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) error) (err error) {
+	if !e.throttle.admit(e.runtime.GetMonotonicTime) {
+		return errThrottled
+	}
+	defer func() { e.throttle.release(err == nil) }()
 	t := &Tx{engine: e, ctx: ctx, options: options, id: e.runtime.DrawRandom() | 1}
 	t.entries = t.inlineEntries[:0]
 	defer t.finish()

@@ -881,8 +881,9 @@ type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=qgraph.wire.v1.Code" json:"code,omitempty"`
 	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Items         []*Item                `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`                          // current copies of stale reads, up to a size limit
-	StaleKeys     []string               `protobuf:"bytes,4,rep,name=stale_keys,json=staleKeys,proto3" json:"stale_keys,omitempty"` // keys to drop from the cache, whose copies are not in items
+	Items         []*Item                `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`                                  // current copies of stale reads, up to a size limit
+	StaleKeys     []string               `protobuf:"bytes,4,rep,name=stale_keys,json=staleKeys,proto3" json:"stale_keys,omitempty"`         // keys to drop from the cache, whose copies are not in items
+	IsSaturated   bool                   `protobuf:"varint,15,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"` // with CODE_OVERLOADED: the overload has lasted, so clients should start less work
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +944,13 @@ func (x *Failure) GetStaleKeys() []string {
 		return x.StaleKeys
 	}
 	return nil
+}
+
+func (x *Failure) GetIsSaturated() bool {
+	if x != nil {
+		return x.IsSaturated
+	}
+	return false
 }
 
 var File_qgraph_wire_v1_transaction_proto protoreflect.FileDescriptor
@@ -1012,13 +1020,14 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\vretry_count\x18\x05 \x01(\rR\n" +
 	"retryCount\x12*\n" +
 	"\x05parts\x18\x06 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12\x1b\n" +
-	"\tis_direct\x18\a \x01(\bR\bisDirect\"\x98\x01\n" +
+	"\tis_direct\x18\a \x01(\bR\bisDirect\"\xbb\x01\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.qgraph.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
 	"\x05items\x18\x03 \x03(\v2\x14.qgraph.wire.v1.ItemR\x05items\x12\x1d\n" +
 	"\n" +
-	"stale_keys\x18\x04 \x03(\tR\tstaleKeys*\xb7\x02\n" +
+	"stale_keys\x18\x04 \x03(\tR\tstaleKeys\x12!\n" +
+	"\fis_saturated\x18\x0f \x01(\bR\visSaturated*\xb7\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -301,6 +301,7 @@ func (m *Failure) CloneVT() *Failure {
 	r := new(Failure)
 	r.Code = m.Code
 	r.Message = m.Message
+	r.IsSaturated = m.IsSaturated
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -763,6 +764,9 @@ func (this *Failure) EqualVT(that *Failure) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsSaturated != that.IsSaturated {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1499,6 +1503,16 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSaturated {
+		i--
+		if m.IsSaturated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.StaleKeys) > 0 {
 		for iNdEx := len(m.StaleKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.StaleKeys[iNdEx])
@@ -1881,6 +1895,9 @@ func (m *Failure) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsSaturated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3801,6 +3818,26 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StaleKeys = append(m.StaleKeys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSaturated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5782,6 +5819,26 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StaleKeys = append(m.StaleKeys, stringValue)
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSaturated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
