@@ -83,7 +83,7 @@ func (s *Session) routeCall(ctx context.Context, home *connection, request *wire
 	defer s.inFlightCount.Add(-1)
 	switch {
 	case routes == nil:
-	case request.Read != nil && len(request.Read.Keys) <= maxRoutedKeys:
+	case request.Read != nil && !request.Read.ThroughHome && len(request.Read.Keys) <= maxRoutedKeys:
 		if response := s.readFromLeaders(ctx, home, routes, request.Read); response != nil {
 			return response, true, nil
 		}

@@ -165,6 +165,7 @@ type readOptions struct {
 	holdMilliseconds    uint32
 	hasOtherReservation bool
 	isDirect            bool
+	throughHome         bool
 }
 
 // fetchItems calls visit with the item of each of the distinct names. It splits large reads, and
@@ -173,7 +174,7 @@ func (t *Tx) fetchItems(names []itemName, options readOptions, visit func(*wire.
 	for len(names) > 0 {
 		requested := names[:min(len(names), keyspace.MaxKeysPerRead)]
 		read := &wire.ReadRequest{Keys: make([]string, len(requested)), Mode: options.mode, HoldMs: options.holdMilliseconds, HasOtherReservation: options.hasOtherReservation}
-		if options.mode != wire.ReadMode_READ_MODE_PLAIN {
+		if read.ThroughHome = options.throughHome; options.mode != wire.ReadMode_READ_MODE_PLAIN {
 			read.Transaction, read.Priority = t.id, t.priority
 		}
 		for i, name := range requested {

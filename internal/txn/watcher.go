@@ -285,7 +285,7 @@ func (w *Watcher) loadMissingShards(reader *Tx) error {
 			names = append(names, itemName{key: key})
 		}
 	}
-	if err := reader.fetchItems(names, readOptions{}, func(item *wire.Item) { items = append(items, item) }); err != nil {
+	if err := reader.fetchItems(names, readOptions{throughHome: true}, func(item *wire.Item) { items = append(items, item) }); err != nil {
 		return err
 	}
 	for _, prefix := range w.options.Prefixes {

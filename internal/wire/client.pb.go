@@ -816,7 +816,10 @@ type ReadRequest struct {
 	HasOtherReservation bool `protobuf:"varint,15,opt,name=has_other_reservation,json=hasOtherReservation,proto3" json:"has_other_reservation,omitempty"`
 	// The time left until the transaction's deadline; 0: none. A read whose turn in a reservation
 	// queue would come too late is refused with CODE_OVERLOADED.
-	TimeoutMs     uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// The read is never validated, so a client must send it to its home server. A watch's load is
+	// right only if it takes the same routes as the home server's subscriptions.
+	ThroughHome   bool `protobuf:"varint,13,opt,name=through_home,json=throughHome,proto3" json:"through_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +908,13 @@ func (x *ReadRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetThroughHome() bool {
+	if x != nil {
+		return x.ThroughHome
+	}
+	return false
 }
 
 // ValidateRequest checks a read set (S8). Its parts have reads and ranges only.
@@ -1354,7 +1364,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04self\x18\x02 \x01(\rR\x04self\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\rR\aleaders\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\rR\breplicas\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\x95\x02\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xb8\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bcounters\x18\x02 \x03(\tR\bcounters\x12,\n" +
@@ -1364,7 +1374,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\ahold_ms\x18\x06 \x01(\rR\x06holdMs\x122\n" +
 	"\x15has_other_reservation\x18\x0f \x01(\bR\x13hasOtherReservation\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\"_\n" +
+	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12!\n" +
+	"\fthrough_home\x18\r \x01(\bR\vthroughHome\"_\n" +
 	"\x0fValidateRequest\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\"|\n" +
