@@ -130,7 +130,7 @@ func (c *Cluster) acquireResources() (err error) {
 	if config.BasePort == 0 {
 		config.BasePort, c.reservation, err = ReservePorts(config.ServerCount)
 	} else {
-		err = checkPorts(config.BasePort, portsPerServer*config.ServerCount)
+		err = CheckPorts(config.BasePort, portsPerServer*config.ServerCount)
 	}
 	if err != nil {
 		return err

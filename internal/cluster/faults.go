@@ -81,7 +81,7 @@ func (c *Cluster) AddServer() (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := len(c.servers)
-	if err := checkPorts(c.config.BasePort+portsPerServer*index, portsPerServer); err != nil {
+	if err := CheckPorts(c.config.BasePort+portsPerServer*index, portsPerServer); err != nil {
 		return 0, err
 	}
 	server := c.config.describeServer(index)

@@ -25,6 +25,7 @@ import (
 
 type testServer struct {
 	config server.Config
+	port   int // followed by the HTTP port
 	disk   *vfs.MemFS
 	fault  atomic.Pointer[errorfs.InjectorFunc]
 	exit   chan error
@@ -32,6 +33,8 @@ type testServer struct {
 }
 
 func (s *testServer) start(t *testing.T) {
+	// A process that another test has just forked holds the previous run's listeners until its exec.
+	waitUntil(t, func() error { return cluster.CheckPorts(s.port, 2) })
 	config := s.config
 	config.FS = errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if fault := s.fault.Load(); fault != nil {
@@ -77,10 +80,10 @@ func startServers(t *testing.T, count int, template server.Config) (servers []*t
 	requireSuccess(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	for index := range count {
-		next := &testServer{config: template, disk: vfs.NewCrashableMem()}
+		next := &testServer{config: template, port: basePort + 2*index, disk: vfs.NewCrashableMem()}
 		next.config.Name, next.config.DataDirectory, next.config.MemoryBytes = fmt.Sprint("s", index+1), "/var/qgraph", 64<<20
-		next.config.ListenAddress = fmt.Sprint("127.0.0.1:", basePort+2*index)
-		next.config.HTTPAddress = fmt.Sprint("127.0.0.1:", basePort+2*index+1)
+		next.config.ListenAddress = fmt.Sprint("127.0.0.1:", next.port)
+		next.config.HTTPAddress = fmt.Sprint("127.0.0.1:", next.port+1)
 		next.start(t)
 		waitForPage(t, next.config.HTTPAddress, "/healthz", "not ready: the server has no cluster yet")
 		servers, addresses = append(servers, next), append(addresses, next.config.ListenAddress)
