@@ -40,3 +40,12 @@ func Backup(ctx context.Context, connected *session.Session, destination Destina
 	})
 	return summary, err
 }
+
+// Progress receives the progress of a command. Its methods may be called concurrently.
+type Progress interface {
+	// Start begins a step of total units, or of an unknown number if total is -1.
+	Start(step string, total int64)
+	Advance(count int)
+	// Report gets an event that the operator should know of.
+	Report(message string)
+}

@@ -3,20 +3,13 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dalmoor-freight/qgraph/internal/atomicfile"
 	"github.com/dalmoor-freight/qgraph/internal/session"
 	"github.com/dalmoor-freight/qgraph/internal/snapshot"
-	"github.com/dalmoor-freight/qgraph/internal/txn"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -26,71 +19,8 @@ const (
 	captureConcurrency = 128
 	readConcurrency    = 16
 	chunkBytes         = 256 << 10
-	maxAttemptCount    = 5
-	restartDelay       = time.Second
 	releaseTimeout     = 2 * time.Second
 )
-
-// Progress receives the progress of a command. Its methods may be called concurrently.
-type Progress interface {
-	// Start begins a step of total units, or of an unknown number if total is -1.
-	Start(step string, total int64)
-	Advance(count int)
-	// Report gets an event that the operator should know of.
-	Report(message string)
-}
-
-// Destination is where a backup or export goes: the file at Path, which appears only once it is complete
-// and synced, or Stream if Path is empty.
-type Destination struct {
-	Path   string
-	Stream io.Writer
-}
-
-// streamWriter notes whether a stream has output, which cannot be taken back for a restart.
-type streamWriter struct {
-	io.Writer
-	hasOutput atomic.Bool
-}
-
-func (w *streamWriter) Write(data []byte) (int, error) {
-	w.hasOutput.Store(true)
-	return w.Writer.Write(data)
-}
-
-// writeWithRestarts calls write, and again with empty output if its snapshot is interrupted.
-func (d Destination) writeWithRestarts(ctx context.Context, progress Progress, write func(io.Writer) error) error {
-	stream := &streamWriter{Writer: d.Stream}
-	for attempt := 1; ; attempt++ {
-		var err error
-		if d.Path == "" {
-			err = write(stream)
-		} else {
-			err = writeAtomically(d.Path, write)
-		}
-		switch {
-		case !errors.Is(err, snapshot.ErrInterrupted) && !errors.Is(err, txn.ErrUnavailable):
-			return err
-		case stream.hasOutput.Load():
-			return fmt.Errorf("%w; the output is incomplete. With a file as its output, the command restarts by itself", err)
-		case attempt == maxAttemptCount:
-			return fmt.Errorf("%w, in the last of %d attempts; see `qgraph status`", err, attempt)
-		}
-		progress.Report(fmt.Sprintf("%v; starting again", err))
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(time.Duration(attempt) * restartDelay):
-		}
-	}
-}
-
-func writeAtomically(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file; - means standard output", path)
-	}
-	return atomicfile.Write(path, 0o600, write)
-}
 
 func runConcurrently(ctx context.Context, limit, count int, visit func(context.Context, int) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)

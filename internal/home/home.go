@@ -45,6 +45,7 @@ type Home struct {
 
 	callTable
 	forwardTable
+	coordinatorChoice
 }
 
 type session struct {

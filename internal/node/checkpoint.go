@@ -2,8 +2,6 @@ package node
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/storage"
@@ -62,73 +60,6 @@ func encodeReplicaKey(shard uint32) []byte {
 // getPartitionRange returns the keys of the generations in [first, last] of shard.
 func getPartitionRange(shard uint32, first, last uint64) storage.KeyRange {
 	return storage.KeyRange{Start: storage.EncodePartitionPrefix(shard, first), End: append(storage.EncodePartitionPrefix(shard, last), 0xff)}
-}
-
-func (n *Node) loadCheckpoint() error {
-	data, err := n.store.Get([]byte(nodeKey))
-	if err != nil {
-		return err
-	}
-	var saved wire.NodeCheckpoint
-	if err := saved.UnmarshalVT(data); err != nil {
-		return fmt.Errorf("%w: node checkpoint: %w", storage.ErrCorrupt, err)
-	}
-	if data != nil && saved.FormatVersion != formatVersion {
-		return fmt.Errorf("the store has format version %d, and this release reads version %d", saved.FormatVersion, formatVersion)
-	}
-	n.paxos.SetLogSequence(saved.LogSequence)
-	n.process.ObserveClusterTime(saved.Time)
-	snapshot := n.store.OpenSnapshot()
-	var loadErr error
-	err = snapshot.Scan([]byte{replicaKeyPrefix}, []byte{replicaKeyPrefix + 1}, func(key, value []byte) bool {
-		loadErr = n.loadReplica(key, value)
-		return loadErr == nil
-	})
-	if err = errors.Join(err, loadErr); err == nil {
-		err = n.deleteUnusedPartitions(snapshot)
-	}
-	return errors.Join(err, snapshot.Close())
-}
-
-func (n *Node) loadReplica(key, value []byte) error {
-	var saved wire.ReplicaCheckpoint
-	if len(key) != 5 || int(binary.BigEndian.Uint32(key[1:])) >= len(n.replicas) || saved.UnmarshalVT(value) != nil || saved.Acceptor == nil {
-		return fmt.Errorf("%w: replica checkpoint with key %x", storage.ErrCorrupt, key)
-	}
-	number := binary.BigEndian.Uint32(key[1:])
-	replica := n.paxos.OpenReplica(number)
-	data := n.replicas[number]
-	data.generation = saved.Generation
-	data.shard.RestoreState(saved.Shard, n.cache.OpenPartition(number, saved.Generation))
-	replica.RestoreCheckpoint(saved.Acceptor)
-	replica.SkipReplayThrough(saved.LogSequence)
-	n.minLogSequence = max(n.minLogSequence, saved.LogSequence)
-	return nil
-}
-
-// deleteUnusedPartitions removes what transfers had received when the last process ended.
-func (n *Node) deleteUnusedPartitions(snapshot storage.Snapshot) error {
-	all := storage.KeyRange{Start: storage.EncodePartitionPrefix(0, 0), End: storage.EncodePartitionPrefix(uint32(len(n.replicas)), 0)}
-	batch := &storage.Batch{}
-	for isFound := true; isFound; {
-		isFound = false
-		err := snapshot.Scan(all.Start, all.End, func(key, _ []byte) bool {
-			number, generation := storage.DecodePartitionPrefix(key)
-			found := getPartitionRange(number, generation, generation)
-			if n.replicas[number] == nil || n.replicas[number].generation != generation {
-				batch.DeletedRanges = append(batch.DeletedRanges, found)
-			}
-			all.Start, isFound = found.End, true
-			return false
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if len(batch.DeletedRanges) == 0 {
-		return nil
-	}
-	return n.store.Write(batch)
 }
 
 // replaceData switches a replica to another generation. The switch is durable, atomically, once the

@@ -85,30 +85,6 @@ func (n *Node) GetLogSequence() uint64 {
 	return issued
 }
 
-// Replay repeats the next batch of the write-ahead log.
-func (n *Node) Replay(batch *wire.LogBatch) error {
-	if expected := n.GetLogSequence() + 1; batch.Sequence != expected {
-		return fmt.Errorf("%w: the write-ahead log has batch %d where %d is expected", storage.ErrCorrupt, batch.Sequence, expected)
-	}
-	n.process.ObserveClusterTime(batch.Time)
-	if err := n.paxos.Replay(batch); err != nil {
-		return fmt.Errorf("%w: batch %d of the write-ahead log: %w", storage.ErrCorrupt, batch.Sequence, err)
-	}
-	if batch.Sequence%256 == 0 {
-		n.paxos.TrimLogs()
-	}
-	return nil
-}
-
-// FinishReplay follows the last Replay. It fails if the write-ahead log has lost a batch that the
-// Store relies on: a later batch would reuse its sequence, and the next replay would skip it.
-func (n *Node) FinishReplay() error {
-	if sequence := n.GetLogSequence(); sequence < n.minLogSequence {
-		return fmt.Errorf("%w: the write-ahead log ends at batch %d, but had reached batch %d", storage.ErrCorrupt, sequence, n.minLogSequence)
-	}
-	return nil
-}
-
 // Start begins normal operation. now is the environment's monotonic clock.
 func (n *Node) Start(now time.Duration) {
 	n.startTime = now - n.process.Now
@@ -164,86 +140,6 @@ func (n *Node) sendToServer(server uint32, batch *wire.PeerBatch) {
 		batch.LayoutDigest = n.layoutDigest
 	}
 	n.env.SendToServer(server, batch)
-}
-
-// HandlePeerBatch processes a batch from another server.
-func (n *Node) HandlePeerBatch(from uint32, batch *wire.PeerBatch) { n.receiveBatch(from, 0, batch) }
-
-func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
-	if from == n.process.Server || !n.links.Receive(from, relay, batch) {
-		return
-	}
-	n.handleLayout(from, batch)
-	n.dispatch(from, batch)
-	for _, relayed := range batch.Relayed {
-		layout := n.process.Layout
-		switch {
-		case relayed.Batch == nil || layout.FindServer(relayed.Source) == nil || layout.FindServer(relayed.Target) == nil:
-		case relayed.Target == n.process.Server:
-			n.receiveBatch(relayed.Source, from, relayed.Batch)
-		default:
-			n.links.Forward(relayed)
-		}
-	}
-}
-
-// handleMessage decodes and processes one element of wire.Messages.
-func (n *Node) handleMessage(from uint32, kind wire.MessageKind, encoded []byte) error {
-	switch kind {
-	case wire.KindAccept:
-		return n.paxos.HandleAccept(from, encoded)
-	case wire.KindAccepted:
-		return n.paxos.HandleAccepted(from, encoded)
-	case wire.KindPrepare:
-		return n.shards.HandlePrepare(from, encoded)
-	case wire.KindVoteReply:
-		return n.commits.HandleVoteReply(from, encoded)
-	case wire.KindInquiry:
-		return n.shards.HandleInquiry(from, encoded)
-	case wire.KindAnswer:
-		return n.commits.HandleAnswer(from, encoded)
-	case wire.KindShardRequest:
-		return n.shards.HandleShardRequest(from, encoded)
-	case wire.KindShardResponse:
-		return n.home.HandleShardResponse(from, encoded)
-	case wire.KindInvalidation:
-		return n.home.HandleInvalidation(encoded)
-	case wire.KindAcknowledge:
-		return n.shards.HandleAcknowledge(encoded)
-	}
-	return fmt.Errorf("unknown message kind %d", kind)
-}
-
-func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
-	n.home.HandleForwardedCommits(from, batch)
-	for rest, prefetchedCount := batch.Messages, 0; len(rest) > 0; prefetchedCount-- {
-		if prefetchedCount == 0 {
-			prefetchedCount = n.prefetchMessages(rest)
-		}
-		kind, encoded, next, err := wire.CutMessage(rest)
-		if rest = next; err == nil {
-			err = n.handleMessage(from, kind, encoded)
-		}
-		if err != nil {
-			// The frame has passed its checksum, and skipping a message would break the link's order.
-			n.env.Stop(fmt.Errorf("server %d sent a malformed message: %w", from, err))
-			return
-		}
-	}
-	n.paxos.HandleBatch(from, batch)
-	n.shards.HandleBatch(from, batch)
-	n.commits.HandleBatch(batch)
-	n.home.HandleBatch(from, batch)
-	n.handleTransfers(from, batch)
-	for _, announced := range batch.Routes {
-		n.routes.HandleRoute(from, announced)
-	}
-	for _, queried := range batch.RouteQueries {
-		if n.IsLeader(queried) {
-			reply := n.links.Send(from)
-			reply.Routes = append(reply.Routes, n.replicas[queried].replica.BuildRoute())
-		}
-	}
 }
 
 // HandleLinkReset reports that the connection to server broke or was refused.

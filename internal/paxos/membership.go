@@ -2,20 +2,12 @@ package paxos
 
 import (
 	"slices"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-const (
-	// A learner becomes a voter only when it lags by less than this.
-	maxLearnerLagBytes = 1 << 20
-	// Leadership returns to a preferred server once both have been stable for this long.
-	handoverDelay       = time.Second
-	handoverTimeout     = 100 * time.Millisecond
-	maxHandoversPerTick = 8
-	retirementInterval  = time.Second
-)
+// A learner becomes a voter only when it lags by less than this.
+const maxLearnerLagBytes = 1 << 20
 
 // reconfigure takes a serving leader's next step towards the layout. Every change of voters takes a
 // joint and a final entry, each appended only after the previous configuration is chosen (S13).
@@ -112,109 +104,4 @@ func (r *Replica) chooseOutgoingVoter(voters []*wire.Voter) int {
 		}
 	}
 	return outgoing
-}
-
-// considerHandover starts a handover if a better leader is ready, and reports whether one exists.
-func (r *Replica) considerHandover() (hasBetterLeader bool) {
-	h, p := r.host, r.proposer
-	voters := r.log.getLastConfiguration().Voters
-	isUrgent := h.links.IsDegraded(h.process.Server) || findVoter(voters, h.process.Server) == nil && !r.isDesired()
-	for _, server := range r.getDesiredServers() {
-		if server == h.process.Server {
-			if isUrgent {
-				continue
-			}
-			break
-		}
-		m, _ := p.findMember(server)
-		if !h.links.IsAlive(server) || h.links.IsDegraded(server) || findVoter(voters, server).GetIncarnation() != m.incarnation {
-			continue
-		}
-		hasBetterLeader = true
-		isStable := min(h.links.GetStableDuration(server), h.process.Now-p.electedAt) >= handoverDelay
-		if r.isCaughtUp(m) && (isUrgent || isStable && h.handoverBudget > 0) {
-			h.handoverBudget--
-			h.process.Counters.Handovers++
-			p.phase, p.successor, p.handoverDeadline = phaseHandingOver, server, h.process.Now+handoverTimeout
-			r.Expedite()
-			r.activate()
-			break
-		}
-		if !isUrgent {
-			break
-		}
-	}
-	return hasBetterLeader
-}
-
-// continueHandover resigns once the successor has the whole log and every vote has been reported.
-func (r *Replica) continueHandover() {
-	p, lastIndex := r.proposer, r.log.getLastIndex()
-	successor, _ := p.findMember(p.successor)
-	if (r.appliedIndex < lastIndex || successor.matchIndex < lastIndex) && r.host.process.Now < p.handoverDeadline {
-		return
-	}
-	r.stepDown(p.successor)
-	r.postponeCampaign(3)
-}
-
-// handleStrayReplica answers a replica that does not know that this one leads.
-func (r *Replica) handleStrayReplica(server uint32) {
-	if m, _ := r.proposer.findMember(server); m != nil {
-		r.Probe(server)
-		return
-	}
-	last := r.log.getLastConfiguration()
-	if r.IsServing() && last.index <= r.appliedIndex && len(last.Outgoing) == 0 {
-		r.sendRetire(server)
-	}
-}
-
-// askForRetirement reminds the leader of a replica that the layout no longer lists.
-func (r *Replica) askForRetirement() {
-	r.campaignAt = r.host.process.Now + retirementInterval
-	if leader := r.host.owner.FindLeader(r.shard); leader != 0 && leader != r.host.process.Server {
-		r.sendElection(leader, r.buildRequest(wire.ElectionKind_ELECTION_KIND_PRE_VOTE))
-	}
-}
-
-func (r *Replica) sendRetire(server uint32) {
-	last := r.log.getLastConfiguration()
-	r.sendElection(server, &wire.Election{
-		Shard: r.shard, Kind: wire.ElectionKind_ELECTION_KIND_RETIRE, Ballot: r.promise.Encode(),
-		LastIndex: last.index, LastBallot: last.ballot.Encode(), Configuration: last.Configuration,
-	})
-}
-
-// handleRetire has the effect of accepting the leader's log up to a chosen, final configuration
-// that excludes this server, and then deleting the data. The tombstone keeps the promise and that
-// entry's position, and still answers phase 1a (S13).
-func (r *Replica) handleRetire(from uint32, message *wire.Election) {
-	ballot := DecodeBallot(message.Ballot)
-	if !r.hasData() {
-		return
-	}
-	// With a higher promise the replica may not accept, but it may still learn what is chosen: its
-	// own last configuration, or a log that is at least as good as its own.
-	last, retiring := r.log.getLastConfiguration(), DecodeBallot(message.LastBallot)
-	isOwnConfiguration := last.index == message.LastIndex && last.ballot == retiring
-	hasLaterConfiguration := last.index > message.LastIndex &&
-		(message.LastIndex <= r.appliedIndex || r.log.getEntry(message.LastIndex).ballot == retiring)
-	// The sender has chosen an entry of its own ballot, so any entry of a lower ballot that it lacks
-	// will never be chosen.
-	isSuperseded := r.log.getLastBallot().Less(ballot)
-	if !isSuperseded && (hasLaterConfiguration || ballot.Less(r.promise) && !isOwnConfiguration && r.log.isBetterThan(retiring, message.LastIndex)) {
-		return
-	}
-	if !ballot.Less(r.promise) {
-		r.raisePromise(ballot, from)
-	}
-	r.stepDown(0)
-	r.RestoreCheckpoint(&wire.AcceptorState{
-		Promise: r.promise.Encode(), AppliedIndex: message.LastIndex, AppliedBallot: message.LastBallot, Tombstone: true,
-		Configuration: message.Configuration, ConfigurationIndex: message.LastIndex, ConfigurationBallot: message.LastBallot,
-	})
-	r.leader, r.hasBeenVoter = 0, false
-	r.host.process.Counters.ReplicasRetired++
-	r.host.owner.DeleteData(r)
 }

@@ -25,7 +25,7 @@ var Bugs = []Bug{
 	{"log_never_synced", "wal/log.go", "err := l.file.SyncData();", "err := error(nil);"},
 	{"trust_restarted_disk", "paxos/quorum.go", "m.incarnation != 0 && m.incarnation == voter.Incarnation", "m.incarnation != 0"},
 	{"promise_to_worse_log", "paxos/election.go", "HasBetterLog: r.log.isBetterThan(", "HasBetterLog: false && r.log.isBetterThan("},
-	{"no_ballot_confirmation", "paxos/leader.go", "!p.quorum.isMet(confirmed)", "confirmed == 0"},
+	{"no_ballot_confirmation", "paxos/confirmation.go", "!p.quorum.isMet(confirmed)", "confirmed == 0"},
 	{"no_seal", "commit/recovery.go", "case hasAllReached(wire.AttemptState_ATTEMPT_STATE_SEALED):", "case hasAllReached(wire.AttemptState_ATTEMPT_STATE_PREPARED):"},
 	{"commit_after_revoke", "commit/coordinator.go", "r.phase != phasePreparing || !p.isPending", "r.phase == phaseDeciding || !p.isPending"},
 	{"forget_before_watermarks", "shard/forgetting.go", "isResolved := l.isResolved(r)", "isResolved := true"},

@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -55,31 +54,4 @@ func decodeIdentity(data []byte) (*identity, error) {
 	}
 	decoded.name = string(body[:nameBytes])
 	return decoded, nil
-}
-
-// checkLayout returns an error unless a node can run on a layout that came from the network.
-func checkLayout(layout *wire.Layout) error {
-	if layout.GetClusterId() == 0 || len(layout.Shards) == 0 {
-		return errors.New("the layout has no cluster ID or no shards")
-	}
-	var previousID uint32
-	for _, server := range layout.Servers {
-		if server.Id <= previousID {
-			return fmt.Errorf("the layout lists server ID %d after %d, expected ascending positive IDs", server.Id, previousID)
-		}
-		previousID = server.Id
-	}
-	for shard, set := range layout.Shards {
-		seen := map[uint32]bool{}
-		for _, id := range set.Servers {
-			if layout.FindServer(id) == nil || seen[id] {
-				return fmt.Errorf("the layout gives shard %d server %d, which is unknown or repeated", shard, id)
-			}
-			seen[id] = true
-		}
-		if expected := 2*int(layout.FaultTolerance) + 1; len(set.Servers) != expected {
-			return fmt.Errorf("the layout gives shard %d %d servers, expected %d", shard, len(set.Servers), expected)
-		}
-	}
-	return nil
 }

@@ -1,0 +1,62 @@
+package paxos
+
+import (
+	"fmt"
+	"time"
+)
+
+// A follower applies its chosen entries after applyDelay, or once it has more than maxUnappliedEntries.
+const (
+	applyDelay          = 100 * time.Millisecond
+	maxUnappliedEntries = 128
+)
+
+type unappliedReplica struct {
+	replica *Replica
+	applyAt time.Duration
+}
+
+// ApplyBacklogs lets the followers whose turn it is apply their chosen entries. Nobody waits for
+// that, so it belongs after a flush.
+func (h *Host) ApplyBacklogs() {
+	for len(h.unapplied) > 0 && h.unapplied[0].applyAt <= h.process.Now {
+		r := h.unapplied[0].replica
+		h.unapplied, r.isUnapplied = h.unapplied[1:], false
+		r.applyBacklog()
+	}
+}
+
+// applyBacklog applies the entries that a follower knows to be chosen. Doing that for many at once
+// brings the shard's state into the processor's cache once.
+func (r *Replica) applyBacklog() {
+	r.prefetchBacklog()
+	r.applyChosen(r.chosenIndex)
+	r.log.dropPrefix(min(r.replicatedIndex, r.appliedIndex))
+}
+
+func (r *Replica) applyChosen(chosenIndex uint64) {
+	for r.appliedIndex < chosenIndex {
+		r.appliedIndex++
+		data := r.log.getEntry(r.appliedIndex).data
+		if data[0] == configurationEntry {
+			r.applyConfiguration()
+		}
+		if data[0] < FirstCommandKind {
+			data = nil
+		}
+		r.machine.Apply(r.appliedIndex, data)
+	}
+	r.machine.FinishBatch()
+}
+
+func (r *Replica) applyConfiguration() {
+	for r.log.configurations[0].index < r.appliedIndex {
+		r.log.configurations = r.log.configurations[1:]
+	}
+	state := r.host.process
+	voter := findVoter(r.log.configurations[0].Voters, state.Server)
+	if r.hasBeenVoter && voter != nil && voter.Incarnation != state.Incarnation {
+		r.host.owner.Stop(fmt.Errorf("another process runs as this server and has replaced it in shard %d", r.shard))
+	}
+	r.hasBeenVoter = voter.GetIncarnation() == state.Incarnation
+}
