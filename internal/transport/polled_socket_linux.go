@@ -79,10 +79,14 @@ func (s *polledSocket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// Write accepts all of buffer, and keeps what the kernel does not take.
+// Write accepts all of buffer, and keeps what the kernel does not take. Frames are written one chunk at
+// a time, but a tls.Conn also writes from Read, to answer each KeyUpdate.
 func (s *polledSocket) Write(buffer []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(s.unsent) > 2*writeChunkBytes {
+		return 0, ErrQueueFull
+	}
 	count := 0
 	if len(s.unsent) == 0 && len(buffer) > 0 {
 		var err error
