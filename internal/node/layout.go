@@ -34,7 +34,7 @@ func (n *Node) GetLayout() *wire.Layout { return n.process.Layout }
 // MergeLayout adopts a newer version or more forgotten servers, and tells the other servers.
 func (n *Node) MergeLayout(layout *wire.Layout) {
 	if n.mergeLayout(layout) {
-		n.greetServers()
+		n.pingAllServers()
 	}
 }
 
@@ -58,8 +58,8 @@ func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 	return true
 }
 
-// greetServers pings every server, which compares layouts and incarnations with it.
-func (n *Node) greetServers() {
+// pingAllServers pings every server, which compares layouts and incarnations with it.
+func (n *Node) pingAllServers() {
 	for _, server := range n.process.Layout.Servers {
 		n.links.Ping(server.Id)
 	}
@@ -77,7 +77,7 @@ func (n *Node) tickLayout() {
 	}
 	if n.announceAt != 0 && n.process.Now >= n.announceAt {
 		n.announceAt = 0
-		n.greetServers()
+		n.pingAllServers()
 	}
 }
 

@@ -88,7 +88,7 @@ func (n *Node) GetLogSequence() uint64 {
 // Start begins normal operation. now is the environment's monotonic clock.
 func (n *Node) Start(now time.Duration) {
 	n.startTime = now - n.process.Now
-	n.greetServers()
+	n.pingAllServers()
 	n.paxos.Start()
 	n.routes.CountRoutable()
 }

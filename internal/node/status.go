@@ -36,8 +36,8 @@ func (n *Node) CountDegradedPredecessors() (count int) {
 	return count
 }
 
-// IsPoorHome reports whether clients are better served by another server.
-func (n *Node) IsPoorHome() bool { return n.links.IsCutOff() || n.links.IsDistant() }
+// IsUnhealthyHome reports whether clients are better served by another server.
+func (n *Node) IsUnhealthyHome() bool { return n.links.IsCutOff() || n.links.IsDistant() }
 
 func (n *Node) checkHealth() {
 	if n.paxos.GetSyncDelay() > syncStallTimeout || n.links.IsDistant() {
@@ -46,7 +46,7 @@ func (n *Node) checkHealth() {
 	isDegraded := n.isDegradedByRequest || n.process.Now < n.stalledUntil
 	if isDegraded != n.links.IsDegraded(n.process.Server) {
 		n.links.SetDegraded(isDegraded)
-		n.greetServers()
+		n.pingAllServers()
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	maxElectionBackoff  = 4 // doublings
 	leaderResyncTimeout = 100 * time.Millisecond
 	// A degraded or removed server campaigns only if nobody else does.
-	reluctantCampaignDelay = 300 * time.Millisecond
+	lowPriorityCampaignDelay = 300 * time.Millisecond
 )
 
 type phase uint8
@@ -110,7 +110,7 @@ func (r *Replica) loseLeader(delay time.Duration) {
 		}
 	}
 	if h.links.IsDegraded(h.process.Server) || !r.isDesired() {
-		delay += reluctantCampaignDelay
+		delay += lowPriorityCampaignDelay
 	}
 	r.campaignAt = h.process.Now + delay
 	r.activate()
@@ -213,7 +213,7 @@ func (r *Replica) buildReply(kind wire.ElectionKind, request *wire.Election) *wi
 
 func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
 	if r.isLeader() {
-		r.handleStrayReplica(from)
+		r.handleLeaderlessReplica(from)
 		return
 	}
 	if !r.hasData() || r.leader != 0 { // the sender may be a removed replica whose route still names this server

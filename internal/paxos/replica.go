@@ -86,7 +86,7 @@ func (r *Replica) tick() bool {
 		if r.leader == 0 {
 			r.startPreVote()
 		} else {
-			r.askForRetirement()
+			r.requestRetirement()
 		}
 	}
 	return true

@@ -9,8 +9,8 @@ import (
 // retirementInterval is how often a removed replica asks its leader to retire it.
 const retirementInterval = time.Second
 
-// handleStrayReplica answers a replica that does not know that this one leads.
-func (r *Replica) handleStrayReplica(server uint32) {
+// handleLeaderlessReplica answers a replica that does not know that this one leads.
+func (r *Replica) handleLeaderlessReplica(server uint32) {
 	if m, _ := r.proposer.findMember(server); m != nil {
 		r.Probe(server)
 		return
@@ -21,8 +21,8 @@ func (r *Replica) handleStrayReplica(server uint32) {
 	}
 }
 
-// askForRetirement reminds the leader of a replica that the layout no longer lists.
-func (r *Replica) askForRetirement() {
+// requestRetirement reminds the leader of a replica that the layout no longer lists.
+func (r *Replica) requestRetirement() {
 	r.campaignAt = r.host.process.Now + retirementInterval
 	if leader := r.host.owner.FindLeader(r.shard); leader != 0 && leader != r.host.process.Server {
 		r.sendElection(leader, r.buildRequest(wire.ElectionKind_ELECTION_KIND_PRE_VOTE))

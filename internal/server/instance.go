@@ -41,16 +41,16 @@ type instance struct {
 	peerEvents   *queue[event] // also completions and calls
 	clientEvents *queue[event]
 
-	layout        atomic.Pointer[wire.Layout]
-	layoutChanged chan struct{}
-	drained       chan struct{} // closed when a drain has removed the server from the layout
-	clusterTime   atomic.Uint64 // as of the last flush
-	lastClientID  atomic.Uint32
-	isDelivering  atomic.Bool // the event loop is reading sockets, and takes clientEvents next
-	clientBacklog backlogDetector
-	isPoorHome    atomic.Bool
-	isDraining    atomic.Bool // a graceful stop has begun
-	isRefusing    atomic.Bool // it has handed over leadership, and takes no new request
+	layout          atomic.Pointer[wire.Layout]
+	layoutChanged   chan struct{}
+	drained         chan struct{} // closed when a drain has removed the server from the layout
+	clusterTime     atomic.Uint64 // as of the last flush
+	lastClientID    atomic.Uint32
+	isDelivering    atomic.Bool // the event loop is reading sockets, and takes clientEvents next
+	clientBacklog   backlogDetector
+	isUnhealthyHome atomic.Bool
+	isDraining      atomic.Bool // a graceful stop has begun
+	isRefusing      atomic.Bool // it has handed over leadership, and takes no new request
 
 	// Only the event loop uses these.
 	node           *node.Node
@@ -223,7 +223,7 @@ func (i *instance) SendToServer(server uint32, batch *wire.PeerBatch) {
 func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 	if session := i.sessions[client]; session != nil && i.ctx.Err() == nil {
 		session.requestCount -= len(batch.Responses)
-		batch.IsPoorHome = i.isPoorHome.Load()
+		batch.IsUnhealthyHome = i.isUnhealthyHome.Load()
 		session.acknowledgements.ObserveResponses(batch)
 		// An error has closed the connection, which ends the session.
 		session.isEvicted = errors.Is(session.conn.Send(batch), transport.ErrQueueFull)

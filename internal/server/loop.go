@@ -118,7 +118,7 @@ func (i *instance) requestSyncIfDue() {
 func (i *instance) runTick() {
 	i.checkLag()
 	i.node.Tick()
-	i.isPoorHome.Store(i.node.IsPoorHome() || i.isDraining.Load())
+	i.isUnhealthyHome.Store(i.node.IsUnhealthyHome() || i.isDraining.Load())
 	i.pacer.endTick(i.readLoopStatistics)
 	// The loop never parks. The runtime would take it for a goroutine that has to be preempted, and its
 	// monitor thread would then poll every 20 us.

@@ -187,15 +187,15 @@ func waitForValue(t *testing.T, server cluster.Server, pattern string, value []b
 
 func TestTornTailIsDroppedAndRefetched(t *testing.T) {
 	servers, data := startProcesses(t, nil), dataset{valueBytes: 1000}
-	victim := servers.GetServers()[1]
+	faultTarget := servers.GetServers()[1]
 	data.waitForWrite(t, servers.GetAddresses())
-	waitForValue(t, victim, "data/wal/*.wal", data.buildValue(0))
+	waitForValue(t, faultTarget, "data/wal/*.wal", data.buildValue(0))
 	requireSuccess(t, servers.Kill(1))
-	path, content := findFile(t, victim, "data/wal/*.wal")
+	path, content := findFile(t, faultTarget, "data/wal/*.wal")
 	clear(content[bytes.Index(content, data.buildValue(0))+500:])
 	requireSuccess(t, errors.Join(os.WriteFile(path, content, 0o600), servers.Restart(1)))
 	requireRepair(t, servers, data)
-	waitForPage(t, victim.HTTPAddress, "/metrics", "qgraph_corruption_rebuilds_total 0")
+	waitForPage(t, faultTarget.HTTPAddress, "/metrics", "qgraph_corruption_rebuilds_total 0")
 }
 
 func TestFlippedBitIsRepairedFromPeers(t *testing.T) {
@@ -210,23 +210,23 @@ func TestFlippedBitIsRepairedFromPeers(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			servers, data := startProcesses(t, nil), dataset{valueBytes: test.valueBytes}
-			victim := servers.GetServers()[1]
+			faultTarget := servers.GetServers()[1]
 			data.waitForWrite(t, servers.GetAddresses())
 			if test.valueBytes == checkpointedValueBytes {
-				waitForPage(t, victim.HTTPAddress, "/metrics", "qgraph_checkpoints_total 1")
+				waitForPage(t, faultTarget.HTTPAddress, "/metrics", "qgraph_checkpoints_total 1")
 			} else {
-				waitForValue(t, victim, "data/wal/*.wal", data.buildValue(0))
+				waitForValue(t, faultTarget, "data/wal/*.wal", data.buildValue(0))
 			}
 			requireSuccess(t, servers.Terminate(1))
-			path, content := findFile(t, victim, test.pattern)
+			path, content := findFile(t, faultTarget, test.pattern)
 			content[len(bytes.TrimRight(content, "\x00"))/2] ^= 0x10
 			requireSuccess(t, errors.Join(os.WriteFile(path, content, 0o600), servers.Restart(1)))
 			requireSuccess(t, servers.WaitUntilReady(newTestContext(t)))
-			data.waitForRead(t, []string{victim.Address})
+			data.waitForRead(t, []string{faultTarget.Address})
 			_ = verifyReplicas(t, servers) // finds the damage if no read has, and may fail for that
 			requireRepair(t, servers, data)
 			// Pebble takes a damaged end of its manifest for a torn one, and the log then repeats the checkpoint.
-			if _, err := os.Stat(filepath.Join(victim.DataDirectory, "corrupt-first")); err != nil && test.name != "manifest" {
+			if _, err := os.Stat(filepath.Join(faultTarget.DataDirectory, "corrupt-first")); err != nil && test.name != "manifest" {
 				t.Errorf("the damaged data was not moved aside: %v", err)
 			}
 		})

@@ -134,16 +134,16 @@ func TestFailedCheckpointStopsServerAndLosesNothing(t *testing.T) {
 	for _, pathPart := range []string{".sst", "MANIFEST"} {
 		t.Run(pathPart, func(t *testing.T) {
 			servers, addresses := startCluster(t, 3, server.Config{CheckpointInterval: 50 * time.Millisecond})
-			victim, data := servers[1], dataset{valueBytes: 1000}
-			victim.failOperations(errorfs.OpFileWrite, pathPart, syscall.ENOSPC)
+			faultTarget, data := servers[1], dataset{valueBytes: 1000}
+			faultTarget.failOperations(errorfs.OpFileWrite, pathPart, syscall.ENOSPC)
 			data.waitForWrite(t, addresses)
-			if err := waitForExit(t, victim.exit); !errors.Is(err, syscall.ENOSPC) {
+			if err := waitForExit(t, faultTarget.exit); !errors.Is(err, syscall.ENOSPC) {
 				t.Fatalf("Run returned %v, expected ENOSPC", err)
 			}
-			victim.fault.Store(nil)
-			victim.disk = victim.disk.CrashClone(vfs.CrashCloneCfg{})
-			victim.start(t)
-			victim.waitUntilReady(t)
+			faultTarget.fault.Store(nil)
+			faultTarget.disk = faultTarget.disk.CrashClone(vfs.CrashCloneCfg{})
+			faultTarget.start(t)
+			faultTarget.waitUntilReady(t)
 			servers[0].stop()
 			data.waitForRead(t, addresses)
 		})

@@ -72,7 +72,7 @@ func (s *session) handlePayload(ctx context.Context, payload []byte, shardCount 
 func (i *instance) newWelcome() *wire.Welcome {
 	layout := i.layout.Load()
 	welcome := &wire.Welcome{ClusterId: layout.ClusterId, ShardCount: uint32(len(layout.Shards)), Time: i.clusterTime.Load()}
-	welcome.IsPoorHome = i.isPoorHome.Load()
+	welcome.IsUnhealthyHome = i.isUnhealthyHome.Load()
 	for _, server := range layout.Servers {
 		if !server.Draining && !layout.IsForgotten(server.Id) {
 			welcome.Addresses = append(welcome.Addresses, server.Address)
@@ -109,7 +109,7 @@ func (s *session) handleBatch(ctx context.Context, batch *wire.RequestBatch, siz
 	if len(responses) > 0 || !isQueued && batch.Ping {
 		reply := &wire.ResponseBatch{Responses: responses}
 		if s.instance != nil {
-			reply.Time, reply.IsPoorHome = s.instance.clusterTime.Load(), s.instance.isPoorHome.Load()
+			reply.Time, reply.IsUnhealthyHome = s.instance.clusterTime.Load(), s.instance.isUnhealthyHome.Load()
 		}
 		_ = s.conn.Send(reply) // an error has closed the connection, which the next read reports
 	}

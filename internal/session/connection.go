@@ -56,9 +56,9 @@ type connection struct {
 	// Guarded by session.mutex, which is locked before mutex.
 	isSuspected bool // it reported a shard unavailable
 	nextDialAt  time.Duration
-	moveDelay   time.Duration // between searches for a server that is not a poor home
+	moveDelay   time.Duration // between searches for a server that is not an unhealthy home
 
-	isPoorHome atomic.Bool // as of the last batch
+	isUnhealthyHome atomic.Bool // as of the last batch
 
 	mutex        sync.Mutex
 	pending      map[uint64]*call // nil once closed
@@ -249,8 +249,8 @@ func (c *connection) receiveBatches() {
 		if batch.Time != 0 && c.session.current.Load() == c {
 			c.session.setClusterTime(batch.Time)
 		}
-		if c.isPoorHome.Store(batch.IsPoorHome); batch.IsPoorHome {
-			c.session.leavePoorHome(c)
+		if c.isUnhealthyHome.Store(batch.IsUnhealthyHome); batch.IsUnhealthyHome {
+			c.session.leaveUnhealthyHome(c)
 		}
 		calls = c.takeCalls(batch, calls[:0])
 		cache := c.getCache()
@@ -351,13 +351,13 @@ func (c *connection) isSilent() bool {
 	return c.isSilentLocked()
 }
 
-// retire closes the connection now if it is silent or a poor home, and otherwise once its calls have ended.
+// retire closes the connection now if it is silent or an unhealthy home, and otherwise once its calls have ended.
 func (c *connection) retire() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isRetired = true
 	c.startTimerLocked()
-	if c.isSilentLocked() || c.isPoorHome.Load() {
+	if c.isSilentLocked() || c.isUnhealthyHome.Load() {
 		c.conn.Close()
 	}
 }

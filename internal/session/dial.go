@@ -25,7 +25,7 @@ const (
 	// reconnectPeriod is how long calls wait for a lost connection before they fail.
 	reconnectPeriod = 2 * time.Second
 	// A client whose home server still answers tries this many others at a time, and at least
-	// once per maxMoveDelay if that server is a poor home.
+	// once per maxMoveDelay if that server is an unhealthy home.
 	maxMoveCandidates = 5
 	maxMoveDelay      = 5 * time.Second
 	// maxQueueBytes is generous, because the callers hold the queued requests in memory anyway.
@@ -50,8 +50,8 @@ func (r *dialRound) wait(ctx context.Context) error {
 
 // dialTarget says which servers a search accepts.
 type dialTarget struct {
-	clusterID       uint64
-	rejectsPoorHome bool
+	clusterID            uint64
+	rejectsUnhealthyHome bool
 }
 
 type dialResult struct {
@@ -89,8 +89,8 @@ func (s *Session) startDialLocked(leaving *connection) *dialRound {
 		clusterID = 0
 	}
 	// A home server that answers is left only for a good one.
-	target := dialTarget{clusterID: clusterID, rejectsPoorHome: leaving != nil && !leaving.isSilent()}
-	if target.rejectsPoorHome {
+	target := dialTarget{clusterID: clusterID, rejectsUnhealthyHome: leaving != nil && !leaving.isSilent()}
+	if target.rejectsUnhealthyHome {
 		addresses = addresses[:min(len(addresses), maxMoveCandidates)]
 	}
 	s.goroutines.Go(func() { s.finishDial(round, leaving, s.searchHome(addresses, target, period)) })
@@ -192,7 +192,7 @@ func (s *Session) dialAddress(ctx context.Context, address string, target dialTa
 		err = fmt.Errorf("server %s has no cluster yet; run qgraph init", address)
 	case welcome.ClusterId != cmp.Or(clusterID, welcome.ClusterId):
 		err = fmt.Errorf("server %s belongs to cluster %016x, expected %016x", address, welcome.ClusterId, clusterID)
-	case welcome.IsPoorHome && target.rejectsPoorHome:
+	case welcome.IsUnhealthyHome && target.rejectsUnhealthyHome:
 		err = fmt.Errorf("server %s is cut off, distant or stopping", address)
 	default:
 		// The TCP handshake and the Hello take a round trip each.
@@ -222,7 +222,7 @@ func (s *Session) finishDial(round *dialRound, leaving *connection, result dialR
 		if leaving == nil {
 			s.lastDial = round
 		}
-	case previous != nil && !previous.isSuspected && !previous.isSilent() && !previous.isPoorHome.Load():
+	case previous != nil && !previous.isSuspected && !previous.isSilent() && !previous.isUnhealthyHome.Load():
 		// The home server answered again, and keeping it keeps the cache.
 	default:
 		s.adoptConnectionLocked(result)
@@ -263,8 +263,8 @@ func (s *Session) handleSilence(c *connection, silence time.Duration) {
 	}
 }
 
-// leavePoorHome is called for each batch in which c's server advises its clients to move.
-func (s *Session) leavePoorHome(c *connection) {
+// leaveUnhealthyHome is called for each batch in which c's server advises its clients to move.
+func (s *Session) leaveUnhealthyHome(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now := s.GetMonotonicTime(); s.current.Load() == c && c.nextDialAt <= now {

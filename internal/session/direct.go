@@ -37,7 +37,7 @@ func (s *Session) CallServer(ctx context.Context, address string, clusterID uint
 	if c == nil || c.address != address {
 		c = s.getDirectConnection(ctx, address, clusterID)
 	}
-	if c == nil || c.home.ClusterID != clusterID || c.isPoorHome.Load() || ctx.Err() != nil {
+	if c == nil || c.home.ClusterID != clusterID || c.isUnhealthyHome.Load() || ctx.Err() != nil {
 		return nil, false, txn.ErrConnectionLost
 	}
 	return c.call(ctx, request)
@@ -90,7 +90,7 @@ func (server *directServer) findResponsiveConnection() *connection {
 		return nil
 	}
 	c := server.connection
-	if c == nil || c.isPoorHome.Load() {
+	if c == nil || c.isUnhealthyHome.Load() {
 		return nil
 	}
 	c.mutex.Lock()
@@ -103,7 +103,7 @@ func (server *directServer) findResponsiveConnection() *connection {
 
 // runDirectServer dials server, and removes it when it is idle or its connection has failed.
 func (s *Session) runDirectServer(server *directServer, clusterID uint64) {
-	result := s.dialAddress(s.lifetime, server.address, dialTarget{clusterID: clusterID, rejectsPoorHome: true})
+	result := s.dialAddress(s.lifetime, server.address, dialTarget{clusterID: clusterID, rejectsUnhealthyHome: true})
 	if result.err == nil {
 		c := newConnection(s, result, 0)
 		c.isDirect, server.connection = true, c
@@ -128,5 +128,5 @@ func (s *Session) runDirectServer(server *directServer, clusterID uint64) {
 func (c *connection) isUnusable() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.pending == nil || c.isPoorHome.Load()
+	return c.pending == nil || c.isUnhealthyHome.Load()
 }

@@ -125,7 +125,7 @@ func (l *leader) logDecision(v *vote, kind byte, decision *wire.Decision) {
 	v.lastIndex = l.appendEntry(kind, decision, v)
 }
 
-// exceedsFutureRecordLimit bounds the records that the floor will not pass soon. An honest client has
+// exceedsFutureRecordLimit bounds the records that the floor will not pass soon. A correct client has
 // such an attempt if it took its time from a server whose clock jumped and which then crashed.
 func (l *leader) exceedsFutureRecordLimit(id wire.AttemptID) bool {
 	const maxFutureRecords = 4096

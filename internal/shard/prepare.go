@@ -53,7 +53,7 @@ func (l *leader) handlePrepare(from uint32, memory *prepareMemory) {
 	}
 	r.holder = l.initializeHolder(&memory.holder, prepare.Priority, prepare.Transaction)
 	if reserved := l.reservations[prepare.Transaction]; reserved != nil {
-		r.holder.sequence = reserved.sequence // keeps the transaction's place in line
+		r.holder.sequence = reserved.sequence // keeps the transaction's position in the queue
 	}
 	l.claimPart(r.holder, prepare.Part)
 	l.endReservations(prepare.Transaction)

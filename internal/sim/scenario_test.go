@@ -205,32 +205,32 @@ func TestConnectedMajorityCommitsWithoutEndlessElections(t *testing.T) {
 	partitions := []struct {
 		name string
 		// cut returns the servers that stay connected to whichever server leads.
-		cut func(s *simulation, victim *server, others []*server) []*server
+		cut func(s *simulation, faultTarget *server, others []*server) []*server
 	}{
-		{"one_way", func(s *simulation, victim *server, others []*server) []*server {
-			s.partitionServers([]*server{victim}, true, duration)
+		{"one_way", func(s *simulation, faultTarget *server, others []*server) []*server {
+			s.partitionServers([]*server{faultTarget}, true, duration)
 			return others
 		}},
-		{"partial", func(s *simulation, victim *server, others []*server) []*server {
+		{"partial", func(s *simulation, faultTarget *server, others []*server) []*server {
 			connectedCount := 1 + s.random.IntN(3)
 			for _, other := range others[connectedCount:] {
-				s.blockLink(victim.id, other.id, duration, false)
-				s.blockLink(other.id, victim.id, duration, false)
+				s.blockLink(faultTarget.id, other.id, duration, false)
+				s.blockLink(other.id, faultTarget.id, duration, false)
 			}
 			return others[:connectedCount]
 		}},
-		{"flapping", func(s *simulation, victim *server, others []*server) []*server {
+		{"flapping", func(s *simulation, faultTarget *server, others []*server) []*server {
 			period := s.random.drawDuration(100*time.Millisecond, time.Second)
 			for start := time.Duration(0); start < duration-period; start += period {
-				s.runAfter(start, func() { s.partitionServers([]*server{victim}, false, period/2) })
+				s.runAfter(start, func() { s.partitionServers([]*server{faultTarget}, false, period/2) })
 			}
 			return others
 		}},
 	}
 	for _, partition := range partitions {
 		t.Run(partition.name, scenario{configure: configureSize(5, 2, 2), script: func(s *simulation) {
-			victim, electionsBefore := s.waitForLeader(0).server, s.sumCounter("elections")
-			homes := partition.cut(s, victim, s.listOtherServers(victim))
+			faultTarget, electionsBefore := s.waitForLeader(0).server, s.sumCounter("elections")
+			homes := partition.cut(s, faultTarget, s.listOtherServers(faultTarget))
 			for end := s.now + duration; s.now < end-time.Second; s.runFor(200 * time.Millisecond) {
 				s.expectCommit(homes, 3*time.Second, 0, 1)
 			}
@@ -276,8 +276,8 @@ func TestSourceTargetOrLeaderDiesDuringAMove(t *testing.T) {
 					s.injectAtStep(commitSteps[slices.IndexFunc(commitSteps, func(step protocolStep) bool { return step.name == "vote" })],
 						func(_, coordinator *process) { coordinator.pause(time.Second) })
 					leader, source := s.waitForLeader(0).server, drawElement(s.random, s.listReplicaServers(0)...)
-					victim := []*server{source, s.replaceReplica(0, source), leader}[index]
-					s.injectAtStep(step, func(_, _ *process) { s.killServer(victim, s.random.drawBool(0.5), s.drawFaultDuration()) })
+					faultTarget := []*server{source, s.replaceReplica(0, source), leader}[index]
+					s.injectAtStep(step, func(_, _ *process) { s.killServer(faultTarget, s.random.drawBool(0.5), s.drawFaultDuration()) })
 					s.runFor(500 * time.Millisecond)
 				},
 			}.run)

@@ -53,9 +53,9 @@ func (t *slotTable) insert(added slot) {
 func (t *slotTable) evict() slot {
 	for step := len(t.slots)*618/1000 | 1; ; t.slots[t.hand].referenced = false {
 		t.hand = (t.hand + step) & (len(t.slots) - 1)
-		if victim := t.slots[t.hand]; victim.isUsed && !victim.referenced {
+		if evicted := t.slots[t.hand]; evicted.isUsed && !evicted.referenced {
 			t.remove(t.hand)
-			return victim
+			return evicted
 		}
 	}
 }

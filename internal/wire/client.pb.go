@@ -217,7 +217,7 @@ type Welcome struct {
 	ShardCount        uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	Time              uint64                 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	Addresses         []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                                          // servers that the client may fail over to
-	IsPoorHome        bool                   `protobuf:"varint,12,opt,name=is_poor_home,json=isPoorHome,proto3" json:"is_poor_home,omitempty"`                  // see ResponseBatch
+	IsUnhealthyHome   bool                   `protobuf:"varint,12,opt,name=is_unhealthy_home,json=isUnhealthyHome,proto3" json:"is_unhealthy_home,omitempty"`   // see ResponseBatch
 	HttpAddresses     []string               `protobuf:"bytes,7,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`             // the same, for a client that connects by WebSocket
 	IdempotencyPrefix string                 `protobuf:"bytes,8,opt,name=idempotency_prefix,json=idempotencyPrefix,proto3" json:"idempotency_prefix,omitempty"` // starts the keys of the principal's idempotency records
 	unknownFields     protoimpl.UnknownFields
@@ -296,9 +296,9 @@ func (x *Welcome) GetAddresses() []string {
 	return nil
 }
 
-func (x *Welcome) GetIsPoorHome() bool {
+func (x *Welcome) GetIsUnhealthyHome() bool {
 	if x != nil {
-		return x.IsPoorHome
+		return x.IsUnhealthyHome
 	}
 	return false
 }
@@ -394,10 +394,10 @@ type ResponseBatch struct {
 	InvalidatedVersions []uint64 `protobuf:"varint,3,rep,packed,name=invalidated_versions,json=invalidatedVersions,proto3" json:"invalidated_versions,omitempty"`
 	Time                uint64   `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	// The server is cut off, distant or stopping. The client should move to one that is not.
-	IsPoorHome    bool          `protobuf:"varint,12,opt,name=is_poor_home,json=isPoorHome,proto3" json:"is_poor_home,omitempty"`
-	WatchFrames   []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnhealthyHome bool          `protobuf:"varint,12,opt,name=is_unhealthy_home,json=isUnhealthyHome,proto3" json:"is_unhealthy_home,omitempty"`
+	WatchFrames     []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -458,9 +458,9 @@ func (x *ResponseBatch) GetTime() uint64 {
 	return 0
 }
 
-func (x *ResponseBatch) GetIsPoorHome() bool {
+func (x *ResponseBatch) GetIsUnhealthyHome() bool {
 	if x != nil {
-		return x.IsPoorHome
+		return x.IsUnhealthyHome
 	}
 	return false
 }
@@ -1308,7 +1308,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
-	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\"\xd1\x02\n" +
+	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\"\xdb\x02\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1d\n" +
@@ -1317,23 +1317,21 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
 	"shardCount\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x04R\x04time\x12\x1c\n" +
-	"\taddresses\x18\x06 \x03(\tR\taddresses\x12 \n" +
-	"\fis_poor_home\x18\f \x01(\bR\n" +
-	"isPoorHome\x12%\n" +
+	"\taddresses\x18\x06 \x03(\tR\taddresses\x12*\n" +
+	"\x11is_unhealthy_home\x18\f \x01(\bR\x0fisUnhealthyHome\x12%\n" +
 	"\x0ehttp_addresses\x18\a \x03(\tR\rhttpAddresses\x12-\n" +
 	"\x12idempotency_prefix\x18\b \x01(\tR\x11idempotencyPrefix\"\xd5\x01\n" +
 	"\fRequestBatch\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.qgraph.wire.v1.RequestR\brequests\x12G\n" +
 	"\x10acknowledgements\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.AcknowledgeR\x10acknowledgements\x123\n" +
 	"\breleases\x18\x03 \x03(\v2\x17.qgraph.wire.v1.ReleaseR\breleases\x12\x12\n" +
-	"\x04ping\x18\x04 \x01(\bR\x04ping\"\x9e\x02\n" +
+	"\x04ping\x18\x04 \x01(\bR\x04ping\"\xa8\x02\n" +
 	"\rResponseBatch\x126\n" +
 	"\tresponses\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ResponseR\tresponses\x12-\n" +
 	"\x12invalidated_hashes\x18\x02 \x03(\x06R\x11invalidatedHashes\x121\n" +
 	"\x14invalidated_versions\x18\x03 \x03(\x04R\x13invalidatedVersions\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x04R\x04time\x12 \n" +
-	"\fis_poor_home\x18\f \x01(\bR\n" +
-	"isPoorHome\x12=\n" +
+	"\x04time\x18\x04 \x01(\x04R\x04time\x12*\n" +
+	"\x11is_unhealthy_home\x18\f \x01(\bR\x0fisUnhealthyHome\x12=\n" +
 	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\"\x9c\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +

@@ -71,7 +71,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.ClusterId = m.ClusterId
 	r.ShardCount = m.ShardCount
 	r.Time = m.Time
-	r.IsPoorHome = m.IsPoorHome
+	r.IsUnhealthyHome = m.IsUnhealthyHome
 	r.IdempotencyPrefix = m.IdempotencyPrefix
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -138,7 +138,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	}
 	r := new(ResponseBatch)
 	r.Time = m.Time
-	r.IsPoorHome = m.IsPoorHome
+	r.IsUnhealthyHome = m.IsUnhealthyHome
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -543,7 +543,7 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	if this.IdempotencyPrefix != that.IdempotencyPrefix {
 		return false
 	}
-	if this.IsPoorHome != that.IsPoorHome {
+	if this.IsUnhealthyHome != that.IsUnhealthyHome {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -670,7 +670,7 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 	if this.Time != that.Time {
 		return false
 	}
-	if this.IsPoorHome != that.IsPoorHome {
+	if this.IsUnhealthyHome != that.IsUnhealthyHome {
 		return false
 	}
 	if len(this.WatchFrames) != len(that.WatchFrames) {
@@ -1260,9 +1260,9 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsPoorHome {
+	if m.IsUnhealthyHome {
 		i--
-		if m.IsPoorHome {
+		if m.IsUnhealthyHome {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1450,9 +1450,9 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x7a
 		}
 	}
-	if m.IsPoorHome {
+	if m.IsUnhealthyHome {
 		i--
-		if m.IsPoorHome {
+		if m.IsUnhealthyHome {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2412,7 +2412,7 @@ func (m *Welcome) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsPoorHome {
+	if m.IsUnhealthyHome {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2475,7 +2475,7 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	if m.Time != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Time))
 	}
-	if m.IsPoorHome {
+	if m.IsUnhealthyHome {
 		n += 2
 	}
 	if len(m.WatchFrames) > 0 {
@@ -3319,7 +3319,7 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPoorHome", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnhealthyHome", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3336,7 +3336,7 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsPoorHome = bool(v != 0)
+			m.IsUnhealthyHome = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3744,7 +3744,7 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPoorHome", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnhealthyHome", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3761,7 +3761,7 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsPoorHome = bool(v != 0)
+			m.IsUnhealthyHome = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WatchFrames", wireType)
@@ -6468,7 +6468,7 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPoorHome", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnhealthyHome", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6485,7 +6485,7 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsPoorHome = bool(v != 0)
+			m.IsUnhealthyHome = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6893,7 +6893,7 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPoorHome", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnhealthyHome", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6910,7 +6910,7 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsPoorHome = bool(v != 0)
+			m.IsUnhealthyHome = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WatchFrames", wireType)

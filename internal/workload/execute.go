@@ -23,10 +23,10 @@ type driver struct {
 	bulkClients *clientPool
 
 	// The remaining fields are set by the run step.
-	clients    *clientPool
-	victims    *victimSet
-	pending    pendingAttempts
-	violations violationList
+	clients      *clientPool
+	faultTargets *faultTargetSet
+	pending      pendingAttempts
+	violations   violationList
 }
 
 // Execute performs the steps of a benchmark. Cancelling ctx ends the run step early; the check
@@ -89,7 +89,7 @@ func (d *driver) runWorkload(ctx context.Context) (_ *RunResult, err error) {
 		return nil, err
 	}
 	defer d.clients.close()
-	if d.victims, err = d.chooseVictims(ctx); err != nil {
+	if d.faultTargets, err = d.chooseFaultTargets(ctx); err != nil {
 		return nil, err
 	}
 	watchers, err := d.startWatchers(ctx)
@@ -155,8 +155,8 @@ func (d *driver) measure(ctx context.Context, schedule generator.Schedule, recor
 	if d.Part.Number == 1 {
 		group.Go(func() error { result.Servers = d.sampleServers(ctx, schedule); return nil })
 	}
-	if d.victims != nil {
-		result.Fault = &FaultResult{Kind: d.Fault.Kind, Servers: d.victims.listNames(), Second: int(d.Fault.At / time.Second)}
+	if d.faultTargets != nil {
+		result.Fault = &FaultResult{Kind: d.Fault.Kind, Servers: d.faultTargets.listNames(), Second: int(d.Fault.At / time.Second)}
 		group.Go(func() error { return d.injectFault(ctx, schedule) })
 	}
 	if d.Live {

@@ -49,27 +49,27 @@ func (f Fault) validate(runDuration time.Duration) error {
 	return nil
 }
 
-// victimSet is the servers that will fail, and the shards that they led before the run.
-type victimSet struct {
+// faultTargetSet is the servers that will fail, and the shards that they led before the run.
+type faultTargetSet struct {
 	servers   []*wire.ServerInfo
 	ledShards []bool
 }
 
-func (v *victimSet) listNames() (names []string) {
+func (v *faultTargetSet) listNames() (names []string) {
 	for _, server := range v.servers {
 		names = append(names, server.Name)
 	}
 	return names
 }
 
-// isHomeOf reports whether client is connected to a victim, or to no server.
-func (v *victimSet) isHomeOf(client *qgraph.Client) bool {
+// isHomeOf reports whether client is connected to a fault target, or to no server.
+func (v *faultTargetSet) isHomeOf(client *qgraph.Client) bool {
 	address := client.Address()
 	return address == "" || slices.ContainsFunc(v.servers, func(server *wire.ServerInfo) bool { return server.Address == address })
 }
 
-// chooseVictims returns nil if there is no fault.
-func (d *driver) chooseVictims(ctx context.Context) (*victimSet, error) {
+// chooseFaultTargets returns nil if there is no fault.
+func (d *driver) chooseFaultTargets(ctx context.Context) (*faultTargetSet, error) {
 	if d.Fault.Kind == "" {
 		return nil, nil
 	}
@@ -85,32 +85,32 @@ func (d *driver) chooseVictims(ctx context.Context) (*victimSet, error) {
 		}
 	}
 	depotLeader := leaders[d.findShard(d.formatKey(fleet.Object{Kind: fleet.Depot}))]
-	victims, expectedCount := &victimSet{}, d.Fault.Count
+	faultTargets, expectedCount := &faultTargetSet{}, d.Fault.Count
 	if len(d.Fault.Servers) > 0 {
 		expectedCount = len(d.Fault.Servers)
 	}
 	for _, server := range slices.Backward(d.layout.Servers) {
-		if len(victims.servers) < expectedCount && (slices.Contains(d.Fault.Servers, server.Name) || (len(d.Fault.Servers) == 0 && server.Id != depotLeader)) {
-			victims.servers = append(victims.servers, server)
+		if len(faultTargets.servers) < expectedCount && (slices.Contains(d.Fault.Servers, server.Name) || (len(d.Fault.Servers) == 0 && server.Id != depotLeader)) {
+			faultTargets.servers = append(faultTargets.servers, server)
 		}
 	}
-	if len(victims.servers) != expectedCount {
-		return nil, fmt.Errorf("the fault needs %d servers, but only %v match", expectedCount, victims.listNames())
+	if len(faultTargets.servers) != expectedCount {
+		return nil, fmt.Errorf("the fault needs %d servers, but only %v match", expectedCount, faultTargets.listNames())
 	}
 	for _, leader := range leaders {
-		victims.ledShards = append(victims.ledShards, slices.ContainsFunc(victims.servers, func(server *wire.ServerInfo) bool { return server.Id == leader }))
+		faultTargets.ledShards = append(faultTargets.ledShards, slices.ContainsFunc(faultTargets.servers, func(server *wire.ServerInfo) bool { return server.Id == leader }))
 	}
-	return victims, nil
+	return faultTargets, nil
 }
 
-// injectFault fails the victims at the same time, and later lets them return.
+// injectFault fails the fault targets at the same time, and later lets them return.
 func (d *driver) injectFault(ctx context.Context, schedule generator.Schedule) error {
 	start := schedule.GetMeasurementStart().Add(d.Fault.At)
 	if d.Fault.Kind == FaultExternal || !generator.SleepUntil(ctx, start) {
 		return nil
 	}
-	d.printProgress("%s %v", d.Fault.Kind, d.victims.listNames())
-	if err := d.setVictimsFailed(ctx, true); err != nil {
+	d.printProgress("%s %v", d.Fault.Kind, d.faultTargets.listNames())
+	if err := d.setFaultTargetsFailed(ctx, true); err != nil {
 		return err
 	}
 	end := schedule.GetEnd()
@@ -120,10 +120,10 @@ func (d *driver) injectFault(ctx context.Context, schedule generator.Schedule) e
 		return nil
 	}
 	generator.SleepUntil(ctx, end)
-	return d.setVictimsFailed(context.WithoutCancel(ctx), false)
+	return d.setFaultTargetsFailed(context.WithoutCancel(ctx), false)
 }
 
-func (d *driver) setVictimsFailed(ctx context.Context, failed bool) error {
+func (d *driver) setFaultTargetsFailed(ctx context.Context, failed bool) error {
 	var faults transport.Faults
 	if failed {
 		for _, server := range d.layout.Servers {
@@ -132,7 +132,7 @@ func (d *driver) setVictimsFailed(ctx context.Context, failed bool) error {
 		faults.DropFrom, faults.CutClients = faults.DropTo, true
 	}
 	var group errgroup.Group
-	for _, server := range d.victims.servers {
+	for _, server := range d.faultTargets.servers {
 		index := slices.Index(d.Local.GetAddresses(), server.Address)
 		group.Go(func() error {
 			switch {

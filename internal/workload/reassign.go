@@ -22,7 +22,7 @@ const (
 const wideObjectCount = 1000
 
 func (d *driver) listReassignSubsets() []string {
-	if d.victims == nil {
+	if d.faultTargets == nil {
 		return []string{"hot"}
 	}
 	return []string{"hot", "affected", "unaffected"}
@@ -33,7 +33,7 @@ func (d *driver) reassignShipment(ctx context.Context, request generator.Request
 	distribution := fleet.Distribution{HotFraction: d.HotFraction, Uniform: d.HotUniform, HotPeriod: d.HotPeriod, SingleDepot: d.Workload == Hot}
 	choice := d.DataSet.ChooseReassignment(request.Random, distribution, request.Elapsed)
 	client := d.chooseClient(request)
-	isAffected := d.victims != nil && d.victims.isHomeOf(client)
+	isAffected := d.faultTargets != nil && d.faultTargets.isHomeOf(client)
 
 	var keys [4]string
 	keys[fleet.ShipmentIndex] = d.formatKey(fleet.Object{Kind: fleet.Shipment, Index: choice.Shipment})
@@ -60,7 +60,7 @@ func (d *driver) reassignShipment(ctx context.Context, request generator.Request
 	if choice.Hot {
 		outcome.Subsets = subsetHot
 	}
-	if isAffected || (d.victims != nil && slices.ContainsFunc(keys[:], func(key string) bool { return d.victims.ledShards[d.findShard(key)] })) {
+	if isAffected || (d.faultTargets != nil && slices.ContainsFunc(keys[:], func(key string) bool { return d.faultTargets.ledShards[d.findShard(key)] })) {
 		outcome.Subsets |= subsetAffected
 	} else {
 		outcome.Subsets |= subsetUnaffected

@@ -179,10 +179,10 @@ func TestAcknowledgedCommitsSurviveTwoKillsAndAFullRestart(t *testing.T) {
 	load := startTransferLoad(t, local)
 	load.awaitProgress(t)
 	t.Logf("longest transaction without a failure: %s", load.awaitProgress(t))
-	for _, victims := range [][]int{{0, 1}, {2, 5}} {
-		applyToServers(t, local.Kill, victims...)
-		t.Logf("longest transaction after killing servers at %v: %s", victims, load.awaitProgress(t))
-		applyToServers(t, local.Restart, victims...)
+	for _, faultTargets := range [][]int{{0, 1}, {2, 5}} {
+		applyToServers(t, local.Kill, faultTargets...)
+		t.Logf("longest transaction after killing servers at %v: %s", faultTargets, load.awaitProgress(t))
+		applyToServers(t, local.Restart, faultTargets...)
 		requireNoError(t, local.WaitUntilReady(newStepContext(t)))
 		t.Logf("longest transaction while they rejoined: %s", load.awaitProgress(t))
 	}

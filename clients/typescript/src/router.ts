@@ -5,7 +5,7 @@ import type { ClientOptions } from "./options.js";
 
 /** The least time between two voluntary changes of the home server. */
 const minHomeLifetimeMs = 1000;
-const minPoorHomeLifetimeMs = 5000;
+const minUnhealthyHomeLifetimeMs = 5000;
 
 /** Keeps one connection to a home server, and fails over to the next server when it ends. */
 export class Router {
@@ -97,8 +97,8 @@ export class Router {
       this.#leaveHome(connection);
     });
     connection.batchListeners.add((batch) => {
-      // If the server was poor from the start, the others may be too, and each move discards the cache.
-      if (batch.isPoorHome) this.changeHome(connection, connection.welcome.isPoorHome ? minPoorHomeLifetimeMs : 0);
+      // If the server was unhealthy from the start, the others may be too, and each move discards the cache.
+      if (batch.isUnhealthyHome) this.changeHome(connection, connection.welcome.isUnhealthyHome ? minUnhealthyHomeLifetimeMs : 0);
     });
     queueMicrotask(() => this.#options.onConnectionChange?.(connection.url));
     return (this.#home = connection);

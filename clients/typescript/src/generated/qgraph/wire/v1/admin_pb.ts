@@ -21,7 +21,7 @@ export const file_qgraph_wire_v1_admin: GenFile = /*@__PURE__*/
  */
 export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
   /**
-   * create this cluster; sent to each of its servers
+   * store this new cluster's layout; once all its servers have, merge_layout starts them
    *
    * @generated from field: qgraph.wire.v1.Layout init = 1;
    */

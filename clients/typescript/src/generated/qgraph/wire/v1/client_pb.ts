@@ -8,6 +8,8 @@ import type { Commit, Failure, Item, Part, RangeRead } from "./transaction_pb.js
 import { file_qgraph_wire_v1_transaction } from "./transaction_pb.js";
 import type { AdminRequest, AdminResponse } from "./admin_pb.js";
 import { file_qgraph_wire_v1_admin } from "./admin_pb.js";
+import type { SnapshotRequest, SnapshotResponse } from "./snapshot_pb.js";
+import { file_qgraph_wire_v1_snapshot } from "./snapshot_pb.js";
 import type { WatchFrame, WatchRequest } from "./watch_pb.js";
 import { file_qgraph_wire_v1_watch } from "./watch_pb.js";
 import type { Message } from "@bufbuild/protobuf";
@@ -16,7 +18,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/client.proto.
  */
 export const file_qgraph_wire_v1_client: GenFile = /*@__PURE__*/
-  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9jbGllbnQucHJvdG8SDnFncmFwaC53aXJlLnYxIlkKBUhlbGxvEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SDQoFdG9rZW4YAiABKAkSJwoEcGVlchgDIAEoCzIZLnFncmFwaC53aXJlLnYxLlBlZXJIZWxsbyJsCglQZWVySGVsbG8SEgoKY2x1c3Rlcl9pZBgBIAEoBhIOCgZzZXJ2ZXIYAiABKA0SEwoLaW5jYXJuYXRpb24YAyABKAYSDwoHYWRkcmVzcxgEIAEoCRIVCg10YXJnZXRfc2VydmVyGAUgASgNIuEBCgdXZWxjb21lEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SKAoHZmFpbHVyZRgCIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSEgoKY2x1c3Rlcl9pZBgDIAEoBhITCgtzaGFyZF9jb3VudBgEIAEoDRIMCgR0aW1lGAUgASgEEhEKCWFkZHJlc3NlcxgGIAMoCRIUCgxpc19wb29yX2hvbWUYDCABKAgSFgoOaHR0cF9hZGRyZXNzZXMYByADKAkSGgoSaWRlbXBvdGVuY3lfcHJlZml4GAggASgJIqkBCgxSZXF1ZXN0QmF0Y2gSKQoIcmVxdWVzdHMYASADKAsyFy5xZ3JhcGgud2lyZS52MS5SZXF1ZXN0EjUKEGFja25vd2xlZGdlbWVudHMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5BY2tub3dsZWRnZRIpCghyZWxlYXNlcxgDIAMoCzIXLnFncmFwaC53aXJlLnYxLlJlbGVhc2USDAoEcGluZxgEIAEoCCLMAQoNUmVzcG9uc2VCYXRjaBIrCglyZXNwb25zZXMYASADKAsyGC5xZ3JhcGgud2lyZS52MS5SZXNwb25zZRIaChJpbnZhbGlkYXRlZF9oYXNoZXMYAiADKAYSHAoUaW52YWxpZGF0ZWRfdmVyc2lvbnMYAyADKAQSDAoEdGltZRgEIAEoBBIUCgxpc19wb29yX2hvbWUYDCABKAgSMAoMd2F0Y2hfZnJhbWVzGA8gAygLMhoucWdyYXBoLndpcmUudjEuV2F0Y2hGcmFtZSKUAwoHUmVxdWVzdBIKCgJpZBgBIAEoBBIpCgRyZWFkGAIgASgLMhsucWdyYXBoLndpcmUudjEuUmVhZFJlcXVlc3QSJgoGY29tbWl0GAMgASgLMhYucWdyYXBoLndpcmUudjEuQ29tbWl0EjEKCHZhbGlkYXRlGAQgASgLMh8ucWdyYXBoLndpcmUudjEuVmFsaWRhdGVSZXF1ZXN0Ei8KB3Jlc29sdmUYBSABKAsyHi5xZ3JhcGgud2lyZS52MS5SZXNvbHZlUmVxdWVzdBIpCgRzY2FuGAYgASgLMhsucWdyYXBoLndpcmUudjEuU2NhblJlcXVlc3QSMQoIdHJhdmVyc2UYByABKAsyHy5xZ3JhcGgud2lyZS52MS5UcmF2ZXJzZVJlcXVlc3QSKwoFYWRtaW4YCCABKAsyHC5xZ3JhcGgud2lyZS52MS5BZG1pblJlcXVlc3QSDgoGcm91dGVzGB4gASgIEisKBXdhdGNoGA8gASgLMhwucWdyYXBoLndpcmUudjEuV2F0Y2hSZXF1ZXN0IrACCghSZXNwb25zZRIKCgJpZBgBIAEoBBIoCgdmYWlsdXJlGAIgASgLMhcucWdyYXBoLndpcmUudjEuRmFpbHVyZRIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SFAoMdm90ZV9pbmRleGVzGAQgAygEEg0KBWNsb2NrGAUgASgMEhEKCWNvbW1pdHRlZBgGIAEoCBIoCgVyYW5nZRgHIAEoCzIZLnFncmFwaC53aXJlLnYxLlJhbmdlUmVhZBIRCgl0cnVuY2F0ZWQYCCABKAgSLAoFYWRtaW4YCSABKAsyHS5xZ3JhcGgud2lyZS52MS5BZG1pblJlc3BvbnNlEiYKBnJvdXRlcxgeIAEoCzIWLnFncmFwaC53aXJlLnYxLlJvdXRlcyJjCgZSb3V0ZXMSEQoJYWRkcmVzc2VzGAEgAygJEgwKBHNlbGYYAiABKA0SDwoHbGVhZGVycxgDIAMoDRIQCghyZXBsaWNhcxgEIAMoDRIVCg1yZXBsaWNhX2NvdW50GAUgASgNIqwBCgtSZWFkUmVxdWVzdBIMCgRrZXlzGAEgAygJEhAKCGNvdW50ZXJzGAIgAygJEiYKBG1vZGUYAyABKA4yGC5xZ3JhcGgud2lyZS52MS5SZWFkTW9kZRITCgt0cmFuc2FjdGlvbhgEIAEoBhIQCghwcmlvcml0eRgFIAEoBBIPCgdob2xkX21zGAYgASgNEh0KFWhhc19vdGhlcl9yZXNlcnZhdGlvbhgPIAEoCCJLCg9WYWxpZGF0ZVJlcXVlc3QSIwoFcGFydHMYASADKAsyFC5xZ3JhcGgud2lyZS52MS5QYXJ0EhMKC3RyYW5zYWN0aW9uGAIgASgGIlMKDlJlc29sdmVSZXF1ZXN0EhQKDGF0dGVtcHRfdGltZRgBIAEoBBIVCg1hdHRlbXB0X25vbmNlGAIgASgGEhQKDHBhcnRpY2lwYW50cxgDIAMoDSJHCgtTY2FuUmVxdWVzdBINCgVzaGFyZBgBIAEoDRINCgVzdGFydBgCIAEoCRILCgNlbmQYAyABKAkSDQoFbGltaXQYBCABKA0iTQoPVHJhdmVyc2VSZXF1ZXN0EgwKBGtleXMYASADKAkSDgoGbGFiZWxzGAIgAygJEg0KBWRlcHRoGAMgASgNEg0KBWxpbWl0GAQgASgNIkkKC0Fja25vd2xlZGdlEhQKDGF0dGVtcHRfdGltZRgBIAEoBBIVCg1hdHRlbXB0X25vbmNlGAIgASgGEg0KBXNoYXJkGAMgASgNIjsKB1JlbGVhc2USEwoLdHJhbnNhY3Rpb24YASABKAYSDAoEa2V5cxgCIAMoCRINCgV3YXRjaBgPIAEoBipKCghSZWFkTW9kZRITCg9SRUFEX01PREVfUExBSU4QABIVChFSRUFEX01PREVfUkVTRVJWRRABEhIKDlJFQURfTU9ERV9IT0xEEAJCMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction, file_qgraph_wire_v1_admin, file_qgraph_wire_v1_watch]);
+  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9jbGllbnQucHJvdG8SDnFncmFwaC53aXJlLnYxIlkKBUhlbGxvEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SDQoFdG9rZW4YAiABKAkSJwoEcGVlchgDIAEoCzIZLnFncmFwaC53aXJlLnYxLlBlZXJIZWxsbyJsCglQZWVySGVsbG8SEgoKY2x1c3Rlcl9pZBgBIAEoBhIOCgZzZXJ2ZXIYAiABKA0SEwoLaW5jYXJuYXRpb24YAyABKAYSDwoHYWRkcmVzcxgEIAEoCRIVCg10YXJnZXRfc2VydmVyGAUgASgNIuYBCgdXZWxjb21lEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SKAoHZmFpbHVyZRgCIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSEgoKY2x1c3Rlcl9pZBgDIAEoBhITCgtzaGFyZF9jb3VudBgEIAEoDRIMCgR0aW1lGAUgASgEEhEKCWFkZHJlc3NlcxgGIAMoCRIZChFpc191bmhlYWx0aHlfaG9tZRgMIAEoCBIWCg5odHRwX2FkZHJlc3NlcxgHIAMoCRIaChJpZGVtcG90ZW5jeV9wcmVmaXgYCCABKAkiqQEKDFJlcXVlc3RCYXRjaBIpCghyZXF1ZXN0cxgBIAMoCzIXLnFncmFwaC53aXJlLnYxLlJlcXVlc3QSNQoQYWNrbm93bGVkZ2VtZW50cxgCIAMoCzIbLnFncmFwaC53aXJlLnYxLkFja25vd2xlZGdlEikKCHJlbGVhc2VzGAMgAygLMhcucWdyYXBoLndpcmUudjEuUmVsZWFzZRIMCgRwaW5nGAQgASgIItEBCg1SZXNwb25zZUJhdGNoEisKCXJlc3BvbnNlcxgBIAMoCzIYLnFncmFwaC53aXJlLnYxLlJlc3BvbnNlEhoKEmludmFsaWRhdGVkX2hhc2hlcxgCIAMoBhIcChRpbnZhbGlkYXRlZF92ZXJzaW9ucxgDIAMoBBIMCgR0aW1lGAQgASgEEhkKEWlzX3VuaGVhbHRoeV9ob21lGAwgASgIEjAKDHdhdGNoX2ZyYW1lcxgPIAMoCzIaLnFncmFwaC53aXJlLnYxLldhdGNoRnJhbWUixwMKB1JlcXVlc3QSCgoCaWQYASABKAQSKQoEcmVhZBgCIAEoCzIbLnFncmFwaC53aXJlLnYxLlJlYWRSZXF1ZXN0EiYKBmNvbW1pdBgDIAEoCzIWLnFncmFwaC53aXJlLnYxLkNvbW1pdBIxCgh2YWxpZGF0ZRgEIAEoCzIfLnFncmFwaC53aXJlLnYxLlZhbGlkYXRlUmVxdWVzdBIvCgdyZXNvbHZlGAUgASgLMh4ucWdyYXBoLndpcmUudjEuUmVzb2x2ZVJlcXVlc3QSKQoEc2NhbhgGIAEoCzIbLnFncmFwaC53aXJlLnYxLlNjYW5SZXF1ZXN0EjEKCHRyYXZlcnNlGAcgASgLMh8ucWdyYXBoLndpcmUudjEuVHJhdmVyc2VSZXF1ZXN0EisKBWFkbWluGAggASgLMhwucWdyYXBoLndpcmUudjEuQWRtaW5SZXF1ZXN0Eg4KBnJvdXRlcxgeIAEoCBIrCgV3YXRjaBgPIAEoCzIcLnFncmFwaC53aXJlLnYxLldhdGNoUmVxdWVzdBIxCghzbmFwc2hvdBgQIAEoCzIfLnFncmFwaC53aXJlLnYxLlNuYXBzaG90UmVxdWVzdCLkAgoIUmVzcG9uc2USCgoCaWQYASABKAQSKAoHZmFpbHVyZRgCIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSIwoFaXRlbXMYAyADKAsyFC5xZ3JhcGgud2lyZS52MS5JdGVtEhQKDHZvdGVfaW5kZXhlcxgEIAMoBBINCgVjbG9jaxgFIAEoDBIRCgljb21taXR0ZWQYBiABKAgSKAoFcmFuZ2UYByABKAsyGS5xZ3JhcGgud2lyZS52MS5SYW5nZVJlYWQSEQoJdHJ1bmNhdGVkGAggASgIEiwKBWFkbWluGAkgASgLMh0ucWdyYXBoLndpcmUudjEuQWRtaW5SZXNwb25zZRIyCghzbmFwc2hvdBgQIAEoCzIgLnFncmFwaC53aXJlLnYxLlNuYXBzaG90UmVzcG9uc2USJgoGcm91dGVzGB4gASgLMhYucWdyYXBoLndpcmUudjEuUm91dGVzImMKBlJvdXRlcxIRCglhZGRyZXNzZXMYASADKAkSDAoEc2VsZhgCIAEoDRIPCgdsZWFkZXJzGAMgAygNEhAKCHJlcGxpY2FzGAQgAygNEhUKDXJlcGxpY2FfY291bnQYBSABKA0iwAEKC1JlYWRSZXF1ZXN0EgwKBGtleXMYASADKAkSEAoIY291bnRlcnMYAiADKAkSJgoEbW9kZRgDIAEoDjIYLnFncmFwaC53aXJlLnYxLlJlYWRNb2RlEhMKC3RyYW5zYWN0aW9uGAQgASgGEhAKCHByaW9yaXR5GAUgASgEEg8KB2hvbGRfbXMYBiABKA0SHQoVaGFzX290aGVyX3Jlc2VydmF0aW9uGA8gASgIEhIKCnRpbWVvdXRfbXMYDiABKA0iSwoPVmFsaWRhdGVSZXF1ZXN0EiMKBXBhcnRzGAEgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBITCgt0cmFuc2FjdGlvbhgCIAEoBiJTCg5SZXNvbHZlUmVxdWVzdBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhIUCgxwYXJ0aWNpcGFudHMYAyADKA0iRwoLU2NhblJlcXVlc3QSDQoFc2hhcmQYASABKA0SDQoFc3RhcnQYAiABKAkSCwoDZW5kGAMgASgJEg0KBWxpbWl0GAQgASgNIk0KD1RyYXZlcnNlUmVxdWVzdBIMCgRrZXlzGAEgAygJEg4KBmxhYmVscxgCIAMoCRINCgVkZXB0aBgDIAEoDRINCgVsaW1pdBgEIAEoDSJJCgtBY2tub3dsZWRnZRIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhINCgVzaGFyZBgDIAEoDSI7CgdSZWxlYXNlEhMKC3RyYW5zYWN0aW9uGAEgASgGEgwKBGtleXMYAiADKAkSDQoFd2F0Y2gYDyABKAYqSgoIUmVhZE1vZGUSEwoPUkVBRF9NT0RFX1BMQUlOEAASFQoRUkVBRF9NT0RFX1JFU0VSVkUQARISCg5SRUFEX01PREVfSE9MRBACQjFaL2dpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_transaction, file_qgraph_wire_v1_admin, file_qgraph_wire_v1_snapshot, file_qgraph_wire_v1_watch]);
 
 /**
  * @generated from message qgraph.wire.v1.Hello
@@ -125,9 +127,9 @@ export type Welcome = Message<"qgraph.wire.v1.Welcome"> & {
   /**
    * see ResponseBatch
    *
-   * @generated from field: bool is_poor_home = 12;
+   * @generated from field: bool is_unhealthy_home = 12;
    */
-  isPoorHome: boolean;
+  isUnhealthyHome: boolean;
 
   /**
    * the same, for a client that connects by WebSocket
@@ -215,9 +217,9 @@ export type ResponseBatch = Message<"qgraph.wire.v1.ResponseBatch"> & {
   /**
    * The server is cut off, distant or stopping. The client should move to one that is not.
    *
-   * @generated from field: bool is_poor_home = 12;
+   * @generated from field: bool is_unhealthy_home = 12;
    */
-  isPoorHome: boolean;
+  isUnhealthyHome: boolean;
 
   /**
    * @generated from field: repeated qgraph.wire.v1.WatchFrame watch_frames = 15;
@@ -287,6 +289,11 @@ export type Request = Message<"qgraph.wire.v1.Request"> & {
    * @generated from field: qgraph.wire.v1.WatchRequest watch = 15;
    */
   watch?: WatchRequest | undefined;
+
+  /**
+   * @generated from field: qgraph.wire.v1.SnapshotRequest snapshot = 16;
+   */
+  snapshot?: SnapshotRequest | undefined;
 };
 
 /**
@@ -359,6 +366,11 @@ export type Response = Message<"qgraph.wire.v1.Response"> & {
    * @generated from field: qgraph.wire.v1.AdminResponse admin = 9;
    */
   admin?: AdminResponse | undefined;
+
+  /**
+   * @generated from field: qgraph.wire.v1.SnapshotResponse snapshot = 16;
+   */
+  snapshot?: SnapshotResponse | undefined;
 
   /**
    * @generated from field: qgraph.wire.v1.Routes routes = 30;
@@ -462,6 +474,14 @@ export type ReadRequest = Message<"qgraph.wire.v1.ReadRequest"> & {
    * @generated from field: bool has_other_reservation = 15;
    */
   hasOtherReservation: boolean;
+
+  /**
+   * The time left until the transaction's deadline; 0: none. A read whose turn in a reservation
+   * queue would come too late is refused with CODE_OVERLOADED.
+   *
+   * @generated from field: uint32 timeout_ms = 14;
+   */
+  timeoutMs: number;
 };
 
 /**
