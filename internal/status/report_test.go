@@ -82,3 +82,15 @@ func TestForgottenServerDoesNotBlockReadiness(t *testing.T) {
 		t.Errorf("got:\n%s", report.FormatText())
 	}
 }
+
+func TestPlanIsOutdatedOnceADownServerAnswers(t *testing.T) {
+	layout := &wire.Layout{Servers: []*wire.ServerInfo{{Id: 1}, {Id: 2}}}
+	answers := map[uint32]Answer{1: {Status: &wire.NodeStatus{}, Rebalancing: &wire.RebalancingStatus{IsBalanced: true, DownServers: []uint32{2}}}}
+	if !Aggregate(layout, answers).Rebalancing.IsBalanced {
+		t.Error("the plan is not complete while server 2 is down")
+	}
+	answers[2] = Answer{Status: &wire.NodeStatus{}}
+	if Aggregate(layout, answers).Rebalancing.IsBalanced {
+		t.Error("the plan is complete although server 2 has returned")
+	}
+}

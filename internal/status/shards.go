@@ -105,10 +105,12 @@ func summarizeShards(layout *wire.Layout, answers map[uint32]Answer, views []sha
 	var rebalancing Rebalancing
 	for _, answer := range answers {
 		if plan := answer.Rebalancing; plan != nil {
+			// The controller polls slowly while it is idle, and plans again once it sees a server return.
+			isOutdated := slices.ContainsFunc(slices.Concat(plan.DownServers, plan.LostServers), func(id uint32) bool { return answers[id].Status != nil })
 			rebalancing = Rebalancing{
 				RemainingReplicaCount: plan.RemainingReplicaCount, RemainingBytes: plan.RemainingBytes,
 				RemainingHandoverCount: plan.RemainingHandoverCount, Obstacle: plan.Obstacle,
-				IsBalanced: plan.IsBalanced && answer.Status.GetLayoutVersion() >= layout.Version,
+				IsBalanced: plan.IsBalanced && !isOutdated && answer.Status.GetLayoutVersion() >= layout.Version,
 			}
 		}
 	}
