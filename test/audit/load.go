@@ -180,17 +180,21 @@ func (a *auditor) repeatIdempotently(ctx context.Context, name string, function 
 	senders.Wait()
 }
 
-// runProbe writes two keys of its own, on known shards, until ctx ends.
+// runProbe writes two keys of its own, on known shards, until ctx ends. Every fourth probe only reads
+// them, because a View cannot be pending and so must fail fast.
 func (a *auditor) runProbe(ctx context.Context, index int) {
 	keys, shards := listKeys(2, "%sprobe/%d/", a.prefix, index), []int{}
 	for _, key := range keys {
 		shards = append(shards, int(xxhash.Sum64String(key)%uint64(a.status.Shards.Total)))
 	}
-	client := a.clients[index%len(a.clients)]
+	client, isWrite := a.clients[index%len(a.clients)], index%4 != 3
 	for sleepFor(ctx, rand.N(probeInterval)) {
 		t := &Transaction{Workload: fmt.Sprint("probe ", index), Shards: shards}
-		a.callTransaction(client, t, true, a.options.stallLimit, func(r *functionRun) error {
-			return errors.Join(r.readItems(keys...), r.writeItem(keys[0]), r.writeItem(keys[1]))
+		a.callTransaction(client, t, isWrite, a.options.stallLimit, func(r *functionRun) error {
+			if err := r.readItems(keys...); err != nil || !isWrite {
+				return err
+			}
+			return errors.Join(r.writeItem(keys[0]), r.writeItem(keys[1]))
 		})
 	}
 }
