@@ -334,7 +334,7 @@ func (c *connection) handleTick() {
 	} else if c.isRetired {
 		c.conn.Close()
 	}
-	isSilent, silence := c.isSilentLocked(), time.Duration(c.silentTicks)*c.getTickIntervalLocked()
+	isSilent, silence := c.isSilentLocked(), time.Duration(c.silentTicks-c.pendingBytes/uploadBytesPerTick)*c.getTickIntervalLocked()
 	c.mutex.Unlock()
 	if isSilent {
 		c.session.handleSilence(c, silence)

@@ -18,12 +18,17 @@ import (
 
 const (
 	// A paused server accepts connections and then stays silent, so another address is dialed in
-	// parallel after dialStagger. The delay doubles, which keeps busy servers from being flooded.
-	dialStagger = 100 * time.Millisecond
+	// parallel after dialStagger. The delay doubles up to maxDialStagger, which keeps busy servers from
+	// being flooded.
+	dialStagger    = 100 * time.Millisecond
+	maxDialStagger = 400 * time.Millisecond
 	// redialDelay is the most that a client waits before it dials again after all addresses failed.
 	redialDelay = 200 * time.Millisecond
-	// reconnectPeriod is how long calls wait for a lost connection before they fail.
+	// reconnectPeriod is how long calls wait for a lost or silent connection before they fail.
 	reconnectPeriod = 2 * time.Second
+	// maxSearchWait is how long a search may keep calls waiting. One among silent servers takes a
+	// handshake timeout or several, and goes on without them. One whose dials are refused ends earlier.
+	maxSearchWait = reconnectPeriod + 2*redialDelay
 	// A client whose home server still answers tries this many others at a time, and at least
 	// once per maxMoveDelay if that server is an unhealthy home.
 	maxMoveCandidates = 5
@@ -35,6 +40,7 @@ const (
 // dialRound is one search for a home server.
 type dialRound struct {
 	done    chan struct{}
+	overdue chan struct{} // closed after maxSearchWait; nil in Connect, which waits for the result
 	err     error
 	endedAt time.Duration
 }
@@ -43,6 +49,8 @@ func (r *dialRound) wait(ctx context.Context) error {
 	select {
 	case <-r.done:
 		return r.err
+	case <-r.overdue:
+		return fmt.Errorf("%w: no server is reachable: none has answered within %v", txn.ErrUnavailable, maxSearchWait)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -93,7 +101,15 @@ func (s *Session) startDialLocked(leaving *connection) *dialRound {
 	if target.rejectsUnhealthyHome {
 		addresses = addresses[:min(len(addresses), maxMoveCandidates)]
 	}
-	s.goroutines.Go(func() { s.finishDial(round, leaving, s.searchHome(addresses, target, period)) })
+	if s.clusterID != 0 {
+		round.overdue = make(chan struct{})
+	}
+	s.goroutines.Go(func() {
+		if round.overdue != nil {
+			defer time.AfterFunc(maxSearchWait, func() { close(round.overdue) }).Stop()
+		}
+		s.finishDial(round, leaving, s.searchHome(addresses, target, period))
+	})
 	return round
 }
 
@@ -142,7 +158,7 @@ func (s *Session) dialAny(addresses []string, target dialTarget) dialResult {
 				failed = result
 			}
 		case <-staggered:
-			stagger *= 2
+			stagger = min(2*stagger, maxDialStagger)
 		case <-ctx.Done():
 			return dialResult{err: txn.ErrClosed}
 		}
@@ -255,7 +271,7 @@ func (s *Session) adoptConnectionLocked(result dialResult) {
 func (s *Session) handleSilence(c *connection, silence time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.current.Load() != c || silence > reconnectPeriod+transport.HandshakeTimeout {
+	if s.current.Load() != c || silence > reconnectPeriod {
 		c.conn.Close()
 	} else if c.nextDialAt <= s.GetMonotonicTime() {
 		c.nextDialAt = s.GetMonotonicTime() + redialDelay + rand.N(redialDelay)
