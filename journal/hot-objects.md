@@ -23,7 +23,21 @@ The development machine was too busy for latencies, so the first table comes fro
 | direct route | **4,722** (1.02) | **8.6** (1.01) | **23.9** (1.02) |
 | direct route without dependent votes | 1,135 (1.01) | 11.3 (1.01) | 360 (1.02) |
 
-REALTABLE
+Real processes: `qgraph bench hot --duration 4s --warm-up 1s` at commit 0ee9c6d, three alternating runs, with a load average of 170 to 250
+on 32 cores. Only the attempts and the large differences mean anything.
+
+| | txn/s | attempts per commit |
+|---|--:|--:|
+| backoff alone | 53, 23, 29 | 20 to 23 |
+| invalidation | 31, 30, 18 | 19 to 24 |
+| reservations | 164, 148, 111 | 1.01 to 1.02 |
+| handing over prepared values | 303, 228, 211 | 1.01 |
+| dependent votes | 278, 281, 211 | 1.02 to 1.04 |
+| direct route | 328, 177, 413 | 1.03 to 1.05 |
+| counters | 842, 716, 1,024 | 1.00 |
+
+The last two mechanisms do not stand out from that noise. In pairs of runs made when they were written, at load averages of 100 to 180,
+dependent votes gave 269 → 432, 235 → 422 and 351 → 846 txn/s, and the direct route 751 → 1,079.
 
 - **Backoff alone** looks fast in the simulator only because one lucky client commits again and again from its cache
   while the others starve, and because failed attempts cost no CPU there.
@@ -81,7 +95,7 @@ average above 100 could not serve the hottest depots. The backlog grew to the dr
 The first guess was a convoy: transactions that wait for a depot while they reserve or hold trucks. The simulator refuted it. With
 10 ms per hop and the same overload, goodput stayed at 800 to 870 txn/s for 30 s, with or without holds (on 2,500 trucks it
 did sink, from 480 to 300). The real run had 151,000 leadership handovers, which the simulator, with no CPU cost, does not show. Leaders now
-refuse a read whose turn would come too late (b2f80a4).
+refuse a read whose turn would come too late (b2f80a4); the same run then kept 750 txn/s, with 23,000 handovers.
 
 **A closed loop with Zipf.** The hottest depot gets 1.1% of all transactions, so total throughput is at most 90 commits per
 turn, and the workers pile up there. Capacity is therefore measured with `--hot-uniform`.

@@ -110,9 +110,7 @@ func (d *driver) runWorkload(ctx context.Context) (_ *RunResult, err error) {
 		return nil, err
 	}
 	ctx = context.WithoutCancel(ctx)
-	if err := watchers.awaitDelivery(ctx); err != nil {
-		return nil, err
-	}
+	watchers.awaitDelivery(ctx)
 	watchers.stop()
 	result.Series = recorder.Finish()
 	result.LateCommits, result.UnknownCommits = d.pending.resolve(ctx, d.bulkClients.get(0))

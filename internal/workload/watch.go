@@ -24,7 +24,7 @@ const (
 	maxAuditedTrucks = 10_000
 	// At the end, up to maxComparedWatchers must reach the store's state within deliveryTimeout.
 	maxComparedWatchers = 200
-	deliveryTimeout     = 10 * time.Second
+	deliveryTimeout     = 30 * time.Second
 )
 
 // watcherSet is the watching clients of the board workload.
@@ -184,9 +184,11 @@ func (s *watcherSet) startRecording(recorder *generator.Recorder) {
 
 // awaitDelivery reads the objects of a sample of the watchers, and checks that each gets those
 // versions or later ones.
-func (s *watcherSet) awaitDelivery(ctx context.Context) error {
+func (s *watcherSet) awaitDelivery(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
 	sample := slices.Values(s.watchers[:min(len(s.watchers), maxComparedWatchers)])
-	return processInBulk(ctx, s.driver, sample, func(ctx context.Context, client *qgraph.Client, w *boardWatcher) error {
+	err := processInBulk(ctx, s.driver, sample, func(ctx context.Context, client *qgraph.Client, w *boardWatcher) error {
 		w.mutex.Lock()
 		keys := slices.Collect(maps.Keys(w.copies))
 		w.mutex.Unlock()
@@ -195,14 +197,15 @@ func (s *watcherSet) awaitDelivery(ctx context.Context) error {
 			objects, err = tx.GetMany(keys...)
 			return err
 		})
-		for deadline := time.Now().Add(deliveryTimeout); err == nil && !w.hasReached(objects); time.Sleep(20 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				s.driver.violations.addIfViolation(fmt.Errorf("%w: a watcher lacks a change after %s", errViolation, deliveryTimeout))
-				break
-			}
+		for err == nil && !w.hasReached(objects) {
+			generator.SleepUntil(ctx, time.Now().Add(20*time.Millisecond))
+			err = ctx.Err()
 		}
 		return err
 	})
+	if err != nil {
+		s.driver.violations.addIfViolation(fmt.Errorf("%w: the watchers were not found current within %s of the end: %w", errViolation, deliveryTimeout, err))
+	}
 }
 
 func (w *boardWatcher) hasReached(objects []qgraph.Object) bool {
