@@ -18,7 +18,7 @@ import (
 
 // restartFromSyncedData restarts the server as after a power cut.
 func (s *testServer) restartFromSyncedData(t *testing.T) {
-	disk := s.disk.CrashClone(vfs.CrashCloneCfg{})
+	disk := s.cloneDisk(vfs.CrashCloneCfg{})
 	s.stop()
 	s.disk = disk
 	s.fault.Store(nil)

@@ -30,13 +30,35 @@ type testServer struct {
 	fault  atomic.Pointer[errorfs.InjectorFunc]
 	exit   chan error
 	stop   func()
+
+	// linkMutex keeps Link and CrashClone apart. MemFS.Link takes its read lock twice, so it deadlocks
+	// with a CrashClone that asks for the write lock in between.
+	linkMutex sync.Mutex
+}
+
+type linkLockingFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (f linkLockingFS) Link(oldPath, newPath string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.FS.Link(oldPath, newPath)
+}
+
+// cloneDisk returns what a power cut would leave of the disk.
+func (s *testServer) cloneDisk(config vfs.CrashCloneCfg) *vfs.MemFS {
+	s.linkMutex.Lock()
+	defer s.linkMutex.Unlock()
+	return s.disk.CrashClone(config)
 }
 
 func (s *testServer) start(t *testing.T) {
 	// A process that another test has just forked holds the previous run's listeners until its exec.
 	waitUntil(t, func() error { return cluster.CheckPorts(s.port, 2) })
 	config := s.config
-	config.FS = errorfs.Wrap(s.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	config.FS = errorfs.Wrap(linkLockingFS{s.disk, &s.linkMutex}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if fault := s.fault.Load(); fault != nil {
 			return (*fault)(op)
 		}
@@ -123,7 +145,7 @@ func TestDiskErrorStopsServerBeforeAcknowledgement(t *testing.T) {
 				t.Fatalf("Run returned %v, expected %v", err, test.err)
 			}
 			only.fault.Store(nil)
-			only.disk = only.disk.CrashClone(vfs.CrashCloneCfg{})
+			only.disk = only.cloneDisk(vfs.CrashCloneCfg{})
 			only.start(t)
 			dataset{generation: 1}.waitForRead(t, addresses)
 		})
@@ -141,7 +163,7 @@ func TestFailedCheckpointStopsServerAndLosesNothing(t *testing.T) {
 				t.Fatalf("Run returned %v, expected ENOSPC", err)
 			}
 			faultTarget.fault.Store(nil)
-			faultTarget.disk = faultTarget.disk.CrashClone(vfs.CrashCloneCfg{})
+			faultTarget.disk = faultTarget.cloneDisk(vfs.CrashCloneCfg{})
 			faultTarget.start(t)
 			faultTarget.waitUntilReady(t)
 			servers[0].stop()
@@ -162,7 +184,7 @@ func TestPowerCutOfAllServersKeepsAcknowledgedCommits(t *testing.T) {
 			next.fault.Store(new(errorfs.InjectorFunc(func(errorfs.Op) error { <-cut; return syscall.EIO })))
 		}
 		for _, next := range servers {
-			next.disk = next.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (generation % 2), RNG: random})
+			next.disk = next.cloneDisk(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (generation % 2), RNG: random})
 		}
 		close(cut)
 		for _, next := range servers {
