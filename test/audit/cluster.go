@@ -28,6 +28,8 @@ type localServer struct {
 	PID     int
 	DataDir string `json:"data_dir"`
 	Command []string
+	// process is a handle, so that no signal reaches another process that has reused PID.
+	process *os.Process
 }
 
 // fault is applied to serverCount random servers, or to all if that is 0. Unless the signal is SIGSTOP,
@@ -66,6 +68,9 @@ func startLocalCluster(o options) (*localCluster, error) {
 	if err == nil {
 		err = json.Unmarshal(data, cluster)
 	}
+	for _, server := range cluster.Servers {
+		server.process, _ = os.FindProcess(server.PID) // always succeeds on Unix
+	}
 	if err != nil {
 		cluster.stopServers()
 		return nil, fmt.Errorf("%s dev: %w", o.binary, err)
@@ -84,15 +89,14 @@ func (c *localCluster) stopServers() {
 }
 
 func (s *localServer) killAndWait() {
-	for s.PID != 0 && syscall.Kill(s.PID, syscall.SIGKILL) == nil {
+	for s.process.Kill() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
-	s.PID = 0
 }
 
 func (s *localServer) repairFault(f fault) error {
 	if f.signal == syscall.SIGSTOP {
-		return syscall.Kill(s.PID, syscall.SIGCONT)
+		return s.process.Signal(syscall.SIGCONT)
 	}
 	s.killAndWait()
 	if f.isDiskLost {
@@ -110,7 +114,7 @@ func (s *localServer) repairFault(f fault) error {
 	if err := process.Start(); err != nil {
 		return err
 	}
-	s.PID = process.Process.Pid
+	s.process = process.Process
 	go func() { _ = process.Wait() }() // an unexpected exit fails waitUntilHealthy
 	return nil
 }
@@ -128,7 +132,7 @@ func (c *localCluster) injectFaults(ctx context.Context, o options, record *Reco
 		description := fmt.Sprintf("%.1fs %s:", record.getTime().Seconds(), f.name)
 		for _, server := range targets {
 			description += " " + server.ID
-			err = errors.Join(err, syscall.Kill(server.PID, f.signal))
+			err = errors.Join(err, server.process.Signal(f.signal))
 		}
 		record.Faults = append(record.Faults, description)
 		sleepFor(ctx, o.faultDuration)
