@@ -15,6 +15,9 @@ const (
 	voteTimeout          = 150 * time.Millisecond
 	contendedVoteTimeout = 20 * time.Millisecond
 	maxAllowance         = 30 * time.Second
+	// A sync that is faster than slowSyncLatency fits into the other allowances.
+	slowSyncLatency  = 50 * time.Millisecond
+	maxDiskAllowance = 3 * time.Second
 )
 
 // Commit coordinates an attempt, and calls reply once: with its outcome, or with CODE_IN_DOUBT.
@@ -102,7 +105,16 @@ func (t *Table) computeAllowance(commit *wire.Commit) time.Duration {
 	if allowance += 2 * roundTrip; commit.RetryCount > 1 {
 		allowance = (allowance + 5*time.Millisecond) << min(commit.RetryCount-1, 6)
 	}
-	return min(allowance, maxAllowance)
+	return min(max(allowance, t.computeDiskAllowance()), maxAllowance)
+}
+
+// computeDiskAllowance presumes that the participants' disks are as slow as this server's. Revoking
+// would then only add syncs, and the retry would be no faster.
+func (t *Table) computeDiskAllowance() time.Duration {
+	if t.process.RecentSyncLatency < slowSyncLatency {
+		return 0
+	}
+	return min(4*t.process.RecentSyncLatency, maxDiskAllowance)
 }
 
 // sendPrepares sends each shard its one Prepare (S3), or waits until every shard has a leader.
@@ -188,7 +200,7 @@ func (t *Table) checkVotes(r *row) {
 	if r.isContended {
 		timeout = contendedVoteTimeout
 	}
-	mustRevoke := t.process.Now-r.startedAt > timeout+r.allowance
+	mustRevoke := t.process.Now-r.startedAt > timeout+max(r.allowance, t.computeDiskAllowance())
 	for i := range r.participants {
 		p := &r.participants[i]
 		mustRevoke = mustRevoke || p.isPending && p.epoch != t.routes.GetEpoch(p.shard)

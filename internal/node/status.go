@@ -40,6 +40,7 @@ func (n *Node) CountDegradedPredecessors() (count int) {
 func (n *Node) IsUnhealthyHome() bool { return n.links.IsCutOff() || n.links.IsDistant() }
 
 func (n *Node) checkHealth() {
+	n.process.RecentSyncLatency = max(n.paxos.EstimateSyncLatency(), n.paxos.GetSyncDelay())
 	if n.paxos.GetSyncDelay() > syncStallTimeout || n.links.IsDistant() {
 		n.stalledUntil = n.process.Now + recoveryPeriod
 	}

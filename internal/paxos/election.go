@@ -125,8 +125,14 @@ func (r *Replica) getElectionTimeout() time.Duration {
 	for _, server := range r.getDesiredServers() {
 		roundTrip = max(roundTrip, r.host.links.GetRoundTrip(server))
 	}
-	timeout := minElectionTimeout<<min(r.failedCampaignCount, maxElectionBackoff) + 4*(roundTrip+r.host.syncLatency)
+	timeout := minElectionTimeout<<min(r.failedCampaignCount, maxElectionBackoff) + 4*(roundTrip+r.host.EstimateSyncLatency())
 	return r.host.process.AddJitter(timeout)
+}
+
+// isWaitingForSlowSync reports whether a new campaign would only disturb one that waits for the disk.
+// This replica could not promise before that sync ends.
+func (r *Replica) isWaitingForSlowSync() bool {
+	return r.logSequence > r.host.syncedSequence && r.host.GetSyncDelay() > minElectionTimeout
 }
 
 func (r *Replica) postponeCampaign(timeoutCount time.Duration) {
@@ -178,6 +184,7 @@ func (r *Replica) startCampaign(round uint64) {
 	r.postponeCampaign(3)
 	r.host.continueAfterSync(continuation{replica: r, run: func() {
 		if r.proposer == p {
+			r.postponeCampaign(1)
 			r.requestVotes(wire.ElectionKind_ELECTION_KIND_PREPARE)
 		}
 	}})
@@ -224,7 +231,7 @@ func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
 		r.loseLeader(r.getElectionTimeout())
 	}
 	reply := r.buildReply(wire.ElectionKind_ELECTION_KIND_PRE_VOTE_REPLY, request)
-	reply.Granted = r.leader == 0 && !reply.HasBetterLog
+	reply.Granted = r.leader == 0 && !reply.HasBetterLog && !r.isWaitingForSlowSync()
 	r.sendElection(from, reply)
 	if r.leader != 0 || r.proposer != nil || !r.hasData() || r.host.links.IsDegraded(r.host.process.Server) {
 		return
@@ -248,7 +255,10 @@ func (r *Replica) handlePrepare(from uint32, request *wire.Election) {
 	reply.Granted = true
 	r.raisePromise(ballot, from)
 	r.postponeCampaign(3)
-	r.host.continueAfterSync(continuation{replica: r, run: func() { r.sendElection(from, reply) }})
+	r.host.continueAfterSync(continuation{replica: r, run: func() {
+		r.postponeCampaign(1)
+		r.sendElection(from, reply)
+	}})
 }
 
 // handleVote processes a pre-vote reply or phase 1b.

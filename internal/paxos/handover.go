@@ -9,12 +9,17 @@ const (
 	handoverDelay       = time.Second
 	handoverTimeout     = 100 * time.Millisecond
 	maxHandoversPerTick = 8
+	// A leader with a stalled disk waits this long for the successors to report that theirs have stalled too.
+	stallReportDelay = 50 * time.Millisecond
 )
 
 // considerHandover starts a handover if a better leader is ready, and reports whether one exists.
 func (r *Replica) considerHandover() (hasBetterLeader bool) {
 	h, p := r.host, r.proposer
 	voters := r.log.getLastConfiguration().Voters
+	if h.links.IsDegraded(h.process.Server) && h.GetSyncDelay() > stallReportDelay && h.links.GetStableDuration(h.process.Server) < stallReportDelay {
+		return true
+	}
 	isUrgent := h.links.IsDegraded(h.process.Server) || findVoter(voters, h.process.Server) == nil && !r.isDesired()
 	for _, server := range r.getDesiredServers() {
 		if server == h.process.Server {

@@ -18,6 +18,7 @@ type logWriter struct {
 	unsyncedBytes   int
 	loggedBytes     int           // since process start, replayed bytes included
 	syncLatency     time.Duration // smoothed
+	lastSyncLatency time.Duration
 	continuations   []continuation
 }
 
@@ -92,7 +93,8 @@ func (h *Host) HandleLogSynced(sequence uint64) {
 	if sequence <= h.syncedSequence {
 		return
 	}
-	h.syncLatency += (min(h.process.Now-h.unsynced[0].issuedAt, time.Second) - h.syncLatency) / 8
+	h.lastSyncLatency = min(h.GetSyncDelay(), time.Second)
+	h.syncLatency += (h.lastSyncLatency - h.syncLatency) / 8
 	for _, batch := range h.unsynced[:sequence-h.syncedSequence] {
 		h.unsyncedBytes -= batch.bytes
 	}
@@ -133,6 +135,9 @@ func (h *Host) GetSyncDelay() time.Duration {
 
 // GetSyncLatency returns the smoothed time from taking a batch to its sync.
 func (h *Host) GetSyncLatency() time.Duration { return h.syncLatency }
+
+// EstimateSyncLatency is GetSyncLatency, except that it rises at once when the disk slows down.
+func (h *Host) EstimateSyncLatency() time.Duration { return max(h.syncLatency, h.lastSyncLatency) }
 
 func (h *Host) isBacklogged() bool {
 	return h.unsyncedBytes > h.limits.UnsyncedLogBytes || h.owner.IsStorageFull()

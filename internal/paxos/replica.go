@@ -82,7 +82,7 @@ func (r *Replica) tick() bool {
 	if !r.hasData() || r.leader != 0 && r.isDesired() {
 		return false
 	}
-	if r.host.process.Now >= r.campaignAt && !r.isInstalling {
+	if r.host.process.Now >= r.campaignAt && !r.isInstalling && !r.isWaitingForSlowSync() {
 		if r.leader == 0 {
 			r.startPreVote()
 		} else {

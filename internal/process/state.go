@@ -22,6 +22,9 @@ type State struct {
 	clusterTimeOffset int64
 	random            *rand.Rand
 	lastID            uint64
+
+	// RecentSyncLatency is the time that the log's syncs take, including one that is still running.
+	RecentSyncLatency time.Duration
 }
 
 // NewState returns the state of a process. The incarnation seeds its random source.
