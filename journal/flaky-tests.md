@@ -1,0 +1,46 @@
+# Flaky tests and their causes
+
+## A corrupt table seemed to hang recovery
+
+`TestFlippedBitIsRepairedFromPeers/table` stopped after "listening" in 3 of about 35 runs. The guess was a deadlock in
+Pebble's Open or Close. A goroutine dump showed a busy loop instead: on a checksum mismatch Pebble 2.1.7 looks for the
+flipped bit, only to name it in the error, by checksumming the block up to 327,680 times. The bit was in a checkpoint
+record of 1.5 MB, so that is 515 GB of CRC.
+
+| Option | Outcome |
+|---|---|
+| Turn the search off | Pebble has no option for it |
+| Split large values | Not tried: it changes the format and every read |
+| Verify blocks of 16 KiB or more in the file's `ReadAt` | Chosen (`pebblestore/checksum.go`). It costs a second CRC of large blocks, and relies on Pebble reading one block at a time |
+
+## A server could not bind a port that had just been found free
+
+The check listened on each port and closed it. A process that another goroutine forked in between held the listener until its
+exec, so the server's bind failed. With a goroutine that forks in a loop, the listening probe failed in 10 of 10 runs of
+`TestCheckPortsLeavesPortFreeDuringForks`. The probe now binds without listening, which conflicts with nobody.
+
+An in-process server that restarts has the same race with its own listeners, so its test waits for the ports. That is the likely cause of the one hang of
+`TestConnectionLimitSparesPeers`, which restarts a server; the hang was not reproduced.
+
+There were also only 32 blocks of ports, and one package can run about as many clusters in parallel. There are now 160.
+
+## Commits starved when every disk was slow
+
+An 8 MB commit once took 40 s. The simulator reproduced it with small commits and slow syncs on all of 5 servers.
+
+1. A campaign timed out during its own sync, and the next one deposed it. A replica now neither starts nor grants a pre-vote while it waits for a slow sync.
+2. The coordinator revoked after 150 ms, and each retry added syncs. Its timeout now includes four of its own slow syncs, up to 3 s.
+3. A stalled leader handed over to a server that was about to report the same stall. It now waits 50 ms.
+
+Failures among 80 commits on 8 shards, and the mean time to the result:
+
+| Mean sync | Before | 1 | 1 and 2 | 1, 2 and 3 |
+|---|---|---|---|---|
+| 150 ms | 0, 3.0 s | 0, 3.1 s | 0, 0.3 s | 0, 0.4 s |
+| 300 ms | 8, 6.6 s | 0, 7.1 s | 3, 0.7 s | 0, 0.6 s |
+| 500 ms | 47, 25.2 s | 52, 23.6 s | 10, 1.3 s | 2, 1.2 s |
+| 800 ms | 80, 2.9 s | 80, 2.9 s | 3, 2.3 s | 3, 2.3 s |
+
+Not fixed: from about 200 ms per sync, one server can pass the stall threshold while another has not. The handover then needs
+three slow syncs in a row, which can exceed the 2 s after which a request fails with "no reachable leader". Commits on one shard with syncs of 500 ms
+failed in 7 of 80 cases, against 8 before. `TestCommitsContinueWhenEveryDiskIsSlow` uses 120 ms, and so does not cover this.
