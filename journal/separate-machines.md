@@ -18,13 +18,13 @@ through a grid of servers would batch about ten times better, for one more hop. 
 
 **Hot depots cannot be faster than the round trip.** With plain code the hottest depot saturated between 12,000 and 16,000 txn/s
 overall, that is at 130 to 180 a second. In the first run at 40,000 its queue grew without bound, and hot transactions took 6 s
-at p50. Reads whose turn would come after their deadline are now refused, which keeps the others at their usual p50.
+at p50. Reads whose turn would come after their deadline are now refused, which keeps the others at their usual p50; 1% of those were refused too.
 
 **A false alarm.** The first board run reported that a watcher got a shipment with no value. Only one driver did: it had begun
 its load step 3 s before the others, and opened its watches while they were still loading, so those shipments really did not
 exist yet. That is inferred from the order of the steps; two later runs on the fully loaded data reported nothing.
 
-**What the check covers.** The final check read all 400 million objects and verified the references. It could not compare the
+**What the check covers.** The final check read all 400 million objects and found each shipment on one truck. It could not compare the
 depots' counts with the acknowledged commits, because `bench merge` takes one run, and many had changed the data.
 
 **Builds.** The runs span twenty minutes of development. The scale-out, failure, loss and board rows, and plain `reassign` at
