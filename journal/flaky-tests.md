@@ -44,3 +44,10 @@ Failures among 80 commits on 8 shards, and the mean time to the result:
 Not fixed: from about 200 ms per sync, one server can pass the stall threshold while another has not. The handover then needs
 three slow syncs in a row, which can exceed the 2 s after which a request fails with "no reachable leader". Commits on one shard with syncs of 500 ms
 failed in 7 of 80 cases, against 8 before. `TestCommitsContinueWhenEveryDiskIsSlow` uses 120 ms, and so does not cover this.
+
+## `TestSlowReaderIsDisconnected` is slow under the race detector
+
+It takes 1 s, and 6 to 9 s with `-race`, of which 70% is outside Go code, in the detector. The test asks for responses at
+200 MB/s whatever the server's speed. One iteration of the event loop takes up to about 400 such requests and builds all their responses
+before the connection's limit of 32 MiB is checked, so a slow iteration makes the next one larger. That is the likely cause of one timeout on
+an overloaded machine, which was not reproduced. Nothing was changed: an iteration is bounded by its requests, not by the bytes of its responses.
