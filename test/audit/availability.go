@@ -46,6 +46,16 @@ func (c *checker) checkAvailability(stallLimit time.Duration) {
 			probes[t.Workload] = append(probes[t.Workload], t)
 		}
 	}
+	incompleteCount := 0
+	for shard := range excused {
+		if len(c.record.Replicas[shard]) <= 2*c.record.FaultTolerance {
+			incompleteCount++
+		}
+	}
+	if incompleteCount > 0 {
+		c.notes = append(c.notes, fmt.Sprintf("%d probed shards have replicas that no status report named. "+
+			"Those count as up, which can cause false stalls; fail every server once to name them.", incompleteCount))
+	}
 	var summary probeSummary
 	for _, calls := range probes {
 		c.checkProbe(calls, stallLimit, &summary, func(at time.Duration) bool {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -224,14 +226,16 @@ func (a *auditor) readFinalState() error {
 			functions = append(functions, func(r *functionRun) error { return run(r, group, false) })
 		}
 	}
-	isListed := map[string]bool{}
+	items := map[string]bool{}
 	for _, t := range a.record.Transactions {
 		for _, write := range t.Writes {
-			if write.Location == "" && !isListed[write.Item] {
-				isListed[write.Item] = true
-				functions = append(functions, func(r *functionRun) error { return r.readItems(write.Item) })
+			if write.Location == "" {
+				items[write.Item] = true
 			}
 		}
+	}
+	for keys := range slices.Chunk(slices.Collect(maps.Keys(items)), 100) {
+		functions = append(functions, func(r *functionRun) error { return r.readItems(keys...) })
 	}
 	for _, function := range functions {
 		t := &Transaction{Workload: finalWorkload}
