@@ -121,6 +121,13 @@ func (t *Table) HandleNotLeader(from, shard uint32) {
 // HandleLinkChange invalidates what was sent to server, if it was reset or is not alive.
 func (t *Table) HandleLinkChange(server uint32, isReset bool) {
 	t.hasChanged = true
+	if t.links.IsCutOff() && t.links.IsAlive(server) {
+		// The time for which this server was cut off says nothing about the shards. Peers forward
+		// commits to it from its first link on, before its other links and routes have returned.
+		for _, shard := range t.missing {
+			t.entries[shard].missingSince, t.entries[shard].queryAt = t.process.Now, t.process.Now
+		}
+	}
 	if !isReset && t.links.IsAlive(server) {
 		return
 	}
