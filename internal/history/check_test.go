@@ -103,6 +103,24 @@ var anomalies = []struct {
 		h.commit(2, 3, read("x", 1), remove("x"))
 		h.commit(4, 5, read("x", AnyAbsent))
 	}},
+	{"absence and creation after a pending deletion", "", func(h *History) {
+		h.commit(0, 1, read("x", AnyAbsent), write("x"))
+		h.start(2, read("x", 1), remove("x"))
+		h.commit(4, 5, read("x", AnyAbsent))
+		h.commit(6, 7, read("x", AnyAbsent), write("x"))
+	}},
+	{"stale absence before a pending deletion", StaleRead, func(h *History) {
+		h.commit(0, 1, read("x", AnyAbsent), write("x"))
+		h.commit(2, 3, read("x", AnyAbsent))
+		h.start(4, read("x", 1), remove("x"))
+	}},
+	{"stale absence between a deletion and a pending one", StaleRead, func(h *History) {
+		h.commit(0, 1, read("x", Initial), write("x"))
+		h.commit(2, 3, read("x", 1), remove("x"))
+		h.commit(4, 5, read("x", 2), write("x"))
+		h.commit(6, 7, read("x", AnyAbsent))
+		h.start(8, read("x", 3), remove("x"))
+	}},
 	{"deleted object returns", LostCommit, func(h *History) {
 		h.commit(0, 1, read("x", Initial), write("x"))
 		h.commit(2, 3, read("x", 1), remove("x"))

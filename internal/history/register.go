@@ -15,6 +15,8 @@ type register struct {
 	hasDelete bool
 	// hasPendingDelete: an attempt with no outcome may have deleted the key, and no read can name it.
 	hasPendingDelete bool
+	// pendingDeleteTime is the earliest start time of those attempts.
+	pendingDeleteTime time.Duration
 }
 
 type registerRead struct {
@@ -77,10 +79,18 @@ func (c *checker) markPendingDeletes(registers *keyTable[register]) {
 		for _, operation := range t.Operations {
 			if t.status == pending && operation.Kind == Delete {
 				r := registers.getOrCreate(operation.Key)
-				r.hasDelete, r.hasPendingDelete = true, true
+				if !r.hasPendingDelete || t.StartTime < r.pendingDeleteTime {
+					r.hasPendingDelete, r.pendingDeleteTime = true, t.StartTime
+				}
 			}
 		}
 	}
+}
+
+// mayHaveReadPendingDelete reports whether reader's read of writer has no known order, because it is
+// of an absence that an attempt with no outcome may have caused before reader ended.
+func (c *checker) mayHaveReadPendingDelete(r *register, reader node, writer ID) bool {
+	return writer == AnyAbsent && r.hasPendingDelete && c.transactions[reader].endTime >= r.pendingDeleteTime
 }
 
 // expandScans adds a read of AnyAbsent for each register that a scan covered and did not return.
@@ -110,12 +120,13 @@ func (c *checker) checkRegister(key string, r *register) {
 	versions, unordered := c.orderVersions(key, r)
 	laterWriters := c.newStartIndex(unordered)
 	var absences *absenceIndex
-	if r.hasDelete && !r.hasPendingDelete && len(unordered) == 0 {
+	if r.hasDelete && len(unordered) == 0 {
 		absences = c.newAbsenceIndex(versions[Initial])
 	}
 	for _, read := range r.reads {
 		v := versions[read.writer]
 		switch {
+		case c.mayHaveReadPendingDelete(r, read.reader, read.writer):
 		case v != nil:
 			c.addReadEdges(read.reader, v, v)
 			c.addEdgesToLaterWriters(read.reader, v, laterWriters)
@@ -140,7 +151,7 @@ func (c *checker) orderVersions(key string, r *register) (versions map[ID]*versi
 	for _, write := range r.writes {
 		previous := versions[write.previous]
 		switch {
-		case write.isBlind || previous == nil:
+		case write.isBlind || previous == nil || c.mayHaveReadPendingDelete(r, write.writer, write.previous):
 			unordered = append(unordered, write.writer)
 		case previous.next == nil:
 			previous.next = versions[c.transactions[write.writer].ID]
