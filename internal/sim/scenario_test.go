@@ -204,33 +204,29 @@ func TestConnectedMajorityCommitsWithoutEndlessElections(t *testing.T) {
 	const duration, maxElectionsPerShard = 5 * time.Second, 6
 	partitions := []struct {
 		name string
-		// cut returns the servers that stay connected to whichever server leads.
-		cut func(s *simulation, faultTarget *server, others []*server) []*server
+		cut  func(s *simulation, faultTarget *server, others []*server)
 	}{
-		{"one_way", func(s *simulation, faultTarget *server, others []*server) []*server {
+		{"one_way", func(s *simulation, faultTarget *server, others []*server) {
 			s.partitionServers([]*server{faultTarget}, true, duration)
-			return others
 		}},
-		{"partial", func(s *simulation, faultTarget *server, others []*server) []*server {
-			connectedCount := 1 + s.random.IntN(3)
-			for _, other := range others[connectedCount:] {
+		{"partial", func(s *simulation, faultTarget *server, others []*server) {
+			for _, other := range others[s.random.IntN(4):] {
 				s.blockLink(faultTarget.id, other.id, duration, false)
 				s.blockLink(other.id, faultTarget.id, duration, false)
 			}
-			return others[:connectedCount]
 		}},
-		{"flapping", func(s *simulation, faultTarget *server, others []*server) []*server {
+		{"flapping", func(s *simulation, faultTarget *server, others []*server) {
 			period := s.random.drawDuration(100*time.Millisecond, time.Second)
 			for start := time.Duration(0); start < duration-period; start += period {
 				s.runAfter(start, func() { s.partitionServers([]*server{faultTarget}, false, period/2) })
 			}
-			return others
 		}},
 	}
 	for _, partition := range partitions {
 		t.Run(partition.name, scenario{configure: configureSize(5, 2, 2), script: func(s *simulation) {
 			faultTarget, electionsBefore := s.waitForLeader(0).server, s.sumCounter("elections")
-			homes := partition.cut(s, faultTarget, s.listOtherServers(faultTarget))
+			homes := s.listOtherServers(faultTarget)
+			partition.cut(s, faultTarget, homes)
 			for end := s.now + duration; s.now < end-time.Second; s.runFor(200 * time.Millisecond) {
 				s.expectCommit(homes, 3*time.Second, 0, 1)
 			}

@@ -34,8 +34,7 @@ func (c scenario) run(t *testing.T) {
 			*latency = min(*latency, 2*time.Millisecond)
 		}
 		s.config.latencySpread = 1
-		limits := &s.config.limits
-		limits.Requests, limits.CacheBytes, limits.UnsyncedLogBytes = 1024, 16<<20, 16<<20
+		s.config.limits.Requests = 1024
 		s.config.faultPhase, s.config.transactionCount = 3*time.Second, 150
 		if c.configure != nil {
 			c.configure(&s.config)
@@ -87,8 +86,16 @@ func (s *simulation) putValue(value string, shards ...int) func(*txn.Tx) error {
 	}
 }
 
+// expectCommit fails the run unless a write on shards commits within timeout. With a tiny cache or
+// unsynced-log limit a server may refuse it as overloaded, and it is then repeated within that timeout.
 func (s *simulation) expectCommit(homes []*server, timeout time.Duration, shards ...int) {
-	if err := s.runTransaction(homes, timeout, s.putValue(s.now.String(), shards...)); err != nil {
+	deadline, function := s.now+timeout, s.putValue(s.now.String(), shards...)
+	hasTinyLimit := min(s.config.limits.CacheBytes, s.config.limits.UnsyncedLogBytes) <= 64<<10
+	err := s.runTransaction(homes, timeout, function)
+	for hasTinyLimit && errors.Is(err, txn.ErrOverloaded) && s.now < deadline {
+		err = s.runTransaction(homes, deadline-s.now, function)
+	}
+	if err != nil {
 		s.failf("a commit on shards %v did not succeed within %v: %w%s", shards, timeout, err, s.describeProcesses())
 	}
 }
