@@ -41,3 +41,26 @@ place. `revealCommit` replaces the body before anything reads it again, and repl
 `deadcode -test` reported nothing, every protobuf field is used, and no experimental switch remained. `duplicates`
 reported generated code, import lists and declarations of the same shape. It missed the three file writers, which
 differed in form. Twelve files were split off files that had two jobs.
+
+# Review of changed fault tests, and of steps without a model
+
+The reviewer wrote none of these changes. No wrong answer or loss of data was found, and no production code changed.
+
+## Fault tests that were changed after they had failed
+
+| change | verdict | now |
+|---|---|---|
+| The checker gave no order to any absent read of a key with a delete of unknown outcome. | Weaker than necessary: it also excused reads that had ended before the delete started. | Only a read that ends after such a delete starts is excused. Two new histories fail on the earlier checker, and a third covers the false alarm. The delete still excuses all later absent reads of its key, even after a new creation. |
+| The partial partition used only home servers that reached the leader, and never cut the leader off completely. | Weaker. The first version had been right: the stall was bug 1 of the [chaos runs](chaos-runs.md). | Every other server is a home again, and the leader keeps 0 to 3 links. 200 seeds pass. |
+| Scenarios replaced the drawn cache and unsynced-log limits with 16 MiB. | Weaker: no scenario met backpressure. With the drawn limits, one scenario failed at one of 60 seeds, with `ErrOverloaded` after the client's two retries, which is the documented answer. | The drawn limits are back. Only under a tiny limit does `expectCommit` repeat that refusal, within the same timeout. 80 seeds of each scenario pass. |
+| The chaos test of planted bugs gained 1% loss. | As strict, but nothing showed that the bug, and not the loss, caused the counterexample. Without loss, a chaos run still misses `read_ignores_prepared_write`. | Each run is repeated without its bug and must pass. All five pairs do. |
+| The test at three times the capacity got one thread per server and 8 dispatchers. | As strict: the limits and the factor are the same, the capacity is measured on the same cluster, and more dispatchers offer more of the load on time. It says nothing about servers with several threads. | Unchanged, and not run again. Its target is still missed ([overload](overload.md)). |
+
+## Steps without a model
+
+| step | verdict | evidence |
+|---|---|---|
+| `handleRetire` | Safe. | It is now a step of `spec/membership`, with notices of any age. No violation in 2 million schedules each for F=1 and F=2, or in exhaustive searches of 0.9 and 3.9 million states (`campaigns=1,moves=2,retirements=1` and `campaigns=2,moves=1,retirements=2`). Without its guard, `retire-on-any-notice`, a shard cannot recover. |
+| A home server's own `Prepare` | Safe, by reading; it still has no model. | `PreparedShards` is set before the batch is flushed, and the coordinator skips exactly those shards (S3). Both use the forward's ID as the run (S2), and a forward is never repeated. Votes and refusals follow the forward on the same link, which dispatches forwards first. If the forward is lost, one shard has had no `Prepare`, so recovery aborts. For the same reason an unroutable coordinator may abort at once. |
+| A sealed vote is published with bounds | Right. | Recovery commits only after a seal everywhere, or after a commit somewhere, whose time its `Decide` has passed. A new leader rebuilds `isSealLogged`. `TestSealedVoteIsPublishedWithBounds` fails without the rule; it checks the rule, and does not stage the race. |
+| The client's direct routing | No caller uses an unvalidated routed read; by reading. | Only `Read` and `Commit` are routed, and items are matched by key. The gateway, the controller, import and restore read in transactions. Backup and export send `Snapshot` requests. The janitor's scan goes to its home server, and it reads each record again in the deleting transaction. Verify reads from servers that it names, and confirms a dangling reference in a `View`. A watch's load sets `ThroughHome`, which a retry keeps. |

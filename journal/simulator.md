@@ -35,10 +35,11 @@ A seed cost 48 ms of CPU at first and 65 ms with the checks and faults below, on
 | The checker ignored deletions whose outcome had expired | A false alarm | 2 in 2,000 | Such a key's absent reads have no order. |
 
 The two wrong reads were in the rules without a model. No bug was a breach of S1-S6 or S11-S13. Retiring on a higher
-ballot is argued in `handleRetire` and simulated, but the membership model has no such step.
+ballot was first only argued in `handleRetire` and simulated; the membership model got that step in the [review](review.md).
 
 Two scenarios were wrong at first. One chose a home server that was cut off from the leader and still
 expected a commit within 3 s. Others kept a cache of 4 KiB, and took the resulting refusals for a failure.
+The review restored both, see [review.md](review.md).
 
 ## How well it finds bugs
 

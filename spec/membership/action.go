@@ -22,6 +22,7 @@ const (
 	rollbackAction // arg: the log on the replacement disk
 	cloneAction    // arg: likewise
 	forgetAction
+	retireAction // arg: the sender's chosen log
 )
 
 // action is one step of a schedule, taken by the process in slot proc.
@@ -67,6 +68,8 @@ func (s *state) applyAction(a action) bool {
 		return s.proposeFinal(p)
 	case deleteAction:
 		return s.deleteReplica(p)
+	case retireAction:
+		return left.retirements > 0 && spend(&left.retirements, s.handleRetire(p, entryID(a.arg)))
 	case restartAction:
 		return isServer && left.restarts > 0 && spend(&left.restarts, s.restartServer(a.proc))
 	case powerCutAction:
@@ -141,7 +144,7 @@ func dropAction(p *params, schedule []action, i int, renumber bool) []action {
 			a.ballot--
 		case dropped.kind == campaignAction && a.kind == campaignAction && a.arg > dropped.arg,
 			dropped.kind == writeAction && a.kind == acceptAction && a.arg >= s.entries[e].index,
-			dropped.kind == writeAction && (a.kind == rollbackAction || a.kind == cloneAction) && int(a.arg) >= e:
+			dropped.kind == writeAction && (a.kind == rollbackAction || a.kind == cloneAction || a.kind == retireAction) && int(a.arg) >= e:
 			a.arg--
 		}
 	}
@@ -180,6 +183,8 @@ func formatSchedule(p *params, c *counterexample) string {
 			line = fmt.Sprintf("proposes voters %v (outgoing: %v)", s.leaderConfig(proc).voters, s.leaderConfig(proc).outgoing)
 		case deleteAction:
 			line = "deletes its replica"
+		case retireAction:
+			line = fmt.Sprintf("is retired at %s by ballot %d", formatLog(proc.log), end.rank(s.entries[a.arg].ballot))
 		case restartAction:
 			line = fmt.Sprintf("restarts as %v", proc.inc)
 		case powerCutAction:

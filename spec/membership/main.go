@@ -42,7 +42,7 @@ const defaultBudget = "campaigns=30,writes=20,swaps=20,moves=6,restarts=20,rollb
 func parseBudget(text string) (b budget, err error) {
 	fields := map[string]*int{
 		"campaigns": &b.campaigns, "writes": &b.writes, "swaps": &b.swaps, "moves": &b.moves, "restarts": &b.restarts,
-		"rollbacks": &b.rollbacks, "powerCuts": &b.powerCuts, "clones": &b.clones, "forgets": &b.forgets,
+		"rollbacks": &b.rollbacks, "powerCuts": &b.powerCuts, "clones": &b.clones, "forgets": &b.forgets, "retirements": &b.retirements,
 	}
 	for _, item := range strings.Split(text, ",") {
 		name, value, _ := strings.Cut(item, "=")
@@ -78,7 +78,7 @@ func main() {
 	}
 	ran, failed := false, false
 	for i, m := range mutations {
-		p.mutation = mutation(i)
+		p := p.applyMutation(mutation(i))
 		if *selected != m.name && (*selected != "all" || p.mutation == noMutation) {
 			continue
 		}

@@ -32,6 +32,14 @@ func TestRulesHoldInRandomSchedules(t *testing.T) {
 	}
 }
 
+func TestRulesHoldWithDelayedRetirements(t *testing.T) {
+	for f := 1; f <= 2; f++ {
+		p := makeParams(t, f, 2, defaultBudget+",retirements=20")
+		_, found := searchRandomly(p, 0, 50_000)
+		failOnViolation(t, p, found)
+	}
+}
+
 // firstSeeds skips the schedules that precede the first counterexample of a mutation that is rarely
 // exposed. "go run . -f 2 -spares 2 -schedules 10000000 -mutation all" prints the counts.
 var firstSeeds = map[mutation]uint64{
@@ -43,9 +51,8 @@ var firstSeeds = map[mutation]uint64{
 
 func TestEveryMutationIsCaught(t *testing.T) {
 	for i, m := range mutations[1:] {
-		p := makeParams(t, 2, 2, defaultBudget)
-		p.mutation = mutation(i + 1)
-		if _, found := searchRandomly(p, firstSeeds[p.mutation], 10_000_000); found == nil {
+		p := makeParams(t, 2, 2, defaultBudget).applyMutation(mutation(i + 1))
+		if _, found := searchRandomly(&p, firstSeeds[p.mutation], 10_000_000); found == nil {
 			t.Errorf("%s was not caught", m.name)
 		}
 	}

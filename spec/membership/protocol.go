@@ -260,3 +260,29 @@ func (s *state) deleteReplica(p *process) bool {
 	}
 	return true
 }
+
+// handleRetire receives, after any delay, a leader's notice that the last configuration
+// of log is chosen, is final and excludes p's server. The leader sends it only once it has chosen an
+// entry of its own ballot, so log ends with one.
+func (s *state) handleRetire(p *process, log entryID) bool {
+	if int(log) >= len(s.entries) || log == emptyLog || !s.containsEntry(s.chosen, log) || p.log == emptyLog || p.tombstone {
+		return false
+	}
+	b, retiring := s.entries[log].ballot, s.entries[log].configEntry
+	e, own := s.entries[retiring], s.entries[p.log].configEntry
+	if e.config.isJoint() || e.config.voters.servers().has(p.inc.server()) {
+		return false
+	}
+	isSuperseded, hasHigherPromise := s.rank(p.accepted) < s.rank(b), s.rank(b) < s.rank(p.promise)
+	hasLaterConfig := s.entries[own].index > e.index && s.containsEntry(p.log, retiring)
+	mustKeep := hasLaterConfig || hasHigherPromise && own != retiring && s.hasBetterLog(p.disk, e.ballot, retiring)
+	if mustKeep && !isSuperseded && s.mutation != retireOnAnyNotice {
+		return false
+	}
+	if !hasHigherPromise {
+		s.raisePromise(p, b)
+	}
+	s.stepDown(p)
+	p.log, p.accepted, p.tombstone = retiring, e.ballot, true
+	return true
+}
