@@ -29,6 +29,7 @@ const (
 	// maxSearchWait is how long a search may keep calls waiting. One among silent servers takes a
 	// handshake timeout or several, and goes on without them. One whose dials are refused ends earlier.
 	maxSearchWait = reconnectPeriod + 2*redialDelay
+	minSearchWait = 500 * time.Millisecond
 	// A client whose home server still answers tries this many others at a time, and at least
 	// once per maxMoveDelay if that server is an unhealthy home.
 	maxMoveCandidates = 5
@@ -39,10 +40,10 @@ const (
 
 // dialRound is one search for a home server.
 type dialRound struct {
-	done    chan struct{}
-	overdue chan struct{} // closed after maxSearchWait; nil in Connect, which waits for the result
-	err     error
-	endedAt time.Duration
+	done               chan struct{}
+	overdue            chan struct{} // closed after getSearchWaitLocked; nil in Connect, which waits for the result
+	err                error
+	startedAt, endedAt time.Duration
 }
 
 func (r *dialRound) wait(ctx context.Context) error {
@@ -50,7 +51,7 @@ func (r *dialRound) wait(ctx context.Context) error {
 	case <-r.done:
 		return r.err
 	case <-r.overdue:
-		return fmt.Errorf("%w: no server is reachable: none has answered within %v", txn.ErrUnavailable, maxSearchWait)
+		return fmt.Errorf("%w: no server is reachable: none has answered for %v", txn.ErrUnavailable, reconnectPeriod)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -79,7 +80,7 @@ func (s *Session) startDialLocked(leaving *connection) *dialRound {
 	if last := s.lastDial; leaving == nil && last != nil && s.GetMonotonicTime()-last.endedAt < redialDelay {
 		return last
 	}
-	round := &dialRound{done: make(chan struct{})}
+	round := &dialRound{done: make(chan struct{}), startedAt: s.GetMonotonicTime()}
 	if s.lifetime.Err() != nil {
 		round.err = txn.ErrClosed
 		close(round.done)
@@ -104,13 +105,23 @@ func (s *Session) startDialLocked(leaving *connection) *dialRound {
 	if s.clusterID != 0 {
 		round.overdue = make(chan struct{})
 	}
+	searchWait := s.getSearchWaitLocked()
 	s.goroutines.Go(func() {
 		if round.overdue != nil {
-			defer time.AfterFunc(maxSearchWait, func() { close(round.overdue) }).Stop()
+			defer time.AfterFunc(searchWait, func() { close(round.overdue) }).Stop()
 		}
 		s.finishDial(round, leaving, s.searchHome(addresses, target, period))
 	})
 	return round
+}
+
+// getSearchWaitLocked returns how long calls wait for a new search. If the last connection was
+// short-lived, they may have waited for that one too, as when servers fail again during a restart.
+func (s *Session) getSearchWaitLocked() time.Duration {
+	if last := s.homeDial; last != nil && s.GetMonotonicTime()-last.endedAt < reconnectPeriod {
+		return max(maxSearchWait-(last.endedAt-last.startedAt), minSearchWait)
+	}
+	return maxSearchWait
 }
 
 // listAddressesLocked returns the addresses in random order, with the last home server last, or
@@ -241,6 +252,7 @@ func (s *Session) finishDial(round *dialRound, leaving *connection, result dialR
 	case previous != nil && !previous.isSuspected && !previous.isSilent() && !previous.isUnhealthyHome.Load():
 		// The home server answered again, and keeping it keeps the cache.
 	default:
+		s.homeDial = round
 		s.adoptConnectionLocked(result)
 		if previous != nil {
 			previous.retire()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestCallsFailFastWhileEveryServerIsSilent(t *testing.T) {
+	defer emptyCallPool()
 	synctest.Test(t, func(t *testing.T) {
 		var isSilent atomic.Bool
 		config := Config{Dial: func(ctx context.Context) (*transport.Conn, *wire.Welcome, error) {
@@ -45,11 +47,7 @@ func TestCallsFailFastWhileEveryServerIsSilent(t *testing.T) {
 
 		isSilent.Store(true)
 		for outageStart := time.Now(); time.Since(outageStart) < 3*time.Minute; time.Sleep(time.Second) {
-			start := time.Now()
-			err := s.Engine.Run(t.Context(), txn.Options{}, func(tx *txn.Tx) error { _, err := tx.Get("key"); return err })
-			if duration := time.Since(start); !errors.Is(err, txn.ErrUnavailable) || duration > 3*time.Second {
-				t.Fatalf("View returned %v after %v, expected ErrUnavailable within 3s", err, duration)
-			}
+			requireFastFailure(t, s)
 		}
 
 		isSilent.Store(false)
@@ -58,4 +56,45 @@ func TestCallsFailFastWhileEveryServerIsSilent(t *testing.T) {
 			t.Errorf("GetHome after the servers returned: %v", err)
 		}
 	})
+}
+
+func TestShortLivedConnectionDoesNotRestartTheWait(t *testing.T) {
+	defer emptyCallPool()
+	synctest.Test(t, func(t *testing.T) {
+		// The server dies at 3 s, and is up again only from 4.7 s to 5.1 s.
+		origin := time.Now()
+		s, err := Connect(t.Context(), Config{Addresses: []string{"server:7400"}, Dial: func(context.Context) (*transport.Conn, *wire.Welcome, error) {
+			now, failureTime := time.Since(origin), 3*time.Second
+			if now >= 4700*time.Millisecond {
+				failureTime = 5100 * time.Millisecond
+			}
+			if now >= failureTime {
+				return nil, nil, errors.New("connection refused")
+			}
+			clientEnd, serverEnd := net.Pipe()
+			time.AfterFunc(failureTime-now, func() { serverEnd.Close() })
+			return transport.NewConn(clientEnd, transport.Options{}), &wire.Welcome{ClusterId: 1, ShardCount: 1}, nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		time.Sleep(3*time.Second + time.Millisecond)
+		requireFastFailure(t, s)
+	})
+}
+
+func requireFastFailure(t *testing.T, s *Session) {
+	t.Helper()
+	start := time.Now()
+	err := s.Engine.Run(t.Context(), txn.Options{}, func(tx *txn.Tx) error { _, err := tx.Get("key"); return err })
+	if duration := time.Since(start); !errors.Is(err, txn.ErrUnavailable) || duration > 3*time.Second {
+		t.Fatalf("the transaction returned %v after %v, expected ErrUnavailable within 3s", err, duration)
+	}
+}
+
+// emptyCallPool drops the pooled channels, which cannot be used outside their synctest bubble.
+func emptyCallPool() {
+	runtime.GC()
+	runtime.GC()
 }

@@ -62,6 +62,7 @@ type Session struct {
 	directServers  map[string]*directServer
 	dial           *dialRound // nil unless a new home server is being sought
 	lastDial       *dialRound // the last round that failed, if none has succeeded since
+	homeDial       *dialRound // the round that found the last home server
 	clusterID      uint64
 	discovered     []string
 	lastAddress    string
