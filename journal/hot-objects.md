@@ -99,3 +99,25 @@ refuse a read whose turn would come too late (b2f80a4); the same run then kept 7
 
 **A closed loop with Zipf.** The hottest depot gets 1.1% of all transactions, so total throughput is at most 90 commits per
 turn, and the workers pile up there. Capacity is therefore measured with `--hot-uniform`.
+
+## Real runs on an overloaded machine
+
+With dedicated cores, the ten-minute runs hold the full rate at 1.01 attempts with no handover
+([performance](../docs/performance.md#ten-minutes-on-50-hot-depots)). These ran on 32 cores that were shared with other work, with 5 servers:
+
+| target | `qgraph bench ...` | measured | load average | met |
+|---|---|---|--:|---|
+| 2,000 txn/s on 50 depots: 1.1 attempts, p99 25 ms | `reassign --rate 2000 --hot-fraction 1 --clients 200` | 1.01 attempts, p99 27 ms, slowest 63 ms | 68 | nearly |
+| | the same | 1.17 attempts, p99 2,130 ms | 93 | no |
+| | the same with `--duration 10m` | 1,234 txn/s at 2.2 attempts, the rest refused; 556 MiB per server after 100 s, 616 MiB at the end | 35-186 | no |
+| the same from 30,000 clients | two parts, each with `--rate 1000 --clients 15000` | 922 txn/s at 2.9 attempts, the rest refused; 772 MiB, then 806 MiB | 35-186 | no |
+
+T8 at a tenth and a fortieth of its size, p99 in ms:
+
+| `board --view-depots 1 --position-rate 0 ...` | views | commit to visible | reassign, without and with boards | load |
+|---|--:|--:|--:|--:|
+| `--rate 4000 --view-rate 600 --watchers 3000` | 354 | 268 | 34, 221 | 64 |
+| `--rate 1000 --view-rate 150 --watchers 750` | 57 | 154 | 15, 51 | 90 |
+
+In two other runs the first row was an overload, with most transactions refused. Confined to 14 cores of a quiet machine,
+beside the two ten-minute runs, it gave 172, 207, and 83 and 115.

@@ -1,6 +1,6 @@
 # Overload control
 
-The tests are in `internal/chaos`. All figures come from a machine that other work had oversubscribed two to
+The tests are in `internal/chaos`. Unless stated otherwise, figures come from a machine that other work had oversubscribed two to
 seven times, so only large differences mean anything.
 
 ## One hot object
@@ -39,6 +39,10 @@ target is missed. The 81% run had the quietest machine. Refusals took seconds at
 generator was itself short of CPU and fell behind, and its lag counts as latency; the test needs a generator on
 another machine. All three mechanisms are kept, because they act only after 300 ms of standing backlog.
 
+The last design's refusal p99 was 1.4 to 15 s in those runs. At a load average of 13 to 30 it gave 98%, 114% and 59% of a closed
+loop's throughput, with a refusal p99 of 0.9, 0.6 and 10 s. It also failed the test in three runs on 14 dedicated cores, whose figures were
+not kept.
+
 A burst of 20,000 transactions is served in full if it drains sooner.
 
 ## Memory during a long outage
@@ -51,3 +55,8 @@ headroom for it: 207 MiB, level after three minutes.
 
 Refusals on lost shards had a p99 of 36 to 96 ms in these runs, beside 92 to 171 ms for healthy commits, and of
 6 ms in one short run at 50 txn/s.
+
+## Paused coordinators
+
+With three servers of the system shard and a fourth paused, 12 votes in doubt locked 24 objects, among them 4 of 50 hot depots.
+On 14 dedicated cores, 3 votes locked 6 objects and 1 depot.

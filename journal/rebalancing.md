@@ -55,3 +55,32 @@ times higher while shards lack a replica.
 A server hands over its leadership when its event loop stalls. On one overloaded machine every server would do
 that, and the leaders would pile up on the last few. So a server does it only if fewer than F servers with lower
 IDs are degraded.
+
+## Growing to 30 servers on an overloaded machine
+
+These are single runs with one process per server on one 32-core machine with one disk, F=2 and 1,024 shards. The
+machine was busy with other work (load average 115 to 210), so latency varies severalfold between idle steps, and
+these runs say nothing about T10. The load is `reassign` at 500 txn/s, beside 100 txn/s under the history
+checker. In both runs the benchmark saw no error, the checker found no violation, and `qgraph verify` no difference.
+The checked load, which contends heavily and allows 3 s per transaction, had 103 timeouts in 32,700 in the first run.
+
+Small fleet (227,000 objects), starting with 10 servers:
+
+| step | seconds | p99 ms | replicas copied | minimum | all stores, MB |
+|---|--:|--:|--:|--:|--:|
+| idle, 10 servers | 15 | 655 | | | |
+| grow to 30 | 39 | 959 | 3,770 | 3,413 | 211 |
+| idle, 30 servers | 15 | 220 | | | 219 |
+| drain 20 | 66 | 436 | 3,893 | 3,413 | 245 |
+| idle, 10 servers | 15 | 342 | | | 221 |
+| wipe and restart 1 | 8.7 | 213 | 528 | 528 | 224 |
+| rolling restart of 10 | 13 | 162 | 0 | 0 | 222 |
+| idle, 10 servers | 5 | 99 | | | 222 |
+
+The cause of the 10% and 14% above the minimum was not isolated. A run at 1,000 txn/s and a
+load average of 60 to 115 copied 3,421 and 3,481 replicas, with a p99 of 40, 129, 136, 106 and 36 ms in the first five steps.
+
+```sh
+go run ./rebalancing -qgraph bin/qgraph -duration 330s -bench-flags "--rate 500" \
+  -steps idle:15,grow:20,idle:15,shrink:20,idle:15,wipe:1,restart:10,idle:5
+```

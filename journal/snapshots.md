@@ -78,3 +78,19 @@ the limit, not the servers.
 | gjson, and one encoded buffer per queued object | 18 s |
 
 The two changes were not measured apart. CSV, which has no JSON to parse, took 20 s before them.
+
+## Timings on an overloaded machine
+
+On dedicated cores the commands are 2.5 to 7 times faster ([performance](../docs/performance.md#import-and-backup)).
+
+Seconds per command on 5 local servers with F=2 and 1024 shards: the median of three runs, with the worst in brackets.
+An object has a 96-byte value and one reference. The 32-core machine was shared, with a load average of 205 to 255, so
+the times are pessimistic. CPU time and memory are the command's own, for the large input.
+
+| command | 100 objects | 2,000,000 objects | objects/s | CPU seconds | peak memory |
+|---|--:|--:|--:|--:|--:|
+| `import`, JSON Lines (351 MB) | 0.06 (0.10) | 21 (24) | 94,000 | 19 | 170 MB |
+| `import`, CSV (241 MB) | | 19 (20) | 104,000 | 16 | 160 MB |
+| `export` (351 MB; two large runs) | 0.5 (1.1) | 8.0 and 19 | 110,000 to 250,000 | 9 | 130 MB |
+| `backup` (142 MB) | 0.5 (1.5) | 11 (15) | 175,000 | 7 | 110 MB |
+| `restore` | 0.4 (0.6) | 24 (27) | 83,000 | 11 | 135 MB |
