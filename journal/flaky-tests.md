@@ -51,3 +51,18 @@ It takes 1 s, and 6 to 9 s with `-race`, of which 70% is outside Go code, in the
 200 MB/s whatever the server's speed. One iteration of the event loop takes up to about 400 such requests and builds all their responses
 before the connection's limit of 32 MiB is checked, so a slow iteration makes the next one larger. That is the likely cause of one timeout on
 an overloaded machine, which was not reproduced. Nothing was changed: an iteration is bounded by its requests, not by the bytes of its responses.
+
+## Open: two live clones may fight for a long time
+
+`TestOneOfTwoLiveClonesStops` failed once, in a run of all tests on two shared cores. The two processes took each peer's
+connection from each other every few milliseconds, and neither stopped within 45 s. Commits went on. By itself the test passed 42
+of 42 times, in about a second. Two fixes were tried and dropped, because each made the usual case much slower:
+
+| tried | time until one clone stops |
+|---|--:|
+| nothing | 0.8 to 2 s |
+| keep a connection for 500 ms against an offer from another incarnation | 15 to 45 s |
+| back off from redialling after a short-lived connection | 1 to 23 s, and over 40 s in three of four series |
+
+The guess, not confirmed, is that a clone that is kept off a connection then uses a relay, so its peers still see both. A peer that
+sees two incarnations alternate should probably tell one of them to stop. The test is unchanged.

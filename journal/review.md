@@ -64,3 +64,9 @@ The reviewer wrote none of these changes. No wrong answer or loss of data was fo
 | A home server's own `Prepare` | Safe, by reading; it still has no model. | `PreparedShards` is set before the batch is flushed, and the coordinator skips exactly those shards (S3). Both use the forward's ID as the run (S2), and a forward is never repeated. Votes and refusals follow the forward on the same link, which dispatches forwards first. If the forward is lost, one shard has had no `Prepare`, so recovery aborts. For the same reason an unroutable coordinator may abort at once. |
 | A sealed vote is published with bounds | Right. | Recovery commits only after a seal everywhere, or after a commit somewhere, whose time its `Decide` has passed. A new leader rebuilds `isSealLogged`. `TestSealedVoteIsPublishedWithBounds` fails without the rule; it checks the rule, and does not stage the race. |
 | The client's direct routing | No caller uses an unvalidated routed read; by reading. | Only `Read` and `Commit` are routed, and items are matched by key. The gateway, the controller, import and restore read in transactions. Backup and export send `Snapshot` requests. The janitor's scan goes to its home server, and it reads each record again in the deleting transaction. Verify reads from servers that it names, and confirms a dangling reference in a `View`. A watch's load sets `ThroughHome`, which a retry keeps. |
+
+## Later changes to tests
+
+Read by someone who did not write them, and found as strict: the simulator's `expectCommit` repeats an overload refusal only under a
+tiny limit and within the same timeout; and the locality test retries a status request, which cannot hide a count because counters
+only grow. Not reviewed: the power loss that was added to the independent check's run on separate machines.
