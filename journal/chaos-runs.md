@@ -15,6 +15,7 @@ All runs shared 32 cores with other work, at load averages of 35 to 240.
 |---|---|---|---|---|---|---|
 | 4a6fb81 | 30 | 942,850 | 299 | 3.31 s | held | held |
 | eeca8a0 | 31 | 936,168 | 276 | 2.13 s | held | 2 of 58,278 frames broken (bug 6) |
+| 005718d | 32 | 948,556 | 290 | 1.88 s | held | held |
 
 After the fix of bug 6, seed 31 passed 130 s (21 faults) at 23f528b.
 
