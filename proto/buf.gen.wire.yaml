@@ -8,5 +8,6 @@ plugins:
     opt: module=github.com/dalmoor-freight/qgraph
   - local: [go, tool, protoc-gen-go-vtproto]
     out: ..
-    # No pool is used: the option makes decoding reuse the elements within a list's capacity.
-    opt: module=github.com/dalmoor-freight/qgraph,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/dalmoor-freight/qgraph/internal/wire.Part,pool=github.com/dalmoor-freight/qgraph/internal/wire.Vote,pool=github.com/dalmoor-freight/qgraph/internal/wire.Prepare
+    # The option makes decoding reuse the elements within a list's capacity, and take a nested message
+    # from its pool. Only a Commit is ever returned to one.
+    opt: module=github.com/dalmoor-freight/qgraph,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/dalmoor-freight/qgraph/internal/wire.Part,pool=github.com/dalmoor-freight/qgraph/internal/wire.Vote,pool=github.com/dalmoor-freight/qgraph/internal/wire.Prepare,pool=github.com/dalmoor-freight/qgraph/internal/wire.Request,pool=github.com/dalmoor-freight/qgraph/internal/wire.ForwardedCommit,pool=github.com/dalmoor-freight/qgraph/internal/wire.Commit

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -21,16 +22,19 @@ const (
 )
 
 // Commit coordinates an attempt, and calls reply once: with its outcome, or with CODE_IN_DOUBT.
-// homeServer will cache the writes.
+// homeServer will cache the writes. The table owns commit from then on, and returns it to its pool.
 func (t *Table) Commit(commit *wire.Commit, homeServer uint32, reply func(*wire.Response)) {
 	if t.isTooFarAhead(commit) {
 		reply(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_ATTEMPT_TIME, "attempt time %d is too far ahead of the cluster time", commit.AttemptTime)})
 		return
 	}
-	r := &row{attempt: wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, commit: commit, homeServer: homeServer, reply: reply}
-	t.insert(r, t.process.DrawID(), listShards(commit))
-	r.run = r.id
-	t.sendPrepares(r)
+	t.sendPrepares(t.addCoordinatorRow(t.process.DrawID(), commit, homeServer, reply))
+}
+
+func (t *Table) addCoordinatorRow(run uint64, commit *wire.Commit, homeServer uint32, reply func(*wire.Response)) *row {
+	r := t.addRow(run, wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, t.listShards(commit))
+	r.run, r.commit, r.homeServer, r.reply = run, commit, homeServer, reply
+	return r
 }
 
 func (t *Table) isTooFarAhead(commit *wire.Commit) bool {
@@ -44,7 +48,7 @@ func (t *Table) PrepareLocalParts(commit *wire.Commit, run uint64, coordinator u
 	if t.isTooFarAhead(commit) {
 		return nil
 	}
-	prepare := buildPrepare(commit, run, t.process.Server, t.computeAllowance(commit))
+	prepare := t.buildPrepare(commit, run, t.process.Server, t.computeAllowance(commit))
 	prepare.Coordinator = coordinator
 	for _, prepare.Part = range commit.Parts {
 		if t.routes.FindLeader(prepare.Part.Shard) == t.process.Server && len(preparedShards) < len(commit.Parts)-1 {
@@ -58,9 +62,7 @@ func (t *Table) PrepareLocalParts(commit *wire.Commit, run uint64, coordinator u
 // CommitPrepared is Commit for an attempt whose home server has called PrepareLocalParts.
 func (t *Table) CommitPrepared(forwarded *wire.ForwardedCommit, homeServer uint32, reply func(*wire.Response)) {
 	t.process.Counters.CommitsPreparedAtHome++
-	commit := forwarded.Commit
-	r := &row{attempt: wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, commit: commit, homeServer: homeServer, reply: reply, run: forwarded.Id}
-	t.insert(r, r.run, listShards(commit))
+	r := t.addCoordinatorRow(forwarded.Id, forwarded.Commit, homeServer, reply)
 	failure, isRoutable := t.routeParticipants(r)
 	for i := range r.participants {
 		if p := &r.participants[i]; slices.Contains(forwarded.PreparedShards, p.shard) {
@@ -76,19 +78,20 @@ func (t *Table) CommitPrepared(forwarded *wire.ForwardedCommit, homeServer uint3
 	}
 }
 
-func buildPrepare(commit *wire.Commit, run uint64, homeServer uint32, allowance time.Duration) wire.Prepare {
+func (t *Table) buildPrepare(commit *wire.Commit, run uint64, homeServer uint32, allowance time.Duration) wire.Prepare {
 	return wire.Prepare{
 		AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Run: run, Transaction: commit.Transaction, Priority: commit.Priority,
-		Participants: listShards(commit), HomeServer: homeServer, AllowanceMs: uint32(allowance.Milliseconds()),
+		Participants: t.listShards(commit), HomeServer: homeServer, AllowanceMs: uint32(allowance.Milliseconds()),
 	}
 }
 
-func listShards(commit *wire.Commit) []uint32 {
-	shards := make([]uint32, len(commit.Parts))
-	for i, part := range commit.Parts {
-		shards[i] = part.Shard
+// listShards returns a list that is valid until the next call.
+func (t *Table) listShards(commit *wire.Commit) []uint32 {
+	t.shards = t.shards[:0]
+	for _, part := range commit.Parts {
+		t.shards = append(t.shards, part.Shard)
 	}
-	return shards
+	return t.shards
 }
 
 // computeAllowance scales with the current latency and the attempt's size, and doubles with each
@@ -133,7 +136,7 @@ func (t *Table) sendPrepares(r *row) {
 	t.setParked(r, false)
 	commit := r.commit
 	r.phase, r.pendingCount, r.startedAt, r.allowance = phasePreparing, len(commit.Parts), t.process.Now, t.computeAllowance(commit)
-	prepare := buildPrepare(commit, r.run, r.homeServer, r.allowance)
+	prepare := t.buildPrepare(commit, r.run, r.homeServer, r.allowance)
 	for i := range r.participants {
 		if p := &r.participants[i]; p.isPending { // see CommitPrepared
 			t.links.ExpectReply(r.homeServer)
@@ -144,6 +147,7 @@ func (t *Table) sendPrepares(r *row) {
 	}
 	t.setTimer(r, voteTimeout)
 	r.commit = nil
+	commit.ReturnToVTPool()
 }
 
 func (t *Table) routeParticipants(r *row) (failure *wire.Failure, isRoutable bool) {
@@ -213,8 +217,9 @@ func (t *Table) checkVotes(r *row) {
 // commit announces the outcome once every vote index is known.
 func (t *Table) commit(r *row) {
 	voteIndexes := make([]uint64, len(r.participants))
-	r.ownClock = make(vclock.Clock, 0, 6*len(r.participants))
+	r.ownClock = r.inlineOwnClock[:0]
 	for i := range r.participants {
+		prefetch.Head(r.participants[i].inherited, 64)
 		entry := vclock.Entry{Shard: r.participants[i].shard, Index: r.participants[i].voteIndex}
 		voteIndexes[i], r.ownClock = entry.Index, r.ownClock.Append(entry)
 		t.merger.Add(entry, 0)

@@ -27,8 +27,8 @@ var (
 func (t *Table) Recover(vote shard.UndecidedVote) {
 	t.process.Counters.Recoveries++
 	v := vote.GetVote()
-	r := &row{role: roleRecoverer, attempt: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}, run: v.Run, vote: vote}
-	t.insert(r, t.process.DrawID(), v.Participants)
+	r := t.addRow(t.process.DrawID(), wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}, v.Participants)
+	r.role, r.run, r.vote = roleRecoverer, v.Run, vote
 	t.startInquiry(r, phaseInquiring, wire.InquiryKind_INQUIRY_KIND_PROBE)
 }
 
@@ -36,8 +36,8 @@ func (t *Table) Recover(vote shard.UndecidedVote) {
 // never seals, because a client's participant list cannot be trusted.
 func (t *Table) Resolve(request *wire.ResolveRequest, reply func(*wire.Response)) {
 	t.process.Counters.Resolves++
-	r := &row{role: roleResolver, attempt: wire.AttemptID{Time: request.AttemptTime, Nonce: request.AttemptNonce}, reply: reply}
-	t.insert(r, t.process.DrawID(), request.Participants)
+	r := t.addRow(t.process.DrawID(), wire.AttemptID{Time: request.AttemptTime, Nonce: request.AttemptNonce}, request.Participants)
+	r.role, r.reply = roleResolver, reply
 	t.startInquiry(r, phaseInquiring, wire.InquiryKind_INQUIRY_KIND_PROBE)
 }
 

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/freelist"
+	"github.com/dalmoor-freight/qgraph/internal/hashtable"
 	"github.com/dalmoor-freight/qgraph/internal/link"
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/process"
 	"github.com/dalmoor-freight/qgraph/internal/route"
 	"github.com/dalmoor-freight/qgraph/internal/shard"
@@ -32,6 +35,8 @@ const (
 	roleResolver         // for a client; knows no run, and only probes
 )
 
+const inlineParticipantCount = 4
+
 // row is one attempt in progress.
 type row struct {
 	id           uint64 // names the row in inquiries; a coordinator's run too
@@ -55,6 +60,10 @@ type row struct {
 
 	ownClock, clock vclock.Clock
 	commitTime      uint64 // the highest time of the vote replies; 0 unless they decided the attempt
+
+	// A typical attempt needs no further allocation, and so no further cache miss.
+	inlineParticipants [inlineParticipantCount]participant
+	inlineOwnClock     [8 * inlineParticipantCount]byte
 }
 
 type participant struct {
@@ -84,8 +93,12 @@ type Table struct {
 	watermarks []uint64
 	merger     vclock.Merger
 
-	rows   map[uint64]*row
-	timers []timer // in order of creation
+	rows       hashtable.Table[uint64, *row]
+	timers     []timer // in order of creation
+	unusedRows freelist.List[row]
+	// removedRow is released with the next removal, when the step that removed it has ended.
+	removedRow *row
+	shards     []uint32 // the result of listShards
 	// Rows that wait for a shard's leader have a budget of their own, so that a dead shard cannot
 	// use up that of the healthy ones.
 	parkedCount, maxParkedCount int
@@ -95,11 +108,11 @@ type Table struct {
 
 // NewTable returns an empty table. It shares watermarks with the server's shards.
 func NewTable(state *process.State, links *link.Table, routes *route.Table, watermarks []uint64, maxParkedCount int) *Table {
-	return &Table{process: state, links: links, routes: routes, watermarks: watermarks, rows: map[uint64]*row{}, maxParkedCount: maxParkedCount}
+	return &Table{process: state, links: links, routes: routes, watermarks: watermarks, maxParkedCount: maxParkedCount}
 }
 
 // CountRows returns the number of attempts in progress.
-func (t *Table) CountRows() int { return len(t.rows) }
+func (t *Table) CountRows() int { return t.rows.Len() }
 
 // CountParkedRows returns the number of attempts that wait for a shard's leader.
 func (t *Table) CountParkedRows() int { return t.parkedCount }
@@ -107,20 +120,37 @@ func (t *Table) CountParkedRows() int { return t.parkedCount }
 // GetVoteLatency returns the smoothed time from Prepare to the last vote.
 func (t *Table) GetVoteLatency() time.Duration { return t.voteLatency }
 
-func (t *Table) insert(r *row, id uint64, shards []uint32) {
-	r.id, r.startedAt = id, t.process.Now
-	r.participants = make([]participant, len(shards))
+func (t *Table) addRow(id uint64, attempt wire.AttemptID, shards []uint32) *row {
+	r := t.unusedRows.Take()
+	r.id, r.attempt, r.startedAt = id, attempt, t.process.Now
+	r.participants = slices.Grow(r.inlineParticipants[:0], len(shards))[:len(shards)]
 	for i, shard := range shards {
 		r.participants[i].shard = shard
 	}
-	t.rows[r.id] = r
+	t.rows.Set(id, id, r)
 	r.timerIndex, t.timers = len(t.timers), append(t.timers, timer{row: r})
+	return r
 }
 
 func (t *Table) remove(r *row) {
 	t.setParked(r, false)
 	r.phase, t.timers[r.timerIndex].row = phaseDone, nil
-	delete(t.rows, r.id)
+	t.rows.Delete(r.id, r.id)
+	if t.removedRow != nil {
+		t.unusedRows.Release(t.removedRow)
+	}
+	t.removedRow = r
+}
+
+func (t *Table) findRow(id uint64) *row { return t.rows.Get(id, id) }
+
+// Prefetch loads the row that a VoteReply or an Answer names.
+func (t *Table) Prefetch(id uint64, depth prefetch.Depth) {
+	if depth == 0 {
+		t.rows.Prefetch(id)
+	} else {
+		prefetch.Struct(t.findRow(id))
+	}
 }
 
 func (t *Table) setParked(r *row, isParked bool) {
@@ -149,7 +179,7 @@ func (t *Table) HandleVoteReply(from uint32, encoded []byte) error {
 	if reply.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
 		t.routes.HandleNotLeader(from, reply.Shard)
 	}
-	if r := t.rows[reply.Run]; r != nil && r.role == roleCoordinator {
+	if r := t.findRow(reply.Run); r != nil && r.role == roleCoordinator {
 		t.handleVoteReply(r, &reply)
 	}
 	return nil
@@ -163,7 +193,7 @@ func (t *Table) HandleAnswer(from uint32, encoded []byte) error {
 	}
 	if answer.State == wire.AttemptState_ATTEMPT_STATE_NOT_LEADER {
 		t.routes.HandleNotLeader(from, answer.Shard)
-	} else if r := t.rows[answer.Id]; r != nil {
+	} else if r := t.findRow(answer.Id); r != nil {
 		t.handleAnswer(r, &answer)
 	}
 	return nil
@@ -172,7 +202,7 @@ func (t *Table) HandleAnswer(from uint32, encoded []byte) error {
 // HandleBatch notes the runs in batch whose locks others wait for.
 func (t *Table) HandleBatch(batch *wire.PeerBatch) {
 	for _, run := range batch.ContendedRuns {
-		if r := t.rows[run]; r != nil {
+		if r := t.findRow(run); r != nil {
 			r.isContended = true
 			t.setTimer(r, 0)
 		}
@@ -194,7 +224,7 @@ func (t *Table) Advance(hasRouteChanged bool) {
 			t.advanceRow(r)
 		}
 	}
-	if len(t.timers) < 2*len(t.rows)+16 {
+	if len(t.timers) < 2*t.rows.Len()+16 {
 		return
 	}
 	for _, kept := range t.timers {

@@ -12,13 +12,30 @@ type coordinatorChoice struct {
 	markNumber   uint64
 }
 
+// pendingCommit is what the response to a commit needs of its request.
+type pendingCommit struct {
+	operation
+	writes       []cachedWrite
+	inlineWrites [4]cachedWrite
+}
+
+// cachedWrite is a write whose result the client will cache.
+type cachedWrite struct {
+	keyHash   uint64
+	partIndex int
+}
+
 func (h *Home) commit(op operation, commit *wire.Commit) {
-	reply := func(response *wire.Response) {
-		if response.Failure == nil {
-			h.subscribeToWrites(op.session, commit, response.VoteIndexes)
+	pending := h.unusedCommits.Take()
+	pending.operation, pending.writes = op, pending.inlineWrites[:0]
+	for i, part := range commit.Parts {
+		if len(part.Writes) <= keyspace.MaxSubscribedWrites {
+			for _, write := range part.Writes {
+				pending.writes = append(pending.writes, cachedWrite{keyspace.HashKey(write.Key), i})
+			}
 		}
-		h.finish(op, response)
 	}
+	reply := func(response *wire.Response) { h.finishCommit(pending, response) }
 	server := h.chooseCoordinator(commit)
 	if server == h.process.Server {
 		h.commits.Commit(commit, server, reply)
@@ -32,19 +49,14 @@ func (h *Home) commit(op operation, commit *wire.Commit) {
 	}
 }
 
-func (h *Home) subscribeToWrites(s *session, commit *wire.Commit, voteIndexes []uint64) {
-	for _, part := range commit.Parts {
-		if len(part.Writes) > 0 {
-			h.interest.Prefetch(keyspace.HashKey(part.Writes[0].Key))
+func (h *Home) finishCommit(pending *pendingCommit, response *wire.Response) {
+	if response.Failure == nil {
+		for _, write := range pending.writes {
+			h.interest.Subscribe(pending.session.client, write.keyHash, response.VoteIndexes[write.partIndex])
 		}
 	}
-	for i, part := range commit.Parts {
-		if len(part.Writes) <= keyspace.MaxSubscribedWrites {
-			for _, write := range part.Writes {
-				h.interest.Subscribe(s.client, keyspace.HashKey(write.Key), voteIndexes[i])
-			}
-		}
-	}
+	h.finish(pending.operation, response)
+	h.unusedCommits.Release(pending)
 }
 
 // chooseCoordinator returns a live server outside every touched replica set, this one if possible,

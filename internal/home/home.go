@@ -5,6 +5,7 @@ package home
 
 import (
 	"github.com/dalmoor-freight/qgraph/internal/commit"
+	"github.com/dalmoor-freight/qgraph/internal/freelist"
 	"github.com/dalmoor-freight/qgraph/internal/interest"
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/link"
@@ -36,7 +37,7 @@ type Home struct {
 
 	sessions  map[uint32]*session
 	unflushed []*session
-	interest  *interest.Table // which clients cache an object
+	interest  *interest.Queue // which clients cache an object
 
 	requestCount, requestBytes int
 	resolveCount               int // has a budget of its own: it ends work instead of adding any
@@ -46,6 +47,7 @@ type Home struct {
 	callTable
 	forwardTable
 	coordinatorChoice
+	unusedCommits freelist.List[pendingCommit]
 }
 
 type session struct {
@@ -69,7 +71,7 @@ func New(state *process.State, links *link.Table, routes *route.Table, commits *
 		process: state, links: links, routes: routes, commits: commits, limits: limits, sessions: map[uint32]*session{},
 		callTable: callTable{calls: map[uint64]*call{}}, forwardTable: forwardTable{forwards: map[uint64]*forward{}},
 	}
-	h.interest = interest.NewTable(limits.InterestEntries, func(client uint32, hash, version uint64) {
+	h.interest = interest.NewQueue(limits.InterestEntries, func(client uint32, hash, version uint64) {
 		if s := h.sessions[client]; s != nil {
 			state.Counters.Invalidations++
 			batch := h.openBatch(s)
@@ -118,6 +120,7 @@ func (h *Home) openBatch(s *session) *wire.ResponseBatch {
 
 // Flush passes each client's batch to send.
 func (h *Home) Flush(send func(client uint32, batch *wire.ResponseBatch)) {
+	h.interest.Flush()
 	for _, s := range h.unflushed {
 		if !s.isClosed {
 			s.outgoing.Time = h.process.GetClusterTime()
@@ -133,7 +136,8 @@ func (h *Home) getShard(key string) uint32 {
 	return keyspace.FindShard(key, uint32(len(h.process.Layout.Shards)))
 }
 
-// HandleRequests processes a client's batch, whose requests have passed wire.CheckRequest.
+// HandleRequests processes a client's batch, whose requests have passed wire.CheckRequest. The
+// caller must not use the requests afterwards.
 func (h *Home) HandleRequests(client uint32, batch *wire.RequestBatch) {
 	s := h.sessions[client]
 	if s == nil {

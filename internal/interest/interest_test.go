@@ -58,3 +58,19 @@ func TestTableAgreesWithMapWhenHashesCollide(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueKeepsOrderAcrossFlushes(t *testing.T) {
+	var notified, expected []uint64
+	queue := NewQueue(1000, func(_ uint32, hash, _ uint64) { notified = append(notified, hash) })
+	for hash := range uint64(3 * queueLength) {
+		queue.Invalidate(hash, 2) // precedes the subscription, so it notifies nobody
+		queue.Subscribe(1, hash, 1)
+		if hash%2 == 0 {
+			queue.Invalidate(hash, 2)
+			expected = append(expected, hash)
+		}
+	}
+	if queue.Flush(); !slices.Equal(notified, expected) {
+		t.Fatalf("notified %v, expected %v", notified, expected)
+	}
+}

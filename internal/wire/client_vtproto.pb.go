@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -178,7 +179,7 @@ func (m *Request) CloneVT() *Request {
 	if m == nil {
 		return (*Request)(nil)
 	}
-	r := new(Request)
+	r := RequestFromVTPool()
 	r.Id = m.Id
 	r.Read = m.Read.CloneVT()
 	r.Commit = m.Commit.CloneVT()
@@ -2327,6 +2328,27 @@ func (m *Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Request = sync.Pool{
+	New: func() interface{} {
+		return &Request{}
+	},
+}
+
+func (m *Request) ResetVT() {
+	if m != nil {
+		m.Commit.ReturnToVTPool()
+		m.Reset()
+	}
+}
+func (m *Request) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Request.Put(m)
+	}
+}
+func RequestFromVTPool() *Request {
+	return vtprotoPool_Request.Get().(*Request)
+}
 func (m *Hello) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3932,7 +3954,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Commit == nil {
-				m.Commit = &Commit{}
+				m.Commit = CommitFromVTPool()
 			}
 			if err := m.Commit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7081,7 +7103,7 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Commit == nil {
-				m.Commit = &Commit{}
+				m.Commit = CommitFromVTPool()
 			}
 			if err := m.Commit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

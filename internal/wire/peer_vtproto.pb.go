@@ -579,7 +579,7 @@ func (m *ForwardedCommit) CloneVT() *ForwardedCommit {
 	if m == nil {
 		return (*ForwardedCommit)(nil)
 	}
-	r := new(ForwardedCommit)
+	r := ForwardedCommitFromVTPool()
 	r.Id = m.Id
 	r.Commit = m.Commit.CloneVT()
 	if rhs := m.PreparedShards; rhs != nil {
@@ -3579,6 +3579,30 @@ func (m *Prepare) ReturnToVTPool() {
 }
 func PrepareFromVTPool() *Prepare {
 	return vtprotoPool_Prepare.Get().(*Prepare)
+}
+
+var vtprotoPool_ForwardedCommit = sync.Pool{
+	New: func() interface{} {
+		return &ForwardedCommit{}
+	},
+}
+
+func (m *ForwardedCommit) ResetVT() {
+	if m != nil {
+		m.Commit.ReturnToVTPool()
+		f0 := m.PreparedShards[:0]
+		m.Reset()
+		m.PreparedShards = f0
+	}
+}
+func (m *ForwardedCommit) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ForwardedCommit.Put(m)
+	}
+}
+func ForwardedCommitFromVTPool() *ForwardedCommit {
+	return vtprotoPool_ForwardedCommit.Get().(*ForwardedCommit)
 }
 func (m *PeerBatch) SizeVT() (n int) {
 	if m == nil {
@@ -8453,7 +8477,7 @@ func (m *ForwardedCommit) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Commit == nil {
-				m.Commit = &Commit{}
+				m.Commit = CommitFromVTPool()
 			}
 			if err := m.Commit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -8511,7 +8535,7 @@ func (m *ForwardedCommit) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.PreparedShards) == 0 {
+				if elementCount != 0 && len(m.PreparedShards) == 0 && cap(m.PreparedShards) < elementCount {
 					m.PreparedShards = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -13039,7 +13063,7 @@ func (m *ForwardedCommit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Commit == nil {
-				m.Commit = &Commit{}
+				m.Commit = CommitFromVTPool()
 			}
 			if err := m.Commit.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -13097,7 +13121,7 @@ func (m *ForwardedCommit) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.PreparedShards) == 0 {
+				if elementCount != 0 && len(m.PreparedShards) == 0 && cap(m.PreparedShards) < elementCount {
 					m.PreparedShards = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {

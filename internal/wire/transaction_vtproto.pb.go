@@ -269,7 +269,7 @@ func (m *Commit) CloneVT() *Commit {
 	if m == nil {
 		return (*Commit)(nil)
 	}
-	r := new(Commit)
+	r := CommitFromVTPool()
 	r.AttemptTime = m.AttemptTime
 	r.AttemptNonce = m.AttemptNonce
 	r.Transaction = m.Transaction
@@ -1588,6 +1588,32 @@ func (m *Part) ReturnToVTPool() {
 }
 func PartFromVTPool() *Part {
 	return vtprotoPool_Part.Get().(*Part)
+}
+
+var vtprotoPool_Commit = sync.Pool{
+	New: func() interface{} {
+		return &Commit{}
+	},
+}
+
+func (m *Commit) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Parts {
+			mm.ResetVT()
+		}
+		f0 := m.Parts[:0]
+		m.Reset()
+		m.Parts = f0
+	}
+}
+func (m *Commit) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Commit.Put(m)
+	}
+}
+func CommitFromVTPool() *Commit {
+	return vtprotoPool_Commit.Get().(*Commit)
 }
 func (m *Content) SizeVT() (n int) {
 	if m == nil {
@@ -3625,7 +3651,14 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Parts = append(m.Parts, &Part{})
+			if len(m.Parts) == cap(m.Parts) {
+				m.Parts = append(m.Parts, &Part{})
+			} else {
+				m.Parts = m.Parts[:len(m.Parts)+1]
+				if m.Parts[len(m.Parts)-1] == nil {
+					m.Parts[len(m.Parts)-1] = &Part{}
+				}
+			}
 			if err := m.Parts[len(m.Parts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5618,7 +5651,14 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Parts = append(m.Parts, &Part{})
+			if len(m.Parts) == cap(m.Parts) {
+				m.Parts = append(m.Parts, &Part{})
+			} else {
+				m.Parts = m.Parts[:len(m.Parts)+1]
+				if m.Parts[len(m.Parts)-1] == nil {
+					m.Parts[len(m.Parts)-1] = &Part{}
+				}
+			}
 			if err := m.Parts[len(m.Parts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
