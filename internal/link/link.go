@@ -158,12 +158,11 @@ func (t *Table) TakeLocalBatch() *wire.PeerBatch {
 	return t.localBatch
 }
 
-// Flush passes each batch for another server to send, which must not keep it. The caller has taken
-// the local batch.
+// Flush passes each batch for another server to send, which must not keep it.
 func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 	for i := 0; i < len(t.unflushed); i++ { // a relayed batch may add its relay
 		l := t.unflushed[i]
-		if !l.isUnflushed {
+		if !l.isUnflushed || l.server == t.process.Server {
 			continue
 		}
 		batch := l.outgoing
@@ -227,6 +226,13 @@ func (t *Table) Receive(from, relay uint32, batch *wire.PeerBatch) bool {
 		t.reportChange(l, isReset)
 	}
 	return isForUs
+}
+
+// IsRoutine reports whether Receive would accept batch without any change of the link's state.
+func (t *Table) IsRoutine(from uint32, batch *wire.PeerBatch) bool {
+	l := t.get(from)
+	return l.isAlive() && batch.Incarnation == l.incarnation && batch.TargetIncarnation == t.process.Incarnation &&
+		batch.Sequence == l.receivedSequence+1 && !batch.Resync && !batch.Unreachable && batch.Degraded == l.isDegraded
 }
 
 func (l *link) switchIncarnation(incarnation uint64) {

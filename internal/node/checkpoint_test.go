@@ -35,6 +35,8 @@ func (s *testServer) RunAsync(work func() error, done func()) {
 	s.completions = append(s.completions, done)
 }
 
+func (s *testServer) RunParallel(int, func(int)) { s.t.Fatal("a node with one lane forked") }
+
 func (s *testServer) requireSuccess(err error) {
 	s.t.Helper()
 	if err != nil {
@@ -88,7 +90,8 @@ func (s *testServer) acceptEntries(leader uint32, ballot paxos.Ballot, previousI
 	for range count {
 		accept.Entries = append(accept.Entries, []byte{0})
 	}
-	s.requireSuccess(s.node.paxos.HandleAccept(leader, wire.Encode(accept)))
+	s.node.paxos.OpenReplica(0)
+	s.requireSuccess(s.node.paxos.Lanes[0].HandleAccept(leader, wire.Encode(accept)))
 	s.completeWrites()
 }
 

@@ -6,11 +6,17 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// HandlePeerBatch processes a batch from another server.
+// HandlePeerBatch takes a batch from another server. It keeps the memory that batch refers to, but not batch.
 func (n *Node) HandlePeerBatch(from uint32, batch *wire.PeerBatch) { n.receiveBatch(from, 0, batch) }
 
 func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
-	if from == n.process.Server || !n.links.Receive(from, relay, batch) {
+	if from == n.process.Server {
+		return
+	}
+	if !n.links.IsRoutine(from, batch) || batch.Layout != nil {
+		n.drainInboxes()
+	}
+	if !n.links.Receive(from, relay, batch) {
 		return
 	}
 	n.handleLayout(from, batch)
@@ -27,27 +33,42 @@ func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
 	}
 }
 
+// dispatch queues the frequent parts of batch, and handles the others.
 func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
-	n.home.HandleForwardedCommits(from, batch)
-	for rest, prefetchedCount := batch.Messages, 0; len(rest) > 0; prefetchedCount-- {
-		if prefetchedCount == 0 {
-			prefetchedCount = n.prefetchMessages(rest)
-		}
+	if len(batch.ForwardedCommits) > 0 {
+		n.queueForHome(input{from: from, batch: &wire.PeerBatch{ForwardedCommits: batch.ForwardedCommits}}, len(batch.ForwardedCommits))
+	}
+	for rest := batch.Messages; len(rest) > 0; {
 		kind, encoded, next, err := wire.CutMessage(rest)
-		if rest = next; err == nil {
-			err = n.handleMessage(from, kind, encoded)
-		}
-		if err != nil {
-			// The frame has passed its checksum, and skipping a message would break the link's order.
-			n.env.Stop(fmt.Errorf("server %d sent a malformed message: %w", from, err))
+		if rest = next; err != nil {
+			n.stopForMessage(from, err)
 			return
 		}
+		n.queueMessage(from, kind, encoded)
+	}
+	for _, release := range batch.Releases {
+		n.queueForLane(input{from: from, shard: release.Shard, release: release})
+	}
+	if count := len(batch.ForwardedResponses) + len(batch.WatchPushes); count > 0 {
+		n.queueForHome(input{from: from, batch: &wire.PeerBatch{ForwardedResponses: batch.ForwardedResponses, WatchPushes: batch.WatchPushes}}, count)
+	}
+	if hasOrderedFields(batch) {
+		n.drainInboxes()
 	}
 	n.paxos.HandleBatch(from, batch)
 	n.shards.HandleBatch(from, batch)
 	n.commits.HandleBatch(batch)
-	n.home.HandleBatch(from, batch)
 	n.handleTransfers(from, batch)
+	n.handleRoutes(from, batch)
+}
+
+// hasOrderedFields reports whether batch has a part that is not queued, and must not overtake those that are.
+func hasOrderedFields(batch *wire.PeerBatch) bool {
+	return len(batch.Elections)+len(batch.Routes)+len(batch.RouteQueries)+len(batch.WatchSubscriptions)+len(batch.SnapshotRequests)+
+		len(batch.CheckpointChunks)+len(batch.CheckpointReplies) > 0
+}
+
+func (n *Node) handleRoutes(from uint32, batch *wire.PeerBatch) {
 	for _, announced := range batch.Routes {
 		n.routes.HandleRoute(from, announced)
 	}
@@ -59,29 +80,52 @@ func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
 	}
 }
 
-// handleMessage decodes and processes one element of wire.Messages.
-func (n *Node) handleMessage(from uint32, kind wire.MessageKind, encoded []byte) error {
-	switch kind {
+// stopForMessage follows a frame that has passed its checksum. Skipping a message would break the link's order.
+func (n *Node) stopForMessage(from uint32, cause error) {
+	n.env.Stop(fmt.Errorf("server %d sent a malformed message: %w", from, cause))
+}
+
+// handleLaneInput processes an input for a replica of the lane with the given index.
+func (n *Node) handleLaneInput(index int, in *input) error {
+	replicas, shards := n.paxos.Lanes[index], n.shards.Lanes[index]
+	switch in.kind {
 	case wire.KindAccept:
-		return n.paxos.HandleAccept(from, encoded)
+		return replicas.HandleAccept(in.from, in.encoded)
 	case wire.KindAccepted:
-		return n.paxos.HandleAccepted(from, encoded)
+		return replicas.HandleAccepted(in.from, in.encoded)
 	case wire.KindPrepare:
-		return n.shards.HandlePrepare(from, encoded)
-	case wire.KindVoteReply:
-		return n.commits.HandleVoteReply(from, encoded)
+		return shards.HandlePrepare(in.from, in.encoded)
 	case wire.KindInquiry:
-		return n.shards.HandleInquiry(from, encoded)
-	case wire.KindAnswer:
-		return n.commits.HandleAnswer(from, encoded)
+		return shards.HandleInquiry(in.from, in.encoded)
 	case wire.KindShardRequest:
-		return n.shards.HandleShardRequest(from, encoded)
-	case wire.KindShardResponse:
-		return n.home.HandleShardResponse(from, encoded)
-	case wire.KindInvalidation:
-		return n.home.HandleInvalidation(encoded)
+		return shards.HandleShardRequest(in.from, in.encoded)
 	case wire.KindAcknowledge:
-		return n.shards.HandleAcknowledge(encoded)
+		return shards.HandleAcknowledge(in.encoded)
 	}
-	return fmt.Errorf("unknown message kind %d", kind)
+	shards.HandleRelease(in.release)
+	return nil
+}
+
+// handleHomeInput processes an input for the home server or the coordinator.
+func (n *Node) handleHomeInput(in *input) error {
+	switch {
+	case in.requests != nil:
+		n.home.HandleRequests(in.from, in.requests)
+		return nil
+	case in.batch != nil:
+		n.home.HandleForwardedCommits(in.from, in.batch)
+		n.home.HandleBatch(in.from, in.batch)
+		return nil
+	}
+	switch in.kind {
+	case wire.KindVoteReply:
+		return n.commits.HandleVoteReply(in.from, in.encoded)
+	case wire.KindAnswer:
+		return n.commits.HandleAnswer(in.from, in.encoded)
+	case wire.KindShardResponse:
+		return n.home.HandleShardResponse(in.from, in.encoded)
+	case wire.KindInvalidation:
+		return n.home.HandleInvalidation(in.encoded)
+	}
+	return fmt.Errorf("unknown message kind %d", in.kind)
 }

@@ -11,7 +11,7 @@ import (
 const TickInterval = 10 * time.Millisecond
 
 // Environment is a Node's only access to the outside. The server implements it with sockets, files
-// and goroutines, and the simulator with an event queue. No method blocks or calls the Node.
+// and goroutines, and the simulator with an event queue. Only RunParallel blocks or calls the Node.
 type Environment interface {
 	// SendToServer delivers batch at most once. It may lose it. batch is valid only during the call.
 	SendToServer(server uint32, batch *wire.PeerBatch)
@@ -25,6 +25,9 @@ type Environment interface {
 	// RunAsync runs work concurrently with the Node and with other work, then calls done like any
 	// other input of the Node. If work fails, it stops the server instead (S14).
 	RunAsync(work func() error, done func())
+	// RunParallel calls task with each index below taskCount, in any order or concurrently, and returns
+	// when all calls have. A task may call RunAsync, and one at a time SendToServer or SendToClient.
+	RunParallel(taskCount int, task func(index int))
 	// SaveLayout reports a new layout, which a restart passes in Config.
 	SaveLayout(layout *wire.Layout)
 	// Stop ends the server because of cause.
@@ -38,6 +41,8 @@ type Config struct {
 	Layout      *wire.Layout
 	Store       storage.Store
 	Limits      Limits
+	// LaneCount is the number of groups of shards that can run in parallel, at most 256. Zero means one.
+	LaneCount int
 }
 
 // Limits bounds a Node's memory and its background work. Start from DefaultLimits.
@@ -54,6 +59,7 @@ type Limits struct {
 	Requests               int // client requests in progress
 	RequestBytes           int
 	RequestsPerClient      int
+	MinParallelInputs      int           // fewer are not worth waking other threads for
 	FloorLag               time.Duration // how far the floor trails the cluster time
 	OutcomeRetention       time.Duration // how long an unacknowledged commit stays on disk
 }
@@ -73,6 +79,7 @@ func DefaultLimits(memoryBytes int) Limits {
 		Requests:               8192,
 		RequestBytes:           64 << 20,
 		RequestsPerClient:      4096,
+		MinParallelInputs:      96,
 		FloorLag:               2 * time.Second,
 		OutcomeRetention:       24 * time.Hour,
 	}

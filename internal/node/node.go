@@ -3,7 +3,8 @@
 // The server and the simulator both drive it through an Environment.
 //
 // A commit passes through home (admission), commit (coordinator), shard (validation, locks and the
-// vote) and paxos (replication), and back.
+// vote) and paxos (replication), and back. Frequent inputs are queued, and handled by the next flush,
+// on several cores if there are many (inbox.go).
 package node
 
 import (
@@ -12,6 +13,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/commit"
 	"github.com/dalmoor-freight/qgraph/internal/home"
+	"github.com/dalmoor-freight/qgraph/internal/lane"
 	"github.com/dalmoor-freight/qgraph/internal/link"
 	"github.com/dalmoor-freight/qgraph/internal/paxos"
 	"github.com/dalmoor-freight/qgraph/internal/process"
@@ -29,6 +31,7 @@ type Node struct {
 	process *process.State
 
 	links   *link.Table
+	lanes   *lane.Set
 	routes  *route.Table
 	paxos   *paxos.Host
 	shards  *shard.Host
@@ -39,6 +42,7 @@ type Node struct {
 	replicas  []*replicaData // by shard
 	startTime time.Duration  // of the environment's clock
 
+	inboxes
 	checkpointer
 	transferTable
 	layoutGossip
@@ -64,11 +68,13 @@ func New(config Config, env Environment) (*Node, error) {
 	watermarks := make([]uint64, shardCount)
 	n.cache = storage.NewCache(config.Store, limits.CacheBytes, env.RunAsync)
 	n.links = link.NewTable(state, (*linkObserver)(n))
+	n.lanes = lane.NewSet(state, n.links, max(1, config.LaneCount))
+	n.laneInboxes = make([]laneInbox, len(n.lanes.Lanes))
 	n.routes = route.NewTable(state, n.links)
-	n.paxos = paxos.NewHost(state, n.links, (*replicaOwner)(n), paxos.Limits{LogBytes: limits.LogBytes, UnsyncedLogBytes: limits.UnsyncedLogBytes})
+	n.paxos = paxos.NewHost(n.lanes, (*replicaOwner)(n), paxos.Limits{LogBytes: limits.LogBytes, UnsyncedLogBytes: limits.UnsyncedLogBytes})
 	n.commits = commit.NewTable(state, n.links, n.routes, watermarks, limits.Requests/4)
 	n.shards = shard.NewHost(shard.Config{
-		Process: state, Links: n.links, Routes: n.routes, RunAsync: env.RunAsync, Watermarks: watermarks, Recover: n.commits.Recover,
+		LaneSet: n.lanes, Routes: n.routes, RunAsync: env.RunAsync, Watermarks: watermarks, Recover: n.commits.Recover,
 		InterestEntries: limits.InterestEntries, FloorLag: limits.FloorLag, OutcomeRetention: limits.OutcomeRetention,
 	})
 	n.home = home.New(state, n.links, n.routes, n.commits, home.Limits{
@@ -98,6 +104,7 @@ func (n *Node) SetTime(now time.Duration) { n.process.Now = max(n.process.Now, n
 
 // Tick runs the timers.
 func (n *Node) Tick() {
+	n.drainInboxes()
 	n.links.Tick()
 	n.checkHealth()
 	n.paxos.Tick()
@@ -110,31 +117,6 @@ func (n *Node) Tick() {
 	n.tickLayout()
 }
 
-// Flush emits what the inputs since the last call have produced.
-func (n *Node) Flush() {
-	for {
-		if n.routes.TakeChange() {
-			n.commits.Advance(true)
-			n.home.Advance()
-		}
-		if batch := n.links.TakeLocalBatch(); batch != nil {
-			n.dispatch(n.process.Server, batch)
-			continue
-		}
-		if n.paxos.Flush(); !n.links.HasLocalBatch() {
-			break
-		}
-	}
-	if batch := n.paxos.TakeLogBatch(); batch != nil {
-		n.env.AppendLog(batch)
-	}
-	n.links.Flush(n.sendToServer)
-	n.home.Flush(n.env.SendToClient)
-	n.paxos.ApplyBacklogs()
-	n.considerCheckpoint()
-	n.cache.Evict()
-}
-
 func (n *Node) sendToServer(server uint32, batch *wire.PeerBatch) {
 	if batch.Ping {
 		batch.LayoutDigest = n.layoutDigest
@@ -143,7 +125,10 @@ func (n *Node) sendToServer(server uint32, batch *wire.PeerBatch) {
 }
 
 // HandleLinkReset reports that the connection to server broke or was refused.
-func (n *Node) HandleLinkReset(server uint32) { n.links.HandleReset(server) }
+func (n *Node) HandleLinkReset(server uint32) {
+	n.drainInboxes()
+	n.links.HandleReset(server)
+}
 
 // HandleLogSynced reports that the write-ahead log is durable up to sequence.
 func (n *Node) HandleLogSynced(sequence uint64) {
@@ -156,13 +141,16 @@ func (n *Node) OpenSession(client uint32, canRead func(key string) bool) {
 	n.home.OpenSession(client, canRead)
 }
 
-// HandleRequests processes a client's batch, whose requests have passed wire.CheckRequest.
+// HandleRequests takes a client's batch, whose requests have passed wire.CheckRequest.
 func (n *Node) HandleRequests(client uint32, batch *wire.RequestBatch) {
-	n.home.HandleRequests(client, batch)
+	n.queueForHome(input{from: client, requests: batch}, 1+len(batch.Requests))
 }
 
 // CloseSession removes a client.
-func (n *Node) CloseSession(client uint32) { n.home.CloseSession(client) }
+func (n *Node) CloseSession(client uint32) {
+	n.drainInboxes()
+	n.home.CloseSession(client)
+}
 
 // Bootstrap creates the first log of each shard that the layout gives this server. Only the creation
 // of a cluster may call it.

@@ -8,32 +8,17 @@ import (
 // prefetchWindow is how many messages have their memory in flight together.
 const prefetchWindow = 24
 
-// prefetchMessages loads the state for the first messages of an encoded wire.Messages, and returns
-// how many it has covered. See journal/commit-cpu.md for the gain.
-func (n *Node) prefetchMessages(data []byte) (messageCount int) {
-	var targets [prefetchWindow]struct {
-		shard      uint32
-		key        string
-		isToLeader bool
-	}
-	targetCount := 0
-	for ; len(data) > 0 && targetCount < len(targets); messageCount++ {
-		kind, encoded, rest, err := wire.CutMessage(data)
-		if data = rest; err != nil {
-			return messageCount + 1
-		}
-		if shard, key, ok := wire.PeekTarget(kind, encoded); ok && int(shard) < len(n.replicas) {
-			target := &targets[targetCount]
-			target.shard, target.key, target.isToLeader = shard, key, kind != wire.KindAccept
-			targetCount++
-		}
-	}
+// prefetchInputs loads the state that the inputs of a lane will need. See journal/commit-cpu.md for the gain.
+func (n *Node) prefetchInputs(inputs []input) {
 	for depth := range prefetch.DepthCount {
-		for _, target := range targets[:targetCount] {
-			if n.paxos.Prefetch(target.shard, depth); target.isToLeader {
-				n.shards.Prefetch(target.shard, target.key, depth)
+		for i := range inputs {
+			in := &inputs[i]
+			if depth == 0 {
+				prefetch.Head(in.encoded, 512)
+			}
+			if n.paxos.Prefetch(in.shard, depth); in.kind != wire.KindAccept {
+				n.shards.Prefetch(in.shard, in.key, depth)
 			}
 		}
 	}
-	return messageCount
 }

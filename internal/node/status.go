@@ -22,6 +22,7 @@ type health struct {
 
 // SetDegraded makes the server hand over all leadership and take none, or ends that.
 func (n *Node) SetDegraded(isDegraded bool) {
+	n.drainInboxes()
 	n.isDegradedByRequest = isDegraded
 	n.checkHealth()
 }
@@ -56,7 +57,7 @@ func (n *Node) GetStatus() *wire.NodeStatus {
 	state := n.process
 	status := &wire.NodeStatus{
 		Server: state.Server, Incarnation: state.Incarnation, Ready: true, Degraded: n.links.IsDegraded(state.Server),
-		LayoutVersion: state.Layout.Version, Counters: state.Counters.ToMap(), RoutableShardCount: uint32(n.routes.CountRoutable()),
+		LayoutVersion: state.Layout.Version, Counters: n.lanes.SumCounters(), RoutableShardCount: uint32(n.routes.CountRoutable()),
 		CommitLatencyCounts: slices.Clone(state.CommitLatency[:]),
 		Gauges: map[string]uint64{
 			"led_shards":                uint64(n.CountLedShards()),

@@ -9,10 +9,10 @@ func (r *Replica) raisePromise(ballot Ballot, owner uint32) {
 	if ballot != r.promise {
 		r.stepDown(0)
 		r.promise, r.leader = ballot, 0
-		r.host.logPromise(r)
+		r.lane.logPromise(r)
 		// The previous leader counts this acceptor towards its ballot confirmations until it hears
 		// otherwise, so the notice must precede any later batch on that link (S8).
-		if r.promiseOwner != 0 && r.promiseOwner != owner && r.promiseOwner != r.host.process.Server {
+		if r.promiseOwner != 0 && r.promiseOwner != owner && r.promiseOwner != r.lane.Process.Server {
 			r.rejectAccept(r.promiseOwner, 0)
 		}
 	}
@@ -28,10 +28,10 @@ func (r *Replica) FollowLeader(server uint32, ballot Ballot) bool {
 	r.raisePromise(ballot, server)
 	if r.leader != server {
 		r.proposer, r.leader, r.failedCampaignCount = nil, server, 0
-		if !r.host.links.IsReplicationPeer(server) {
-			r.host.havePeersChanged = true
+		if !r.lane.Links.IsReplicationPeer(server) {
+			r.lane.havePeersChanged = true
 		}
-		if !r.host.links.IsAlive(server) {
+		if !r.lane.Links.IsAlive(server) {
 			r.loseLeader(leaderResyncTimeout)
 		}
 	}
@@ -53,11 +53,11 @@ func (r *Replica) handleAccept(from uint32, accept *wire.Accept, encoded []byte)
 		return
 	}
 	if len(accept.Entries) > 0 {
-		r.host.logAccept(r, encoded)
+		r.lane.logAccept(r, encoded)
 	}
 	matchIndex := r.storeEntries(accept)
 	if len(accept.Entries) > 0 || accept.ReplyRequested {
-		r.host.continueAfterSync(continuation{replica: r, server: from, ballot: ballot, index: matchIndex})
+		r.lane.continueAfterSync(continuation{replica: r, server: from, ballot: ballot, index: matchIndex})
 	}
 }
 
@@ -89,7 +89,7 @@ func (r *Replica) storeEntries(accept *wire.Accept) (matchIndex uint64) {
 				continue
 			}
 			r.log.dropSuffix(index)
-			r.host.process.Counters.LogTruncations++
+			r.lane.Process.Counters.LogTruncations++
 		}
 		r.appendToLog(data, ballot)
 	}
@@ -98,7 +98,7 @@ func (r *Replica) storeEntries(accept *wire.Accept) (matchIndex uint64) {
 		r.applyBacklog()
 	} else if r.chosenIndex > r.appliedIndex && !r.isUnapplied {
 		r.isUnapplied = true
-		r.host.unapplied = append(r.host.unapplied, unappliedReplica{r, r.host.process.Now + applyDelay})
+		r.lane.unapplied = append(r.lane.unapplied, unappliedReplica{r, r.lane.Process.Now + applyDelay})
 	}
 	return index
 }
@@ -106,7 +106,7 @@ func (r *Replica) storeEntries(accept *wire.Accept) (matchIndex uint64) {
 func (r *Replica) appendToLog(data []byte, ballot Ballot) {
 	r.log.append(data, ballot)
 	if data[0] == configurationEntry {
-		r.host.havePeersChanged = true
+		r.lane.havePeersChanged = true
 		r.activate()
 	}
 }
@@ -116,17 +116,17 @@ func (r *Replica) acknowledge(leader uint32, ballot Ballot, index uint64) {
 	switch {
 	case r.promise != ballot:
 		// raisePromise has told the leader, and an acknowledgement now would contradict that.
-	case leader == r.host.process.Server:
+	case leader == r.lane.Process.Server:
 		if r.isLeader() {
 			r.recordMatch(r.proposer.members[0], index)
 		}
 	default:
-		r.host.links.SendAccepted(leader, &wire.Accepted{Shard: r.shard, Round: ballot.Round, Incarnation: ballot.Incarnation, Index: index})
+		r.lane.Links.SendAccepted(leader, &wire.Accepted{Shard: r.shard, Round: ballot.Round, Incarnation: ballot.Incarnation, Index: index})
 	}
 }
 
 func (r *Replica) rejectAccept(leader uint32, hint uint64) {
-	r.host.links.SendAccepted(leader, &wire.Accepted{
+	r.lane.Links.SendAccepted(leader, &wire.Accepted{
 		Shard: r.shard, Round: r.promise.Round, Incarnation: r.promise.Incarnation,
 		Index: hint, Rejected: true, NeedsCheckpoint: r.isTombstone,
 	})

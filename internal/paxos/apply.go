@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"fmt"
+	"sort"
 	"time"
 )
 
@@ -18,12 +19,17 @@ type unappliedReplica struct {
 
 // ApplyBacklogs lets the followers whose turn it is apply their chosen entries. Nobody waits for
 // that, so it belongs after a flush.
-func (h *Host) ApplyBacklogs() {
-	for len(h.unapplied) > 0 && h.unapplied[0].applyAt <= h.process.Now {
-		r := h.unapplied[0].replica
-		h.unapplied, r.isUnapplied = h.unapplied[1:], false
+func (l *Lane) ApplyBacklogs() {
+	for len(l.unapplied) > 0 && l.unapplied[0].applyAt <= l.Process.Now {
+		r := l.unapplied[0].replica
+		l.unapplied, r.isUnapplied = l.unapplied[1:], false
 		r.applyBacklog()
 	}
+}
+
+// CountDueBacklogs returns the number of replicas that ApplyBacklogs would visit.
+func (l *Lane) CountDueBacklogs() int {
+	return sort.Search(len(l.unapplied), func(i int) bool { return l.unapplied[i].applyAt > l.Process.Now })
 }
 
 // applyBacklog applies the entries that a follower knows to be chosen. Doing that for many at once
@@ -53,10 +59,12 @@ func (r *Replica) applyConfiguration() {
 	for r.log.configurations[0].index < r.appliedIndex {
 		r.log.configurations = r.log.configurations[1:]
 	}
-	state := r.host.process
+	state := r.lane.Process
 	voter := findVoter(r.log.configurations[0].Voters, state.Server)
 	if r.hasBeenVoter && voter != nil && voter.Incarnation != state.Incarnation {
-		r.host.owner.Stop(fmt.Errorf("another process runs as this server and has replaced it in shard %d", r.shard))
+		r.lane.RunExclusively(func() {
+			r.host.owner.Stop(fmt.Errorf("another process runs as this server and has replaced it in shard %d", r.shard))
+		})
 	}
 	r.hasBeenVoter = voter.GetIncarnation() == state.Incarnation
 }

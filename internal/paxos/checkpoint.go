@@ -42,7 +42,7 @@ func (r *Replica) RestoreCheckpoint(state *wire.AcceptorState) {
 	for _, accept := range state.Suffix {
 		r.storeEntries(accept)
 	}
-	r.host.havePeersChanged = true
+	r.lane.havePeersChanged = true
 }
 
 // SkipReplayThrough follows RestoreCheckpoint of a state that was captured after the given batch of
@@ -90,7 +90,7 @@ func (r *Replica) FinishTransfer(server uint32) {
 // If they were dropped before that, it would need one transfer after another.
 func (r *Replica) isLogNeededByTransfer() bool {
 	return r.transferCount > 0 || r.isLeader() && slices.ContainsFunc(r.proposer.members, func(m *member) bool {
-		return m.isAfterTransfer && r.host.links.IsAlive(m.server)
+		return m.isAfterTransfer && r.lane.Links.IsAlive(m.server)
 	})
 }
 

@@ -17,10 +17,10 @@ func (r *Replica) ConfirmBallot(done func(isConfirmed bool)) {
 }
 
 func (r *Replica) pingMembers() (round uint64) {
-	r.proposer.pingedAt = r.host.process.Now
+	r.proposer.pingedAt = r.lane.Process.Now
 	for _, m := range r.proposer.members {
-		if r.host.links.IsAlive(m.server) {
-			round = r.host.links.Ping(m.server)
+		if r.lane.Links.IsAlive(m.server) {
+			round = r.lane.Links.Ping(m.server)
 		}
 	}
 	return round
@@ -29,7 +29,7 @@ func (r *Replica) pingMembers() (round uint64) {
 func (r *Replica) scheduleConfirmations() {
 	if !r.isConfirming {
 		r.isConfirming = true
-		r.host.confirming = append(r.host.confirming, r)
+		r.lane.confirming = append(r.lane.confirming, r)
 	}
 }
 
@@ -39,7 +39,7 @@ func (r *Replica) runConfirmations() {
 		next := p.confirmations[0]
 		confirmed := memberSet(1)
 		for i, m := range p.members[1:] {
-			if m.isEstablished && r.host.links.GetEchoedRound(m.server) >= next.round {
+			if m.isEstablished && r.lane.Links.GetEchoedRound(m.server) >= next.round {
 				confirmed |= 2 << i
 			}
 		}

@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/wire"
@@ -63,16 +64,13 @@ func (p *proposer) findMember(server uint32) (*member, memberSet) {
 }
 
 func (r *Replica) newMember(server uint32) *member {
-	h := r.host
-	if h.inflightBytes[server] == nil {
-		h.inflightBytes[server] = new(int)
-	}
-	return &member{server: server, incarnation: h.links.GetIncarnation(server), progress: progress{serverInflightBytes: h.inflightBytes[server]}}
+	inflightBytes, _ := r.host.inflightBytes.LoadOrStore(server, new(atomic.Int64))
+	return &member{server: server, incarnation: r.lane.Links.GetIncarnation(server), progress: progress{serverInflightBytes: inflightBytes.(*atomic.Int64)}}
 }
 
 // openProposer fixes the roster: the incarnation last heard from each server.
 func (r *Replica) openProposer(phase phase) *proposer {
-	state := r.host.process
+	state := r.lane.Process
 	p := &proposer{phase: phase, highestRound: r.promise.Round}
 	p.members = p.inlinePointers[:0]
 	for _, server := range slices.Concat([]uint32{state.Server}, listServers(r.log.getLastConfiguration().Configuration)) {
@@ -96,23 +94,22 @@ func (r *Replica) rebuildQuorum() {
 
 // loseLeader schedules a campaign after delay plus this replica's turn.
 func (r *Replica) loseLeader(delay time.Duration) {
-	h := r.host
 	r.leader = 0
 	if !r.hasData() {
 		return
 	}
 	for _, server := range r.getDesiredServers() {
-		if server == h.process.Server {
+		if server == r.lane.Process.Server {
 			break
 		}
-		if !h.links.IsSuspected(server) && !h.links.IsDegraded(server) {
-			delay += campaignStagger + 2*h.syncLatency
+		if !r.lane.Links.IsSuspected(server) && !r.lane.Links.IsDegraded(server) {
+			delay += campaignStagger + 2*r.host.syncLatency
 		}
 	}
-	if h.links.IsDegraded(h.process.Server) || !r.isDesired() {
+	if r.lane.Links.IsDegraded(r.lane.Process.Server) || !r.isDesired() {
 		delay += lowPriorityCampaignDelay
 	}
-	r.campaignAt = h.process.Now + delay
+	r.campaignAt = r.lane.Process.Now + delay
 	r.activate()
 	if delay == 0 && !r.isInstalling {
 		r.startPreVote()
@@ -123,10 +120,10 @@ func (r *Replica) loseLeader(delay time.Duration) {
 func (r *Replica) getElectionTimeout() time.Duration {
 	var roundTrip time.Duration
 	for _, server := range r.getDesiredServers() {
-		roundTrip = max(roundTrip, r.host.links.GetRoundTrip(server))
+		roundTrip = max(roundTrip, r.lane.Links.GetRoundTrip(server))
 	}
 	timeout := minElectionTimeout<<min(r.failedCampaignCount, maxElectionBackoff) + 4*(roundTrip+r.host.EstimateSyncLatency())
-	return r.host.process.AddJitter(timeout)
+	return r.lane.Process.AddJitter(timeout)
 }
 
 // isWaitingForSlowSync reports whether a new campaign would only disturb one that waits for the disk.
@@ -136,12 +133,12 @@ func (r *Replica) isWaitingForSlowSync() bool {
 }
 
 func (r *Replica) postponeCampaign(timeoutCount time.Duration) {
-	r.campaignAt = max(r.campaignAt, r.host.process.Now+timeoutCount*r.getElectionTimeout())
+	r.campaignAt = max(r.campaignAt, r.lane.Process.Now+timeoutCount*r.getElectionTimeout())
 	r.activate()
 }
 
 func (r *Replica) sendElection(server uint32, message *wire.Election) {
-	batch := r.host.links.Send(server)
+	batch := r.lane.Links.Send(server)
 	batch.Elections = append(batch.Elections, message)
 }
 
@@ -177,12 +174,12 @@ func (r *Replica) startPreVote() {
 
 // startCampaign opens a ballot above round. The candidate syncs its own promise before phase 1a (S1).
 func (r *Replica) startCampaign(round uint64) {
-	state := r.host.process
+	state := r.lane.Process
 	state.Counters.Campaigns++
 	r.raisePromise(Ballot{max(round, r.promise.Round) + 1, state.Incarnation}, state.Server)
 	p := r.openProposer(phasePrepare)
 	r.postponeCampaign(3)
-	r.host.continueAfterSync(continuation{replica: r, run: func() {
+	r.lane.continueAfterSync(continuation{replica: r, run: func() {
 		if r.proposer == p {
 			r.postponeCampaign(1)
 			r.requestVotes(wire.ElectionKind_ELECTION_KIND_PREPARE)
@@ -224,7 +221,7 @@ func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
 		return
 	}
 	if !r.hasData() || r.leader != 0 { // the sender may be a removed replica whose route still names this server
-		batch := r.host.links.Send(from)
+		batch := r.lane.Links.Send(from)
 		batch.Routes = append(batch.Routes, r.BuildRoute())
 	}
 	if r.leader == from { // its resignation did not arrive
@@ -233,12 +230,12 @@ func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
 	reply := r.buildReply(wire.ElectionKind_ELECTION_KIND_PRE_VOTE_REPLY, request)
 	reply.Granted = r.leader == 0 && !reply.HasBetterLog && !r.isWaitingForSlowSync()
 	r.sendElection(from, reply)
-	if r.leader != 0 || r.proposer != nil || !r.hasData() || r.host.links.IsDegraded(r.host.process.Server) {
+	if r.leader != 0 || r.proposer != nil || !r.hasData() || r.lane.Links.IsDegraded(r.lane.Process.Server) {
 		return
 	}
 	// This replica may be the only one that can win, so it does not wait for its turn. If it has
 	// promised a candidate whose log is as good, it lets that election finish.
-	isElectionRunning := r.promise != r.log.getLastBallot() && r.promiseOwner != 0 && r.host.links.IsAlive(r.promiseOwner)
+	isElectionRunning := r.promise != r.log.getLastBallot() && r.promiseOwner != 0 && r.lane.Links.IsAlive(r.promiseOwner)
 	if reply.HasBetterLog && !isElectionRunning {
 		r.startPreVote()
 	}
@@ -255,7 +252,7 @@ func (r *Replica) handlePrepare(from uint32, request *wire.Election) {
 	reply.Granted = true
 	r.raisePromise(ballot, from)
 	r.postponeCampaign(3)
-	r.host.continueAfterSync(continuation{replica: r, run: func() {
+	r.lane.continueAfterSync(continuation{replica: r, run: func() {
 		r.postponeCampaign(1)
 		r.sendElection(from, reply)
 	}})
@@ -275,7 +272,7 @@ func (r *Replica) handleVote(from uint32, reply *wire.Election, expectedPhase ph
 	if !reply.Granted {
 		return
 	}
-	m.incarnation, m.promisedWithEmptyLog = r.host.links.GetIncarnation(from), reply.EmptyLog
+	m.incarnation, m.promisedWithEmptyLog = r.lane.Links.GetIncarnation(from), reply.EmptyLog
 	if p.phase == phasePreVote {
 		m.rosterIncarnation = m.incarnation
 	}
@@ -292,7 +289,7 @@ func (r *Replica) countVotes() {
 		r.startCampaign(p.highestRound)
 	default:
 		if !p.quorum.sides[0].hasMajority(p.granted) && r.log.getLastIndex() > 1 {
-			r.host.process.Counters.ColdRestarts++
+			r.lane.Process.Counters.ColdRestarts++
 		}
 		r.becomeLeader()
 	}
@@ -303,7 +300,7 @@ func (r *Replica) handleResignation(from uint32, message *wire.Election) {
 		return
 	}
 	switch {
-	case message.Successor == r.host.process.Server && r.hasData() && !r.isInstalling:
+	case message.Successor == r.lane.Process.Server && r.hasData() && !r.isInstalling:
 		r.startCampaign(r.promise.Round)
 	case message.Successor != 0:
 		r.loseLeader(r.getElectionTimeout())

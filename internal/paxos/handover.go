@@ -15,29 +15,29 @@ const (
 
 // considerHandover starts a handover if a better leader is ready, and reports whether one exists.
 func (r *Replica) considerHandover() (hasBetterLeader bool) {
-	h, p := r.host, r.proposer
+	p := r.proposer
 	voters := r.log.getLastConfiguration().Voters
-	if h.links.IsDegraded(h.process.Server) && h.GetSyncDelay() > stallReportDelay && h.links.GetStableDuration(h.process.Server) < stallReportDelay {
+	if r.lane.Links.IsDegraded(r.lane.Process.Server) && r.host.GetSyncDelay() > stallReportDelay && r.lane.Links.GetStableDuration(r.lane.Process.Server) < stallReportDelay {
 		return true
 	}
-	isUrgent := h.links.IsDegraded(h.process.Server) || findVoter(voters, h.process.Server) == nil && !r.isDesired()
+	isUrgent := r.lane.Links.IsDegraded(r.lane.Process.Server) || findVoter(voters, r.lane.Process.Server) == nil && !r.isDesired()
 	for _, server := range r.getDesiredServers() {
-		if server == h.process.Server {
+		if server == r.lane.Process.Server {
 			if isUrgent {
 				continue
 			}
 			break
 		}
 		m, _ := p.findMember(server)
-		if !h.links.IsAlive(server) || h.links.IsDegraded(server) || findVoter(voters, server).GetIncarnation() != m.incarnation {
+		if !r.lane.Links.IsAlive(server) || r.lane.Links.IsDegraded(server) || findVoter(voters, server).GetIncarnation() != m.incarnation {
 			continue
 		}
 		hasBetterLeader = true
-		isStable := min(h.links.GetStableDuration(server), h.process.Now-p.electedAt) >= handoverDelay
-		if r.isCaughtUp(m) && (isUrgent || isStable && h.handoverBudget > 0) {
-			h.handoverBudget--
-			h.process.Counters.Handovers++
-			p.phase, p.successor, p.handoverDeadline = phaseHandingOver, server, h.process.Now+handoverTimeout
+		isStable := min(r.lane.Links.GetStableDuration(server), r.lane.Process.Now-p.electedAt) >= handoverDelay
+		if r.isCaughtUp(m) && (isUrgent || isStable && r.lane.handoverBudget > 0) {
+			r.lane.handoverBudget--
+			r.lane.Process.Counters.Handovers++
+			p.phase, p.successor, p.handoverDeadline = phaseHandingOver, server, r.lane.Process.Now+handoverTimeout
 			r.Expedite()
 			r.activate()
 			break
@@ -53,7 +53,7 @@ func (r *Replica) considerHandover() (hasBetterLeader bool) {
 func (r *Replica) continueHandover() {
 	p, lastIndex := r.proposer, r.log.getLastIndex()
 	successor, _ := p.findMember(p.successor)
-	if (r.appliedIndex < lastIndex || successor.matchIndex < lastIndex) && r.host.process.Now < p.handoverDeadline {
+	if (r.appliedIndex < lastIndex || successor.matchIndex < lastIndex) && r.lane.Process.Now < p.handoverDeadline {
 		return
 	}
 	r.stepDown(p.successor)

@@ -8,8 +8,10 @@ package paxos
 
 import (
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/lane"
 	"github.com/dalmoor-freight/qgraph/internal/link"
 	"github.com/dalmoor-freight/qgraph/internal/process"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
@@ -27,7 +29,8 @@ type StateMachine interface {
 	StopLeading()
 }
 
-// Owner is the part of a server that keeps the replicas' data.
+// Owner is the part of a server that keeps the replicas' data. Only IsStorageFull is called while
+// lanes run in parallel.
 type Owner interface {
 	// OpenStateMachine returns the state machine of a new replica with an empty log.
 	OpenStateMachine(replica *Replica) StateMachine
@@ -57,30 +60,28 @@ type Host struct {
 	limits   Limits
 	replicas []*Replica // by shard; nil where the server has never had one
 
-	unflushed    []*Replica // leaders with something to send
-	active       []*Replica // replicas that need every tick
-	periodic     []*Replica // leaders that need one tick per deferralPeriod
-	periodNumber uint64
-	unapplied    []unappliedReplica // followers with chosen entries to apply, by deadline
-	confirming   []*Replica         // leaders that wait for ballot confirmations
+	// Lanes has the part of the state that each lane changes.
+	Lanes   []*Lane
+	laneSet *lane.Set
 
 	logWriter
-	// The Accept being handled, and the one being built.
-	received, built wire.Accept
-
-	inflightBytes     map[uint32]*int // by server: entries sent and not acknowledged
-	handoverBudget    int
+	periodNumber      uint64
+	inflightBytes     sync.Map // by server, an *atomic.Int64: entries sent and not acknowledged
 	havePeersChanged  bool
 	logBytesCheckedAt time.Duration
 	retainedLogBytes  int
 }
 
 // NewHost returns a Host with no replica.
-func NewHost(state *process.State, links *link.Table, owner Owner, limits Limits) *Host {
-	return &Host{
-		process: state, links: links, owner: owner, limits: limits,
-		replicas: make([]*Replica, len(state.Layout.Shards)), inflightBytes: map[uint32]*int{},
+func NewHost(lanes *lane.Set, owner Owner, limits Limits) *Host {
+	h := &Host{
+		process: lanes.Process, links: lanes.Links, laneSet: lanes, owner: owner, limits: limits,
+		replicas: make([]*Replica, len(lanes.Process.Layout.Shards)),
 	}
+	for _, l := range lanes.Lanes {
+		h.Lanes = append(h.Lanes, &Lane{Lane: l, host: h})
+	}
+	return h
 }
 
 // FindReplica returns the server's replica of shard, or nil.
@@ -89,7 +90,7 @@ func (h *Host) FindReplica(shard uint32) *Replica { return h.replicas[shard] }
 // OpenReplica returns the server's replica of shard, and creates an empty one if there is none.
 func (h *Host) OpenReplica(shard uint32) *Replica {
 	if h.replicas[shard] == nil {
-		r := &Replica{host: h, shard: shard}
+		r := &Replica{host: h, lane: h.Lanes[h.laneSet.GetIndex(shard)], shard: shard}
 		h.replicas[shard] = r
 		r.machine = h.owner.OpenStateMachine(r)
 	}
@@ -125,7 +126,7 @@ func (h *Host) Bootstrap() {
 			Entries: [][]byte{EncodeEntry(configurationEntry, configuration)},
 		}
 		r.replayAccept(accept)
-		h.logAccept(r, wire.Encode(accept))
+		r.lane.logAccept(r, wire.Encode(accept))
 		r.loseLeader(0)
 	}
 }
@@ -154,30 +155,6 @@ func (h *Host) HandleLinkChange(server uint32, isReset bool) {
 	}
 }
 
-func (h *Host) decodeAccept(encoded []byte) (*wire.Accept, error) {
-	h.received = wire.Accept{Entries: h.received.Entries[:0]}
-	return &h.received, h.received.UnmarshalVTUnsafe(encoded)
-}
-
-// HandleAccept processes an encoded phase 2a message, whose memory the log keeps.
-func (h *Host) HandleAccept(from uint32, encoded []byte) error {
-	accept, err := h.decodeAccept(encoded)
-	if err == nil {
-		h.OpenReplica(accept.Shard).handleAccept(from, accept, encoded)
-	}
-	return err
-}
-
-// HandleAccepted processes an encoded phase 2b message.
-func (h *Host) HandleAccepted(from uint32, encoded []byte) error {
-	var accepted wire.Accepted
-	err := accepted.UnmarshalVTUnsafe(encoded)
-	if r := h.replicas[accepted.Shard]; err == nil && r != nil {
-		r.handleAccepted(from, &accepted)
-	}
-	return err
-}
-
 // HandleBatch processes the elections in batch.
 func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	for _, election := range batch.Elections {
@@ -187,46 +164,17 @@ func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 
 // Tick runs the timers of the active replicas.
 func (h *Host) Tick() {
-	h.handoverBudget = maxHandoversPerTick
-	active := h.active
-	h.active = nil
-	for _, r := range active {
-		r.isActive = false
-		if r.tick() {
-			r.activate()
-		}
-	}
-	if number := h.process.GetClusterTime() / uint64(deferralPeriod.Microseconds()); number != h.periodNumber {
-		periodic := h.periodic
-		h.periodic, h.periodNumber = nil, number
-		for _, r := range periodic {
-			if r.isPeriodic = false; r.isLeader() && r.tickLeader() {
-				r.activate()
-			}
-		}
+	number := h.process.GetClusterTime() / uint64(deferralPeriod.Microseconds())
+	isNewPeriod := number != h.periodNumber
+	h.periodNumber = number
+	for _, l := range h.Lanes {
+		l.tick(isNewPeriod)
+		h.havePeersChanged, l.havePeersChanged = h.havePeersChanged || l.havePeersChanged, false
 	}
 	if h.havePeersChanged {
 		h.updateReplicationPeers()
 	}
 	h.limitLogBytes()
-}
-
-// Flush runs the confirmations that have a quorum and turns appended entries into Accept messages.
-func (h *Host) Flush() {
-	confirming := h.confirming
-	h.confirming = nil
-	for _, r := range confirming {
-		r.isConfirming = false
-		r.runConfirmations()
-	}
-	for i := 0; i < len(h.unflushed); i++ {
-		r := h.unflushed[i]
-		r.isUnflushed = false
-		if r.isLeader() {
-			r.flush()
-		}
-	}
-	h.unflushed = h.unflushed[:0]
 }
 
 func (h *Host) updateReplicationPeers() {

@@ -69,7 +69,7 @@ func (r *Replica) Expedite() {
 func (r *Replica) scheduleFlush() {
 	if !r.isUnflushed {
 		r.isUnflushed = true
-		r.host.unflushed = append(r.host.unflushed, r)
+		r.lane.unflushed = append(r.lane.unflushed, r)
 	}
 }
 
@@ -82,14 +82,14 @@ func (r *Replica) deferFlush() {
 
 // becomeLeader appends the empty entry that, once chosen, makes all earlier entries chosen (S1).
 func (r *Replica) becomeLeader() {
-	p, state := r.proposer, r.host.process
+	p, state := r.proposer, r.lane.Process
 	state.Counters.Elections++
 	r.applyBacklog()
 	r.replicatedIndex = 0
 	r.leader, r.failedCampaignCount = state.Server, 0
 	p.phase, p.electedAt, p.publishedIndex = phaseRecovering, state.Now, r.log.getLastIndex()
 	for _, m := range p.members {
-		m.incarnation, m.promisedWithEmptyLog = r.host.links.GetIncarnation(m.server), false
+		m.incarnation, m.promisedWithEmptyLog = r.lane.Links.GetIncarnation(m.server), false
 		m.sentIndex = p.publishedIndex
 	}
 	r.rebuildQuorum()
@@ -148,16 +148,16 @@ func (r *Replica) advanceChosenIndex() {
 func (r *Replica) BuildRoute() *wire.Route {
 	route := &wire.Route{Shard: r.shard, Round: r.promise.Round}
 	if r.IsServing() {
-		route.Leader, route.Servers = r.host.process.Server, listServers(r.log.getLastConfiguration().Configuration)
+		route.Leader, route.Servers = r.lane.Process.Server, listServers(r.log.getLastConfiguration().Configuration)
 	}
 	return route
 }
 
 func (r *Replica) announceRoute() {
 	route := r.BuildRoute()
-	for _, server := range r.host.process.Layout.Servers {
-		if !r.host.links.IsSuspected(server.Id) {
-			batch := r.host.links.Send(server.Id)
+	for _, server := range r.lane.Process.Layout.Servers {
+		if !r.lane.Links.IsSuspected(server.Id) {
+			batch := r.lane.Links.Send(server.Id)
 			batch.Routes = append(batch.Routes, route)
 		}
 	}
@@ -189,7 +189,7 @@ func (r *Replica) stepDown(successor uint32) {
 
 // tickLeader reports whether the leader needs the next tick.
 func (r *Replica) tickLeader() bool {
-	p, now := r.proposer, r.host.process.Now
+	p, now := r.proposer, r.lane.Process.Now
 	if !r.checkQuorum() {
 		return true
 	}
@@ -200,7 +200,7 @@ func (r *Replica) tickLeader() bool {
 	if len(p.confirmations) > 0 && now-p.pingedAt > deferralPeriod {
 		r.pingMembers() // a ping may have been lost with its connection
 	}
-	if p.layoutVersion != r.host.process.Layout.Version {
+	if p.layoutVersion != r.lane.Process.Layout.Version {
 		p.isSettled = false
 	}
 	if p.phase == phaseHandingOver {
@@ -217,13 +217,13 @@ func (r *Replica) tickLeader() bool {
 // checkQuorum steps down if the live incarnations are no quorum. A new ballot can then use a new
 // roster (S12).
 func (r *Replica) checkQuorum() (isLeading bool) {
-	p, now := r.proposer, r.host.process.Now
+	p, now := r.proposer, r.lane.Process.Now
 	if p.isSettled && p.quorumLostAt == 0 {
 		return true // no link has changed
 	}
 	var alive memberSet
 	for i, m := range p.members {
-		if r.host.links.IsAlive(m.server) {
+		if r.lane.Links.IsAlive(m.server) {
 			alive |= 1 << i
 		}
 	}

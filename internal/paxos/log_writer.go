@@ -9,9 +9,6 @@ import (
 // logWriter collects the records of all replicas into write-ahead log batches, and holds back
 // every reply until the records that it depends on are synced (S1).
 type logWriter struct {
-	openBatch       *wire.LogBatch
-	openBytes       int
-	lastAcceptCount int
 	issuedSequence  uint64
 	syncedSequence  uint64
 	unsynced        []unsyncedBatch
@@ -19,7 +16,15 @@ type logWriter struct {
 	loggedBytes     int           // since process start, replayed bytes included
 	syncLatency     time.Duration // smoothed
 	lastSyncLatency time.Duration
-	continuations   []continuation
+}
+
+// logRecords is one lane's share of the next batch, and what waits for the syncs.
+type logRecords struct {
+	accepts           [][]byte
+	promises          []*wire.Promise
+	acceptBytes       int
+	continuations     []continuation
+	continuedSequence uint64 // the synced sequence at the last RunContinuations
 }
 
 type unsyncedBatch struct {
@@ -37,32 +42,44 @@ type continuation struct {
 	run      func()
 }
 
-func (h *Host) openLogBatch(r *Replica) *wire.LogBatch {
-	if h.openBatch == nil {
-		h.openBatch = &wire.LogBatch{Sequence: h.issuedSequence + 1, Accepts: make([][]byte, 0, h.lastAcceptCount+4)}
-	}
-	r.logSequence = h.openBatch.Sequence
-	return h.openBatch
+func (l *Lane) logAccept(r *Replica, encoded []byte) {
+	r.logSequence = l.host.issuedSequence + 1
+	l.accepts = append(l.accepts, encoded)
+	l.acceptBytes += len(encoded)
 }
 
-func (h *Host) logAccept(r *Replica, encoded []byte) {
-	batch := h.openLogBatch(r)
-	batch.Accepts = append(batch.Accepts, encoded)
-	h.openBytes += len(encoded)
-}
-
-func (h *Host) logPromise(r *Replica) {
-	batch := h.openLogBatch(r)
-	batch.Promises = append(batch.Promises, &wire.Promise{Shard: r.shard, Ballot: r.promise.Encode()})
+func (l *Lane) logPromise(r *Replica) {
+	r.logSequence = l.host.issuedSequence + 1
+	l.promises = append(l.promises, &wire.Promise{Shard: r.shard, Ballot: r.promise.Encode()})
 }
 
 // continueAfterSync runs c once everything that its replica has logged is synced.
-func (h *Host) continueAfterSync(c continuation) {
-	if c.sequence = c.replica.logSequence; c.sequence <= h.syncedSequence {
+func (l *Lane) continueAfterSync(c continuation) {
+	if c.sequence = c.replica.logSequence; c.sequence <= l.continuedSequence {
 		c.execute()
 		return
 	}
-	h.continuations = append(h.continuations, c)
+	l.continuations = append(l.continuations, c)
+}
+
+// RunContinuations takes the steps that have waited for the batches that are now synced.
+func (l *Lane) RunContinuations() {
+	if l.continuedSequence == l.host.syncedSequence {
+		return
+	}
+	l.continuedSequence = l.host.syncedSequence
+	// A continuation may wait for an earlier batch than the one queued before it, and may queue more.
+	keptCount := 0
+	for i := 0; i < len(l.continuations); i++ {
+		if c := l.continuations[i]; c.sequence <= l.continuedSequence {
+			c.execute()
+		} else {
+			l.continuations[keptCount] = c
+			keptCount++
+		}
+	}
+	clear(l.continuations[keptCount:])
+	l.continuations = l.continuations[:keptCount]
 }
 
 func (c *continuation) execute() {
@@ -75,20 +92,27 @@ func (c *continuation) execute() {
 
 // TakeLogBatch returns the records to append to the write-ahead log, or nil.
 func (h *Host) TakeLogBatch() *wire.LogBatch {
-	batch := h.openBatch
-	if batch == nil {
+	acceptCount, promiseCount, bytes := 0, 0, 0
+	for _, l := range h.Lanes {
+		acceptCount, promiseCount, bytes = acceptCount+len(l.accepts), promiseCount+len(l.promises), bytes+l.acceptBytes
+	}
+	if acceptCount+promiseCount == 0 {
 		return nil
 	}
-	batch.Time = h.process.GetClusterTime()
-	h.unsynced = append(h.unsynced, unsyncedBatch{h.openBytes, h.process.Now})
-	h.unsyncedBytes += h.openBytes
-	h.lastAcceptCount = len(batch.Accepts)
-	h.loggedBytes += h.openBytes
-	h.openBatch, h.openBytes, h.issuedSequence = nil, 0, batch.Sequence
+	h.issuedSequence++
+	batch := &wire.LogBatch{Sequence: h.issuedSequence, Time: h.process.GetClusterTime(), Accepts: make([][]byte, 0, acceptCount)}
+	for _, l := range h.Lanes {
+		batch.Accepts, batch.Promises = append(batch.Accepts, l.accepts...), append(batch.Promises, l.promises...)
+		clear(l.accepts)
+		l.accepts, l.promises, l.acceptBytes = l.accepts[:0], nil, 0
+	}
+	h.unsynced = append(h.unsynced, unsyncedBatch{bytes, h.process.Now})
+	h.unsyncedBytes += bytes
+	h.loggedBytes += bytes
 	return batch
 }
 
-// HandleLogSynced reports that the batches up to sequence are durable.
+// HandleLogSynced reports that the batches up to sequence are durable. Lane.RunContinuations follows.
 func (h *Host) HandleLogSynced(sequence uint64) {
 	if sequence <= h.syncedSequence {
 		return
@@ -100,18 +124,6 @@ func (h *Host) HandleLogSynced(sequence uint64) {
 	}
 	h.unsynced = h.unsynced[sequence-h.syncedSequence:]
 	h.syncedSequence = sequence
-	// A continuation may wait for an earlier batch than the one queued before it, and may queue more.
-	keptCount := 0
-	for i := 0; i < len(h.continuations); i++ {
-		if c := h.continuations[i]; c.sequence <= sequence {
-			c.execute()
-		} else {
-			h.continuations[keptCount] = c
-			keptCount++
-		}
-	}
-	clear(h.continuations[keptCount:])
-	h.continuations = h.continuations[:keptCount]
 }
 
 // SetLogSequence sets the sequence of the last batch that the restored state covers.
@@ -146,7 +158,7 @@ func (h *Host) isBacklogged() bool {
 // Replay repeats a batch from the write-ahead log.
 func (h *Host) Replay(batch *wire.LogBatch) error {
 	for _, encoded := range batch.Accepts {
-		accept, err := h.decodeAccept(encoded)
+		accept, err := h.Lanes[0].decodeAccept(encoded)
 		if err != nil {
 			return err
 		}

@@ -23,11 +23,11 @@ func (r *Replica) reconfigure() {
 	r.updateMembers()
 	voters, hasLiveLearner := r.chooseVoters()
 	if !slices.Equal(voters, last.Voters) {
-		r.host.process.Counters.ConfigurationChanges++
+		r.lane.Process.Counters.ConfigurationChanges++
 		r.appendConfiguration(&wire.Configuration{Voters: voters, Outgoing: last.Voters})
 		return
 	}
-	p.layoutVersion = r.host.process.Layout.Version
+	p.layoutVersion = r.lane.Process.Layout.Version
 	p.isSettled = !r.considerHandover() && !hasLiveLearner
 }
 
@@ -42,7 +42,7 @@ func (r *Replica) updateMembers() {
 	p, voters, desired := r.proposer, r.log.getLastConfiguration().Voters, r.getDesiredServers()
 	memberCount := len(p.members)
 	p.members = slices.DeleteFunc(p.members, func(m *member) bool {
-		if m.server == r.host.process.Server || findVoter(voters, m.server) != nil || slices.Contains(desired, m.server) {
+		if m.server == r.lane.Process.Server || findVoter(voters, m.server) != nil || slices.Contains(desired, m.server) {
 			return false
 		}
 		m.setInflightBytes(0)
@@ -57,7 +57,7 @@ func (r *Replica) updateMembers() {
 			m = r.newMember(server)
 			p.members = append(p.members, m)
 			r.startProbing(m, p.publishedIndex)
-			r.host.links.Ping(server)
+			r.lane.Links.Ping(server)
 		}
 	}
 	r.rebuildQuorum()
@@ -66,21 +66,21 @@ func (r *Replica) updateMembers() {
 // isCaughtUp reports whether m has acknowledged, in this ballot, a log that includes the last
 // configuration entry (S13), and is close to the log's end.
 func (r *Replica) isCaughtUp(m *member) bool {
-	return r.host.links.IsAlive(m.server) && !m.isProbing &&
+	return r.lane.Links.IsAlive(m.server) && !m.isProbing &&
 		m.matchIndex >= max(r.proposer.firstIndex, r.log.getLastConfiguration().index, r.log.baseIndex) &&
 		r.log.countBytes(min(m.matchIndex, r.appliedIndex), r.appliedIndex) < maxLearnerLagBytes
 }
 
 // chooseVoters swaps in the learners that have caught up, and reports whether a live one has not.
 func (r *Replica) chooseVoters() (voters []*wire.Voter, hasLiveLearner bool) {
-	links, desired := r.host.links, r.getDesiredServers()
+	links, desired := r.lane.Links, r.getDesiredServers()
 	voters = slices.Clone(r.log.getLastConfiguration().Voters)
 	for _, m := range r.proposer.members {
 		index := slices.IndexFunc(voters, func(v *wire.Voter) bool { return v.Server == m.server })
 		if index >= 0 && voters[index].Incarnation == m.incarnation || !links.IsAlive(m.server) {
 			continue
 		}
-		if r.host.process.Layout.IsForgotten(m.server) {
+		if r.lane.Process.Layout.IsForgotten(m.server) {
 			continue
 		}
 		if index < 0 && slices.Contains(desired, m.server) {
@@ -99,7 +99,7 @@ func (r *Replica) chooseVoters() (voters []*wire.Voter, hasLiveLearner bool) {
 func (r *Replica) chooseOutgoingVoter(voters []*wire.Voter) int {
 	outgoing := -1
 	for i, voter := range voters {
-		if !slices.Contains(r.getDesiredServers(), voter.Server) && (outgoing < 0 || !r.host.links.IsAlive(voter.Server)) {
+		if !slices.Contains(r.getDesiredServers(), voter.Server) && (outgoing < 0 || !r.lane.Links.IsAlive(voter.Server)) {
 			outgoing = i
 		}
 	}

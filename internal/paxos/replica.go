@@ -11,6 +11,7 @@ import (
 // count is decided by the proposer, so a learner runs the same code as a voter.
 type Replica struct {
 	host    *Host
+	lane    *Lane
 	machine StateMachine
 	shard   uint32
 
@@ -35,7 +36,7 @@ type Replica struct {
 	failedCampaignCount int
 
 	transferCount                                                int
-	isActive, isPeriodic, isUnflushed, isConfirming, isUnapplied bool // membership of the Host's lists
+	isActive, isPeriodic, isUnflushed, isConfirming, isUnapplied bool // membership of the Lane's lists
 }
 
 // GetShard returns the replica's shard number.
@@ -54,23 +55,23 @@ func (r *Replica) hasData() bool { return r.log.getLastIndex() > 0 && !r.isTombs
 
 func (r *Replica) isLeader() bool { return r.proposer != nil && r.proposer.phase >= phaseRecovering }
 
-func (r *Replica) getDesiredServers() []uint32 { return r.host.process.Layout.Shards[r.shard].Servers }
+func (r *Replica) getDesiredServers() []uint32 { return r.lane.Process.Layout.Shards[r.shard].Servers }
 
 func (r *Replica) isDesired() bool {
-	return slices.Contains(r.getDesiredServers(), r.host.process.Server)
+	return slices.Contains(r.getDesiredServers(), r.lane.Process.Server)
 }
 
 func (r *Replica) activate() {
 	if !r.isActive {
 		r.isActive = true
-		r.host.active = append(r.host.active, r)
+		r.lane.active = append(r.lane.active, r)
 	}
 }
 
 func (r *Replica) activatePeriodically() {
 	if !r.isPeriodic {
 		r.isPeriodic = true
-		r.host.periodic = append(r.host.periodic, r)
+		r.lane.periodic = append(r.lane.periodic, r)
 	}
 }
 
@@ -82,7 +83,7 @@ func (r *Replica) tick() bool {
 	if !r.hasData() || r.leader != 0 && r.isDesired() {
 		return false
 	}
-	if r.host.process.Now >= r.campaignAt && !r.isInstalling && !r.isWaitingForSlowSync() {
+	if r.lane.Process.Now >= r.campaignAt && !r.isInstalling && !r.isWaitingForSlowSync() {
 		if r.leader == 0 {
 			r.startPreVote()
 		} else {
@@ -93,7 +94,7 @@ func (r *Replica) tick() bool {
 }
 
 func (r *Replica) handleLinkChange(server uint32, isReset bool) {
-	links := r.host.links
+	links := r.lane.Links
 	switch {
 	case r.isLeader():
 		r.handleMemberChange(server, isReset)
@@ -103,7 +104,7 @@ func (r *Replica) handleLinkChange(server uint32, isReset bool) {
 		r.loseLeader(leaderResyncTimeout) // the leader probes this replica again, if it still leads
 	case r.leader == 0 && r.hasData() && r.failedCampaignCount > 1 && links.IsAlive(server):
 		r.failedCampaignCount = 0
-		r.campaignAt = min(r.campaignAt, r.host.process.Now+r.getElectionTimeout())
+		r.campaignAt = min(r.campaignAt, r.lane.Process.Now+r.getElectionTimeout())
 	}
 }
 
@@ -120,12 +121,12 @@ func (r *Replica) GetStatus() *wire.ReplicaStatus {
 	}
 	if r.isLeader() {
 		for _, m := range r.proposer.members {
-			if voter := findVoter(last.Voters, m.server); r.host.links.IsAlive(m.server) && voter.GetIncarnation() != m.incarnation {
+			if voter := findVoter(last.Voters, m.server); r.lane.Links.IsAlive(m.server) && voter.GetIncarnation() != m.incarnation {
 				status.Learners = append(status.Learners, m.server)
 			}
 		}
 	} else if r.leader == 0 {
-		status.WaitingFor = slices.DeleteFunc(listServers(last.Configuration), r.host.links.IsAlive)
+		status.WaitingFor = slices.DeleteFunc(listServers(last.Configuration), r.lane.Links.IsAlive)
 	}
 	return status
 }
@@ -136,5 +137,5 @@ func (r *Replica) IsVoter() bool {
 		return false
 	}
 	c := r.log.configurations[0]
-	return len(c.Outgoing) == 0 && findVoter(c.Voters, r.host.process.Server).GetIncarnation() == r.host.process.Incarnation
+	return len(c.Outgoing) == 0 && findVoter(c.Voters, r.lane.Process.Server).GetIncarnation() == r.lane.Process.Incarnation
 }

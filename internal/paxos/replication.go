@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/wire"
@@ -30,11 +31,11 @@ type progress struct {
 	waitingSince    time.Duration // for the next acknowledgement
 
 	inflightBytes       int
-	serverInflightBytes *int
+	serverInflightBytes *atomic.Int64
 }
 
 func (p *progress) setInflightBytes(bytes int) {
-	*p.serverInflightBytes += bytes - p.inflightBytes
+	p.serverInflightBytes.Add(int64(bytes - p.inflightBytes))
 	p.inflightBytes = bytes
 }
 
@@ -70,13 +71,13 @@ func (r *Replica) publish() encodedAccept {
 	}
 	accept := r.encodeAccept(p.publishedIndex, lastIndex, math.MaxInt, false)
 	p.publishedIndex = lastIndex
-	r.host.logAccept(r, accept.data)
-	r.host.continueAfterSync(continuation{replica: r, server: r.host.process.Server, ballot: r.promise, index: lastIndex})
+	r.lane.logAccept(r, accept.data)
+	r.lane.continueAfterSync(continuation{replica: r, server: r.lane.Process.Server, ballot: r.promise, index: lastIndex})
 	return accept
 }
 
 func (r *Replica) encodeAccept(after, through uint64, maxBytes int, isReplyRequested bool) encodedAccept {
-	accept := &r.host.built
+	accept := &r.lane.built
 	r.log.fillAccept(accept, r.shard, r.promise, after, through, maxBytes)
 	accept.ChosenIndex, accept.ReplicatedIndex, accept.ReplyRequested = r.appliedIndex, r.log.baseIndex, isReplyRequested
 	through = after + uint64(len(accept.Entries))
@@ -98,13 +99,13 @@ func (r *Replica) flush() {
 	}
 	for _, m := range p.members[1:] {
 		switch {
-		case !r.host.links.IsAlive(m.server):
+		case !r.lane.Links.IsAlive(m.server):
 		case m.isProbing || m.sentIndex < r.log.baseIndex:
 			r.sendProbe(m)
-		case shared.data != nil && m.sentIndex == shared.after && *m.serverInflightBytes < maxInflightBytes:
+		case shared.data != nil && m.sentIndex == shared.after && m.serverInflightBytes.Load() < maxInflightBytes:
 			r.sendAccept(m, shared)
 		case m.sentIndex < p.publishedIndex:
-			for m.sentIndex < p.publishedIndex && (*m.serverInflightBytes < maxInflightBytes/4 || m.inflightBytes == 0 && *m.serverInflightBytes < maxInflightBytes) {
+			for m.sentIndex < p.publishedIndex && (m.serverInflightBytes.Load() < maxInflightBytes/4 || m.inflightBytes == 0 && m.serverInflightBytes.Load() < maxInflightBytes) {
 				r.sendAccept(m, r.encodeAccept(m.sentIndex, p.publishedIndex, maxAcceptBytes, false))
 			}
 		case isPublishing && m.sentChosenIndex < r.appliedIndex:
@@ -121,18 +122,18 @@ func (r *Replica) sendProbe(m *member) {
 	if m.sentIndex < r.log.baseIndex {
 		m.sentIndex = r.proposer.publishedIndex
 	}
-	m.isProbing, m.needsProbe, m.waitingSince = true, false, r.host.process.Now
+	m.isProbing, m.needsProbe, m.waitingSince = true, false, r.lane.Process.Now
 	m.setInflightBytes(0)
-	r.host.links.SendAccept(m.server, r.encodeAccept(m.sentIndex, m.sentIndex, 0, true).data)
+	r.lane.Links.SendAccept(m.server, r.encodeAccept(m.sentIndex, m.sentIndex, 0, true).data)
 }
 
 func (r *Replica) sendAccept(m *member, accept encodedAccept) {
 	if m.inflightBytes == 0 {
-		m.waitingSince = r.host.process.Now
+		m.waitingSince = r.lane.Process.Now
 	}
 	m.sentIndex, m.sentChosenIndex = accept.through, accept.chosenIndex
 	m.setInflightBytes(m.inflightBytes + accept.bytes)
-	r.host.links.SendAccept(m.server, accept.data)
+	r.lane.Links.SendAccept(m.server, accept.data)
 }
 
 // handleAccepted is the leader's side of phase 2b.
@@ -158,7 +159,11 @@ func (r *Replica) handleAccepted(from uint32, accepted *wire.Accepted) {
 	case accepted.NeedsCheckpoint || accepted.Index < r.log.baseIndex:
 		m.isProbing, m.matchIndex, m.sentIndex = true, 0, p.publishedIndex
 		m.setInflightBytes(0)
-		r.host.owner.SendCheckpoint(r, from)
+		r.lane.RunExclusively(func() {
+			if r.proposer == p {
+				r.host.owner.SendCheckpoint(r, from)
+			}
+		})
 	case !m.isProbing || accepted.Index < m.sentIndex:
 		r.startProbing(m, min(accepted.Index, p.publishedIndex))
 	}
@@ -177,7 +182,7 @@ func (r *Replica) handleAcknowledgement(m *member, index uint64) {
 		r.deferFlush()
 	}
 	m.isAfterTransfer = m.isAfterTransfer && index < r.appliedIndex
-	m.sentIndex, m.waitingSince = max(m.sentIndex, index), r.host.process.Now
+	m.sentIndex, m.waitingSince = max(m.sentIndex, index), r.lane.Process.Now
 	if index == m.sentIndex {
 		m.setInflightBytes(0)
 	} else {
@@ -195,12 +200,12 @@ func (r *Replica) handleAcknowledgement(m *member, index uint64) {
 func (r *Replica) retransmit() (isBehind bool) {
 	p := r.proposer
 	for _, m := range p.members[1:] {
-		if !m.isProbing && m.matchIndex >= p.publishedIndex || !r.host.links.IsAlive(m.server) {
+		if !m.isProbing && m.matchIndex >= p.publishedIndex || !r.lane.Links.IsAlive(m.server) {
 			continue
 		}
 		isBehind = true
 		isWaiting := m.isProbing || m.sentIndex > m.matchIndex
-		if isWaiting && r.host.process.Now-m.waitingSince > retransmissionTimeout+4*r.host.links.GetRoundTrip(m.server) {
+		if isWaiting && r.lane.Process.Now-m.waitingSince > retransmissionTimeout+4*r.lane.Links.GetRoundTrip(m.server) {
 			r.startProbing(m, m.sentIndex)
 		} else if !m.isProbing && m.sentIndex < p.publishedIndex {
 			r.scheduleFlush()
@@ -220,7 +225,7 @@ func (r *Replica) handleMemberChange(server uint32, isReset bool) {
 	if bit == 1 {
 		return
 	}
-	if incarnation := r.host.links.GetIncarnation(server); incarnation != m.incarnation {
+	if incarnation := r.lane.Links.GetIncarnation(server); incarnation != m.incarnation {
 		m.incarnation, m.matchIndex, m.isEstablished = incarnation, 0, false
 		r.rebuildQuorum()
 	}

@@ -23,8 +23,8 @@ func (r *Replica) handleLeaderlessReplica(server uint32) {
 
 // requestRetirement reminds the leader of a replica that the layout no longer lists.
 func (r *Replica) requestRetirement() {
-	r.campaignAt = r.host.process.Now + retirementInterval
-	if leader := r.host.owner.FindLeader(r.shard); leader != 0 && leader != r.host.process.Server {
+	r.campaignAt = r.lane.Process.Now + retirementInterval
+	if leader := r.host.owner.FindLeader(r.shard); leader != 0 && leader != r.lane.Process.Server {
 		r.sendElection(leader, r.buildRequest(wire.ElectionKind_ELECTION_KIND_PRE_VOTE))
 	}
 }
@@ -66,6 +66,6 @@ func (r *Replica) handleRetire(from uint32, message *wire.Election) {
 		Configuration: message.Configuration, ConfigurationIndex: message.LastIndex, ConfigurationBallot: message.LastBallot,
 	})
 	r.leader, r.hasBeenVoter = 0, false
-	r.host.process.Counters.ReplicasRetired++
+	r.lane.Process.Counters.ReplicasRetired++
 	r.host.owner.DeleteData(r)
 }

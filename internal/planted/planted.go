@@ -21,7 +21,7 @@ type Bug struct {
 
 // Bugs lists the planted bugs.
 var Bugs = []Bug{
-	{"acknowledge_before_sync", "paxos/log_writer.go", "c.sequence <= h.syncedSequence {", "c.run == nil || c.sequence <= h.syncedSequence {"},
+	{"acknowledge_before_sync", "paxos/log_writer.go", "c.sequence = c.replica.logSequence; ", "c.sequence = c.replica.logSequence; c.run == nil || "},
 	{"log_never_synced", "wal/log.go", "err := l.file.SyncData();", "err := error(nil);"},
 	{"trust_restarted_disk", "paxos/quorum.go", "m.incarnation != 0 && m.incarnation == voter.Incarnation", "m.incarnation != 0"},
 	{"promise_to_worse_log", "paxos/election.go", "HasBetterLog: r.log.isBetterThan(", "HasBetterLog: false && r.log.isBetterThan("},

@@ -10,6 +10,8 @@ type Counters struct {
 	RelayedBatches uint64 `name:"relayed_batches"`
 	Suspicions     uint64 `name:"suspicions"`
 
+	ParallelFlushes uint64 `name:"parallel_flushes"`
+
 	Campaigns            uint64 `name:"campaigns"`
 	Elections            uint64 `name:"elections"`
 	ColdRestarts         uint64 `name:"cold_restarts"`

@@ -53,3 +53,16 @@ func (s *State) DrawID() uint64 {
 func (s *State) AddJitter(duration time.Duration) time.Duration {
 	return duration + time.Duration(s.random.Int64N(int64(duration)/2+1))
 }
+
+// NewCopy returns the state of the lane with the given index, which has its own counters, IDs and
+// random source.
+func (s *State) NewCopy(index int) *State {
+	copied := NewState(s.Server, s.Incarnation+uint64(index)+1, s.Layout)
+	copied.Incarnation = s.Incarnation
+	return copied
+}
+
+// Follow brings a copy up to date with original.
+func (s *State) Follow(original *State) {
+	s.Layout, s.Now, s.clusterTimeOffset, s.RecentSyncLatency = original.Layout, original.Now, original.clusterTimeOffset, original.RecentSyncLatency
+}

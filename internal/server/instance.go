@@ -35,6 +35,7 @@ type instance struct {
 	store     *pebblestore.Store
 	logWriter *logWriter
 	workers   *workerPool
+	lanes     *lanePool
 	mesh      *transport.Mesh
 
 	poller       *transport.Poller
@@ -80,6 +81,7 @@ func newInstance(ctx context.Context, server *Server) (*instance, error) {
 		}
 	})
 	i.workers = &workerPool{tasks: &i.tasks, limit: workerCount}
+	i.lanes = newLanePool()
 	i.logWriter = newLogWriter(server.metrics, poller.Wake)
 	return i, nil
 }
@@ -115,6 +117,9 @@ func (i *instance) start() error {
 	}
 	i.clusterTime.Store(i.node.GetClusterTime())
 	i.startTask(i.runEventLoop)
+	for _, wakeup := range i.lanes.wakeups {
+		i.tasks.Go(func() { i.lanes.serve(i.ctx, wakeup) })
+	}
 	i.startTask(func() error { return i.logWriter.run(i.ctx) })
 	i.startTask(func() error { return i.saveLayouts(*identity) })
 	i.startTask(i.watchStore)
@@ -137,7 +142,7 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 	limits.CheckpointInterval = cmp.Or(config.CheckpointInterval, limits.CheckpointInterval)
 	i.node, err = node.New(node.Config{
 		Server: identity.server, Incarnation: incarnation, Layout: identity.layout,
-		Store: pooledStore{i.store, i.workers}, Limits: limits,
+		Store: pooledStore{i.store, i.workers}, Limits: limits, LaneCount: i.lanes.countLanes(),
 	}, i)
 	if err != nil {
 		return err

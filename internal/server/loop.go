@@ -83,7 +83,9 @@ func (i *instance) runEventLoop() error {
 			nextTick = max(nextTick, start-node.TickInterval/2) + node.TickInterval
 			i.runTick()
 		}
-		i.node.Flush()
+		if i.node.Flush() {
+			i.poller.Wake()
+		}
 		i.requestSyncIfDue()
 		i.clusterTime.Store(i.node.GetClusterTime())
 		i.server.metrics.loopIterations.Add(1)
@@ -123,6 +125,7 @@ func (i *instance) runTick() {
 	// The loop never parks. The runtime would take it for a goroutine that has to be preempted, and its
 	// monitor thread would then poll every 20 us.
 	runtime.Gosched()
+	i.node.SetSerial(i.pacer.interval > 0)
 	i.pacer.beginTick(i.readLoopStatistics)
 	i.server.metrics.paceMicroseconds.Store(uint64(i.pacer.interval.Microseconds()))
 }

@@ -69,7 +69,7 @@ func (l *leader) handleInquiry(from uint32, inquiry *wire.Inquiry) {
 // advanceVote applies an inquiry of v's own run to v, which is undecided. It returns false if the
 // inquiry has to wait for storage, after which it is handled again.
 func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
-	counters := &l.host.Process.Counters
+	counters := &l.lane.Process.Counters
 	switch inquiry.Kind {
 	case wire.InquiryKind_INQUIRY_KIND_COMMIT:
 		if !l.areCountersKnown(v) {
@@ -80,7 +80,7 @@ func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
 			l.startRequest(r)
 			return false
 		}
-		decision := &l.host.builtDecision
+		decision := &l.lane.builtDecision
 		*decision = wire.Decision{OwnClock: inquiry.OwnClock, Clock: inquiry.Clock}
 		l.revealCommit(v, decision)
 		l.publishCommit(v, inquiry.Clock, inquiry.CommitTime)
@@ -129,7 +129,7 @@ func (l *leader) logDecision(v *vote, kind byte, decision *wire.Decision) {
 // such an attempt if it took its time from a server whose clock jumped and which then crashed.
 func (l *leader) exceedsFutureRecordLimit(id wire.AttemptID) bool {
 	const maxFutureRecords = 4096
-	horizon := l.host.Process.GetClusterTime() + 2*uint64(wire.MaxAttemptLead.Microseconds())
+	horizon := l.lane.Process.GetClusterTime() + 2*uint64(wire.MaxAttemptLead.Microseconds())
 	if id.Time <= horizon {
 		return false
 	}
@@ -144,7 +144,7 @@ func (l *leader) exceedsFutureRecordLimit(id wire.AttemptID) bool {
 
 // abortWithoutVote keeps a Prepare that is late, or still queued, from being voted on.
 func (l *leader) abortWithoutVote(id wire.AttemptID) (index uint64) {
-	l.host.Process.Counters.ProbeAborts++
+	l.lane.Process.Counters.ProbeAborts++
 	decision := &wire.Decision{AttemptTime: id.Time, AttemptNonce: id.Nonce}
 	index = l.appendEntry(abortEntry, decision, nil)
 	l.unchosenAborts[id] = index
@@ -165,9 +165,9 @@ func (l *leader) revealCommit(v *vote, decision *wire.Decision) {
 			l.recordDeletion(hash, v.index)
 		}
 		l.recordChange(write.Key)
-		l.host.interest.Invalidate(hash, v.index)
+		l.lane.interest.Invalidate(hash, v.index)
 		if v.homeServer != 0 && len(v.Part.Writes) <= keyspace.MaxSubscribedWrites {
-			l.host.interest.Subscribe(v.homeServer, hash, v.index)
+			l.lane.interest.Subscribe(v.homeServer, hash, v.index)
 		}
 	}
 	for i, add := range v.Part.Adds {
@@ -183,7 +183,7 @@ func (l *leader) revealCommit(v *vote, decision *wire.Decision) {
 func (l *leader) answerInquiry(from uint32, inquiry *wire.Inquiry) {
 	if isDecide(inquiry) {
 		// handleInquiry has made sure that no undecided vote of this run exists or can follow.
-		l.host.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED})
+		l.lane.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED})
 		return
 	}
 	id := getInquiryID(inquiry)
@@ -194,7 +194,7 @@ func (l *leader) answerInquiry(from uint32, inquiry *wire.Inquiry) {
 		if v.isSealed {
 			state = wire.AttemptState_ATTEMPT_STATE_SEALED
 		}
-		l.host.sendAnswer(from, inquiry, &wire.Answer{State: state, Run: v.Run, Index: v.index})
+		l.lane.sendAnswer(from, inquiry, &wire.Answer{State: state, Run: v.Run, Index: v.index})
 	case isDecided:
 		l.answerFromRecord(from, inquiry, r)
 	case v == nil && l.unchosenAborts[id] == 0 && id.Time <= l.floor:
@@ -207,7 +207,7 @@ func (l *leader) answerFromRecord(from uint32, inquiry *wire.Inquiry, r record) 
 	if r.isCommitted {
 		answer = &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_COMMITTED, Run: r.run, OwnClock: r.ownClock}
 	}
-	l.host.sendAnswer(from, inquiry, answer)
+	l.lane.sendAnswer(from, inquiry, answer)
 }
 
 // answerFromStorage answers for an attempt at or below the chosen floor with no record in memory.
@@ -222,8 +222,8 @@ func (l *leader) answerFromStorage(from uint32, inquiry *wire.Inquiry) {
 			l.answerFromRecord(from, inquiry, r)
 			return
 		}
-		l.host.Process.Counters.ExpiredAnswers++
-		l.host.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_EXPIRED, WithinRetention: id.Time > l.retentionFloor})
+		l.lane.Process.Counters.ExpiredAnswers++
+		l.lane.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_EXPIRED, WithinRetention: id.Time > l.retentionFloor})
 	}
 	key := string(appendRecordKey(nil, id))
 	if stored, isCached := l.partition.Get(storage.Records, key); isCached {

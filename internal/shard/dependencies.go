@@ -61,13 +61,13 @@ func (l *leader) collectDependencies(part *wire.Part, reads []*object) (dependen
 		switch dependency := findDependency(part, o); {
 		case dependency == nil, slices.Contains(dependencies, dependency):
 		case dependency.Decided:
-			l.host.merger.Inherit(dependency.Clock, l.host.Watermarks)
+			l.lane.merger.Inherit(dependency.Clock, l.lane.watermarks)
 		default:
 			dependencies = append(dependencies, dependency)
 		}
 	}
 	if len(dependencies) > 0 {
-		l.host.Process.Counters.DependentVotes++
+		l.lane.Process.Counters.DependentVotes++
 		l.scheduleTicks()
 	}
 	return dependencies
@@ -93,9 +93,9 @@ func (l *leader) releaseDependents(v *vote, clock []byte) {
 		if dependent.isDecideLogged {
 			continue
 		}
-		l.host.merger.Inherit(dependent.inheritedClock, l.host.Watermarks)
-		l.host.merger.Inherit(clock, l.host.Watermarks)
-		dependent.inheritedClock = l.host.merger.Finish()
+		l.lane.merger.Inherit(dependent.inheritedClock, l.lane.watermarks)
+		l.lane.merger.Inherit(clock, l.lane.watermarks)
+		dependent.inheritedClock = l.lane.merger.Finish()
 		if dependent.undecidedDependencyCount--; dependent.undecidedDependencyCount > 0 {
 			continue
 		}
@@ -112,7 +112,7 @@ func (l *leader) releaseDependents(v *vote, clock []byte) {
 func (l *leader) logAbort(v *vote, isDecide bool) {
 	for _, dependent := range v.dependents {
 		if !dependent.isDecideLogged {
-			l.host.Process.Counters.DependentAborts++
+			l.lane.Process.Counters.DependentAborts++
 			dependent.abortReason = dependencyAborted
 			l.logAbort(dependent, isDecide)
 			l.replica.Expedite()
@@ -137,7 +137,7 @@ func (l *leader) deferInquiry(from uint32, inquiry *wire.Inquiry, v *vote) bool 
 		return false
 	case inquiry.Kind == wire.InquiryKind_INQUIRY_KIND_PROBE && v.isUnreported:
 		// As for a Prepare that waits: a pending dependency must not keep v's other shards locked.
-		l.host.Process.Counters.ProbeAborts++
+		l.lane.Process.Counters.ProbeAborts++
 		v.abortReason = alreadyDecided
 		l.logAbort(v, false)
 		return false

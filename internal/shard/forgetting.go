@@ -26,7 +26,7 @@ func subtractTime(now uint64, duration time.Duration) uint64 {
 }
 
 func (l *leader) tickForgetting() {
-	state := l.host.Process
+	state := l.lane.Process
 	if state.Now < l.forgetAt || l.isForgetting {
 		return
 	}
@@ -45,7 +45,7 @@ func (l *leader) tickForgetting() {
 func (l *leader) isResolved(r record) bool {
 	isResolved := true
 	for entry := range r.ownClock.All() {
-		if entry.Index > l.host.Watermarks[entry.Shard] {
+		if entry.Index > l.lane.watermarks[entry.Shard] {
 			l.host.neededWatermarks[entry.Shard], isResolved = true, false
 		}
 	}
@@ -56,7 +56,7 @@ func (l *leader) isResolved(r record) bool {
 // a participant may still need it, or if this shard must keep it for a client that has not
 // acknowledged it.
 func (l *leader) forgetRecords() {
-	now := l.host.Process.GetClusterTime()
+	now := l.lane.Process.GetClusterTime()
 	entry := &wire.Floor{Floor: max(l.floor, subtractTime(now, l.host.FloorLag)), RecordBytes: uint64(len(l.records))}
 	nextFloor := subtractTime(now, l.host.FloorLag/2)
 	hasOldRecord := false
@@ -109,19 +109,33 @@ func (l *leader) expireRetainedRecords(retentionFloor uint64) {
 	})
 }
 
-// queryWatermarks asks for the watermarks that forgetting waits for. Vote replies carry the others.
-func (h *Host) queryWatermarks() {
-	if h.Process.Now-h.watermarksQueriedAt < h.FloorLag/6 {
+// shareWatermarks merges the lanes' copies of the watermarks. A copy that lags only delays forgetting
+// and the pruning of clocks.
+func (h *Host) shareWatermarks() {
+	if len(h.Lanes) == 1 {
 		return
 	}
-	h.watermarksQueriedAt = h.Process.Now
+	for shard, highest := range h.Watermarks {
+		h.Watermarks[shard] = max(highest, h.Lanes[h.LaneSet.GetIndex(uint32(shard))].watermarks[shard])
+	}
+	for _, l := range h.Lanes {
+		copy(l.watermarks, h.Watermarks)
+	}
+}
+
+// queryWatermarks asks for the watermarks that forgetting waits for. Vote replies carry the others.
+func (h *Host) queryWatermarks() {
+	if h.process.Now-h.watermarksQueriedAt < h.FloorLag/6 {
+		return
+	}
+	h.watermarksQueriedAt = h.process.Now
 	for shard, isNeeded := range h.neededWatermarks {
 		if !isNeeded {
 			continue
 		}
 		h.neededWatermarks[shard] = false
-		if server := h.Routes.FindLeader(uint32(shard)); server != 0 && server != h.Process.Server {
-			batch := h.Links.Send(server)
+		if server := h.Routes.FindLeader(uint32(shard)); server != 0 && server != h.process.Server {
+			batch := h.links.Send(server)
 			batch.WatermarkQueries = append(batch.WatermarkQueries, uint32(shard))
 		}
 	}
@@ -129,7 +143,7 @@ func (h *Host) queryWatermarks() {
 
 func (h *Host) handleWatermarks(from uint32, batch *wire.PeerBatch) {
 	for _, shard := range batch.WatermarkQueries {
-		reply := h.Links.Send(from)
+		reply := h.links.Send(from)
 		reply.WatermarkShards = append(reply.WatermarkShards, shard)
 		reply.Watermarks = append(reply.Watermarks, h.Watermarks[shard])
 	}

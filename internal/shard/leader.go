@@ -84,7 +84,7 @@ func (s *Shard) StartLeading() {
 		lockTable:        lockTable{objects: map[string]*object{}},
 		requestQueue:     requestQueue{queuedPrepares: map[wire.AttemptID]*request{}},
 		reservationTable: reservationTable{contention: map[string]*contention{}, reservations: map[uint64]*holder{}},
-		forgetting:       forgetting{loggedFloor: s.floor, forgetAt: s.host.Process.Now + s.host.Process.AddJitter(s.host.FloorLag/2)},
+		forgetting:       forgetting{loggedFloor: s.floor, forgetAt: s.lane.Process.Now + s.lane.Process.AddJitter(s.host.FloorLag/2)},
 	}
 	for _, r := range allRecords(s.records) {
 		if l.newestRecordTime = max(l.newestRecordTime, r.id.Time); r.isFirstParticipant {
@@ -103,7 +103,7 @@ func (s *Shard) StartLeading() {
 	}
 	s.leader = l
 	s.host.leaders[s.number] = l
-	s.host.leaderCount++
+	s.lane.leaderCount++
 }
 
 // StopLeading implements paxos.StateMachine. It refuses only requests for which it has appended no
@@ -111,9 +111,9 @@ func (s *Shard) StartLeading() {
 func (s *Shard) StopLeading() {
 	l := s.leader
 	s.leader = nil
-	s.host.Watches.HandleStepDown(s.number)
+	s.lane.RunExclusively(func() { s.host.Watches.HandleStepDown(s.number) })
 	s.host.leaders[s.number] = nil
-	s.host.leaderCount--
+	s.lane.leaderCount--
 	for _, r := range l.waiting {
 		if !r.isFinished {
 			r.isFinished = true
@@ -125,7 +125,7 @@ func (s *Shard) StopLeading() {
 func (l *leader) isCurrent() bool { return l.leader == l }
 
 func (l *leader) openVote(v *vote, h *holder, allowance time.Duration) {
-	now := l.host.Process.Now
+	now := l.lane.Process.Now
 	v.holder, v.lastIndex, v.isDecideLogged = h, v.index, v.Decided
 	v.allowance, v.votedAt, v.recoverAt = allowance, now, now+recoveryTimeout+allowance
 	h.vote = v
@@ -155,7 +155,7 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 		}
 	case kind == decidedVoteEntry:
 		l.revealCommit(v, &wire.Decision{Clock: v.Clock})
-		l.publishCommit(v, v.Clock, l.host.Process.GetClusterTime())
+		l.publishCommit(v, v.Clock, l.lane.Process.GetClusterTime())
 		l.sendVote(v)
 		l.closeVote(v)
 	case kind == floorEntry:
@@ -165,7 +165,7 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 		v.isSealed = true
 	case v != nil:
 		if v.abortReason != nil {
-			l.host.Links.SendVoteReply(v.Coordinator, &wire.VoteReply{Run: v.Run, Shard: l.number, Failure: v.abortReason})
+			l.lane.Links.SendVoteReply(v.Coordinator, &wire.VoteReply{Run: v.Run, Shard: l.number, Failure: v.abortReason})
 		}
 		l.votes = removeAt(l.votes, slices.Index(l.votes, v))
 		l.closeVote(v)
@@ -182,9 +182,9 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 
 // sendVote tells the coordinator that v is chosen.
 func (l *leader) sendVote(v *vote) {
-	v.replyTime, v.isUnreported = l.host.Process.GetClusterTime(), false
-	l.host.Links.SendVoteReply(v.Coordinator, &wire.VoteReply{
-		Run: v.Run, Shard: l.number, Index: v.index, Clock: v.inheritedClock, Watermark: l.host.Watermarks[l.number], Committed: v.Decided,
+	v.replyTime, v.isUnreported = l.lane.Process.GetClusterTime(), false
+	l.lane.Links.SendVoteReply(v.Coordinator, &wire.VoteReply{
+		Run: v.Run, Shard: l.number, Index: v.index, Clock: v.inheritedClock, Watermark: l.lane.watermarks[l.number], Committed: v.Decided,
 		Time: v.replyTime,
 	})
 }
@@ -209,7 +209,7 @@ func (l *leader) handleAcknowledgement(id wire.AttemptID) {
 
 // tickVotes acts on the chosen votes that lack a decision.
 func (l *leader) tickVotes() {
-	now := l.host.Process.Now
+	now := l.lane.Process.Now
 	for _, v := range l.votes {
 		if v.isDecideLogged {
 			continue
@@ -220,7 +220,7 @@ func (l *leader) tickVotes() {
 		}
 		if v.holder.isContended && !v.isReported && now-v.votedAt > contentionTimeout {
 			v.isReported = true
-			batch := l.host.Links.Send(v.Coordinator)
+			batch := l.lane.Links.Send(v.Coordinator)
 			batch.ContendedRuns = append(batch.ContendedRuns, v.Run)
 		}
 	}
@@ -234,14 +234,19 @@ type recoveringVote struct {
 
 func (r recoveringVote) GetVote() *wire.Vote { return &r.vote.Vote }
 
-func (r recoveringVote) NeedsDecision() bool { return r.leader.isCurrent() && !r.vote.isDecideLogged }
+// NeedsDecision cannot look at the shard while its lane runs. The next tick asks again.
+func (r recoveringVote) NeedsDecision() bool {
+	return r.leader.host.LaneSet.IsForked() || r.leader.isCurrent() && !r.vote.isDecideLogged
+}
 
 // AbortExpired is safe even for a sealed vote: by S5 no participant has dropped a commit record
 // while this vote is undecided in the chosen log, so the abort is right if it is ever chosen.
 func (r recoveringVote) AbortExpired() {
-	if r.NeedsDecision() {
-		r.leader.host.Process.Counters.ExpiryAborts++
-		r.leader.logAbort(r.vote, false)
-		r.leader.replica.Expedite()
-	}
+	r.leader.host.LaneSet.RunExclusively(func() {
+		if r.NeedsDecision() {
+			r.leader.lane.Process.Counters.ExpiryAborts++
+			r.leader.logAbort(r.vote, false)
+			r.leader.replica.Expedite()
+		}
+	})
 }

@@ -240,7 +240,7 @@ func (l *leader) load(r *request, o *object, space storage.Space) {
 		o.setLoaded(space, value)
 		return
 	}
-	l.host.Process.Counters.StorageReads++
+	l.lane.Process.Counters.StorageReads++
 	r.loadCount++
 	l.partition.Load(space, o.key, func(value []byte) {
 		if !l.isCurrent() {

@@ -15,7 +15,7 @@ func (h *Host) Prefetch(shard uint32, key string, depth prefetch.Depth) {
 		prefetch.Struct(l)
 		prefetch.Struct(s)
 		if key != "" {
-			h.interest.Prefetch(keyspace.HashKey(key))
+			s.lane.interest.Prefetch(keyspace.HashKey(key))
 		}
 	case depth == 1:
 		prefetch.Struct(s.partition)

@@ -71,7 +71,7 @@ func (l *leader) evaluatePrepare(r *request) {
 		return
 	}
 	if failure := l.validateReads(r, part); failure != nil {
-		l.host.Process.Counters.StaleRefusals++
+		l.lane.Process.Counters.StaleRefusals++
 		l.refuse(r, failure)
 		return
 	}
@@ -91,7 +91,7 @@ func (l *leader) checkAttempt(id wire.AttemptID) *wire.Failure {
 	case l.hasRecord(id):
 		return alreadyDecided
 	case l.replica.IsBacklogged():
-		l.host.Process.Counters.OverloadRefusals++
+		l.lane.Process.Counters.OverloadRefusals++
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the log or storage of shard %d is behind", l.number)
 	}
 	return nil
@@ -173,7 +173,7 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 	// A version that is not in memory is too old to have entries above the watermarks.
 	for i, o := range h.objects {
 		if o.body != nil && (i == 0 || o != h.objects[i-1]) {
-			l.host.merger.Inherit(mustDecodeBody(o.body).Clock, l.host.Watermarks)
+			l.lane.merger.Inherit(mustDecodeBody(o.body).Clock, l.lane.watermarks)
 		}
 	}
 	dependencies := l.collectDependencies(part, reads)
@@ -196,8 +196,8 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 	kind := byte(voteEntry)
 	if v.Decided {
 		kind = decidedVoteEntry
-		l.host.merger.Add(vclock.Entry{Shard: l.number, Index: v.index}, 0)
-		v.Clock = l.host.merger.Finish()
+		l.lane.merger.Add(vclock.Entry{Shard: l.number, Index: v.index}, 0)
+		v.Clock = l.lane.merger.Finish()
 	}
 	l.appendEntry(kind, &v.Vote, v)
 	l.replica.Expedite()
@@ -206,7 +206,7 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 	v.isUnreported = true
 	v.linkDependencies(dependencies)
 	if v.homeServer, v.inheritedClock = prepare.HomeServer, v.Clock; !v.Decided {
-		v.inheritedClock = l.host.merger.Finish()
+		v.inheritedClock = l.lane.merger.Finish()
 	}
 	l.wakeWaiters(h)
 }

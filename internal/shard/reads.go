@@ -46,7 +46,7 @@ func (l *leader) readUncontended(from uint32, message *wire.ShardRequest) bool {
 	}
 	stored, isCached := l.partition.Get(storage.Bodies, key)
 	if isCached {
-		l.host.sendResponse(from, message, &wire.ShardResponse{Items: []*wire.Item{l.fillBodyItem(&l.host.builtItem, key, stored, from)}})
+		l.lane.sendResponse(from, message, &wire.ShardResponse{Items: []*wire.Item{l.fillBodyItem(&l.lane.builtItem, key, stored, from)}})
 	}
 	return isCached
 }
@@ -89,7 +89,7 @@ func (l *leader) evaluateRead(r *request) {
 			return
 		}
 	}
-	l.host.sendResponse(r.from, r.message, &wire.ShardResponse{Items: l.buildItems(r)})
+	l.lane.sendResponse(r.from, r.message, &wire.ShardResponse{Items: l.buildItems(r)})
 	l.finish(r)
 }
 
@@ -135,7 +135,7 @@ func (l *leader) evaluateValidation(r *request) {
 	}
 	l.replica.ConfirmBallot(func(isConfirmed bool) {
 		if isConfirmed {
-			l.host.sendResponse(r.from, r.message, &wire.ShardResponse{})
+			l.lane.sendResponse(r.from, r.message, &wire.ShardResponse{})
 		} else {
 			l.sendFailure(r, notLeader)
 		}
@@ -186,7 +186,7 @@ func (l *leader) evaluateScan(r *request) {
 	l.host.RunAsync(func() error {
 		return errors.Join(readPage(cursor, scan.Limit, readIndex, response), cursor.Close())
 	}, func() {
-		l.host.sendResponse(r.from, r.message, response)
+		l.lane.sendResponse(r.from, r.message, response)
 	})
 }
 

@@ -122,9 +122,9 @@ func (l *leader) findRecord(id wire.AttemptID) (r record, found bool) {
 
 // raiseFloor applies a Floor entry. The leader has decided which records S5 lets go.
 func (s *Shard) raiseFloor(entry *wire.Floor) {
-	counters := &s.host.Process.Counters
+	counters := &s.lane.Process.Counters
 	s.floor = max(s.floor, entry.Floor)
-	s.host.Process.ObserveClusterTime(s.floor)
+	s.lane.Process.ObserveClusterTime(s.floor)
 	if entry.RetentionFloor != 0 {
 		for _, key := range entry.ExpiredKeys {
 			s.partition.Put(storage.Records, string(key), nil)

@@ -42,17 +42,17 @@ type requestQueue struct {
 
 // startRequest evaluates r for the first time, and queues it if it does not finish.
 func (l *leader) startRequest(r *request) {
-	r.barrier, r.arrivedAt = l.replica.GetLastIndex(), l.host.Process.Now
+	r.barrier, r.arrivedAt = l.replica.GetLastIndex(), l.lane.Process.Now
 	l.evaluate(r)
 	if r.isFinished {
 		return
 	}
 	if l.waitingCount >= maxWaitingRequests && r.inquiry == nil {
-		l.host.Process.Counters.OverloadRefusals++
+		l.lane.Process.Counters.OverloadRefusals++
 		l.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "shard %d has %d waiting requests", l.number, l.waitingCount))
 		return
 	}
-	r.isWaiting, r.deadline = true, r.deadline+l.host.Process.Now+waitTimeout
+	r.isWaiting, r.deadline = true, r.deadline+l.lane.Process.Now+waitTimeout
 	l.waiting = append(l.waiting, r)
 	l.waitingCount++
 	l.scheduleTicks()
@@ -121,13 +121,13 @@ func (l *leader) waitFor(r *request, blocker *holder) {
 		l.refuse(r, failure)
 		return
 	}
-	l.host.Process.Counters.LockWaits++
+	l.lane.Process.Counters.LockWaits++
 	blocker.isContended = true
 	blocker.waiters = append(blocker.waiters, r)
 }
 
 func (l *leader) checkPending(blocker *holder) *wire.Failure {
-	if v := blocker.vote; v != nil && l.host.Process.Now-v.votedAt > pendingTimeout+v.allowance {
+	if v := blocker.vote; v != nil && l.lane.Process.Now-v.votedAt > pendingTimeout+v.allowance {
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "an object on shard %d is locked by attempt %v, which is pending on shards %v",
 			l.number, v.getAttemptID(), v.Participants[:min(len(v.Participants), 16)])
 	}
@@ -162,17 +162,17 @@ func (l *leader) refuse(r *request, failure *wire.Failure) {
 func (l *leader) sendFailure(r *request, failure *wire.Failure) {
 	switch {
 	case r.prepare != nil:
-		l.host.Links.SendVoteReply(r.from, &wire.VoteReply{Run: r.prepare.Run, Shard: l.number, Failure: failure})
+		l.lane.Links.SendVoteReply(r.from, &wire.VoteReply{Run: r.prepare.Run, Shard: l.number, Failure: failure})
 	case r.inquiry != nil:
-		l.host.sendAnswer(r.from, r.inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_NOT_LEADER})
+		l.lane.sendAnswer(r.from, r.inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_NOT_LEADER})
 	default:
-		l.host.sendResponse(r.from, r.message, &wire.ShardResponse{Failure: failure})
+		l.lane.sendResponse(r.from, r.message, &wire.ShardResponse{Failure: failure})
 	}
 }
 
 func (l *leader) tickRequests() {
 	for _, r := range l.waiting {
-		if !r.isFinished && r.inquiry == nil && l.host.Process.Now > r.deadline {
+		if !r.isFinished && r.inquiry == nil && l.lane.Process.Now > r.deadline {
 			code := wire.Code_CODE_RETRY
 			if r.queuedAt != nil {
 				code = wire.Code_CODE_LOCKED // a long reservation queue is no sign of a failover

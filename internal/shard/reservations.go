@@ -54,11 +54,11 @@ func (l *leader) isHot(key string) bool {
 		return false
 	}
 	c := l.contention[key]
-	return c != nil && c.conflictCount >= hotConflictCount && l.host.Process.Now < c.expiresAt
+	return c != nil && c.conflictCount >= hotConflictCount && l.lane.Process.Now < c.expiresAt
 }
 
 func (l *leader) recordConflict(key string) {
-	c, now := l.contention[key], l.host.Process.Now
+	c, now := l.contention[key], l.lane.Process.Now
 	if c == nil {
 		if len(l.contention) >= maxTrackedKeys {
 			return
@@ -82,7 +82,7 @@ func (l *leader) openReservations(transaction, priority uint64, duration time.Du
 		l.expiring = append(l.expiring, h)
 	}
 	l.scheduleTicks()
-	h.expiresAt = max(h.expiresAt, l.host.Process.Now+duration)
+	h.expiresAt = max(h.expiresAt, l.lane.Process.Now+duration)
 	return h
 }
 
@@ -152,10 +152,10 @@ func (l *leader) refuseIfTooLate(r *request, o *object, position int) bool {
 	if r.queuedAt != o {
 		needed += needed / 3
 	}
-	if l.host.Process.Now-r.arrivedAt+needed <= timeout {
+	if l.lane.Process.Now-r.arrivedAt+needed <= timeout {
 		return false
 	}
-	l.host.Process.Counters.OverloadRefusals++
+	l.lane.Process.Counters.OverloadRefusals++
 	l.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "%d transactions wait for the hot object %.100q, which is too many for this one's deadline", len(o.reservationQueue), o.key))
 	return true
 }
@@ -176,7 +176,7 @@ func (l *leader) releaseTransaction(transaction uint64) {
 // preemptReservation takes o from its holder for an older transaction. Every deadlock of
 // reservations has one that waits for a younger.
 func (l *leader) preemptReservation(o *object) {
-	l.host.Process.Counters.PreemptedReservations++
+	l.lane.Process.Counters.PreemptedReservations++
 	if o.reservedBy = nil; len(o.reservationQueue) > 0 {
 		l.wake(o.reservationQueue[0])
 	}
@@ -184,7 +184,7 @@ func (l *leader) preemptReservation(o *object) {
 
 // preemptOverdueReservations breaks the deadlocks of clients that did not know their keys were hot.
 func (l *leader) preemptOverdueReservations(h *holder) {
-	if h.grantedAt == 0 || l.host.Process.Now-h.grantedAt < max(minReservation, 2*l.reservationTime) {
+	if h.grantedAt == 0 || l.lane.Process.Now-h.grantedAt < max(minReservation, 2*l.reservationTime) {
 		return
 	}
 	for _, o := range h.objects {
@@ -197,7 +197,7 @@ func (l *leader) preemptOverdueReservations(h *holder) {
 // grantReservation gives a transaction that has already failed for a while a longer reservation,
 // so that a distant client is not starved.
 func (l *leader) grantReservation(r *request, o *object) {
-	state := l.host.Process
+	state := l.lane.Process
 	state.Counters.Reservations++
 	age := time.Duration(int64(state.GetClusterTime()-r.holder.priority)) * time.Microsecond
 	if r.isWaiting {
@@ -251,7 +251,7 @@ func (o *object) findPreparedWrite() (*vote, *wire.Write) {
 
 // findDirectAddress returns this server's address if o has a backlog, and otherwise "".
 func (l *leader) findDirectAddress(o *object) string {
-	state := l.host.Process
+	state := l.lane.Process
 	if c := l.contention[o.key]; c != nil && state.Now < c.backlogEndsAt {
 		return state.Layout.FindServer(state.Server).GetAddress()
 	}
@@ -262,7 +262,7 @@ func (l *leader) findDirectAddress(o *object) string {
 // only if the previous one does: see findDependency and isReadCurrent.
 func (l *leader) handOverPreparedValue(o *object, item *wire.Item) {
 	if writer, write := o.findPreparedWrite(); write != nil {
-		l.host.Process.Counters.SpeculativeReads++
+		l.lane.Process.Counters.SpeculativeReads++
 		item.Version, item.Absent, item.Content, item.Clock, item.SpeculativeBallot = writer.index, false, write.Content, nil, l.ballotTag
 	}
 }
@@ -274,7 +274,7 @@ func (l *leader) endReservations(transaction uint64) {
 		return
 	}
 	if h.grantedAt != 0 {
-		l.reservationTime += (l.host.Process.Now - h.grantedAt - l.reservationTime) / 8
+		l.reservationTime += (l.lane.Process.Now - h.grantedAt - l.reservationTime) / 8
 	}
 	delete(l.reservations, transaction)
 	l.releaseClaims(h)
@@ -283,10 +283,10 @@ func (l *leader) endReservations(transaction uint64) {
 }
 
 func (l *leader) tickReservations() {
-	now := l.host.Process.Now
+	now := l.lane.Process.Now
 	l.expiring = slices.DeleteFunc(l.expiring, func(h *holder) bool {
 		if h.expiresAt != 0 && now > h.expiresAt {
-			l.host.Process.Counters.ExpiredReservations++
+			l.lane.Process.Counters.ExpiredReservations++
 			l.endReservations(h.transaction)
 		}
 		l.preemptOverdueReservations(h)

@@ -25,6 +25,7 @@ const (
 // Shard is the state that a shard's chosen log determines.
 type Shard struct {
 	host      *Host
+	lane      *Lane
 	replica   *paxos.Replica
 	partition *storage.Partition
 	number    uint32
@@ -53,7 +54,7 @@ type loggedVote struct {
 
 // OpenShard returns the empty state machine of replica.
 func (h *Host) OpenShard(replica *paxos.Replica, partition *storage.Partition) *Shard {
-	s := &Shard{host: h, replica: replica, partition: partition, number: replica.GetShard()}
+	s := &Shard{host: h, lane: h.Lanes[h.LaneSet.GetIndex(replica.GetShard())], replica: replica, partition: partition, number: replica.GetShard()}
 	h.shards[s.number] = s
 	return s
 }
@@ -78,13 +79,13 @@ func (s *Shard) CaptureState() *wire.ShardState {
 func (s *Shard) RestoreState(state *wire.ShardState, partition *storage.Partition) {
 	s.partition.Close()
 	*s = Shard{
-		host: s.host, replica: s.replica, number: s.number, partition: partition, records: slices.Clip(state.GetRecords()),
+		host: s.host, lane: s.lane, replica: s.replica, number: s.number, partition: partition, records: slices.Clip(state.GetRecords()),
 		floor: state.GetFloor(), retentionFloor: state.GetRetentionFloor(), oldestRetainedTime: state.GetOldestRetainedTime(),
 	}
 	for _, undecided := range state.GetVotes() {
 		s.undecided = append(s.undecided, loggedVote{undecided.Index, undecided.Vote, undecided.Sealed})
 	}
-	s.host.Process.ObserveClusterTime(s.floor)
+	s.lane.Process.ObserveClusterTime(s.floor)
 }
 
 // Apply implements paxos.StateMachine.
@@ -101,12 +102,12 @@ func (s *Shard) Apply(index uint64, data []byte) {
 	if len(s.undecided) > 0 {
 		watermark = s.undecided[0].index - 1
 	}
-	s.host.Watermarks[s.number] = max(s.host.Watermarks[s.number], watermark)
+	s.lane.watermarks[s.number] = max(s.lane.watermarks[s.number], watermark)
 }
 
 // decodeVote returns a vote that is valid until the next call.
-func (h *Host) decodeVote(encoded []byte) *wire.Vote {
-	v, part := &h.decodedVote, &h.decodedPart
+func (n *Lane) decodeVote(encoded []byte) *wire.Vote {
+	v, part := &n.decodedVote, &n.decodedPart
 	for _, read := range part.Reads {
 		*read = wire.Read{}
 	}
@@ -123,14 +124,14 @@ func (h *Host) decodeVote(encoded []byte) *wire.Vote {
 func (s *Shard) execute(index uint64, data []byte) {
 	switch kind, encoded := data[0], data[1:]; kind {
 	case voteEntry:
-		s.host.Process.Counters.VotesApplied++
+		s.lane.Process.Counters.VotesApplied++
 		s.undecided = append(s.undecided, loggedVote{index: index, encoded: encoded})
 	case decidedVoteEntry:
-		s.host.Process.Counters.VotesApplied++
-		v := s.host.decodeVote(encoded)
+		s.lane.Process.Counters.VotesApplied++
+		v := s.lane.decodeVote(encoded)
 		s.commit(index, v, s.buildOwnDecision(index, v))
 	case commitEntry, abortEntry, sealEntry:
-		decision := &s.host.decodedDecision
+		decision := &s.lane.decodedDecision
 		*decision = wire.Decision{}
 		mustUnmarshal(encoded, decision)
 		s.applyDecision(kind, decision)
@@ -161,7 +162,7 @@ func (s *Shard) applyDecision(kind byte, decision *wire.Decision) {
 		s.undecided[position].isSealed = true
 		return
 	}
-	v := s.host.decodeVote(s.undecided[position].encoded)
+	v := s.lane.decodeVote(s.undecided[position].encoded)
 	if s.undecided = removeAt(s.undecided, position); kind == commitEntry {
 		s.commit(decision.VoteIndex, v, decision)
 	} else {
@@ -190,7 +191,7 @@ func (s *Shard) commit(index uint64, v *wire.Vote, decision *wire.Decision) {
 	}
 	for _, write := range v.Part.Writes {
 		s.partition.Prefetch(storage.Bodies, write.Key)
-		s.host.pendingBodies = append(s.host.pendingBodies, pendingBody{write.Key, write.Content, decision.Clock, index, write.Delete})
+		s.lane.pendingBodies = append(s.lane.pendingBodies, pendingBody{write.Key, write.Content, decision.Clock, index, write.Delete})
 		if write.Delete || write.ClearCounters {
 			s.partition.Put(storage.Counters, write.Key, nil)
 		}
@@ -214,7 +215,7 @@ type pendingBody struct {
 
 // FinishBatch implements paxos.StateMachine. It stores the bodies of the commits applied so far.
 func (s *Shard) FinishBatch() {
-	pending := s.host.pendingBodies
+	pending := s.lane.pendingBodies
 	for i := range min(len(pending), 64) {
 		s.partition.PrefetchItem(storage.Bodies, pending[i].key)
 	}
@@ -228,5 +229,5 @@ func (s *Shard) FinishBatch() {
 		}
 	}
 	clear(pending)
-	s.host.pendingBodies = pending[:0]
+	s.lane.pendingBodies = pending[:0]
 }

@@ -65,7 +65,7 @@ func (h *Host) handleSnapshotRequests(from uint32, batch *wire.PeerBatch) {
 	for _, forwarded := range batch.SnapshotRequests {
 		id := forwarded.Id
 		h.handleSnapshotRequest(forwarded.Request, func(response *wire.SnapshotResponse, failure *wire.Failure) {
-			outgoing := h.Links.Send(from)
+			outgoing := h.links.Send(from)
 			outgoing.ForwardedResponses = append(outgoing.ForwardedResponses, &wire.Response{Id: id, Snapshot: response, Failure: failure})
 		})
 	}
@@ -77,7 +77,7 @@ func (h *Host) handleSnapshotRequest(request *wire.SnapshotRequest, reply snapsh
 	var p *pin
 	s := h.findSnapshot(request)
 	if s != nil {
-		s.expiresAt, p = h.Process.Now+wire.SnapshotExpiry, s.pins[request.Shard]
+		s.expiresAt, p = h.process.Now+wire.SnapshotExpiry, s.pins[request.Shard]
 	}
 	switch step := request.Step; {
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_PIN:
@@ -118,20 +118,20 @@ func (h *Host) openPin(s *snapshot, request *wire.SnapshotRequest) (*wire.Snapsh
 	case l == nil:
 		return nil, notLeader
 	case s == nil && usage.snapshotCount >= maxSnapshotCount:
-		return nil, wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %d already has %d snapshots of this kind", h.Process.Server, usage.snapshotCount)
+		return nil, wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %d already has %d snapshots of this kind", h.process.Server, usage.snapshotCount)
 	case s == nil:
-		s = &snapshot{id: request.Snapshot, start: request.Start, end: request.End, expiresAt: h.Process.Now + wire.SnapshotExpiry, pins: make([]*pin, len(h.shards))}
+		s = &snapshot{id: request.Snapshot, start: request.Start, end: request.End, expiresAt: h.process.Now + wire.SnapshotExpiry, pins: make([]*pin, len(h.shards))}
 		h.snapshots = append(h.snapshots, s)
 		usage.snapshotCount++
 	}
 	if s.pins[l.number] == nil {
-		p := &pin{id: h.Process.DrawID(), snapshot: s, shard: l.Shard, marker: unmarked}
+		p := &pin{id: h.process.DrawID(), snapshot: s, shard: l.Shard, marker: unmarked}
 		p.bodies.cursor = l.partition.OpenCursor(storage.Bodies, s.start, s.end, nil)
 		p.counters.cursor = l.partition.OpenCursor(storage.Counters, s.start, s.end, nil)
 		s.pins[l.number], l.recordingPins = p, append(l.recordingPins, p)
 		s.pinCount++
 	}
-	return &wire.SnapshotResponse{Server: h.Process.Server, Pin: s.pins[l.number].id}, nil
+	return &wire.SnapshotResponse{Server: h.process.Server, Pin: s.pins[l.number].id}, nil
 }
 
 // findMarker answers with an index past every vote that any leader had reported when the request arrived.
@@ -142,11 +142,11 @@ func (h *Host) findMarker(shard uint32, reply snapshotReply) {
 		return
 	}
 	l.replica.ConfirmBallot(func(isConfirmed bool) {
-		if isConfirmed {
-			reply(&wire.SnapshotResponse{Marker: l.replica.GetAppliedIndex()}, nil)
-		} else {
-			reply(nil, notLeader)
+		response, failure := &wire.SnapshotResponse{Marker: l.replica.GetAppliedIndex()}, (*wire.Failure)(nil)
+		if !isConfirmed {
+			response, failure = nil, notLeader
 		}
+		l.lane.RunExclusively(func() { reply(response, failure) })
 	})
 }
 
@@ -169,11 +169,19 @@ func (s *Shard) recordCommit(voteIndex uint64, v *wire.Vote, ownClock []byte) {
 			Dependencies: slices.Clone(v.Dependencies), Changes: p.snapshot.encodeChanges(v.Part),
 		}
 		size := commitOverheadBytes + commit.SizeVT()
-		p.commits, p.recordedBytes = append(p.commits, commit), p.recordedBytes+size
-		usage := s.host.getUsage(p.snapshot.start)
-		if usage.recordedBytes += size; usage.recordedBytes > maxRecordedBytes {
-			p.close()
-		}
+		p.commits = append(p.commits, commit)
+		s.lane.RunExclusively(func() { p.addRecordedBytes(size) })
+	}
+}
+
+func (p *pin) addRecordedBytes(size int) {
+	if p.snapshot.pins[p.shard.number] != p {
+		return // an earlier commit has closed it
+	}
+	usage := p.shard.host.getUsage(p.snapshot.start)
+	p.recordedBytes += size
+	if usage.recordedBytes += size; usage.recordedBytes > maxRecordedBytes {
+		p.close()
 	}
 }
 
@@ -198,7 +206,7 @@ func (p *pin) listCommits(position uint64, hasChanges bool) (*wire.SnapshotRespo
 	case !slices.Contains(s.recordingPins, p):
 		return nil, pinLost
 	case s.replica.GetAppliedIndex() < p.marker:
-		return nil, wire.NewFailure(wire.Code_CODE_RETRY, "server %d has not applied index %d of shard %d", s.host.Process.Server, p.marker, s.number)
+		return nil, wire.NewFailure(wire.Code_CODE_RETRY, "server %d has not applied index %d of shard %d", s.lane.Process.Server, p.marker, s.number)
 	case len(s.undecided) > 0 && s.undecided[0].index <= p.marker:
 		return nil, wire.NewFailure(wire.Code_CODE_RETRY, "the vote at index %d of shard %d is undecided", s.undecided[0].index, s.number)
 	default:
@@ -238,7 +246,7 @@ func (p *pin) close() {
 // expireSnapshots ends the snapshots that their clients have abandoned.
 func (h *Host) expireSnapshots() {
 	for _, s := range slices.Clone(h.snapshots) {
-		if h.Process.Now <= s.expiresAt {
+		if h.process.Now <= s.expiresAt {
 			continue
 		}
 		for _, p := range s.pins {

@@ -101,12 +101,12 @@ func (l *leader) fillBodyItem(item *wire.Item, key string, stored []byte, server
 	*item = wire.Item{Key: key, ReadIndex: l.replica.GetAppliedIndex(), Hot: l.isHot(key)}
 	if stored == nil {
 		item.Version, item.Absent = l.getAbsentVersion(key), true
-		l.host.interest.Subscribe(server, keyspace.HashKey(key), 0)
+		l.lane.interest.Subscribe(server, keyspace.HashKey(key), 0)
 		return item
 	}
 	body := mustDecodeBody(stored)
 	item.Version, item.Content, item.Clock = body.Version, body.Content, body.Clock
-	l.host.interest.Subscribe(server, keyspace.HashKey(key), body.Version)
+	l.lane.interest.Subscribe(server, keyspace.HashKey(key), body.Version)
 	return item
 }
 

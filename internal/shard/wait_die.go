@@ -149,7 +149,7 @@ func (l *leader) waitOrDie(r *request, found *conflict) {
 	l.scheduleTicks()
 	failure := l.checkPending(found.blocker)
 	if failure == nil {
-		l.host.Process.Counters.LockRefusals++
+		l.lane.Process.Counters.LockRefusals++
 		// Without its cached copies the rerun reads, and so waits for the lock without holding any.
 		failure = &wire.Failure{Code: wire.Code_CODE_LOCKED, Message: "an older transaction holds a lock", StaleKeys: found.keys}
 	}

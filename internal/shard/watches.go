@@ -24,11 +24,17 @@ func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64)
 // publishCommit tells watchers of v's writes. commitTime is 0 if it is unknown. Once v is sealed,
 // recovery may have told other shards of the commit without a time, so all must use bounds.
 func (l *leader) publishCommit(v *vote, clock []byte, commitTime uint64) {
-	latestTime := uint64(0)
+	if !l.host.Watches.IsWatched(l.number) {
+		return
+	}
+	latest := uint64(0)
 	if commitTime == 0 || v.isSealLogged {
-		commitTime, latestTime = v.replyTime, l.host.Process.GetClusterTime()
+		commitTime, latest = v.replyTime, l.lane.Process.GetClusterTime()
 	}
-	for _, write := range v.Part.Writes {
-		l.host.Watches.PublishWrite(l.number, write, v.index, clock, commitTime, latestTime)
-	}
+	writes, version, earliestTime, latestTime := v.Part.Writes, v.index, commitTime, latest
+	l.lane.RunExclusively(func() {
+		for _, write := range writes {
+			l.host.Watches.PublishWrite(l.number, write, version, clock, earliestTime, latestTime)
+		}
+	})
 }

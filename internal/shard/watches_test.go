@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/lane"
 	"github.com/dalmoor-freight/qgraph/internal/link"
 	"github.com/dalmoor-freight/qgraph/internal/process"
 	"github.com/dalmoor-freight/qgraph/internal/watch"
@@ -37,10 +38,10 @@ func TestSealedVoteIsPublishedWithBounds(t *testing.T) {
 			state := process.NewState(server, 1, &wire.Layout{Shards: []*wire.ReplicaSet{{}}})
 			state.Now += time.Second
 			links := link.NewTable(state, servingLeaders{})
-			host := &Host{Config: Config{Process: state}, Watches: watch.NewPublisher(state, links, servingLeaders{})}
+			host := &Host{Watches: watch.NewPublisher(state, links, servingLeaders{})}
 			host.Watches.HandleBatch(server, &wire.PeerBatch{WatchSubscriptions: []*wire.WatchSubscription{{Stream: 1, OpensStream: true, Keys: []string{"a"}}}})
 
-			l := &leader{Shard: &Shard{host: host}}
+			l := &leader{Shard: &Shard{host: host, lane: &Lane{Lane: lane.NewSet(state, links, 1).Lanes[0]}}}
 			v := &vote{Vote: wire.Vote{Part: &wire.Part{Writes: []*wire.Write{{Key: "a"}}}}, index: 1, replyTime: replyTime, isSealLogged: c.isSealed}
 			l.publishCommit(v, nil, c.commitTime)
 			host.Watches.Tick()

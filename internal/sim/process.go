@@ -63,10 +63,13 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 			return
 		}
 		p.node.SetTime(p.readClock())
-		p.node.Flush()
+		if p.node.Flush() {
+			p.scheduleFlush()
+		}
 	}
 	var err error
 	config := node.Config{Server: owner.id, Incarnation: p.incarnation, Layout: d.layout, Store: d.store, Limits: s.config.limits}
+	config.LaneCount, config.Limits.MinParallelInputs = 1+int(p.incarnation>>8%3), 1+int(p.incarnation>>16%4)
 	if p.node, err = node.New(config, p); err != nil {
 		return nil, err
 	}
@@ -134,6 +137,14 @@ func (p *process) scheduleFlush() {
 	if !p.isFlushPending {
 		p.isFlushPending = true
 		p.simulation.runAfter(p.simulation.random.drawAround(p.simulation.config.flushDelay), p.flush)
+	}
+}
+
+// RunParallel implements node.Environment. The order of the tasks varies with the time.
+func (p *process) RunParallel(taskCount int, task func(index int)) {
+	first := int(p.simulation.now % time.Duration(taskCount))
+	for offset := range taskCount {
+		task((first + offset) % taskCount)
 	}
 }
 

@@ -3,6 +3,9 @@ package storage
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 )
@@ -30,21 +33,23 @@ const (
 type RunAsync func(work func() error, done func())
 
 // Cache is a write-back cache over a Store. Changes reach the Store only in checkpoints, so repeated
-// writes of an object cost one store write. It is not safe for concurrent use.
+// writes of an object cost one store write. Different partitions may be read and written concurrently; the
+// methods of the Cache, and Partition.Close, need exclusive access.
 type Cache struct {
 	store      Store
 	runAsync   RunAsync
-	limitBytes int
-	usedBytes  int
+	limitBytes int64
 	partitions []*Partition
 	// The clock hand of second-chance eviction.
 	evictedPartition, evictedSlot int
 
 	// Changes belong to the current epoch until a checkpoint freezes them.
-	epoch, durableEpoch     uint32
-	dirtyBytes, frozenBytes int
-	dirtyPartitions         []*Partition
-	frozenPartitions        []*Partition
+	epoch, durableEpoch uint32
+	frozenBytes         int64
+	frozenPartitions    []*Partition
+
+	_                     cpu.CacheLinePad
+	usedBytes, dirtyBytes atomic.Int64
 }
 
 // Partition is the items of one generation of one replica. Installing a checkpoint from another
@@ -68,7 +73,7 @@ type load struct{ callbacks []func(value []byte) }
 
 // NewCache returns an empty cache of about limitBytes.
 func NewCache(store Store, limitBytes int, runAsync RunAsync) *Cache {
-	return &Cache{store: store, runAsync: runAsync, limitBytes: limitBytes, epoch: 1}
+	return &Cache{store: store, runAsync: runAsync, limitBytes: int64(limitBytes), epoch: 1}
 }
 
 // EncodePartitionPrefix returns the prefix of the store keys of a partition. A space byte and the
@@ -90,7 +95,7 @@ func (p *Partition) Close() {
 	c := p.cache
 	for i := range p.slots {
 		if it := p.slots[i].item; it != nil {
-			c.usedBytes -= it.countBytes()
+			c.usedBytes.Add(-it.countBytes())
 		}
 	}
 	p.table, p.dirty, p.loads = table{slots: make([]slot, minSlotCount)}, nil, nil
@@ -153,7 +158,7 @@ func (p *Partition) Load(space Space, key string, done func(value []byte)) {
 		delete(p.loads, id)
 		if hash := hashKey(space, key); p.find(space, key, hash).item == nil {
 			p.insert(slot{item: loaded, hash: hash})
-			p.cache.usedBytes += loaded.countBytes()
+			p.cache.usedBytes.Add(loaded.countBytes())
 		}
 		for _, callback := range pending.callbacks {
 			value, _ := p.Get(space, key)
@@ -182,27 +187,24 @@ func (p *Partition) Reserve(space Space, key string, length int) []byte {
 			growth -= s.item.countBytes()
 			s.item = replacement
 		}
-		if c.usedBytes += growth; isDirty {
-			c.dirtyBytes += growth
+		if c.usedBytes.Add(growth); isDirty {
+			c.dirtyBytes.Add(growth)
 			p.dirty[s.changeIndex] = replacement
 		}
 	}
 	if !isDirty {
-		if len(p.dirty) == 0 {
-			c.dirtyPartitions = append(c.dirtyPartitions, p)
-		}
-		c.dirtyBytes += s.item.countBytes()
+		c.dirtyBytes.Add(s.item.countBytes())
 		s.epoch, s.changeIndex, p.dirty = c.epoch, int32(len(p.dirty)), append(p.dirty, s.item)
 	}
 	return s.item.resizeValue(length)
 }
 
-func (it item) countBytes() int { return len(it) + itemOverheadBytes }
+func (it item) countBytes() int64 { return int64(len(it)) + itemOverheadBytes }
 
 // Evict does a bounded amount of work towards bringing the cache under its limit.
 func (c *Cache) Evict() {
 	const maxSteps = 8192
-	for steps, turns := 0, 0; steps < maxSteps && turns <= len(c.partitions) && c.usedBytes > c.limitBytes; steps++ {
+	for steps, turns := 0, 0; steps < maxSteps && turns <= len(c.partitions) && c.usedBytes.Load() > c.limitBytes; steps++ {
 		p := c.partitions[c.evictedPartition%len(c.partitions)]
 		if c.evictedSlot >= len(p.slots) {
 			if len(p.slots) > minSlotCount && 8*p.count < len(p.slots) {
@@ -218,7 +220,7 @@ func (c *Cache) Evict() {
 		if s := &p.slots[index]; s.isReferenced {
 			s.isReferenced = false
 		} else if s.item != nil && s.epoch <= c.durableEpoch && !p.isLoading(s.item) {
-			c.usedBytes -= s.item.countBytes()
+			c.usedBytes.Add(-s.item.countBytes())
 			p.remove(index)
 		}
 	}
@@ -229,28 +231,31 @@ func (p *Partition) isLoading(it item) bool {
 }
 
 // GetUsedBytes returns the estimated memory of the cached items.
-func (c *Cache) GetUsedBytes() int { return c.usedBytes }
+func (c *Cache) GetUsedBytes() int { return int(c.usedBytes.Load()) }
 
 // HasChanges reports whether the next checkpoint would write any item.
-func (c *Cache) HasChanges() bool { return len(c.dirtyPartitions) > 0 }
+func (c *Cache) HasChanges() bool { return c.dirtyBytes.Load() > 0 }
 
 // NeedsCheckpoint reports whether changes fill a third of the cache.
-func (c *Cache) NeedsCheckpoint() bool { return c.dirtyBytes > c.limitBytes/3 }
+func (c *Cache) NeedsCheckpoint() bool { return c.dirtyBytes.Load() > c.limitBytes/3 }
 
 // IsFull reports whether writers should pause until the checkpoint in progress ends.
-func (c *Cache) IsFull() bool { return c.frozenBytes > 0 && c.dirtyBytes+c.frozenBytes > c.limitBytes }
+func (c *Cache) IsFull() bool {
+	return c.frozenBytes > 0 && c.dirtyBytes.Load()+c.frozenBytes > c.limitBytes
+}
 
 // Freeze starts a checkpoint of all changes so far, in time proportional to the partition count.
 // The result lists them as mutations and may run on any goroutine. One checkpoint runs at a time.
 func (c *Cache) Freeze() (listMutations func() []Mutation) {
-	partitions := c.dirtyPartitions
+	var partitions []*Partition
 	changeCount := 0
-	for _, p := range partitions {
-		p.frozen, p.dirty = p.dirty, nil
-		changeCount += len(p.frozen)
+	for _, p := range c.partitions {
+		if len(p.dirty) > 0 {
+			p.frozen, p.dirty, partitions = p.dirty, nil, append(partitions, p)
+			changeCount += len(p.frozen)
+		}
 	}
-	c.frozenPartitions, c.dirtyPartitions = partitions, nil
-	c.frozenBytes, c.dirtyBytes = c.dirtyBytes, 0
+	c.frozenPartitions, c.frozenBytes = partitions, c.dirtyBytes.Swap(0)
 	c.epoch++
 	return func() []Mutation {
 		mutations := make([]Mutation, 0, changeCount)

@@ -82,6 +82,8 @@ func PeekTarget(kind MessageKind, encoded []byte) (shard uint32, key string, ok 
 	switch kind {
 	case KindAccept, KindAccepted:
 		shardField = findField(encoded, 1)
+	case KindAcknowledge:
+		shardField = findField(encoded, 3)
 	case KindInquiry:
 		shardField = findField(encoded, 2)
 	case KindShardRequest:

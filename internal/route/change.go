@@ -1,0 +1,4 @@
+package route
+
+// HasChanged reports what TakeChange would.
+func (t *Table) HasChanged() bool { return t.hasChanged }

@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/dalmoor-freight/qgraph/internal/interest"
+	"github.com/dalmoor-freight/qgraph/internal/lane"
+	"github.com/dalmoor-freight/qgraph/internal/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+// Lane is the state that the shards of one lane share. Its exported methods may run in parallel with
+// those of the other lanes. They change the Host only in the elements of their own shards.
+type Lane struct {
+	*lane.Lane
+	host *Host
+
+	watermarks    []uint64        // a copy of Config.Watermarks; each tick merges them
+	interest      *interest.Table // which servers cache an object
+	merger        vclock.Merger
+	leaderCount   int
+	pendingBodies []pendingBody // of the shard that is applying entries
+
+	// Reused messages:
+	decodedVote                    wire.Vote
+	decodedPart                    wire.Part
+	decodedDecision, builtDecision wire.Decision
+	decodedRequest                 wire.ShardRequest
+	decodedRead                    wire.ReadRequest
+	builtItem                      wire.Item
+}
+
+func (h *Host) newLane(shared *lane.Lane) *Lane {
+	n := &Lane{Lane: shared, host: h, watermarks: h.Watermarks}
+	if len(h.LaneSet.Lanes) > 1 {
+		n.watermarks = make([]uint64, len(h.Watermarks))
+	}
+	n.interest = interest.NewTable(h.InterestEntries/len(h.LaneSet.Lanes), func(server uint32, hash, version uint64) {
+		if !n.Links.IsSuspected(server) {
+			n.Links.SendInvalidation(server, &wire.Invalidation{KeyHash: hash, Version: version})
+		}
+	})
+	return n
+}
+
+// HandleRelease ends a transaction's reservations on a shard.
+func (n *Lane) HandleRelease(release *wire.ShardRelease) {
+	if l := n.host.findLeader(release.Shard); l != nil {
+		l.releaseTransaction(release.Release.GetTransaction())
+		l.runRequests()
+	}
+}
+
+// HandleInquiry processes an encoded Decide, Probe, Seal or Revoke.
+func (n *Lane) HandleInquiry(from uint32, encoded []byte) error {
+	inquiry := &wire.Inquiry{}
+	if err := inquiry.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	if l := n.host.findLeader(inquiry.Shard); l != nil {
+		l.handleInquiry(from, inquiry)
+		l.runRequests()
+	} else {
+		n.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_NOT_LEADER})
+	}
+	return nil
+}
+
+// HandlePrepare processes an encoded Prepare.
+func (n *Lane) HandlePrepare(from uint32, encoded []byte) error {
+	memory, err := decodePrepare(encoded)
+	if err != nil {
+		return err
+	}
+	n.Process.Counters.PreparesHandled++
+	from = cmp.Or(memory.prepare.Coordinator, from)
+	if l := n.host.findLeader(memory.part.Shard); l != nil {
+		l.handlePrepare(from, memory)
+		l.runRequests()
+	} else {
+		n.Links.SendVoteReply(from, &wire.VoteReply{Run: memory.prepare.Run, Shard: memory.part.Shard, Failure: notLeader})
+	}
+	return nil
+}
+
+// HandleShardRequest processes an encoded read, validation or scan.
+func (n *Lane) HandleShardRequest(from uint32, encoded []byte) error {
+	n.decodedRead = wire.ReadRequest{Keys: n.decodedRead.Keys[:0]}
+	n.decodedRequest = wire.ShardRequest{Read: &n.decodedRead}
+	message := &n.decodedRequest
+	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	switch l := n.host.findLeader(message.Shard); {
+	case l == nil:
+		n.sendResponse(from, message, &wire.ShardResponse{Failure: notLeader})
+	case !l.readUncontended(from, message):
+		kept := &wire.ShardRequest{Id: message.Id, Shard: message.Shard, Validate: message.Validate, Scan: message.Scan, Transaction: message.Transaction}
+		if len(message.Read.Keys) > 0 {
+			kept.Read = message.Read.CloneVT()
+		}
+		l.handleShardRequest(from, kept)
+		l.runRequests()
+	}
+	return nil
+}
+
+// HandleAcknowledge processes a client's encoded acknowledgement.
+func (n *Lane) HandleAcknowledge(encoded []byte) error {
+	var message wire.Acknowledge
+	err := message.UnmarshalVTUnsafe(encoded)
+	if s := n.host.shards[message.Shard]; err == nil && s != nil && s.leader != nil {
+		s.leader.handleAcknowledgement(wire.AttemptID{Time: message.AttemptTime, Nonce: message.AttemptNonce})
+	}
+	return err
+}
+
+func (n *Lane) sendAnswer(server uint32, inquiry *wire.Inquiry, answer *wire.Answer) {
+	answer.Id, answer.Shard = inquiry.Id, inquiry.Shard
+	n.Links.SendAnswer(server, answer)
+}
+
+func (n *Lane) sendResponse(server uint32, request *wire.ShardRequest, response *wire.ShardResponse) {
+	response.Id, response.Shard = request.Id, request.Shard
+	n.Links.SendShardResponse(server, response)
+}
