@@ -16,6 +16,8 @@ const (
 	DownTimeout      = 2 * time.Second
 	minQueryInterval = 50 * time.Millisecond
 	maxQueryInterval = time.Second
+	// The links that a partition has cut return within healingPeriod of each other.
+	healingPeriod = time.Second
 )
 
 type entry struct {
@@ -34,11 +36,14 @@ type Table struct {
 	entries    []entry
 	missing    []uint32
 	hasChanged bool
+
+	isDown       map[uint32]bool // by server: as of its link's last change
+	healingUntil time.Duration
 }
 
 // NewTable returns a table with no known leader.
 func NewTable(state *process.State, links *link.Table) *Table {
-	t := &Table{process: state, links: links, entries: make([]entry, len(state.Layout.Shards))}
+	t := &Table{process: state, links: links, entries: make([]entry, len(state.Layout.Shards)), isDown: map[uint32]bool{}}
 	for shard, replicaSet := range state.Layout.Shards {
 		t.entries[shard].servers = replicaSet.Servers
 	}
@@ -70,7 +75,7 @@ func (t *Table) GetServers(shard uint32) []uint32 { return t.entries[shard].serv
 // CheckAvailability returns a failure if the shard has had no reachable leader for DownTimeout.
 func (t *Table) CheckAvailability(shard uint32) *wire.Failure {
 	e := &t.entries[shard]
-	if t.isRoutable(e) || e.missingSince == 0 || t.process.Now-e.missingSince < DownTimeout {
+	if t.isRoutable(e) || e.missingSince == 0 || t.process.Now-e.missingSince < DownTimeout || t.process.Now < t.healingUntil {
 		return nil
 	}
 	return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "shard %d has no reachable leader", shard)
@@ -128,7 +133,11 @@ func (t *Table) HandleLinkChange(server uint32, isReset bool) {
 			t.entries[shard].missingSince, t.entries[shard].queryAt = t.process.Now, t.process.Now
 		}
 	}
-	if !isReset && t.links.IsAlive(server) {
+	isAlive := t.links.IsAlive(server)
+	if isAlive && t.isDown[server] {
+		t.handleReturn(server)
+	}
+	if t.isDown[server] = !isAlive; isAlive && !isReset {
 		return
 	}
 	for shard := range t.entries {
@@ -136,6 +145,19 @@ func (t *Table) HandleLinkChange(server uint32, isReset bool) {
 			e.epoch++
 			t.FindLeader(uint32(shard))
 		}
+	}
+}
+
+// handleReturn asks server for the missing routes, and postpones refusals until the other links have
+// had time to return. A flapping link cannot postpone them for good.
+func (t *Table) handleReturn(server uint32) {
+	if len(t.missing) == 0 {
+		return
+	}
+	batch := t.links.Send(server)
+	batch.RouteQueries = append(batch.RouteQueries, t.missing...)
+	if now := t.process.Now; now > t.healingUntil+DownTimeout {
+		t.healingUntil = now + healingPeriod
 	}
 }
 

@@ -215,6 +215,11 @@ func (s *Session) Sleep(ctx context.Context, duration time.Duration, wake <-chan
 	return nil
 }
 
+// WithTimeout implements txn.Runtime.
+func (*Session) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, timeout)
+}
+
 // GetMonotonicTime implements txn.Runtime.
 func (s *Session) GetMonotonicTime() time.Duration { return time.Since(s.startedAt) }
 

@@ -194,6 +194,14 @@ func (c *client) wakeSleepers() {
 	}
 }
 
+// WithTimeout implements txn.Runtime. The running task is the context of every wait.
+func (c *client) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	t := c.simulation.runningTask
+	deadline := t.deadline
+	t.deadline = min(deadline, c.simulation.now+timeout)
+	return ctx, func() { t.deadline = deadline }
+}
+
 // GetMonotonicTime implements txn.Runtime.
 func (c *client) GetMonotonicTime() time.Duration { return c.simulation.now }
 

@@ -66,6 +66,9 @@ func (t *Tx) commit() error {
 	if err := t.ctx.Err(); err != nil {
 		return err
 	}
+	if _, err := t.waitForHome(); err != nil {
+		return err
+	}
 	runtime := t.engine.runtime
 	commit := &wire.Commit{
 		AttemptTime:  runtime.GetClusterTime() + uint64(t.getAttemptLead().Microseconds()),
@@ -81,9 +84,13 @@ func (t *Tx) commit() error {
 	if sent {
 		t.forgetEndedReservations()
 	}
+	isInDoubt := err != nil && sent || response.GetFailure().GetCode() == wire.Code_CODE_IN_DOUBT
+	if !isInDoubt {
+		t.recordResult(response, err, sentAt)
+	}
 	switch {
-	case err != nil && sent, response.GetFailure().GetCode() == wire.Code_CODE_IN_DOUBT:
-		err = t.resolveCommit(commit)
+	case isInDoubt:
+		err = t.resolveCommit(commit, sentAt)
 	case errors.Is(err, ErrConnectionLost):
 		err = cmp.Or(t.backOffAfterFailover(), errConflict)
 	case err != nil:
@@ -119,7 +126,7 @@ func dependsOnState(failure *wire.Failure) bool {
 }
 
 // resolveCommit learns the outcome of an attempt whose response was lost or in doubt.
-func (t *Tx) resolveCommit(commit *wire.Commit) error {
+func (t *Tx) resolveCommit(commit *wire.Commit, sentAt time.Duration) error {
 	attempt := newAttempt(t.home.ClusterID, commit)
 	committed, err := false, t.ctx.Err()
 	if err == nil {
@@ -132,5 +139,6 @@ func (t *Tx) resolveCommit(commit *wire.Commit) error {
 		t.home.Cache.dropWrites(commit)
 		return nil
 	}
+	t.recordPendingTime(sentAt)
 	return cmp.Or(t.backOffAfterFailover(), errConflict)
 }

@@ -84,7 +84,7 @@ func (t *Tx) send(request *wire.Request, isDirect bool) (response *wire.Response
 	case err != nil && !sent:
 		return runtime.Call(t.ctx, t.home.ClusterID, request)
 	case failure.GetCode() == wire.Code_CODE_UNAVAILABLE:
-		response = &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_RETRY, Message: failure.Message}}
+		response = &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: failure.Message}}
 	case failure != nil:
 		t.home.Cache.dropStaleCopies(failure)
 	case err == nil && request.Commit != nil:

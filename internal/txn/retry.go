@@ -69,6 +69,7 @@ type retryState struct {
 	overloadCount int
 	changedHome   bool
 	attemptLead   time.Duration
+	outage        outageState
 }
 
 // call sends a request that may be repeated, until it succeeds or fails for good.
@@ -82,9 +83,16 @@ func (t *Tx) callVia(request *wire.Request, isDirect bool) (*wire.Response, erro
 			// The package's only use of a real clock. Simulated contexts have no deadline.
 			request.Read.TimeoutMs = uint32(min(max(time.Until(deadline), time.Millisecond), time.Hour).Milliseconds())
 		}
+		if _, err := t.waitForHome(); err != nil {
+			return nil, err
+		}
+		var response *wire.Response
 		sentAt := runtime.GetMonotonicTime()
-		response, _, err := t.send(request, isDirect)
-		switch {
+		err := t.limitWait(func() (err error) {
+			response, _, err = t.send(request, isDirect)
+			return err
+		})
+		switch t.recordResult(response, err, sentAt); {
 		case errors.Is(err, ErrConnectionLost):
 			err = t.backOffAfterFailover()
 		case err != nil:
@@ -129,9 +137,14 @@ func (t *Tx) handleFailure(failure *wire.Failure, sentAt time.Duration) error {
 		}
 	case wire.Code_CODE_UNAVAILABLE:
 		// The home server may be the one that is cut off.
-		if !retries.changedHome && engine.runtime.ChangeHome(t.ctx, sentAt) {
-			retries.changedHome = true
-			return nil
+		if !retries.changedHome {
+			_ = t.limitWait(func() error { // at the limit, failure is the better explanation
+				retries.changedHome = engine.runtime.ChangeHome(t.ctx, sentAt)
+				return nil
+			})
+			if retries.changedHome {
+				return nil
+			}
 		}
 	}
 	return ConvertFailure(failure)
@@ -151,5 +164,5 @@ func (t *Tx) backOffAfterFailover() error {
 		schedule = throttledBackoff
 	}
 	t.retries.failoverCount++
-	return t.engine.backOff(t.ctx, schedule, t.retries.failoverCount-1)
+	return t.limitWait(func() error { return t.engine.backOff(t.ctx, schedule, t.retries.failoverCount-1) })
 }

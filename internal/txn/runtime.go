@@ -46,6 +46,8 @@ type Runtime interface {
 	// Sleep waits for duration, or returns the error of ctx or of a closed client. It may return
 	// early once it can receive from wake, which may be nil.
 	Sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) error
+	// WithTimeout is context.WithTimeout on the clock of GetMonotonicTime.
+	WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
 	// GetMonotonicTime returns the time since any fixed instant.
 	GetMonotonicTime() time.Duration
 	// GetClusterTime returns an estimate of the cluster time, in microseconds.

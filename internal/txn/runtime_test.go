@@ -116,6 +116,10 @@ func (r *scriptedRuntime) Sleep(ctx context.Context, duration time.Duration, _ <
 	return ctx.Err()
 }
 
+func (*scriptedRuntime) WithTimeout(ctx context.Context, _ time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithCancel(ctx)
+}
+
 func (r *scriptedRuntime) GetMonotonicTime() time.Duration { return r.now }
 func (r *scriptedRuntime) GetClusterTime() uint64          { return 1 + uint64(r.now.Microseconds()) }
 func (r *scriptedRuntime) DrawRandom() uint64              { return r.random.Uint64() }

@@ -7,7 +7,7 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
-const maxTimerMs = 2 ** 31 - 1;
+export const maxTimerMs = 2 ** 31 - 1;
 
 /** The end of one call, by timeout or by signal. It must be disposed. */
 export class Deadline {

@@ -3,6 +3,7 @@ import type { Connection } from "./connection.js";
 import { type Backoff, type Deadline, drawDelayMs } from "./deadline.js";
 import { conflictSignal, connectionLostSignal, convertFailure, QGraphError } from "./errors.js";
 import { limits } from "./keyspace.js";
+import { Outage } from "./outage.js";
 import type { Router } from "./router.js";
 import { Code, type Failure, type Item, type RangeRead, type ReadMode, RequestSchema, type Response } from "./wire.js";
 
@@ -59,6 +60,7 @@ export class Requester {
   attemptLeadMs = 0;
   /** Current copies that refusals returned, for the next run. */
   refreshedItems: Item[] = [];
+  readonly outage: Outage;
   #lockedCount = 0;
   #overloadCount = 0;
   #hasChangedHome = false;
@@ -67,20 +69,37 @@ export class Requester {
     readonly router: Router,
     readonly deadline: Deadline,
     readonly budget: RetryBudget,
-  ) {}
+  ) {
+    this.outage = new Outage(router.outageLimitMs);
+  }
+
+  /** Returns an open connection, within the outage limit. */
+  async getHome(): Promise<Connection> {
+    const home = this.router.getHome(this.deadline);
+    return this.router.isConnected ? home : this.outage.limitSearch(home);
+  }
+
+  /** Starts or ends an outage, by the response to a request that was sent at sentAtMs. */
+  recordResponse(response: Response, sentAtMs: number): void {
+    if (response.failure?.code === Code.UNAVAILABLE) this.outage.record(sentAtMs);
+    else this.outage.isOngoing = false;
+  }
 
   /** Sends a request that may be repeated, until it succeeds or fails for good. */
   async call(request: MessageInitShape<typeof RequestSchema>): Promise<Response> {
     for (;;) {
-      const home = await this.router.getHome(this.deadline);
+      const home = await this.getHome();
+      const sentAtMs = performance.now();
       let response: Response;
       try {
-        response = await this.deadline.race(home.call(create(RequestSchema, request)));
+        response = await this.outage.limitWait(this.deadline.race(home.call(create(RequestSchema, request))));
       } catch (error) {
         if (error !== connectionLostSignal) throw error;
+        this.outage.record(sentAtMs);
         await this.backOffAfterFailover();
         continue;
       }
+      this.recordResponse(response, sentAtMs);
       if (!response.failure) return response;
       await this.handleFailure(response.failure, home);
     }
@@ -134,7 +153,7 @@ export class Requester {
   }
 
   backOffAfterFailover(): Promise<void> {
-    return this.#backOff(this.budget.withdraw() ? failoverBackoff : throttledBackoff, this.failoverCount++);
+    return this.outage.limitWait(this.#backOff(this.budget.withdraw() ? failoverBackoff : throttledBackoff, this.failoverCount++));
   }
 
   #backOff(schedule: Backoff, retryCount: number): Promise<void> {

@@ -1,11 +1,14 @@
 import { Connection } from "./connection.js";
-import type { Deadline } from "./deadline.js";
+import { type Deadline, maxTimerMs } from "./deadline.js";
 import { hasCode, QGraphError } from "./errors.js";
 import type { ClientOptions } from "./options.js";
 
 /** The least time between two voluntary changes of the home server. */
 const minHomeLifetimeMs = 1000;
 const minUnhealthyHomeLifetimeMs = 5000;
+/** A silent server delays the next dial by this much. */
+const dialStaggerMs = 250;
+const minOutageLimitMs = 4000;
 
 /** Keeps one connection to a home server, and fails over to the next server when it ends. */
 export class Router {
@@ -23,6 +26,15 @@ export class Router {
     this.#options = options;
     this.#seedUrls = options.urls.map(normalizeUrl);
     this.#urls = [...this.#seedUrls];
+  }
+
+  get isConnected(): boolean {
+    return this.#home !== undefined;
+  }
+
+  /** The most that one transaction waits for connections and leaders. It outlasts a silent server. */
+  get outageLimitMs(): number {
+    return Math.min(Math.max(minOutageLimitMs, 2 * (this.#options.pingTimeoutMs ?? 0)), maxTimerMs);
   }
 
   /** Returns an open connection. It fails with "unavailable" once every server has failed once. */
@@ -47,7 +59,7 @@ export class Router {
   }
 
   #throwIfClosed(): void {
-    if (this.#isClosed) throw new QGraphError("closed", "client is closed");
+    if (this.#isClosed) throw newClosedError();
   }
 
   #leaveHome(connection: Connection): void {
@@ -65,18 +77,38 @@ export class Router {
     this.#throwIfClosed();
     const { token = "" } = this.#options;
     const tokenText = typeof token === "string" ? token : await token();
+    return this.#dialAny([...this.#urls], tokenText);
+  }
+
+  /** Adopts the first connection that opens. Each dial starts when another fails, or after dialStaggerMs. */
+  #dialAny(urls: string[], token: string): Promise<Connection> {
+    const urlCount = urls.length;
     const reasons: string[] = [];
-    for (const url of [...this.#urls]) {
-      try {
-        return this.#adopt(await Connection.open(url, tokenText, this.#options));
-      } catch (error) {
-        this.#throwIfClosed();
-        if (hasCode(error, "permission_denied", "invalid")) throw error;
-        reasons.push(`${url}: ${(error as Error).message}`);
-        this.#moveToEnd(url);
-      }
-    }
-    throw new QGraphError("unavailable", `none of ${reasons.length} servers is reachable: ${reasons.slice(0, 3).join("; ")}`);
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    let isSettled = false;
+    return new Promise<Connection>((resolve, reject) => {
+      const dialNext = async () => {
+        clearTimeout(timer);
+        const url = urls.shift();
+        if (url === undefined || isSettled) return;
+        timer = setTimeout(dialNext, dialStaggerMs);
+        try {
+          this.#throwIfClosed();
+          const connection = await Connection.open(url, token, this.#options);
+          if (isSettled) return connection.close();
+          resolve(this.#adopt(connection));
+          isSettled = true;
+        } catch (error) {
+          this.#moveToEnd(url);
+          reasons.push(`${url}: ${(error as Error).message}`);
+          if (this.#isClosed || hasCode(error, "permission_denied", "invalid")) reject(this.#isClosed ? newClosedError() : error);
+          else if (reasons.length < urlCount) return void dialNext();
+          else reject(new QGraphError("unavailable", `none of ${urlCount} servers is reachable: ${reasons.slice(0, 3).join("; ")}`));
+          isSettled = true;
+        }
+      };
+      void dialNext();
+    }).finally(() => clearTimeout(timer));
   }
 
   #adopt(connection: Connection): Connection {
@@ -103,6 +135,10 @@ export class Router {
     queueMicrotask(() => this.#options.onConnectionChange?.(connection.url));
     return (this.#home = connection);
   }
+}
+
+function newClosedError(): QGraphError {
+  return new QGraphError("closed", "client is closed");
 }
 
 export function newClusterChangedError(expected: bigint, actual: bigint): QGraphError {

@@ -57,7 +57,7 @@ export class Runner<T> implements TransactionState {
   /** Starts a run. If the transaction starves, it first holds the previous run's read set. */
   async #beginRun(previous: Run | undefined): Promise<Run> {
     const { requester } = this;
-    const home = await requester.router.getHome(requester.deadline);
+    const home = await requester.getHome();
     this.priority ||= home.getClusterTime();
     const run = new Run(new ReadSet(this, home));
     run.reads.prefetch(requester.refreshedItems.splice(0));
@@ -135,13 +135,18 @@ export class Runner<T> implements TransactionState {
 
   /** Makes one attempt and sends it once (S3). It throws conflictSignal only if the attempt did not commit. */
   async #commit(run: Run): Promise<void> {
-    const { router, deadline } = this.requester;
-    const home = await router.getHome(deadline);
+    const { requester } = this;
+    const home = await requester.getHome();
     const commit = this.#buildCommit(run, home);
     run.reads.forgetEndedReservations();
-    const response = await deadline.race(home.call(create(wire.RequestSchema, { commit }))).catch(() => undefined);
-    if (!response || response.failure?.code === wire.Code.IN_DOUBT) await this.#resolveCommit(commit, home);
-    else if (response.failure) return this.#handleRefusal(response.failure, run, home);
+    const sentAtMs = performance.now();
+    const response = await requester.deadline.race(home.call(create(wire.RequestSchema, { commit }))).catch(() => undefined);
+    if (!response || response.failure?.code === wire.Code.IN_DOUBT) {
+      await this.#resolveCommit(commit, home, sentAtMs);
+    } else if (response.failure) {
+      requester.recordResponse(response, sentAtMs);
+      return this.#handleRefusal(response.failure, run, home);
+    }
     home.acknowledge(create(wire.AcknowledgeSchema, { attemptTime: commit.attemptTime, attemptNonce: commit.attemptNonce, shard: commit.parts[0]!.shard }));
   }
 
@@ -158,12 +163,13 @@ export class Runner<T> implements TransactionState {
     throw conflictSignal;
   }
 
-  async #resolveCommit(commit: wire.Commit, home: Connection): Promise<void> {
+  async #resolveCommit(commit: wire.Commit, home: Connection, sentAtMs: number): Promise<void> {
     const attempt = formatAttempt(home.welcome.clusterId, commit);
     const isCommitted = await resolveAttempt(this.requester.router, attempt, this.requester.deadline).catch((error: unknown) => {
       throw new PendingError(attempt, error);
     });
     if (!isCommitted) {
+      this.requester.outage.recordPendingTime(sentAtMs);
       await this.requester.backOffAfterFailover();
       throw conflictSignal;
     }

@@ -77,3 +77,21 @@ test("a commit without an answer is pending, and resolves to what happened", asy
   const response = await fetch(`${urls[2]}/v1/resolve`, { method: "POST", body: JSON.stringify({ attempt: error.attempt }) });
   assert.deepEqual(await response.json(), { committed: isCommitted });
 });
+
+test("silent servers are dialed in parallel, and a transaction waits at most 4 s for them", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "5");
+  context.after(() => cluster.stop());
+  const urls = cluster.listUrls();
+  const signalServers = (signaled: string[], signal: NodeJS.Signals) => signaled.forEach((url) => cluster.signalServer(url, signal));
+
+  // One by one, the third server would be dialed only after two of these timeouts.
+  signalServers(urls.slice(0, 2), "SIGSTOP");
+  const [client, slowClient] = await Promise.all([Client.connect({ urls }), Client.connect({ urls, pingTimeoutMs: 3_600_000 })]);
+  context.after(() => [client, slowClient].forEach((each) => each.close()));
+
+  // Without the limit, the silence and the search would together exceed timeoutMs.
+  signalServers(urls, "SIGSTOP");
+  const error = await client.view((tx) => tx.getMany(["key"]), { timeoutMs: 5000 }).catch((error: unknown) => error);
+  signalServers(urls, "SIGCONT");
+  assert(hasCode(error, "unavailable"), String(error));
+});

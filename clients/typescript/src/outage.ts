@@ -1,0 +1,61 @@
+import { QGraphError } from "./errors.js";
+
+/** A wait for a connection counts as an outage from this duration on. */
+const minOutageMs = 100;
+/** The part of the limit that the wait for a commit's outcome cannot use up. */
+const rerunAllowanceMs = 1000;
+
+/** Bounds the sum of a transaction's waits for a connection or a shard's leader. */
+export class Outage {
+  /** True while no request has been served since the last failure. */
+  isOngoing = false;
+  #totalMs = 0;
+  #countedUntilMs = 0;
+
+  constructor(readonly limitMs: number) {}
+
+  /** Counts the time from startMs until now, unless it has been counted. */
+  record(startMs: number): void {
+    const nowMs = performance.now();
+    this.#totalMs += nowMs - Math.max(startMs, this.#countedUntilMs);
+    this.#countedUntilMs = nowMs;
+    this.isOngoing = true;
+  }
+
+  /** Is record for the wait for a commit's outcome, which has no limit. */
+  recordPendingTime(startMs: number): void {
+    const limitMs = Math.max(this.#totalMs, this.limitMs - rerunAllowanceMs);
+    this.record(startMs);
+    this.#totalMs = Math.min(this.#totalMs, limitMs);
+  }
+
+  /** Settles as wait does. During an outage it rejects at the limit, so wait must be safe to abandon. */
+  async limitWait<T>(wait: Promise<T>): Promise<T> {
+    if (!this.isOngoing) return wait;
+    const startMs = performance.now();
+    try {
+      return await this.#raceLimit(wait);
+    } finally {
+      this.record(startMs);
+    }
+  }
+
+  /** Is limitWait for a search for a server, which starts an outage if it is slow. */
+  async limitSearch<T>(search: Promise<T>): Promise<T> {
+    const startMs = performance.now();
+    try {
+      return await this.#raceLimit(search);
+    } finally {
+      if (this.isOngoing || performance.now() - startMs >= minOutageMs) this.record(startMs);
+    }
+  }
+
+  #raceLimit<T>(wait: Promise<T>): Promise<T> {
+    return new Promise((resolve, reject) => {
+      const fail = () => reject(new QGraphError("unavailable", `the transaction has waited ${this.limitMs} ms for servers or leaders`));
+      const timer = setTimeout(fail, this.limitMs - this.#totalMs);
+      if (this.#totalMs >= this.limitMs) fail();
+      wait.then(resolve, reject).finally(() => clearTimeout(timer));
+    });
+  }
+}

@@ -1,0 +1,88 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// outageLimit bounds the sum of a transaction's waits for a connection, another home server or a
+	// shard's leader. Each has its own timeout of about 2 s, but successive failures would add them up.
+	outageLimit = 4 * time.Second
+	// A wait for a connection counts as an outage from minOutage on.
+	minOutage = 100 * time.Millisecond
+	// rerunAllowance is the part of outageLimit that the wait for a commit's outcome cannot use up.
+	rerunAllowance = time.Second
+)
+
+var errOutageLimit = fmt.Errorf("%w: the transaction has waited %v for servers or leaders", ErrUnavailable, outageLimit)
+
+// outageState is the time that a transaction has lost to unavailability.
+type outageState struct {
+	isOngoing    bool // no request has been served since the last failure
+	total        time.Duration
+	countedUntil time.Duration
+}
+
+// recordOutage counts the time from start until now, unless it has been counted.
+func (t *Tx) recordOutage(start time.Duration) {
+	outage, now := &t.retries.outage, t.engine.runtime.GetMonotonicTime()
+	outage.total += now - max(start, outage.countedUntil)
+	outage.isOngoing, outage.countedUntil = true, now
+}
+
+// recordPendingTime is recordOutage for the wait for a commit's outcome, which has no limit.
+func (t *Tx) recordPendingTime(start time.Duration) {
+	limit := max(t.retries.outage.total, outageLimit-rerunAllowance)
+	t.recordOutage(start)
+	t.retries.outage.total = min(t.retries.outage.total, limit)
+}
+
+// limitWait calls wait, which must be safe to abandon. During an outage, t.ctx ends at outageLimit.
+func (t *Tx) limitWait(wait func() error) error {
+	outage, runtime, parent := &t.retries.outage, t.engine.runtime, t.ctx
+	if !outage.isOngoing {
+		return wait()
+	}
+	if outage.total >= outageLimit {
+		return errOutageLimit
+	}
+	start := runtime.GetMonotonicTime()
+	limited, cancel := runtime.WithTimeout(parent, outageLimit-outage.total)
+	t.ctx = limited
+	err := wait()
+	cancel()
+	t.ctx = parent
+	if t.recordOutage(start); errors.Is(err, context.DeadlineExceeded) && parent.Err() == nil {
+		return errOutageLimit
+	}
+	return err
+}
+
+// waitForHome is Runtime.GetHome within outageLimit.
+func (t *Tx) waitForHome() (home *Home, err error) {
+	runtime := t.engine.runtime
+	start := runtime.GetMonotonicTime()
+	err = t.limitWait(func() (err error) {
+		home, err = runtime.GetHome(t.ctx)
+		return err
+	})
+	if runtime.GetMonotonicTime()-start >= minOutage {
+		t.recordOutage(start)
+	}
+	return home, err
+}
+
+// recordResult starts or ends an outage, by the result of a request that was sent at sentAt.
+func (t *Tx) recordResult(response *wire.Response, err error, sentAt time.Duration) {
+	switch code := response.GetFailure().GetCode(); {
+	case errors.Is(err, ErrConnectionLost), code == wire.Code_CODE_UNAVAILABLE, code == wire.Code_CODE_NOT_LEADER:
+		t.recordOutage(sentAt)
+	case err == nil:
+		t.retries.outage.isOngoing = false
+	}
+}
