@@ -25,14 +25,14 @@ const (
 	batchesInFlight = 4
 	maxBatchDelay   = 2 * time.Millisecond
 
-	// While calls are pending, a timer ticks once per round trip, within these limits. Ticks are
+	// While calls are pending, a timer ticks twice per round trip, within these limits. Ticks are
 	// counted instead of time, so that a pause of this process does not look like a silent server.
-	minTickInterval = 50 * time.Millisecond
-	maxTickInterval = 500 * time.Millisecond
+	minTickInterval = 25 * time.Millisecond
+	maxTickInterval = 250 * time.Millisecond
 	pingTicks       = 2
-	silenceTicks    = 5
+	silenceTicks    = 11
 	// uploadBytesPerTick extends the silence timeout, because a ping queues behind large requests.
-	uploadBytesPerTick = 256 << 10
+	uploadBytesPerTick = 128 << 10
 )
 
 // call is a request that waits for its response.
@@ -50,6 +50,7 @@ type connection struct {
 	conn        *transport.Conn
 	home        txn.Home
 	address     string
+	server      uint32 // its ID, or 0 if the server does not tell
 	connectedAt time.Duration
 	isDirect    bool // not to a home server
 
@@ -59,6 +60,10 @@ type connection struct {
 	moveDelay   time.Duration // between searches for a server that is not an unhealthy home
 
 	isUnhealthyHome atomic.Bool // as of the last batch
+
+	// Only the reader uses these: the unresponsive servers of the last list that it handled, and when.
+	listedServers []uint32
+	listedAt      time.Duration
 
 	mutex        sync.Mutex
 	pending      map[uint64]*call // nil once closed
@@ -72,6 +77,7 @@ type connection struct {
 	isRetired    bool // closes when no call is pending
 	timer        *time.Timer
 	isTicking    bool
+	isConfirming bool // see confirmSilence
 	silentTicks  int
 	pingSentAt   time.Duration // 0 unless a ping is unanswered
 	roundTrip    time.Duration
@@ -306,7 +312,7 @@ func (c *connection) takeCalls(batch *wire.ResponseBatch, calls []*call) []*call
 }
 
 func (c *connection) getTickIntervalLocked() time.Duration {
-	return min(max(c.roundTrip, minTickInterval), maxTickInterval)
+	return min(max(c.roundTrip/2, minTickInterval), maxTickInterval)
 }
 
 func (c *connection) startTimerLocked() {
@@ -324,8 +330,8 @@ func (c *connection) startTimerLocked() {
 func (c *connection) handleTick() {
 	c.mutex.Lock()
 	if len(c.pending) > 0 {
-		if c.silentTicks++; c.silentTicks > pingTicks && c.pingSentAt == 0 {
-			c.openBatchLocked().Ping, c.pingSentAt = true, c.session.GetMonotonicTime()
+		if c.silentTicks++; c.silentTicks >= pingTicks {
+			c.sendPingLocked()
 		}
 	}
 	c.sendBatchLocked()
@@ -335,9 +341,14 @@ func (c *connection) handleTick() {
 		c.conn.Close()
 	}
 	isSilent, silence := c.isSilentLocked(), time.Duration(c.silentTicks-c.pendingBytes/uploadBytesPerTick)*c.getTickIntervalLocked()
+	silentTicks := c.silentTicks
+	isLate := len(c.pending) > 0 && silentTicks > pingTicks && c.pendingBytes < uploadBytesPerTick &&
+		c.session.GetMonotonicTime()-c.pingSentAt > 2*c.roundTrip
 	c.mutex.Unlock()
 	if isSilent {
 		c.session.handleSilence(c, silence)
+	} else if isLate {
+		c.session.consultWitness(c, silentTicks)
 	}
 }
 

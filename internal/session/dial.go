@@ -124,13 +124,16 @@ func (s *Session) getSearchWaitLocked() time.Duration {
 	return maxSearchWait
 }
 
-// listAddressesLocked returns the addresses in random order, with the last home server last, or
-// omitted if it is still connected.
+// listAddressesLocked returns the addresses in random order, with a witness first, and the last home
+// server last, or omitted if it is still connected.
 func (s *Session) listAddressesLocked(leaving *connection) []string {
 	addresses := slices.Concat(s.config.Addresses, s.discovered)
 	slices.Sort(addresses)
 	addresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == s.lastAddress })
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	if index := slices.Index(addresses, s.witnessAddress); index >= 0 {
+		addresses[0], addresses[index] = addresses[index], addresses[0]
+	}
 	if leaving == nil && s.lastAddress != "" {
 		addresses = append(addresses, s.lastAddress)
 	}
@@ -265,7 +268,7 @@ func (s *Session) finishDial(round *dialRound, leaving *connection, result dialR
 }
 
 func (s *Session) adoptConnectionLocked(result dialResult) {
-	s.lastDial, s.lastAddress, s.clusterID = nil, result.address, result.welcome.ClusterId
+	s.lastDial, s.lastAddress, s.witnessAddress, s.clusterID = nil, result.address, "", result.welcome.ClusterId
 	if !s.config.DisableDiscovery {
 		s.discovered = make([]string, len(result.welcome.Addresses))
 		for i, address := range result.welcome.Addresses {

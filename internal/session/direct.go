@@ -54,12 +54,7 @@ func (s *Session) getDirectConnection(ctx context.Context, address string, clust
 	default:
 		_ = s.Sleep(ctx, directDialTimeout, server.dialed) // the caller checks ctx
 	}
-	select {
-	case <-server.dialed:
-		return server.connection
-	default:
-		return nil
-	}
+	return server.findConnection()
 }
 
 func (s *Session) openDirectServer(address string, clusterID uint64) *directServer {
@@ -79,26 +74,25 @@ func (s *Session) openDirectServer(address string, clusterID uint64) *directServ
 	return server
 }
 
-// findResponsiveConnection returns nil if server is nil, is not connected yet, or may have failed.
-func (server *directServer) findResponsiveConnection() *connection {
+// findConnection returns nil if server is nil or is not connected yet.
+func (server *directServer) findConnection() *connection {
 	if server == nil {
 		return nil
 	}
 	select {
 	case <-server.dialed:
+		return server.connection
 	default:
 		return nil
 	}
-	c := server.connection
-	if c == nil || c.isUnhealthyHome.Load() {
-		return nil
+}
+
+// findResponsiveConnection is findConnection, but also returns nil if server may have failed.
+func (server *directServer) findResponsiveConnection() *connection {
+	if c := server.findConnection(); c != nil && c.isResponsive() {
+		return c
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.pending == nil || c.pingSentAt != 0 {
-		return nil
-	}
-	return c
+	return nil
 }
 
 // runDirectServer dials server, and removes it when it is idle or its connection has failed.

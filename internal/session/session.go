@@ -66,6 +66,7 @@ type Session struct {
 	clusterID      uint64
 	discovered     []string
 	lastAddress    string
+	witnessAddress string        // of the server that last reported the home server unresponsive
 	homeChangeDebt time.Duration // the time at which the whole homeChangeBurst is available again
 }
 
