@@ -28,7 +28,7 @@ func (b *body) isSameVersion(other *body) bool {
 	return b.version == other.version && b.absent == other.absent
 }
 
-// slot is a cached copy or, with nil data, what remains of an invalidated one: the hot mark, and
+// slot is a cached copy or, with nil data, the tombstone of an invalidated one: the hot mark, and
 // the version that a replacement must have reached.
 type slot struct {
 	data          []byte // key, content and clock, in an allocation that pins no network buffer
@@ -40,7 +40,6 @@ type slot struct {
 	absent        bool
 	hot           bool
 	referenced    bool
-	isUsed        bool
 }
 
 func (s *slot) isOlderThan(other *slot) bool {
@@ -63,32 +62,46 @@ const (
 type stripe struct {
 	mutex sync.Mutex
 	slotTable
-	freeBytes int
+	dataBytes int
 	waiters   map[uint64][]chan struct{}
 }
 
 // Cache holds copies of object bodies, by key hash, within a limit in bytes. A copy may be stale:
 // validation alone carries safety. It is safe for concurrent use.
 type Cache struct {
-	stripes      []stripe
-	maxItemBytes int
+	stripes        []stripe
+	stripeCapacity int // in bytes
 }
 
 // NewCache returns a cache of at most capacityBytes. With 0 it stores nothing.
 func NewCache(capacityBytes int) *Cache {
 	stripeCount := min(max(capacityBytes/stripeBytes, 1), maxStripeCount)
-	cache := &Cache{stripes: make([]stripe, stripeCount), maxItemBytes: capacityBytes / stripeCount / 4}
-	for i := range cache.stripes {
-		cache.stripes[i].freeBytes = capacityBytes / stripeCount
-	}
-	return cache
+	return &Cache{stripes: make([]stripe, stripeCount), stripeCapacity: capacityBytes / stripeCount}
 }
 
-// lockStripe selects by the high bits, because the low bits select the shard.
+// findStripe selects by the high bits, because the low bits select the shard.
+func (c *Cache) findStripe(hash uint64) *stripe {
+	return &c.stripes[(hash>>32)*uint64(len(c.stripes))>>32]
+}
+
 func (c *Cache) lockStripe(hash uint64) *stripe {
-	s := &c.stripes[(hash>>32)*uint64(len(c.stripes))>>32]
+	s := c.findStripe(hash)
 	s.mutex.Lock()
 	return s
+}
+
+// prefetch starts loading the memory that an access to hash needs, so that the processor cache
+// misses of several keys overlap.
+func (c *Cache) prefetch(hash uint64) { c.findStripe(hash).prefetch(hash) }
+
+func (s *stripe) countUsedBytes() int { return s.usedCount*slotOverheadBytes + s.dataBytes }
+
+// evictAndUnlock brings s within its capacity.
+func (c *Cache) evictAndUnlock(s *stripe) {
+	for s.countUsedBytes() > c.stripeCapacity {
+		s.dataBytes -= cap(s.evict().data)
+	}
+	s.mutex.Unlock()
 }
 
 func (c *Cache) lookUp(key string, hash uint64) (body, bool) {
@@ -115,12 +128,12 @@ func (c *Cache) lookUp(key string, hash uint64) (body, bool) {
 func (c *Cache) store(key string, b body, isOwnWrite bool) {
 	hash := keyspace.HashKey(key)
 	size := len(key) + len(b.content) + len(b.clock)
-	if size+slotOverheadBytes > c.maxItemBytes {
+	if size+slotOverheadBytes > c.stripeCapacity/4 {
 		c.drop(hash)
 		return
 	}
 	added := slot{
-		isUsed: true, hash: hash, version: b.version, readIndex: b.readIndex,
+		hash: hash, version: b.version, readIndex: b.readIndex,
 		contentLength: uint32(len(b.content)), keyLength: uint16(len(key)), absent: b.absent, hot: b.hot,
 	}
 	// Speculative content is not cached, but its hot mark is.
@@ -130,28 +143,25 @@ func (c *Cache) store(key string, b body, isOwnWrite bool) {
 		added.version = 0
 	}
 	s := c.lockStripe(hash)
-	defer s.mutex.Unlock()
 	if isOwnWrite {
 		s.wakeLocked(hash)
 	}
 	s.storeLocked(added, isOwnWrite)
-	for s.freeBytes < 0 {
-		s.freeBytes += slotOverheadBytes + cap(s.evict().data)
-	}
+	c.evictAndUnlock(s)
 }
 
 func (s *stripe) storeLocked(added slot, keepHot bool) {
 	known := s.find(added.hash)
 	switch {
 	case known == nil:
-		s.insert(added)
-		s.freeBytes -= slotOverheadBytes + cap(added.data)
+		*s.insert(added.hash) = added
+		s.dataBytes += cap(added.data)
 	case !added.isOlderThan(known):
 		added.referenced = known.referenced
 		if keepHot {
 			added.hot = known.hot
 		}
-		s.freeBytes += cap(known.data) - cap(added.data)
+		s.dataBytes += cap(added.data) - cap(known.data)
 		*known = added
 	case !keepHot:
 		if known.hot = added.hot; added.data == nil {
@@ -161,7 +171,7 @@ func (s *stripe) storeLocked(added slot, keepHot bool) {
 }
 
 func (s *stripe) clearLocked(known *slot) {
-	s.freeBytes += cap(known.data)
+	s.dataBytes -= cap(known.data)
 	known.data = nil
 }
 
@@ -205,8 +215,15 @@ func (c *Cache) invalidateHash(hash, version uint64) {
 
 // Invalidate applies the invalidations of batch. Call it after ApplyResponse for its responses.
 func (c *Cache) Invalidate(batch *wire.ResponseBatch) {
-	for i := range min(len(batch.InvalidatedHashes), len(batch.InvalidatedVersions)) {
-		c.invalidateHash(batch.InvalidatedHashes[i], batch.InvalidatedVersions[i])
+	const prefetchDistance = 8
+	hashes := batch.InvalidatedHashes[:min(len(batch.InvalidatedHashes), len(batch.InvalidatedVersions))]
+	for i := -prefetchDistance; i < len(hashes); i++ {
+		if i+prefetchDistance < len(hashes) {
+			c.prefetch(hashes[i+prefetchDistance])
+		}
+		if i >= 0 {
+			c.invalidateHash(hashes[i], batch.InvalidatedVersions[i])
+		}
 	}
 }
 

@@ -73,16 +73,37 @@ func TestCacheStaysBoundedAndReturnsStoredCopies(t *testing.T) {
 		}
 		usedBytes, s := 0, &cache.stripes[0]
 		for i := range s.slots {
-			if used := &s.slots[i]; used.isUsed && s.find(used.hash) == used { // an unreachable slot upsets the sum
+			if used := &s.slots[i]; s.tags[i] != 0 && s.find(used.hash) == used { // an unreachable slot upsets the sum
 				usedBytes += slotOverheadBytes + cap(used.data)
 			}
 		}
-		if usedBytes > capacityBytes || usedBytes+s.freeBytes != capacityBytes {
-			t.Fatalf("%d bytes are used and %d free", usedBytes, s.freeBytes)
+		if usedBytes > capacityBytes || usedBytes != s.countUsedBytes() {
+			t.Fatalf("%d bytes are used and %d counted", usedBytes, s.countUsedBytes())
 		}
 	}
 	if hitCount < 5000 {
 		t.Fatalf("got %d hits", hitCount)
+	}
+}
+
+func TestInvalidatedCopiesDoNotGrowTheCache(t *testing.T) {
+	const keptCount = 500
+	cache := NewCache(stripeBytes)
+	for i := range 20 * keptCount {
+		key, version := fmt.Sprint(i), uint64(i+1)
+		if cache.store(key, body{content: []byte(key), version: version, hot: i%100 == 1}, false); i%20 != 0 {
+			cache.invalidateHash(keyspace.HashKey(key), version+1)
+		}
+	}
+	for i := range 20 * keptCount {
+		key := fmt.Sprint(i)
+		found, isCached := cache.lookUp(key, keyspace.HashKey(key))
+		if isCached != (i%20 == 0) || isCached && string(found.content) != key || found.hot != (i%100 == 1) {
+			t.Fatalf("key %s has the copy %+v (cached: %t)", key, found, isCached)
+		}
+	}
+	if slotCount := len(cache.stripes[0].slots); slotCount > 4*keptCount {
+		t.Fatalf("the table has %d slots for %d copies", slotCount, keptCount)
 	}
 }
 
