@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"encoding/json"
 	"math"
 	"math/rand/v2"
@@ -35,7 +36,7 @@ func TestTallyDetectsEveryPartialReassignment(t *testing.T) {
 			objects, _ := testFleet.ListObjects(choice, values[testFleet.GetID(Object{Shipment, choice.Shipment})])
 			var read [4][]byte
 			for index, object := range objects {
-				read[index] = values[testFleet.GetID(object)]
+				read[index] = bytes.Clone(values[testFleet.GetID(object)])
 			}
 			written, _ := Apply(objects, read)
 			for index, object := range objects {

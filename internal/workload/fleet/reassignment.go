@@ -103,7 +103,7 @@ func ListDeltas(objects [4]Object) [4]int64 {
 	return [4]int64{objects[NewTruckIndex].Index - objects[OldTruckIndex].Index, -weight, weight, 1}
 }
 
-// Apply returns the values of objects after the reassignment. It does not modify its arguments.
+// Apply changes the values of objects in place to those after the reassignment, and returns them.
 func Apply(objects [4]Object, values [4][]byte) ([4][]byte, error) {
 	now := time.Now()
 	for index, delta := range ListDeltas(objects) {

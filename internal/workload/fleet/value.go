@@ -44,9 +44,8 @@ func NewValue(kind Kind, field int64) []byte {
 	return append(value, `"}`...)
 }
 
-// EditValue returns a copy of a valid value with a new field and update time.
+// EditValue overwrites the field and update time of a valid value, and returns value.
 func EditValue(value []byte, field int64, now time.Time) []byte {
-	value = bytes.Clone(value)
 	writeNumber(value[fieldOffset:], field)
 	writeNumber(value[updatedOffset:], now.UnixMicro())
 	return value
