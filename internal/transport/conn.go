@@ -70,6 +70,7 @@ func (o Options) applyDefaults() Options {
 
 type queuedFrame struct {
 	message Message
+	encoded *Frame // instead of message
 	size    int
 	due     time.Duration // on the clock of getMonotonicTime; zero without injected faults
 }
@@ -130,7 +131,10 @@ func (c *Conn) Send(message Message) error {
 	if polled := c.polled.Load(); polled != nil {
 		return polled.send(message)
 	}
-	frame := queuedFrame{message: message, size: message.SizeVT()}
+	return c.enqueue(queuedFrame{message: message, size: message.SizeVT()})
+}
+
+func (c *Conn) enqueue(frame queuedFrame) error {
 	c.mutex.Lock()
 	if err := c.err; err != nil || c.flushing {
 		c.mutex.Unlock()
@@ -142,6 +146,9 @@ func (c *Conn) Send(message Message) error {
 	}
 	if c.outgoing != nil {
 		frame.due = c.outgoing.drawDueTime(frame.size)
+	} else if frame.encoded != nil && c.queuedBytes == 0 && c.tryWriteLocked(frame.encoded) {
+		c.mutex.Unlock()
+		return nil
 	}
 	c.queue = append(c.queue, frame)
 	c.queuedBytes += frame.size + queuedFrameOverheadBytes
@@ -316,7 +323,10 @@ func (c *Conn) writeFrames(frames []queuedFrame) error {
 	buffer := (*pooled)[:0]
 	for index, frame := range frames {
 		var err error
-		if buffer, err = appendFrame(buffer, frame.message, frame.size); err != nil {
+		if encoded := frame.encoded; encoded != nil {
+			buffer = append(buffer, encoded.buffer[encoded.writtenBytes:]...)
+			encoded.release()
+		} else if buffer, err = appendFrame(buffer, frame.message, frame.size); err != nil {
 			return err
 		}
 		if len(buffer) < writeChunkBytes && index < len(frames)-1 {

@@ -63,17 +63,22 @@ func verifyChecksum(header, payload []byte) error {
 func appendFrame(buffer []byte, message Message, size int) ([]byte, error) {
 	start := len(buffer)
 	buffer = slices.Grow(buffer, frameHeaderBytes+size)[:start+frameHeaderBytes+size]
-	header, payload := buffer[start:start+frameHeaderBytes], buffer[start+frameHeaderBytes:]
-	written, err := message.MarshalToSizedBufferVT(payload)
+	written, err := message.MarshalToSizedBufferVT(buffer[start+frameHeaderBytes:])
 	if err != nil {
 		return nil, err
 	}
 	if written != size {
 		return nil, fmt.Errorf("%T changed from %d to %d bytes after Send", message, size, written)
 	}
-	binary.LittleEndian.PutUint32(header, uint32(size))
-	binary.LittleEndian.PutUint32(header[4:], computeChecksum(header[:4], payload))
+	writeHeader(buffer[start:])
 	return buffer, nil
+}
+
+// writeHeader fills in the header of a frame whose payload is complete.
+func writeHeader(frame []byte) {
+	payload := frame[frameHeaderBytes:]
+	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
+	binary.LittleEndian.PutUint32(frame[4:], computeChecksum(frame[:4], payload))
 }
 
 // frameReader splits a stream into payloads. Its buffer starts small and doubles whenever one read
@@ -86,6 +91,8 @@ type frameReader struct {
 	// startTimer, unless it is nil, is called when a frame has begun to arrive and is incomplete.
 	startTimer func() *time.Timer
 	charge     *charge
+	// lendsPayloads lets readPayload return a part of buffer, which the next call overwrites.
+	lendsPayloads bool
 }
 
 // hasWholeFrame reports whether the next frame is in the buffer.
@@ -149,7 +156,9 @@ func (r *frameReader) takeBuffered() []byte {
 // have arrived, whatever size the header claimed.
 func (r *frameReader) readBytes(size int) ([]byte, error) {
 	if size <= r.end-r.start {
-		r.start += size
+		if r.start += size; r.lendsPayloads {
+			return r.buffer[r.start-size : r.start], nil
+		}
 		return slices.Clone(r.buffer[r.start-size : r.start]), nil
 	}
 	defer r.charge.setBytes(0) //nolint:errcheck // only an increase can fail

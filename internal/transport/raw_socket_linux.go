@@ -32,6 +32,8 @@ type rawTransfer struct {
 	buffer  []byte
 	count   int
 	errno   syscall.Errno
+	// isNonBlocking makes EAGAIN an error.
+	isNonBlocking bool
 }
 
 func (t *rawTransfer) tryTransfer(descriptor uintptr) bool {
@@ -39,7 +41,7 @@ func (t *rawTransfer) tryTransfer(descriptor uintptr) bool {
 		count, _, errno := unix.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(min(len(t.buffer), maxRawTransferBytes)))
 		if errno != unix.EINTR {
 			t.count, t.errno = int(count), errno
-			return errno != unix.EAGAIN
+			return errno != unix.EAGAIN || t.isNonBlocking
 		}
 	}
 }

@@ -15,3 +15,5 @@ func wrapSocket(socket net.Conn) net.Conn { return socket }
 func setUserTimeout(net.Conn, time.Duration) {}
 
 func getMinRetransmissionTimeout(net.Conn) time.Duration { return defaultMinRetransmissionTimeout }
+
+func writeWithoutBlocking(net.Conn, []byte) int { return 0 }
