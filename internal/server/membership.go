@@ -91,7 +91,7 @@ func (s *Server) joinCluster(ctx context.Context) error {
 // startController starts the server's part in changing the layout.
 func (s *Server) startController(ctx context.Context) {
 	self := s.describeSelf()
-	if len(s.config.JoinAddresses) == 0 && s.config.AdvertisedAddress == "" {
+	if !s.declaresAddress() {
 		self.Address = "" // the address given to `qgraph init` may be the only one that others can dial
 	}
 	store := &controller.ClientStore{ShardCount: uint32(len(s.GetLayout().Shards)), Connect: s.connectClient}
@@ -111,9 +111,15 @@ func (s *Server) connectClient(ctx context.Context) (*qgraph.Client, error) {
 	return qgraph.Connect(ctx, qgraph.Config{Addresses: s.listOwnAddresses(), TLS: s.config.Authenticator.GetDialerTLS(), CacheBytes: -1})
 }
 
+// declaresAddress reports whether the server's own address replaces the one in the layout.
+func (s *Server) declaresAddress() bool {
+	return len(s.config.JoinAddresses) > 0 || s.config.AdvertisedAddress != ""
+}
+
+// listOwnAddresses omits a replaced address, where a server of another cluster may run by now.
 func (s *Server) listOwnAddresses() []string {
 	addresses := []string{s.GetAddress()}
-	if entry := s.GetLayout().FindServer(s.GetID()); entry != nil {
+	if entry := s.GetLayout().FindServer(s.GetID()); entry != nil && !s.declaresAddress() {
 		addresses = append(addresses, entry.Address)
 	}
 	return addresses
