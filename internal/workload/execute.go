@@ -61,7 +61,9 @@ func Execute(ctx context.Context, options Options) (*Report, error) {
 		ctx = context.WithoutCancel(ctx)
 	}
 	if d.hasStep(StepCheck) {
-		if report.Check, err = d.checkData(ctx); err != nil {
+		if report.Check, err = d.checkData(ctx); errors.Is(err, errViolation) {
+			report.Check.Violation, err = err.Error(), nil
+		} else if err != nil {
 			report.Check, err = nil, fmt.Errorf("check: %w", err)
 		}
 	}

@@ -40,6 +40,8 @@ type LoadResult struct {
 type CheckResult struct {
 	Parts []Part      `json:"parts"`
 	Tally fleet.Tally `json:"tally"`
+	// Violation describes an absent or damaged object, at which the step ended.
+	Violation string `json:"violation,omitempty"`
 }
 
 // RunResult is the result of the run step.
@@ -136,6 +138,9 @@ func (r *Report) Verify() error {
 	if r.Run != nil && len(r.Run.Violations) > 0 {
 		return errors.New(strings.Join(r.Run.Violations, "; "))
 	}
+	if r.Check != nil && r.Check.Violation != "" {
+		return errors.New(r.Check.Violation)
+	}
 	if !r.hasWholeCheck() || r.Settings.Workload == Churn {
 		return nil
 	}
@@ -178,6 +183,7 @@ func (r *Report) mergeCheck(other *CheckResult) (err error) {
 		return nil
 	}
 	r.Check.Tally.Merge(other.Tally)
+	r.Check.Violation = cmp.Or(r.Check.Violation, other.Violation)
 	r.Check.Parts, err = mergeParts(r.Check.Parts, other.Parts)
 	return err
 }

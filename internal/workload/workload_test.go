@@ -116,6 +116,14 @@ func TestSplitCheckFindsAMovedShipmentAndALostCommit(t *testing.T) {
 	if executeParts(t, options, StepCheck, &damaged); !strings.HasPrefix(damaged.Invariants, "VIOLATED") {
 		t.Errorf("Invariants = %q after a shipment was overwritten", damaged.Invariants)
 	}
+	if err := client.Update(t.Context(), func(tx *qgraph.Tx) error { return tx.Delete("bench/shipment/7") }); err != nil {
+		t.Fatal(err)
+	}
+	var incomplete Report
+	executeParts(t, options, StepCheck, &incomplete)
+	if !strings.HasPrefix(incomplete.Invariants, "VIOLATED") || !strings.Contains(incomplete.Invariants, "bench/shipment/7") {
+		t.Errorf("Invariants = %q after bench/shipment/7 was deleted", incomplete.Invariants)
+	}
 }
 
 func TestWatcherDetectsHalfAReassignment(t *testing.T) {
