@@ -5,6 +5,7 @@
 //	go run . -runs 2            # a client sends one attempt ID to two coordinators; seconds
 //	go run . -shards 3 -runs 2  # 77 million states: 15 minutes, 6 GB
 //	go run . -retention         # adds outcome retention and Resolve; see retention.go
+//	go run . -home 1            # the leader of shard X sends its own Prepare; see home.go
 //	go run . -mutants           # every rule, when broken, must give a counterexample
 //	go run . -mutate no-seal -check atomicity  # print a shortest counterexample
 //
@@ -39,11 +40,13 @@ func main() {
 	runs := flag.Int("runs", 1, "coordinator runs with the same attempt ID: 1 or 2")
 	overlap := flag.Bool("overlap", false, "run A omits the last shard and run B the first (needs -shards 3 -runs 2)")
 	retention := flag.Bool("retention", false, "model outcome retention and Resolve (not with -overlap)")
+	home := flag.Uint("home", 0, "bit `mask` of the shards whose Prepare the home server sends: not all (not with -overlap)")
 	mutate := flag.String("mutate", "", "comma-separated `mutations`; see mutations.go")
 	check := flag.String("check", "", "comma-separated `properties` (default all); see properties.go")
 	suite := flag.Bool("mutants", false, "check that every mutation has a counterexample on two shards")
 	flag.Parse()
-	if *shards < 2 || *shards > maxShards || *runs < 1 || *runs > maxRuns || *overlap && (*shards != 3 || *runs != 2 || *retention) {
+	if *shards < 2 || *shards > maxShards || *runs < 1 || *runs > maxRuns || *overlap && (*shards != 3 || *runs != 2 || *retention || *home != 0) ||
+		*home >= 1<<*shards-1 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -56,6 +59,7 @@ func main() {
 
 	m := newModel(*shards, *runs, parseMutations(*mutate))
 	m.Retention = m.Retention || *retention
+	m.HomeShards |= *home
 	if *overlap {
 		m.Participants = [][]int{{0, 1}, {1, 2}}
 	}
@@ -74,12 +78,16 @@ func main() {
 
 func newModel(shards, runs int, mutations Mutation) *Model {
 	all := []int{0, 1, 2}[:shards]
-	return &Model{
+	m := &Model{
 		Shards:       shards,
 		Participants: slices.Repeat([][]int{all}, runs),
 		Mutations:    mutations,
 		Retention:    mutations&retentionMutations != 0,
 	}
+	if mutations&homeMutations != 0 {
+		m.HomeShards = 1
+	}
+	return m
 }
 
 func checkMutants() bool {

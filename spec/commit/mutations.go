@@ -38,7 +38,15 @@ const (
 	unloggedRetention
 	resolveAfterAcknowledging
 	concludeFromAllPrepared
+	homePreparesAll
+	prepareHomeShardsAgain
+	repeatForward
+	refuseWithoutDecide
+	abortOnSilentCoordinator
 )
+
+// homeMutations are the mutations that need Model.HomeShards.
+const homeMutations = homePreparesAll | prepareHomeShardsAgain | repeatForward | refuseWithoutDecide | abortOnSilentCoordinator
 
 // retentionMutations are the mutations that need Model.Retention.
 const retentionMutations = concludeFromAnyExpired | dropUnacknowledged | concludeAfterRetention |
@@ -88,4 +96,9 @@ var mutants = []Mutant{
 	{"unlogged-retention", unloggedRetention, 1, "resolve", "the end of retention is read from the leader's clock instead of the log"},
 	{"resolve-after-acknowledging", resolveAfterAcknowledging, 1, "resolve", "a client resolves an attempt that it has acknowledged"},
 	{"conclude-from-all-prepared", concludeFromAllPrepared, 1, "resolve", "Resolve reports committed when all answer prepared"},
+	{"home-prepares-all", homePreparesAll, 1, "atomicity", "the home server leaves no Prepare to the coordinator"},
+	{"prepare-home-shards-again", prepareHomeShardsAgain, 1, "atomicity", "the coordinator does not skip the home server's shards"},
+	{"repeat-forward", repeatForward, 1, "client", "the home server forwards an attempt twice"},
+	{"refuse-without-decide", refuseWithoutDecide, 1, "dead-shard", "a coordinator that lacks a route sends no Decide"},
+	{"abort-on-silent-coordinator", abortOnSilentCoordinator, 1, "client", "the home server reports an unanswered forward as aborted"},
 }

@@ -140,6 +140,7 @@ func (m *Model) computeRank(s *State) int {
 		}
 	}
 	for run := range m.Participants {
+		rank -= int(s.Runs[run].Forwards)
 		if s.Runs[run].RevokeSent {
 			rank++
 		}

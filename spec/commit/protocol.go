@@ -8,13 +8,15 @@ type Model struct {
 	Participants [][]int // the participant list of each coordinator run
 	Mutations    Mutation
 	Retention    bool // the rules of retention.go apply
+	HomeShards   uint // bit i: the home server sends the Prepare of shard i; see home.go
 
 	suffixOverflowed bool
 }
 
 func (m *Model) has(mutation Mutation) bool { return m.Mutations&mutation != 0 }
 
-// buildInitialState returns the state in which every coordinator has sent its Prepares.
+// buildInitialState returns the state in which every coordinator has sent its Prepares, or every home
+// server its forward.
 func (m *Model) buildInitialState() State {
 	var s State
 	for run, participants := range m.Participants {
@@ -23,6 +25,9 @@ func (m *Model) buildInitialState() State {
 			if m.has(resendPrepare) {
 				s.Shards[i].Links[run].Prepares = 2
 			}
+		}
+		if m.HomeShards != 0 {
+			m.forwardAttempt(&s, run)
 		}
 	}
 	return s
@@ -288,7 +293,7 @@ func (m *Model) isBelowWatermarks(s *State, run int) bool {
 
 func (m *Model) announceCommit(s *State, _, run int) bool {
 	r := &s.Runs[run]
-	if r.Decision != 0 || r.RevokeSent && !m.has(commitAfterRevoke) {
+	if r.Decision != 0 || r.AwaitsForward || r.RevokeSent && !m.has(commitAfterRevoke) {
 		return false
 	}
 	for _, i := range m.Participants[run] {
@@ -302,7 +307,7 @@ func (m *Model) announceCommit(s *State, _, run int) bool {
 
 func (m *Model) announceAbort(s *State, _, run int) bool {
 	for _, i := range m.Participants[run] {
-		if s.Runs[run].Decision == 0 && s.Shards[i].Links[run].Refused {
+		if s.Runs[run].Decision == 0 && !s.Runs[run].AwaitsForward && s.Shards[i].Links[run].Refused {
 			s.Runs[run].Decision = abort
 			return true
 		}
@@ -312,7 +317,7 @@ func (m *Model) announceAbort(s *State, _, run int) bool {
 
 func (m *Model) sendRevoke(s *State, _, run int) bool {
 	r := &s.Runs[run]
-	if r.Decision != 0 || r.RevokeSent || m.has(noRevoke) {
+	if r.Decision != 0 || r.RevokeSent || r.AwaitsForward || m.has(noRevoke) {
 		return false
 	}
 	r.RevokeSent = true

@@ -35,7 +35,7 @@ type search struct {
 
 // checkModel searches breadth first, so a counterexample is a shortest one.
 func checkModel(m *Model, checks []Property) Result {
-	sr := &search{model: m, symmetric: true, shardIDs: map[Shard]uint16{}, seen: map[key]struct{}{}}
+	sr := &search{model: m, symmetric: m.HomeShards == 0, shardIDs: map[Shard]uint16{}, seen: map[key]struct{}{}}
 	for _, participants := range m.Participants {
 		sr.symmetric = sr.symmetric && len(participants) == m.Shards
 	}
@@ -86,9 +86,12 @@ func (sr *search) encodeState(s *State) key {
 		slices.Sort(k.shards[first:sr.model.Shards])
 	}
 	for run, r := range s.Runs {
-		k.runs[run] = uint8(r.Decision | r.Applied<<2)
+		k.runs[run] = uint8(r.Decision|r.Applied<<2) | r.Forwards<<6
 		if r.RevokeSent {
 			k.runs[run] |= 1 << 4
+		}
+		if r.AwaitsForward {
+			k.runs[run] |= 1 << 5
 		}
 	}
 	return k
@@ -100,7 +103,10 @@ func (sr *search) decodeState(k key) State {
 		s.Shards[i] = sr.shards[k.shards[i]]
 	}
 	for run, bits := range k.runs {
-		s.Runs[run] = Run{Decision: Outcome(bits & 3), Applied: Outcome(bits >> 2 & 3), RevokeSent: bits>>4 != 0}
+		s.Runs[run] = Run{
+			Decision: Outcome(bits & 3), Applied: Outcome(bits >> 2 & 3), RevokeSent: bits>>4&1 != 0,
+			AwaitsForward: bits>>5&1 != 0, Forwards: bits >> 6,
+		}
 	}
 	return s
 }

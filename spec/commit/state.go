@@ -24,6 +24,9 @@ type Run struct {
 	Decision   Outcome // taken from vote replies; recovery's outcome is derived from Shard.Answers
 	RevokeSent bool
 	Applied    Outcome // history variable: every outcome that a shard applied to a vote of this run
+
+	Forwards      uint8 // in flight from the home server; see home.go
+	AwaitsForward bool  // the coordinator does not know the attempt yet
 }
 
 // Outcome is a set, so that a conflict is representable.

@@ -37,6 +37,9 @@ func (st *stepper) try(text string, act action, shard, run int) {
 func (m *Model) visitSteps(s *State, visit func(Step, *State)) {
 	st := m.newStepper(s, visit)
 	for run, participants := range m.Participants {
+		st.try("coordinator gets the forward, sends Prepares", m.sendRemainingPrepares, none, run)
+		st.try("coordinator gets the forward, lacks a route", m.abortUnroutable, none, run)
+		st.try("home server gives the coordinator up", m.abandonForward, none, run)
 		st.try("coordinator announces commit", m.announceCommit, none, run)
 		st.try("coordinator announces abort", m.announceAbort, none, run)
 		st.try("coordinator times out, sends Revoke", m.sendRevoke, none, run)
@@ -96,6 +99,7 @@ func (m *Model) visitFairSteps(s *State, dead int, visit func(Step, *State)) {
 			recovering = recovering || i != dead && s.Shards[i].readTail().holdsLocksFor(run)
 		}
 		if dead != none {
+			st.try("coordinator gets the forward, sends Prepares", m.sendRemainingPrepares, none, run)
 			st.try("coordinator times out, sends Revoke", m.sendRevoke, none, run)
 		}
 		for _, i := range participants {
