@@ -90,7 +90,7 @@ func (c *checker) checkProbe(calls []*Transaction, stallLimit time.Duration, sum
 			}
 		}
 		if t.Outcome == outcomeTimeout {
-			c.addViolation(promiseFailFast, "%v on shards %v had neither an explicit error nor a pending outcome", t, t.Shards)
+			c.addViolation(promiseFailFast, "%v on shards %v had neither an explicit error nor a pending outcome; its last run began at %v", t, t.Shards, t.RunStart)
 		}
 		if t.Outcome != outcomeCommitted && index+1 < len(calls) {
 			continue

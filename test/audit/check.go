@@ -78,6 +78,9 @@ func (c *checker) checkReads() {
 		if !t.hasCurrentReads() {
 			continue
 		}
+		if t.Anomaly != "" {
+			c.addViolation(promiseSerializable, "%v: %s", t, t.Anomaly)
+		}
 		ifStale := promiseFresh
 		if t.Workload == finalWorkload {
 			ifStale = promiseDurable
@@ -170,7 +173,7 @@ func (c *checker) checkSnapshots() {
 		if s.Error != "" || s.CurrentAt > 0 && len(s.States) == 0 {
 			c.addViolation(promiseSnapshots, "%s ended after %d states, with error %q", name, len(s.States), s.Error)
 		}
-		g := writes.clone()
+		g := newGraph()
 		for index, state := range s.States {
 			c.checkCount[promiseSnapshots]++
 			currentAt := s.Start
@@ -183,7 +186,9 @@ func (c *checker) checkSnapshots() {
 			c.addDependencies(g, index, state)
 			g.addEdge(index, index+1)
 		}
-		if cycle := g.findCycle(); cycle != nil && len(s.States) > 0 {
+		// Only a transaction that began before the last state can precede one.
+		g.addReachableEdges(0, writes, func(node any) bool { return node.(*Transaction).Start <= s.End })
+		if cycle := g.findCycle(); cycle != nil {
 			c.addViolation(promiseSnapshots, "%s: cycle of %d transactions and state indexes: %v", name, len(cycle), cycle[:min(8, len(cycle))])
 		}
 	}

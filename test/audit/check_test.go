@@ -38,7 +38,7 @@ func newValidRun() *validRun {
 		replay: newCall("e", 9, 10, ""), add: newCall("f", 0, 1, "receipt", "receipt", ""),
 		bound: newCall("g", 2, 3, "receipt", "receipt", "f"), counterView: newCall("h", 4, 5, "", "receipt", "f"),
 		final: newCall("i", 40, 41, "", "x", "d"), refusedProbe: newCall("j", 10, 12, ""), lastProbe: newCall("k", 20, 21, ""),
-		watch: &Snapshots{States: [][]Access{newState("", ""), newState("a", "b"), newState("d", "b")}, CurrentAt: 40 * time.Second},
+		watch: &Snapshots{States: [][]Access{newState("", ""), newState("a", "b"), newState("d", "b")}, End: 45 * time.Second, CurrentAt: 40 * time.Second},
 	}
 	r.pending.Outcome, r.pending.Resolutions, r.pending.ResolvedAt = outcomePending, []bool{true, true}, 8*time.Second
 	r.pending.IdempotencyKey, r.replay.IdempotencyKey, r.replay.Outcome = "key", "key", outcomeReplayed
@@ -60,6 +60,16 @@ func TestValidRecordPasses(t *testing.T) {
 	}
 }
 
+func TestDamagedOrMisplacedValueHasNoWriter(t *testing.T) {
+	value := encodeValue("x", "a")
+	if version := decodeVersion("x", value); version != "a" {
+		t.Errorf("version = %q, expected \"a\"", version)
+	}
+	if decodeVersion("y", value) == "a" || decodeVersion("x", value[:len(value)-1]) == "a" {
+		t.Error("another key's value, or a truncated one, has its writer's version")
+	}
+}
+
 func TestPlantedViolationsAreRejected(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -73,6 +83,7 @@ func TestPlantedViolationsAreRejected(t *testing.T) {
 			r.Transactions = append(r.Transactions, newCall("l", 0, 30, "z", "z", ""), newCall("m", 1, 2, "", "z", "l"), newCall("n", 3, 4, "", "z", ""))
 		}},
 		{"item in two locations", promiseSerializable, func(r *validRun) { r.view.Reads[0].Location = "truck/1,truck/2" }},
+		{"own write not seen", promiseSerializable, func(r *validRun) { r.writeX.Anomaly = "reread" }},
 		{"stale read", promiseFresh, func(r *validRun) { r.view.Reads[1].Version = "" }},
 		{"error from a stale read", promiseFresh, func(r *validRun) { r.view.Outcome, r.view.Reads[1].Version = outcomeValidated, "" }},
 		{"lost update", promiseFresh, func(r *validRun) { r.pending.Start, r.pending.Reads[0].Version = 0, "" }},
@@ -90,6 +101,10 @@ func TestPlantedViolationsAreRejected(t *testing.T) {
 		{"key committed twice", promiseIdempotent, func(r *validRun) { r.replay.Outcome = outcomeCommitted }},
 		{"replay without a commit", promiseIdempotent, func(r *validRun) { r.replay.IdempotencyKey = "other" }},
 		{"frame without a dependency", promiseSnapshots, func(r *validRun) { r.watch.States[1] = newState("", "b") }},
+		{"frame without an indirect dependency", promiseSnapshots, func(r *validRun) {
+			r.Transactions = append(r.Transactions, newCall("l", 4, 5, "z", "z", "", "y", "b"))
+			r.watch.States = [][]Access{{{Item: "x"}, {Item: "z", Version: "l"}}, newState("d", "b")}
+		}},
 		{"frame goes back", promiseSnapshots, func(r *validRun) { r.watch.States[0], r.watch.States[1] = r.watch.States[1], r.watch.States[0] }},
 		{"stale first frame", promiseSnapshots, func(r *validRun) { r.watch.Start = 3 * time.Second }},
 		{"watch never catches up", promiseSnapshots, func(r *validRun) { r.watch.States = r.watch.States[:2] }},

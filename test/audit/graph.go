@@ -1,9 +1,6 @@
 package main
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // graph is a directed graph of comparable nodes.
 type graph struct {
@@ -14,12 +11,25 @@ type graph struct {
 
 func newGraph() *graph { return &graph{indexes: map[any]int{}} }
 
-func (g *graph) clone() *graph {
-	edges := make([][]int, len(g.edges))
-	for index, targets := range g.edges {
-		edges[index] = slices.Clip(targets)
+// addReachableEdges adds the edges of other that can be reached from root, in either graph. It follows
+// only those of other that lead to a node for which isIncluded holds.
+func (g *graph) addReachableEdges(root any, other *graph, isIncluded func(node any) bool) {
+	isQueued := map[int]bool{g.addNode(root): true}
+	for queue := []int{g.addNode(root)}; len(queue) > 0; queue = queue[1:] {
+		node := g.nodes[queue[0]]
+		if index, found := other.indexes[node]; found {
+			for _, target := range other.edges[index] {
+				if isIncluded(other.nodes[target]) {
+					g.addEdge(node, other.nodes[target])
+				}
+			}
+		}
+		for _, target := range g.edges[queue[0]] {
+			if !isQueued[target] {
+				isQueued[target], queue = true, append(queue, target)
+			}
+		}
 	}
-	return &graph{maps.Clone(g.indexes), slices.Clip(g.nodes), edges}
 }
 
 func (g *graph) addNode(node any) int {

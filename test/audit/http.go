@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph"
 )
 
 type jsonObject = map[string]any
@@ -21,16 +23,50 @@ type httpError struct {
 
 func (e *httpError) Error() string { return e.Code + ": " + e.Message }
 
-// requestJSON posts request, or gets path if request is nil, on a random server.
+// jsonRow is an object in a response or an export.
+type jsonRow struct {
+	Key, Value, Version string
+	Refs                []qgraph.Ref
+}
+
+func (r jsonRow) toObject() qgraph.Object {
+	return qgraph.Object{Key: r.Key, Exists: r.Value != "", Value: []byte(r.Value), Refs: r.Refs}
+}
+
+// readResponse is the response of Get, Scan or Traverse, or a frame of Watch.
+type readResponse struct {
+	Objects  []jsonRow
+	Counters []struct {
+		Value int64 `json:",string"`
+	}
+	Version string // of a scan
+}
+
+func (r *readResponse) listObjects() (objects []qgraph.Object) {
+	for _, row := range r.Objects {
+		objects = append(objects, row.toObject())
+	}
+	return objects
+}
+
+func (a *auditor) chooseURL(path string) string {
+	return "http://" + chooseOne(a.status.Servers).HTTPAddress + path
+}
+
+// requestJSON posts request to a random server.
 func (a *auditor) requestJSON(ctx context.Context, timeout time.Duration, path string, request, response any) error {
+	return requestURL(ctx, timeout, http.MethodPost, a.chooseURL(path), request, response)
+}
+
+func requestURL(ctx context.Context, timeout time.Duration, method, url string, request, response any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	method, body := http.MethodGet, []byte(nil)
-	if request != nil {
-		method = http.MethodPost
-		body, _ = json.Marshal(request) // maps, slices and strings always encode
-	}
-	url := "http://" + chooseOne(a.status.Servers).HTTPAddress + path
+	return streamURL(ctx, method, url, request, func(body *json.Decoder) error { return body.Decode(response) })
+}
+
+// streamURL calls readBody if the status is 200.
+func streamURL(ctx context.Context, method, url string, request any, readBody func(*json.Decoder) error) error {
+	body, _ := json.Marshal(request) // maps, slices and strings always encode
 	httpRequest, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -41,60 +77,11 @@ func (a *auditor) requestJSON(ctx context.Context, timeout time.Duration, path s
 	}
 	defer httpResponse.Body.Close()
 	if httpResponse.StatusCode == http.StatusOK {
-		return json.NewDecoder(httpResponse.Body).Decode(response)
+		return readBody(json.NewDecoder(httpResponse.Body))
 	}
 	failure := &httpError{}
 	if err := json.NewDecoder(httpResponse.Body).Decode(failure); err != nil {
 		return fmt.Errorf("%s: status %d: %w", url, httpResponse.StatusCode, err)
 	}
 	return failure
-}
-
-// callHTTP reads some registers, and writes one on the condition that none has changed.
-func (a *auditor) callHTTP() {
-	keys := chooseSome(listRegisters(a.prefix), 3)
-	get := &Transaction{Workload: "http", Version: a.createVersion(), Start: a.record.getTime(), Outcome: outcomeCommitted}
-	var response struct {
-		Objects []struct{ Key, Value, Version string }
-	}
-	err := a.requestJSON(a.lifetime, 3*time.Second, "/v1/get", jsonObject{"keys": keys}, &response)
-	get.End = a.record.getTime()
-	defer a.record.addTransaction(get)
-	if err != nil {
-		get.Outcome, get.Error = outcomeRefused, err.Error()
-		return
-	}
-	var conditions []jsonObject
-	for _, object := range response.Objects {
-		get.Reads = append(get.Reads, Access{Item: object.Key, Version: object.Value})
-		conditions = append(conditions, jsonObject{"key": object.Key, "version": object.Version})
-	}
-	a.commitHTTP(get.Reads, conditions, keys[0])
-}
-
-func (a *auditor) commitHTTP(reads []Access, conditions []jsonObject, key string) {
-	version := a.createVersion()
-	t := &Transaction{
-		Workload: "http", Version: version, IdempotencyKey: a.prefix + version, Outcome: outcomeCommitted,
-		Reads: reads, Writes: []Access{{Item: key, Version: version}}, Start: a.record.getTime(),
-	}
-	err := a.requestJSON(a.lifetime, min(chooseTimeout(), 3*time.Second), "/v1/commit", jsonObject{
-		"idempotencyKey": t.IdempotencyKey, "conditions": conditions,
-		"operations": []jsonObject{{"put": jsonObject{"key": key, "value": version}}},
-	}, &struct{}{})
-	t.End = a.record.getTime()
-	defer a.record.addTransaction(t)
-	if err == nil {
-		return
-	}
-	t.Outcome, t.Error = outcomeRefused, err.Error()
-	if failure, ok := err.(*httpError); ok && len(failure.Details) > 0 && failure.Details[0].Debug.Outcome == "OUTCOME_NOT_COMMITTED" {
-		return
-	}
-	t.Outcome = outcomePending
-	a.resolveTwice(t, func(ctx context.Context) (bool, error) {
-		var response struct{ Committed bool }
-		err := a.requestJSON(ctx, 3*time.Second, "/v1/resolve", jsonObject{"idempotencyKey": t.IdempotencyKey}, &response)
-		return response.Committed, err
-	})
 }

@@ -18,8 +18,7 @@ import (
 
 const (
 	busyClientCount = 3 // these share nine tenths of the rate, which makes them route directly
-	idleClientCount = 6
-	workerCount     = 96
+	idleClientCount = 8
 	callTimeout     = 20 * time.Second
 	probeInterval   = 500 * time.Millisecond
 	maxProbeCount   = 64
@@ -79,10 +78,13 @@ func (a *auditor) callTransaction(client *qgraph.Client, t *Transaction, isWrite
 		options = append(options, qgraph.WithIdempotencyKey(t.IdempotencyKey))
 	}
 	t.Start = a.record.getTime()
-	err := call(ctx, func(tx *qgraph.Tx) error {
-		t.Version, t.Reads, t.Writes, t.Adds, t.Counters = a.createVersion(), nil, nil, nil, nil
-		return function(&functionRun{t, tx, a.prefix})
-	}, options...)
+	err := recoverFunctionPanic(func() error {
+		return call(ctx, func(tx *qgraph.Tx) error {
+			t.RunStart = a.record.getTime()
+			t.Version, t.Reads, t.Writes, t.Adds, t.Counters, t.Anomaly = a.createVersion(), nil, nil, nil, nil, ""
+			return function(&functionRun{t, tx, a.prefix})
+		}, options...)
+	})
 	t.End, t.CacheHitCount, t.Outcome = a.record.getTime(), stats.CacheHits, classifyResult(err, stats.Replayed)
 	if err != nil {
 		t.Error = err.Error()
@@ -92,6 +94,18 @@ func (a *auditor) callTransaction(client *qgraph.Client, t *Transaction, isWrite
 	}
 	a.record.addTransaction(t)
 	return t.Outcome
+}
+
+// recoverFunctionPanic returns errFunction if call panics with it.
+func recoverFunctionPanic(call func() error) (err error) {
+	defer func() {
+		if value := recover(); value == errFunction { //nolint:errorlint // the panic's value itself
+			err = errFunction
+		} else if value != nil {
+			panic(value)
+		}
+	}()
+	return call()
 }
 
 func classifyResult(err error, isReplayed bool) Outcome {
@@ -146,11 +160,14 @@ func (a *auditor) runWorker(ctx context.Context) {
 			weighted = append(weighted, w)
 		}
 	}
-	for sleepFor(ctx, rand.N(2*workerCount*time.Second/time.Duration(a.options.rate))) {
+	for sleepFor(ctx, rand.N(2*time.Duration(a.options.workerCount)*time.Second/time.Duration(a.options.rate))) {
 		w, group, isWrite, variant := chooseOne(weighted), rand.N(groupCount), rand.N(5) < 3, rand.N(20)
 		function := func(r *functionRun) error {
 			if err := w.run(r, group, isWrite); err != nil || variant != 0 {
 				return err
+			}
+			if rand.N(2) == 0 {
+				panic(errFunction)
 			}
 			return errFunction
 		}
@@ -158,7 +175,7 @@ func (a *auditor) runWorker(ctx context.Context) {
 		case variant == 1 && isWrite:
 			a.repeatIdempotently(ctx, w.name, function)
 		case variant == 2:
-			a.callHTTP()
+			chooseOne(httpWorkloads)(a, group)
 		default:
 			a.callTransaction(a.chooseClient(), &Transaction{Workload: w.name}, isWrite, chooseTimeout(), function)
 		}
@@ -222,7 +239,10 @@ func (a *auditor) readFinalState() error {
 	defer client.Close()
 	var functions []transactionFunction
 	for group := range groupCount {
-		for _, run := range []func(*functionRun, int, bool) error{runTokens, runReferences, runCounters} {
+		functions = append(functions, func(r *functionRun) error {
+			return errors.Join(r.traverseTrucks(group), r.readCopies(listCopies(r.prefix, group)))
+		})
+		for _, run := range []func(*functionRun, int, bool) error{runTokens, runCounters} {
 			functions = append(functions, func(r *functionRun) error { return run(r, group, false) })
 		}
 	}

@@ -20,10 +20,11 @@ import (
 )
 
 type options struct {
-	binary, outputDirectory, recordPath string
-	addresses                           []string
-	serverCount, basePort, rate         int
-	duration, faultDuration, stallLimit time.Duration
+	binary, outputDirectory, recordPath, faultFilter string
+	isRebalancing                                    bool
+	addresses, devArguments                          []string
+	serverCount, basePort, rate, workerCount         int
+	duration, faultDuration, stallLimit              time.Duration
 }
 
 func parseOptions() (o options) {
@@ -35,10 +36,18 @@ func parseOptions() (o options) {
 	flag.IntVar(&o.serverCount, "servers", 9, "number of local servers")
 	flag.IntVar(&o.basePort, "base-port", 0, "first port of the local servers (0: any free ports)")
 	flag.IntVar(&o.rate, "rate", 500, "calls per second at most, besides the probes")
+	flag.IntVar(&o.workerCount, "workers", 96, "calls in progress at most, besides the probes")
+	flag.StringVar(&o.faultFilter, "faults", "", "inject only the local faults whose name contains this text")
+	flag.BoolVar(&o.isRebalancing, "rebalance", false, "drain and rejoin local servers, instead of the other faults")
 	flag.DurationVar(&o.duration, "duration", 2*time.Minute, "duration of the load")
 	flag.DurationVar(&o.faultDuration, "fault-duration", 8*time.Second, "duration of each local fault")
 	flag.DurationVar(&o.stallLimit, "stall-limit", 5*time.Second, "longest time without a commit on healthy shards, and without an answer on others")
+	flag.Usage = func() {
+		fmt.Fprintln(os.Stderr, "usage: audit [FLAGS] [-- FLAGS OF qgraph dev]")
+		flag.PrintDefaults()
+	}
 	flag.Parse()
+	o.devArguments = flag.Args()
 	return o
 }
 
@@ -91,10 +100,7 @@ func runAudit(ctx context.Context, o options) (record *Record, err error) {
 			return nil, err
 		}
 		defer cluster.stopServers()
-		injectFaults = cluster.injectFaults
-		for _, server := range cluster.Servers {
-			o.addresses = append(o.addresses, server.Address)
-		}
+		injectFaults, o.addresses = cluster.injectFaults, cluster.listAddresses()
 	}
 	lifetime, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -112,8 +118,9 @@ func (a *auditor) connectClients() (err error) {
 		return err
 	}
 	a.record.FaultTolerance, a.record.ServerCount = a.status.FaultTolerance, len(a.status.Servers)
-	for range busyClientCount + idleClientCount {
-		client, err := qgraph.Connect(a.lifetime, qgraph.Config{Addresses: a.options.addresses})
+	// The last two idle clients have a cache that always evicts, and none.
+	for _, cacheBytes := range append(make([]int, busyClientCount+idleClientCount-2), 16<<10, -1) {
+		client, err := qgraph.Connect(a.lifetime, qgraph.Config{Addresses: a.options.addresses, CacheBytes: cacheBytes})
 		if err != nil {
 			return err
 		}
@@ -133,21 +140,25 @@ func (a *auditor) recordRun(injectFaults func(context.Context, options, *Record)
 	observing, stopObserving := context.WithCancel(a.lifetime)
 	loading, stopLoad := context.WithTimeout(a.lifetime, a.options.duration)
 	var observers, load sync.WaitGroup
-	var longWatches [2]*Snapshots
+	var longWatches [2 + groupCount]*Snapshots
 	for index, readDelay := range []time.Duration{time.Millisecond, a.options.stallLimit / 4} {
-		observers.Go(func() { longWatches[index] = a.recordWatch(observing, readDelay) })
+		observers.Go(func() { longWatches[index] = a.recordWatch(observing, a.createWideWatch(), readDelay) })
+	}
+	for group := range groupCount {
+		observers.Go(func() { longWatches[2+group] = a.recordWatch(observing, a.createNarrowWatch(group), time.Millisecond) })
 	}
 	observers.Go(func() { a.recordReplicas(observing) })
 	for _, server := range a.status.Servers {
 		observers.Go(func() { a.recordOutages(observing, server) })
 	}
-	for range workerCount {
+	for range a.options.workerCount {
 		load.Go(func() { a.runWorker(loading) })
 	}
 	for index := range min(maxProbeCount, 1+a.options.rate/20) {
 		load.Go(func() { a.runProbe(loading, index) })
 	}
 	load.Go(func() { a.recordShortWatches(loading) })
+	load.Go(func() { a.recordHTTPWatches(loading) })
 	load.Go(func() { a.recordExports(loading) })
 
 	err := injectFaults(loading, a.options, a.record)

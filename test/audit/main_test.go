@@ -21,7 +21,7 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	directory := t.TempDir()
 	o := options{
 		binary: filepath.Join(directory, "qgraph"), outputDirectory: filepath.Join(directory, "output"),
-		serverCount: 7, rate: 200, duration: 15 * time.Second, faultDuration: 2 * time.Second, stallLimit: 10 * time.Second,
+		serverCount: 7, rate: 200, workerCount: 96, duration: 15 * time.Second, faultDuration: 2 * time.Second, stallLimit: 10 * time.Second,
 	}
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", o.binary, modulePath+"/cmd/qgraph").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)

@@ -34,6 +34,7 @@ type Access struct {
 type Transaction struct {
 	Workload       string
 	Start, End     time.Duration // of the call
+	RunStart       time.Duration `json:",omitempty"` // of the last function run
 	Version        string
 	Reads, Writes  []Access         `json:",omitempty"`
 	Adds           map[string]int64 `json:",omitempty"` // delta by counter
@@ -41,6 +42,7 @@ type Transaction struct {
 	IdempotencyKey string           `json:",omitempty"`
 	Shards         []int            `json:",omitempty"` // probes only
 	CacheHitCount  int              `json:",omitempty"`
+	Anomaly        string           `json:",omitempty"` // a result that contradicts the run's own earlier calls
 	Outcome        Outcome
 	Error          string        `json:",omitempty"`
 	Resolutions    []bool        `json:",omitempty"` // each answer of Resolve
@@ -59,10 +61,10 @@ func (t *Transaction) getOutcomeTime() time.Duration { return max(t.End, t.Resol
 
 // Snapshots is the state after each frame of one watch, or the one state of an export.
 type Snapshots struct {
-	Source string
-	Start  time.Duration
-	States [][]Access
-	Error  string `json:",omitempty"`
+	Source     string
+	Start, End time.Duration
+	States     [][]Access
+	Error      string `json:",omitempty"`
 	// CurrentAt, if set, is a time whose earlier commits the last state must include.
 	CurrentAt time.Duration `json:",omitempty"`
 }
@@ -102,7 +104,9 @@ func (r *Record) addTransaction(t *Transaction) {
 	r.update(func() { r.Transactions = append(r.Transactions, t) })
 }
 
+// addSnapshots records s, which ends now.
 func (r *Record) addSnapshots(s *Snapshots) {
+	s.End = r.getTime()
 	r.update(func() { r.Snapshots = append(r.Snapshots, s) })
 }
 
