@@ -2,23 +2,34 @@ package hugepages
 
 import (
 	"runtime/debug"
+	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// Request asks for transparent huge pages for the next heapBytes of the heap.
+// The runtime zeroes all of an allocation that overlaps used memory, so a single large one could take
+// seconds and make all of it resident.
+const chunkBytes = 32 << 20
+
+// Request asks for transparent huge pages for the next heapBytes of the heap, and starts a goroutine
+// that faults them in ahead of the allocator. A process calls it once.
 //
 // The runtime has no such option. It does hand out the lowest free addresses first, and the advice
 // stays with the mapping, so advising untouched allocations and dropping them has that effect.
-func Request(heapBytes int) {
-	// The runtime zeroes all of an allocation that overlaps used memory, so a single large one could
-	// take seconds and make heapBytes resident.
-	const chunkBytes = 32 << 20
+func Request(heapBytes int) { go runPrefaulter(adviseChunks(heapBytes)) }
+
+// adviseChunks returns the ascending addresses of the chunks, which are free and not resident.
+func adviseChunks(heapBytes int) []uintptr {
 	chunks := make([][]byte, (heapBytes+chunkBytes-1)/chunkBytes)
+	addresses := make([]uintptr, len(chunks))
 	for i := range chunks {
 		chunks[i] = make([]byte, chunkBytes)
-		_ = unix.Madvise(chunks[i], unix.MADV_HUGEPAGE) // fails if the kernel has none
+		_ = unix.Madvise(chunks[i], unix.MADV_HUGEPAGE)       // fails if the kernel has none
+		addresses[i] = uintptr(unsafe.Pointer(&chunks[i][0])) //nolint:gosec // the runtime never unmaps its heap
 	}
 	clear(chunks)
 	debug.FreeOSMemory()
+	slices.Sort(addresses)
+	return addresses
 }
