@@ -14,6 +14,8 @@ const (
 	livenessCheckInterval = 50 * time.Millisecond
 	// maxResponseBytes bounds the objects of one response to a client, apart from the last shard's.
 	maxResponseBytes = 8 << 20
+	// A request for about this many servers saves more by deferred ballot confirmations than it loses.
+	wideFanOut = 16
 )
 
 // callTable has the requests to shard leaders. They change nothing, so a failover repeats them.
@@ -31,33 +33,42 @@ type callGroup struct {
 	bytes        int
 	isFinished   bool
 	subscribes   bool
+	atomicRead   *atomicRead // or nil
 	done         func(*wire.Response)
 }
 
 type call struct {
-	group      *callGroup
-	request    wire.ShardRequest
-	server     uint32 // 0 while parked
-	epoch      uint32
-	startedAt  time.Duration
-	checkedAt  time.Duration
-	isParked   bool
-	isFinished bool
+	group     *callGroup
+	request   wire.ShardRequest
+	server    uint32 // 0 while parked
+	epoch     uint32
+	startedAt time.Duration
+	checkedAt time.Duration
+	// expectedLeaderIndex identifies the leader that an atomic read has to confirm.
+	expectedLeaderIndex uint64
+	isParked            bool
+	isFinished          bool
 }
 
 // startCalls sends each call to its shard's leader, and calls done with the merged response.
 func (h *Home) startCalls(s *session, calls []call, subscribes bool, done func(*wire.Response)) {
-	group := &callGroup{session: s, pendingCount: len(calls), response: &wire.Response{}, subscribes: subscribes, done: done}
+	h.startGroup(&callGroup{session: s, subscribes: subscribes, done: done}, calls)
+}
+
+func (h *Home) startGroup(group *callGroup, calls []call) {
+	group.pendingCount, group.response = len(calls), &wire.Response{}
+	isWide := min(len(calls), len(h.process.Layout.Servers)) >= wideFanOut
 	// A read that is bound to fail must not reserve hot objects on the healthy shards.
 	for i := range calls {
 		if failure := h.routes.CheckAvailability(calls[i].request.Shard); failure != nil {
-			done(&wire.Response{Failure: failure})
+			group.done(&wire.Response{Failure: failure})
 			return
 		}
 	}
 	for i := range calls {
 		c := &calls[i]
 		c.group, c.request.Id, c.startedAt = group, h.process.DrawID(), h.process.Now
+		c.request.MayDeferConfirmation = isWide
 		h.calls[c.request.Id] = c
 		h.activeCalls = append(h.activeCalls, c)
 		if h.sendCall(c); group.isFinished {
@@ -71,6 +82,7 @@ func (h *Home) sendCall(c *call) {
 	c.server, c.epoch, c.checkedAt = h.routes.FindLeader(shard), h.routes.GetEpoch(shard), h.process.Now
 	if c.server != 0 {
 		h.setParked(c, false)
+		c.group.atomicRead.setKnownRound(c)
 		h.links.SendShardRequest(c.server, &c.request)
 		return
 	}
@@ -127,6 +139,7 @@ func (h *Home) finishCall(c *call, response *wire.ShardResponse) {
 	case failure == nil:
 		merged.Items = group.appendItems(merged.Items, response.Items)
 		merged.Range, merged.Truncated = response.Range, response.Truncated
+		group.atomicRead.recordResponse(c, response)
 		if group.subscribes {
 			h.subscribe(group.session, response.Items)
 		}

@@ -9,6 +9,10 @@ import (
 )
 
 func (h *Home) read(op operation, request *wire.ReadRequest) {
+	if request.PrefersAtomic && request.Mode == wire.ReadMode_READ_MODE_PLAIN && len(request.Counters) == 0 {
+		h.readAtomically(op, request)
+		return
+	}
 	h.startCalls(op.session, h.splitRead(request), true, func(response *wire.Response) { h.finish(op, response) })
 }
 
@@ -71,11 +75,12 @@ func (h *Home) scan(op operation, request *wire.ScanRequest) {
 // traversal is a breadth-first search that reads one level per round.
 type traversal struct {
 	operation
-	request   *wire.TraverseRequest
-	response  *wire.Response
-	limit     int
-	isVisited map[string]bool
-	bytes     int
+	request    *wire.TraverseRequest
+	response   *wire.Response
+	limit      int
+	isVisited  map[string]bool
+	bytes      int
+	atomicRead *atomicRead // nil unless the client prefers one
 }
 
 func (h *Home) traverse(op operation, request *wire.TraverseRequest) {
@@ -86,6 +91,9 @@ func (h *Home) traverse(op operation, request *wire.TraverseRequest) {
 	var level []string
 	for _, key := range request.Keys {
 		level = t.visit(level, key)
+	}
+	if request.PrefersAtomic {
+		t.atomicRead = h.startAtomicRead()
 	}
 	h.readLevel(t, level, 0)
 }
@@ -109,14 +117,17 @@ func (h *Home) readLevel(t *traversal, level []string, depth uint32) {
 		h.finish(t.operation, &wire.Response{Failure: t.response.Failure})
 		return
 	}
-	if len(level) == 0 {
+	calls := h.splitRead(&wire.ReadRequest{Keys: level})
+	calls = t.atomicRead.planRound(calls, depth == 0 && len(level) == 1, depth == t.request.Depth || len(level) == 0)
+	if len(calls) == 0 {
+		t.response.IsAtomic = t.atomicRead.isIntact()
 		h.finish(t.operation, t.response)
 		return
 	}
-	h.startCalls(t.session, h.splitRead(&wire.ReadRequest{Keys: level}), true, func(response *wire.Response) {
+	h.startGroup(&callGroup{session: t.session, subscribes: true, atomicRead: t.atomicRead, done: func(response *wire.Response) {
 		t.response.Failure = response.Failure
 		h.readLevel(t, t.expand(level, response.Items, depth < t.request.Depth), depth+1)
-	})
+	}}, calls)
 }
 
 // expand adds a level's items to the response in the level's order, and returns the next level.

@@ -83,6 +83,10 @@ func (s *Session) routeCall(ctx context.Context, home *connection, request *wire
 	defer s.inFlightCount.Add(-1)
 	switch {
 	case routes == nil:
+	case request.Read.GetPrefersAtomic():
+		if response := s.readAtomicallyFromLeader(ctx, home, routes, request.Read); response != nil {
+			return response, true, nil
+		}
 	case request.Read != nil && !request.Read.ThroughHome && len(request.Read.Keys) <= maxRoutedKeys:
 		if response := s.readFromLeaders(ctx, home, routes, request.Read); response != nil {
 			return response, true, nil
@@ -109,6 +113,20 @@ func (s *Session) pauseIfUnavailable(response *wire.Response) bool {
 	}
 	s.pausedUntil.Store(int64(s.GetMonotonicTime() + routingPause))
 	return true
+}
+
+// readAtomicallyFromLeader returns nil if the home server should read the keys. An atomic read cannot
+// be split, so it goes to the leader of its first key.
+func (s *Session) readAtomicallyFromLeader(ctx context.Context, home *connection, routes *routeTable, read *wire.ReadRequest) *wire.Response {
+	c := s.findConnection(home, routes, routes.Leaders[keyspace.FindShard(read.Keys[0], home.home.ShardCount)])
+	if c == nil || c == home || len(read.Keys) > maxRoutedKeys {
+		return nil
+	}
+	response, _, err := c.call(ctx, &wire.Request{Read: read})
+	if err != nil || s.pauseIfUnavailable(response) {
+		return nil
+	}
+	return response
 }
 
 // readFromLeaders sends each leader its keys. It returns nil if the home server should read them.

@@ -137,6 +137,9 @@ func (t *Tx) validateResult(result error) error {
 		}
 		return err
 	}
+	if t.isReadSetAtomic() {
+		return result
+	}
 	if err := t.validate(t.id); err != nil {
 		return err
 	}

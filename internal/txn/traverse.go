@@ -2,7 +2,10 @@ package txn
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
@@ -37,7 +40,8 @@ func (w *walk) enqueue(key string) {
 // Traverse returns each object that traversal reaches once, in breadth-first order.
 //
 // The walk runs here, over the run's own view, so it respects own writes and repeated reads. At
-// the first level that is not all local, one TraverseRequest prefetches the remainder.
+// the first level that is not all local, one TraverseRequest prefetches the remainder. As the
+// first read of a view, it prefetches the whole walk instead, as an atomic read.
 func (t *Tx) Traverse(traversal Traversal) ([]Object, error) {
 	if err := t.beginRead(); err != nil {
 		return nil, err
@@ -58,7 +62,12 @@ func (t *Tx) Traverse(traversal Traversal) ([]Object, error) {
 
 func (t *Tx) runWalk(w *walk) ([]Object, error) {
 	var objects []Object
-	prefetched := false
+	prefetched := w.Depth > 0 && t.isFirstReadOfView() && !t.isWalkCached(w)
+	if prefetched {
+		if err := t.prefetchWalk(w, w.next, w.Depth, 0); err != nil {
+			return nil, err
+		}
+	}
 	for remainingDepth := w.Depth; len(w.next) > 0; remainingDepth-- {
 		level := w.next
 		w.next = nil
@@ -78,13 +87,41 @@ func (t *Tx) runWalk(w *walk) ([]Object, error) {
 		}
 		for i := range level {
 			for _, ref := range objects[start+i].Refs {
-				if (len(w.Labels) == 0 || slices.Contains(w.Labels, ref.Label)) && t.checkKey(ref.Key) == nil {
-					w.enqueue(ref.Key)
-				}
+				t.followRef(w, ref)
 			}
 		}
 	}
 	return objects, nil
+}
+
+func (t *Tx) followRef(w *walk, ref Ref) {
+	if (len(w.Labels) == 0 || slices.Contains(w.Labels, ref.Label)) && t.checkKey(ref.Key) == nil {
+		w.enqueue(ref.Key)
+	}
+}
+
+// isWalkCached reports whether a walk that has not started would find a usable copy of every object.
+func (t *Tx) isWalkCached(start *walk) bool {
+	w := &walk{Traversal: start.Traversal, visited: maps.Clone(start.visited), next: start.next}
+	for remainingDepth := w.Depth; len(w.next) > 0; remainingDepth-- {
+		level := w.next
+		w.next = nil
+		for _, key := range level {
+			copied, isUsable := t.findUsableCopy(key)
+			if !isUsable {
+				return false
+			}
+			if remainingDepth > 0 {
+				visitFields(copied.content, func(field protowire.Number, data []byte) {
+					if field == contentRefField {
+						ref, _ := decodeRef(data) // the real walk reports malformed content
+						t.followRef(w, ref)
+					}
+				})
+			}
+		}
+	}
+	return true
 }
 
 func (t *Tx) areBodiesLocal(keys []string) bool {
@@ -106,9 +143,10 @@ func (t *Tx) prefetchWalk(w *walk, level []string, depth, doneCount int) error {
 	}
 	response, err := t.call(&wire.Request{Traverse: &wire.TraverseRequest{
 		Keys: level[:min(len(level), limit)], Labels: slices.Clone(w.Labels), Depth: uint32(min(depth, limit)), Limit: uint32(limit),
+		PrefersAtomic: t.isFirstReadOfView(),
 	}})
 	if err == nil {
-		t.prefetched.addAll(response.Items)
+		t.addPrefetched(response)
 	}
 	return err
 }

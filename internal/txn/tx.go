@@ -36,6 +36,9 @@ type run struct {
 	startedAt    time.Duration
 	direct       directRoute
 
+	hasPrefetched    bool
+	isPrefetchAtomic bool // prefetched is exactly the result of an atomic read
+
 	readObjects    int // distinct bodies and counters
 	readCount      int // all reads, repeated ones included
 	nextValidation int // the readCount at which the read set is validated next

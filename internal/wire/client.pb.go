@@ -606,14 +606,17 @@ type Response struct {
 	// For scan: in key order. For traverse: in breadth-first order, absent objects included.
 	Items []*Item `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
 	// For commit: the vote index of each part, which is the version of that part's writes.
-	VoteIndexes   []uint64          `protobuf:"varint,4,rep,packed,name=vote_indexes,json=voteIndexes,proto3" json:"vote_indexes,omitempty"`
-	Clock         []byte            `protobuf:"bytes,5,opt,name=clock,proto3" json:"clock,omitempty"`          // for commit: the clock that is stored with the writes
-	Committed     bool              `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"` // for resolve
-	Range         *RangeRead        `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`          // for scan: the range that items cover
-	Truncated     bool              `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"` // for scan and traverse: a limit ended the result early
-	Admin         *AdminResponse    `protobuf:"bytes,9,opt,name=admin,proto3" json:"admin,omitempty"`
-	Snapshot      *SnapshotResponse `protobuf:"bytes,16,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Routes        *Routes           `protobuf:"bytes,30,opt,name=routes,proto3" json:"routes,omitempty"`
+	VoteIndexes []uint64          `protobuf:"varint,4,rep,packed,name=vote_indexes,json=voteIndexes,proto3" json:"vote_indexes,omitempty"`
+	Clock       []byte            `protobuf:"bytes,5,opt,name=clock,proto3" json:"clock,omitempty"`          // for commit: the clock that is stored with the writes
+	Committed   bool              `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"` // for resolve
+	Range       *RangeRead        `protobuf:"bytes,7,opt,name=range,proto3" json:"range,omitempty"`          // for scan: the range that items cover
+	Truncated   bool              `protobuf:"varint,8,opt,name=truncated,proto3" json:"truncated,omitempty"` // for scan and traverse: a limit ended the result early
+	Admin       *AdminResponse    `protobuf:"bytes,9,opt,name=admin,proto3" json:"admin,omitempty"`
+	Snapshot    *SnapshotResponse `protobuf:"bytes,16,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Routes      *Routes           `protobuf:"bytes,30,opt,name=routes,proto3" json:"routes,omitempty"`
+	// For a read or traverse with prefers_atomic: all items were current at one instant between the
+	// request and this response, so they need no validation (S8).
+	IsAtomic      bool `protobuf:"varint,10,opt,name=is_atomic,json=isAtomic,proto3" json:"is_atomic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +728,13 @@ func (x *Response) GetRoutes() *Routes {
 	return nil
 }
 
+func (x *Response) GetIsAtomic() bool {
+	if x != nil {
+		return x.IsAtomic
+	}
+	return false
+}
+
 // Routes lets a client bypass its home server. A server is its position in addresses, from 1, or 0
 // if it is unknown or unfit.
 type Routes struct {
@@ -820,6 +830,7 @@ type ReadRequest struct {
 	// The read is never validated, so a client must send it to its home server. A watch's load is
 	// right only if it takes the same routes as the home server's subscriptions.
 	ThroughHome   bool `protobuf:"varint,13,opt,name=through_home,json=throughHome,proto3" json:"through_home,omitempty"`
+	PrefersAtomic bool `protobuf:"varint,12,opt,name=prefers_atomic,json=prefersAtomic,proto3" json:"prefers_atomic,omitempty"` // see Response.is_atomic; only for a plain read of bodies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +924,13 @@ func (x *ReadRequest) GetTimeoutMs() uint32 {
 func (x *ReadRequest) GetThroughHome() bool {
 	if x != nil {
 		return x.ThroughHome
+	}
+	return false
+}
+
+func (x *ReadRequest) GetPrefersAtomic() bool {
+	if x != nil {
+		return x.PrefersAtomic
 	}
 	return false
 }
@@ -1108,6 +1126,7 @@ type TraverseRequest struct {
 	Labels        []string               `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"` // references to follow; empty: all
 	Depth         uint32                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	PrefersAtomic bool                   `protobuf:"varint,5,opt,name=prefers_atomic,json=prefersAtomic,proto3" json:"prefers_atomic,omitempty"` // see Response.is_atomic
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1187,13 @@ func (x *TraverseRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *TraverseRequest) GetPrefersAtomic() bool {
+	if x != nil {
+		return x.PrefersAtomic
+	}
+	return false
 }
 
 // Acknowledge tells the attempt's first participant that the application has seen the commit, so
@@ -1344,7 +1370,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x05admin\x18\b \x01(\v2\x1c.qgraph.wire.v1.AdminRequestR\x05admin\x12\x16\n" +
 	"\x06routes\x18\x1e \x01(\bR\x06routes\x122\n" +
 	"\x05watch\x18\x0f \x01(\v2\x1c.qgraph.wire.v1.WatchRequestR\x05watch\x12;\n" +
-	"\bsnapshot\x18\x10 \x01(\v2\x1f.qgraph.wire.v1.SnapshotRequestR\bsnapshot\"\xc2\x03\n" +
+	"\bsnapshot\x18\x10 \x01(\v2\x1f.qgraph.wire.v1.SnapshotRequestR\bsnapshot\"\xdf\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12*\n" +
@@ -1356,13 +1382,15 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\ttruncated\x18\b \x01(\bR\ttruncated\x123\n" +
 	"\x05admin\x18\t \x01(\v2\x1d.qgraph.wire.v1.AdminResponseR\x05admin\x12<\n" +
 	"\bsnapshot\x18\x10 \x01(\v2 .qgraph.wire.v1.SnapshotResponseR\bsnapshot\x12.\n" +
-	"\x06routes\x18\x1e \x01(\v2\x16.qgraph.wire.v1.RoutesR\x06routes\"\x95\x01\n" +
+	"\x06routes\x18\x1e \x01(\v2\x16.qgraph.wire.v1.RoutesR\x06routes\x12\x1b\n" +
+	"\tis_atomic\x18\n" +
+	" \x01(\bR\bisAtomic\"\x95\x01\n" +
 	"\x06Routes\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x12\n" +
 	"\x04self\x18\x02 \x01(\rR\x04self\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\rR\aleaders\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\rR\breplicas\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xb8\x02\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xdf\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bcounters\x18\x02 \x03(\tR\bcounters\x12,\n" +
@@ -1373,7 +1401,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x15has_other_reservation\x18\x0f \x01(\bR\x13hasOtherReservation\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12!\n" +
-	"\fthrough_home\x18\r \x01(\bR\vthroughHome\"_\n" +
+	"\fthrough_home\x18\r \x01(\bR\vthroughHome\x12%\n" +
+	"\x0eprefers_atomic\x18\f \x01(\bR\rprefersAtomic\"_\n" +
 	"\x0fValidateRequest\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\"|\n" +
@@ -1385,12 +1414,13 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\tR\x03end\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"i\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x90\x01\n" +
 	"\x0fTraverseRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x14\n" +
 	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"k\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
+	"\x0eprefers_atomic\x18\x05 \x01(\bR\rprefersAtomic\"k\n" +
 	"\vAcknowledge\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x14\n" +

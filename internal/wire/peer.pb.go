@@ -1545,15 +1545,23 @@ func (x *Answer) GetWithinRetention() bool {
 
 // ShardRequest is a request that changes no durable state and may be repeated.
 type ShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Read          *ReadRequest           `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
-	Validate      *Part                  `protobuf:"bytes,4,opt,name=validate,proto3" json:"validate,omitempty"`
-	Scan          *ScanRequest           `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
-	Transaction   uint64                 `protobuf:"fixed64,6,opt,name=transaction,proto3" json:"transaction,omitempty"` // for validate
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard       uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Read        *ReadRequest           `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	Validate    *Part                  `protobuf:"bytes,4,opt,name=validate,proto3" json:"validate,omitempty"`
+	Scan        *ScanRequest           `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
+	Transaction uint64                 `protobuf:"fixed64,6,opt,name=transaction,proto3" json:"transaction,omitempty"` // for validate
+	// For a part of an atomic read (S8), one of these is set. The response has a leader_index only if
+	// no key was written since the flush known_round of the receiver's incarnation known_incarnation.
+	IsAnchor         bool   `protobuf:"varint,7,opt,name=is_anchor,json=isAnchor,proto3" json:"is_anchor,omitempty"` // the key may have been written at any time
+	KnownIncarnation uint64 `protobuf:"fixed64,8,opt,name=known_incarnation,json=knownIncarnation,proto3" json:"known_incarnation,omitempty"`
+	KnownRound       uint64 `protobuf:"varint,9,opt,name=known_round,json=knownRound,proto3" json:"known_round,omitempty"`
+	ConfirmsBallot   bool   `protobuf:"varint,10,opt,name=confirms_ballot,json=confirmsBallot,proto3" json:"confirms_ballot,omitempty"` // with a leader_index, the response waits for a ballot confirmation
+	// The request is one of many in parallel, so its confirmation may wait for other traffic.
+	MayDeferConfirmation bool `protobuf:"varint,11,opt,name=may_defer_confirmation,json=mayDeferConfirmation,proto3" json:"may_defer_confirmation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardRequest) Reset() {
@@ -1628,14 +1636,51 @@ func (x *ShardRequest) GetTransaction() uint64 {
 	return 0
 }
 
+func (x *ShardRequest) GetIsAnchor() bool {
+	if x != nil {
+		return x.IsAnchor
+	}
+	return false
+}
+
+func (x *ShardRequest) GetKnownIncarnation() uint64 {
+	if x != nil {
+		return x.KnownIncarnation
+	}
+	return 0
+}
+
+func (x *ShardRequest) GetKnownRound() uint64 {
+	if x != nil {
+		return x.KnownRound
+	}
+	return 0
+}
+
+func (x *ShardRequest) GetConfirmsBallot() bool {
+	if x != nil {
+		return x.ConfirmsBallot
+	}
+	return false
+}
+
+func (x *ShardRequest) GetMayDeferConfirmation() bool {
+	if x != nil {
+		return x.MayDeferConfirmation
+	}
+	return false
+}
+
 type ShardResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
-	Items         []*Item                `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
-	Range         *RangeRead             `protobuf:"bytes,5,opt,name=range,proto3" json:"range,omitempty"`
-	Truncated     bool                   `protobuf:"varint,6,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard     uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Failure   *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Items     []*Item                `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
+	Range     *RangeRead             `protobuf:"bytes,5,opt,name=range,proto3" json:"range,omitempty"`
+	Truncated bool                   `protobuf:"varint,6,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// For a validation or a part of an atomic read: the leader's first log index, which identifies it.
+	LeaderIndex   uint64 `protobuf:"varint,7,opt,name=leader_index,json=leaderIndex,proto3" json:"leader_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1710,6 +1755,13 @@ func (x *ShardResponse) GetTruncated() bool {
 		return x.Truncated
 	}
 	return false
+}
+
+func (x *ShardResponse) GetLeaderIndex() uint64 {
+	if x != nil {
+		return x.LeaderIndex
+	}
+	return 0
 }
 
 type ShardRelease struct {
@@ -2126,21 +2178,29 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x1b\n" +
 	"\town_clock\x18\x06 \x01(\fR\bownClock\x12)\n" +
-	"\x10within_retention\x18\a \x01(\bR\x0fwithinRetention\"\xea\x01\n" +
+	"\x10within_retention\x18\a \x01(\bR\x0fwithinRetention\"\xb4\x03\n" +
 	"\fShardRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12/\n" +
 	"\x04read\x18\x03 \x01(\v2\x1b.qgraph.wire.v1.ReadRequestR\x04read\x120\n" +
 	"\bvalidate\x18\x04 \x01(\v2\x14.qgraph.wire.v1.PartR\bvalidate\x12/\n" +
 	"\x04scan\x18\x05 \x01(\v2\x1b.qgraph.wire.v1.ScanRequestR\x04scan\x12 \n" +
-	"\vtransaction\x18\x06 \x01(\x06R\vtransaction\"\xe3\x01\n" +
+	"\vtransaction\x18\x06 \x01(\x06R\vtransaction\x12\x1b\n" +
+	"\tis_anchor\x18\a \x01(\bR\bisAnchor\x12+\n" +
+	"\x11known_incarnation\x18\b \x01(\x06R\x10knownIncarnation\x12\x1f\n" +
+	"\vknown_round\x18\t \x01(\x04R\n" +
+	"knownRound\x12'\n" +
+	"\x0fconfirms_ballot\x18\n" +
+	" \x01(\bR\x0econfirmsBallot\x124\n" +
+	"\x16may_defer_confirmation\x18\v \x01(\bR\x14mayDeferConfirmation\"\x86\x02\n" +
 	"\rShardResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x121\n" +
 	"\afailure\x18\x03 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12*\n" +
 	"\x05items\x18\x04 \x03(\v2\x14.qgraph.wire.v1.ItemR\x05items\x12/\n" +
 	"\x05range\x18\x05 \x01(\v2\x19.qgraph.wire.v1.RangeReadR\x05range\x12\x1c\n" +
-	"\ttruncated\x18\x06 \x01(\bR\ttruncated\"W\n" +
+	"\ttruncated\x18\x06 \x01(\bR\ttruncated\x12!\n" +
+	"\fleader_index\x18\a \x01(\x04R\vleaderIndex\"W\n" +
 	"\fShardRelease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
 	"\arelease\x18\x02 \x01(\v2\x17.qgraph.wire.v1.ReleaseR\arelease\"z\n" +
