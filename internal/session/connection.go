@@ -35,14 +35,25 @@ const (
 	uploadBytesPerTick = 128 << 10
 )
 
+// Field numbers of wire.RequestBatch.
+const (
+	batchRequestsField         = 1
+	batchAcknowledgementsField = 2
+	batchReleasesField         = 3
+	batchPingField             = 4
+)
+
 // call is a request that waits for its response.
 type call struct {
-	request  *wire.Request
-	size     int
-	response chan *wire.Response // receives nil if the connection closes
+	connection *connection
+	id         uint64
+	size       int
+	buffer     *txn.ResponseBuffer
+	response   []byte        // encoded; nil if the connection closed
+	done       chan struct{} // receives once response is final
 }
 
-var callPool = sync.Pool{New: func() any { return &call{response: make(chan *wire.Response, 1)} }}
+var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
 
 // connection multiplexes the calls of many goroutines over one stream to a home server.
 type connection struct {
@@ -60,27 +71,30 @@ type connection struct {
 	moveDelay   time.Duration // between searches for a server that is not an unhealthy home
 
 	isUnhealthyHome atomic.Bool // as of the last batch
+	lastID          atomic.Uint64
+	// sendMutex keeps batches in order. It is locked before mutex is unlocked.
+	sendMutex sync.Mutex
 
 	// Only the reader uses these: the unresponsive servers of the last list that it handled, and when.
 	listedServers []uint32
 	listedAt      time.Duration
 
-	mutex        sync.Mutex
-	pending      map[uint64]*call // nil once closed
-	pendingBytes int
-	lastID       uint64
-	batch        *wire.RequestBatch // not yet sent, or nil
-	batchBytes   int
-	isFlushing   bool // a goroutine is about to send batch
-	isDelaying   bool // delayTimer will send batch
-	delayTimer   *time.Timer
-	isRetired    bool // closes when no call is pending
-	timer        *time.Timer
-	isTicking    bool
-	isConfirming bool // see confirmSilence
-	silentTicks  int
-	pingSentAt   time.Duration // 0 unless a ping is unanswered
-	roundTrip    time.Duration
+	mutex             sync.Mutex
+	pending           map[uint64]*call // nil once closed
+	pendingBytes      int
+	batch             *transport.Frame // a wire.RequestBatch that is not yet sent, or nil
+	batchRequestCount int
+	isDue             bool // unlockAndSend sends batch; false while mutex is free
+	isFlushing        bool // a goroutine is about to send batch
+	isDelaying        bool // delayTimer will send batch
+	delayTimer        *time.Timer
+	isRetired         bool // closes when no call is pending
+	timer             *time.Timer
+	isTicking         bool
+	isConfirming      bool // see confirmSilence
+	silentTicks       int
+	pingSentAt        time.Duration // 0 unless a ping is unanswered
+	roundTrip         time.Duration
 }
 
 func newConnection(s *Session, result dialResult, cacheBytes int) *connection {
@@ -106,52 +120,72 @@ func (c *connection) call(ctx context.Context, request *wire.Request) (response 
 	return response, true, err
 }
 
+// startCall encodes request before it returns.
 func (c *connection) startCall(request *wire.Request) (*call, error) {
+	request.Id = c.lastID.Add(1)
+	size := request.SizeVT()
+	if size > maxRequestBytes {
+		return nil, fmt.Errorf("%w: the request has %d bytes of keys and values; the limit is %d", txn.ErrTooLarge, size, maxRequestBytes)
+	}
 	started := callPool.Get().(*call)
-	started.request, started.size = request, request.SizeVT()
-	return started, c.enqueue(started)
+	started.connection, started.id, started.size = c, request.Id, size
+	return started, c.enqueue(started, request)
 }
 
-// wait may be called once. A call that nobody waits for stays pending, so that its response still
-// updates the cache.
+// wait may be called once.
 func (c *call) wait(ctx context.Context) (*wire.Response, error) {
 	select {
-	case response := <-c.response:
-		c.request = nil
-		if callPool.Put(c); response == nil {
-			return nil, txn.ErrConnectionLost
-		}
-		return response, nil
+	case <-c.done:
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		if c.abandon() {
+			return nil, ctx.Err()
+		}
+		<-c.done
 	}
+	connection, buffer, encoded := c.connection, c.buffer, c.response
+	*c = call{done: c.done}
+	if callPool.Put(c); encoded == nil {
+		return nil, txn.ErrConnectionLost
+	}
+	response, err := buffer.Decode(encoded)
+	if err != nil {
+		connection.conn.Close()
+		return nil, txn.ErrConnectionLost
+	}
+	return response, nil
 }
 
-func (c *connection) enqueue(waiting *call) error {
-	if waiting.size > maxRequestBytes {
-		return fmt.Errorf("%w: the request has %d bytes of keys and values; the limit is %d", txn.ErrTooLarge, waiting.size, maxRequestBytes)
+// abandon detaches the call from its buffer. It returns false if the reader has taken the call
+// already. The call stays pending, so that a silent server is still detected.
+func (c *call) abandon() bool {
+	c.connection.mutex.Lock()
+	defer c.connection.mutex.Unlock()
+	if c.connection.pending[c.id] == nil {
+		return false
 	}
+	c.buffer = nil
+	return true
+}
+
+func (c *connection) enqueue(waiting *call, request *wire.Request) error {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlockAndSend()
 	if c.pending == nil || c.isRetired {
 		return txn.ErrConnectionLost
 	}
 	if len(c.pending) >= maxPendingCalls {
 		return fmt.Errorf("%w: this client has %d requests in flight", txn.ErrOverloaded, len(c.pending))
 	}
-	c.lastID++
-	waiting.request.Id = c.lastID
-	c.pending[c.lastID] = waiting
+	c.pending[waiting.id] = waiting
 	c.pendingBytes += waiting.size
-	batch := c.openBatchLocked()
-	batch.Requests = append(batch.Requests, waiting.request)
-	switch c.batchBytes += waiting.size; {
-	case c.batchBytes >= batchBytes:
-		c.sendBatchLocked()
-	case len(c.pending) < minDelayedCalls || holdsReservation(waiting.request):
+	c.openBatchLocked().AppendMessage(batchRequestsField, request, waiting.size)
+	switch c.batchRequestCount++; {
+	case c.batch.GetSize() >= batchBytes:
+		c.isDue = true
+	case len(c.pending) < minDelayedCalls || holdsReservation(request):
 		c.scheduleFlushLocked()
 	case c.isBatchDueLocked():
-		c.sendBatchLocked()
+		c.isDue = true
 	default:
 		c.delayFlushLocked()
 	}
@@ -164,7 +198,7 @@ func holdsReservation(request *wire.Request) bool {
 }
 
 func (c *connection) isBatchDueLocked() bool {
-	return len(c.pending) < minDelayedCalls || len(c.batch.Requests) >= len(c.pending)/batchesInFlight
+	return len(c.pending) < minDelayedCalls || c.batchRequestCount >= len(c.pending)/batchesInFlight
 }
 
 func (c *connection) delayFlushLocked() {
@@ -180,135 +214,73 @@ func (c *connection) delayFlushLocked() {
 
 func (c *connection) flush() {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.sendBatchLocked()
+	c.isDue = true
+	c.unlockAndSend()
 }
 
 // postAcknowledgement lets the acknowledgement wait for the next request or tick.
 func (c *connection) postAcknowledgement(acknowledgement *wire.Acknowledge) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	batch := c.openBatchLocked()
-	batch.Acknowledgements = append(batch.Acknowledgements, acknowledgement)
+	c.openBatchLocked().AppendMessage(batchAcknowledgementsField, acknowledgement, acknowledgement.SizeVT())
 }
 
 func (c *connection) postRelease(release *wire.Release) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	batch := c.openBatchLocked()
-	batch.Releases = append(batch.Releases, release)
+	defer c.unlockAndSend()
+	c.openBatchLocked().AppendMessage(batchReleasesField, release, release.SizeVT())
 	c.scheduleFlushLocked()
 }
 
-func (c *connection) openBatchLocked() *wire.RequestBatch {
+func (c *connection) openBatchLocked() *transport.Frame {
 	if c.batch == nil {
-		c.batch = &wire.RequestBatch{}
+		c.batch = transport.NewFrame()
 		c.startTimerLocked()
 	}
 	return c.batch
 }
 
-func (c *connection) sendBatchLocked() {
-	if c.batch != nil {
-		_ = c.conn.Send(c.batch) // an error closes the connection, which the reader reports
-		c.batch, c.batchBytes = nil, 0
+// unlockAndSend unlocks c.mutex, and then sends the batch if it is due, so that the system call
+// does not delay the next batch's callers.
+func (c *connection) unlockAndSend() {
+	batch, isDue := c.batch, c.isDue
+	if c.isDue = false; batch == nil || !isDue {
+		c.mutex.Unlock()
+		return
 	}
-	if c.isDelaying {
+	if c.batch, c.batchRequestCount = nil, 0; c.isDelaying {
 		c.isDelaying = false
 		c.delayTimer.Stop()
 	}
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	c.mutex.Unlock()
+	_ = c.conn.SendFrame(batch) // an error closes the connection, which the reader reports
 }
 
-// scheduleFlushLocked sends the batch at once if there is no concurrency. Otherwise it lets the
-// runnable goroutines add their requests first.
+// scheduleFlushLocked makes the batch due if there is no concurrency. Otherwise it lets the runnable
+// goroutines add their requests first.
 func (c *connection) scheduleFlushLocked() {
 	if c.isFlushing {
 		return
 	}
-	if len(c.pending) <= 1 {
-		c.sendBatchLocked()
+	if c.isDue = len(c.pending) <= 1; c.isDue {
 		return
 	}
 	c.isFlushing = true
 	go func() {
 		runtime.Gosched()
 		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.isFlushing = false
-		c.sendBatchLocked()
+		c.isFlushing, c.isDue = false, true
+		c.unlockAndSend()
 	}()
 }
 
 func (c *connection) flushAndClose() {
 	c.flush()
+	c.sendMutex.Lock() // waits for a batch that another goroutine is sending
+	defer c.sendMutex.Unlock()
 	c.conn.FlushAndClose()
-}
-
-// receiveBatches runs until the connection closes, and then fails the pending calls.
-func (c *connection) receiveBatches() {
-	var calls []*call
-	for {
-		batch := new(wire.ResponseBatch)
-		if c.conn.Receive(batch) != nil {
-			break
-		}
-		if batch.Time != 0 && c.session.current.Load() == c {
-			c.session.setClusterTime(batch.Time)
-		}
-		if c.isUnhealthyHome.Store(batch.IsUnhealthyHome); batch.IsUnhealthyHome {
-			c.session.leaveUnhealthyHome(c)
-		}
-		calls = c.takeCalls(batch, calls[:0])
-		cache := c.getCache()
-		for i, waiting := range calls {
-			if waiting != nil {
-				cache.ApplyResponse(waiting.request, batch.Responses[i])
-				waiting.response <- batch.Responses[i]
-			}
-		}
-		cache.Invalidate(batch)
-		c.session.Engine.DeliverWatchFrames(batch)
-	}
-	c.session.removeConnection(c)
-	if !c.isDirect {
-		c.session.Engine.WakeWatchers()
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, waiting := range c.pending {
-		waiting.response <- nil
-	}
-	c.pending = nil
-}
-
-// getCache lets a direct connection fill and invalidate the home connection's cache.
-func (c *connection) getCache() *txn.Cache {
-	if home := c.session.current.Load(); c.isDirect && home != nil && home.home.ClusterID == c.home.ClusterID {
-		return home.home.Cache
-	}
-	return c.home.Cache
-}
-
-// takeCalls appends the call of each response, or nil, to calls.
-func (c *connection) takeCalls(batch *wire.ResponseBatch, calls []*call) []*call {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.silentTicks = 0
-	if c.pingSentAt != 0 {
-		c.roundTrip, c.pingSentAt = (3*c.roundTrip+c.session.GetMonotonicTime()-c.pingSentAt)/4, 0
-	}
-	for _, response := range batch.Responses {
-		waiting := c.pending[response.Id]
-		if waiting != nil {
-			delete(c.pending, response.Id)
-			c.pendingBytes -= waiting.size
-		}
-		calls = append(calls, waiting)
-	}
-	if c.isDelaying && c.isBatchDueLocked() {
-		c.sendBatchLocked()
-	}
-	return calls
 }
 
 func (c *connection) getTickIntervalLocked() time.Duration {
@@ -329,25 +301,23 @@ func (c *connection) startTimerLocked() {
 // handleTick sends waiting acknowledgements, and detects a silent server.
 func (c *connection) handleTick() {
 	c.mutex.Lock()
-	if len(c.pending) > 0 {
+	if c.isDue, c.isTicking = true, false; len(c.pending) > 0 {
+		c.startTimerLocked()
 		if c.silentTicks++; c.silentTicks >= pingTicks {
-			c.sendPingLocked()
+			c.addPingLocked()
 		}
 	}
-	c.sendBatchLocked()
-	if c.isTicking = false; len(c.pending) > 0 {
-		c.startTimerLocked()
-	} else if c.isRetired {
-		c.conn.Close()
-	}
+	isDrained := c.isRetired && len(c.pending) == 0
 	isSilent, silence := c.isSilentLocked(), time.Duration(c.silentTicks-c.pendingBytes/uploadBytesPerTick)*c.getTickIntervalLocked()
 	silentTicks := c.silentTicks
 	isLate := len(c.pending) > 0 && silentTicks > pingTicks && c.pendingBytes < uploadBytesPerTick &&
 		c.session.GetMonotonicTime()-c.pingSentAt > 2*c.roundTrip
-	c.mutex.Unlock()
-	if isSilent {
+	switch c.unlockAndSend(); {
+	case isDrained:
+		c.conn.Close()
+	case isSilent:
 		c.session.handleSilence(c, silence)
-	} else if isLate {
+	case isLate:
 		c.session.consultWitness(c, silentTicks)
 	}
 }

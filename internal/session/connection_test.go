@@ -27,11 +27,11 @@ func TestBusyConnectionDelaysBatch(t *testing.T) {
 			start(&wire.Request{Commit: &wire.Commit{IsDirect: true}})
 		}, 0},
 		"until the other calls end": {func(c *connection, _ func(*wire.Request)) {
-			var batch wire.ResponseBatch
+			var responses []encodedResponse
 			for id := range uint64(pendingCount) {
-				batch.Responses = append(batch.Responses, &wire.Response{Id: id + 1})
+				responses = append(responses, encodedResponse{id: id + 1})
 			}
-			c.takeCalls(&batch, nil)
+			c.takeCalls(responses)
 		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -41,11 +41,11 @@ func TestBusyConnectionDelaysBatch(t *testing.T) {
 				defer server.Close()
 				c := newConnection(&Session{}, dialResult{conn: transport.NewConn(clientEnd, transport.Options{}), welcome: &wire.Welcome{}}, 0)
 				defer c.conn.Close()
-				for ; c.lastID < pendingCount; c.lastID++ {
-					c.pending[c.lastID+1] = &call{}
+				for range pendingCount {
+					c.pending[c.lastID.Add(1)] = &call{}
 				}
 				start := func(request *wire.Request) {
-					if err := c.enqueue(&call{request: request}); err != nil {
+					if _, err := c.startCall(request); err != nil {
 						t.Fatal(err)
 					}
 				}

@@ -72,12 +72,12 @@ func (s *Session) handleUnresponsiveServers(witness *connection, servers []uint3
 // confirmSilence gives c up unless its server answers a ping soon.
 func (c *connection) confirmSilence() {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlockAndSend()
 	if c.pending == nil || c.isConfirming || c.pendingBytes >= uploadBytesPerTick {
 		return
 	}
 	c.isConfirming = true
-	c.sendPingLocked()
+	c.addPingLocked()
 	sentAt := c.pingSentAt
 	time.AfterFunc(sentAt+confirmationTimeout+2*c.roundTrip-c.session.GetMonotonicTime(), func() {
 		c.mutex.Lock()
@@ -94,15 +94,15 @@ func (c *connection) confirmSilence() {
 
 func (c *connection) sendPing() {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.sendPingLocked()
+	defer c.unlockAndSend()
+	c.addPingLocked()
 }
 
-// sendPingLocked sends a ping, unless one is unanswered.
-func (c *connection) sendPingLocked() {
+// addPingLocked adds a ping to the batch and makes that due, unless a ping is unanswered.
+func (c *connection) addPingLocked() {
 	if c.pingSentAt == 0 {
-		c.openBatchLocked().Ping, c.pingSentAt = true, c.session.GetMonotonicTime()
-		c.sendBatchLocked()
+		c.openBatchLocked().AppendFlag(batchPingField)
+		c.isDue, c.pingSentAt = true, c.session.GetMonotonicTime()
 	}
 }
 

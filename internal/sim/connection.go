@@ -99,12 +99,13 @@ func (c *connection) handleResponses(batch *wire.ResponseBatch) {
 		}
 		answered := c.calls[index]
 		c.calls = slices.Delete(c.calls, index, index+1)
-		c.home.Cache.ApplyResponse(answered.request, response)
 		if answered.response = response; answered.task != nil {
 			answered.task.wakeAt(s.now)
 		}
 	}
-	c.home.Cache.Invalidate(batch)
+	if homeConnection := c.client.connection; homeConnection != nil {
+		homeConnection.home.Cache.Invalidate(batch)
+	}
 	c.client.engine.DeliverWatchFrames(batch)
 	c.client.wakeSleepers()
 }

@@ -197,14 +197,30 @@ func (c *Cache) drop(hash uint64) {
 	}
 }
 
+// invalidateHash leaves a tombstone even for an unknown hash, because the transaction that read the
+// invalidated copy may not have stored it yet.
 func (c *Cache) invalidateHash(hash, version uint64) {
+	s := c.lockStripe(hash)
+	s.wakeLocked(hash)
+	if known := s.find(hash); known != nil {
+		s.invalidateLocked(known, version)
+	} else if c.stripeCapacity > 0 {
+		s.invalidateLocked(s.insert(hash), version)
+	}
+	c.evictAndUnlock(s)
+}
+
+// displaceOlderCopy is invalidateHash for a key that is unlikely to be cached.
+func (c *Cache) displaceOlderCopy(hash, version uint64) {
 	s := c.lockStripe(hash)
 	defer s.mutex.Unlock()
 	s.wakeLocked(hash)
-	known := s.find(hash)
-	if known == nil {
-		return
+	if known := s.find(hash); known != nil {
+		s.invalidateLocked(known, version)
 	}
+}
+
+func (s *stripe) invalidateLocked(known *slot, version uint64) {
 	if known.absent || known.version < version {
 		s.clearLocked(known)
 		if version != math.MaxUint64 { // which only says that a server has dropped the subscription
@@ -213,7 +229,7 @@ func (c *Cache) invalidateHash(hash, version uint64) {
 	}
 }
 
-// Invalidate applies the invalidations of batch. Call it after ApplyResponse for its responses.
+// Invalidate applies the invalidations of batch.
 func (c *Cache) Invalidate(batch *wire.ResponseBatch) {
 	const prefetchDistance = 8
 	hashes := batch.InvalidatedHashes[:min(len(batch.InvalidatedHashes), len(batch.InvalidatedVersions))]
@@ -227,66 +243,10 @@ func (c *Cache) Invalidate(batch *wire.ResponseBatch) {
 	}
 }
 
-// ApplyResponse stores what response tells about the objects of request.
-func (c *Cache) ApplyResponse(request *wire.Request, response *wire.Response) {
-	failure := response.Failure
-	switch {
-	case failure != nil:
-		for _, key := range failure.StaleKeys {
-			c.drop(keyspace.HashKey(key))
-		}
-		c.storeItems(failure.Items)
-	case request.Commit != nil:
-		c.storeWrites(request.Commit, response)
-	case request.Scan != nil:
-		// A scan subscribes to nothing, so its items only displace older copies.
-		for _, item := range response.Items {
-			c.invalidateHash(keyspace.HashKey(item.Key), item.Version)
-		}
-	default:
-		c.storeItems(response.Items)
-	}
-}
-
 func (c *Cache) storeItems(items []*wire.Item) {
 	for _, item := range items {
 		if item.Counter == "" {
 			c.store(item.Key, convertItem(item), false)
-		}
-	}
-}
-
-func (c *Cache) storeWrites(commit *wire.Commit, response *wire.Response) {
-	if len(response.VoteIndexes) != len(commit.Parts) {
-		c.dropWrites(commit)
-		return
-	}
-	for i, part := range commit.Parts {
-		version := response.VoteIndexes[i]
-		for _, write := range part.Writes {
-			if write.Delete || len(write.RefEdits) > 0 {
-				c.invalidateHash(keyspace.HashKey(write.Key), version)
-			} else {
-				c.store(write.Key, body{content: write.Content, clock: response.Clock, version: version, readIndex: version}, true)
-			}
-		}
-	}
-}
-
-// dropStaleCopies drops the copies that a refusal from another server than the home server names.
-func (c *Cache) dropStaleCopies(failure *wire.Failure) {
-	for _, key := range failure.StaleKeys {
-		c.drop(keyspace.HashKey(key))
-	}
-	for _, item := range failure.Items {
-		c.drop(keyspace.HashKey(item.Key))
-	}
-}
-
-func (c *Cache) dropWrites(commit *wire.Commit) {
-	for _, part := range commit.Parts {
-		for _, write := range part.Writes {
-			c.drop(keyspace.HashKey(write.Key))
 		}
 	}
 }

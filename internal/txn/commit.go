@@ -127,6 +127,7 @@ func dependsOnState(failure *wire.Failure) bool {
 
 // resolveCommit learns the outcome of an attempt whose response was lost or in doubt.
 func (t *Tx) resolveCommit(commit *wire.Commit, sentAt time.Duration) error {
+	t.dropWrites()
 	attempt := newAttempt(t.home.ClusterID, commit)
 	committed, err := false, t.ctx.Err()
 	if err == nil {
@@ -136,7 +137,6 @@ func (t *Tx) resolveCommit(commit *wire.Commit, sentAt time.Duration) error {
 	case err != nil:
 		return &PendingError{Attempt: attempt, Cause: err}
 	case committed:
-		t.home.Cache.dropWrites(commit)
 		return nil
 	}
 	t.recordPendingTime(sentAt)

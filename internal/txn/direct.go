@@ -67,9 +67,17 @@ func (t *Tx) chooseDirectRoute(indexes []int) bool {
 	return false
 }
 
-// send is Runtime.Call, or Runtime.CallServer if isDirect and the run has a direct route. Any trouble
-// with that server ends the route, and is left for the home server to judge.
+// send makes one call, and updates the cache with its response.
 func (t *Tx) send(request *wire.Request, isDirect bool) (response *wire.Response, sent bool, err error) {
+	if response, sent, err = t.route(request, isDirect); err == nil {
+		t.updateCache(request, response)
+	}
+	return response, sent, err
+}
+
+// route is Runtime.Call, or Runtime.CallServer if isDirect and the run has a direct route. Any trouble
+// with that server ends the route, and is left for the home server to judge.
+func (t *Tx) route(request *wire.Request, isDirect bool) (response *wire.Response, sent bool, err error) {
 	runtime := t.engine.runtime
 	if !isDirect || t.direct.address == "" {
 		return runtime.Call(t.ctx, t.home.ClusterID, request)
@@ -85,10 +93,6 @@ func (t *Tx) send(request *wire.Request, isDirect bool) (response *wire.Response
 		return runtime.Call(t.ctx, t.home.ClusterID, request)
 	case failure.GetCode() == wire.Code_CODE_UNAVAILABLE:
 		response = &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: failure.Message}}
-	case failure != nil:
-		t.home.Cache.dropStaleCopies(failure)
-	case err == nil && request.Commit != nil:
-		t.home.Cache.dropWrites(request.Commit)
 	}
 	return response, sent, err
 }

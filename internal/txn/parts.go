@@ -81,9 +81,13 @@ func (e *entry) addWrites(part *wire.Part, writes *slab[wire.Write]) {
 	part.Adds = append(part.Adds, c.adds...)
 }
 
+func findPart(parts []*wire.Part, shard uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(parts, shard, func(part *wire.Part, shard uint32) int { return cmp.Compare(part.Shard, shard) })
+}
+
 func (t *Tx) addRanges(parts []*wire.Part) []*wire.Part {
 	for _, scanned := range t.ranges {
-		index, found := slices.BinarySearchFunc(parts, scanned.shard, func(part *wire.Part, shard uint32) int { return cmp.Compare(part.Shard, shard) })
+		index, found := findPart(parts, scanned.shard)
 		if !found {
 			parts = slices.Insert(parts, index, &wire.Part{Shard: scanned.shard})
 		}

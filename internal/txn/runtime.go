@@ -21,8 +21,7 @@ type Home struct {
 	// IdempotencyPrefix starts the keys of the principal's idempotency records. Empty means the constant.
 	IdempotencyPrefix string
 	// Cache is new for each connection, because subscriptions end with the connection. The
-	// connection's reader passes each response to Cache.ApplyResponse, and then the invalidations
-	// of the same batch to Cache.Invalidate, and the batch to Engine.DeliverWatchFrames.
+	// connection's reader passes each batch to Cache.Invalidate and to Engine.DeliverWatchFrames.
 	Cache *Cache
 }
 
@@ -38,7 +37,7 @@ type Runtime interface {
 	// request. ErrConnectionLost is the only error that the Engine retries.
 	Call(ctx context.Context, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error)
 	// CallServer is Call to the server at address. It returns an error with sent false if that
-	// server cannot be reached quickly. The response need not reach the Home's Cache.
+	// server cannot be reached quickly.
 	CallServer(ctx context.Context, address string, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error)
 	// PostAcknowledgement and PostRelease send their message without waiting, and may lose it.
 	PostAcknowledgement(acknowledgement *wire.Acknowledge)

@@ -88,7 +88,6 @@ func (r *scriptedRuntime) Call(_ context.Context, _ uint64, request *wire.Reques
 			response.VoteIndexes = append(response.VoteIndexes, 1000+uint64(len(r.requests)))
 		}
 	}
-	r.home.Cache.ApplyResponse(request, response)
 	return response, true, nil
 }
 
