@@ -9,7 +9,7 @@ import (
 const (
 	pingInterval = 50 * time.Millisecond
 	// A server is suspected when it leaves a request or ping unanswered for silenceTimeout plus
-	// four round trips.
+	// four round trips, or sooner if replies have been prompt; see timeout.go.
 	silenceTimeout          = 200 * time.Millisecond
 	roundTripSampleInterval = 250 * time.Millisecond
 	maxRoundTripSample      = 500 * time.Millisecond
@@ -34,6 +34,8 @@ type detector struct {
 	sampleSentTime time.Duration
 
 	peerNearestRoundTrip time.Duration
+
+	adaptiveTimeout
 }
 
 func (l *link) isAlive() bool {
@@ -47,13 +49,25 @@ func (d *detector) expectReply(now time.Duration) {
 }
 
 func (d *detector) recordPing(now time.Duration, round uint64) {
-	d.pingedAt = now
+	if d.pingedAt = now; d.unansweredPingAt == 0 {
+		d.unansweredPingAt = now
+	}
 	if d.sampleRound == 0 {
 		d.sampleRound, d.sampleSentTime = round, now
 	}
 }
 
 func (d *detector) recordReceipt(now time.Duration, batch *wire.PeerBatch, echoedRound uint64, isReset bool) {
+	switch {
+	case d.isBroken || d.heardAt == 0:
+	case d.isSilent:
+		d.recordDelay(silenceTimeout)
+	case d.unansweredPingAt != 0:
+		d.recordDelay(now - d.unansweredPingAt - d.roundTrip)
+	}
+	if d.unansweredPingAt, d.isReported = 0, false; len(batch.Messages) > 0 {
+		d.busyUntil = now + busyPeriod
+	}
 	if isReset || d.heardAt == 0 {
 		d.sampleRound = 0
 	} else if d.sampleRound != 0 && echoedRound >= d.sampleRound {
@@ -69,6 +83,8 @@ func (d *detector) recordReceipt(now time.Duration, batch *wire.PeerBatch, echoe
 
 func (d *detector) needsPing(now time.Duration) bool {
 	switch {
+	case d.isReplicationPeer && d.unansweredPingAt == 0 && now < d.busyUntil && now-d.heardAt >= d.timeout/4:
+		return true
 	case now-d.pingedAt < pingInterval:
 		return false
 	case d.isBroken || d.isSilent || d.isUnreachable:
@@ -83,14 +99,15 @@ func (d *detector) needsPing(now time.Duration) bool {
 func (t *Table) Tick() {
 	now := t.process.Now
 	wasPaused := now-t.lastTick > pauseThreshold
+	timeout := t.updateTimeout(now - t.lastTick)
 	t.lastTick = now
 	t.updatePosition()
 	for _, l := range t.links {
 		if l.server == t.process.Server {
 			continue
 		}
-		if wasPaused && l.expectingSince != 0 {
-			l.expectingSince, l.sampleRound = now, 0
+		if l.timeout = timeout; wasPaused && l.expectingSince != 0 {
+			l.expectingSince, l.sampleRound, l.unansweredPingAt = now, 0, 0
 		}
 		t.tickPath(l)
 		if l.deferredUntil != 0 && now >= l.deferredUntil {
@@ -99,12 +116,21 @@ func (t *Table) Tick() {
 		if l.needsPing(now) && t.process.Layout.FindServer(l.server) != nil {
 			t.Ping(l.server)
 		}
-		if !l.isSilent && l.expectingSince != 0 && now-l.expectingSince > silenceTimeout+4*l.roundTrip {
-			l.isSilent = true
-			t.process.Counters.Suspicions++
-			t.reportChange(l, false)
+		if !l.isSilent && l.expectingSince != 0 && (now-l.expectingSince > silenceTimeout+4*l.roundTrip || t.hasTimedOut(l)) {
+			t.suspect(l)
 		}
 	}
+	t.updateUnresponsiveServers()
+}
+
+func (t *Table) suspect(l *link) {
+	wasAlive := l.isAlive()
+	l.isSilent = true
+	t.process.Counters.Suspicions++
+	if wasAlive && l.isReplicationPeer && !l.isReported {
+		t.shareSuspicion(l.server)
+	}
+	t.reportChange(l, false)
 }
 
 // IsAlive reports whether server has been heard and messages seem to flow both ways.
@@ -156,5 +182,5 @@ func (t *Table) ExpectReply(server uint32) { t.get(server).expectReply(t.process
 // IsResponsive reports whether server is a good choice for work that any server can do.
 func (t *Table) IsResponsive(server uint32) bool {
 	l := t.get(server)
-	return l.isAlive() && !l.isDegraded && (l.expectingSince == 0 || t.process.Now-l.expectingSince < pingInterval)
+	return l.isAlive() && !l.isDegraded && !l.isLate(t.process.Now) && (l.expectingSince == 0 || t.process.Now-l.expectingSince < pingInterval)
 }

@@ -33,10 +33,10 @@ type link struct {
 
 	sentSequence     uint64
 	receivedSequence uint64
-	// formerSequences has receivedSequence for the last few other incarnations of the server.
-	formerSequences [4]struct{ incarnation, sequence uint64 }
-	receivedRound   uint64
-	echoedRound     uint64
+	// incarnations has the current process of the server and the last few others, newest first.
+	incarnations  [5]incarnationRecord
+	receivedRound uint64
+	echoedRound   uint64
 
 	detector
 	path
@@ -55,6 +55,7 @@ type Table struct {
 
 	nearestRoundTrip    time.Duration
 	isCutOff, isDistant bool
+	unresponsiveServers []uint32
 }
 
 // NewTable returns the links of a process.
@@ -199,7 +200,7 @@ func (t *Table) Receive(from, relay uint32, batch *wire.PeerBatch) bool {
 	wasAlive, wasDegraded := l.isAlive(), l.isDegraded
 	isRestart := l.incarnation != 0 && l.incarnation != batch.Incarnation
 	if l.incarnation != batch.Incarnation {
-		l.switchIncarnation(batch.Incarnation)
+		t.switchIncarnation(l, batch.Incarnation)
 	}
 	if batch.Sequence <= l.receivedSequence {
 		if isRestart {
@@ -217,6 +218,7 @@ func (t *Table) Receive(from, relay uint32, batch *wire.PeerBatch) bool {
 	l.recordReceipt(t.process.Now, batch, l.echoedRound, isReset)
 	l.updatePath(batch, relay, wasAlive && !isRestart)
 	t.process.ObserveClusterTime(batch.Time)
+	t.handleSuspicions(batch.SilentServers)
 	if hasGap {
 		t.openBatch(l).Resync = true
 	} else if batch.Ping {
@@ -233,18 +235,6 @@ func (t *Table) IsRoutine(from uint32, batch *wire.PeerBatch) bool {
 	l := t.get(from)
 	return l.isAlive() && batch.Incarnation == l.incarnation && batch.TargetIncarnation == t.process.Incarnation &&
 		batch.Sequence == l.receivedSequence+1 && !batch.Resync && !batch.Unreachable && batch.Degraded == l.isDegraded
-}
-
-func (l *link) switchIncarnation(incarnation uint64) {
-	sequence := uint64(0)
-	for _, former := range l.formerSequences {
-		if former.incarnation == incarnation {
-			sequence = max(sequence, former.sequence)
-		}
-	}
-	copy(l.formerSequences[1:], l.formerSequences[:])
-	l.formerSequences[0].incarnation, l.formerSequences[0].sequence = l.incarnation, l.receivedSequence
-	l.incarnation, l.receivedSequence, l.receivedRound, l.echoedRound = incarnation, sequence, 0, 0
 }
 
 // HandleReset reports that the connection to server broke or was refused. A link that works through

@@ -13,6 +13,10 @@ func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
 	if from == n.process.Server {
 		return
 	}
+	if batch.CloneToStop == n.process.Incarnation {
+		n.env.Stop(fmt.Errorf("another process runs as this server, and server %d hears both", from))
+		return
+	}
 	if !n.links.IsRoutine(from, batch) || batch.Layout != nil {
 		n.drainInboxes()
 	}

@@ -12,7 +12,7 @@ import (
 // A new list in a PeerBatch must not overtake queued messages by accident.
 func TestEveryListOfAPeerBatchIsQueuedOrderedOrIndependent(t *testing.T) {
 	queued := []protoreflect.Name{"forwarded_commits", "forwarded_responses", "releases", "watch_pushes", "relayed"}
-	independent := []protoreflect.Name{"contended_runs", "watermark_queries", "watermark_shards", "watermarks"}
+	independent := []protoreflect.Name{"contended_runs", "watermark_queries", "watermark_shards", "watermarks", "silent_servers"}
 	fields := new(wire.PeerBatch).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		field, batch := fields.Get(index), new(wire.PeerBatch)

@@ -72,7 +72,7 @@ func (s *session) handlePayload(ctx context.Context, payload []byte, shardCount 
 func (i *instance) newWelcome() *wire.Welcome {
 	layout := i.layout.Load()
 	welcome := &wire.Welcome{ClusterId: layout.ClusterId, ShardCount: uint32(len(layout.Shards)), Time: i.clusterTime.Load()}
-	welcome.IsUnhealthyHome = i.isUnhealthyHome.Load()
+	welcome.Server, welcome.IsUnhealthyHome = layout.FindServerByName(i.server.config.Name).GetId(), i.isUnhealthyHome.Load()
 	for _, server := range layout.Servers {
 		if !server.Draining && !layout.IsForgotten(server.Id) {
 			welcome.Addresses = append(welcome.Addresses, server.Address)

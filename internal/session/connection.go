@@ -103,6 +103,7 @@ func newConnection(s *Session, result dialResult, cacheBytes int) *connection {
 		conn:        result.conn,
 		home:        txn.Home{ClusterID: result.welcome.ClusterId, ShardCount: result.welcome.ShardCount, Cache: txn.NewCache(cacheBytes), IdempotencyPrefix: result.welcome.IdempotencyPrefix},
 		address:     result.address,
+		server:      result.welcome.Server,
 		connectedAt: s.GetMonotonicTime(),
 		pending:     map[uint64]*call{},
 		roundTrip:   result.roundTrip,

@@ -76,6 +76,8 @@ func (c *connection) handleBatch(batch *wire.ResponseBatch, responses []encodedR
 	}
 	if c.isUnhealthyHome.Store(batch.IsUnhealthyHome); batch.IsUnhealthyHome {
 		c.session.leaveUnhealthyHome(c)
+	} else if len(batch.UnresponsiveServers) > 0 {
+		c.session.handleUnresponsiveServers(c, batch.UnresponsiveServers)
 	}
 	c.takeCalls(responses)
 	c.getCache().Invalidate(batch)

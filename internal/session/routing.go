@@ -94,7 +94,7 @@ func (s *Session) routeCall(ctx context.Context, home *connection, request *wire
 	case request.Commit != nil && len(request.Commit.Parts) <= maxRoutedKeys:
 		if c := s.chooseCoordinator(home, routes, request.Commit); c != nil && c != home {
 			if response, sent, err = c.call(ctx, request); s.pauseIfUnavailable(response) {
-				response = &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_RETRY, Message: response.Failure.Message}}
+				response = &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: response.Failure.Message}}
 			}
 			if sent {
 				return response, sent, err

@@ -219,6 +219,7 @@ type Welcome struct {
 	Addresses         []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                                          // servers that the client may fail over to
 	IsUnhealthyHome   bool                   `protobuf:"varint,12,opt,name=is_unhealthy_home,json=isUnhealthyHome,proto3" json:"is_unhealthy_home,omitempty"`   // see ResponseBatch
 	HttpAddresses     []string               `protobuf:"bytes,7,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`             // the same, for a client that connects by WebSocket
+	Server            uint32                 `protobuf:"varint,90,opt,name=server,proto3" json:"server,omitempty"`                                              // the ID of this server
 	IdempotencyPrefix string                 `protobuf:"bytes,8,opt,name=idempotency_prefix,json=idempotencyPrefix,proto3" json:"idempotency_prefix,omitempty"` // starts the keys of the principal's idempotency records
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -310,6 +311,13 @@ func (x *Welcome) GetHttpAddresses() []string {
 	return nil
 }
 
+func (x *Welcome) GetServer() uint32 {
+	if x != nil {
+		return x.Server
+	}
+	return 0
+}
+
 func (x *Welcome) GetIdempotencyPrefix() string {
 	if x != nil {
 		return x.IdempotencyPrefix
@@ -394,10 +402,11 @@ type ResponseBatch struct {
 	InvalidatedVersions []uint64 `protobuf:"varint,3,rep,packed,name=invalidated_versions,json=invalidatedVersions,proto3" json:"invalidated_versions,omitempty"`
 	Time                uint64   `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	// The server is cut off, distant or stopping. The client should move to one that is not.
-	IsUnhealthyHome bool          `protobuf:"varint,12,opt,name=is_unhealthy_home,json=isUnhealthyHome,proto3" json:"is_unhealthy_home,omitempty"`
-	WatchFrames     []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	IsUnhealthyHome     bool          `protobuf:"varint,12,opt,name=is_unhealthy_home,json=isUnhealthyHome,proto3" json:"is_unhealthy_home,omitempty"`
+	WatchFrames         []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
+	UnresponsiveServers []uint32      `protobuf:"varint,90,rep,packed,name=unresponsive_servers,json=unresponsiveServers,proto3" json:"unresponsive_servers,omitempty"` // the IDs of the servers that this one thinks have failed
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -468,6 +477,13 @@ func (x *ResponseBatch) GetIsUnhealthyHome() bool {
 func (x *ResponseBatch) GetWatchFrames() []*WatchFrame {
 	if x != nil {
 		return x.WatchFrames
+	}
+	return nil
+}
+
+func (x *ResponseBatch) GetUnresponsiveServers() []uint32 {
+	if x != nil {
+		return x.UnresponsiveServers
 	}
 	return nil
 }
@@ -1334,7 +1350,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\rR\x06server\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
-	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\"\xdb\x02\n" +
+	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\"\xf3\x02\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1d\n" +
@@ -1345,20 +1361,22 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\x04R\x04time\x12\x1c\n" +
 	"\taddresses\x18\x06 \x03(\tR\taddresses\x12*\n" +
 	"\x11is_unhealthy_home\x18\f \x01(\bR\x0fisUnhealthyHome\x12%\n" +
-	"\x0ehttp_addresses\x18\a \x03(\tR\rhttpAddresses\x12-\n" +
+	"\x0ehttp_addresses\x18\a \x03(\tR\rhttpAddresses\x12\x16\n" +
+	"\x06server\x18Z \x01(\rR\x06server\x12-\n" +
 	"\x12idempotency_prefix\x18\b \x01(\tR\x11idempotencyPrefix\"\xd5\x01\n" +
 	"\fRequestBatch\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.qgraph.wire.v1.RequestR\brequests\x12G\n" +
 	"\x10acknowledgements\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.AcknowledgeR\x10acknowledgements\x123\n" +
 	"\breleases\x18\x03 \x03(\v2\x17.qgraph.wire.v1.ReleaseR\breleases\x12\x12\n" +
-	"\x04ping\x18\x04 \x01(\bR\x04ping\"\xa8\x02\n" +
+	"\x04ping\x18\x04 \x01(\bR\x04ping\"\xdb\x02\n" +
 	"\rResponseBatch\x126\n" +
 	"\tresponses\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ResponseR\tresponses\x12-\n" +
 	"\x12invalidated_hashes\x18\x02 \x03(\x06R\x11invalidatedHashes\x121\n" +
 	"\x14invalidated_versions\x18\x03 \x03(\x04R\x13invalidatedVersions\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x04R\x04time\x12*\n" +
 	"\x11is_unhealthy_home\x18\f \x01(\bR\x0fisUnhealthyHome\x12=\n" +
-	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\"\x9c\x04\n" +
+	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\x121\n" +
+	"\x14unresponsive_servers\x18Z \x03(\rR\x13unresponsiveServers\"\x9c\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x04read\x18\x02 \x01(\v2\x1b.qgraph.wire.v1.ReadRequestR\x04read\x12.\n" +

@@ -1,0 +1,98 @@
+package link
+
+import "time"
+
+// The silence timeout follows the longest recent delay of a reply to a ping, on any link. So it is
+// short in a calm cluster, and a busy or lossy one does not flap: a wrong suspicion restores
+// silenceTimeout.
+const (
+	minSilenceTimeout = 40 * time.Millisecond
+	// A delay is forgotten by a factor of e in delayMemory.
+	delayMemory = 5 * time.Second
+	// For busyPeriod after a replication peer's last message, it is pinged as soon as it falls silent.
+	busyPeriod = 100 * time.Millisecond
+)
+
+// adaptiveTimeout is the part of a detector that suspects a server before silenceTimeout.
+type adaptiveTimeout struct {
+	timeout          time.Duration // of the whole table, at the last tick
+	peakDelay        time.Duration // on the link to this server itself, that of its ticks
+	unansweredPingAt time.Duration // the first ping since the server was last heard, or 0
+	busyUntil        time.Duration
+	isReported       bool // another server has suspected it since it was last heard
+}
+
+func (a *adaptiveTimeout) recordDelay(delay time.Duration) {
+	a.peakDelay = max(a.peakDelay, min(delay, silenceTimeout/2))
+}
+
+// updateTimeout ages the delays by tickGap, and returns the timeout.
+func (t *Table) updateTimeout(tickGap time.Duration) time.Duration {
+	if t.lastTick != 0 {
+		t.get(t.process.Server).recordDelay(tickGap)
+	}
+	timeout := minSilenceTimeout
+	for _, l := range t.links {
+		timeout = max(timeout, 2*l.peakDelay)
+		l.peakDelay -= l.peakDelay * min(tickGap, pauseThreshold) / delayMemory
+	}
+	return timeout
+}
+
+// hasTimedOut applies the adaptive timeout. Only the delays of replication peers are sampled often
+// enough for it, so it takes a report by one of those to suspect another server early.
+func (t *Table) hasTimedOut(l *link) bool {
+	if l.unansweredPingAt == 0 || !l.isAlive() {
+		return false
+	}
+	delay := t.process.Now - l.unansweredPingAt
+	if l.isReported {
+		return delay > l.timeout/4+2*max(l.roundTrip, t.nearestRoundTrip)
+	}
+	return l.isReplicationPeer && delay > l.timeout+2*l.roundTrip
+}
+
+// isLate reports whether the server may have failed, although it is not suspected yet.
+func (d *detector) isLate(now time.Duration) bool {
+	return d.isReported || d.unansweredPingAt != 0 && now-d.unansweredPingAt >= d.timeout/4+2*d.roundTrip
+}
+
+// shareSuspicion tells every server that server is silent. Most are not its replication peers, and
+// would find out only after a request to it had gone unanswered for silenceTimeout.
+func (t *Table) shareSuspicion(server uint32) {
+	for _, l := range t.links {
+		if l.isAlive() && l.server != t.process.Server {
+			batch := t.openBatch(l)
+			batch.SilentServers = append(batch.SilentServers, server)
+		}
+	}
+}
+
+// handleSuspicions pings the servers that another has found silent. The fault may be in that one's
+// link, so a report only shortens the timeout.
+func (t *Table) handleSuspicions(servers []uint32) {
+	for _, server := range servers {
+		if server == t.process.Server || t.process.Layout.FindServer(server) == nil {
+			continue
+		}
+		if l := t.get(server); l.isAlive() {
+			if l.isReported = true; l.unansweredPingAt == 0 {
+				t.Ping(server)
+			}
+			t.updateUnresponsiveServers()
+		}
+	}
+}
+
+// updateUnresponsiveServers makes a new list, because batches for clients refer to the last one.
+func (t *Table) updateUnresponsiveServers() {
+	t.unresponsiveServers = nil
+	for _, l := range t.links {
+		if (l.isBroken || l.isSilent || l.isReported) && t.process.Layout.FindServer(l.server) != nil {
+			t.unresponsiveServers = append(t.unresponsiveServers, l.server)
+		}
+	}
+}
+
+// GetUnresponsiveServers returns the servers that this one suspects, or that another does.
+func (t *Table) GetUnresponsiveServers() []uint32 { return t.unresponsiveServers }
