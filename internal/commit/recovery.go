@@ -12,7 +12,7 @@ import (
 const (
 	inquiryInterval = 500 * time.Millisecond
 	// A resolver polls, because it leaves sealing to the participants.
-	resolveInterval = 50 * time.Millisecond
+	resolveInterval = 10 * time.Millisecond
 	// A client whose outcome is still unknown after this long is told to ask again.
 	inDoubtTimeout = time.Second
 )

@@ -116,6 +116,21 @@ func (r *Replica) loseLeader(delay time.Duration) {
 	}
 }
 
+// earlyPreVote is a pre-vote that a replica has refused only because it still had a leader.
+type earlyPreVote struct {
+	candidate uint32
+	request   *wire.Election
+	expiresAt time.Duration
+}
+
+// answerEarlyPreVote spares a candidate that was first to notice the leader's failure its timeout.
+func (r *Replica) answerEarlyPreVote() {
+	early := r.earlyPreVote
+	if r.earlyPreVote = nil; early != nil && r.lane.Process.Now < early.expiresAt {
+		r.handleElection(early.candidate, early.request)
+	}
+}
+
 // getElectionTimeout allows for two round trips and two syncs, and grows with each failure.
 func (r *Replica) getElectionTimeout() time.Duration {
 	var roundTrip time.Duration
@@ -230,6 +245,9 @@ func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
 	reply := r.buildReply(wire.ElectionKind_ELECTION_KIND_PRE_VOTE_REPLY, request)
 	reply.Granted = r.leader == 0 && !reply.HasBetterLog && !r.isWaitingForSlowSync()
 	r.sendElection(from, reply)
+	if r.leader != 0 {
+		r.earlyPreVote = &earlyPreVote{from, request.CloneVT(), r.lane.Process.Now + minElectionTimeout}
+	}
 	if r.leader != 0 || r.proposer != nil || !r.hasData() || r.lane.Links.IsDegraded(r.lane.Process.Server) {
 		return
 	}

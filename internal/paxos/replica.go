@@ -31,6 +31,8 @@ type Replica struct {
 	leader   uint32    // the live leader, or 0
 	proposer *proposer // set while this replica campaigns or leads
 
+	earlyPreVote *earlyPreVote
+
 	// While there is no leader:
 	campaignAt          time.Duration
 	failedCampaignCount int
@@ -100,6 +102,7 @@ func (r *Replica) handleLinkChange(server uint32, isReset bool) {
 		r.handleMemberChange(server, isReset)
 	case server == r.leader && !links.IsAlive(server):
 		r.loseLeader(0)
+		r.answerEarlyPreVote()
 	case server == r.leader && isReset:
 		r.loseLeader(leaderResyncTimeout) // the leader probes this replica again, if it still leads
 	case r.leader == 0 && r.hasData() && r.failedCampaignCount > 1 && links.IsAlive(server):

@@ -99,7 +99,7 @@ func (s *Shard) StartLeading() {
 		l.openVote(v, h, 0)
 		v.isSealLogged = v.isSealed
 		v.linkDependencies(l.votes)
-		l.votes = append(l.votes, v)
+		l.addChosenVote(v)
 	}
 	s.leader = l
 	s.host.leaders[s.number] = l
@@ -132,6 +132,16 @@ func (l *leader) openVote(v *vote, h *holder, allowance time.Duration) {
 	l.openVotes[v.getAttemptID()] = v
 }
 
+// addChosenVote starts the recovery of v at once if its coordinator failed before v was chosen, or
+// before this server was elected.
+func (l *leader) addChosenVote(v *vote) {
+	l.votes = append(l.votes, v)
+	if l.lane.Links.IsSuspected(v.Coordinator) {
+		v.recoverAt = l.lane.Process.Now
+		l.scheduleTicks()
+	}
+}
+
 // appendEntry logs message. v is the vote that the entry is, decides or seals, or nil.
 func (l *leader) appendEntry(kind byte, message wire.Marshaler, v *vote) uint64 {
 	index := l.replica.AppendDeferred(paxos.EncodeEntry(kind, message))
@@ -150,7 +160,7 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 	l.FinishBatch()
 	switch kind, v := data[0], entry.vote; {
 	case kind == voteEntry:
-		if l.votes = append(l.votes, v); v.undecidedDependencyCount == 0 {
+		if l.addChosenVote(v); v.undecidedDependencyCount == 0 {
 			l.sendVote(v)
 		}
 	case kind == decidedVoteEntry:

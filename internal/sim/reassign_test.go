@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -16,7 +17,7 @@ import (
 
 var contentionSeconds = flag.Int("contention-seconds", 1, "the simulated seconds that each contention scenario measures")
 
-// contentionScenario is the benchmarks' reassignment without faults, in simulated time. Servers take
+// contentionScenario is the benchmarks' reassignment, in simulated time. Servers take
 // no CPU time here, so it shows what the protocol allows at a given network and disk latency.
 type contentionScenario struct {
 	fleet        string
@@ -26,6 +27,9 @@ type contentionScenario struct {
 	rate, viewRate, wideRate float64
 	// hopLatency is one way. Both latencies vary uniformly by half.
 	hopLatency, syncLatency time.Duration
+	serverCount             int // default 5
+	// prepare, unless nil, is called before the load starts.
+	prepare func(*simulation)
 }
 
 // contentionRun is a contentionScenario in progress.
@@ -43,7 +47,7 @@ func (c contentionScenario) measure(t *testing.T) map[string]*generator.Series {
 	const warmUp = 500 * time.Millisecond
 	s := newSimulation(*firstSeed, nil)
 	s.config = config{
-		serverCount: 5, faultTolerance: 2, shardCount: 256, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20,
+		serverCount: cmp.Or(c.serverCount, 5), faultTolerance: 2, shardCount: 256, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20,
 		networkLatency: c.hopLatency, clientLatency: c.hopLatency, diskLatency: c.syncLatency, flushDelay: c.hopLatency / 20,
 	}
 	defer s.stopTasks()
@@ -60,6 +64,9 @@ func (c contentionScenario) measure(t *testing.T) map[string]*generator.Series {
 	}
 	for range c.clientCount {
 		s.addClient(64 << 20)
+	}
+	if c.prepare != nil {
+		c.prepare(s)
 	}
 	schedule := generator.Schedule{Start: convertToTime(s.now), WarmUp: warmUp, Duration: time.Duration(*contentionSeconds) * time.Second}
 	r := &contentionRun{simulation: s, recorder: generator.NewRecorder(schedule), end: s.now + warmUp + schedule.Duration}
