@@ -49,6 +49,11 @@ func (t *Table) SendShardResponse(server uint32, m *wire.ShardResponse) {
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindShardResponse, m.SizeVT())))
 }
 
+// SendEncodedShardResponse is SendShardResponse for an encoded message.
+func (t *Table) SendEncodedShardResponse(server uint32, encoded []byte) {
+	copy(t.Send(server).ReserveMessage(wire.KindShardResponse, len(encoded)), encoded)
+}
+
 // SendInvalidation sends a deferred Invalidation.
 func (t *Table) SendInvalidation(server uint32, m *wire.Invalidation) {
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server).ReserveMessage(wire.KindInvalidation, m.SizeVT())))

@@ -1,8 +1,16 @@
 package paxos
 
+import "time"
+
+// confirmationDeferral is how much longer than a round trip a deferred confirmation waits for echoes
+// before it pings. At 40,000 transactions a second on 120 servers, a link between replication peers
+// has a batch each way about once a millisecond (journal/ballot-confirmation.md).
+const confirmationDeferral = 4 * time.Millisecond
+
 type confirmation struct {
-	round uint64
-	done  func(isConfirmed bool)
+	round  uint64
+	pingAt time.Duration // 0 unless it is deferred
+	done   func(isConfirmed bool)
 }
 
 // ConfirmBallot calls done(true) once a quorum is known to have held this leader's ballot at some
@@ -11,13 +19,32 @@ type confirmation struct {
 // It needs no message per shard. An acceptor that has acknowledged this ballot since its link's last
 // reset reports any higher promise on that link, so the echo of any later batch confirms the ballot.
 func (r *Replica) ConfirmBallot(done func(isConfirmed bool)) {
-	r.proposer.confirmations = append(r.proposer.confirmations, confirmation{r.pingMembers(), done})
+	r.addConfirmation(confirmation{round: r.pingMembers(), done: done})
+}
+
+// ConfirmBallotDeferred is ConfirmBallot that, while such calls are frequent, first waits for the
+// echoes in the links' other traffic.
+func (r *Replica) ConfirmBallotDeferred(done func(isConfirmed bool)) {
+	h, p := r.lane, r.proposer
+	now, round := h.Process.Now, h.Links.GetRound()
+	if round != h.deferrableRound {
+		h.isDeferring, h.deferrableRound, h.deferrableAt = now-h.deferrableAt < confirmationDeferral, round, now
+	}
+	if !h.isDeferring || len(p.members) == 1 {
+		r.ConfirmBallot(done)
+		return
+	}
+	r.addConfirmation(confirmation{round, now + confirmationDeferral + min(h.Links.GetRoundTrip(p.members[1].server), confirmationDeferral), done})
+}
+
+func (r *Replica) addConfirmation(c confirmation) {
+	r.proposer.confirmations = append(r.proposer.confirmations, c)
 	r.scheduleConfirmations()
 	r.activatePeriodically()
 }
 
 func (r *Replica) pingMembers() (round uint64) {
-	r.proposer.pingedAt = r.lane.Process.Now
+	r.proposer.pingedAt, r.proposer.pingedRound = r.lane.Process.Now, r.lane.Links.GetRound()
 	for _, m := range r.proposer.members {
 		if r.lane.Links.IsAlive(m.server) {
 			round = r.lane.Links.Ping(m.server)
@@ -44,11 +71,17 @@ func (r *Replica) runConfirmations() {
 			}
 		}
 		if !p.quorum.isMet(confirmed) {
+			if next.round > p.pingedRound && r.lane.Process.Now >= next.pingAt {
+				r.pingMembers()
+			}
 			r.scheduleConfirmations()
 			return
 		}
-		p.confirmations[0] = confirmation{}
-		p.confirmations = p.confirmations[1:]
+		if p.confirmations[0] = (confirmation{}); len(p.confirmations) == 1 {
+			p.confirmations = p.confirmations[:0] // keeps the array for the next one
+		} else {
+			p.confirmations = p.confirmations[1:]
+		}
 		next.done(true)
 	}
 }

@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"time"
+
 	"github.com/dalmoor-freight/qgraph/internal/lane"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -16,6 +18,11 @@ type Lane struct {
 	periodic   []*Replica         // leaders that need one tick per deferralPeriod
 	unapplied  []unappliedReplica // followers with chosen entries to apply, by deadline
 	confirming []*Replica         // leaders that wait for ballot confirmations
+
+	// The last flush with a call of ConfirmBallotDeferred, and whether the one before was recent.
+	deferrableRound uint64
+	deferrableAt    time.Duration
+	isDeferring     bool
 
 	logRecords
 	// The Accept being handled, and the one being built.

@@ -25,6 +25,7 @@ type leadership struct {
 	quorumLostAt   time.Duration
 	confirmations  []confirmation
 	pingedAt       time.Duration
+	pingedRound    uint64
 
 	successor        uint32
 	handoverDeadline time.Duration

@@ -34,6 +34,8 @@ var Bugs = []Bug{
 	{"rerun_while_in_doubt", "txn/commit.go", "committed, err = t.engine.Resolve(t.ctx, attempt)", "committed = false"},
 	{"speculative_read_validated_once", "txn/commit.go", "\tif t.hasSpeculativeRead() {", "\tif false {"},
 	{"read_ignores_prepared_write", "shard/reads.go", "c.holder.vote.index <= barrier", "false"},
+	{"atomic_read_ignores_age", "shard/atomic_read.go", "write.hash == hash", "write.hash == hash && round == 0"},
+	{"atomic_read_not_confirmed", "shard/atomic_read.go", "response.LeaderIndex != 0 && message.ConfirmsBallot", "false"},
 	{"range_not_validated", "shard/versions.go", "return !l.isRangeCurrent(scanned)", "return false"},
 	{"new_leader_drops_read_locks", "shard/leader.go", "l.claimPart(h, v.Part)", "l.claimPart(h, &wire.Part{Writes: v.Part.Writes, Adds: v.Part.Adds})"},
 	{"escrow_ignores_undecided_adds", "shard/counters.go", "checkEscrow(value, undecided, add)", "checkEscrow(value, undecided[:0], add)"},

@@ -165,6 +165,7 @@ func (l *leader) revealCommit(v *vote, decision *wire.Decision) {
 			l.recordDeletion(hash, v.index)
 		}
 		l.recordChange(write.Key)
+		l.recordWrite(hash, l.lane.Links.GetRound())
 		l.lane.interest.Invalidate(hash, v.index)
 		if v.homeServer != 0 && len(v.Part.Writes) <= keyspace.MaxSubscribedWrites {
 			l.lane.interest.Subscribe(v.homeServer, hash, v.index)

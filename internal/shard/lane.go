@@ -94,8 +94,10 @@ func (n *Lane) HandleShardRequest(from uint32, encoded []byte) error {
 	switch l := n.host.findLeader(message.Shard); {
 	case l == nil:
 		n.sendResponse(from, message, &wire.ShardResponse{Failure: notLeader})
-	case !l.readUncontended(from, message):
+	case !l.readUncontended(from, message) && !l.validateUncontended(from, message):
 		kept := &wire.ShardRequest{Id: message.Id, Shard: message.Shard, Validate: message.Validate, Scan: message.Scan, Transaction: message.Transaction}
+		kept.IsAnchor, kept.KnownIncarnation, kept.KnownRound = message.IsAnchor, message.KnownIncarnation, message.KnownRound
+		kept.ConfirmsBallot, kept.MayDeferConfirmation = message.ConfirmsBallot, message.MayDeferConfirmation
 		if len(message.Read.Keys) > 0 {
 			kept.Read = message.Read.CloneVT()
 		}

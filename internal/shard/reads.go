@@ -46,9 +46,26 @@ func (l *leader) readUncontended(from uint32, message *wire.ShardRequest) bool {
 	}
 	stored, isCached := l.partition.Get(storage.Bodies, key)
 	if isCached {
-		l.lane.sendResponse(from, message, &wire.ShardResponse{Items: []*wire.Item{l.fillBodyItem(&l.lane.builtItem, key, stored, from)}})
+		l.sendItems(from, message, []*wire.Item{l.fillBodyItem(&l.lane.builtItem, key, stored, from)})
 	}
 	return isCached
+}
+
+// validateUncontended is the common case of evaluateValidation: cached, current bodies that nobody is using.
+func (l *leader) validateUncontended(from uint32, message *wire.ShardRequest) bool {
+	if message.Validate == nil || len(message.Validate.Ranges) > 0 || message.Transaction != 0 {
+		return false
+	}
+	for _, read := range message.Validate.Reads {
+		if read.Counter != "" || read.Absent || read.SpeculativeBallot != 0 || l.objects[read.Key] != nil {
+			return false
+		}
+		if stored, _ := l.partition.Get(storage.Bodies, read.Key); stored == nil || mustDecodeBody(stored).Version != read.Version {
+			return false
+		}
+	}
+	l.sendOnceConfirmed(from, message, &wire.ShardResponse{LeaderIndex: l.firstIndex})
+	return true
 }
 
 // findUndecidedWrite returns a vote at or before barrier that may change o's body or counter (S7).
@@ -61,7 +78,7 @@ func (o *object) findUndecidedWrite(counter string, barrier uint64) *holder {
 	return nil
 }
 
-// evaluateRead needs no ballot confirmation: whatever it returns is validated later.
+// evaluateRead needs no ballot confirmation: whatever it returns is validated later, or by sendItems.
 func (l *leader) evaluateRead(r *request) {
 	read, objects := r.message.Read, r.holder.objects
 	for i, o := range objects {
@@ -89,7 +106,7 @@ func (l *leader) evaluateRead(r *request) {
 			return
 		}
 	}
-	l.lane.sendResponse(r.from, r.message, &wire.ShardResponse{Items: l.buildItems(r)})
+	l.sendItems(r.from, r.message, l.buildItems(r))
 	l.finish(r)
 }
 
@@ -133,13 +150,7 @@ func (l *leader) evaluateValidation(r *request) {
 		l.sendFailure(r, failure)
 		return
 	}
-	l.replica.ConfirmBallot(func(isConfirmed bool) {
-		if isConfirmed {
-			l.lane.sendResponse(r.from, r.message, &wire.ShardResponse{})
-		} else {
-			l.sendFailure(r, notLeader)
-		}
-	})
+	l.sendOnceConfirmed(r.from, r.message, &wire.ShardResponse{LeaderIndex: l.firstIndex})
 }
 
 func (l *leader) findValidationBlocker(r *request) *holder {

@@ -24,6 +24,8 @@ type changeTracker struct {
 	changes     []string
 	changeCount uint64
 	hasScanned  bool
+
+	recentWrites
 }
 
 func getDeletionBucket(hash uint64) uint64 { return (hash >> 40) % deletionBucketCount }

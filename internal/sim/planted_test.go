@@ -16,6 +16,7 @@ var runsPlantedBugs = flag.Bool("planted", false, "check that each planted bug i
 // quickerTests names a scenario for each bug that TestSeeds catches only after hundreds of seeds.
 var quickerTests = map[string]string{
 	"no_ballot_confirmation":      "TestLeaderPausedThenResumed",
+	"atomic_read_not_confirmed":   "TestLeaderPausedThenResumed",
 	"counter_version_of_last_add": "TestCounterReadsAcrossFailovers",
 }
 
