@@ -58,8 +58,7 @@ type instance struct {
 	startTime      time.Time
 	sessions       map[uint32]*session
 	syncedSequence uint64
-	lastSyncTime   time.Duration // when the log writer was last signalled
-	needsSync      bool          // batches wait for that signal
+	lastSyncTime   time.Duration // when the last sync started
 	pacer          pacer
 	lag            lagDetector
 	isDegraded     bool // because of lag
@@ -120,7 +119,7 @@ func (i *instance) start() error {
 	for _, wakeup := range i.lanes.wakeups {
 		i.tasks.Go(func() { i.lanes.serve(i.ctx, wakeup) })
 	}
-	i.startTask(func() error { return i.logWriter.run(i.ctx) })
+	i.startTask(func() error { return i.logWriter.runJobs(i.ctx) })
 	i.startTask(func() error { return i.saveLayouts(*identity) })
 	i.startTask(i.watchStore)
 	i.startTask(i.removeBootstrapFile)
@@ -151,16 +150,21 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 	if err != nil {
 		return err
 	}
+	if err := i.logWriter.log.EnableAsyncSync(i.poller.GetWakeupDescriptor()); err != nil {
+		i.server.logger.Info("io_uring is unavailable, so a thread performs the log's syncs", "error", err)
+	}
 	return i.node.FinishReplay()
 }
 
 // startTask runs task on a goroutine. Its error stops the instance.
 func (i *instance) startTask(task func() error) {
-	i.tasks.Go(func() {
-		if err := task(); err != nil {
-			i.Stop(err)
-		}
-	})
+	i.tasks.Go(func() { i.stopOnError(task()) })
+}
+
+func (i *instance) stopOnError(err error) {
+	if err != nil {
+		i.Stop(err)
+	}
 }
 
 // watchStore reports failures of background flushes and compactions.
@@ -237,15 +241,14 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 
 // AppendLog implements node.Environment.
 func (i *instance) AppendLog(batch *wire.LogBatch) {
+	// The sync starts after the flush's sends, because the other acceptors' syncs end later than this one.
 	if i.ctx.Err() == nil {
-		i.logWriter.batches.push(batch)
-		i.needsSync = true
-		i.requestSyncIfDue() // before the sends of the same flush
+		i.logWriter.batches = append(i.logWriter.batches, batch)
 	}
 }
 
 // TruncateLog implements node.Environment.
-func (i *instance) TruncateLog(sequence uint64) { i.logWriter.requestTruncation(sequence) }
+func (i *instance) TruncateLog(sequence uint64) { i.logWriter.truncatedSequence = sequence }
 
 // RunAsync implements node.Environment.
 func (i *instance) RunAsync(work func() error, done func()) {

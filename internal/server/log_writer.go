@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -10,81 +9,130 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// A log that has been idle for syncMarkInterval, or up to twice that, records its last sync.
+// A log that has been idle for syncMarkInterval records its last sync.
 const syncMarkInterval = 100 * time.Millisecond
 
 // logWriter is the group commit: one sync covers all batches that arrived during the previous one.
+// The event loop starts each sync itself and later polls for its end. It delegates the steps that
+// would block to a goroutine (journal/single-client-latency.md).
 type logWriter struct {
-	log     *wal.Log
-	metrics *metrics
-	wakeup  chan struct{}
-	batches *queue[*wire.LogBatch] // bounded by node.Limits.UnsyncedLogBytes; written after a signal to wakeup
+	metrics        *metrics
+	wakeLoop       func()
+	jobs           chan func() error // of capacity 1
+	syncedSequence atomic.Uint64
+	isDelegated    atomic.Bool
 
-	truncatedSequence atomic.Uint64 // 0 unless a truncation is due
-	syncedSequence    atomic.Uint64
-	reportSync        func() // called when syncedSequence rises
+	// The goroutine uses these while isDelegated, and otherwise the event loop does.
+	log           *wal.Log
+	syncStartTime time.Time
+
+	// Only the event loop uses these.
+	batches           []*wire.LogBatch // not yet given to log; bounded by node.Limits.UnsyncedLogBytes
+	truncatedSequence uint64           // 0 unless a truncation is due
+	needsMark         bool
 }
 
-func newLogWriter(metrics *metrics, reportSync func()) *logWriter {
-	wakeup := make(chan struct{}, 1)
-	return &logWriter{metrics: metrics, wakeup: wakeup, batches: newQueue[*wire.LogBatch](math.MaxInt, func() {}), reportSync: reportSync}
+func newLogWriter(metrics *metrics, wakeLoop func()) *logWriter {
+	return &logWriter{metrics: metrics, wakeLoop: wakeLoop, jobs: make(chan func() error, 1)}
 }
 
-func (w *logWriter) requestTruncation(sequence uint64) {
-	w.truncatedSequence.Store(sequence)
-	signal(w.wakeup)
+// isBusy reports whether an operation is in progress. Its end wakes the event loop.
+func (w *logWriter) isBusy() bool { return w.isDelegated.Load() || w.log.IsSyncPending() }
+
+// canSync reports whether startSync may be called, and has something to sync.
+func (w *logWriter) canSync() bool {
+	return !w.isBusy() && (len(w.batches) > 0 || w.log.GetSyncedSequence() < w.log.GetLastSequence())
 }
 
-func (w *logWriter) run(ctx context.Context) error {
-	ticker := time.NewTicker(syncMarkInterval)
-	defer ticker.Stop()
-	var batches []*wire.LogBatch
-	isIdle := false
-	for {
-		var err error
-		select {
-		case <-w.wakeup:
-			batches = w.batches.take(batches, math.MaxInt)
-			err, isIdle = w.writeBatches(batches), false
-		case <-ticker.C:
-			if isIdle {
-				err = w.log.MarkSynced()
-			}
-			isIdle = true
-		case <-ctx.Done():
-			return w.log.MarkSynced()
-		}
-		if sequence := w.truncatedSequence.Swap(0); err == nil && sequence > 0 {
-			err = w.log.Truncate(sequence)
-		}
-		if err != nil {
+func (w *logWriter) startSync() (err error) {
+	remaining := w.batches
+	w.syncStartTime, w.needsMark = time.Now(), true
+	// A sync that ended without effect is repeated by the goroutine.
+	if w.truncatedSequence == 0 && w.log.GetSyncedSequence() == w.log.GetLastSequence() {
+		if remaining, err = w.log.StartSync(w.batches); err != nil {
 			return err
+		}
+	}
+	if w.log.IsSyncPending() {
+		clear(w.batches)
+		w.batches = w.batches[:0]
+		return nil
+	}
+	w.batches = nil
+	w.delegate(func() error { return w.writeBatches(remaining) })
+	return nil
+}
+
+// pollSync updates syncedSequence if the sync that the event loop has started has ended.
+func (w *logWriter) pollSync() error {
+	if w.isDelegated.Load() {
+		return nil
+	}
+	err := w.log.PollSync()
+	w.publishSync()
+	return err
+}
+
+func (w *logWriter) publishSync() {
+	if sequence := w.log.GetSyncedSequence(); !w.syncStartTime.IsZero() && sequence > w.syncedSequence.Load() {
+		w.syncedSequence.Store(sequence)
+		w.metrics.observeLogSync(time.Since(w.syncStartTime))
+	}
+}
+
+// maintainIdleLog records the last sync, and truncates a log that has nothing to sync.
+func (w *logWriter) maintainIdleLog() {
+	if !w.isBusy() && (w.needsMark || w.truncatedSequence > 0) && time.Since(w.syncStartTime) >= syncMarkInterval {
+		w.needsMark = false
+		w.delegate(w.log.MarkSynced)
+	}
+}
+
+// delegate passes job, and then a truncation that is due, to the goroutine.
+func (w *logWriter) delegate(job func() error) {
+	truncatedSequence := w.truncatedSequence
+	w.truncatedSequence = 0
+	w.isDelegated.Store(true)
+	w.jobs <- func() error {
+		if err := job(); err != nil || truncatedSequence == 0 {
+			return err
+		}
+		w.wakeLoop()
+		return w.log.Truncate(truncatedSequence)
+	}
+}
+
+func (w *logWriter) runJobs(ctx context.Context) error {
+	for {
+		select {
+		case job := <-w.jobs:
+			if err := job(); err != nil {
+				return err
+			}
+			w.isDelegated.Store(false)
+			w.wakeLoop()
+		case <-ctx.Done():
+			return nil
 		}
 	}
 }
 
 func (w *logWriter) writeBatches(batches []*wire.LogBatch) error {
-	if len(batches) == 0 {
-		return nil
-	}
-	start := time.Now()
 	for _, batch := range batches {
 		if err := w.log.Append(batch); err != nil {
 			return err
 		}
 	}
-	if err := w.log.Sync(); err != nil {
-		return err
-	}
-	w.syncedSequence.Store(w.log.GetLastSequence())
-	w.reportSync()
-	w.metrics.observeLogSync(time.Since(start))
-	return nil
+	err := w.log.Sync()
+	w.publishSync()
+	return err
 }
 
+// close follows the end of the event loop and of runJobs.
 func (w *logWriter) close() error {
 	if w.log == nil {
 		return nil
 	}
+	_ = w.log.MarkSynced() // the log is valid without the mark, and an earlier failure has been reported
 	return w.log.Close()
 }

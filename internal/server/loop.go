@@ -69,7 +69,7 @@ func (i *instance) runEventLoop() error {
 	for {
 		now := i.getMonotonicTime()
 		deadline := nextTick
-		if i.needsSync {
+		if i.logWriter.canSync() {
 			deadline = min(deadline, max(i.lastSyncTime+i.pacer.syncInterval, start+i.pacer.interval))
 		}
 		i.poller.Wait(start+i.pacer.interval-now, deadline-now)
@@ -94,16 +94,17 @@ func (i *instance) runEventLoop() error {
 
 // handleInputs returns buffer for the next call.
 func (i *instance) handleInputs(buffer []event) []event {
-	if sequence := i.logWriter.syncedSequence.Load(); sequence > i.syncedSequence {
-		i.syncedSequence = sequence
-		i.node.HandleLogSynced(sequence)
-	}
 	// A connection's queued reset or first batch precedes its polled batches.
 	buffer = i.peerEvents.take(buffer, math.MaxInt)
 	i.handleEvents(buffer)
 	i.isDelivering.Store(true)
 	i.poller.Deliver()
 	i.isDelivering.Store(false)
+	i.stopOnError(i.logWriter.pollSync()) // after Deliver, which consumes the sync's wake-up
+	if sequence := i.logWriter.syncedSequence.Load(); sequence > i.syncedSequence {
+		i.syncedSequence = sequence
+		i.node.HandleLogSynced(sequence)
+	}
 	buffer = i.clientEvents.take(buffer, clientWeightPerIteration)
 	i.clientBacklog.recordIteration(i.getMonotonicTime(), i.clientEvents.isEmpty())
 	i.handleEvents(buffer)
@@ -111,15 +112,17 @@ func (i *instance) handleInputs(buffer []event) []event {
 }
 
 func (i *instance) requestSyncIfDue() {
-	if now := i.getMonotonicTime(); i.needsSync && now-i.lastSyncTime >= i.pacer.syncInterval {
-		i.lastSyncTime, i.needsSync = now, false
-		signal(i.logWriter.wakeup)
+	i.stopOnError(i.logWriter.pollSync())
+	if now := i.getMonotonicTime(); i.logWriter.canSync() && now-i.lastSyncTime >= i.pacer.syncInterval {
+		i.lastSyncTime = now
+		i.stopOnError(i.logWriter.startSync())
 	}
 }
 
 func (i *instance) runTick() {
 	i.checkLag()
 	i.node.Tick()
+	i.logWriter.maintainIdleLog()
 	i.isUnhealthyHome.Store(i.node.IsUnhealthyHome() || i.isDraining.Load())
 	i.pacer.endTick(i.readLoopStatistics)
 	// The loop never parks. The runtime would take it for a goroutine that has to be preempted, and its

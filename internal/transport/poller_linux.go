@@ -114,6 +114,10 @@ func (p *Poller) Wake() {
 	}
 }
 
+// GetWakeupDescriptor returns an eventfd, open until Close. Incrementing it ends the current or else the
+// next Wait, unless a Deliver comes first.
+func (p *Poller) GetWakeupDescriptor() int { return p.wakeup }
+
 func (p *Poller) interruptSleep() {
 	if !p.isSleeping.Load() {
 		return

@@ -25,6 +25,9 @@ func (*Conn) Attach(*Poller, func(payload []byte) (isHandled bool)) {}
 // Wake ends the current or else the next Wait.
 func (p *Poller) Wake() { signal(p.wakeup) }
 
+// GetWakeupDescriptor returns -1, because this platform has no eventfd.
+func (*Poller) GetWakeupDescriptor() int { return -1 }
+
 // Wait returns after Wake or timeout, but not before pause.
 func (p *Poller) Wait(pause, timeout time.Duration) {
 	expired := time.After(timeout)

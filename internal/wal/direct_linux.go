@@ -9,13 +9,13 @@ import (
 
 // bypassPageCache turns on O_DIRECT where the file system has it, which makes a sync cheaper
 // (journal/write-ahead-log.md). Later writes must be whole pages from page-aligned memory.
-func bypassPageCache(file vfs.File) error {
+func bypassPageCache(file vfs.File) (isDirect bool, err error) {
 	descriptor := file.Fd()
 	if descriptor == vfs.InvalidFd {
-		return nil
+		return false, nil
 	}
 	if _, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT); !errors.Is(err, unix.EINVAL) {
-		return err
+		return err == nil, err
 	}
-	return nil
+	return false, nil
 }

@@ -2,6 +2,12 @@
 
 package wal
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
 
-func bypassPageCache(vfs.File) error { return nil }
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func bypassPageCache(vfs.File) (isDirect bool, err error) { return false, nil }
+
+func newAsyncWriter(int) (asyncWriter, error) { return nil, errors.ErrUnsupported }

@@ -50,9 +50,14 @@ type Log struct {
 	segments []segment // ascending by number; the last is open as file
 	spares   []segment // truncated segments, whose files can be reused
 
-	file      vfs.File
-	fileBytes int64
-	buffer    pageBuffer
+	file       vfs.File
+	fileBytes  int64
+	isDirect   bool  // file bypasses the page cache
+	durableEnd int64 // the file is durable before this offset
+	buffer     pageBuffer
+
+	async        asyncWriter // nil without EnableAsyncSync
+	pendingPages []byte      // what async is writing, or nil
 
 	lastSequence   uint64
 	syncedSequence uint64
@@ -63,23 +68,25 @@ type Log struct {
 // GetLastSequence returns the sequence of the last batch that was appended, replayed or skipped.
 func (l *Log) GetLastSequence() uint64 { return l.lastSequence }
 
+// GetSyncedSequence returns the sequence up to which the batches are durable.
+func (l *Log) GetSyncedSequence() uint64 { return l.syncedSequence }
+
 // Append adds batch, whose sequence must follow GetLastSequence. It is durable after the next Sync.
 func (l *Log) Append(batch *wire.LogBatch) error {
 	return l.runOperation(func() error {
-		if batch.Sequence != l.lastSequence+1 {
-			return fmt.Errorf("batch has sequence %d, expected %d", batch.Sequence, l.lastSequence+1)
-		}
-		if l.buffer.getEndOffset() >= int64(l.options.SegmentBytes) {
+		if l.isSegmentFull() {
 			if err := l.rotateSegment(); err != nil {
 				return err
 			}
 		}
-		if err := l.bufferBatch(batch); err != nil || l.buffer.countUnwrittenBytes() < maxBufferBytes {
+		if err := l.bufferBatch(batch, batch.SizeVT()); err != nil || l.buffer.countUnwrittenBytes() < maxBufferBytes {
 			return err
 		}
 		return l.writeBuffer()
 	})
 }
+
+func (l *Log) isSegmentFull() bool { return l.buffer.getEndOffset() >= int64(l.options.SegmentBytes) }
 
 // Sync makes every appended batch durable.
 func (l *Log) Sync() error { return l.runOperation(l.syncFile) }
@@ -107,23 +114,35 @@ func (l *Log) Truncate(sequence uint64) error {
 	})
 }
 
-// Close releases the open file. It does not sync.
+// Close releases the open file. It starts no sync, but waits for a pending one.
 func (l *Log) Close() error {
+	err := l.finishPendingSync()
+	if l.async != nil {
+		err, l.async = errors.Join(err, l.async.close()), nil
+	}
 	l.err = errors.New("write-ahead log is closed")
-	return l.closeFile()
+	return errors.Join(err, l.closeFile())
 }
 
+// runOperation first waits for a pending sync, which uses the buffer.
 func (l *Log) runOperation(operation func() error) error {
-	if l.err == nil {
-		if err := operation(); err != nil {
-			l.err = fmt.Errorf("write-ahead log in %s: %w", l.options.Directory, err)
-		}
+	if l.err != nil {
+		return l.err
+	}
+	err := l.finishPendingSync()
+	if err == nil {
+		err = operation()
+	}
+	if err != nil {
+		l.err = fmt.Errorf("write-ahead log in %s: %w", l.options.Directory, err)
 	}
 	return l.err
 }
 
-func (l *Log) bufferBatch(batch *wire.LogBatch) error {
-	size := batch.SizeVT()
+func (l *Log) bufferBatch(batch *wire.LogBatch, size int) error {
+	if batch.Sequence != l.lastSequence+1 {
+		return fmt.Errorf("batch has sequence %d, expected %d", batch.Sequence, l.lastSequence+1)
+	}
 	if size > math.MaxInt32 {
 		return fmt.Errorf("batch %d has %d bytes, above the limit of %d", batch.Sequence, size, math.MaxInt32)
 	}
@@ -153,22 +172,32 @@ func (l *Log) fillRecordHeader(record []byte, kind recordKind) {
 	l.markedSequence = l.syncedSequence
 }
 
-// writeBuffer writes the buffered records. If the file has to grow for a small write, zeros follow
-// them, so that the next writes find their blocks allocated.
-func (l *Log) writeBuffer() error {
+// padBuffer returns the pages of the buffered records. If the file has to grow for a small write, zeros
+// follow them, so that the next writes find their blocks allocated.
+func (l *Log) padBuffer() []byte {
 	end := l.buffer.getEndOffset()
 	if end > l.fileBytes && l.buffer.countUnwrittenBytes() < maxGrowthBytes/4 {
 		growth := min(max(l.fileBytes, minGrowthBytes), maxGrowthBytes)
 		end = min(end+growth, int64(l.options.SegmentBytes))
 	}
-	pages := l.buffer.padPages(end)
+	return l.buffer.padPages(end)
+}
+
+func (l *Log) writeBuffer() error {
+	pages := l.padBuffer()
 	if _, err := l.file.WriteAt(pages, l.buffer.offset); err != nil {
 		return err
 	}
-	l.fileBytes = max(l.fileBytes, l.buffer.offset+int64(len(pages)))
-	l.buffer.dropWritten()
+	l.recordWrite(pages)
 	return nil
 }
+
+func (l *Log) recordWrite(pages []byte) {
+	l.fileBytes = max(l.fileBytes, l.buffer.offset+int64(len(pages)))
+	l.buffer.dropWritten()
+}
+
+func (l *Log) recordSync() { l.syncedSequence, l.durableEnd = l.lastSequence, l.buffer.getEndOffset() }
 
 func (l *Log) syncFile() error {
 	if l.syncedSequence == l.lastSequence {
@@ -182,6 +211,6 @@ func (l *Log) syncFile() error {
 	if err := l.file.SyncData(); err != nil {
 		return fmt.Errorf("sync: %w", err)
 	}
-	l.syncedSequence = l.lastSequence
+	l.recordSync()
 	return nil
 }

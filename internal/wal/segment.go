@@ -94,7 +94,9 @@ func (l *Log) rotateSegment() error {
 	if err := l.openFile(path); err != nil {
 		return err
 	}
-	return bypassPageCache(l.file)
+	l.durableEnd = segmentHeaderBytes
+	l.isDirect, err = bypassPageCache(l.file)
+	return err
 }
 
 func drawSalt() uint64 {
