@@ -123,17 +123,13 @@ func (t *Table) computeDiskAllowance() time.Duration {
 // sendPrepares sends each shard its one Prepare (S3), or waits until every shard has a leader.
 func (t *Table) sendPrepares(r *row) {
 	if failure, isRoutable := t.routeParticipants(r); !isRoutable {
-		if failure == nil && !r.isParked && t.parkedCount >= t.maxParkedCount {
-			t.process.Counters.OverloadRefusals++
-			failure = wire.NewFailure(wire.Code_CODE_RETRY, "%d attempts are already waiting for a shard's leader", t.parkedCount)
-		}
-		if t.setParked(r, true); failure != nil {
+		if failure = cmp.Or(failure, t.routes.Park(&r.parking)); failure != nil {
 			t.remove(r)
 			r.respond(&wire.Response{Failure: failure})
 		}
 		return
 	}
-	t.setParked(r, false)
+	t.routes.Unpark(&r.parking)
 	commit := r.commit
 	r.phase, r.pendingCount, r.startedAt, r.allowance = phasePreparing, len(commit.Parts), t.process.Now, t.computeAllowance(commit)
 	prepare := t.buildPrepare(commit, r.run, r.homeServer, r.allowance)

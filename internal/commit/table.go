@@ -50,7 +50,7 @@ type row struct {
 	startedAt    time.Duration
 	allowance    time.Duration
 	isContended  bool
-	isParked     bool
+	parking      route.Parking
 	timerIndex   int
 
 	commit     *wire.Commit
@@ -99,23 +99,17 @@ type Table struct {
 	// removedRow is released with the next removal, when the step that removed it has ended.
 	removedRow *row
 	shards     []uint32 // the result of listShards
-	// Rows that wait for a shard's leader have a budget of their own, so that a dead shard cannot
-	// use up that of the healthy ones.
-	parkedCount, maxParkedCount int
 	// voteLatency is the smoothed time from Prepare to the last vote.
 	voteLatency time.Duration
 }
 
 // NewTable returns an empty table. It shares watermarks with the server's shards.
-func NewTable(state *process.State, links *link.Table, routes *route.Table, watermarks []uint64, maxParkedCount int) *Table {
-	return &Table{process: state, links: links, routes: routes, watermarks: watermarks, maxParkedCount: maxParkedCount}
+func NewTable(state *process.State, links *link.Table, routes *route.Table, watermarks []uint64) *Table {
+	return &Table{process: state, links: links, routes: routes, watermarks: watermarks}
 }
 
 // CountRows returns the number of attempts in progress.
 func (t *Table) CountRows() int { return t.rows.Len() }
-
-// CountParkedRows returns the number of attempts that wait for a shard's leader.
-func (t *Table) CountParkedRows() int { return t.parkedCount }
 
 // GetVoteLatency returns the smoothed time from Prepare to the last vote.
 func (t *Table) GetVoteLatency() time.Duration { return t.voteLatency }
@@ -133,7 +127,7 @@ func (t *Table) addRow(id uint64, attempt wire.AttemptID, shards []uint32) *row 
 }
 
 func (t *Table) remove(r *row) {
-	t.setParked(r, false)
+	t.routes.Unpark(&r.parking)
 	r.phase, t.timers[r.timerIndex].row = phaseDone, nil
 	t.rows.Delete(r.id, r.id)
 	if t.removedRow != nil {
@@ -151,15 +145,6 @@ func (t *Table) Prefetch(id uint64, depth prefetch.Depth) {
 	} else {
 		prefetch.Struct(t.findRow(id))
 	}
-}
-
-func (t *Table) setParked(r *row, isParked bool) {
-	if isParked && !r.isParked {
-		t.parkedCount++
-	} else if !isParked && r.isParked {
-		t.parkedCount--
-	}
-	r.isParked = isParked
 }
 
 func (r *row) respond(response *wire.Response) {

@@ -1,9 +1,11 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/route"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -22,7 +24,6 @@ const (
 type callTable struct {
 	calls       map[uint64]*call
 	activeCalls []*call // may include finished calls
-	parkedCount int     // calls that wait for a leader
 }
 
 // callGroup is the calls that answer one request, or one step of it.
@@ -46,7 +47,7 @@ type call struct {
 	checkedAt time.Duration
 	// expectedLeaderIndex identifies the leader that an atomic read has to confirm.
 	expectedLeaderIndex uint64
-	isParked            bool
+	parking             route.Parking
 	isFinished          bool
 }
 
@@ -81,29 +82,14 @@ func (h *Home) sendCall(c *call) {
 	shard := c.request.Shard
 	c.server, c.epoch, c.checkedAt = h.routes.FindLeader(shard), h.routes.GetEpoch(shard), h.process.Now
 	if c.server != 0 {
-		h.setParked(c, false)
+		h.routes.Unpark(&c.parking)
 		c.group.atomicRead.setKnownRound(c)
 		h.links.SendShardRequest(c.server, &c.request)
 		return
 	}
-	failure := h.routes.CheckAvailability(shard)
-	// A dead shard may use only part of the budget.
-	if failure == nil && !c.isParked && h.parkedCount >= h.limits.Requests/4 {
-		h.process.Counters.OverloadRefusals++
-		failure = wire.NewFailure(wire.Code_CODE_RETRY, "%d requests are already waiting for a shard's leader", h.parkedCount)
-	}
-	if h.setParked(c, true); failure != nil {
+	if failure := cmp.Or(h.routes.CheckAvailability(shard), h.routes.Park(&c.parking)); failure != nil {
 		h.finishCall(c, &wire.ShardResponse{Failure: failure})
 	}
-}
-
-func (h *Home) setParked(c *call, isParked bool) {
-	if isParked && !c.isParked {
-		h.parkedCount++
-	} else if !isParked && c.isParked {
-		h.parkedCount--
-	}
-	c.isParked = isParked
 }
 
 // HandleShardResponse processes an encoded ShardResponse.
@@ -127,7 +113,7 @@ func (h *Home) HandleShardResponse(from uint32, encoded []byte) error {
 // finishCall merges a shard's response. Stale reads are collected from every shard, so that one
 // rerun has all current copies; any other failure ends the group at once.
 func (h *Home) finishCall(c *call, response *wire.ShardResponse) {
-	h.setParked(c, false)
+	h.routes.Unpark(&c.parking)
 	c.isFinished = true
 	delete(h.calls, c.request.Id)
 	group, merged := c.group, c.group.response

@@ -42,8 +42,6 @@ type Home struct {
 	requestCount, requestBytes int
 	resolveCount               int // has a budget of its own: it ends work instead of adding any
 
-	shedder loadShedder
-
 	callTable
 	forwardTable
 	coordinatorChoice
@@ -186,7 +184,7 @@ func (h *Home) handleRequest(s *session, request *wire.Request) {
 		return
 	}
 	op := operation{session: s, requestID: request.Id, bytes: request.SizeVT()}
-	if failure := h.admit(op, request.Commit != nil || request.Validate != nil); failure != nil {
+	if failure := h.admit(op); failure != nil {
 		h.process.Counters.OverloadRefusals++
 		h.sendResponse(s, request.Id, &wire.Response{Failure: failure})
 		return
@@ -211,12 +209,8 @@ func (h *Home) handleRequest(s *session, request *wire.Request) {
 	}
 }
 
-var saturated = &wire.Failure{Code: wire.Code_CODE_OVERLOADED, IsSaturated: true, Message: "the server receives more requests than the cluster completes"}
-
-func (h *Home) admit(op operation, endsTransaction bool) *wire.Failure {
+func (h *Home) admit(op operation) *wire.Failure {
 	switch {
-	case h.shedder.shouldRefuse(h.process.Now, h.countActiveRequests(), endsTransaction):
-		return saturated
 	case op.session.requestCount >= h.limits.RequestsPerClient:
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the client has %d requests in progress", op.session.requestCount)
 	case h.requestCount >= h.limits.Requests || h.requestCount > 0 && h.requestBytes+op.bytes > h.limits.RequestBytes:
@@ -231,7 +225,6 @@ func (h *Home) admit(op operation, endsTransaction bool) *wire.Failure {
 func (h *Home) finish(op operation, response *wire.Response) {
 	op.session.requestCount--
 	h.requestCount--
-	h.shedder.completedCount++
 	h.requestBytes -= op.bytes
 	h.sendResponse(op.session, op.requestID, response)
 }
@@ -295,7 +288,6 @@ func (h *Home) HandleLinkChange(server uint32, isReset bool) {
 
 // Advance runs the timers and reacts to changed routes.
 func (h *Home) Advance() {
-	h.shedder.update(h.process.Now, h.countActiveRequests(), h.commits.GetVoteLatency())
 	h.advanceCalls()
 	h.abandonForwards(func(f *forward) bool { return h.process.Now > f.deadline })
 }

@@ -71,8 +71,9 @@ func New(config Config, env Environment) (*Node, error) {
 	n.lanes = lane.NewSet(state, n.links, max(1, config.LaneCount))
 	n.laneInboxes = make([]laneInbox, len(n.lanes.Lanes))
 	n.routes = route.NewTable(state, n.links)
+	n.routes.MaxParkedCount = limits.Requests / 2
 	n.paxos = paxos.NewHost(n.lanes, (*replicaOwner)(n), paxos.Limits{LogBytes: limits.LogBytes, UnsyncedLogBytes: limits.UnsyncedLogBytes})
-	n.commits = commit.NewTable(state, n.links, n.routes, watermarks, limits.Requests/4)
+	n.commits = commit.NewTable(state, n.links, n.routes, watermarks)
 	n.shards = shard.NewHost(shard.Config{
 		LaneSet: n.lanes, Routes: n.routes, RunAsync: env.RunAsync, Watermarks: watermarks, Recover: n.commits.Recover,
 		InterestEntries: limits.InterestEntries, FloorLag: limits.FloorLag, OutcomeRetention: limits.OutcomeRetention,

@@ -31,6 +31,10 @@ type entry struct {
 
 // Table has a route for each shard.
 type Table struct {
+	// MaxParkedCount limits the requests that wait for a leader.
+	MaxParkedCount int
+	parkedCount    int
+
 	process    *process.State
 	links      *link.Table
 	entries    []entry

@@ -49,23 +49,26 @@ type Stats struct {
 
 // Engine runs the transactions of one client. It is safe for concurrent use if its Runtime is.
 type Engine struct {
-	runtime  Runtime
-	budget   retryBudget
-	throttle throttle
-	hints    leaderHints
-	watches  watchTable
+	runtime   Runtime
+	budget    retryBudget
+	admission *admission
+	hints     leaderHints
+	watches   watchTable
 }
 
 // NewEngine returns an Engine that uses runtime.
-func NewEngine(runtime Runtime) *Engine { return &Engine{runtime: runtime} }
+func NewEngine(runtime Runtime) *Engine {
+	gate := newAdmission(runtime.GetMonotonicTime())
+	return &Engine{runtime: &meteredRuntime{runtime, gate}, admission: gate}
+}
 
 // Run runs function until it commits or fails. The result is nil if it committed, a *PendingError
 // if the outcome is unknown, and any other error if it never will commit.
-func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) error) (err error) {
-	if !e.throttle.admit(e.runtime.GetMonotonicTime) {
-		return errThrottled
+func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) error) error {
+	if err := e.admission.admit(ctx, e.runtime); err != nil {
+		return err
 	}
-	defer func() { e.throttle.release(err == nil) }()
+	defer e.admission.release()
 	t := &Tx{engine: e, ctx: ctx, options: options, id: e.runtime.DrawRandom() | 1}
 	t.entries = t.inlineEntries[:0]
 	defer t.finish()
@@ -78,6 +81,12 @@ func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) er
 			e.budget.deposit()
 			return nil
 		case errConflict:
+			if e.admission.isFarAboveLimit() { // so many reruns would keep conflicting
+				t.releaseReservations()
+				if err := e.admission.yield(ctx, e.runtime); err != nil {
+					return err
+				}
+			}
 		case errWait:
 			if err := t.waitForChange(); err != nil {
 				return err
