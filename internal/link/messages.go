@@ -59,6 +59,12 @@ func (t *Table) SendInvalidation(server uint32, m *wire.Invalidation) {
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server).ReserveMessage(wire.KindInvalidation, m.SizeVT())))
 }
 
+// SendDeferredWatchPush sends push, which it keeps until then, with the link's next batch.
+func (t *Table) SendDeferredWatchPush(server uint32, push *wire.WatchPush) {
+	batch := t.sendDeferred(server)
+	batch.WatchPushes = append(batch.WatchPushes, push)
+}
+
 // SendAcknowledge sends a client's acknowledgement, deferred.
 func (t *Table) SendAcknowledge(server uint32, m *wire.Acknowledge) {
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server).ReserveMessage(wire.KindAcknowledge, m.SizeVT())))

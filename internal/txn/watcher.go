@@ -23,7 +23,16 @@ const (
 	reportedPositions = wire.WatchWindow / 2
 )
 
-var watchBackoff = backoff{50 * time.Millisecond, time.Second}
+// Opening a watch reads all its keys, so watchers that keep losing their watches in an overload would
+// prolong it. Each opening within stableWatchDuration of the last waits longer, and so does each
+// change of the home server while a watch stays stalled.
+var (
+	watchBackoff      = backoff{50 * time.Millisecond, time.Second}
+	reopenBackoff     = backoff{100 * time.Millisecond, 4 * time.Second}
+	homeChangeBackoff = backoff{4 * time.Second, 16 * time.Second}
+)
+
+const stableWatchDuration = 10 * time.Second
 
 // errWatchLost reports that the home server does not have the watch.
 var errWatchLost = errors.New("qgraph: the watch must be opened again")
@@ -94,6 +103,10 @@ type Watcher struct {
 	isReloadReported bool
 	contactAt        time.Duration
 	copies           watchedCopies
+
+	openedAt, nextOpenAt         time.Duration
+	nextHomeChangeAt             time.Duration
+	reopenCount, homeChangeCount int
 }
 
 // Watch opens a watch. The caller must close it.
@@ -186,7 +199,38 @@ func (w *Watcher) open(ctx context.Context, home *Home) error {
 		return err
 	}
 	w.home, w.contactAt = home, w.engine.runtime.GetMonotonicTime()
+	w.openedAt = w.contactAt
 	return nil
+}
+
+// reopen opens the watch again, or else waits for a part of the backoff.
+func (w *Watcher) reopen(ctx context.Context, home *Home) error {
+	runtime := w.engine.runtime
+	now := runtime.GetMonotonicTime()
+	if now < w.nextOpenAt {
+		w.isCurrent.Store(false)
+		return runtime.Sleep(ctx, w.nextOpenAt-now, w.wake)
+	}
+	if now-w.openedAt > stableWatchDuration {
+		w.reopenCount = 0
+	}
+	if err := w.open(ctx, home); err != nil {
+		return err
+	}
+	w.nextOpenAt = w.openedAt + reopenBackoff.drawDelay(runtime.DrawRandom(), w.reopenCount)
+	w.reopenCount++
+	return nil
+}
+
+// handleStall tries another home server, because this one may be the one that is cut off.
+func (w *Watcher) handleStall(ctx context.Context, sentAt time.Duration) {
+	runtime := w.engine.runtime
+	w.isCurrent.Store(false)
+	if now := runtime.GetMonotonicTime(); now >= w.nextHomeChangeAt {
+		w.nextHomeChangeAt = now + homeChangeBackoff.drawDelay(runtime.DrawRandom(), w.homeChangeCount)
+		w.homeChangeCount++
+		runtime.ChangeHome(ctx, sentAt)
+	}
 }
 
 // Next blocks until there is a frame. After an error of ctx it may be called again.
@@ -200,7 +244,11 @@ func (w *Watcher) Next(ctx context.Context) (Frame, error) {
 		if err == nil && home.ClusterID != w.clusterID {
 			return Frame{}, NewClusterChangedError(w.clusterID, home.ClusterID)
 		}
-		if err == nil {
+		if err == nil && w.home != home {
+			if err = w.reopen(ctx, home); err == nil {
+				continue
+			}
+		} else if err == nil {
 			err = w.contactHome(ctx, home)
 		}
 		if err != nil {
@@ -239,11 +287,8 @@ func (w *Watcher) isContactDue() bool {
 		w.engine.runtime.GetMonotonicTime()-w.contactAt >= keepaliveInterval
 }
 
-// contactHome opens the watch, reads missing shards and reports progress, as far as each is due.
+// contactHome reads missing shards and reports progress, as far as each is due.
 func (w *Watcher) contactHome(ctx context.Context, home *Home) error {
-	if w.home != home {
-		return w.open(ctx, home)
-	}
 	if !w.isContactDue() {
 		return nil
 	}
@@ -264,8 +309,7 @@ func (w *Watcher) contactHome(ctx context.Context, home *Home) error {
 	case code == wire.Code_CODE_NOT_FOUND:
 		return errWatchLost
 	case code == wire.Code_CODE_UNAVAILABLE:
-		w.isCurrent.Store(false)
-		runtime.ChangeHome(ctx, sentAt)
+		w.handleStall(ctx, sentAt)
 	case response.Failure != nil:
 		return ConvertFailure(response.Failure)
 	default:
@@ -336,6 +380,7 @@ func (w *Watcher) consumeFrames() (result Frame, isReady bool, err error) {
 	if w.isCurrent.Store(w.copies.isConsistent); !w.copies.isConsistent {
 		return Frame{}, false, nil
 	}
+	w.homeChangeCount, w.nextHomeChangeAt = 0, 0
 	result, err = w.copies.takeChanges()
 	return result, result.Initial || len(result.Objects) > 0, err
 }

@@ -12,6 +12,12 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
+const (
+	// A tick serves firstServedCount watchers at once, and spreads the others over servingPeriod.
+	firstServedCount = 2
+	servingPeriod    = 10 * time.Millisecond
+)
+
 // HubConfig is what a Hub uses.
 type HubConfig struct {
 	Process *process.State
@@ -31,6 +37,9 @@ type Hub struct {
 	watchers     []*watcher // may include closed ones, until the next tick
 	closedCount  int
 	scheduled    []*watcher // those that may have a frame to send
+	due          []*watcher // taken from scheduled by the last tick
+	servedCount  int        // of due
+	tickedAt     time.Duration
 	targetBytes  int
 	backlogBytes int
 	dueChanges   []*change // reused by takeChanges
@@ -131,8 +140,11 @@ func (h *Hub) CloseClient(client uint32) {
 	}
 }
 
-// Tick follows the shards' leaders, and then sends the frames that are due.
+// Tick follows the shards' leaders, and selects the watchers that the next flushes serve.
 func (h *Hub) Tick() {
+	h.serveDue(len(h.due))
+	clear(h.due)
+	h.due, h.servedCount, h.tickedAt = h.due[:0], 0, h.Process.Now
 	if len(h.watchers) == 0 {
 		return
 	}
@@ -147,12 +159,35 @@ func (h *Hub) Tick() {
 	h.tickUpstreams()
 	h.limitBacklogs()
 	h.scheduled = slices.DeleteFunc(h.scheduled, func(w *watcher) bool {
-		if h.Process.Now >= w.dueAt || w.isClosed {
-			w.isScheduled = !w.isClosed && h.serveWatcher(w)
+		isDue := h.Process.Now >= w.dueAt || w.isClosed
+		if isDue {
+			h.due = append(h.due, w)
 		}
-		return !w.isScheduled
+		return isDue
 	})
 }
+
+// Flush serves a share of the due watchers that grows with the time since the last tick. Each frame
+// is a system call, and commits would wait behind those of a whole tick.
+func (h *Hub) Flush() {
+	if h.servedCount < len(h.due) {
+		elapsed := min(h.Process.Now-h.tickedAt, servingPeriod)
+		h.serveDue(min(len(h.due), firstServedCount+int(time.Duration(len(h.due))*elapsed/servingPeriod)))
+	}
+}
+
+// serveDue serves the watchers of due up to the index end.
+func (h *Hub) serveDue(end int) {
+	for ; h.servedCount < end; h.servedCount++ {
+		w := h.due[h.servedCount]
+		if w.isScheduled = false; !w.isClosed && h.serveWatcher(w) {
+			h.schedule(w)
+		}
+	}
+}
+
+// HasWatch reports whether client has an open watch.
+func (h *Hub) HasWatch(client uint32) bool { return h.clients[client] != nil }
 
 func (h *Hub) schedule(w *watcher) {
 	if !w.isScheduled {

@@ -207,10 +207,16 @@ func (p *Publisher) sendPush(server uint32, push *wire.WatchPush) {
 	batch.WatchPushes = append(batch.WatchPushes, push)
 }
 
+// flushStream lets a periodic push wait for the link's next batch, except between replication peers.
+// In a large cluster nearly every link carries one, and few carry a batch per flush.
 func (p *Publisher) flushStream(s *stream) {
 	push := s.openPush()
 	push.Sequence = s.sequence
-	p.sendPush(s.server, push)
+	if s.isUrgent || s.pushBytes >= pushBytes || p.links.IsReplicationPeer(s.server) {
+		p.sendPush(s.server, push)
+	} else {
+		p.links.SendDeferredWatchPush(s.server, push)
+	}
 	s.push, s.pushBytes, s.isUrgent, s.lastMatch = nil, 0, false, nil
 }
 
@@ -228,7 +234,7 @@ func (p *Publisher) Tick() {
 			p.flushStream(s)
 		}
 		if isPushDue && now >= p.pingAt {
-			p.links.Ping(s.server)
+			p.links.ExpectReply(s.server)
 		}
 	}
 	if isPushDue && now >= p.pingAt {

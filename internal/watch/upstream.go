@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// A leader that has pushed nothing is pinged after pushPingTimeout, so that the failure detector
-	// decides. The stream ends after pushTimeout even if the link works.
-	pushPingTimeout = 4 * pushInterval
+	// A leader that has pushed nothing for pushPingTimeout is left to the failure detector, which
+	// pings it. The stream ends after pushTimeout even if the link works.
+	pushPingTimeout = 3 * pushInterval
 	pushTimeout     = 3 * time.Second
 	// resubscribeDelay separates the attempts to subscribe to one shard.
 	resubscribeDelay = 50 * time.Millisecond
@@ -151,7 +151,7 @@ func (h *Hub) tickUpstreams() {
 		if silence := h.Process.Now - u.heardAt; u.shardCount == 0 || silence > pushTimeout {
 			h.closeUpstream(u)
 		} else if silence > pushPingTimeout {
-			h.Links.Ping(u.server)
+			h.Links.ExpectReply(u.server)
 		}
 	}
 }

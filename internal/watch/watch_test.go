@@ -77,6 +77,7 @@ func (h *harness) tick() {
 	start := len(h.frames)
 	h.publisher.Tick()
 	h.Tick()
+	h.Flush()
 	for batch := h.Links.TakeLocalBatch(); batch != nil; batch = h.Links.TakeLocalBatch() {
 		h.publisher.HandleBatch(testServer, batch)
 		h.HandleBatch(testServer, batch)

@@ -164,7 +164,7 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 	if w.isBlocked() {
 		return false // until the client reports its position
 	}
-	w.dueAt = h.Process.Now + recheckInterval
+	w.dueAt = h.tickedAt + recheckInterval - servingPeriod/2 // ticks are not exactly periodic
 	frontier, _, needsReload := h.findFrontier(w)
 	if needsReload {
 		h.requestReload(w)
