@@ -52,6 +52,17 @@ func (t *Table[K, V]) Get(hash uint64, key K) (value V) {
 	return t.slots[t.findIndex(computeTag(hash), key)].value
 }
 
+// Peek returns the value that probably belongs to the key with hash, or the zero value. It is for prefetching.
+func (t *Table[K, V]) Peek(hash uint64) (value V) {
+	tag, mask := computeTag(hash), uint32(len(t.slots)-1)
+	for index := tag & mask; t.count > 0 && t.slots[index].tag != 0; index = (index + 1) & mask {
+		if t.slots[index].tag == tag {
+			return t.slots[index].value
+		}
+	}
+	return value
+}
+
 // Set adds key or replaces its value.
 func (t *Table[K, V]) Set(hash uint64, key K, value V) {
 	if 2*t.count >= len(t.slots) {

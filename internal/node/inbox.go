@@ -29,7 +29,6 @@ type input struct {
 	shard   uint32
 	kind    wire.MessageKind
 	encoded []byte
-	key     string // the first that the message reads
 
 	release  *wire.ShardRelease
 	requests *wire.RequestBatch
@@ -40,8 +39,8 @@ type input struct {
 func (n *Node) SetSerial(isSerial bool) { n.isSerial = isSerial }
 
 func (n *Node) queueMessage(from uint32, kind wire.MessageKind, encoded []byte) {
-	shard, key, isForReplica := wire.PeekTarget(kind, encoded)
-	in := input{from: from, shard: shard, kind: kind, encoded: encoded, key: key}
+	shard, isForReplica := wire.PeekShard(kind, encoded)
+	in := input{from: from, shard: shard, kind: kind, encoded: encoded}
 	if !isForReplica {
 		n.queueForHome(in, 1)
 		return
@@ -98,6 +97,9 @@ func (n *Node) forkTasks(homeTask func(), laneTask func(index int)) {
 
 func (n *Node) drainHomeInbox() {
 	for i := range n.homeInbox {
+		if i%prefetchWindow == 0 {
+			n.prefetchHomeInputs(n.homeInbox[i:min(i+prefetchWindow, len(n.homeInbox))])
+		}
 		if err := n.handleHomeInput(&n.homeInbox[i]); err != nil {
 			n.stopForMessage(n.homeInbox[i].from, err)
 			break
@@ -119,6 +121,8 @@ func (n *Node) drainLaneInbox(index int) {
 			break
 		}
 	}
+	n.paxos.Lanes[index].ApplyChosen()
+	n.shards.Lanes[index].SendInvalidations()
 	clear(inputs)
 	n.laneInboxes[index].inputs = inputs[:0]
 }

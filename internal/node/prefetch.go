@@ -10,14 +10,30 @@ const prefetchWindow = 24
 
 // prefetchInputs loads the state that the inputs of a lane will need. See journal/commit-cpu.md for the gain.
 func (n *Node) prefetchInputs(inputs []input) {
+	var targets [prefetchWindow]wire.Target
 	for depth := range prefetch.DepthCount {
 		for i := range inputs {
 			in := &inputs[i]
 			if depth == 0 {
 				prefetch.Head(in.encoded, 512)
 			}
-			if n.paxos.Prefetch(in.shard, depth); in.kind != wire.KindAccept {
-				n.shards.Prefetch(in.shard, in.key, depth)
+			if n.paxos.Prefetch(in.shard, in.kind, depth); in.kind == wire.KindAccept || in.kind == wire.KindAccepted {
+				continue
+			}
+			if depth == 1 {
+				targets[i] = wire.PeekTarget(in.kind, in.encoded)
+			}
+			n.shards.Prefetch(in.shard, in.kind, targets[i], depth)
+		}
+	}
+}
+
+// prefetchHomeInputs loads the rows that replies name in their first field.
+func (n *Node) prefetchHomeInputs(inputs []input) {
+	for depth := range prefetch.Depth(2) {
+		for i := range inputs {
+			if in := &inputs[i]; in.kind == wire.KindVoteReply || in.kind == wire.KindAnswer {
+				n.commits.Prefetch(wire.PeekFixed64(in.encoded, 1), depth)
 			}
 		}
 	}

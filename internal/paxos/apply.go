@@ -2,8 +2,11 @@ package paxos
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 )
 
 // A follower applies its chosen entries after applyDelay, or once it has more than maxUnappliedEntries.
@@ -20,11 +23,42 @@ type unappliedReplica struct {
 // ApplyBacklogs lets the followers whose turn it is apply their chosen entries. Nobody waits for
 // that, so it belongs after a flush.
 func (l *Lane) ApplyBacklogs() {
-	for len(l.unapplied) > 0 && l.unapplied[0].applyAt <= l.Process.Now {
-		r := l.unapplied[0].replica
-		l.unapplied, r.isUnapplied = l.unapplied[1:], false
-		r.applyBacklog()
+	for dueCount := l.CountDueBacklogs(); dueCount > 0; dueCount -= applyWindow {
+		window := l.unapplied[:min(dueCount, applyWindow)]
+		l.unapplied = l.unapplied[len(window):]
+		for _, due := range window {
+			prefetch.Struct(due.replica)
+		}
+		for depth := range followerDepthCount {
+			for _, due := range window {
+				due.replica.prefetchApply(due.replica.chosenIndex, depth)
+			}
+		}
+		for _, due := range window {
+			due.replica.isUnapplied = false
+			due.replica.applyBacklog()
+		}
 	}
+}
+
+// ApplyChosen lets the leaders apply the entries that the last inputs have made chosen. It must follow
+// RunContinuations and HandleAccepted before any other input. Their memory is prefetched together.
+func (l *Lane) ApplyChosen() {
+	for window := range slices.Chunk(l.advanced, applyWindow) {
+		for depth := range leaderDepthCount {
+			for _, r := range window {
+				if r.isLeader() {
+					r.prefetchApply(r.proposer.chosenIndex, depth)
+				}
+			}
+		}
+		for _, r := range window {
+			if r.isLeader() && r.proposer.chosenIndex > r.appliedIndex {
+				r.applyAsLeader()
+			}
+		}
+	}
+	l.advanced = l.advanced[:0]
 }
 
 // CountDueBacklogs returns the number of replicas that ApplyBacklogs would visit.
@@ -35,7 +69,6 @@ func (l *Lane) CountDueBacklogs() int {
 // applyBacklog applies the entries that a follower knows to be chosen. Doing that for many at once
 // brings the shard's state into the processor's cache once.
 func (r *Replica) applyBacklog() {
-	r.prefetchBacklog()
 	r.applyChosen(r.chosenIndex)
 	r.log.dropPrefix(min(r.replicatedIndex, r.appliedIndex))
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/lane"
 	"github.com/dalmoor-freight/qgraph/internal/link"
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/process"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -23,6 +24,10 @@ type StateMachine interface {
 	Apply(index uint64, data []byte)
 	// FinishBatch follows each series of calls of Apply, which may leave work until then.
 	FinishBatch()
+	// PrefetchApply loads what applying the entries up to chosenIndex is about to need.
+	PrefetchApply(chosenIndex uint64, depth prefetch.Depth)
+	// DetachEntries copies whatever the machine keeps of the data of the entries in (after, through].
+	DetachEntries(after, through uint64)
 	// StartLeading is called once the leader's first entry is applied.
 	StartLeading()
 	// StopLeading follows StartLeading. Entries that were appended may still be chosen.
@@ -69,6 +74,7 @@ type Host struct {
 	inflightBytes     sync.Map // by server, an *atomic.Int64: entries sent and not acknowledged
 	havePeersChanged  bool
 	logBytesCheckedAt time.Duration
+	detachedShard     int // the last that detachOldEntries has visited
 	retainedLogBytes  int
 }
 
@@ -175,6 +181,7 @@ func (h *Host) Tick() {
 		h.updateReplicationPeers()
 	}
 	h.limitLogBytes()
+	h.detachOldEntries()
 }
 
 func (h *Host) updateReplicationPeers() {
@@ -201,6 +208,20 @@ func (h *Host) limitLogBytes() {
 	}
 	h.logBytesCheckedAt = h.process.Now
 	h.TrimLogs()
+}
+
+// detachOldEntries copies the entries that have been in memory for detachPeriod ticks. A received entry
+// shares the memory of its whole frame, which Limits.LogBytes does not count.
+func (h *Host) detachOldEntries() {
+	const detachPeriod = 100
+	for range (len(h.replicas) + detachPeriod - 1) / detachPeriod {
+		h.detachedShard = (h.detachedShard + 1) % len(h.replicas)
+		if r := h.replicas[h.detachedShard]; r != nil {
+			if after, through := r.log.detachOldEntries(); after < through {
+				r.machine.DetachEntries(after, through)
+			}
+		}
+	}
 }
 
 // TrimLogs brings the applied entries in memory under their limit.

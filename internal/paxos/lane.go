@@ -17,6 +17,7 @@ type Lane struct {
 	active     []*Replica         // replicas that need every tick
 	periodic   []*Replica         // leaders that need one tick per deferralPeriod
 	unapplied  []unappliedReplica // followers with chosen entries to apply, by deadline
+	advanced   []*Replica         // leaders with chosen entries to apply
 	confirming []*Replica         // leaders that wait for ballot confirmations
 
 	// The last flush with a call of ConfirmBallotDeferred, and whether the one before was recent.

@@ -19,6 +19,7 @@ const (
 type leadership struct {
 	firstIndex     uint64 // the empty entry that opened this ballot
 	publishedIndex uint64 // entries up to here are in the write-ahead log and may be sent
+	chosenIndex    uint64 // above appliedIndex only until Lane.ApplyChosen
 	mustPublish    bool
 	deferredUntil  uint64 // a Host.periodNumber; 0 if nothing is deferred
 	electedAt      time.Duration
@@ -102,7 +103,7 @@ func (r *Replica) recordMatch(m *member, index uint64) {
 	p := r.proposer
 	m.isEstablished = true
 	m.matchIndex = max(m.matchIndex, index)
-	if index > r.appliedIndex {
+	if index > max(r.appliedIndex, p.chosenIndex) {
 		r.advanceChosenIndex()
 	}
 	if r.proposer == p && p.phase == phaseHandingOver {
@@ -114,7 +115,7 @@ func (r *Replica) recordMatch(m *member, index uint64) {
 // last configuration of its log, chosen or not (S1).
 func (r *Replica) advanceChosenIndex() {
 	p := r.proposer
-	chosenIndex := max(r.appliedIndex, p.firstIndex-1)
+	chosenIndex := max(r.appliedIndex, p.chosenIndex, p.firstIndex-1)
 	isAdvanced := false
 	for _, candidate := range p.members {
 		if candidate.matchIndex <= chosenIndex {
@@ -133,7 +134,18 @@ func (r *Replica) advanceChosenIndex() {
 	if !isAdvanced {
 		return
 	}
-	r.applyChosen(chosenIndex)
+	isQueued := p.chosenIndex > r.appliedIndex
+	switch p.chosenIndex = chosenIndex; {
+	case p.phase != phaseServing || !p.isSettled:
+		r.applyAsLeader()
+	case !isQueued:
+		r.lane.advanced = append(r.lane.advanced, r)
+	}
+}
+
+func (r *Replica) applyAsLeader() {
+	p := r.proposer
+	r.applyChosen(p.chosenIndex)
 	r.deferFlush()
 	if p.phase == phaseRecovering {
 		p.phase = phaseServing

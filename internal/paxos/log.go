@@ -59,6 +59,8 @@ type shardLog struct {
 	// These repeat the last entry's, which spares most messages a cache miss in entries.
 	lastBallot Ballot
 	endOffset  int
+	// The entries up to detachedIndex share no frame's memory. Those up to agingIndex are next.
+	detachedIndex, agingIndex uint64
 	// configurations has the last applied configuration, then those after it. It is empty only if
 	// the log is.
 	configurations []loggedConfiguration
@@ -118,6 +120,7 @@ func (l *shardLog) append(data []byte, ballot Ballot) {
 func (l *shardLog) dropSuffix(index uint64) {
 	l.entries = slices.Delete(l.entries, int(index-l.baseIndex-1), len(l.entries))
 	l.lastBallot, l.endOffset = l.getEntry(index-1).ballot, l.getEntry(index-1).endOffset
+	l.detachedIndex, l.agingIndex = min(l.detachedIndex, index-1), min(l.agingIndex, index-1)
 	l.configurations = slices.DeleteFunc(l.configurations, func(c loggedConfiguration) bool { return c.index >= index })
 }
 
@@ -135,6 +138,17 @@ func (l *shardLog) dropPrefix(index uint64) {
 	}
 	clear(l.entries[:count])
 	l.entries = l.entries[count:]
+}
+
+// detachOldEntries copies the data of the entries that were new at the last call, (after, through].
+func (l *shardLog) detachOldEntries() (after, through uint64) {
+	after, through = l.detachedIndex, l.agingIndex
+	l.detachedIndex, l.agingIndex = through, l.getLastIndex()
+	for index := max(after, l.baseIndex) + 1; index <= through; index++ {
+		e := l.getEntry(index)
+		e.data = slices.Clone(e.data)
+	}
+	return after, through
 }
 
 // fillAccept makes accept an Accept in ballot with the entries in (after, through], or the first of

@@ -20,9 +20,10 @@ type logWriter struct {
 
 // logRecords is one lane's share of the next batch, and what waits for the syncs.
 type logRecords struct {
-	accepts           [][]byte
-	promises          []*wire.Promise
-	acceptBytes       int
+	accepts     [][]byte
+	promises    []*wire.Promise
+	acceptBytes int
+	acceptBuffers
 	continuations     []continuation
 	continuedSequence uint64 // the synced sequence at the last RunContinuations
 }
@@ -68,9 +69,13 @@ func (l *Lane) RunContinuations() {
 		return
 	}
 	l.continuedSequence = l.host.syncedSequence
+	l.reuseBuffers(l.continuedSequence)
 	// A continuation may wait for an earlier batch than the one queued before it, and may queue more.
 	keptCount := 0
 	for i := 0; i < len(l.continuations); i++ {
+		if i%continuationWindow == 0 {
+			l.prefetchContinuations(l.continuations[i:min(i+continuationWindow, len(l.continuations))])
+		}
 		if c := l.continuations[i]; c.sequence <= l.continuedSequence {
 			c.execute()
 		} else {
@@ -90,7 +95,8 @@ func (c *continuation) execute() {
 	}
 }
 
-// TakeLogBatch returns the records to append to the write-ahead log, or nil.
+// TakeLogBatch returns the records to append to the write-ahead log, or nil. They are valid until
+// HandleLogSynced covers them.
 func (h *Host) TakeLogBatch() *wire.LogBatch {
 	acceptCount, promiseCount, bytes := 0, 0, 0
 	for _, l := range h.Lanes {
@@ -104,6 +110,7 @@ func (h *Host) TakeLogBatch() *wire.LogBatch {
 	for _, l := range h.Lanes {
 		batch.Accepts, batch.Promises = append(batch.Accepts, l.accepts...), append(batch.Promises, l.promises...)
 		clear(l.accepts)
+		l.closeBuffer(batch.Sequence)
 		l.accepts, l.promises, l.acceptBytes = l.accepts[:0], nil, 0
 	}
 	h.unsynced = append(h.unsynced, unsyncedBatch{bytes, h.process.Now})

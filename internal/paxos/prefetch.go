@@ -1,29 +1,72 @@
 package paxos
 
-import "github.com/dalmoor-freight/qgraph/internal/prefetch"
+import (
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+const (
+	// applyWindow is how many replicas have the memory for applying their entries in flight together.
+	applyWindow        = 12
+	continuationWindow = 32
+	// Applying reads memory that is this many pointers from a replica.
+	followerDepthCount, leaderDepthCount prefetch.Depth = 3, 6
+)
 
 // Prefetch loads what a message for shard is about to need.
-func (h *Host) Prefetch(shard uint32, depth prefetch.Depth) {
+func (h *Host) Prefetch(shard uint32, kind wire.MessageKind, depth prefetch.Depth) {
+	if depth > 1 {
+		return
+	}
 	switch r := h.replicas[shard]; {
-	case depth == 0 || r == nil:
+	case r == nil || kind == wire.KindAcknowledge:
+	case depth == 0:
 		prefetch.Struct(r)
-	case depth == 1:
+	case kind == wire.KindAccept:
 		prefetch.Tail(r.log.entries)
+	case r.proposer == nil:
+	case kind == wire.KindShardRequest:
+		prefetch.Struct(&r.proposer.phase)
+	case kind == wire.KindAccepted:
 		prefetch.Struct(r.proposer)
-	case depth == 2 && r.proposer != nil:
+	default:
+		prefetch.Struct(r.proposer)
 		prefetch.Head(r.log.entries, 256)
+		prefetch.Tail(r.log.entries)
 	}
 }
 
-// prefetchBacklog loads the entries that applyBacklog is about to read.
-func (r *Replica) prefetchBacklog() {
-	const maxBytesPerEntry = 512
-	if r.chosenIndex <= r.appliedIndex {
+// prefetchContinuations loads what phase 2b is about to need.
+func (l *Lane) prefetchContinuations(continuations []continuation) {
+	for i := range continuations {
+		if c := &continuations[i]; c.sequence > l.continuedSequence || c.replica == nil {
+			break
+		} else if c.server == l.Process.Server {
+			prefetch.Struct(c.replica)
+		} else {
+			prefetch.Struct(&c.replica.promise)
+		}
+	}
+}
+
+// prefetchApply loads what applying the entries up to chosenIndex is about to need.
+func (r *Replica) prefetchApply(chosenIndex uint64, depth prefetch.Depth) {
+	const maxEntryCount, maxBytesPerEntry = 32, 512
+	if chosenIndex <= r.appliedIndex {
 		return
 	}
-	entries := r.log.entries[r.appliedIndex-r.log.baseIndex : r.chosenIndex-r.log.baseIndex]
-	prefetch.Head(entries[:len(entries):len(entries)], 4096)
-	for i := range min(len(entries), 64) {
-		prefetch.Head(entries[i].data, maxBytesPerEntry)
+	r.machine.PrefetchApply(chosenIndex, depth)
+	entries := r.log.entries[r.appliedIndex-r.log.baseIndex : chosenIndex-r.log.baseIndex]
+	switch depth {
+	case 0:
+		prefetch.Head(entries[:len(entries):len(entries)], 2048)
+	case 1:
+		byteCount := uintptr(maxBytesPerEntry)
+		if r.proposer != nil {
+			byteCount = 128 // a decision; a leader reads the rest of a vote much later
+		}
+		for i := range min(len(entries), maxEntryCount) {
+			prefetch.Head(entries[i].data, byteCount)
+		}
 	}
 }

@@ -34,8 +34,12 @@ type progress struct {
 	serverInflightBytes *atomic.Int64
 }
 
+// setInflightBytes rounds down its share of serverInflightBytes, so that the lanes rarely write that.
 func (p *progress) setInflightBytes(bytes int) {
-	p.serverInflightBytes.Add(int64(bytes - p.inflightBytes))
+	const unitBytes = 2 << 10
+	if change := bytes/unitBytes - p.inflightBytes/unitBytes; change != 0 {
+		p.serverInflightBytes.Add(int64(change * unitBytes))
+	}
 	p.inflightBytes = bytes
 }
 
@@ -69,19 +73,23 @@ func (r *Replica) publish() encodedAccept {
 	if p.publishedIndex == lastIndex {
 		return encodedAccept{}
 	}
-	accept := r.encodeAccept(p.publishedIndex, lastIndex, math.MaxInt, false)
+	accept := r.encodeAccept(p.publishedIndex, lastIndex, math.MaxInt, false, r.lane.reserveBytes)
 	p.publishedIndex = lastIndex
 	r.lane.logAccept(r, accept.data)
 	r.lane.continueAfterSync(continuation{replica: r, server: r.lane.Process.Server, ballot: r.promise, index: lastIndex})
 	return accept
 }
 
-func (r *Replica) encodeAccept(after, through uint64, maxBytes int, isReplyRequested bool) encodedAccept {
+func allocateBytes(size int) []byte { return make([]byte, size) }
+
+func (r *Replica) encodeAccept(after, through uint64, maxBytes int, isReplyRequested bool, reserveBytes func(size int) []byte) encodedAccept {
 	accept := &r.lane.built
 	r.log.fillAccept(accept, r.shard, r.promise, after, through, maxBytes)
 	accept.ChosenIndex, accept.ReplicatedIndex, accept.ReplyRequested = r.appliedIndex, r.log.baseIndex, isReplyRequested
 	through = after + uint64(len(accept.Entries))
-	return encodedAccept{wire.Encode(accept), after, through, min(r.appliedIndex, through), r.log.countBytes(after, through)}
+	data := reserveBytes(accept.SizeVT())
+	wire.MustEncode(accept.MarshalToSizedBufferVT(data))
+	return encodedAccept{data, after, through, min(r.appliedIndex, through), r.log.countBytes(after, through)}
 }
 
 // flush sends phase 2a. Acceptors that are up to date share one message.
@@ -106,10 +114,10 @@ func (r *Replica) flush() {
 			r.sendAccept(m, shared)
 		case m.sentIndex < p.publishedIndex:
 			for m.sentIndex < p.publishedIndex && (m.serverInflightBytes.Load() < maxInflightBytes/4 || m.inflightBytes == 0 && m.serverInflightBytes.Load() < maxInflightBytes) {
-				r.sendAccept(m, r.encodeAccept(m.sentIndex, p.publishedIndex, maxAcceptBytes, false))
+				r.sendAccept(m, r.encodeAccept(m.sentIndex, p.publishedIndex, maxAcceptBytes, false, allocateBytes))
 			}
 		case isPublishing && m.sentChosenIndex < r.appliedIndex:
-			r.sendAccept(m, r.encodeAccept(m.sentIndex, m.sentIndex, 0, false))
+			r.sendAccept(m, r.encodeAccept(m.sentIndex, m.sentIndex, 0, false, allocateBytes))
 		}
 	}
 	r.activatePeriodically()
@@ -124,7 +132,7 @@ func (r *Replica) sendProbe(m *member) {
 	}
 	m.isProbing, m.needsProbe, m.waitingSince = true, false, r.lane.Process.Now
 	m.setInflightBytes(0)
-	r.lane.Links.SendAccept(m.server, r.encodeAccept(m.sentIndex, m.sentIndex, 0, true).data)
+	r.lane.Links.SendAccept(m.server, r.encodeAccept(m.sentIndex, m.sentIndex, 0, true, allocateBytes).data)
 }
 
 func (r *Replica) sendAccept(m *member, accept encodedAccept) {

@@ -26,6 +26,11 @@ func (x int128) add(value int64) int128 {
 	return int128{x.high + value>>63 + int64(carry), low}
 }
 
+func (x int128) subtract(value int64) int128 {
+	low, borrow := bits.Sub64(x.low, uint64(value), 0)
+	return int128{x.high - value>>63 - int64(borrow), low}
+}
+
 func (x int128) compare(value int64) int {
 	return cmp.Or(cmp.Compare(x.high, value>>63), cmp.Compare(x.low, uint64(value)))
 }
@@ -71,6 +76,34 @@ func checkEscrow(value int64, undecided []*wire.Add, add *wire.Add) escrowVerdic
 	return escrowHolds
 }
 
+// addSummary covers all claimed adds of an object, whatever their counter and whether voted for or not.
+// It spares checkEscrow, whose time grows with their number, while no bound is near.
+type addSummary struct {
+	count                  int
+	decrements, increments int128
+	// No add has had a higher minimum or a lower maximum since count was last 0.
+	highestMinimum, lowestMaximum int64
+}
+
+func (s *addSummary) include(add *wire.Add) {
+	minimum, maximum := getBounds(add)
+	if s.count++; s.count > 1 {
+		minimum, maximum = max(minimum, s.highestMinimum), min(maximum, s.lowestMaximum)
+	}
+	s.highestMinimum, s.lowestMaximum = minimum, maximum
+	s.decrements, s.increments = s.decrements.add(min(add.Delta, 0)), s.increments.add(max(add.Delta, 0))
+}
+
+func (s *addSummary) exclude(add *wire.Add) {
+	s.count--
+	s.decrements, s.increments = s.decrements.subtract(min(add.Delta, 0)), s.increments.subtract(max(add.Delta, 0))
+}
+
+// areBoundsDistant implies that checkEscrow holds for value and any of the adds.
+func (s *addSummary) areBoundsDistant(value int64) bool {
+	return s.decrements.add(value).compare(s.highestMinimum) >= 0 && s.increments.add(value).compare(s.lowestMaximum) <= 0
+}
+
 func findCounter(counters []*wire.Counter, name string) int {
 	return slices.IndexFunc(counters, func(c *wire.Counter) bool { return c.Name == name })
 }
@@ -88,7 +121,7 @@ func (l *leader) checkAdds(r *request) bool {
 	_, _, objects := splitObjects(r.holder, part)
 	for i, add := range part.Adds {
 		o, write := objects[i], ownWrites[add.Key]
-		if write.GetDelete() || o.body == nil && (write == nil || len(write.RefEdits) > 0) {
+		if write.GetDelete() || o.body.isAbsent() && (write == nil || len(write.RefEdits) > 0) {
 			l.refuseAfterRead(r, wire.NewFailure(wire.Code_CODE_NOT_FOUND, "cannot add to counter %q of %q, which does not exist", add.Counter, add.Key))
 			return false
 		}
@@ -110,6 +143,9 @@ func (l *leader) checkAdd(r *request, o *object, counters []*wire.Counter, add *
 	} else if countCounterNames(o, counters, r.holder) > keyspace.MaxCountersPerKey {
 		l.refuse(r, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "%q would exceed the limit of %d counters", add.Key, keyspace.MaxCountersPerKey))
 		return false
+	}
+	if o.adds.areBoundsDistant(value) {
+		return true
 	}
 	undecided := make([]*wire.Add, 0, 64)
 	var found conflict

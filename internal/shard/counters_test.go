@@ -79,3 +79,37 @@ func TestRefEditsTreatReferencesAsOrderedSet(t *testing.T) {
 		t.Fatalf("content is %v, expected value v and references %v", &content, expected)
 	}
 }
+
+func TestDistantBoundsImplyEscrow(t *testing.T) {
+	random, distantCount := rand.New(rand.NewPCG(3, 4)), 0
+	drawValue := func() int64 {
+		return []int64{0, 0, 0, 0, math.MinInt64 + 20, math.MaxInt64 - 20}[random.IntN(6)] + random.Int64N(41) - 20
+	}
+	for range 20_000 {
+		var summary addSummary
+		var adds []*wire.Add
+		for range 1 + random.IntN(6) {
+			add := &wire.Add{Delta: drawValue()}
+			if minimum, maximum := drawValue()/2-20, drawValue()/2+20; random.IntN(3) == 0 {
+				add.Min, add.Max = &minimum, &maximum
+			}
+			summary.include(add)
+			if adds = append(adds, add); len(adds) > 1 && random.IntN(3) == 0 {
+				summary.exclude(adds[0])
+				adds = adds[1:]
+			}
+		}
+		value := drawValue()
+		if !summary.areBoundsDistant(value) {
+			continue
+		}
+		distantCount++
+		// Any subset of the claimed adds may have votes.
+		if verdict := checkEscrow(value, adds[1:1+random.IntN(len(adds))], adds[0]); verdict != escrowHolds {
+			t.Fatalf("bounds of %v are distant from %d, but the verdict is %d", adds, value, verdict)
+		}
+	}
+	if distantCount < 1000 {
+		t.Fatalf("only %d cases had distant bounds, expected at least 1000", distantCount)
+	}
+}

@@ -25,11 +25,11 @@ func isDecide(inquiry *wire.Inquiry) bool {
 }
 
 // handleInquiry processes Decide, Probe, Seal and Revoke. It appends according to the end of the
-// log, and answers once the attempt's last entry is chosen (S4).
+// log, and answers once the attempt's last entry is chosen (S4). It does not keep inquiry.
 func (l *leader) handleInquiry(from uint32, inquiry *wire.Inquiry) {
 	id := getInquiryID(inquiry)
 	var lastIndex uint64
-	switch v := l.openVotes[id]; {
+	switch v := l.openVotes.get(id); {
 	case v != nil:
 		if l.deferInquiry(from, inquiry, v) {
 			return
@@ -39,7 +39,7 @@ func (l *leader) handleInquiry(from uint32, inquiry *wire.Inquiry) {
 		}
 		lastIndex = v.lastIndex
 	case l.hasRecord(id):
-		lastIndex = l.unchosenAborts[id]
+		lastIndex = l.unchosenAborts.get(id)
 	case id.Time <= l.loggedFloor:
 		lastIndex = l.floorIndex // logs nothing: the record may have been forgotten (S6)
 	case inquiry.Kind == wire.InquiryKind_INQUIRY_KIND_COMMIT:
@@ -58,11 +58,17 @@ func (l *leader) handleInquiry(from uint32, inquiry *wire.Inquiry) {
 	}
 	for i := len(l.unchosen) - 1; i >= 0; i-- {
 		if entry := &l.unchosen[i]; entry.index == lastIndex {
-			if len(entry.inquiries) < maxPendingInquiries {
-				entry.inquiries = append(entry.inquiries, pendingInquiry{from, inquiry})
-			}
+			entry.addInquiry(from, inquiry)
 			break
 		}
+	}
+}
+
+func (e *ownEntry) addInquiry(from uint32, inquiry *wire.Inquiry) {
+	if isDecide(inquiry) && e.decideSender == 0 {
+		e.decideSender, e.decideID = from, inquiry.Id
+	} else if len(e.inquiries) < maxPendingInquiries {
+		e.inquiries = append(e.inquiries, pendingInquiry{from, inquiry.CloneVT()})
 	}
 }
 
@@ -73,7 +79,7 @@ func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
 	switch inquiry.Kind {
 	case wire.InquiryKind_INQUIRY_KIND_COMMIT:
 		if !l.areCountersKnown(v) {
-			r := &request{from: from, inquiry: inquiry, holder: l.newHolder(0, 0)}
+			r := &request{from: from, inquiry: inquiry.CloneVT(), holder: l.newHolder(0, 0)}
 			for _, add := range v.Part.Adds {
 				l.openObject(r.holder, add.Key)
 			}
@@ -81,11 +87,11 @@ func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
 			return false
 		}
 		decision := &l.lane.builtDecision
-		*decision = wire.Decision{OwnClock: inquiry.OwnClock, Clock: inquiry.Clock}
+		*decision = wire.Decision{OwnClock: inquiry.OwnClock, Clock: inquiry.Clock, CounterSets: decision.CounterSets[:0]}
 		l.revealCommit(v, decision)
 		l.publishCommit(v, inquiry.Clock, inquiry.CommitTime)
 		l.logDecision(v, commitEntry, decision)
-		l.releaseClaims(v.holder)
+		l.releaseLocks(v)
 		l.releaseDependents(v, inquiry.Clock)
 	case wire.InquiryKind_INQUIRY_KIND_ABORT:
 		l.logAbort(v, true)
@@ -105,7 +111,8 @@ func (l *leader) advanceVote(from uint32, inquiry *wire.Inquiry, v *vote) bool {
 }
 
 func (l *leader) areCountersKnown(v *vote) bool {
-	return !slices.ContainsFunc(v.Part.Adds, func(add *wire.Add) bool { return !l.objects[add.Key].areCountersKnown })
+	_, _, adds := splitObjects(v.holder, v.Part)
+	return !slices.ContainsFunc(adds, func(o *object) bool { return !o.areCountersKnown })
 }
 
 // evaluateCommit loads the counters of a vote that an earlier leader appended.
@@ -133,7 +140,7 @@ func (l *leader) exceedsFutureRecordLimit(id wire.AttemptID) bool {
 	if id.Time <= horizon {
 		return false
 	}
-	count := len(l.unchosenAborts)
+	count := l.unchosenAborts.Len()
 	for _, r := range allRecords(l.records) {
 		if r.id.Time > horizon {
 			count++
@@ -147,8 +154,8 @@ func (l *leader) abortWithoutVote(id wire.AttemptID) (index uint64) {
 	l.lane.Process.Counters.ProbeAborts++
 	decision := &wire.Decision{AttemptTime: id.Time, AttemptNonce: id.Nonce}
 	index = l.appendEntry(abortEntry, decision, nil)
-	l.unchosenAborts[id] = index
-	if r := l.queuedPrepares[id]; r != nil {
+	l.unchosenAborts.set(id, index)
+	if r := l.queuedPrepares.get(id); r != nil {
 		l.refuse(r, alreadyDecided)
 	}
 	return index
@@ -157,9 +164,10 @@ func (l *leader) abortWithoutVote(id wire.AttemptID) (index uint64) {
 // revealCommit shows v's writes to readers at once, before the decision is chosen: the outcome is
 // a fact, and a new leader that lacks it still has the locks. It adds the counters to decision.
 func (l *leader) revealCommit(v *vote, decision *wire.Decision) {
-	for _, write := range v.Part.Writes {
-		o, hash := l.objects[write.Key], keyspace.HashKey(write.Key)
-		o.body, o.isBodyKnown = encodeBody(write, v.index, decision.Clock), true
+	_, writes, adds := splitObjects(v.holder, v.Part)
+	for i, write := range v.Part.Writes {
+		o, hash := writes[i], writes[i].keyHash
+		o.body, o.isBodyKnown = buildBody(write, v.index, decision.Clock), true
 		if write.Delete || write.ClearCounters {
 			o.counters, o.areCountersKnown = nil, true
 			l.recordDeletion(hash, v.index)
@@ -172,10 +180,10 @@ func (l *leader) revealCommit(v *vote, decision *wire.Decision) {
 		}
 	}
 	for i, add := range v.Part.Adds {
-		o := l.objects[add.Key]
+		o := adds[i]
 		o.counters = applyAdd(o.counters, add, v.index)
-		if i+1 == len(v.Part.Adds) || v.Part.Adds[i+1].Key != add.Key {
-			decision.CounterSets = append(decision.CounterSets, &wire.CounterSet{Key: add.Key, Counters: o.counters})
+		if i+1 == len(v.Part.Adds) || adds[i+1] != o {
+			decision.CounterSets = append(decision.CounterSets, wire.Encode(&wire.CounterSet{Key: add.Key, Counters: o.counters}))
 		}
 	}
 }
@@ -183,12 +191,11 @@ func (l *leader) revealCommit(v *vote, decision *wire.Decision) {
 // answerInquiry reports the attempt's state in the chosen log.
 func (l *leader) answerInquiry(from uint32, inquiry *wire.Inquiry) {
 	if isDecide(inquiry) {
-		// handleInquiry has made sure that no undecided vote of this run exists or can follow.
-		l.lane.sendAnswer(from, inquiry, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED})
+		l.answerDecide(from, inquiry.Id)
 		return
 	}
 	id := getInquiryID(inquiry)
-	v := l.openVotes[id]
+	v := l.openVotes.get(id)
 	switch r, isDecided := l.findRecord(id); {
 	case v != nil && v.index <= l.replica.GetAppliedIndex():
 		state := wire.AttemptState_ATTEMPT_STATE_PREPARED
@@ -198,9 +205,14 @@ func (l *leader) answerInquiry(from uint32, inquiry *wire.Inquiry) {
 		l.lane.sendAnswer(from, inquiry, &wire.Answer{State: state, Run: v.Run, Index: v.index})
 	case isDecided:
 		l.answerFromRecord(from, inquiry, r)
-	case v == nil && l.unchosenAborts[id] == 0 && id.Time <= l.floor:
-		l.answerFromStorage(from, inquiry)
+	case v == nil && l.unchosenAborts.get(id) == 0 && id.Time <= l.floor:
+		l.answerFromStorage(from, inquiry.CloneVT())
 	}
+}
+
+// answerDecide relies on handleInquiry: no undecided vote of the Decide's run exists or can follow.
+func (l *leader) answerDecide(server uint32, inquiryID uint64) {
+	l.lane.Links.SendAnswer(server, &wire.Answer{Id: inquiryID, Shard: l.number, State: wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED})
 }
 
 func (l *leader) answerFromRecord(from uint32, inquiry *wire.Inquiry, r record) {

@@ -121,7 +121,7 @@ func (l *leader) logAbort(v *vote, isDecide bool) {
 	v.dependents, v.isAbortLogged = nil, true
 	l.logDecision(v, abortEntry, &wire.Decision{})
 	if isDecide {
-		l.releaseClaims(v.holder)
+		l.releaseLocks(v)
 	}
 	l.handleDeferredInquiries(v)
 }
@@ -142,7 +142,7 @@ func (l *leader) deferInquiry(from uint32, inquiry *wire.Inquiry, v *vote) bool 
 		l.logAbort(v, false)
 		return false
 	case len(v.deferredInquiries) < maxDeferredInquiries:
-		v.deferredInquiries = append(v.deferredInquiries, pendingInquiry{from, inquiry})
+		v.deferredInquiries = append(v.deferredInquiries, pendingInquiry{from, inquiry.CloneVT()})
 	}
 	return true
 }

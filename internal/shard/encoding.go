@@ -25,13 +25,23 @@ func (b Body) appendTo(data []byte) []byte {
 	return append(protowire.AppendBytes(binary.LittleEndian.AppendUint64(data, b.Version), b.Clock), b.Content...)
 }
 
-// encodeBody returns what write stores, which is nil for a deletion.
-func encodeBody(write *wire.Write, version uint64, clock vclock.Clock) []byte {
+// isAbsent is true of the zero Body, because no log index is 0.
+func (b Body) isAbsent() bool { return b.Version == 0 }
+
+// buildBody returns what write stores.
+func buildBody(write *wire.Write, version uint64, clock vclock.Clock) Body {
 	if write.Delete {
+		return Body{}
+	}
+	return Body{version, clock, write.Content}
+}
+
+// encode returns nil if b is absent.
+func (b Body) encode() []byte {
+	if b.isAbsent() {
 		return nil
 	}
-	body := Body{version, clock, write.Content}
-	return body.appendTo(make([]byte, 0, body.countBytes()))
+	return b.appendTo(make([]byte, 0, b.countBytes()))
 }
 
 // DecodeBody parses a value of storage.Bodies. The result shares memory with data.
@@ -47,7 +57,11 @@ func DecodeBody(data []byte) (Body, error) {
 }
 
 // mustDecodeBody is for data that has passed a checksum, where a failure is a programming error.
+// nil is an absent body.
 func mustDecodeBody(data []byte) Body {
+	if data == nil {
+		return Body{}
+	}
 	body, err := DecodeBody(data)
 	if err != nil {
 		panic(err)
@@ -55,8 +69,13 @@ func mustDecodeBody(data []byte) Body {
 	return body
 }
 
-func encodeCounters(counters []*wire.Counter) []byte {
-	return wire.Encode(&wire.CounterSet{Counters: counters})
+// splitCounterSet returns the key of an encoded CounterSet, and the rest, which is what storage keeps.
+func splitCounterSet(encoded []byte) (key string, stored []byte) {
+	keyBytes, stored, ok := wire.CutLengthPrefixed(encoded[1:])
+	if !ok || uint64(encoded[0]) != protowire.EncodeTag(1, protowire.BytesType) {
+		panic("a logged CounterSet does not start with its key")
+	}
+	return wire.ViewString(keyBytes), stored
 }
 
 func mustUnmarshal(data []byte, message interface{ UnmarshalVTUnsafe(data []byte) error }) {

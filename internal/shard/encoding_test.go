@@ -8,14 +8,14 @@ import (
 )
 
 func FuzzDecodeBody(f *testing.F) {
-	f.Add(encodeBody(&wire.Write{Content: []byte("content")}, 7, []byte{1, 2}))
+	f.Add(Body{7, []byte{1, 2}, []byte("content")}.encode())
 	f.Add([]byte{0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		body, err := DecodeBody(data)
 		if err != nil {
 			return
 		}
-		if again := mustDecodeBody(encodeBody(&wire.Write{Content: body.Content}, body.Version, body.Clock)); !reflect.DeepEqual(body, again) {
+		if again := mustDecodeBody(body.appendTo(nil)); !reflect.DeepEqual(body, again) {
 			t.Fatalf("%v became %v", body, again)
 		}
 	})

@@ -178,7 +178,7 @@ func (h *Host) AddStatus(status *wire.NodeStatus) {
 				})
 			}
 		}
-		for key := range l.contention {
+		for key := range l.contention.All {
 			if l.isHot(key) {
 				status.HotKeys = append(status.HotKeys, key)
 			}

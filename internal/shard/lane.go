@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 
+	"github.com/dalmoor-freight/qgraph/internal/freelist"
 	"github.com/dalmoor-freight/qgraph/internal/interest"
 	"github.com/dalmoor-freight/qgraph/internal/lane"
 	"github.com/dalmoor-freight/qgraph/internal/vclock"
@@ -16,16 +17,19 @@ type Lane struct {
 	host *Host
 
 	watermarks    []uint64        // a copy of Config.Watermarks; each tick merges them
-	interest      *interest.Table // which servers cache an object
+	interest      *interest.Queue // which servers cache an object
 	merger        vclock.Merger
 	leaderCount   int
-	pendingBodies []pendingBody // of the shard that is applying entries
+	unusedVotes   freelist.List[vote]
+	unusedObjects freelist.List[object]
+	pendingWrites []pendingWrite // of the shard that is applying entries
 
 	// Reused messages:
 	decodedVote                    wire.Vote
 	decodedPart                    wire.Part
 	decodedDecision, builtDecision wire.Decision
 	decodedRequest                 wire.ShardRequest
+	decodedInquiry                 wire.Inquiry
 	decodedRead                    wire.ReadRequest
 	builtItem                      wire.Item
 }
@@ -35,13 +39,16 @@ func (h *Host) newLane(shared *lane.Lane) *Lane {
 	if len(h.LaneSet.Lanes) > 1 {
 		n.watermarks = make([]uint64, len(h.Watermarks))
 	}
-	n.interest = interest.NewTable(h.InterestEntries/len(h.LaneSet.Lanes), func(server uint32, hash, version uint64) {
+	n.interest = interest.NewQueue(h.InterestEntries/len(h.LaneSet.Lanes), func(server uint32, hash, version uint64) {
 		if !n.Links.IsSuspected(server) {
 			n.Links.SendInvalidation(server, &wire.Invalidation{KeyHash: hash, Version: version})
 		}
 	})
 	return n
 }
+
+// SendInvalidations follows each series of inputs.
+func (n *Lane) SendInvalidations() { n.interest.Flush() }
 
 // HandleRelease ends a transaction's reservations on a shard.
 func (n *Lane) HandleRelease(release *wire.ShardRelease) {
@@ -53,7 +60,8 @@ func (n *Lane) HandleRelease(release *wire.ShardRelease) {
 
 // HandleInquiry processes an encoded Decide, Probe, Seal or Revoke.
 func (n *Lane) HandleInquiry(from uint32, encoded []byte) error {
-	inquiry := &wire.Inquiry{}
+	inquiry := &n.decodedInquiry
+	*inquiry = wire.Inquiry{}
 	if err := inquiry.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
@@ -68,17 +76,17 @@ func (n *Lane) HandleInquiry(from uint32, encoded []byte) error {
 
 // HandlePrepare processes an encoded Prepare.
 func (n *Lane) HandlePrepare(from uint32, encoded []byte) error {
-	memory, err := decodePrepare(encoded)
-	if err != nil {
+	v := n.unusedVotes.Take()
+	if err := v.decodePrepare(encoded); err != nil {
 		return err
 	}
 	n.Process.Counters.PreparesHandled++
-	from = cmp.Or(memory.prepare.Coordinator, from)
-	if l := n.host.findLeader(memory.part.Shard); l != nil {
-		l.handlePrepare(from, memory)
+	from = cmp.Or(v.prepare.Coordinator, from)
+	if l := n.host.findLeader(v.part.Shard); l != nil {
+		l.handlePrepare(from, v)
 		l.runRequests()
 	} else {
-		n.Links.SendVoteReply(from, &wire.VoteReply{Run: memory.prepare.Run, Shard: memory.part.Shard, Failure: notLeader})
+		n.Links.SendVoteReply(from, &wire.VoteReply{Run: v.prepare.Run, Shard: v.part.Shard, Failure: notLeader})
 	}
 	return nil
 }

@@ -28,8 +28,8 @@ type leader struct {
 	votes     []*vote    // those of Shard.undecided
 
 	// Each attempt in the log is in exactly one of these, unless its record has left memory.
-	openVotes      map[wire.AttemptID]*vote  // no chosen decision
-	unchosenAborts map[wire.AttemptID]uint64 // index of an abort without a vote
+	openVotes      attemptTable[*vote]  // no chosen decision
+	unchosenAborts attemptTable[uint64] // index of an abort without a vote
 	recordIndex
 
 	lockTable
@@ -44,23 +44,28 @@ type ownEntry struct {
 	index     uint64
 	vote      *vote            // that the entry is, decides or seals
 	inquiries []pendingInquiry // answered when the entry is chosen
+	// The first Decide among them needs no more than its sender and ID, and so no allocation.
+	decideSender uint32
+	decideID     uint64
 }
 
 // vote is a Vote entry at the leader. Its locks are held until a decision.
 type vote struct {
 	wire.Vote
-	index          uint64
-	isSealed       bool // in the chosen log
-	holder         *holder
-	lastIndex      uint64 // of the attempt's last entry
-	isSealLogged   bool
-	isDecideLogged bool // a commit or abort entry follows, or the vote is its own decision
-	isAbortLogged  bool
-	isAcknowledged bool
-	isRecovering   bool
-	isReported     bool // the coordinator knows that others wait
+	index            uint64
+	isSealed         bool // in the chosen log
+	holder           *holder
+	lastIndex        uint64 // of the attempt's last entry
+	isSealLogged     bool
+	isDecideLogged   bool // a commit or abort entry follows, or the vote is its own decision
+	isAbortLogged    bool
+	areLocksReleased bool
+	isAcknowledged   bool
+	isRecovering     bool
+	isReported       bool // the coordinator knows that others wait
 
 	inheritedClock vclock.Clock
+	firstKeyHash   uint64 // for prefetching
 	homeServer     uint32
 	allowance      time.Duration
 	replyTime      uint64 // cluster time of the VoteReply; 0 if an earlier leader sent it
@@ -68,6 +73,8 @@ type vote struct {
 	recoverAt      time.Duration
 
 	dependencyState
+	prepareMemory // unused if an earlier leader has voted
+	inlineClock   [5 * vclock.MaxStoredEntries]byte
 }
 
 func (v *vote) getAttemptID() wire.AttemptID {
@@ -79,12 +86,9 @@ func (s *Shard) StartLeading() {
 	ballot := s.replica.GetPromise()
 	l := &leader{
 		Shard: s, firstIndex: s.replica.GetFirstIndex(), ballotTag: (ballot.Incarnation + ballot.Round<<1) | 1,
-		openVotes: map[wire.AttemptID]*vote{}, unchosenAborts: map[wire.AttemptID]uint64{},
-		recordIndex:      recordIndex{unacknowledged: map[wire.AttemptID]bool{}},
-		lockTable:        lockTable{objects: map[string]*object{}},
-		requestQueue:     requestQueue{queuedPrepares: map[wire.AttemptID]*request{}},
-		reservationTable: reservationTable{contention: map[string]*contention{}, reservations: map[uint64]*holder{}},
-		forgetting:       forgetting{loggedFloor: s.floor, forgetAt: s.lane.Process.Now + s.lane.Process.AddJitter(s.host.FloorLag/2)},
+		recordIndex: recordIndex{unacknowledged: map[wire.AttemptID]bool{}},
+		lockTable:   lockTable{unusedObjects: &s.lane.unusedObjects},
+		forgetting:  forgetting{loggedFloor: s.floor, forgetAt: s.lane.Process.Now + s.lane.Process.AddJitter(s.host.FloorLag/2)},
 	}
 	for _, r := range allRecords(s.records) {
 		if l.newestRecordTime = max(l.newestRecordTime, r.id.Time); r.isFirstParticipant {
@@ -128,8 +132,10 @@ func (l *leader) openVote(v *vote, h *holder, allowance time.Duration) {
 	now := l.lane.Process.Now
 	v.holder, v.lastIndex, v.isDecideLogged = h, v.index, v.Decided
 	v.allowance, v.votedAt, v.recoverAt = allowance, now, now+recoveryTimeout+allowance
-	h.vote = v
-	l.openVotes[v.getAttemptID()] = v
+	if h.vote = v; len(h.objects) > 0 {
+		v.firstKeyHash = h.objects[0].keyHash
+	}
+	l.openVotes.set(v.getAttemptID(), v)
 }
 
 // addChosenVote starts the recovery of v at once if its coordinator failed before v was chosen, or
@@ -182,7 +188,10 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 	default:
 		var decision wire.Decision
 		mustUnmarshal(data[1:], &decision)
-		delete(l.unchosenAborts, wire.AttemptID{Time: decision.AttemptTime, Nonce: decision.AttemptNonce})
+		l.unchosenAborts.delete(wire.AttemptID{Time: decision.AttemptTime, Nonce: decision.AttemptNonce})
+	}
+	if entry.decideSender != 0 {
+		l.answerDecide(entry.decideSender, entry.decideID)
 	}
 	for _, pending := range entry.inquiries {
 		l.answerInquiry(pending.from, pending.inquiry)
@@ -201,16 +210,28 @@ func (l *leader) sendVote(v *vote) {
 
 // closeVote follows a vote's chosen decision. Storage now has what the vote's objects showed.
 func (l *leader) closeVote(v *vote) {
-	delete(l.openVotes, v.getAttemptID())
+	l.openVotes.delete(v.getAttemptID())
 	if !v.isAcknowledged && !v.isAbortLogged && v.Participants[0] == l.number {
 		l.unacknowledged[v.getAttemptID()] = true
 	}
-	l.releaseClaims(v.holder)
+	if !v.areLocksReleased {
+		l.releaseClaims(v.holder)
+	}
 	l.closeHolder(v.holder)
+	// Otherwise the queue of requests, a recovery or a dependency may still refer to v.
+	if !v.request.isWaiting && !v.isRecovering && len(v.Dependencies) == 0 {
+		l.lane.unusedVotes.Release(v)
+	}
+}
+
+// releaseLocks follows a Decide, which is a fact before it is chosen.
+func (l *leader) releaseLocks(v *vote) {
+	v.areLocksReleased = true
+	l.releaseClaims(v.holder)
 }
 
 func (l *leader) handleAcknowledgement(id wire.AttemptID) {
-	if v := l.openVotes[id]; v != nil {
+	if v := l.openVotes.get(id); v != nil {
 		v.isAcknowledged = true
 	} else {
 		delete(l.unacknowledged, id)

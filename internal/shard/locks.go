@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/freelist"
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -23,13 +25,16 @@ const (
 // chosen, so it takes precedence over the partition for as long as anything refers to it.
 type object struct {
 	key            string
+	keyHash        uint64
 	referenceCount int
 	claims         []claim // in order of arrival
 
-	body             []byte // nil if absent
+	body             Body
 	counters         []*wire.Counter
 	isBodyKnown      bool
 	areCountersKnown bool
+	hasStartedLoad   bool // a callback may refer to the object, so it is not reused
+	adds             addSummary
 
 	reservedBy       *holder
 	reservationQueue []*request
@@ -91,9 +96,10 @@ func containsKey(start, end, key string) bool { return key >= start && (end == "
 
 // lockTable has the claims of one shard.
 type lockTable struct {
-	objects      map[string]*object
-	ranges       []rangeClaim
-	lastSequence uint64
+	objects       keyTable[*object]
+	unusedObjects *freelist.List[object]
+	ranges        []rangeClaim
+	lastSequence  uint64
 }
 
 func (t *lockTable) newHolder(priority, transaction uint64) *holder {
@@ -108,11 +114,12 @@ func (t *lockTable) initializeHolder(h *holder, priority, transaction uint64) *h
 
 // openObject keeps the object of key in the table until h is closed.
 func (t *lockTable) openObject(h *holder, key string) *object {
-	o := t.objects[key]
+	hash := keyspace.HashKey(key)
+	o := t.objects.Get(hash, key)
 	if o == nil {
-		o = &object{key: key}
-		o.claims = o.inlineClaims[:0]
-		t.objects[key] = o
+		o = t.unusedObjects.Take()
+		o.key, o.keyHash, o.claims = key, hash, o.inlineClaims[:0]
+		t.objects.Set(hash, key, o)
 	}
 	o.referenceCount++
 	h.objects = append(h.objects, o)
@@ -121,8 +128,11 @@ func (t *lockTable) openObject(h *holder, key string) *object {
 
 func (t *lockTable) closeHolder(h *holder) {
 	for _, o := range h.objects {
-		if o.referenceCount--; o.referenceCount == 0 {
-			delete(t.objects, o.key)
+		if o.referenceCount--; o.referenceCount > 0 {
+			continue
+		}
+		if t.objects.Delete(o.keyHash, o.key); !o.hasStartedLoad {
+			t.unusedObjects.Release(o)
 		}
 	}
 	h.objects = nil
@@ -148,6 +158,7 @@ func (t *lockTable) claimPart(h *holder, part *wire.Part) {
 	for _, add := range part.Adds {
 		o := t.openObject(h, add.Key)
 		o.claims = append(o.claims, claim{holder: h, mode: addToCounter, counter: add.Counter, add: add})
+		o.adds.include(add)
 	}
 	for _, scanned := range part.Ranges {
 		t.ranges, h.hasRanges = append(t.ranges, rangeClaim{h, scanned.Start, scanned.End}), true
@@ -168,7 +179,7 @@ func (o *object) claimRead(h *holder, counter string) {
 // releaseClaims drops h's claims and reservations, and wakes those who wait for them.
 func (l *leader) releaseClaims(h *holder) {
 	for _, o := range h.objects {
-		o.claims = slices.DeleteFunc(o.claims, func(c claim) bool { return c.holder == h })
+		o.removeClaim(h) // h has at most one claim per reference
 		if o.reservedBy == h {
 			o.reservedBy = nil
 		}
@@ -177,6 +188,19 @@ func (l *leader) releaseClaims(h *holder) {
 		l.ranges, h.hasRanges = slices.DeleteFunc(l.ranges, func(c rangeClaim) bool { return c.holder == h }), false
 	}
 	l.wakeWaiters(h)
+}
+
+// removeClaim drops the first claim of h, if it has one.
+func (o *object) removeClaim(h *holder) {
+	for i := range o.claims {
+		if c := &o.claims[i]; c.holder == h {
+			if c.add != nil {
+				o.adds.exclude(c.add)
+			}
+			o.claims = removeAt(o.claims, i)
+			return
+		}
+	}
 }
 
 // listWriters yields the undecided votes that write o's body, by ascending index. Each has read
@@ -218,7 +242,7 @@ func (o *object) findWriterAt(index uint64) *vote {
 // findRangeWriter returns the first holder to arrive that is accepted by isBlocking and has a claim
 // to write a key in [start, end), or nil.
 func (t *lockTable) findRangeWriter(start, end string, isBlocking func(*holder) bool) (first *holder) {
-	for key, o := range t.objects {
+	for key, o := range t.objects.All {
 		if len(o.claims) == 0 || !containsKey(start, end, key) {
 			continue
 		}
@@ -242,6 +266,7 @@ func (l *leader) load(r *request, o *object, space storage.Space) {
 	}
 	l.lane.Process.Counters.StorageReads++
 	r.loadCount++
+	o.hasStartedLoad = true
 	l.partition.Load(space, o.key, func(value []byte) {
 		if !l.isCurrent() {
 			return
@@ -257,7 +282,7 @@ func (l *leader) load(r *request, o *object, space storage.Space) {
 func (o *object) setLoaded(space storage.Space, value []byte) {
 	switch {
 	case space == storage.Bodies && !o.isBodyKnown:
-		o.body, o.isBodyKnown = value, true
+		o.body, o.isBodyKnown = mustDecodeBody(value), true
 	case space == storage.Counters && !o.areCountersKnown:
 		var set wire.CounterSet
 		mustUnmarshal(bytes.Clone(value), &set) // the names outlive the cache's copy

@@ -14,19 +14,21 @@ func getPrepareID(prepare *wire.Prepare) wire.AttemptID {
 	return wire.AttemptID{Time: prepare.AttemptTime, Nonce: prepare.AttemptNonce}
 }
 
-// splitObjects returns the objects that claimPart opened for the reads, writes and adds of part.
+// splitObjects returns the objects that claimPart opened for the reads, writes and adds of part. A
+// vote's part may have fewer reads.
 func splitObjects(h *holder, part *wire.Part) (reads, writes, adds []*object) {
-	addStart := len(part.Reads) + len(part.Writes)
-	return h.objects[:len(part.Reads)], h.objects[len(part.Reads):addStart], h.objects[addStart:]
+	addStart := len(h.objects) - len(part.Adds)
+	writeStart := addStart - len(part.Writes)
+	return h.objects[:writeStart], h.objects[writeStart:addStart], h.objects[addStart:]
 }
 
 var alreadyDecided = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the attempt was aborted after a timeout, or sent twice"}
 
-// prepareMemory is everything that a typical Prepare needs, of one object on one of four shards. In
-// one allocation it is contiguous, which costs far fewer cache misses than a dozen small ones.
+// prepareMemory is everything that a typical Prepare needs, of one object on one of four shards. As a
+// part of its vote it is contiguous, which costs far fewer cache misses than a dozen allocations.
 type prepareMemory struct {
 	request      request
-	holder       holder
+	ownHolder    holder
 	prepare      wire.Prepare
 	part         wire.Part
 	participants [4]uint32
@@ -36,23 +38,23 @@ type prepareMemory struct {
 	write        wire.Write
 }
 
-func decodePrepare(encoded []byte) (*prepareMemory, error) {
-	m := new(prepareMemory)
+func (m *prepareMemory) decodePrepare(encoded []byte) error {
 	m.reads[0], m.writes[0] = &m.read, &m.write
 	m.part.Reads, m.part.Writes = m.reads[:0], m.writes[:0]
 	m.prepare.Part, m.prepare.Participants = &m.part, m.participants[:0]
-	return m, m.prepare.UnmarshalVTUnsafe(encoded)
+	return m.prepare.UnmarshalVTUnsafe(encoded)
 }
 
-func (l *leader) handlePrepare(from uint32, memory *prepareMemory) {
-	r, prepare := &memory.request, &memory.prepare
-	r.from, r.prepare, r.deadline = from, prepare, time.Duration(prepare.AllowanceMs)*time.Millisecond
-	if len(l.queuedPrepares) > 0 && l.queuedPrepares[getPrepareID(prepare)] != nil {
+// handlePrepare takes a vote that has only its Prepare so far.
+func (l *leader) handlePrepare(from uint32, v *vote) {
+	r, prepare := &v.request, &v.prepare
+	r.from, r.prepare, r.vote, r.deadline = from, prepare, v, time.Duration(prepare.AllowanceMs)*time.Millisecond
+	if l.queuedPrepares.get(getPrepareID(prepare)) != nil {
 		l.sendFailure(r, alreadyDecided)
 		return
 	}
-	r.holder = l.initializeHolder(&memory.holder, prepare.Priority, prepare.Transaction)
-	if reserved := l.reservations[prepare.Transaction]; reserved != nil {
+	r.holder = l.initializeHolder(&v.ownHolder, prepare.Priority, prepare.Transaction)
+	if reserved := l.findReservations(prepare.Transaction); reserved != nil {
 		r.holder.sequence = reserved.sequence // keeps the transaction's position in the queue
 	}
 	l.claimPart(r.holder, prepare.Part)
@@ -99,7 +101,7 @@ func (l *leader) checkAttempt(id wire.AttemptID) *wire.Failure {
 
 func (l *leader) hasRecord(id wire.AttemptID) bool {
 	_, isDecided := l.findRecord(id)
-	return isDecided || l.openVotes[id] != nil || l.unchosenAborts[id] != 0
+	return isDecided || l.openVotes.get(id) != nil || l.unchosenAborts.get(id) != 0
 }
 
 // loadPart loads what validation needs. A blind write needs nothing.
@@ -143,11 +145,11 @@ func (l *leader) resolveRefEdits(r *request) (writes []*wire.Write, ok bool) {
 		if len(write.RefEdits) == 0 {
 			continue
 		}
-		if objects[i].body == nil {
+		if objects[i].body.isAbsent() {
 			l.refuseAfterRead(r, wire.NewFailure(wire.Code_CODE_NOT_FOUND, "cannot change the references of %q, which does not exist", write.Key))
 			return nil, false
 		}
-		content := applyRefEdits(mustDecodeBody(objects[i].body).Content, write.RefEdits)
+		content := applyRefEdits(objects[i].body.Content, write.RefEdits)
 		if totalBytes += len(content); len(content) > keyspace.MaxObjectBytes || totalBytes > keyspace.MaxWrittenBytes {
 			l.refuse(r, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "the references of %q exceed the limit of %d bytes per object or %d per transaction",
 				write.Key, keyspace.MaxObjectBytes, keyspace.MaxWrittenBytes))
@@ -172,8 +174,8 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 	reads, _, _ := splitObjects(h, part)
 	// A version that is not in memory is too old to have entries above the watermarks.
 	for i, o := range h.objects {
-		if o.body != nil && (i == 0 || o != h.objects[i-1]) {
-			l.lane.merger.Inherit(mustDecodeBody(o.body).Clock, l.lane.watermarks)
+		if !o.body.isAbsent() && (i == 0 || o != h.objects[i-1]) {
+			l.lane.merger.Inherit(o.body.Clock, l.lane.watermarks)
 		}
 	}
 	dependencies := l.collectDependencies(part, reads)
@@ -184,12 +186,14 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 		}
 	}
 	part.Reads, part.Writes = loggedReads, writes
-	v := &vote{index: l.replica.GetLastIndex() + 1, Vote: wire.Vote{
+	v := r.vote
+	v.index = l.replica.GetLastIndex() + 1
+	v.Vote = wire.Vote{
 		AttemptTime: prepare.AttemptTime, AttemptNonce: prepare.AttemptNonce, Run: prepare.Run, Priority: prepare.Priority,
 		Participants: prepare.Participants, Part: part, Coordinator: r.from,
 		// An add's result depends on the order of decisions, so it needs an entry of its own.
 		Decided: len(prepare.Participants) == 1 && len(part.Adds) == 0 && len(dependencies) == 0,
-	}}
+	}
 	for _, dependency := range dependencies {
 		v.Dependencies = append(v.Dependencies, dependency.index)
 	}
@@ -206,7 +210,7 @@ func (l *leader) appendVote(r *request, writes []*wire.Write) {
 	v.isUnreported = true
 	v.linkDependencies(dependencies)
 	if v.homeServer, v.inheritedClock = prepare.HomeServer, v.Clock; !v.Decided {
-		v.inheritedClock = l.lane.merger.Finish()
+		v.inheritedClock = l.lane.merger.FinishInto(v.inlineClock[:0])
 	}
 	l.wakeWaiters(h)
 }

@@ -34,21 +34,27 @@ func (l *leader) handleShardRequest(from uint32, message *wire.ShardRequest) {
 	l.startRequest(r)
 }
 
-// readUncontended is the common case of evaluateRead: one cached body that nobody is using.
+// readUncontended is the common case of evaluateRead: one known body that nobody has claimed.
 func (l *leader) readUncontended(from uint32, message *wire.ShardRequest) bool {
 	read := message.Read
 	if len(read.Keys) != 1 || len(read.Counters) != 0 || read.Mode == wire.ReadMode_READ_MODE_HOLD {
 		return false
 	}
 	key := read.Keys[0]
-	if l.objects[key] != nil || l.isHot(key) {
+	o := l.objects.get(key)
+	if o != nil && (len(o.claims) > 0 || !o.isBodyKnown) || l.isHot(key) {
 		return false
 	}
-	stored, isCached := l.partition.Get(storage.Bodies, key)
-	if isCached {
-		l.sendItems(from, message, []*wire.Item{l.fillBodyItem(&l.lane.builtItem, key, stored, from)})
+	var body Body
+	if o != nil {
+		body = o.body
+	} else if stored, isCached := l.partition.Get(storage.Bodies, key); isCached {
+		body = mustDecodeBody(stored)
+	} else {
+		return false
 	}
-	return isCached
+	l.sendItems(from, message, []*wire.Item{l.fillBodyItem(&l.lane.builtItem, key, body, from)})
+	return true
 }
 
 // validateUncontended is the common case of evaluateValidation: cached, current bodies that nobody is using.
@@ -57,7 +63,7 @@ func (l *leader) validateUncontended(from uint32, message *wire.ShardRequest) bo
 		return false
 	}
 	for _, read := range message.Validate.Reads {
-		if read.Counter != "" || read.Absent || read.SpeculativeBallot != 0 || l.objects[read.Key] != nil {
+		if read.Counter != "" || read.Absent || read.SpeculativeBallot != 0 || l.objects.get(read.Key) != nil {
 			return false
 		}
 		if stored, _ := l.partition.Get(storage.Bodies, read.Key); stored == nil || mustDecodeBody(stored).Version != read.Version {
@@ -186,9 +192,9 @@ func (l *leader) evaluateScan(r *request) {
 	l.finish(r)
 	l.hasScanned = true
 	var revealed []storage.Change
-	for key, o := range l.objects {
+	for key, o := range l.objects.All {
 		if o.isBodyKnown {
-			revealed = append(revealed, storage.Change{Key: key, Value: o.body})
+			revealed = append(revealed, storage.Change{Key: key, Value: o.body.encode()})
 		}
 	}
 	cursor := l.partition.OpenCursor(storage.Bodies, scan.Start, scan.End, revealed)

@@ -21,6 +21,7 @@ type request struct {
 	message *wire.ShardRequest //
 	inquiry *wire.Inquiry      // a Decide(commit) that needs counters from storage
 	holder  *holder
+	vote    *vote // that prepare may become
 
 	// barrier is the end of the log when the request arrived. A read need not wait for later votes.
 	barrier   uint64
@@ -37,7 +38,7 @@ type requestQueue struct {
 	isRunning      bool
 	waiting        []*request // may include finished requests
 	waitingCount   int
-	queuedPrepares map[wire.AttemptID]*request
+	queuedPrepares attemptTable[*request]
 }
 
 // startRequest evaluates r for the first time, and queues it if it does not finish.
@@ -57,7 +58,7 @@ func (l *leader) startRequest(r *request) {
 	l.waitingCount++
 	l.scheduleTicks()
 	if r.prepare != nil {
-		l.queuedPrepares[getPrepareID(r.prepare)] = r
+		l.queuedPrepares.set(getPrepareID(r.prepare), r)
 	}
 }
 
@@ -141,7 +142,7 @@ func (l *leader) dequeue(r *request) {
 	if r.isWaiting {
 		l.waitingCount--
 		if r.prepare != nil {
-			delete(l.queuedPrepares, getPrepareID(r.prepare))
+			l.queuedPrepares.delete(getPrepareID(r.prepare))
 		}
 	}
 }

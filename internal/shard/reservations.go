@@ -1,11 +1,12 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/hashtable"
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -32,8 +33,8 @@ const (
 // An exclusive reservation gives a hot object to one read-write transaction at a time. A hold keeps
 // younger writers away from the read set of a transaction that keeps failing.
 type reservationTable struct {
-	contention   map[string]*contention
-	reservations map[uint64]*holder // by transaction
+	contention   keyTable[*contention]
+	reservations hashtable.Table[uint64, *holder] // by transaction
 	expiring     []*holder
 	// reservationTime is the smoothed time from a grant to the holder's Prepare.
 	reservationTime time.Duration
@@ -50,21 +51,18 @@ type contention struct {
 }
 
 func (l *leader) isHot(key string) bool {
-	if len(l.contention) == 0 {
-		return false
-	}
-	c := l.contention[key]
+	c := l.contention.get(key)
 	return c != nil && c.conflictCount >= hotConflictCount && l.lane.Process.Now < c.expiresAt
 }
 
 func (l *leader) recordConflict(key string) {
-	c, now := l.contention[key], l.lane.Process.Now
+	c, now := l.contention.get(key), l.lane.Process.Now
 	if c == nil {
-		if len(l.contention) >= maxTrackedKeys {
+		if l.contention.Len() >= maxTrackedKeys {
 			return
 		}
 		c = &contention{}
-		l.contention[strings.Clone(key)] = c
+		l.contention.Set(keyspace.HashKey(key), strings.Clone(key), c)
 	}
 	if now >= c.expiresAt {
 		c.conflictCount = 0
@@ -73,12 +71,16 @@ func (l *leader) recordConflict(key string) {
 	c.expiresAt = now + conflictWindow
 }
 
+func (t *reservationTable) findReservations(transaction uint64) *holder {
+	return t.reservations.Get(transaction, transaction)
+}
+
 func (l *leader) openReservations(transaction, priority uint64, duration time.Duration) *holder {
-	h := l.reservations[transaction]
+	h := l.findReservations(transaction)
 	if h == nil {
 		h = l.newHolder(priority, transaction)
 		h.isAdvisory = true
-		l.reservations[transaction] = h
+		l.reservations.Set(transaction, transaction, h)
 		l.expiring = append(l.expiring, h)
 	}
 	l.scheduleTicks()
@@ -89,7 +91,7 @@ func (l *leader) openReservations(transaction, priority uint64, duration time.Du
 func (l *leader) holdKeys(read *wire.ReadRequest) {
 	h := l.openReservations(read.Transaction, read.Priority, min(max(time.Duration(read.HoldMs)*time.Millisecond, minReservation), maxHold))
 	for i, key := range read.Keys {
-		o, counter := l.objects[key], getCounterName(read, i)
+		o, counter := l.objects.get(key), getCounterName(read, i)
 		if !slices.ContainsFunc(o.claims, func(c claim) bool { return c.holder == h && c.counter == counter }) {
 			l.openObject(h, key).claimRead(h, counter)
 		}
@@ -112,7 +114,7 @@ func (l *leader) reserve(r *request, o *object) bool {
 			return false
 		}
 	}
-	if o.reservedBy != nil && r.holder.isOlderThan(o.reservedBy) && (r.message.Read.HasOtherReservation || l.reservations[r.holder.transaction] != nil) {
+	if o.reservedBy != nil && r.holder.isOlderThan(o.reservedBy) && (r.message.Read.HasOtherReservation || l.findReservations(r.holder.transaction) != nil) {
 		l.preemptReservation(o)
 	}
 	// A queued Prepare of the previous holder will produce the value that r needs.
@@ -144,7 +146,7 @@ func (l *leader) reserve(r *request, o *object) bool {
 // time to commit. Otherwise an overloaded queue would serve only transactions that are about to
 // time out, and none would commit. A new request needs a margin, because the estimate varies.
 func (l *leader) refuseIfTooLate(r *request, o *object, position int) bool {
-	c, timeout := l.contention[o.key], time.Duration(r.message.Read.TimeoutMs)*time.Millisecond
+	c, timeout := l.contention.get(o.key), time.Duration(r.message.Read.TimeoutMs)*time.Millisecond
 	if c == nil || timeout == 0 {
 		return false
 	}
@@ -162,7 +164,7 @@ func (l *leader) refuseIfTooLate(r *request, o *object, position int) bool {
 
 // releaseTransaction drops the reservations of a transaction that has ended, and its queued reads.
 func (l *leader) releaseTransaction(transaction uint64) {
-	if l.reservations[transaction] != nil {
+	if l.findReservations(transaction) != nil {
 		l.endReservations(transaction)
 		return
 	}
@@ -206,7 +208,7 @@ func (l *leader) grantReservation(r *request, o *object) {
 	h := l.openReservations(r.holder.transaction, r.holder.priority, min(max(minReservation, 4*l.reservationTime, age), maxReservation))
 	l.openObject(h, o.key).reservedBy, h.grantedAt = h, state.Now
 	l.leaveReservationQueue(r)
-	if c := l.contention[o.key]; c != nil {
+	if c := l.contention.get(o.key); c != nil {
 		c.expiresAt = max(c.expiresAt, state.Now+grantWindow)
 		if c.lastGrantAt != 0 {
 			c.grantInterval += (min(state.Now-c.lastGrantAt, maxReservation) - c.grantInterval) / 32
@@ -252,7 +254,7 @@ func (o *object) findPreparedWrite() (*vote, *wire.Write) {
 // findDirectAddress returns this server's address if o has a backlog, and otherwise "".
 func (l *leader) findDirectAddress(o *object) string {
 	state := l.lane.Process
-	if c := l.contention[o.key]; c != nil && state.Now < c.backlogEndsAt {
+	if c := l.contention.get(o.key); c != nil && state.Now < c.backlogEndsAt {
 		return state.Layout.FindServer(state.Server).GetAddress()
 	}
 	return ""
@@ -269,14 +271,14 @@ func (l *leader) handOverPreparedValue(o *object, item *wire.Item) {
 
 // endReservations drops the reservations and holds of a transaction.
 func (l *leader) endReservations(transaction uint64) {
-	h := l.reservations[transaction]
+	h := l.findReservations(transaction)
 	if h == nil {
 		return
 	}
 	if h.grantedAt != 0 {
 		l.reservationTime += (l.lane.Process.Now - h.grantedAt - l.reservationTime) / 8
 	}
-	delete(l.reservations, transaction)
+	l.reservations.Delete(transaction, transaction)
 	l.releaseClaims(h)
 	l.closeHolder(h)
 	h.expiresAt = 0
@@ -292,8 +294,16 @@ func (l *leader) tickReservations() {
 		l.preemptOverdueReservations(h)
 		return h.expiresAt == 0
 	})
-	if len(l.contention) > 0 && now >= l.sweepAt {
+	if l.contention.Len() > 0 && now >= l.sweepAt {
 		l.sweepAt = now + conflictWindow
-		maps.DeleteFunc(l.contention, func(_ string, c *contention) bool { return now >= c.expiresAt })
+		var expiredKeys []string
+		for key, c := range l.contention.All {
+			if now >= c.expiresAt {
+				expiredKeys = append(expiredKeys, key)
+			}
+		}
+		for _, key := range expiredKeys {
+			l.contention.Delete(keyspace.HashKey(key), key)
+		}
 	}
 }

@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/paxos"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 	"github.com/dalmoor-freight/qgraph/internal/vclock"
@@ -132,7 +134,7 @@ func (s *Shard) execute(index uint64, data []byte) {
 		s.commit(index, v, s.buildOwnDecision(index, v))
 	case commitEntry, abortEntry, sealEntry:
 		decision := &s.lane.decodedDecision
-		*decision = wire.Decision{}
+		*decision = wire.Decision{CounterSets: decision.CounterSets[:0]}
 		mustUnmarshal(encoded, decision)
 		s.applyDecision(kind, decision)
 	case floorEntry:
@@ -154,7 +156,7 @@ func (s *Shard) applyDecision(kind byte, decision *wire.Decision) {
 		s.addRecord(record{id: wire.AttemptID{Time: decision.AttemptTime, Nonce: decision.AttemptNonce}})
 		return
 	}
-	position, found := slices.BinarySearchFunc(s.undecided, decision.VoteIndex, func(v loggedVote, index uint64) int { return cmp.Compare(v.index, index) })
+	position, found := s.findUndecided(decision.VoteIndex)
 	if !found {
 		panic(fmt.Sprintf("shard %d has no undecided vote at index %d", s.number, decision.VoteIndex))
 	}
@@ -168,6 +170,13 @@ func (s *Shard) applyDecision(kind byte, decision *wire.Decision) {
 	} else {
 		s.addRecord(record{id: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}})
 	}
+}
+
+func (s *Shard) findUndecided(voteIndex uint64) (position int, found bool) {
+	if len(s.undecided) > 0 && s.undecided[0].index == voteIndex {
+		return 0, true
+	}
+	return slices.BinarySearchFunc(s.undecided, voteIndex, func(v loggedVote, index uint64) int { return cmp.Compare(v.index, index) })
 }
 
 // removeAt removes an element of a queue that is mostly served in order. A short one keeps its array.
@@ -190,44 +199,58 @@ func (s *Shard) commit(index uint64, v *wire.Vote, decision *wire.Decision) {
 		s.recordCommit(index, v, decision.OwnClock)
 	}
 	for _, write := range v.Part.Writes {
-		s.partition.Prefetch(storage.Bodies, write.Key)
-		s.lane.pendingBodies = append(s.lane.pendingBodies, pendingBody{write.Key, write.Content, decision.Clock, index, write.Delete})
+		s.queueWrite(pendingWrite{space: storage.Bodies, key: write.Key, body: buildBody(write, index, decision.Clock)})
 		if write.Delete || write.ClearCounters {
-			s.partition.Put(storage.Counters, write.Key, nil)
+			s.queueWrite(pendingWrite{space: storage.Counters, key: write.Key})
 		}
 	}
 	for _, set := range decision.CounterSets {
-		s.partition.Put(storage.Counters, set.Key, encodeCounters(set.Counters))
+		key, stored := splitCounterSet(set)
+		s.queueWrite(pendingWrite{space: storage.Counters, key: key, counters: stored})
 	}
 	s.addRecord(record{
 		id: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}, run: v.Run, isCommitted: true, isFirstParticipant: v.Participants[0] == s.number, ownClock: decision.OwnClock,
 	})
 }
 
-// pendingBody is a committed write whose slot in the cache is being prefetched.
-type pendingBody struct {
+// pendingWrite is a committed write whose slot in the cache is being prefetched. It deletes the item if
+// it has neither body nor counters.
+type pendingWrite struct {
+	space    storage.Space
 	key      string
-	content  []byte
-	clock    vclock.Clock
-	version  uint64
-	isDelete bool
+	keyHash  uint64
+	body     Body
+	counters []byte
 }
 
-// FinishBatch implements paxos.StateMachine. It stores the bodies of the commits applied so far.
+func (s *Shard) queueWrite(write pendingWrite) {
+	write.keyHash = keyspace.HashKey(write.key)
+	s.partition.Prefetch(write.space, write.keyHash)
+	s.lane.pendingWrites = append(s.lane.pendingWrites, write)
+}
+
+// FinishBatch implements paxos.StateMachine. It stores the writes of the commits applied so far.
 func (s *Shard) FinishBatch() {
-	pending := s.lane.pendingBodies
+	pending := s.lane.pendingWrites
 	for i := range min(len(pending), 64) {
-		s.partition.PrefetchItem(storage.Bodies, pending[i].key)
+		s.partition.PrefetchItem(pending[i].space, pending[i].keyHash)
 	}
-	for _, p := range pending {
-		body, length := Body{p.version, p.clock, p.content}, 0
-		if !p.isDelete {
-			length = body.countBytes()
-		}
-		if data := s.partition.Reserve(storage.Bodies, p.key, length); data != nil {
-			body.appendTo(data[:0])
+	for i := range pending {
+		if p := &pending[i]; p.body.isAbsent() {
+			s.partition.Put(p.space, p.key, p.counters)
+		} else {
+			p.body.appendTo(s.partition.Reserve(p.space, p.key, p.body.countBytes())[:0])
 		}
 	}
 	clear(pending)
-	s.lane.pendingBodies = pending[:0]
+	s.lane.pendingWrites = pending[:0]
+}
+
+// DetachEntries implements paxos.StateMachine.
+func (s *Shard) DetachEntries(after, through uint64) {
+	for i := range s.undecided {
+		if v := &s.undecided[i]; v.index > after && v.index <= through {
+			v.encoded = bytes.Clone(v.encoded)
+		}
+	}
 }

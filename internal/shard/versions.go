@@ -76,8 +76,8 @@ func (l *leader) isRangeCurrent(scanned *wire.RangeRead) bool {
 
 // getVersion returns the committed version of o's body or counter, which is loaded.
 func (l *leader) getVersion(o *object, counter string) (version uint64, isAbsent bool) {
-	if counter == "" && o.body != nil {
-		return mustDecodeBody(o.body).Version, false
+	if counter == "" && !o.body.isAbsent() {
+		return o.body.Version, false
 	}
 	if counter != "" {
 		if index := findCounter(o.counters, counter); index >= 0 {
@@ -99,14 +99,13 @@ func (l *leader) buildItem(o *object, counter string, server uint32) *wire.Item 
 	return item
 }
 
-func (l *leader) fillBodyItem(item *wire.Item, key string, stored []byte, server uint32) *wire.Item {
+func (l *leader) fillBodyItem(item *wire.Item, key string, body Body, server uint32) *wire.Item {
 	*item = wire.Item{Key: key, ReadIndex: l.replica.GetAppliedIndex(), Hot: l.isHot(key)}
-	if stored == nil {
+	if body.isAbsent() {
 		item.Version, item.Absent = l.getAbsentVersion(key), true
 		l.lane.interest.Subscribe(server, keyspace.HashKey(key), 0)
 		return item
 	}
-	body := mustDecodeBody(stored)
 	item.Version, item.Content, item.Clock = body.Version, body.Content, body.Clock
 	l.lane.interest.Subscribe(server, keyspace.HashKey(key), body.Version)
 	return item
@@ -146,7 +145,7 @@ func (l *leader) validateReads(r *request, part *wire.Part) *wire.Failure {
 			l.recordConflict(o.key)
 		}
 		// A copy that is about to be overwritten would only doom the rerun.
-		if budget -= len(o.body); budget >= 0 && (o.findWriter() == nil || l.isHot(o.key)) {
+		if budget -= o.body.countBytes(); budget >= 0 && (o.findWriter() == nil || l.isHot(o.key)) {
 			failure.Items = append(failure.Items, l.buildItem(o, "", home))
 		} else {
 			failure.StaleKeys = append(failure.StaleKeys, o.key)

@@ -41,7 +41,7 @@ func (l *leader) acquireLocks(r *request) bool {
 	}
 	for i, o := range adds {
 		l.findConflict(r, &found, o, addToCounter, part.Adds[i].Counter)
-		if o.body == nil { // whether the object exists may be undecided
+		if o.body.isAbsent() { // whether the object exists may be undecided
 			l.findConflict(r, &found, o, readBody, "")
 		}
 	}
@@ -87,7 +87,7 @@ func (c *conflict) addBlocker(r *request, other *holder) {
 }
 
 func (l *leader) findConflict(r *request, found *conflict, o *object, mode lockMode, counter string) {
-	if len(o.claims) == 1 && o.claims[0].holder == r.holder {
+	if len(o.claims) == 1 && o.claims[0].holder == r.holder || mode == addToCounter && len(o.claims) == o.adds.count {
 		return
 	}
 	isBlocked, isBehindQueue := false, false

@@ -1,5 +1,7 @@
 package shard
 
+import "github.com/dalmoor-freight/qgraph/internal/wire"
+
 // IsServing implements watch.Leaders.
 func (h *Host) IsServing(shard uint32) bool { return h.findLeader(shard) != nil }
 
@@ -14,7 +16,7 @@ func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64)
 	l := h.findLeader(shard)
 	for _, v := range l.votes {
 		for _, write := range v.Part.Writes {
-			if l.objects[write.Key].findWriter() == v {
+			if l.objects.get(write.Key).findWriter() == v {
 				visit(write.Key, v.replyTime)
 			}
 		}
@@ -31,10 +33,13 @@ func (l *leader) publishCommit(v *vote, clock []byte, commitTime uint64) {
 	if commitTime == 0 || v.isSealLogged {
 		commitTime, latest = v.replyTime, l.lane.Process.GetClusterTime()
 	}
-	writes, version, earliestTime, latestTime := v.Part.Writes, v.index, commitTime, latest
+	writes, version, earliestTime, latestTime := make([]wire.Write, len(v.Part.Writes)), v.index, commitTime, latest
+	for i, write := range v.Part.Writes { // v may be reused before they are published
+		writes[i] = wire.Write{Key: write.Key, Content: write.Content, Delete: write.Delete}
+	}
 	l.lane.RunExclusively(func() {
-		for _, write := range writes {
-			l.host.Watches.PublishWrite(l.number, write, version, clock, earliestTime, latestTime)
+		for i := range writes {
+			l.host.Watches.PublishWrite(l.number, &writes[i], version, clock, earliestTime, latestTime)
 		}
 	})
 }

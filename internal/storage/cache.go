@@ -117,14 +117,14 @@ func (p *Partition) Get(space Space, key string) (value []byte, isCached bool) {
 	return s.item.getValue(), true
 }
 
-// Prefetch loads the slot of key.
-func (p *Partition) Prefetch(space Space, key string) {
-	prefetch.Head(p.slots[hashKey(space, key)&uint32(len(p.slots)-1):], 64)
+// Prefetch loads the slot of the key with the given keyspace.HashKey.
+func (p *Partition) Prefetch(space Space, keyHash uint64) {
+	prefetch.Head(p.slots[reduceHash(space, keyHash)&uint32(len(p.slots)-1):], 64)
 }
 
-// PrefetchItem follows Prefetch, and loads the item that is probably key's.
-func (p *Partition) PrefetchItem(space Space, key string) {
-	hash, mask := hashKey(space, key), uint32(len(p.slots)-1)
+// PrefetchItem follows Prefetch, and loads the item that is probably the key's.
+func (p *Partition) PrefetchItem(space Space, keyHash uint64) {
+	hash, mask := reduceHash(space, keyHash), uint32(len(p.slots)-1)
 	index := hash & mask
 	for p.slots[index].item != nil && p.slots[index].hash != hash {
 		index = (index + 1) & mask

@@ -3,7 +3,7 @@ package storage
 import (
 	"encoding/binary"
 
-	"github.com/cespare/xxhash/v2"
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 )
 
 // item is a key and its value in one allocation: the space, the key's length (2 bytes), the value's
@@ -56,9 +56,10 @@ type table struct {
 	count int
 }
 
-func hashKey(space Space, key string) uint32 {
-	return uint32(xxhash.Sum64String(key)>>32) + uint32(space)
-}
+func hashKey(space Space, key string) uint32 { return reduceHash(space, keyspace.HashKey(key)) }
+
+// reduceHash uses the upper bits, because the lower ones choose the shard.
+func reduceHash(space Space, keyHash uint64) uint32 { return uint32(keyHash>>32) + uint32(space) }
 
 // find returns the slot of key or, if it has none, the empty slot where it belongs.
 func (t *table) find(space Space, key string, hash uint32) *slot {

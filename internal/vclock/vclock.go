@@ -88,9 +88,13 @@ func (m *Merger) Finish() Clock {
 	if len(m.entries) == 0 {
 		return nil
 	}
+	return m.FinishInto(make(Clock, 0, 5*min(len(m.entries), MaxStoredEntries)))
+}
+
+// FinishInto is Finish that appends to clock, which is empty.
+func (m *Merger) FinishInto(clock Clock) Clock {
 	slices.SortStableFunc(m.entries, func(a, b rankedEntry) int { return cmp.Compare(a.rank, b.rank) })
 	kept := m.entries[:min(len(m.entries), MaxStoredEntries)]
-	clock := make(Clock, 0, 6*len(kept))
 	for _, entry := range kept {
 		clock = clock.Append(entry.Entry)
 	}

@@ -268,7 +268,7 @@ type Decision struct {
 	VoteIndex     uint64                 `protobuf:"varint,1,opt,name=vote_index,json=voteIndex,proto3" json:"vote_index,omitempty"`
 	OwnClock      []byte                 `protobuf:"bytes,2,opt,name=own_clock,json=ownClock,proto3" json:"own_clock,omitempty"`
 	Clock         []byte                 `protobuf:"bytes,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	CounterSets   []*CounterSet          `protobuf:"bytes,4,rep,name=counter_sets,json=counterSets,proto3" json:"counter_sets,omitempty"` // the counters that result from the vote's adds
+	CounterSets   [][]byte               `protobuf:"bytes,4,rep,name=counter_sets,json=counterSets,proto3" json:"counter_sets,omitempty"` // encoded CounterSets: the counters that result from the vote's adds
 	AttemptTime   uint64                 `protobuf:"varint,5,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
 	AttemptNonce  uint64                 `protobuf:"fixed64,6,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -326,7 +326,7 @@ func (x *Decision) GetClock() []byte {
 	return nil
 }
 
-func (x *Decision) GetCounterSets() []*CounterSet {
+func (x *Decision) GetCounterSets() [][]byte {
 	if x != nil {
 		return x.CounterSets
 	}
@@ -938,13 +938,13 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\vcoordinator\x18\a \x01(\rR\vcoordinator\x12\x18\n" +
 	"\adecided\x18\b \x01(\bR\adecided\x12\x14\n" +
 	"\x05clock\x18\t \x01(\fR\x05clock\x12\"\n" +
-	"\fdependencies\x18\x0f \x03(\x04R\fdependencies\"\xe3\x01\n" +
+	"\fdependencies\x18\x0f \x03(\x04R\fdependencies\"\xc7\x01\n" +
 	"\bDecision\x12\x1d\n" +
 	"\n" +
 	"vote_index\x18\x01 \x01(\x04R\tvoteIndex\x12\x1b\n" +
 	"\town_clock\x18\x02 \x01(\fR\bownClock\x12\x14\n" +
-	"\x05clock\x18\x03 \x01(\fR\x05clock\x12=\n" +
-	"\fcounter_sets\x18\x04 \x03(\v2\x1a.qgraph.wire.v1.CounterSetR\vcounterSets\x12!\n" +
+	"\x05clock\x18\x03 \x01(\fR\x05clock\x12!\n" +
+	"\fcounter_sets\x18\x04 \x03(\fR\vcounterSets\x12!\n" +
 	"\fattempt_time\x18\x05 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x06 \x01(\x06R\fattemptNonce\"S\n" +
 	"\n" +
@@ -1029,21 +1029,20 @@ var file_qgraph_wire_v1_disk_proto_depIdxs = []int32{
 	1,  // 0: qgraph.wire.v1.LogBatch.promises:type_name -> qgraph.wire.v1.Promise
 	12, // 1: qgraph.wire.v1.Promise.ballot:type_name -> qgraph.wire.v1.Ballot
 	13, // 2: qgraph.wire.v1.Vote.part:type_name -> qgraph.wire.v1.Part
-	4,  // 3: qgraph.wire.v1.Decision.counter_sets:type_name -> qgraph.wire.v1.CounterSet
-	5,  // 4: qgraph.wire.v1.CounterSet.counters:type_name -> qgraph.wire.v1.Counter
-	9,  // 5: qgraph.wire.v1.ReplicaCheckpoint.acceptor:type_name -> qgraph.wire.v1.AcceptorState
-	10, // 6: qgraph.wire.v1.ReplicaCheckpoint.shard:type_name -> qgraph.wire.v1.ShardState
-	12, // 7: qgraph.wire.v1.AcceptorState.promise:type_name -> qgraph.wire.v1.Ballot
-	12, // 8: qgraph.wire.v1.AcceptorState.applied_ballot:type_name -> qgraph.wire.v1.Ballot
-	14, // 9: qgraph.wire.v1.AcceptorState.configuration:type_name -> qgraph.wire.v1.Configuration
-	12, // 10: qgraph.wire.v1.AcceptorState.configuration_ballot:type_name -> qgraph.wire.v1.Ballot
-	15, // 11: qgraph.wire.v1.AcceptorState.suffix:type_name -> qgraph.wire.v1.Accept
-	11, // 12: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 3: qgraph.wire.v1.CounterSet.counters:type_name -> qgraph.wire.v1.Counter
+	9,  // 4: qgraph.wire.v1.ReplicaCheckpoint.acceptor:type_name -> qgraph.wire.v1.AcceptorState
+	10, // 5: qgraph.wire.v1.ReplicaCheckpoint.shard:type_name -> qgraph.wire.v1.ShardState
+	12, // 6: qgraph.wire.v1.AcceptorState.promise:type_name -> qgraph.wire.v1.Ballot
+	12, // 7: qgraph.wire.v1.AcceptorState.applied_ballot:type_name -> qgraph.wire.v1.Ballot
+	14, // 8: qgraph.wire.v1.AcceptorState.configuration:type_name -> qgraph.wire.v1.Configuration
+	12, // 9: qgraph.wire.v1.AcceptorState.configuration_ballot:type_name -> qgraph.wire.v1.Ballot
+	15, // 10: qgraph.wire.v1.AcceptorState.suffix:type_name -> qgraph.wire.v1.Accept
+	11, // 11: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_disk_proto_init() }

@@ -131,9 +131,11 @@ func (m *Decision) CloneVT() *Decision {
 		r.Clock = tmpBytes
 	}
 	if rhs := m.CounterSets; rhs != nil {
-		tmpContainer := make([]*CounterSet, len(rhs))
+		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
 		}
 		r.CounterSets = tmpContainer
 	}
@@ -496,16 +498,8 @@ func (this *Decision) EqualVT(that *Decision) bool {
 	}
 	for i, vx := range this.CounterSets {
 		vy := that.CounterSets[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &CounterSet{}
-			}
-			if q == nil {
-				q = &CounterSet{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	if this.AttemptTime != that.AttemptTime {
@@ -1090,12 +1084,9 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.CounterSets) > 0 {
 		for iNdEx := len(m.CounterSets) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.CounterSets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i -= len(m.CounterSets[iNdEx])
+			copy(dAtA[i:], m.CounterSets[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CounterSets[iNdEx])))
 			i--
 			dAtA[i] = 0x22
 		}
@@ -1784,8 +1775,8 @@ func (m *Decision) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.CounterSets) > 0 {
-		for _, e := range m.CounterSets {
-			l = e.SizeVT()
+		for _, b := range m.CounterSets {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2758,7 +2749,7 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CounterSets", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2768,25 +2759,23 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CounterSets = append(m.CounterSets, &CounterSet{})
-			if err := m.CounterSets[len(m.CounterSets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.CounterSets = append(m.CounterSets, make([]byte, postIndex-iNdEx))
+			copy(m.CounterSets[len(m.CounterSets)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
@@ -4911,7 +4900,7 @@ func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CounterSets", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4921,25 +4910,22 @@ func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CounterSets = append(m.CounterSets, &CounterSet{})
-			if err := m.CounterSets[len(m.CounterSets)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.CounterSets = append(m.CounterSets, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {

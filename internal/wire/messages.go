@@ -8,6 +8,8 @@ import (
 	unsafe "unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
 )
 
 // MessageKind is a field number of Messages.
@@ -75,27 +77,62 @@ func CutLengthPrefixed(data []byte) (field, rest []byte, ok bool) {
 	return data[headerLength:end:end], data[end:], true
 }
 
-// PeekTarget returns the shard of an encoded message for a replica, and the first key that it reads,
-// without decoding the rest. The key shares the message's memory.
-func PeekTarget(kind MessageKind, encoded []byte) (shard uint32, key string, ok bool) {
-	var shardField, keyField []byte
+// ViewString returns data, which must never change, as a string.
+func ViewString(data []byte) string {
+	return unsafe.String(unsafe.SliceData(data), len(data)) //nolint:gosec // messages are immutable
+}
+
+// PeekShard returns the shard of an encoded message for a replica, without decoding the rest.
+func PeekShard(kind MessageKind, encoded []byte) (shard uint32, ok bool) {
+	var field []byte
 	switch kind {
 	case KindAccept, KindAccepted:
-		shardField = findField(encoded, 1)
+		field = findField(encoded, 1)
+	case KindInquiry, KindShardRequest:
+		field = findField(encoded, 2)
 	case KindAcknowledge:
-		shardField = findField(encoded, 3)
+		field = findField(encoded, 3)
+	case KindPrepare:
+		field = findField(findField(encoded, 7), 1)
+	default:
+		return 0, false
+	}
+	value, _ := binary.Uvarint(field)
+	return uint32(value), true
+}
+
+// Target is what a message for a shard's leader is about, as far as prefetching needs it.
+type Target struct {
+	AttemptNonce uint64
+	KeyHash      uint64 // of the first key that the message reads or adds to
+	HasAdd       bool
+}
+
+// PeekTarget returns the Target of an encoded message, without decoding the rest.
+func PeekTarget(kind MessageKind, encoded []byte) (target Target) {
+	switch kind {
 	case KindInquiry:
-		shardField = findField(encoded, 2)
+		target.AttemptNonce = PeekFixed64(encoded, 5)
+	case KindAcknowledge:
+		target.AttemptNonce = PeekFixed64(encoded, 2)
 	case KindShardRequest:
-		shardField, keyField = findField(encoded, 2), findField(findField(encoded, 3), 1)
+		target.KeyHash = keyspace.HashKey(ViewString(findField(findField(encoded, 3), 1)))
 	case KindPrepare:
 		part := findField(encoded, 7)
-		shardField, keyField = findField(part, 1), findField(findField(part, 2), 1)
-	default:
-		return 0, "", false
+		first := findField(part, 2)
+		if first == nil {
+			first = findField(part, 4)
+			target.HasAdd = first != nil
+		}
+		target.AttemptNonce, target.KeyHash = PeekFixed64(encoded, 2), keyspace.HashKey(ViewString(findField(first, 1)))
 	}
-	value, _ := binary.Uvarint(shardField)
-	return uint32(value), unsafe.String(unsafe.SliceData(keyField), len(keyField)), true //nolint:gosec // messages are immutable
+	return target
+}
+
+// PeekFixed64 returns the fixed64 field with the given number, or 0.
+func PeekFixed64(encoded []byte, number protowire.Number) uint64 {
+	value, _ := protowire.ConsumeFixed64(findField(encoded, number))
+	return value
 }
 
 // findField returns the value of the first field with the given number, or nil. Fields are in order.
