@@ -35,9 +35,10 @@ type Home struct {
 	commits *commit.Table
 	limits  Limits
 
-	sessions  map[uint32]*session
-	unflushed []*session
-	interest  *interest.Queue // which clients cache an object
+	sessions         map[uint32]*session
+	unflushed        []*session
+	deferredSessions []deferredSession // by deadline
+	interest         *interest.Queue   // which clients cache an object
 
 	requestCount, requestBytes int
 	resolveCount               int // has a budget of its own: it ends work instead of adding any
@@ -54,6 +55,8 @@ type session struct {
 	outgoing     *wire.ResponseBatch
 	requestCount int
 	isClosed     bool
+
+	deferredInvalidations
 }
 
 // operation is an admitted request.
@@ -69,14 +72,7 @@ func New(state *process.State, links *link.Table, routes *route.Table, commits *
 		process: state, links: links, routes: routes, commits: commits, limits: limits, sessions: map[uint32]*session{},
 		callTable: callTable{calls: map[uint64]*call{}}, forwardTable: forwardTable{forwards: map[uint64]*forward{}},
 	}
-	h.interest = interest.NewQueue(limits.InterestEntries, func(client uint32, hash, version uint64) {
-		if s := h.sessions[client]; s != nil {
-			state.Counters.Invalidations++
-			batch := h.openBatch(s)
-			batch.InvalidatedHashes = append(batch.InvalidatedHashes, hash)
-			batch.InvalidatedVersions = append(batch.InvalidatedVersions, version)
-		}
-	})
+	h.interest = interest.NewQueue(limits.InterestEntries, h.sendInvalidation)
 	h.Watches = watch.NewHub(watch.HubConfig{
 		Process: state, Links: links, Routes: routes, TargetBytes: limits.WatchBytes, BacklogBytes: limits.WatchBytes,
 		SendFrame: func(client uint32, frame *wire.WatchFrame) {
@@ -112,6 +108,7 @@ func (h *Home) openBatch(s *session) *wire.ResponseBatch {
 	if s.outgoing == nil {
 		s.outgoing = &wire.ResponseBatch{}
 		h.unflushed = append(h.unflushed, s)
+		s.moveInvalidations()
 	}
 	return s.outgoing
 }
@@ -119,6 +116,7 @@ func (h *Home) openBatch(s *session) *wire.ResponseBatch {
 // Flush passes each client's batch to send.
 func (h *Home) Flush(send func(client uint32, batch *wire.ResponseBatch)) {
 	h.interest.Flush()
+	h.Watches.Flush()
 	for _, s := range h.unflushed {
 		if !s.isClosed {
 			s.outgoing.Time = h.process.GetClusterTime()
@@ -183,6 +181,7 @@ func (h *Home) handleRequest(s *session, request *wire.Request) {
 		h.sendResponse(s, request.Id, &wire.Response{Failure: h.Watches.HandleRequest(s.client, request.Watch)})
 		return
 	}
+	s.requestedAt = h.process.Now
 	op := operation{session: s, requestID: request.Id, bytes: request.SizeVT()}
 	if failure := h.admit(op); failure != nil {
 		h.process.Counters.OverloadRefusals++
@@ -289,5 +288,6 @@ func (h *Home) HandleLinkChange(server uint32, isReset bool) {
 // Advance runs the timers and reacts to changed routes.
 func (h *Home) Advance() {
 	h.advanceCalls()
+	h.sendOverdueInvalidations()
 	h.abandonForwards(func(f *forward) bool { return h.process.Now > f.deadline })
 }

@@ -1,0 +1,60 @@
+package home
+
+import "time"
+
+// A client that only watches gets a frame for most changes of what it caches. Its invalidations wait
+// for that frame instead of preceding it in one of their own. A client in Tx.Wait needs them at once;
+// it validates at least once a second, so it is never idle.
+const (
+	idleSessionTimeout       = 2 * time.Second
+	invalidationDeferral     = 250 * time.Millisecond
+	maxDeferredInvalidations = 256
+)
+
+// deferredInvalidations is a part of a session.
+type deferredInvalidations struct {
+	requestedAt                      time.Duration // of the last request that was not for a watch
+	deferredHashes, deferredVersions []uint64
+	isDeferred                       bool // the session is in deferredSessions
+}
+
+type deferredSession struct {
+	session  *session
+	deadline time.Duration
+}
+
+func (h *Home) sendInvalidation(client uint32, hash, version uint64) {
+	s := h.sessions[client]
+	if s == nil {
+		return
+	}
+	h.process.Counters.Invalidations++
+	isIdle := s.outgoing == nil && h.process.Now-s.requestedAt > idleSessionTimeout
+	if isIdle && len(s.deferredHashes) < maxDeferredInvalidations && h.Watches.HasWatch(client) {
+		if !s.isDeferred {
+			s.isDeferred, h.deferredSessions = true, append(h.deferredSessions, deferredSession{s, h.process.Now + invalidationDeferral})
+		}
+		s.deferredHashes, s.deferredVersions = append(s.deferredHashes, hash), append(s.deferredVersions, version)
+		return
+	}
+	batch := h.openBatch(s)
+	batch.InvalidatedHashes = append(batch.InvalidatedHashes, hash)
+	batch.InvalidatedVersions = append(batch.InvalidatedVersions, version)
+}
+
+func (h *Home) sendOverdueInvalidations() {
+	for ; len(h.deferredSessions) > 0 && h.deferredSessions[0].deadline <= h.process.Now; h.deferredSessions = h.deferredSessions[1:] {
+		s := h.deferredSessions[0].session
+		if s.isDeferred, h.deferredSessions[0].session = false, nil; len(s.deferredHashes) > 0 {
+			h.openBatch(s)
+		}
+	}
+}
+
+// moveInvalidations adds the deferred invalidations to the session's new batch.
+func (s *session) moveInvalidations() {
+	if len(s.deferredHashes) > 0 {
+		s.outgoing.InvalidatedHashes, s.outgoing.InvalidatedVersions = s.deferredHashes, s.deferredVersions
+		s.deferredHashes, s.deferredVersions = nil, nil
+	}
+}
