@@ -41,8 +41,8 @@ type callRuntime struct{ txn.Runtime }
 func (callRuntime) PostAcknowledgement(*wire.Acknowledge) {}
 
 // Call charges the objects that are read to the HTTP call of ctx.
-func (r callRuntime) Call(ctx context.Context, clusterID uint64, request *wire.Request) (*wire.Response, bool, error) {
-	response, sent, err := r.Runtime.Call(ctx, clusterID, request)
+func (r callRuntime) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
+	response, sent, err := r.Runtime.Call(ctx, request, options)
 	if byteCount := 0; len(response.GetItems()) > 0 {
 		for _, item := range response.Items {
 			byteCount += len(item.Key) + len(item.Content)

@@ -110,26 +110,24 @@ func newConnection(s *Session, result dialResult, cacheBytes int) *connection {
 	}
 }
 
-func (c *connection) call(ctx context.Context, request *wire.Request) (response *wire.Response, sent bool, err error) {
-	started, err := c.startCall(request)
+func (c *connection) call(ctx context.Context, request *wire.Request, buffer *txn.ResponseBuffer) (response *wire.Response, sent bool, err error) {
+	started, err := c.startCall(request, buffer)
 	if err != nil {
 		return nil, false, err
 	}
-	if response, err = started.wait(ctx); c.isDirect && request.Commit != nil && err == nil && response.Failure == nil {
-		c.session.directCommits.Store(request.Commit.AttemptNonce, c)
-	}
+	response, err = started.wait(ctx)
 	return response, true, err
 }
 
-// startCall encodes request before it returns.
-func (c *connection) startCall(request *wire.Request) (*call, error) {
+// startCall encodes request before it returns. Unless buffer is nil, the caller must call wait.
+func (c *connection) startCall(request *wire.Request, buffer *txn.ResponseBuffer) (*call, error) {
 	request.Id = c.lastID.Add(1)
 	size := request.SizeVT()
 	if size > maxRequestBytes {
 		return nil, fmt.Errorf("%w: the request has %d bytes of keys and values; the limit is %d", txn.ErrTooLarge, size, maxRequestBytes)
 	}
 	started := callPool.Get().(*call)
-	started.connection, started.id, started.size = c, request.Id, size
+	started.connection, started.id, started.size, started.buffer = c, request.Id, size, buffer
 	return started, c.enqueue(started, request)
 }
 

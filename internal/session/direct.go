@@ -5,9 +5,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/dalmoor-freight/qgraph/internal/txn"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 const (
@@ -29,18 +26,6 @@ type directServer struct {
 	dialed     chan struct{} // closed once connection is final
 	connection *connection   // nil if the dial failed
 	usedAt     time.Duration // guarded by Session.mutex
-}
-
-// CallServer implements txn.Runtime.
-func (s *Session) CallServer(ctx context.Context, address string, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error) {
-	c := s.current.Load()
-	if c == nil || c.address != address {
-		c = s.getDirectConnection(ctx, address, clusterID)
-	}
-	if c == nil || c.home.ClusterID != clusterID || c.isUnhealthyHome.Load() || ctx.Err() != nil {
-		return nil, false, txn.ErrConnectionLost
-	}
-	return c.call(ctx, request)
 }
 
 // getDirectConnection returns nil if there is no connection to address soon.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -41,8 +42,8 @@ type routeTable struct {
 }
 
 // getRoutes returns nil if the request should go to the home server.
-func (s *Session) getRoutes(home *connection, inFlightCount int64) *routeTable {
-	now, refreshAt := int64(s.GetMonotonicTime()), s.refreshAt.Load()
+func (s *Session) getRoutes(home *connection, now, inFlightCount int64) *routeTable {
+	refreshAt := s.refreshAt.Load()
 	callCount := s.callCount.Add(1)
 	if now >= refreshAt && s.refreshAt.CompareAndSwap(refreshAt, now+int64(routeLifetime)) {
 		s.callCount.Store(0)
@@ -53,14 +54,14 @@ func (s *Session) getRoutes(home *connection, inFlightCount int64) *routeTable {
 		}
 	}
 	routes := s.routes.Load()
-	if routes == nil || routes.clusterID != home.home.ClusterID || now < s.pausedUntil.Load() || inFlightCount > maxRoutedCalls {
+	if routes == nil || routes.clusterID != home.home.ClusterID || inFlightCount > maxRoutedCalls {
 		return nil
 	}
 	return routes
 }
 
 func (s *Session) fetchRoutes(home *connection) {
-	response, _, _ := home.call(s.lifetime, &wire.Request{Routes: true}) // without routes, the home server is used
+	response, _, _ := home.call(s.lifetime, &wire.Request{Routes: true}, nil) // without routes, the home server is used
 	if routes := response.GetRoutes(); len(routes.GetLeaders()) == int(home.home.ShardCount) && len(routes.Replicas) == len(routes.Leaders)*int(routes.ReplicaCount) {
 		s.routes.Store(&routeTable{routes, home.home.ClusterID})
 	}
@@ -78,33 +79,62 @@ func (s *Session) findConnection(home *connection, routes *routeTable, server ui
 }
 
 // routeCall sends request to the servers that answer it soonest.
-func (s *Session) routeCall(ctx context.Context, home *connection, request *wire.Request) (response *wire.Response, sent bool, err error) {
-	routes := s.getRoutes(home, s.inFlightCount.Add(1))
+func (s *Session) routeCall(ctx context.Context, home *connection, request *wire.Request, options txn.CallOptions) (response *wire.Response, sent bool, err error) {
+	now := int64(s.GetMonotonicTime())
+	routes := s.getRoutes(home, now, s.inFlightCount.Add(1))
 	defer s.inFlightCount.Add(-1)
-	switch {
+	var chosen *connection
+	switch read := request.Read; {
+	case now < s.pausedUntil.Load():
+	case options.PreferredAddress != "":
+		chosen = s.connectToPreferred(ctx, home, options.PreferredAddress)
 	case routes == nil:
-	case request.Read.GetPrefersAtomic():
-		if response := s.readAtomicallyFromLeader(ctx, home, routes, request.Read); response != nil {
-			return response, true, nil
-		}
-	case request.Read != nil && !request.Read.ThroughHome && len(request.Read.Keys) <= maxRoutedKeys:
-		if response := s.readFromLeaders(ctx, home, routes, request.Read); response != nil {
-			return response, true, nil
-		}
 	case request.Commit != nil && len(request.Commit.Parts) <= maxRoutedKeys:
-		if c := s.chooseCoordinator(home, routes, request.Commit); c != nil && c != home {
-			if response, sent, err = c.call(ctx, request); s.pauseIfUnavailable(response) {
-				response = &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: response.Failure.Message}}
-			}
-			if sent {
-				return response, sent, err
-			}
+		chosen = s.chooseCoordinator(home, routes, request.Commit)
+	case read == nil || read.ThroughHome || len(read.Keys) > maxRoutedKeys:
+	case read.PrefersAtomic || len(read.Keys) == 1: // an atomic read cannot be split
+		chosen = s.findLeader(home, routes, read.Keys[0])
+	default:
+		if response := s.readFromLeaders(ctx, home, routes, read); response != nil {
+			return response, true, nil
+		}
+	}
+	if chosen != nil && chosen != home && ctx.Err() == nil {
+		if response, sent, err = s.callDirect(ctx, chosen, request, options.Buffer); response != nil || sent && request.Commit != nil {
+			return response, sent, err
 		}
 	}
 	if err := ctx.Err(); err != nil {
-		return nil, false, err
+		return nil, sent, err
 	}
-	return home.call(ctx, request)
+	return home.call(ctx, request, options.Buffer)
+}
+
+// connectToPreferred returns nil unless a usable connection to address exists soon.
+func (s *Session) connectToPreferred(ctx context.Context, home *connection, address string) *connection {
+	if address == home.address {
+		return home
+	}
+	if c := s.getDirectConnection(ctx, address, home.home.ClusterID); c != nil && c.home.ClusterID == home.home.ClusterID && c.isResponsive() {
+		return c
+	}
+	return nil
+}
+
+// callDirect calls a server other than the home server. If that reports a shard unavailable, a commit's
+// response says that it should be retried, and a read has none.
+func (s *Session) callDirect(ctx context.Context, c *connection, request *wire.Request, buffer *txn.ResponseBuffer) (response *wire.Response, sent bool, err error) {
+	switch response, sent, err = c.call(ctx, request, buffer); {
+	case err != nil:
+	case s.pauseIfUnavailable(response):
+		if request.Commit == nil {
+			return nil, sent, nil
+		}
+		response.Failure.Code = wire.Code_CODE_NOT_LEADER
+	case request.Commit != nil && response.Failure == nil:
+		s.directCommits.Store(request.Commit.AttemptNonce, c)
+	}
+	return response, sent, err
 }
 
 func (s *Session) pauseIfUnavailable(response *wire.Response) bool {
@@ -115,18 +145,9 @@ func (s *Session) pauseIfUnavailable(response *wire.Response) bool {
 	return true
 }
 
-// readAtomicallyFromLeader returns nil if the home server should read the keys. An atomic read cannot
-// be split, so it goes to the leader of its first key.
-func (s *Session) readAtomicallyFromLeader(ctx context.Context, home *connection, routes *routeTable, read *wire.ReadRequest) *wire.Response {
-	c := s.findConnection(home, routes, routes.Leaders[keyspace.FindShard(read.Keys[0], home.home.ShardCount)])
-	if c == nil || c == home || len(read.Keys) > maxRoutedKeys {
-		return nil
-	}
-	response, _, err := c.call(ctx, &wire.Request{Read: read})
-	if err != nil || s.pauseIfUnavailable(response) {
-		return nil
-	}
-	return response
+// findLeader is findConnection for the leader of key's shard.
+func (s *Session) findLeader(home *connection, routes *routeTable, key string) *connection {
+	return s.findConnection(home, routes, routes.Leaders[keyspace.FindShard(key, home.home.ShardCount)])
 }
 
 // readFromLeaders sends each leader its keys. It returns nil if the home server should read them.
@@ -135,7 +156,7 @@ func (s *Session) readFromLeaders(ctx context.Context, home *connection, routes 
 	var parts [maxRoutedKeys]*wire.ReadRequest
 	partCount := 0
 	for i, key := range read.Keys {
-		c := s.findConnection(home, routes, routes.Leaders[keyspace.FindShard(key, home.home.ShardCount)])
+		c := s.findLeader(home, routes, key)
 		if c == nil {
 			c = home
 		}
@@ -154,7 +175,7 @@ func (s *Session) readFromLeaders(ctx context.Context, home *connection, routes 
 	var calls [maxRoutedKeys]*call
 	for i, c := range connections[:partCount] {
 		var err error
-		if calls[i], err = c.startCall(&wire.Request{Read: parts[i]}); err != nil {
+		if calls[i], err = c.startCall(&wire.Request{Read: parts[i]}, nil); err != nil {
 			return nil
 		}
 	}

@@ -161,7 +161,7 @@ func (s *Session) ChangeHome(ctx context.Context, sentAt time.Duration) bool {
 }
 
 // Call implements txn.Runtime.
-func (s *Session) Call(ctx context.Context, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error) {
+func (s *Session) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (response *wire.Response, sent bool, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, false, err
 	}
@@ -169,10 +169,10 @@ func (s *Session) Call(ctx context.Context, clusterID uint64, request *wire.Requ
 	if err != nil {
 		return nil, false, err
 	}
-	if c.home.ClusterID != clusterID {
-		return nil, false, txn.NewClusterChangedError(clusterID, c.home.ClusterID)
+	if c.home.ClusterID != options.ClusterID {
+		return nil, false, txn.NewClusterChangedError(options.ClusterID, c.home.ClusterID)
 	}
-	return s.routeCall(ctx, c, request)
+	return s.routeCall(ctx, c, request, options)
 }
 
 // CallRaw sends one request to the home server, without retries. The caller checks Response.Failure.
@@ -181,7 +181,7 @@ func (s *Session) CallRaw(ctx context.Context, request *wire.Request) (*wire.Res
 	if err != nil {
 		return nil, err
 	}
-	response, _, err := c.call(ctx, request)
+	response, _, err := c.call(ctx, request, nil)
 	return response, err
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -99,35 +100,43 @@ func (c *client) ChangeHome(_ context.Context, sentAt time.Duration) bool {
 	return true
 }
 
-// Call implements txn.Runtime.
-func (c *client) Call(ctx context.Context, _ uint64, request *wire.Request) (response *wire.Response, sent bool, err error) {
+// Call implements txn.Runtime. It passes the response through options.Buffer, so that a use of
+// that after its reuse has the same effect as in production.
+func (c *client) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (response *wire.Response, sent bool, err error) {
 	if _, err := c.GetHome(ctx); err != nil {
 		return nil, false, err
 	}
-	return c.callOn(c.connection, request)
+	direct := c.findDirectConnection(options.PreferredAddress)
+	if response, sent, err = c.callOn(cmp.Or(direct, c.connection), request.CloneVT()); err != nil {
+		return nil, sent, err
+	}
+	if direct != nil && response.Failure.GetCode() == wire.Code_CODE_UNAVAILABLE {
+		response.Failure.Code = wire.Code_CODE_NOT_LEADER
+	}
+	response, err = options.Buffer.Decode(options.Buffer.Copy(wire.Encode(response)))
+	return response, sent, err
 }
 
-// CallServer implements txn.Runtime.
-func (c *client) CallServer(ctx context.Context, address string, _ uint64, request *wire.Request) (response *wire.Response, sent bool, err error) {
+// findDirectConnection returns nil if address is "" or its server cannot be reached.
+func (c *client) findDirectConnection(address string) *connection {
 	s := c.simulation
 	c.directConnections = slices.DeleteFunc(c.directConnections, func(direct *connection) bool { return direct.isClosed })
 	index := slices.IndexFunc(s.layout.Servers, func(info *wire.ServerInfo) bool { return info.Address == address })
-	if index < 0 || ctx.Err() != nil || len(c.homeServers) > 0 {
-		return nil, false, txn.ErrConnectionLost
+	if address == "" || index < 0 || len(c.homeServers) > 0 {
+		return nil
 	}
 	v := s.getServer(s.layout.Servers[index].Id)
 	s.counters["sim_direct_calls"]++
 	for _, direct := range c.directConnections {
 		if direct.process.server == v {
-			return c.callOn(direct, request)
+			return direct
 		}
 	}
 	direct := c.openConnection(v, 0)
-	if direct == nil {
-		return nil, false, txn.ErrConnectionLost
+	if direct != nil {
+		c.directConnections = append(c.directConnections, direct)
 	}
-	c.directConnections = append(c.directConnections, direct)
-	return c.callOn(direct, request)
+	return direct
 }
 
 func (c *client) callOn(current *connection, request *wire.Request) (response *wire.Response, sent bool, err error) {
@@ -154,7 +163,7 @@ func (c *client) callOn(current *connection, request *wire.Request) (response *w
 func (c *client) PostAcknowledgement(acknowledgement *wire.Acknowledge) {
 	if c.connection != nil && !c.simulation.random.drawBool(c.simulation.config.acknowledgementLoss) {
 		batch := c.connection.openBatch()
-		batch.Acknowledgements = append(batch.Acknowledgements, acknowledgement)
+		batch.Acknowledgements = append(batch.Acknowledgements, acknowledgement.CloneVT())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (s *simulation) injectDuplicateCommit() {
 		c, delay := s.addClient(0), drawElement(s.random, 0, s.config.networkLatency, s.drawFaultDuration())
 		s.startTask(func(t *task) {
 			if t.sleep(delay) == nil {
-				_, _, _ = c.Call(t, s.layout.ClusterId, &wire.Request{Commit: commit})
+				_, _, _ = c.Call(t, &wire.Request{Commit: commit}, txn.CallOptions{ClusterID: s.layout.ClusterId})
 			}
 		})
 	}

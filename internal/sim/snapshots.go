@@ -117,7 +117,7 @@ func (*capturedSnapshot) GetHome(context.Context) (*txn.Home, error) {
 }
 
 // Call implements txn.Runtime. Every validation succeeds, and a traversal prefetches nothing.
-func (c *capturedSnapshot) Call(_ context.Context, _ uint64, request *wire.Request) (*wire.Response, bool, error) {
+func (c *capturedSnapshot) Call(_ context.Context, request *wire.Request, _ txn.CallOptions) (*wire.Response, bool, error) {
 	response := &wire.Response{}
 	if request.Commit != nil {
 		return nil, false, fmt.Errorf("%w: a snapshot is read-only", errors.ErrUnsupported)

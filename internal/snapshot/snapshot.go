@@ -148,10 +148,10 @@ func (s *Snapshot) allPages(ctx context.Context, shard int, step wire.SnapshotSt
 }
 
 func (s *Snapshot) sendStep(ctx context.Context, shard int, step wire.SnapshotStep, position int) (*wire.Response, error) {
-	response, _, err := s.config.Runtime.Call(ctx, s.ClusterID, &wire.Request{Snapshot: &wire.SnapshotRequest{
+	response, _, err := s.config.Runtime.Call(ctx, &wire.Request{Snapshot: &wire.SnapshotRequest{
 		Snapshot: s.ID, Start: s.config.Start, End: s.config.End,
 		Step: step, Shard: uint32(shard), Server: s.pins[shard].server, Pin: s.pins[shard].id, Marker: s.pins[shard].marker, Position: uint64(position),
-	}})
+	}}, txn.CallOptions{ClusterID: s.ClusterID})
 	return response, err
 }
 

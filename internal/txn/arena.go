@@ -10,9 +10,9 @@ type arena struct {
 	chunk []byte // its length is the part in use
 }
 
-// allocate returns an empty slice with capacity size. If a is nil, it is never reused.
+// allocate returns an empty slice with capacity size.
 func (a *arena) allocate(size int) []byte {
-	if a == nil || size > maxArenaChunkBytes/4 {
+	if size > maxArenaChunkBytes/4 {
 		return make([]byte, 0, size)
 	}
 	if size > cap(a.chunk)-len(a.chunk) {

@@ -5,11 +5,15 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
+// A read-write transaction overwrites most of what it reads, so it caches a body only when its run
+// has ended without doing so. An invalidation that arrives before that leaves a tombstone.
+
 // updateCache stores what response tells about the objects of request.
 func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 	cache, failure := t.home.Cache, response.Failure
 	switch {
 	case failure != nil:
+		t.storeDeferredBodies() // first, so that the stale ones are dropped
 		for _, key := range failure.StaleKeys {
 			cache.drop(keyspace.HashKey(key))
 		}
@@ -21,8 +25,35 @@ func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 		for _, item := range response.Items {
 			cache.displaceOlderCopy(keyspace.HashKey(item.Key), item.Version)
 		}
+	case request.Read.GetMode() == wire.ReadMode_READ_MODE_RESERVE:
+		for i, item := range response.Items {
+			if !t.deferStore(item) {
+				cache.storeItems(response.Items[i : i+1])
+			}
+		}
 	default:
 		cache.storeItems(response.Items)
+	}
+}
+
+// deferStore returns false if item replaces a copy or changes a hot mark, which other transactions
+// must see at once.
+func (t *Tx) deferStore(item *wire.Item) bool {
+	index, found := t.findEntry(item.Key)
+	if !found {
+		return false
+	}
+	e := &t.entries[index]
+	e.isStoreDeferred = e.source == sourceRequested && !e.body.hot && !item.Hot && item.SpeculativeBallot == 0
+	return e.isStoreDeferred
+}
+
+func (t *Tx) storeDeferredBodies() {
+	for i := range t.entries {
+		if e := &t.entries[i]; e.isStoreDeferred {
+			e.isStoreDeferred = false
+			t.home.Cache.store(e.key, e.body, false)
+		}
 	}
 }
 
@@ -34,6 +65,7 @@ func (t *Tx) storeWrites(commit *wire.Commit, response *wire.Response) {
 	cache := t.home.Cache
 	for i := range t.entries {
 		if e := &t.entries[i]; e.change.kind != changeNone {
+			e.isStoreDeferred = false
 			cache.prefetch(e.hash)
 		}
 	}
@@ -55,6 +87,7 @@ func (t *Tx) storeWrites(commit *wire.Commit, response *wire.Response) {
 func (t *Tx) dropWrites() {
 	for i := range t.entries {
 		if e := &t.entries[i]; e.change.kind != changeNone {
+			e.isStoreDeferred = false
 			t.home.Cache.drop(e.hash)
 		}
 	}

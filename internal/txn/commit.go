@@ -3,10 +3,8 @@ package txn
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -70,7 +68,8 @@ func (t *Tx) commit() error {
 		return err
 	}
 	runtime := t.engine.runtime
-	commit := &wire.Commit{
+	commit := &t.memory.commit
+	*commit = wire.Commit{
 		AttemptTime:  runtime.GetClusterTime() + uint64(t.getAttemptLead().Microseconds()),
 		AttemptNonce: runtime.DrawRandom(),
 		Transaction:  t.id,
@@ -79,8 +78,9 @@ func (t *Tx) commit() error {
 		Parts:        t.buildParts(true),
 		IsDirect:     t.direct.address != "",
 	}
+	t.memory.request = wire.Request{Commit: commit}
 	sentAt := runtime.GetMonotonicTime()
-	response, sent, err := t.send(&wire.Request{Commit: commit}, commit.IsDirect)
+	response, sent, err := t.send(&t.memory.request, commit.IsDirect)
 	if sent {
 		t.forgetEndedReservations()
 	}
@@ -102,10 +102,11 @@ func (t *Tx) commit() error {
 	case response.Failure != nil:
 		err = t.handleRefusal(response.Failure, sentAt)
 	case t.options.Stats != nil:
-		t.stats.Clock = slices.Collect(vclock.Clock(response.Clock).All())
+		t.stats.Clock = decodeClock(response.Clock)
 	}
 	if err == nil {
-		runtime.PostAcknowledgement(&wire.Acknowledge{AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Shard: commit.Parts[0].Shard})
+		t.memory.acknowledgement = wire.Acknowledge{AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Shard: commit.Parts[0].Shard}
+		runtime.PostAcknowledgement(&t.memory.acknowledgement)
 	}
 	return err
 }

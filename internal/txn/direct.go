@@ -67,32 +67,19 @@ func (t *Tx) chooseDirectRoute(indexes []int) bool {
 	return false
 }
 
-// send makes one call, and updates the cache with its response.
+// send makes one call, on the run's direct route if isDirect, and updates the cache with its response.
+// Any trouble with that server ends the route.
 func (t *Tx) send(request *wire.Request, isDirect bool) (response *wire.Response, sent bool, err error) {
-	if response, sent, err = t.route(request, isDirect); err == nil {
+	options := CallOptions{ClusterID: t.home.ClusterID, Buffer: t.getResponseBuffer(request)}
+	if isDirect {
+		options.PreferredAddress = t.direct.address
+	}
+	if response, sent, err = t.engine.runtime.Call(t.ctx, request, options); err == nil {
 		t.updateCache(request, response)
 	}
-	return response, sent, err
-}
-
-// route is Runtime.Call, or Runtime.CallServer if isDirect and the run has a direct route. Any trouble
-// with that server ends the route, and is left for the home server to judge.
-func (t *Tx) route(request *wire.Request, isDirect bool) (response *wire.Response, sent bool, err error) {
-	runtime := t.engine.runtime
-	if !isDirect || t.direct.address == "" {
-		return runtime.Call(t.ctx, t.home.ClusterID, request)
-	}
-	response, sent, err = runtime.CallServer(t.ctx, t.direct.address, t.home.ClusterID, request)
-	failure := response.GetFailure()
-	if err != nil || failure != nil && !isCausedByContention(failure.Code) {
+	if options.PreferredAddress != "" && (err != nil || response.Failure != nil && !isCausedByContention(response.Failure.Code)) {
 		t.engine.setLeaderAddress(t.direct.hash, "")
 		t.direct = directRoute{}
-	}
-	switch {
-	case err != nil && !sent:
-		return runtime.Call(t.ctx, t.home.ClusterID, request)
-	case failure.GetCode() == wire.Code_CODE_UNAVAILABLE:
-		response = &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: failure.Message}}
 	}
 	return response, sent, err
 }

@@ -70,7 +70,7 @@ func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) er
 	}
 	defer e.admission.release()
 	t := &Tx{engine: e, ctx: ctx, options: options, id: e.runtime.DrawRandom() | 1}
-	t.entries = t.inlineEntries[:0]
+	t.acquireMemory()
 	defer t.finish()
 	for {
 		if err := t.beginRun(); err != nil {
@@ -158,10 +158,11 @@ func (t *Tx) validateResult(result error) error {
 // beginRun resets the state of the previous run, and holds its read set if the transaction starves.
 func (t *Tx) beginRun() error {
 	runtime := t.engine.runtime
+	t.storeDeferredBodies()
 	if err := t.ctx.Err(); err != nil {
 		return err
 	}
-	home, err := runtime.GetHome(t.ctx)
+	home, err := t.waitForHome()
 	if err != nil {
 		return err
 	}
@@ -192,6 +193,8 @@ func NewClusterChangedError(expected, actual uint64) error {
 
 func (t *Tx) finish() {
 	t.releaseReservations()
+	t.storeDeferredBodies()
+	t.releaseMemory()
 	if t.options.Stats != nil {
 		*t.options.Stats = t.stats
 	}
@@ -212,7 +215,7 @@ func (e *Engine) Resolve(ctx context.Context, attempt Attempt) (committed bool, 
 		sentAt := e.runtime.GetMonotonicTime()
 		var response *wire.Response
 		if err == nil {
-			response, _, err = e.runtime.Call(ctx, attempt.clusterID, &wire.Request{Resolve: resolve})
+			response, _, err = e.runtime.Call(ctx, &wire.Request{Resolve: resolve}, CallOptions{ClusterID: attempt.clusterID})
 		}
 		switch {
 		case errors.Is(err, ErrConnectionLost), errors.Is(err, ErrUnavailable):

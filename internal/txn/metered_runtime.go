@@ -18,16 +18,9 @@ type meteredRuntime struct {
 	admission *admission
 }
 
-func (r *meteredRuntime) Call(ctx context.Context, clusterID uint64, request *wire.Request) (*wire.Response, bool, error) {
+func (r *meteredRuntime) Call(ctx context.Context, request *wire.Request, options CallOptions) (*wire.Response, bool, error) {
 	started := r.beginCall(request)
-	response, sent, err := r.Runtime.Call(ctx, clusterID, request)
-	r.endCall(started, response)
-	return response, sent, err
-}
-
-func (r *meteredRuntime) CallServer(ctx context.Context, address string, clusterID uint64, request *wire.Request) (*wire.Response, bool, error) {
-	started := r.beginCall(request)
-	response, sent, err := r.Runtime.CallServer(ctx, address, clusterID, request)
+	response, sent, err := r.Runtime.Call(ctx, request, options)
 	r.endCall(started, response)
 	return response, sent, err
 }

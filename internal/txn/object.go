@@ -36,7 +36,15 @@ type Clock []vclock.Entry
 func (o Object) Version() uint64 { return o.version }
 
 // Clock returns the vector clock of the transaction that wrote this version.
-func (o Object) Clock() Clock { return slices.Collect(o.clock.All()) }
+func (o Object) Clock() Clock { return decodeClock(o.clock) }
+
+func decodeClock(encoded vclock.Clock) Clock {
+	entries := make(Clock, 0, vclock.MaxStoredEntries) // on the stack
+	for entry := range encoded.All() {
+		entries = append(entries, entry)
+	}
+	return append(Clock(nil), entries...)
+}
 
 // Field numbers of wire.Content and wire.Ref. This file encodes and decodes them directly, because
 // the generated code allocates once per reference.
@@ -76,7 +84,11 @@ func appendFieldHeader(buffer []byte, field protowire.Number, length int) []byte
 }
 
 func encodeContent(value []byte, refs []Ref) []byte {
-	content := appendField(make([]byte, 0, getContentSize(value, refs)), contentValueField, value)
+	return appendContent(make([]byte, 0, getContentSize(value, refs)), value, refs)
+}
+
+func appendContent(content, value []byte, refs []Ref) []byte {
+	content = appendField(content, contentValueField, value)
 	for _, ref := range refs {
 		content = appendFieldHeader(content, contentRefField, getRefSize(ref))
 		content = appendField(appendField(content, refLabelField, ref.Label), refKeyField, ref.Key)

@@ -11,10 +11,19 @@ import (
 type slab[T any] struct {
 	values   []T
 	pointers []*T
+
+	inlinePointers [inlineCount]*T
+	inlineValues   [inlineCount]T
 }
 
-func newSlab[T any](capacity int) slab[T] {
-	return slab[T]{make([]T, capacity), make([]*T, 0, capacity)}
+// reset discards the lists, and makes room for capacity elements.
+func (s *slab[T]) reset(capacity int) {
+	if capacity > inlineCount {
+		s.values, s.pointers = make([]T, capacity), make([]*T, 0, capacity)
+		return
+	}
+	s.values, s.pointers = s.inlineValues[:capacity], s.inlinePointers[:0]
+	clear(s.values)
 }
 
 // extend adds a zero element to list, which must be empty or the list that was last extended.
@@ -26,7 +35,8 @@ func (s *slab[T]) extend(list *[]*T) *T {
 	return value
 }
 
-// buildParts groups the read set and, if withWrites, the write set by shard.
+// buildParts groups the read set and, if withWrites, the write set by shard. The result is valid until
+// the next call.
 func (t *Tx) buildParts(withWrites bool) (parts []*wire.Part) {
 	order := make([]uint64, 0, maxLinearEntries) // shard and entry index
 	readCount, writeCount := 0, 0
@@ -44,18 +54,20 @@ func (t *Tx) buildParts(withWrites bool) (parts []*wire.Part) {
 		}
 	}
 	slices.Sort(order)
-	partSlab := newSlab[wire.Part](min(len(order), int(t.home.ShardCount)))
-	reads, writes := newSlab[wire.Read](readCount), newSlab[wire.Write](writeCount)
+	memory := t.memory
+	memory.parts.reset(min(len(order), int(t.home.ShardCount)))
+	memory.reads.reset(readCount)
+	memory.writes.reset(writeCount)
 	var part *wire.Part
 	for _, position := range order {
 		e := &t.entries[uint32(position)]
 		if part == nil || part.Shard != e.shard {
-			part = partSlab.extend(&parts)
+			part = memory.parts.extend(&parts)
 			part.Shard = e.shard
 		}
-		e.addReads(part, &reads)
+		e.addReads(part, &memory.reads)
 		if withWrites {
-			e.addWrites(part, &writes)
+			e.addWrites(part, &memory.writes)
 		}
 	}
 	return t.addRanges(parts)

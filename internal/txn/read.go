@@ -52,8 +52,10 @@ func (t *Tx) loadObjects(objects []Object, keys []string) (err error) {
 	indexes, missing := make([]int, 0, 8), make([]int, 0, 8)
 	loadedCount := 0
 	for _, key := range keys {
-		index := t.findOrAddEntry(key)
-		indexes = append(indexes, index)
+		indexes = append(indexes, t.findOrAddEntry(key))
+	}
+	for i, index := range indexes {
+		t.prefetchCopies(indexes, i)
 		if e := &t.entries[index]; e.source == sourceNone && !e.change.replacesBody() {
 			loadedCount++
 			if !t.loadLocalBody(e) {
@@ -79,6 +81,16 @@ func (t *Tx) loadObjects(objects []Object, keys []string) (err error) {
 		}
 	}
 	return nil
+}
+
+// prefetchCopies starts the cache lookups of the next few indexes, before that at position.
+func (t *Tx) prefetchCopies(indexes []int, position int) {
+	const groupSize = 8
+	if position%groupSize == 0 && position+1 < len(indexes) {
+		for _, index := range indexes[position:min(position+groupSize, len(indexes))] {
+			t.home.Cache.prefetch(t.entries[index].hash)
+		}
+	}
 }
 
 // findLocalBody looks in the prefetched items and the cache. A read-write transaction skips hot
@@ -119,9 +131,9 @@ func (t *Tx) fetchBodies(indexes []int) error {
 			hotCount++
 		}
 	}
-	var options readOptions
+	options := readOptions{isTransient: true}
 	if !t.options.ReadOnly {
-		options = readOptions{mode: wire.ReadMode_READ_MODE_RESERVE, hasOtherReservation: hotCount > 1 || len(t.reservedKeys) > 0}
+		options.mode, options.hasOtherReservation = wire.ReadMode_READ_MODE_RESERVE, hotCount > 1 || len(t.reservedKeys) > 0
 		options.isDirect = t.chooseDirectRoute(indexes)
 	}
 	isOutdated := false
@@ -169,6 +181,33 @@ type readOptions struct {
 	hasOtherReservation bool
 	isDirect            bool
 	throughHome         bool
+	// isTransient promises that no item is used after its visit, apart from its strings and bytes.
+	isTransient bool
+}
+
+func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Request) {
+	if memory := t.memory; options.isTransient {
+		memory.request, memory.read = wire.Request{Read: &memory.read}, wire.ReadRequest{Keys: memory.keys[:0]}
+		request = &memory.request
+	} else {
+		request = &wire.Request{Read: &wire.ReadRequest{}}
+	}
+	read := request.Read
+	read.Keys = slices.Grow(read.Keys, len(names))
+	read.Mode, read.HoldMs, read.HasOtherReservation = options.mode, options.holdMilliseconds, options.hasOtherReservation
+	if read.ThroughHome = options.throughHome; options.mode != wire.ReadMode_READ_MODE_PLAIN {
+		read.Transaction, read.Priority = t.id, t.priority
+	}
+	for i, name := range names {
+		read.Keys = append(read.Keys, name.key)
+		if name.counter != "" {
+			if read.Counters == nil {
+				read.Counters = make([]string, len(names))
+			}
+			read.Counters[i] = name.counter
+		}
+	}
+	return request
 }
 
 // fetchItems calls visit with the item of each of the distinct names. It splits large reads, and
@@ -176,20 +215,7 @@ type readOptions struct {
 func (t *Tx) fetchItems(names []itemName, options readOptions, visit func(*wire.Item)) error {
 	for len(names) > 0 {
 		requested := names[:min(len(names), keyspace.MaxKeysPerRead)]
-		read := &wire.ReadRequest{Keys: make([]string, len(requested)), Mode: options.mode, HoldMs: options.holdMilliseconds, HasOtherReservation: options.hasOtherReservation}
-		if read.ThroughHome = options.throughHome; options.mode != wire.ReadMode_READ_MODE_PLAIN {
-			read.Transaction, read.Priority = t.id, t.priority
-		}
-		for i, name := range requested {
-			read.Keys[i] = name.key
-			if name.counter != "" {
-				if read.Counters == nil {
-					read.Counters = make([]string, len(requested))
-				}
-				read.Counters[i] = name.counter
-			}
-		}
-		response, err := t.callVia(&wire.Request{Read: read}, options.isDirect)
+		response, err := t.callVia(t.buildRead(requested, options), options.isDirect)
 		if err != nil {
 			return err
 		}
@@ -218,6 +244,9 @@ const maxClockCheckedEntries = 16
 // another read's clock is past. A read-only transaction skips this, since validation costs no more.
 func (t *Tx) refreshOutdatedCopies() error {
 	if t.options.ReadOnly || t.options.IgnoreClocks || len(t.entries) > maxClockCheckedEntries {
+		return nil
+	}
+	if !slices.ContainsFunc(t.entries, func(e entry) bool { return e.source == sourceCache }) {
 		return nil
 	}
 	suspects := make([]int, 0, maxClockCheckedEntries)

@@ -104,8 +104,6 @@ func (t *Tx) callVia(request *wire.Request, isDirect bool) (*wire.Response, erro
 		if err != nil {
 			return nil, err
 		}
-		// A message that was handed over is immutable, and the next call sets another ID.
-		request = &wire.Request{Read: request.Read.CloneVT(), Validate: request.Validate, Scan: request.Scan, Traverse: request.Traverse, Watch: request.Watch}
 	}
 }
 

@@ -25,20 +25,28 @@ type Home struct {
 	Cache *Cache
 }
 
-// Runtime is an Engine's only access to the outside.
+// CallOptions is the destination of a request, and of its response.
+type CallOptions struct {
+	ClusterID uint64
+	// PreferredAddress, unless it is "", is the server to use if that can be reached quickly.
+	PreferredAddress string
+	// Buffer may be nil, and the Runtime need not use it.
+	Buffer *ResponseBuffer
+}
+
+// Runtime is an Engine's only access to the outside. No method uses a message argument after it has
+// returned.
 type Runtime interface {
 	// GetHome returns the current connection, and waits for one if there is none.
 	GetHome(ctx context.Context) (*Home, error)
 	// ChangeHome reports that a request sent at sentAt found a shard unavailable. It returns true
 	// if the next call will use another home server than that request did.
 	ChangeHome(ctx context.Context, sentAt time.Duration) bool
-	// Call sets the request's ID, sends it at most once to a server of the given cluster, and waits
+	// Call sets the request's ID, sends it at most once to a server of options.ClusterID, and waits
 	// for the response. With an error, sent is false only if no server can have received the
-	// request. ErrConnectionLost is the only error that the Engine retries.
-	Call(ctx context.Context, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error)
-	// CallServer is Call to the server at address. It returns an error with sent false if that
-	// server cannot be reached quickly.
-	CallServer(ctx context.Context, address string, clusterID uint64, request *wire.Request) (response *wire.Response, sent bool, err error)
+	// request. ErrConnectionLost is the only error that the Engine retries. Only the home server's
+	// response has CODE_UNAVAILABLE, because another server may be the one that is cut off.
+	Call(ctx context.Context, request *wire.Request, options CallOptions) (response *wire.Response, sent bool, err error)
 	// PostAcknowledgement and PostRelease send their message without waiting, and may lose it.
 	PostAcknowledgement(acknowledgement *wire.Acknowledge)
 	PostRelease(release *wire.Release)

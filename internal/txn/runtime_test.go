@@ -65,10 +65,11 @@ func collectRequests[T any](r *scriptedRuntime, get func(*wire.Request) *T) (fou
 	return found
 }
 
-func (r *scriptedRuntime) Call(_ context.Context, _ uint64, request *wire.Request) (response *wire.Response, sent bool, err error) {
+func (r *scriptedRuntime) Call(_ context.Context, request *wire.Request, options CallOptions) (response *wire.Response, sent bool, err error) {
 	if failure := wire.CheckRequest(request, testShardCount); failure != nil {
 		r.t.Fatalf("malformed request: %s", failure.Message)
 	}
+	request = request.CloneVT()
 	r.requests, r.now = append(r.requests, request), r.now+time.Millisecond
 	if r.intercept != nil {
 		if response, err = r.intercept(request); err != nil {
@@ -88,14 +89,11 @@ func (r *scriptedRuntime) Call(_ context.Context, _ uint64, request *wire.Reques
 			response.VoteIndexes = append(response.VoteIndexes, 1000+uint64(len(r.requests)))
 		}
 	}
-	return response, true, nil
+	response, err = options.Buffer.Decode(options.Buffer.Copy(wire.Encode(response)))
+	return response, true, err
 }
 
 func (r *scriptedRuntime) GetHome(context.Context) (*Home, error) { return r.home, nil }
-
-func (*scriptedRuntime) CallServer(context.Context, string, uint64, *wire.Request) (*wire.Response, bool, error) {
-	return nil, false, ErrConnectionLost
-}
 
 func (r *scriptedRuntime) ChangeHome(context.Context, time.Duration) bool {
 	r.homeChangeCount++
@@ -103,7 +101,7 @@ func (r *scriptedRuntime) ChangeHome(context.Context, time.Duration) bool {
 }
 
 func (r *scriptedRuntime) PostAcknowledgement(acknowledgement *wire.Acknowledge) {
-	r.acknowledgements = append(r.acknowledgements, acknowledgement)
+	r.acknowledgements = append(r.acknowledgements, acknowledgement.CloneVT())
 }
 
 func (r *scriptedRuntime) PostRelease(release *wire.Release) {

@@ -19,11 +19,11 @@ type Tx struct {
 	priority     uint64
 	retries      retryState
 	stats        Stats
-	reservedKeys []string // hot or held keys whose reservations have not ended
-	running      bool     // the function is executing
+	reservedKeys []string  // hot or held keys whose reservations have not ended
+	running      bool      // the function is executing
+	memory       *txMemory // nil in a Tx that only retries requests
 
 	run
-	inlineEntries [4]entry
 }
 
 // run is the state of one execution of the function.
@@ -57,14 +57,15 @@ type run struct {
 
 // entry is all that a run knows about one key.
 type entry struct {
-	key      string
-	hash     uint64
-	shard    uint32
-	source   source
-	returned bool // the function has seen body
-	body     body
-	counters []*wire.Item // the counters that were read
-	change   change
+	key             string
+	hash            uint64
+	shard           uint32
+	source          source
+	returned        bool // the function has seen body
+	isStoreDeferred bool // the cache lacks body
+	body            body
+	counters        []*wire.Item // the counters that were read
+	change          change
 }
 
 // source tells where an entry's body came from.

@@ -302,7 +302,7 @@ func (w *Watcher) contactHome(ctx context.Context, home *Home) error {
 	request := &wire.WatchRequest{Id: w.id, Position: w.position, LoadedPosition: w.reloadPosition}
 	w.engine.watches.mutex.Unlock()
 	sentAt := runtime.GetMonotonicTime()
-	response, _, err := runtime.Call(ctx, w.clusterID, &wire.Request{Watch: request})
+	response, _, err := runtime.Call(ctx, &wire.Request{Watch: request}, CallOptions{ClusterID: w.clusterID})
 	switch code := response.GetFailure().GetCode(); {
 	case err != nil:
 		return err

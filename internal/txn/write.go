@@ -115,11 +115,11 @@ func checkContentSize(key string, value []byte, refs []Ref) error {
 	return nil
 }
 
-func (c change) withContent(key string, value []byte, refs []Ref) (change, error) {
+func (c change) withContent(memory *arena, key string, value []byte, refs []Ref) (change, error) {
 	if err := checkContentSize(key, value, refs); err != nil {
 		return c, err
 	}
-	return c.withEncodedContent(encodeContent(value, refs)), nil
+	return c.withEncodedContent(appendContent(memory.allocate(getContentSize(value, refs)), value, refs)), nil
 }
 
 func (c change) withEncodedContent(content []byte) change {
@@ -138,7 +138,7 @@ func (t *Tx) Put(key string, value []byte, refs ...Ref) error {
 				return c, err
 			}
 		}
-		return c.withContent(key, value, refs)
+		return c.withContent(&t.memory.arena, key, value, refs)
 	})
 }
 
@@ -171,7 +171,7 @@ func (t *Tx) editRefs(key string, ref Ref, remove bool) error {
 			if err != nil {
 				return c, err
 			}
-			return c.withContent(key, object.Value, object.Refs)
+			return c.withContent(&t.memory.arena, key, object.Value, object.Refs)
 		default:
 			c.kind, c.edits = changeEdit, append(c.edits, edit)
 			c.operationBytes += int32(edit.SizeVT())
