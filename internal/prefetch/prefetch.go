@@ -5,7 +5,10 @@
 // messages, one level of pointers at a time, overlaps those misses. It never changes a result.
 package prefetch
 
-import "unsafe"
+import (
+	"reflect"
+	"unsafe"
+)
 
 const lineBytes = 64
 
@@ -33,3 +36,14 @@ func Head[T any](slice []T, maxBytes uintptr) {
 
 // Tail prefetches the last element of slice, and where the next would go.
 func Tail[T any](slice []T) { Head(slice[max(len(slice), 1)-1:], 2*lineBytes) }
+
+// Stack prefetches byteCount bytes of the callers' stack frames, for a goroutine that has been blocked.
+func Stack(byteCount uintptr) {
+	var marker byte
+	prefetchLines(unsafe.Pointer(&marker), byteCount) //nolint:gosec // only the address is used
+}
+
+// Channel prefetches the state of channel, which must not be nil.
+func Channel[T any](channel chan T) {
+	prefetchLines(reflect.ValueOf(channel).UnsafePointer(), 2*lineBytes)
+}

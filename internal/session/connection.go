@@ -1,7 +1,6 @@
 package session
 
 import (
-	"context"
 	"fmt"
 	"runtime"
 	"sync"
@@ -42,18 +41,6 @@ const (
 	batchReleasesField         = 3
 	batchPingField             = 4
 )
-
-// call is a request that waits for its response.
-type call struct {
-	connection *connection
-	id         uint64
-	size       int
-	buffer     *txn.ResponseBuffer
-	response   []byte        // encoded; nil if the connection closed
-	done       chan struct{} // receives once response is final
-}
-
-var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
 
 // connection multiplexes the calls of many goroutines over one stream to a home server.
 type connection struct {
@@ -110,62 +97,6 @@ func newConnection(s *Session, result dialResult, cacheBytes int) *connection {
 	}
 }
 
-func (c *connection) call(ctx context.Context, request *wire.Request, buffer *txn.ResponseBuffer) (response *wire.Response, sent bool, err error) {
-	started, err := c.startCall(request, buffer)
-	if err != nil {
-		return nil, false, err
-	}
-	response, err = started.wait(ctx)
-	return response, true, err
-}
-
-// startCall encodes request before it returns. Unless buffer is nil, the caller must call wait.
-func (c *connection) startCall(request *wire.Request, buffer *txn.ResponseBuffer) (*call, error) {
-	request.Id = c.lastID.Add(1)
-	size := request.SizeVT()
-	if size > maxRequestBytes {
-		return nil, fmt.Errorf("%w: the request has %d bytes of keys and values; the limit is %d", txn.ErrTooLarge, size, maxRequestBytes)
-	}
-	started := callPool.Get().(*call)
-	started.connection, started.id, started.size, started.buffer = c, request.Id, size, buffer
-	return started, c.enqueue(started, request)
-}
-
-// wait may be called once.
-func (c *call) wait(ctx context.Context) (*wire.Response, error) {
-	select {
-	case <-c.done:
-	case <-ctx.Done():
-		if c.abandon() {
-			return nil, ctx.Err()
-		}
-		<-c.done
-	}
-	connection, buffer, encoded := c.connection, c.buffer, c.response
-	*c = call{done: c.done}
-	if callPool.Put(c); encoded == nil {
-		return nil, txn.ErrConnectionLost
-	}
-	response, err := buffer.Decode(encoded)
-	if err != nil {
-		connection.conn.Close()
-		return nil, txn.ErrConnectionLost
-	}
-	return response, nil
-}
-
-// abandon detaches the call from its buffer. It returns false if the reader has taken the call
-// already. The call stays pending, so that a silent server is still detected.
-func (c *call) abandon() bool {
-	c.connection.mutex.Lock()
-	defer c.connection.mutex.Unlock()
-	if c.connection.pending[c.id] == nil {
-		return false
-	}
-	c.buffer = nil
-	return true
-}
-
 func (c *connection) enqueue(waiting *call, request *wire.Request) error {
 	c.mutex.Lock()
 	defer c.unlockAndSend()
@@ -175,6 +106,7 @@ func (c *connection) enqueue(waiting *call, request *wire.Request) error {
 	if len(c.pending) >= maxPendingCalls {
 		return fmt.Errorf("%w: this client has %d requests in flight", txn.ErrOverloaded, len(c.pending))
 	}
+	waiting.isPolled = waiting.polledContext != nil && len(c.pending) >= minDelayedCalls && c.getTickIntervalLocked() == minTickInterval
 	c.pending[waiting.id] = waiting
 	c.pendingBytes += waiting.size
 	c.openBatchLocked().AppendMessage(batchRequestsField, request, waiting.size)
@@ -302,6 +234,7 @@ func (c *connection) handleTick() {
 	c.mutex.Lock()
 	if c.isDue, c.isTicking = true, false; len(c.pending) > 0 {
 		c.startTimerLocked()
+		c.abandonCancelledLocked()
 		if c.silentTicks++; c.silentTicks >= pingTicks {
 			c.addPingLocked()
 		}

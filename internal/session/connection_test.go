@@ -45,7 +45,7 @@ func TestBusyConnectionDelaysBatch(t *testing.T) {
 					c.pending[c.lastID.Add(1)] = &call{}
 				}
 				start := func(request *wire.Request) {
-					if _, err := c.startCall(request, nil); err != nil {
+					if _, err := c.startCall(t.Context(), request, nil); err != nil {
 						t.Fatal(err)
 					}
 				}

@@ -119,6 +119,7 @@ func (c *connection) takeCalls(responses []encodedResponse) {
 		if waiting := responses[i].call; waiting != nil {
 			c.pendingBytes -= waiting.size
 			waiting.buffer.Prefetch()
+			prefetch.Channel(waiting.done)
 		}
 	}
 	c.isDue = c.isDelaying && c.isBatchDueLocked()

@@ -175,7 +175,7 @@ func (s *Session) readFromLeaders(ctx context.Context, home *connection, routes 
 	var calls [maxRoutedKeys]*call
 	for i, c := range connections[:partCount] {
 		var err error
-		if calls[i], err = c.startCall(&wire.Request{Read: parts[i]}, nil); err != nil {
+		if calls[i], err = c.startCall(ctx, &wire.Request{Read: parts[i]}, nil); err != nil {
 			return nil
 		}
 	}

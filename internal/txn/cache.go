@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -60,10 +61,11 @@ const (
 
 // stripe is an independently locked part of a Cache.
 type stripe struct {
-	mutex sync.Mutex
 	slotTable
+	mutex     sync.Mutex
 	dataBytes int
 	waiters   map[uint64][]chan struct{}
+	_         [24]byte // fills two cache lines
 }
 
 // Cache holds copies of object bodies, by key hash, within a limit in bytes. A copy may be stale:
@@ -92,7 +94,11 @@ func (c *Cache) lockStripe(hash uint64) *stripe {
 
 // prefetch starts loading the memory that an access to hash needs, so that the processor cache
 // misses of several keys overlap.
-func (c *Cache) prefetch(hash uint64) { c.findStripe(hash).prefetch(hash) }
+func (c *Cache) prefetch(hash uint64) {
+	s := c.findStripe(hash)
+	prefetch.Struct(&s.mutex)
+	s.prefetch(hash)
+}
 
 func (s *stripe) countUsedBytes() int { return s.usedCount*slotOverheadBytes + s.dataBytes }
 

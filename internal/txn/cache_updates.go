@@ -2,6 +2,7 @@ package txn
 
 import (
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -67,6 +68,7 @@ func (t *Tx) storeWrites(commit *wire.Commit, response *wire.Response) {
 		if e := &t.entries[i]; e.change.kind != changeNone {
 			e.isStoreDeferred = false
 			cache.prefetch(e.hash)
+			prefetch.Head(e.change.content, 256)
 		}
 	}
 	for i := range t.entries {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -74,7 +75,11 @@ func (t *Tx) send(request *wire.Request, isDirect bool) (response *wire.Response
 	if isDirect {
 		options.PreferredAddress = t.direct.address
 	}
+	entries := t.entries
 	if response, sent, err = t.engine.runtime.Call(t.ctx, request, options); err == nil {
+		// Other transactions have displaced this one from the processor's cache.
+		prefetch.Struct(t)
+		prefetch.Head(entries, 1<<10)
 		t.updateCache(request, response)
 	}
 	if options.PreferredAddress != "" && (err != nil || response.Failure != nil && !isCausedByContention(response.Failure.Code)) {

@@ -86,7 +86,7 @@ func (t *Tx) loadObjects(objects []Object, keys []string) (err error) {
 // prefetchCopies starts the cache lookups of the next few indexes, before that at position.
 func (t *Tx) prefetchCopies(indexes []int, position int) {
 	const groupSize = 8
-	if position%groupSize == 0 && position+1 < len(indexes) {
+	if position%groupSize == 0 {
 		for _, index := range indexes[position:min(position+groupSize, len(indexes))] {
 			t.home.Cache.prefetch(t.entries[index].hash)
 		}

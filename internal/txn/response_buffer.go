@@ -42,6 +42,8 @@ func (b *ResponseBuffer) Prefetch() {
 // Decode decodes the result of Copy.
 func (b *ResponseBuffer) Decode(encoded []byte) (*wire.Response, error) {
 	if b != nil {
+		prefetch.Struct(b)
+		prefetch.Head(encoded, 2<<10)
 		if b.decodeCommonFields(encoded) {
 			return &b.response, nil
 		}

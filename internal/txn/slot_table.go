@@ -26,6 +26,7 @@ type slotArrays struct {
 type slotTable struct {
 	slotArrays
 	published atomic.Pointer[slotArrays] // for prefetching without a lock
+	_         [8]byte                    // the fields above rarely change, so they get a cache line of their own
 	usedCount int
 	hand      int
 }

@@ -109,12 +109,6 @@ type streamLoop struct {
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
-// newWorkerContext gives a worker a Done channel of its own. A select locks that channel, so workers
-// that shared one would contend, which requests with their own contexts do not.
-func newWorkerContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithCancel(ctx)
-}
-
 func (l *streamLoop) executeAndRecord(ctx context.Context, request Request, scheduled time.Time) error {
 	request.Elapsed = scheduled.Sub(l.schedule.Start)
 	outcome := l.Execute(ctx, request)
@@ -125,8 +119,6 @@ func (l *streamLoop) executeAndRecord(ctx context.Context, request Request, sche
 func (l *streamLoop) runClosed(issuing, executing context.Context, worker int) {
 	const delayAfterError = time.Millisecond
 	request := Request{Worker: worker, Random: newRandom()}
-	executing, cancel := newWorkerContext(executing)
-	defer cancel()
 	for issuing.Err() == nil {
 		if l.executeAndRecord(executing, request, time.Now()) != nil {
 			time.Sleep(delayAfterError)
@@ -161,8 +153,6 @@ func (l *streamLoop) runOpen(issuing, executing context.Context) {
 		request, first := Request{Worker: workerCount, Random: newRandom()}, scheduled
 		workerCount++
 		l.workers.Go(func() {
-			executing, cancel := newWorkerContext(executing)
-			defer cancel()
 			for next, open := first, true; open; next, open = <-arrivals {
 				_ = l.executeAndRecord(executing, request, next) // the recorder counts the error
 			}
