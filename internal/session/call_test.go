@@ -1,0 +1,56 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/txn"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
+
+func TestCallEndsWithItsContext(t *testing.T) {
+	const timeout = time.Millisecond
+	for name, test := range map[string]struct {
+		pendingCount  int
+		hasDeadline   bool
+		expectedDelay time.Duration
+	}{
+		"cancelled":                      {0, false, timeout},
+		"cancelled on a busy connection": {minDelayedCalls, false, minTickInterval},
+		"deadline on a busy connection":  {minDelayedCalls, true, timeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				clientEnd, serverEnd := net.Pipe()
+				defer serverEnd.Close()
+				c := newConnection(&Session{}, dialResult{conn: transport.NewConn(clientEnd, transport.Options{}), welcome: &wire.Welcome{}}, 0)
+				defer c.conn.Close()
+				for range test.pendingCount {
+					c.pending[c.lastID.Add(1)] = &call{}
+				}
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				if test.hasDeadline {
+					ctx, cancel = context.WithTimeout(ctx, timeout)
+					defer cancel()
+				} else {
+					time.AfterFunc(timeout, cancel)
+				}
+				startedAt := time.Now()
+				_, sent, err := c.call(ctx, &wire.Request{Routes: true}, new(txn.ResponseBuffer))
+				if delay := time.Since(startedAt); !sent || err == nil || !errors.Is(err, ctx.Err()) || delay != test.expectedDelay {
+					t.Errorf("got error %v after %v (sent: %t), expected the context's after %v", err, delay, sent, test.expectedDelay)
+				}
+				late := []encodedResponse{{id: c.lastID.Load()}}
+				if c.takeCalls(late); late[0].call == nil || late[0].call.buffer != nil {
+					t.Errorf("a late response found the call %+v, expected one without a buffer", late[0].call)
+				}
+			})
+		})
+	}
+}
