@@ -61,7 +61,7 @@ func (n *Node) drainAndFlushLane(index int) {
 
 func (n *Node) sendBatches() {
 	n.links.Flush(n.sendToServer)
-	n.home.Flush(n.env.SendToClient)
+	n.home.Flush(n.sendToClient)
 }
 
 func (n *Node) applyBacklogs(index int) { n.paxos.Lanes[index].ApplyBacklogs() }

@@ -204,3 +204,8 @@ func (n *replicaOwner) IsStorageFull() bool { return n.cache.IsFull() }
 func (n *replicaOwner) FindLeader(shard uint32) uint32 { return n.routes.FindLeader(shard) }
 
 func (n *replicaOwner) Stop(cause error) { n.env.Stop(cause) }
+
+func (n *Node) sendToClient(client uint32, batch *wire.ResponseBatch) {
+	batch.UnresponsiveServers = n.links.GetUnresponsiveServers()
+	n.env.SendToClient(client, batch)
+}
