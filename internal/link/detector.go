@@ -33,7 +33,7 @@ type detector struct {
 	sampleRound    uint64        // the ping being timed, or 0
 	sampleSentTime time.Duration
 
-	peerNearestRoundTrip time.Duration
+	peerNearestRoundTrip, peerSyncLatency time.Duration
 
 	adaptiveTimeout
 }
@@ -78,6 +78,7 @@ func (d *detector) recordReceipt(now time.Duration, batch *wire.PeerBatch, echoe
 	d.isUnreachable, d.isDegraded = batch.Unreachable, batch.Degraded
 	if batch.Ping {
 		d.peerNearestRoundTrip = time.Duration(batch.NearestRoundTripUs) * time.Microsecond
+		d.peerSyncLatency = time.Duration(batch.SyncLatencyMs) * time.Millisecond
 	}
 }
 

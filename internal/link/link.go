@@ -179,6 +179,7 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 		if batch.Ping {
 			l.recordPing(t.process.Now, t.round)
 			batch.NearestRoundTripUs = uint32(t.nearestRoundTrip.Microseconds())
+			batch.SyncLatencyMs = uint32(t.process.RecentSyncLatency.Milliseconds())
 		}
 		t.process.Counters.BatchesSent++
 		t.sendOnPath(l, batch, send)

@@ -37,3 +37,19 @@ func (t *Table) IsCutOff() bool { return t.isCutOff }
 
 // IsDistant reports whether this server's network is much slower than that of its peers.
 func (t *Table) IsDistant() bool { return t.isDistant }
+
+// slowDiskFactor is how many times as long as its peers' syncs those of a server with a slow disk take.
+const slowDiskFactor = 4
+
+// HasSlowerDiskThanPeers reports whether most live replication peers sync much faster than this server.
+func (t *Table) HasSlowerDiskThanPeers() bool {
+	var aliveCount, fasterCount int
+	for _, l := range t.links {
+		if l.isReplicationPeer && l.isAlive() && l.server != t.process.Server {
+			if aliveCount++; l.peerSyncLatency*slowDiskFactor < t.process.RecentSyncLatency {
+				fasterCount++
+			}
+		}
+	}
+	return 2*fasterCount > aliveCount
+}

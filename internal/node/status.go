@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A server whose log sync takes this long, or that is distant, hands its leadership over, and takes none until
-	// recoveryPeriod after the last such sync.
+	// A server whose log sync takes this long, and much longer than its peers', hands its leadership over,
+	// and takes none until recoveryPeriod after the last such sync. So does one that is distant.
 	syncStallTimeout = 400 * time.Millisecond
 	recoveryPeriod   = 3 * time.Second
 )
@@ -42,7 +42,7 @@ func (n *Node) IsUnhealthyHome() bool { return n.links.IsCutOff() || n.links.IsD
 
 func (n *Node) checkHealth() {
 	n.process.RecentSyncLatency = max(n.paxos.EstimateSyncLatency(), n.paxos.GetSyncDelay())
-	if n.paxos.GetSyncDelay() > syncStallTimeout || n.links.IsDistant() {
+	if n.paxos.GetSyncDelay() > syncStallTimeout && n.links.HasSlowerDiskThanPeers() || n.links.IsDistant() {
 		n.stalledUntil = n.process.Now + recoveryPeriod
 	}
 	isDegraded := n.isDegradedByRequest || n.process.Now < n.stalledUntil

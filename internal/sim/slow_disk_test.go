@@ -36,3 +36,22 @@ func TestCommitOutlastsAStallOfEveryDisk(t *testing.T) {
 		s.expectCommit(nil, 3500*time.Millisecond, s.listShards()...)
 	}}.run(t)
 }
+
+// Each server's syncs pass the stall threshold now and then, but none is slower than the others.
+func TestLeadershipStaysWhenEveryDiskIsVerySlow(t *testing.T) {
+	for _, latency := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond} {
+		t.Run(latency.String(), scenario{configure: configureSize(5, 1, 8), script: func(s *simulation) {
+			s.prepareSlowDisks()
+			normalLatency, electionCount := s.config.diskLatency, s.sumCounter("elections")
+			s.config.diskLatency = latency
+			for shard := range s.config.shardCount {
+				s.expectCommit(nil, 8*latency, shard)
+				s.runFor(time.Second)
+			}
+			if count := s.sumCounter("elections") - electionCount; count > 0 {
+				s.failf("%d elections with syncs of %v", count, latency)
+			}
+			s.config.diskLatency = normalLatency
+		}}.run)
+	}
+}

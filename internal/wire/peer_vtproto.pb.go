@@ -42,6 +42,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.HeardPathProbe = m.HeardPathProbe
 	r.NearestRoundTripUs = m.NearestRoundTripUs
 	r.CloneToStop = m.CloneToStop
+	r.SyncLatencyMs = m.SyncLatencyMs
 	if rhs := m.Messages; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -971,6 +972,9 @@ func (this *PeerBatch) EqualVT(that *PeerBatch) bool {
 	if this.CloneToStop != that.CloneToStop {
 		return false
 	}
+	if this.SyncLatencyMs != that.SyncLatencyMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1814,6 +1818,13 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncLatencyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatencyMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.CloneToStop != 0 {
 		i -= 8
@@ -3885,6 +3896,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.CloneToStop != 0 {
 		n += 10
 	}
+	if m.SyncLatencyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncLatencyMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5637,6 +5651,25 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CloneToStop = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatencyMs", wireType)
+			}
+			m.SyncLatencyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10430,6 +10463,25 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CloneToStop = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncLatencyMs", wireType)
+			}
+			m.SyncLatencyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
