@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/hashtable"
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/route"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -22,7 +24,7 @@ const (
 
 // callTable has the requests to shard leaders. They change nothing, so a failover repeats them.
 type callTable struct {
-	calls       map[uint64]*call
+	calls       hashtable.Table[uint64, *call]
 	activeCalls []*call // may include finished calls
 }
 
@@ -30,7 +32,7 @@ type callTable struct {
 type callGroup struct {
 	session      *session
 	pendingCount int
-	response     *wire.Response
+	response     wire.Response
 	bytes        int
 	isFinished   bool
 	subscribes   bool
@@ -57,7 +59,7 @@ func (h *Home) startCalls(s *session, calls []call, subscribes bool, done func(*
 }
 
 func (h *Home) startGroup(group *callGroup, calls []call) {
-	group.pendingCount, group.response = len(calls), &wire.Response{}
+	group.pendingCount = len(calls)
 	isWide := min(len(calls), len(h.process.Layout.Servers)) >= wideFanOut
 	// A read that is bound to fail must not reserve hot objects on the healthy shards.
 	for i := range calls {
@@ -70,7 +72,7 @@ func (h *Home) startGroup(group *callGroup, calls []call) {
 		c := &calls[i]
 		c.group, c.request.Id, c.startedAt = group, h.process.DrawID(), h.process.Now
 		c.request.MayDeferConfirmation = isWide
-		h.calls[c.request.Id] = c
+		h.calls.Set(c.request.Id, c.request.Id, c)
 		h.activeCalls = append(h.activeCalls, c)
 		if h.sendCall(c); group.isFinished {
 			return
@@ -92,13 +94,24 @@ func (h *Home) sendCall(c *call) {
 	}
 }
 
+// Prefetch loads the call that a ShardResponse names.
+func (h *Home) Prefetch(id uint64, depth prefetch.Depth) {
+	if depth == 0 {
+		h.calls.Prefetch(id)
+	} else if c := h.calls.Get(id, id); c == nil || depth == 1 {
+		prefetch.Struct(c)
+	} else {
+		prefetch.Struct(c.group)
+	}
+}
+
 // HandleShardResponse processes an encoded ShardResponse.
 func (h *Home) HandleShardResponse(from uint32, encoded []byte) error {
 	var response wire.ShardResponse
 	if err := response.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
-	c := h.calls[response.Id]
+	c := h.calls.Get(response.Id, response.Id)
 	if response.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
 		h.routes.HandleNotLeader(from, response.Shard)
 		if c != nil && c.server == from {
@@ -115,8 +128,8 @@ func (h *Home) HandleShardResponse(from uint32, encoded []byte) error {
 func (h *Home) finishCall(c *call, response *wire.ShardResponse) {
 	h.routes.Unpark(&c.parking)
 	c.isFinished = true
-	delete(h.calls, c.request.Id)
-	group, merged := c.group, c.group.response
+	h.calls.Delete(c.request.Id, c.request.Id)
+	group, merged := c.group, &c.group.response
 	if group.isFinished {
 		return
 	}

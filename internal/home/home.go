@@ -70,7 +70,7 @@ type operation struct {
 func New(state *process.State, links *link.Table, routes *route.Table, commits *commit.Table, limits Limits) *Home {
 	h := &Home{
 		process: state, links: links, routes: routes, commits: commits, limits: limits, sessions: map[uint32]*session{},
-		callTable: callTable{calls: map[uint64]*call{}}, forwardTable: forwardTable{forwards: map[uint64]*forward{}},
+		forwardTable: forwardTable{forwards: map[uint64]*forward{}},
 	}
 	h.interest = interest.NewQueue(limits.InterestEntries, h.sendInvalidation)
 	h.Watches = watch.NewHub(watch.HubConfig{

@@ -30,9 +30,12 @@ func (n *Node) prefetchInputs(inputs []input) {
 
 // prefetchHomeInputs loads the rows that replies name in their first field.
 func (n *Node) prefetchHomeInputs(inputs []input) {
-	for depth := range prefetch.Depth(2) {
+	for depth := range prefetch.Depth(3) {
 		for i := range inputs {
-			if in := &inputs[i]; in.kind == wire.KindVoteReply || in.kind == wire.KindAnswer {
+			switch in := &inputs[i]; {
+			case in.kind == wire.KindShardResponse:
+				n.home.Prefetch(wire.PeekFixed64(in.encoded, 1), depth)
+			case (in.kind == wire.KindVoteReply || in.kind == wire.KindAnswer) && depth < 2:
 				n.commits.Prefetch(wire.PeekFixed64(in.encoded, 1), depth)
 			}
 		}

@@ -20,11 +20,13 @@ const (
 	healingPeriod = time.Second
 )
 
+// target is the part of a route that every request reads. Those of all shards fit the processor's cache.
+type target struct{ leader, epoch uint32 }
+
 type entry struct {
-	leader       uint32
+	*target
 	round        uint64
 	servers      []uint32
-	epoch        uint32
 	missingSince time.Duration // 0 unless the shard is in Table.missing
 	queryAt      time.Duration
 }
@@ -37,6 +39,7 @@ type Table struct {
 
 	process    *process.State
 	links      *link.Table
+	targets    []target
 	entries    []entry
 	missing    []uint32
 	hasChanged bool
@@ -48,30 +51,33 @@ type Table struct {
 // NewTable returns a table with no known leader.
 func NewTable(state *process.State, links *link.Table) *Table {
 	t := &Table{process: state, links: links, entries: make([]entry, len(state.Layout.Shards)), isDown: map[uint32]bool{}}
+	t.targets = make([]target, len(t.entries))
 	for shard, replicaSet := range state.Layout.Shards {
-		t.entries[shard].servers = replicaSet.Servers
+		t.entries[shard] = entry{target: &t.targets[shard], servers: replicaSet.Servers}
 	}
 	return t
 }
 
 // FindLeader returns the shard's leader, or 0 if none is reachable; the table then looks for one.
 func (t *Table) FindLeader(shard uint32) uint32 {
-	e := &t.entries[shard]
-	if t.isRoutable(e) {
-		return e.leader
+	if t.isRoutable(shard) {
+		return t.targets[shard].leader
 	}
-	if e.missingSince == 0 {
+	if e := &t.entries[shard]; e.missingSince == 0 {
 		e.missingSince, e.queryAt = t.process.Now, t.process.Now
 		t.missing = append(t.missing, shard)
 	}
 	return 0
 }
 
-func (t *Table) isRoutable(e *entry) bool { return e.leader != 0 && t.links.IsAlive(e.leader) }
+func (t *Table) isRoutable(shard uint32) bool {
+	leader := t.targets[shard].leader
+	return leader != 0 && t.links.IsAlive(leader)
+}
 
 // GetEpoch returns a number that changes whenever a message sent along the shard's route may have
 // been lost.
-func (t *Table) GetEpoch(shard uint32) uint32 { return t.entries[shard].epoch }
+func (t *Table) GetEpoch(shard uint32) uint32 { return t.targets[shard].epoch }
 
 // GetServers returns the shard's last known replica set.
 func (t *Table) GetServers(shard uint32) []uint32 { return t.entries[shard].servers }
@@ -79,7 +85,7 @@ func (t *Table) GetServers(shard uint32) []uint32 { return t.entries[shard].serv
 // CheckAvailability returns a failure if the shard has had no reachable leader for DownTimeout.
 func (t *Table) CheckAvailability(shard uint32) *wire.Failure {
 	e := &t.entries[shard]
-	if t.isRoutable(e) || e.missingSince == 0 || t.process.Now-e.missingSince < DownTimeout || t.process.Now < t.healingUntil {
+	if t.isRoutable(shard) || e.missingSince == 0 || t.process.Now-e.missingSince < DownTimeout || t.process.Now < t.healingUntil {
 		return nil
 	}
 	return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "shard %d has no reachable leader", shard)
@@ -108,7 +114,7 @@ func (t *Table) HandleRoute(from uint32, route *wire.Route) {
 	switch {
 	case route.Leader == 0:
 		t.HandleNotLeader(from, route.Shard)
-	case route.Round >= e.round || !t.isRoutable(e):
+	case route.Round >= e.round || !t.isRoutable(route.Shard):
 		if e.leader != route.Leader || e.round != route.Round {
 			e.epoch++
 		}
@@ -169,7 +175,7 @@ func (t *Table) handleReturn(server uint32) {
 func (t *Table) Tick() {
 	t.missing = slices.DeleteFunc(t.missing, func(shard uint32) bool {
 		e := &t.entries[shard]
-		if t.isRoutable(e) {
+		if t.isRoutable(shard) {
 			e.missingSince = 0
 			return true
 		}
