@@ -84,12 +84,53 @@ func TestShortLivedConnectionDoesNotRestartTheWait(t *testing.T) {
 	})
 }
 
+// The servers are down from 3 s to 4.9 s. They then answer pings but have no leaders, and at 6.8 s they
+// fall silent, as after a second power loss.
+func TestWaitsForSuccessiveOutagesHaveOneLimit(t *testing.T) {
+	defer emptyCallPool()
+	synctest.Test(t, func(t *testing.T) {
+		const firstOutage, restart, secondOutage = 3 * time.Second, 4900 * time.Millisecond, 6800 * time.Millisecond
+		origin := time.Now()
+		s, err := Connect(t.Context(), Config{Addresses: []string{"server:7400"}, Dial: func(context.Context) (*transport.Conn, *wire.Welcome, error) {
+			now := time.Since(origin)
+			if now >= firstOutage && now < restart || now >= secondOutage {
+				return nil, nil, errors.New("no route to host")
+			}
+			clientEnd, serverEnd := net.Pipe()
+			if now < firstOutage {
+				time.AfterFunc(firstOutage-now, func() { serverEnd.Close() })
+			}
+			go func() {
+				server := transport.NewConn(serverEnd, transport.Options{})
+				defer server.Close()
+				for batch := new(wire.RequestBatch); server.Receive(batch) == nil; batch = new(wire.RequestBatch) {
+					if batch.Ping && time.Since(origin) < secondOutage {
+						_ = server.Send(&wire.ResponseBatch{}) // an error ends the next Receive
+					}
+				}
+			}()
+			return transport.NewConn(clientEnd, transport.Options{}), &wire.Welcome{ClusterId: 1, ShardCount: 1}, nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		time.Sleep(firstOutage + time.Millisecond)
+		requireFailureWithin(t, s, 4100*time.Millisecond)
+	})
+}
+
 func requireFastFailure(t *testing.T, s *Session) {
+	t.Helper()
+	requireFailureWithin(t, s, 3*time.Second)
+}
+
+func requireFailureWithin(t *testing.T, s *Session, limit time.Duration) {
 	t.Helper()
 	start := time.Now()
 	err := s.Engine.Run(t.Context(), txn.Options{}, func(tx *txn.Tx) error { _, err := tx.Get("key"); return err })
-	if duration := time.Since(start); !errors.Is(err, txn.ErrUnavailable) || duration > 3*time.Second {
-		t.Fatalf("the transaction returned %v after %v, expected ErrUnavailable within 3s", err, duration)
+	if duration := time.Since(start); !errors.Is(err, txn.ErrUnavailable) || duration > limit {
+		t.Fatalf("the transaction returned %v after %v, expected ErrUnavailable within %v", err, duration, limit)
 	}
 }
 
