@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/cluster"
@@ -228,11 +232,35 @@ func TestOverloadShardLosesItsMajorityWithManyTransactionsInFlight(t *testing.T)
 	f.checkOutcomes(b)
 }
 
+// reserveServerCores returns a quarter of the cores, and confines this process to the others until
+// the test ends. A generator that is short of CPU falls behind, and its lag counts as latency.
+func reserveServerCores(t *testing.T) (list string) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || allowed.Count() < 4 {
+		t.Fatalf("found %d cores, expected at least 4 (error: %v)", allowed.Count(), err)
+	}
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	confineProcess := func(cores []string) {
+		if output, err := exec.Command("taskset", "-apc", strings.Join(cores, ","), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
+			t.Errorf("taskset: %v\n%s", err, output)
+		}
+		runtime.SetDefaultGOMAXPROCS()
+	}
+	confineProcess(cores[len(cores)/4:])
+	t.Cleanup(func() { confineProcess(cores) })
+	return strings.Join(cores[:len(cores)/4], ",")
+}
+
 func TestOverloadAtThreeTimesCapacityKeepsGoodput(t *testing.T) {
 	if !*isLong {
 		t.Skip("measures speed; run with -long")
 	}
-	f := newFixtureOfConfig(t, cluster.Config{ServerCount: 5, CPUCount: 1}, 20) // leaves the other cores to the load
+	f := newFixtureOfConfig(t, cluster.Config{ServerCount: 5, CPUCount: 1, CPUList: reserveServerCores(t)}, 20)
 	closedLoop := f.newUniformStream("load", 0, f.prefixes, f.prefixes)
 	closedLoop.Concurrency = 1000
 	load := f.startStreams(closedLoop)

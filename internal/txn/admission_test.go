@@ -188,14 +188,17 @@ func TestLatencyThatTheLoadDoesNotCauseIsNoOverload(t *testing.T) {
 	})
 }
 
-func TestConflictsAreCongestionOnlyWithLatency(t *testing.T) {
-	for latency, isExpected := range map[time.Duration]bool{time.Millisecond: false, 20 * time.Millisecond: true} {
+func TestConflictsAreCongestionOnlyWithQueueing(t *testing.T) {
+	const latency = 30 * time.Millisecond
+	for baseline, isExpected := range map[time.Duration]bool{latency: false, latency / 10: true} {
 		var meter congestionMeter
+		meter.recordRead(baseline)
+		meter.recordCommit(baseline, false)
 		for index := range 10_000 {
 			meter.recordCommit(latency, index%3 == 0)
 		}
 		if window := meter.endWindow(maxWindow); window.congestion > 1 != isExpected {
-			t.Errorf("with a latency of %v the congestion is %.2f, expected above 1: %t", latency, window.congestion, isExpected)
+			t.Errorf("with a baseline of %v the congestion is %.2f, expected above 1: %t", baseline, window.congestion, isExpected)
 		}
 	}
 }

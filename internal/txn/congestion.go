@@ -18,10 +18,12 @@ const (
 	maxSampleLatency = 500 * time.Millisecond
 	// The mean latency of a call may exceed 1.5 times the baseline by queueingAllowance.
 	queueingAllowance = 40 * time.Millisecond
-	// The fraction of commits that conflict may reach maxConflictFraction, and more while the latency
-	// is too close to conflictLatencyScale for the servers to be saturated.
-	maxConflictFraction  = 0.15
-	conflictLatencyScale = time.Millisecond
+	// Conflicts cost goodput only if their work displaces other work. So the tolerated fraction of
+	// conflicting commits falls from idleConflictFraction to saturatedConflictFraction as the latency
+	// leaves the baseline by more than latencyNoise.
+	idleConflictFraction      = 0.6
+	saturatedConflictFraction = 0.13
+	latencyNoise              = 2 * time.Millisecond
 	// The previous windows' conflict fraction weighs as much as this many commits.
 	conflictSmoothingCount = 32
 	// A client with less concurrency tolerates more congestion. Otherwise the one with the lowest
@@ -106,7 +108,8 @@ func (m *congestionMeter) endWindow(now time.Duration) measurement {
 func (m *congestionMeter) computeCongestion(window measurement) float64 {
 	latency := float64(max(window.latency, 1))
 	byLatency := latency / float64(max(m.readBaseline.latency, m.commitBaseline.latency)*3/2+queueingAllowance)
-	byConflicts := m.conflictFraction / (maxConflictFraction + float64(conflictLatencyScale)/latency)
+	idleness := min(float64((m.readBaseline.latency+m.commitBaseline.latency)/2+latencyNoise)/latency, 1)
+	byConflicts := m.conflictFraction / (saturatedConflictFraction + (idleConflictFraction-saturatedConflictFraction)*idleness*idleness)
 	share := min(max(window.concurrency, minConcurrencyLimit)/fullShareConcurrency, 1)
 	return max(byLatency, byConflicts) * math.Sqrt(math.Sqrt(share))
 }
