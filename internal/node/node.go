@@ -111,6 +111,7 @@ func (n *Node) Tick() {
 	n.paxos.Tick()
 	n.routes.Tick()
 	n.shards.Tick()
+	n.shards.ResumeLargeReads()
 	n.commits.Advance(false)
 	n.home.Advance()
 	n.home.Watches.Tick()

@@ -186,3 +186,31 @@ func TestConnectionLimitSparesPeers(t *testing.T) {
 	}
 	dataset{}.waitForWrite(t, addresses[:1])
 }
+
+func TestLargeReadsAreSpreadOverIterations(t *testing.T) {
+	_, addresses := startCluster(t, 1, server.Config{})
+	data := dataset{valueBytes: 256 << 10}
+	requireSuccess(t, data.write(newTestContext(t), addresses))
+	conn, _, _ := openSession(t, addresses[0])
+	const readCount = 64
+	batch := &wire.RequestBatch{}
+	for index := range readCount {
+		batch.Requests = append(batch.Requests, newReadRequest(formatKey(index%objectCount)))
+		batch.Requests[index].Id = uint64(index + 1)
+	}
+	requireSuccess(t, conn.Send(batch))
+	for answeredCount := 0; answeredCount < readCount; {
+		var responses wire.ResponseBatch
+		requireSuccess(t, conn.Receive(&responses))
+		if size, limit := responses.SizeVT(), 10<<20; size > limit {
+			t.Errorf("one iteration sent %d bytes, expected at most %d", size, limit)
+		}
+		for _, response := range responses.Responses {
+			if answeredCount++; len(response.Items) != 1 {
+				t.Fatalf("read %d returned %d items and the failure %v", response.Id, len(response.Items), response.Failure)
+			} else if !bytes.Contains(response.Items[0].Content, data.buildValue(int(response.Id-1)%objectCount)) {
+				t.Errorf("read %d returned another value", response.Id)
+			}
+		}
+	}
+}

@@ -24,6 +24,8 @@ type Lane struct {
 	unusedObjects freelist.List[object]
 	pendingWrites []pendingWrite // of the shard that is applying entries
 
+	largeReadQueue
+
 	// Reused messages:
 	decodedVote                    wire.Vote
 	decodedPart                    wire.Part

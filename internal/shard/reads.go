@@ -34,7 +34,7 @@ func (l *leader) handleShardRequest(from uint32, message *wire.ShardRequest) {
 	l.startRequest(r)
 }
 
-// readUncontended is the common case of evaluateRead: one known body that nobody has claimed.
+// readUncontended is the common case of evaluateRead: one known, small body that nobody has claimed.
 func (l *leader) readUncontended(from uint32, message *wire.ShardRequest) bool {
 	read := message.Read
 	if len(read.Keys) != 1 || len(read.Counters) != 0 || read.Mode == wire.ReadMode_READ_MODE_HOLD {
@@ -51,6 +51,9 @@ func (l *leader) readUncontended(from uint32, message *wire.ShardRequest) bool {
 	} else if stored, isCached := l.partition.Get(storage.Bodies, key); isCached {
 		body = mustDecodeBody(stored)
 	} else {
+		return false
+	}
+	if len(body.Content) >= largeReadBytes {
 		return false
 	}
 	l.sendItems(from, message, []*wire.Item{l.fillBodyItem(&l.lane.builtItem, key, body, from)})
@@ -112,8 +115,10 @@ func (l *leader) evaluateRead(r *request) {
 			return
 		}
 	}
-	l.sendItems(r.from, r.message, l.buildItems(r))
-	l.finish(r)
+	if l.chargeRead(r) {
+		l.sendItems(r.from, r.message, l.buildItems(r))
+		l.finish(r)
+	}
 }
 
 func (l *leader) buildItems(r *request) []*wire.Item {

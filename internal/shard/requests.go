@@ -30,7 +30,7 @@ type request struct {
 	arrivedAt time.Duration
 	queuedAt  *object // in that object's reservation queue
 
-	isWaiting, isRunnable, isFinished bool
+	isWaiting, isRunnable, isDeferred, isFinished bool
 }
 
 type requestQueue struct {
