@@ -21,6 +21,8 @@ const (
 	backlogLength  = 2
 	backlogWindow  = 2 * time.Second
 	maxTrackedKeys = 1024
+	// A longer queue would use up its servers' budget of requests, which all other objects share.
+	maxQueueLength = 3000
 
 	minReservation = 10 * time.Millisecond
 	maxReservation = 250 * time.Millisecond
@@ -147,18 +149,18 @@ func (l *leader) reserve(r *request, o *object) bool {
 // time out, and none would commit. A new request needs a margin, because the estimate varies.
 func (l *leader) refuseIfTooLate(r *request, o *object, position int) bool {
 	c, timeout := l.contention.get(o.key), time.Duration(r.message.Read.TimeoutMs)*time.Millisecond
-	if c == nil || timeout == 0 {
+	if c == nil || timeout == 0 && position < maxQueueLength {
 		return false
 	}
 	needed := time.Duration(position+1) * c.grantInterval
 	if r.queuedAt != o {
 		needed += needed / 3
 	}
-	if l.lane.Process.Now-r.arrivedAt+needed <= timeout {
+	if position < maxQueueLength && l.lane.Process.Now-r.arrivedAt+needed <= timeout {
 		return false
 	}
 	l.lane.Process.Counters.OverloadRefusals++
-	l.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "%d transactions wait for the hot object %.100q, which is too many for this one's deadline", len(o.reservationQueue), o.key))
+	l.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "%d transactions wait for the hot object %.100q, which is too many to admit this one", len(o.reservationQueue), o.key))
 	return true
 }
 

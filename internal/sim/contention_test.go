@@ -116,3 +116,33 @@ func TestWideViewsAndWritersDoNotStarveEachOther(t *testing.T) {
 	}}
 	s.runOpenLoads(t, 2*time.Second, 4, writers, views)
 }
+
+func TestOverloadedHotObjectCausesNoRefusalOfOthers(t *testing.T) {
+	const clientCount, hotCount = 20, 12_000
+	s := startContendedCluster(t, 2*time.Millisecond)
+	var clients []*client
+	for range clientCount {
+		clients = append(clients, s.addClient(64<<20))
+	}
+	refusedCounts := map[bool]int{}
+	start := func(delay time.Duration, key string) {
+		s.runAt(s.now+delay, func() {
+			s.startTask(func(running *task) {
+				err := (&caller{drawElement(s.random, clients...), running, time.Minute}).Run(txn.Options{}, rewriteObjects([]string{key}))
+				if errors.Is(err, txn.ErrOverloaded) {
+					refusedCounts[key == "hot"]++
+				}
+			})
+		})
+	}
+	for index := range hotCount {
+		delay := time.Duration(index) * 300 * time.Microsecond
+		if start(delay, "hot"); index%10 == 0 {
+			start(delay, fmt.Sprint("cold/", index))
+		}
+	}
+	s.runFor(4 * time.Second)
+	if refusedCounts[true] == 0 || refusedCounts[false] > 0 {
+		t.Errorf("%d transactions on the hot object and %d others were refused, expected some and none", refusedCounts[true], refusedCounts[false])
+	}
+}
