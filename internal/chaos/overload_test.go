@@ -232,6 +232,18 @@ func TestOverloadShardLosesItsMajorityWithManyTransactionsInFlight(t *testing.T)
 	f.checkOutcomes(b)
 }
 
+// timeCalls also records each operation of stream in probe, from its actual start.
+func timeCalls(stream generator.Stream, probe *generator.Probe) generator.Stream {
+	execute := stream.Execute
+	stream.Execute = func(ctx context.Context, request generator.Request) generator.Outcome {
+		start := time.Now()
+		outcome := execute(ctx, request)
+		probe.Record(start, time.Now(), outcome)
+		return outcome
+	}
+	return stream
+}
+
 // reserveServerCores returns a quarter of the cores, and confines this process to the others until
 // the test ends. A generator that is short of CPU falls behind, and its lag counts as latency.
 func reserveServerCores(t *testing.T) (list string) {
@@ -270,9 +282,11 @@ func TestOverloadAtThreeTimesCapacityKeepsGoodput(t *testing.T) {
 	background := f.startStreams(f.newUniformStream("background", capacity/10, f.prefixes, f.prefixes))
 	start := background.waitSeconds(4)
 	checkUsage := f.watchUsage()
+	calls := generator.NewRecorder(generator.Schedule{Start: time.Now(), Duration: 10 * time.Second})
+	probe := calls.NewProbe("calls")
 	var streams []generator.Stream // one goroutine cannot issue the whole rate on time
 	for index := range 8 {
-		streams = append(streams, f.newUniformStream(strconv.Itoa(index), 2.9*capacity/8, f.prefixes, f.prefixes))
+		streams = append(streams, timeCalls(f.newUniformStream(strconv.Itoa(index), 2.9*capacity/8, f.prefixes, f.prefixes), probe))
 	}
 	load = f.startStreams(streams...)
 	duration := load.waitSeconds(10)
@@ -288,7 +302,7 @@ func TestOverloadAtThreeTimesCapacityKeepsGoodput(t *testing.T) {
 	t.Logf("capacity %.0f/s, goodput %.0f/s; errors %v", capacity, goodput, overload.Errors)
 	checkTarget(t, "percentage of capacity lost", 100*(1-goodput/capacity), 20)
 	checkTarget(t, "p99 of a refusal in ms", overload.ErrorP99, 10)
-	t.Logf("p99 of a refusal in the second half: %v ms", overload.SummarizeRange(duration/2, duration).ErrorP99)
+	t.Logf("in the second half: %v ms; without the generator's lag: %v ms", overload.SummarizeRange(duration/2, duration).ErrorP99, calls.Finish()["calls"].ErrorP99)
 	f.checkRecovery(series, start, end)
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	// Without congestion, the limit is twice the running transactions and at least idleConcurrencyLimit.
 	idleConcurrencyLimit = 64
-	minConcurrencyLimit  = 4
+	minConcurrencyLimit  = 2
 	// Each window corrects this fraction of the limit's error.
 	limitGain = 0.4
 	// The regulation of the limit, and separately the refusals, end this long after they last affected
