@@ -65,6 +65,7 @@ func (s *serverSettings) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.tlsFiles.CA, "tls-ca", "", "`FILE` with the cluster's certificate authority; enables TLS and credentials")
 	flags.StringVar(&s.tlsFiles.Certificate, "tls-cert", "", "`FILE` with this server's certificate and key")
 	flags.StringVar(&s.tlsFiles.HTTPCertificate, "http-tls-cert", "", "`FILE` with another certificate and key for the HTTP port, such as one that browsers trust")
+	flags.BoolVar(&config.BusyPoll, "busy-poll", true, "use an idle core to shorten transactions that a client runs one after the other")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS; whoever reaches a port has all rights")
 	flags.StringSliceVar(&config.AllowedOrigins, "allow-origin", nil, "`ORIGIN` of a web page that may use the HTTP port, such as https://board.example.com")
 	flags.StringSliceVar(&config.HTTPHostNames, "allow-host", nil, "without TLS: a further DNS `NAME` by which the HTTP port is reached")

@@ -58,6 +58,10 @@ type Config struct {
 	// FrameTimeout ends a connection on which one frame takes longer to arrive. Idle connections stay
 	// open. Zero means DefaultFrameTimeout.
 	FrameTimeout time.Duration
+	// BusyPoll lets the event loop spin while transactions arrive one after the other. That shortens them
+	// by a third and uses a core (journal/single-client-latency.md). The loop then keeps a processor of the
+	// runtime, so set it only in a process that runs one server, as `qgraph server` does by default.
+	BusyPoll bool
 
 	// Authenticator secures both ports. Nil means plain TCP, with every right.
 	Authenticator *auth.Authenticator

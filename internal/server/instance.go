@@ -59,6 +59,7 @@ type instance struct {
 	sessions       map[uint32]*session
 	syncedSequence uint64
 	lastSyncTime   time.Duration // when the last sync started
+	attempts       attemptTracker
 	pacer          pacer
 	lag            lagDetector
 	isDegraded     bool // because of lag
@@ -90,6 +91,7 @@ func (i *instance) start() error {
 	server, identity := i.server, i.server.directory.getIdentity()
 	incarnation, beginning := max(1, rand.Uint64()), time.Now()
 	i.layout.Store(identity.layout)
+	i.attempts.server = identity.server
 	i.mesh = transport.NewMesh(transport.MeshConfig{
 		Server: identity.server, Incarnation: incarnation, Address: server.GetAddress(), Layout: identity.layout,
 		Options:           server.getPeerOptions(),
@@ -244,6 +246,7 @@ func (i *instance) AppendLog(batch *wire.LogBatch) {
 	// The sync starts after the flush's sends, because the other acceptors' syncs end later than this one.
 	if i.ctx.Err() == nil {
 		i.logWriter.batches = append(i.logWriter.batches, batch)
+		i.attempts.recordBatch(batch, i.syncedSequence, i.layout.Load(), i.getMonotonicTime())
 	}
 }
 

@@ -70,8 +70,9 @@ func (i *instance) runEventLoop() error {
 		now := i.getMonotonicTime()
 		deadline := nextTick
 		if i.logWriter.canSync() {
-			deadline = min(deadline, max(i.lastSyncTime+i.pacer.syncInterval, start+i.pacer.interval))
+			deadline = min(deadline, max(i.getSyncTime(), start+i.pacer.interval))
 		}
+		now = i.spinIfDue(now, deadline)
 		i.poller.Wait(start+i.pacer.interval-now, deadline-now)
 		if i.ctx.Err() != nil {
 			return nil
@@ -90,6 +91,18 @@ func (i *instance) runEventLoop() error {
 		i.clusterTime.Store(i.node.GetClusterTime())
 		i.server.metrics.loopIterations.Add(1)
 	}
+}
+
+// spinIfDue returns the time at its end.
+func (i *instance) spinIfDue(now, deadline time.Duration) time.Duration {
+	end := min(deadline, i.attempts.spinner.getSpinEnd())
+	if end <= now || i.pacer.interval > 0 || !i.server.config.BusyPoll {
+		return now
+	}
+	if i.poller.Spin(end - now) {
+		i.attempts.spinner.lowerScore()
+	}
+	return i.getMonotonicTime()
 }
 
 // handleInputs returns buffer for the next call.
@@ -111,10 +124,15 @@ func (i *instance) handleInputs(buffer []event) []event {
 	return buffer
 }
 
+func (i *instance) getSyncTime() time.Duration {
+	return max(i.lastSyncTime+i.pacer.syncInterval, i.attempts.getSyncTime())
+}
+
 func (i *instance) requestSyncIfDue() {
 	i.stopOnError(i.logWriter.pollSync())
-	if now := i.getMonotonicTime(); i.logWriter.canSync() && now-i.lastSyncTime >= i.pacer.syncInterval {
+	if now := i.getMonotonicTime(); i.logWriter.canSync() && now >= i.getSyncTime() {
 		i.lastSyncTime = now
+		i.attempts.recordSyncStart()
 		i.stopOnError(i.logWriter.startSync())
 	}
 }

@@ -38,6 +38,9 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 	}
 }
 
+// Spin does nothing.
+func (*Poller) Spin(time.Duration) (isContended bool) { return false }
+
 // Deliver does nothing.
 func (*Poller) Deliver() {}
 
