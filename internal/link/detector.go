@@ -33,7 +33,7 @@ type detector struct {
 	sampleRound    uint64        // the ping being timed, or 0
 	sampleSentTime time.Duration
 
-	peerNearestRoundTrip, peerSyncLatency time.Duration
+	peerNearestRoundTrip, peerSyncLatency, peerTickLag time.Duration
 
 	adaptiveTimeout
 }
@@ -79,6 +79,7 @@ func (d *detector) recordReceipt(now time.Duration, batch *wire.PeerBatch, echoe
 	if batch.Ping {
 		d.peerNearestRoundTrip = time.Duration(batch.NearestRoundTripUs) * time.Microsecond
 		d.peerSyncLatency = time.Duration(batch.SyncLatencyMs) * time.Millisecond
+		d.peerTickLag = time.Duration(batch.TickLagMs) * time.Millisecond
 	}
 }
 
@@ -117,7 +118,7 @@ func (t *Table) Tick() {
 		if l.needsPing(now) && t.process.Layout.FindServer(l.server) != nil {
 			t.Ping(l.server)
 		}
-		if !l.isSilent && l.expectingSince != 0 && (now-l.expectingSince > silenceTimeout+4*l.roundTrip || t.hasTimedOut(l)) {
+		if !l.isSilent && l.expectingSince != 0 && t.hasTimedOut(l) {
 			t.suspect(l)
 		}
 	}

@@ -56,6 +56,7 @@ type Table struct {
 	nearestRoundTrip    time.Duration
 	isCutOff, isDistant bool
 	unresponsiveServers []uint32
+	tickLag             time.Duration // smoothed
 }
 
 // NewTable returns the links of a process.
@@ -179,7 +180,7 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 		if batch.Ping {
 			l.recordPing(t.process.Now, t.round)
 			batch.NearestRoundTripUs = uint32(t.nearestRoundTrip.Microseconds())
-			batch.SyncLatencyMs = uint32(t.process.RecentSyncLatency.Milliseconds())
+			batch.SyncLatencyMs, batch.TickLagMs = uint32(t.process.RecentSyncLatency.Milliseconds()), uint32(t.tickLag.Milliseconds())
 		}
 		t.process.Counters.BatchesSent++
 		t.sendOnPath(l, batch, send)

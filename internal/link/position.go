@@ -38,15 +38,24 @@ func (t *Table) IsCutOff() bool { return t.isCutOff }
 // IsDistant reports whether this server's network is much slower than that of its peers.
 func (t *Table) IsDistant() bool { return t.isDistant }
 
-// slowDiskFactor is how many times as long as its peers' syncs those of a server with a slow disk take.
-const slowDiskFactor = 4
+// outlierFactor is how many times as slow as its peers a server must be for a handover to help.
+const outlierFactor = 4
 
 // HasSlowerDiskThanPeers reports whether most live replication peers sync much faster than this server.
 func (t *Table) HasSlowerDiskThanPeers() bool {
+	return t.exceedsMostPeers(t.process.RecentSyncLatency, func(l *link) time.Duration { return l.peerSyncLatency })
+}
+
+// HasMoreTickLagThanPeers is HasSlowerDiskThanPeers for the CPU.
+func (t *Table) HasMoreTickLagThanPeers() bool {
+	return t.exceedsMostPeers(t.tickLag, func(l *link) time.Duration { return l.peerTickLag })
+}
+
+func (t *Table) exceedsMostPeers(own time.Duration, getPeerValue func(*link) time.Duration) bool {
 	var aliveCount, fasterCount int
 	for _, l := range t.links {
 		if l.isReplicationPeer && l.isAlive() && l.server != t.process.Server {
-			if aliveCount++; l.peerSyncLatency*slowDiskFactor < t.process.RecentSyncLatency {
+			if aliveCount++; getPeerValue(l)*outlierFactor < own {
 				fasterCount++
 			}
 		}

@@ -13,6 +13,7 @@ type network struct {
 	endpoints []*endpoint // server i+1
 	isCut     map[[2]uint32]bool
 	delays    map[uint32]time.Duration // by sender
+	tickGaps  map[uint32]time.Duration // by server, which neither ticks nor sends in between
 	inFlight  []delivery
 }
 
@@ -39,7 +40,9 @@ func (n *network) runFor(duration time.Duration) {
 	const step = 2 * time.Millisecond
 	for range duration / step {
 		for _, e := range n.endpoints {
-			e.process.Now += step
+			if e.process.Now += step; e.process.Now-e.lastTick < n.tickGaps[e.process.Server] {
+				continue
+			}
 			e.Tick()
 			from := e.process.Server
 			e.Flush(func(to uint32, batch *wire.PeerBatch) {

@@ -11,6 +11,11 @@ const (
 	delayMemory = 5 * time.Second
 	// For busyPeriod after a replication peer's last message, it is pinged as soon as it falls silent.
 	busyPeriod = 100 * time.Millisecond
+
+	// The tick lag is the mean by which the gaps between ticks exceed normalTickGap, over tickLagMemory.
+	normalTickGap = 20 * time.Millisecond
+	maxTickGap    = 500 * time.Millisecond
+	tickLagMemory = 2 * time.Second
 )
 
 // adaptiveTimeout is the part of a detector that suspects a server before silenceTimeout.
@@ -29,7 +34,7 @@ func (a *adaptiveTimeout) recordDelay(delay time.Duration) {
 // updateTimeout ages the delays by tickGap, and returns the timeout.
 func (t *Table) updateTimeout(tickGap time.Duration) time.Duration {
 	if t.lastTick != 0 {
-		t.get(t.process.Server).recordDelay(tickGap)
+		t.recordTickGap(tickGap)
 	}
 	timeout := minSilenceTimeout
 	for _, l := range t.links {
@@ -39,17 +44,28 @@ func (t *Table) updateTimeout(tickGap time.Duration) time.Duration {
 	return timeout
 }
 
-// hasTimedOut applies the adaptive timeout. Only the delays of replication peers are sampled often
-// enough for it, so it takes a report by one of those to suspect another server early.
+// recordTickGap weighs a gap by its length, as a message that arrives at a random time does.
+func (t *Table) recordTickGap(gap time.Duration) {
+	t.get(t.process.Server).recordDelay(gap)
+	gap = min(gap, maxTickGap)
+	t.tickLag += (max(gap-normalTickGap, 0) - t.tickLag) * gap / tickLagMemory
+}
+
+// hasTimedOut reports whether l, which owes a reply, has been silent too long. Only the delays of
+// replication peers are sampled often enough for the adaptive timeout, so it takes a report by one of
+// those to suspect another server early.
 func (t *Table) hasTimedOut(l *link) bool {
-	if l.unansweredPingAt == 0 || !l.isAlive() {
+	// If both servers are short of CPU, so is any successor, and a failover would only add to the load.
+	now := t.process.Now - 4*min(t.tickLag, l.peerTickLag)
+	switch {
+	case now-l.expectingSince > silenceTimeout+4*l.roundTrip:
+		return true
+	case l.unansweredPingAt == 0 || !l.isAlive():
 		return false
+	case l.isReported:
+		return now-l.unansweredPingAt > l.timeout/4+2*max(l.roundTrip, t.nearestRoundTrip)
 	}
-	delay := t.process.Now - l.unansweredPingAt
-	if l.isReported {
-		return delay > l.timeout/4+2*max(l.roundTrip, t.nearestRoundTrip)
-	}
-	return l.isReplicationPeer && delay > l.timeout+2*l.roundTrip
+	return l.isReplicationPeer && now-l.unansweredPingAt > l.timeout+2*l.roundTrip
 }
 
 // isLate reports whether the server may have failed, although it is not suspected yet.

@@ -66,3 +66,28 @@ func TestRepeatedDelaysLengthenTheTimeoutUntilTheyEnd(t *testing.T) {
 		t.Errorf("server 2 suspected server 1 after %v, expected at most 110ms", duration)
 	}
 }
+
+// runStarved lets the given servers tick only every gap, and the others at every step.
+func (n *network) runStarved(duration, gap time.Duration, servers ...uint32) {
+	n.tickGaps = map[uint32]time.Duration{}
+	for _, server := range servers {
+		n.tickGaps[server] = gap
+	}
+	n.runFor(duration)
+}
+
+func TestOnlyAServerThatLagsAloneLosesItsWork(t *testing.T) {
+	n := newNetwork()
+	n.runStarved(5*time.Second, 90*time.Millisecond, 1)
+	if !n.endpoints[0].HasMoreTickLagThanPeers() || n.endpoints[1].HasMoreTickLagThanPeers() {
+		t.Error("expected server 1, and not server 2, to have more tick lag than its peers")
+	}
+
+	n.runStarved(5*time.Second, 90*time.Millisecond, 1, 2, 3, 4)
+	count := n.countSuspicions()
+	n.tickGaps[1] = 360 * time.Millisecond
+	n.runFor(360 * time.Millisecond)
+	if n.endpoints[1].HasMoreTickLagThanPeers() || n.countSuspicions() > count {
+		t.Errorf("%d suspicions after one long gap while every server lags, expected none", n.countSuspicions()-count)
+	}
+}

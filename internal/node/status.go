@@ -37,6 +37,9 @@ func (n *Node) CountDegradedPredecessors() (count int) {
 	return count
 }
 
+// HasMoreTickLagThanPeers reports whether most replication peers are much less short of CPU.
+func (n *Node) HasMoreTickLagThanPeers() bool { return n.links.HasMoreTickLagThanPeers() }
+
 // IsUnhealthyHome reports whether clients are better served by another server.
 func (n *Node) IsUnhealthyHome() bool { return n.links.IsCutOff() || n.links.IsDistant() }
 

@@ -45,13 +45,14 @@ func (d *lagDetector) recordTick(now time.Duration) bool {
 	return true
 }
 
-// checkLag moves leadership off a slow server. At most F servers do that: if more are slow, the whole
-// cluster is overloaded, and handovers would only concentrate the load on the rest.
+// checkLag moves leadership off a server that is slower than its peers. At most F servers do that: if
+// more are slow, the whole cluster is overloaded, and handovers would only concentrate the load on the rest.
 func (i *instance) checkLag() {
 	if !i.lag.recordTick(i.getMonotonicTime()) || i.isDraining.Load() {
 		return
 	}
-	isDegraded := i.lag.isSlow && i.node.CountDegradedPredecessors() < int(i.node.GetLayout().FaultTolerance)
+	isDegraded := i.lag.isSlow && (i.isDegraded || i.node.HasMoreTickLagThanPeers()) &&
+		i.node.CountDegradedPredecessors() < int(i.node.GetLayout().FaultTolerance)
 	if isDegraded != i.isDegraded {
 		i.server.logger.Warn("the event loop's lag has changed", "takes_leadership", !isDegraded)
 		i.isDegraded = isDegraded

@@ -238,6 +238,7 @@ type PeerBatch struct {
 	SilentServers      []uint32        `protobuf:"varint,90,rep,packed,name=silent_servers,json=silentServers,proto3" json:"silent_servers,omitempty"`             // replication peers that the sender has just begun to suspect
 	CloneToStop        uint64          `protobuf:"fixed64,91,opt,name=clone_to_stop,json=cloneToStop,proto3" json:"clone_to_stop,omitempty"`                       // an incarnation of the receiver that runs at the same time as another
 	SyncLatencyMs      uint32          `protobuf:"varint,92,opt,name=sync_latency_ms,json=syncLatencyMs,proto3" json:"sync_latency_ms,omitempty"`                  // sent with pings: of the sender's log, including a sync that is still running
+	TickLagMs          uint32          `protobuf:"varint,93,opt,name=tick_lag_ms,json=tickLagMs,proto3" json:"tick_lag_ms,omitempty"`                              // sent with pings: how late the sender's ticks have been recently
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -513,6 +514,13 @@ func (x *PeerBatch) GetCloneToStop() uint64 {
 func (x *PeerBatch) GetSyncLatencyMs() uint32 {
 	if x != nil {
 		return x.SyncLatencyMs
+	}
+	return 0
+}
+
+func (x *PeerBatch) GetTickLagMs() uint32 {
+	if x != nil {
+		return x.TickLagMs
 	}
 	return 0
 }
@@ -2066,7 +2074,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xcc\f\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xec\f\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2106,7 +2114,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x15nearest_round_trip_us\x18? \x01(\rR\x12nearestRoundTripUs\x12%\n" +
 	"\x0esilent_servers\x18Z \x03(\rR\rsilentServers\x12\"\n" +
 	"\rclone_to_stop\x18[ \x01(\x06R\vcloneToStop\x12&\n" +
-	"\x0fsync_latency_ms\x18\\ \x01(\rR\rsyncLatencyMs\"\xea\x04\n" +
+	"\x0fsync_latency_ms\x18\\ \x01(\rR\rsyncLatencyMs\x12\x1e\n" +
+	"\vtick_lag_ms\x18] \x01(\rR\ttickLagMs\"\xea\x04\n" +
 	"\bMessages\x120\n" +
 	"\aaccepts\x18\x01 \x03(\v2\x16.qgraph.wire.v1.AcceptR\aaccepts\x126\n" +
 	"\taccepteds\x18\x02 \x03(\v2\x18.qgraph.wire.v1.AcceptedR\taccepteds\x123\n" +

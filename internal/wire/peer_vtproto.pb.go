@@ -43,6 +43,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.NearestRoundTripUs = m.NearestRoundTripUs
 	r.CloneToStop = m.CloneToStop
 	r.SyncLatencyMs = m.SyncLatencyMs
+	r.TickLagMs = m.TickLagMs
 	if rhs := m.Messages; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -975,6 +976,9 @@ func (this *PeerBatch) EqualVT(that *PeerBatch) bool {
 	if this.SyncLatencyMs != that.SyncLatencyMs {
 		return false
 	}
+	if this.TickLagMs != that.TickLagMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1818,6 +1822,13 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TickLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickLagMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.SyncLatencyMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncLatencyMs))
@@ -3899,6 +3910,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.SyncLatencyMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncLatencyMs))
 	}
+	if m.TickLagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TickLagMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5666,6 +5680,25 @@ func (m *PeerBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SyncLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TickLagMs", wireType)
+			}
+			m.TickLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TickLagMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10478,6 +10511,25 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SyncLatencyMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TickLagMs", wireType)
+			}
+			m.TickLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TickLagMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
