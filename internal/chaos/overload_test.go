@@ -22,6 +22,7 @@ import (
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/cluster"
 	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/workload"
 	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
 )
 
@@ -273,6 +274,7 @@ func TestOverloadAtThreeTimesCapacityKeepsGoodput(t *testing.T) {
 		t.Skip("measures speed; run with -long")
 	}
 	f := newFixtureOfConfig(t, cluster.Config{ServerCount: 5, CPUCount: 1, CPUList: reserveServerCores(t)}, 20)
+	workload.ConfigureRuntime()
 	closedLoop := f.newUniformStream("load", 0, f.prefixes, f.prefixes)
 	closedLoop.Concurrency = 1000
 	load := f.startStreams(closedLoop)

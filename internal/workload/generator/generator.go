@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -105,6 +106,8 @@ type streamLoop struct {
 	schedule Schedule
 	workers  *sync.WaitGroup
 	probe    *Probe
+
+	workerCount, idleCount atomic.Int64 // of an open loop
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
@@ -131,7 +134,7 @@ func (l *streamLoop) runClosed(issuing, executing context.Context, worker int) {
 func (l *streamLoop) runOpen(issuing, executing context.Context) {
 	arrivals := make(chan time.Time)
 	defer close(arrivals)
-	random, workerCount, end := newRandom(), 0, l.schedule.GetEnd()
+	random, startedCount, end := newRandom(), 0, l.schedule.GetEnd()
 	for scheduled := l.schedule.Start; ; {
 		scheduled = scheduled.Add(time.Duration(random.ExpFloat64() / l.Rate * float64(time.Second)))
 		if !scheduled.Before(end) {
@@ -146,17 +149,27 @@ func (l *streamLoop) runOpen(issuing, executing context.Context) {
 			continue
 		default:
 		}
-		if workerCount == l.MaxInFlight {
+		if l.workerCount.Load() == int64(l.MaxInFlight) {
 			l.probe.Record(scheduled, time.Now(), Outcome{Err: ErrDropped})
 			continue
 		}
-		request, first := Request{Worker: workerCount, Random: newRandom()}, scheduled
-		workerCount++
-		l.workers.Go(func() {
-			for next, open := first, true; open; next, open = <-arrivals {
-				_ = l.executeAndRecord(executing, request, next) // the recorder counts the error
-			}
-		})
+		request, first := Request{Worker: startedCount, Random: newRandom()}, scheduled
+		startedCount++
+		l.workerCount.Add(1)
+		l.workers.Go(func() { l.runWorker(executing, request, first, arrivals) })
+	}
+}
+
+// runWorker ends once enough others are idle. The garbage collector would otherwise scan the
+// stacks of a burst for the rest of the run, and delay the arrivals.
+func (l *streamLoop) runWorker(ctx context.Context, request Request, scheduled time.Time, arrivals <-chan time.Time) {
+	const minIdleCount, idleSeconds = 64, 0.025
+	defer l.workerCount.Add(-1)
+	for isOpen := true; isOpen; l.idleCount.Add(-1) {
+		_ = l.executeAndRecord(ctx, request, scheduled) // the recorder counts the error
+		if isOpen = l.idleCount.Add(1) <= minIdleCount+int64(l.Rate*idleSeconds); isOpen {
+			scheduled, isOpen = <-arrivals
+		}
 	}
 }
 
