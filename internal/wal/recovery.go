@@ -42,12 +42,13 @@ func (l *Log) recoverSegments(replay func(*wire.LogBatch) error) error {
 	}
 	coveredCount := countCoveredSegments(segments, l.lastSequence)
 	l.spares = append(l.spares, segments[:coveredCount]...)
-	for _, next := range segments[coveredCount:] {
+	for index := coveredCount; index < len(segments); index++ {
+		next := segments[index]
 		if next.firstSequence > l.lastSequence+1 {
 			return newCorruptionError("batches %d to %d, before %s, are missing or invalid", l.lastSequence+1, next.firstSequence-1, next.path)
 		}
 		l.segments = append(l.segments, next)
-		if err := l.replaySegment(next, next == segments[len(segments)-1], replay); err != nil {
+		if err := l.replaySegment(next, segments[index+1:], replay); err != nil {
 			return err
 		}
 	}
@@ -56,7 +57,7 @@ func (l *Log) recoverSegments(replay func(*wire.LogBatch) error) error {
 }
 
 // replaySegment replays the valid batches of a segment. The last segment stays open as l.file.
-func (l *Log) replaySegment(current segment, isLast bool, replay func(*wire.LogBatch) error) error {
+func (l *Log) replaySegment(current segment, successors []segment, replay func(*wire.LogBatch) error) error {
 	if err := l.closeFile(); err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (l *Log) replaySegment(current segment, isLast bool, replay func(*wire.LogB
 		return err
 	}
 	prefix := scanSegment(data, current.segmentHeader)
-	if isLast {
+	if len(successors) == 0 {
 		if err := checkTail(current, data[prefix.end:], prefix); err != nil {
 			return err
 		}
@@ -80,6 +81,11 @@ func (l *Log) replaySegment(current segment, isLast bool, replay func(*wire.LogB
 	}
 	for index, payload := range prefix.payloads {
 		sequence := current.firstSequence + uint64(index)
+		// The kernel can finish a killed process's asynchronous write after the next process has
+		// opened the log, and reused the sequence in a new segment.
+		if len(successors) > 0 && sequence >= successors[0].firstSequence {
+			break
+		}
 		if sequence <= l.lastSequence {
 			continue
 		}
