@@ -66,7 +66,11 @@ func saveDirectory(directory string) error {
 	return errors.Join(os.RemoveAll(directory+savedSuffix), os.CopyFS(directory+savedSuffix, os.DirFS(directory)))
 }
 
+// restoreDirectory only saves a directory that has no old copy yet.
 func restoreDirectory(directory string) error {
+	if _, err := os.Stat(directory + savedSuffix); err != nil {
+		return saveDirectory(directory)
+	}
 	return errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(directory+savedSuffix)))
 }
 
