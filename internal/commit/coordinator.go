@@ -79,6 +79,9 @@ func (t *Table) CommitPrepared(forwarded *wire.ForwardedCommit, homeServer uint3
 }
 
 func (t *Table) buildPrepare(commit *wire.Commit, run uint64, homeServer uint32, allowance time.Duration) wire.Prepare {
+	if commit.SkipsCache {
+		homeServer = 0
+	}
 	return wire.Prepare{
 		AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Run: run, Transaction: commit.Transaction, Priority: commit.Priority,
 		Participants: t.listShards(commit), HomeServer: homeServer, AllowanceMs: uint32(allowance.Milliseconds()),

@@ -29,7 +29,7 @@ func (h *Home) commit(op operation, commit *wire.Commit) {
 	pending := h.unusedCommits.Take()
 	pending.operation, pending.writes = op, pending.inlineWrites[:0]
 	for i, part := range commit.Parts {
-		if len(part.Writes) <= keyspace.MaxSubscribedWrites {
+		if !commit.SkipsCache && len(part.Writes) <= keyspace.MaxSubscribedWrites {
 			for _, write := range part.Writes {
 				pending.writes = append(pending.writes, cachedWrite{keyspace.HashKey(write.Key), i})
 			}

@@ -13,7 +13,7 @@ func (h *Home) read(op operation, request *wire.ReadRequest) {
 		h.readAtomically(op, request)
 		return
 	}
-	h.startCalls(op.session, h.splitRead(request), true, func(response *wire.Response) { h.finish(op, response) })
+	h.startCalls(op.session, h.splitRead(request), !request.SkipsCache, func(response *wire.Response) { h.finish(op, response) })
 }
 
 // splitRead returns one call for each shard of request's keys.

@@ -56,7 +56,7 @@ func (l *leader) readUncontended(from uint32, message *wire.ShardRequest) bool {
 	if len(body.Content) >= largeReadBytes {
 		return false
 	}
-	l.sendItems(from, message, []*wire.Item{l.fillBodyItem(&l.lane.builtItem, key, body, from)})
+	l.sendItems(from, message, []*wire.Item{l.fillBodyItem(&l.lane.builtItem, key, body, getSubscriber(read, from))})
 	return true
 }
 
@@ -121,12 +121,20 @@ func (l *leader) evaluateRead(r *request) {
 	}
 }
 
+// getSubscriber returns the server that needs the invalidations of read's items, or 0.
+func getSubscriber(read *wire.ReadRequest, from uint32) uint32 {
+	if read.SkipsCache {
+		return 0
+	}
+	return from
+}
+
 func (l *leader) buildItems(r *request) []*wire.Item {
 	items := make([]*wire.Item, 0, len(r.holder.objects))
 	responseBytes := 0
 	for i, o := range r.holder.objects {
 		counter := getCounterName(r.message.Read, i)
-		item := l.buildItem(o, counter, r.from)
+		item := l.buildItem(o, counter, getSubscriber(r.message.Read, r.from))
 		if counter == "" && r.holder.transaction != 0 && o.reservedBy != nil && o.reservedBy.transaction == r.holder.transaction {
 			l.handOverPreparedValue(o, item)
 			item.LeaderAddress = l.findDirectAddress(o)

@@ -73,6 +73,7 @@ type stripe struct {
 type Cache struct {
 	stripes        []stripe
 	stripeCapacity int // in bytes
+	waste          cacheWaste
 }
 
 // NewCache returns a cache of at most capacityBytes. With 0 it stores nothing.
@@ -239,6 +240,7 @@ func (s *stripe) invalidateLocked(known *slot, version uint64) {
 func (c *Cache) Invalidate(batch *wire.ResponseBatch) {
 	const prefetchDistance = 8
 	hashes := batch.InvalidatedHashes[:min(len(batch.InvalidatedHashes), len(batch.InvalidatedVersions))]
+	c.waste.add(len(hashes))
 	for i := -prefetchDistance; i < len(hashes); i++ {
 		if i+prefetchDistance < len(hashes) {
 			c.prefetch(hashes[i+prefetchDistance])

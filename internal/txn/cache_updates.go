@@ -18,7 +18,15 @@ func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 		for _, key := range failure.StaleKeys {
 			cache.drop(keyspace.HashKey(key))
 		}
-		cache.storeItems(failure.Items)
+		if request.Commit.GetSkipsCache() {
+			t.storeHotMarks(failure.Items)
+		} else {
+			cache.storeItems(failure.Items)
+		}
+	case request.Read.GetSkipsCache():
+		t.storeHotMarks(response.Items)
+	case request.Commit.GetSkipsCache():
+		t.dropWrites()
 	case request.Commit != nil:
 		t.storeWrites(request.Commit, response)
 	case request.Scan != nil:
@@ -34,6 +42,17 @@ func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 		}
 	default:
 		cache.storeItems(response.Items)
+	}
+}
+
+// storeHotMarks is all that a transaction with skipsCache does with the items that it receives.
+func (t *Tx) storeHotMarks(items []*wire.Item) {
+	for _, item := range items {
+		if index, found := t.findEntry(item.Key); found && item.Counter == "" {
+			if e := &t.entries[index]; item.Hot || e.body.hot || e.source == sourceCache {
+				t.home.Cache.storeHotMark(e.hash, item.Hot)
+			}
+		}
 	}
 }
 
@@ -85,10 +104,10 @@ func (t *Tx) storeWrites(commit *wire.Commit, response *wire.Response) {
 	}
 }
 
-// dropWrites is called if the writes may have committed with unknown versions.
+// dropWrites drops the copies that the run's commit makes stale, if it does not store its writes.
 func (t *Tx) dropWrites() {
 	for i := range t.entries {
-		if e := &t.entries[i]; e.change.kind != changeNone {
+		if e := &t.entries[i]; e.change.kind != changeNone && (e.source != sourceServer || !t.skipsCache) {
 			e.isStoreDeferred = false
 			t.home.Cache.drop(e.hash)
 		}

@@ -76,6 +76,7 @@ func (t *Tx) commit() error {
 		Priority:     t.priority,
 		RetryCount:   uint32(t.retries.failoverCount),
 		Parts:        t.buildParts(true),
+		SkipsCache:   t.skipsCache,
 		IsDirect:     t.direct.address != "",
 	}
 	t.memory.request = wire.Request{Commit: commit}

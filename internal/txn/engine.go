@@ -169,6 +169,9 @@ func (t *Tx) beginRun() error {
 	if t.home != nil && t.home.ClusterID != home.ClusterID {
 		return NewClusterChangedError(t.home.ClusterID, home.ClusterID)
 	}
+	if t.home == nil && !t.options.ReadOnly {
+		t.skipsCache = !home.Cache.admits(t.id)
+	}
 	t.home = home
 	if t.priority == 0 {
 		t.priority = runtime.GetClusterTime()
@@ -195,6 +198,9 @@ func (t *Tx) finish() {
 	t.releaseReservations()
 	t.storeDeferredBodies()
 	t.releaseMemory()
+	if t.stats.CacheHits > 0 {
+		t.home.Cache.recordHits(t.stats.CacheHits)
+	}
 	if t.options.Stats != nil {
 		*t.options.Stats = t.stats
 	}

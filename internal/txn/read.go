@@ -195,6 +195,7 @@ func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Req
 	read := request.Read
 	read.Keys = slices.Grow(read.Keys, len(names))
 	read.Mode, read.HoldMs, read.HasOtherReservation = options.mode, options.holdMilliseconds, options.hasOtherReservation
+	read.SkipsCache = t.skipsCache && options.mode == wire.ReadMode_READ_MODE_RESERVE
 	if read.ThroughHome = options.throughHome; options.mode != wire.ReadMode_READ_MODE_PLAIN {
 		read.Transaction, read.Priority = t.id, t.priority
 	}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,6 +21,7 @@ type Tx struct {
 	retries      retryState
 	stats        Stats
 	reservedKeys []string  // hot or held keys whose reservations have not ended
+	skipsCache   bool      // adds no copy to the cache, and asks for no invalidation
 	running      bool      // the function is executing
 	memory       *txMemory // nil in a Tx that only retries requests
 
@@ -226,6 +228,9 @@ func (t *Tx) waitForChange() error {
 			cache.removeWaiter(t.entries[i].hash, wake)
 		}
 	}()
+	if err := t.subscribeToReads(); err != nil && !errors.Is(err, errConflict) {
+		return err
+	}
 	for pollCount := 0; ; pollCount++ {
 		t.retries, t.priority = retryState{}, 0
 		switch err := t.validate(0); err { //nolint:errorlint // validate does not wrap errConflict

@@ -845,7 +845,9 @@ type ReadRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The read is never validated, so a client must send it to its home server. A watch's load is
 	// right only if it takes the same routes as the home server's subscriptions.
-	ThroughHome   bool `protobuf:"varint,13,opt,name=through_home,json=throughHome,proto3" json:"through_home,omitempty"`
+	ThroughHome bool `protobuf:"varint,13,opt,name=through_home,json=throughHome,proto3" json:"through_home,omitempty"`
+	// The client will not cache the items, so it needs no invalidations for them.
+	SkipsCache    bool `protobuf:"varint,11,opt,name=skips_cache,json=skipsCache,proto3" json:"skips_cache,omitempty"`
 	PrefersAtomic bool `protobuf:"varint,12,opt,name=prefers_atomic,json=prefersAtomic,proto3" json:"prefers_atomic,omitempty"` // see Response.is_atomic; only for a plain read of bodies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -940,6 +942,13 @@ func (x *ReadRequest) GetTimeoutMs() uint32 {
 func (x *ReadRequest) GetThroughHome() bool {
 	if x != nil {
 		return x.ThroughHome
+	}
+	return false
+}
+
+func (x *ReadRequest) GetSkipsCache() bool {
+	if x != nil {
+		return x.SkipsCache
 	}
 	return false
 }
@@ -1408,7 +1417,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04self\x18\x02 \x01(\rR\x04self\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\rR\aleaders\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\rR\breplicas\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xdf\x02\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\x80\x03\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bcounters\x18\x02 \x03(\tR\bcounters\x12,\n" +
@@ -1419,7 +1428,9 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x15has_other_reservation\x18\x0f \x01(\bR\x13hasOtherReservation\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12!\n" +
-	"\fthrough_home\x18\r \x01(\bR\vthroughHome\x12%\n" +
+	"\fthrough_home\x18\r \x01(\bR\vthroughHome\x12\x1f\n" +
+	"\vskips_cache\x18\v \x01(\bR\n" +
+	"skipsCache\x12%\n" +
 	"\x0eprefers_atomic\x18\f \x01(\bR\rprefersAtomic\"_\n" +
 	"\x0fValidateRequest\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12 \n" +

@@ -794,6 +794,7 @@ type Commit struct {
 	RetryCount    uint32                 `protobuf:"varint,5,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"` // earlier attempts that failed with CODE_RETRY; extends the timeouts
 	Parts         []*Part                `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`                              // ascending by shard
 	IsDirect      bool                   `protobuf:"varint,7,opt,name=is_direct,json=isDirect,proto3" json:"is_direct,omitempty"`       // the receiver is expected to lead a hot object of the attempt
+	SkipsCache    bool                   `protobuf:"varint,8,opt,name=skips_cache,json=skipsCache,proto3" json:"skips_cache,omitempty"` // the client will not cache the writes, so it needs no invalidations for them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +874,13 @@ func (x *Commit) GetParts() []*Part {
 func (x *Commit) GetIsDirect() bool {
 	if x != nil {
 		return x.IsDirect
+	}
+	return false
+}
+
+func (x *Commit) GetSkipsCache() bool {
+	if x != nil {
+		return x.SkipsCache
 	}
 	return false
 }
@@ -1011,7 +1019,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x05reads\x18\x02 \x03(\v2\x14.qgraph.wire.v1.ReadR\x05reads\x12-\n" +
 	"\x06writes\x18\x03 \x03(\v2\x15.qgraph.wire.v1.WriteR\x06writes\x12'\n" +
 	"\x04adds\x18\x04 \x03(\v2\x13.qgraph.wire.v1.AddR\x04adds\x121\n" +
-	"\x06ranges\x18\x05 \x03(\v2\x19.qgraph.wire.v1.RangeReadR\x06ranges\"\xf8\x01\n" +
+	"\x06ranges\x18\x05 \x03(\v2\x19.qgraph.wire.v1.RangeReadR\x06ranges\"\x99\x02\n" +
 	"\x06Commit\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12 \n" +
@@ -1020,7 +1028,9 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\vretry_count\x18\x05 \x01(\rR\n" +
 	"retryCount\x12*\n" +
 	"\x05parts\x18\x06 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12\x1b\n" +
-	"\tis_direct\x18\a \x01(\bR\bisDirect\"\xbb\x01\n" +
+	"\tis_direct\x18\a \x01(\bR\bisDirect\x12\x1f\n" +
+	"\vskips_cache\x18\b \x01(\bR\n" +
+	"skipsCache\"\xbb\x01\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.qgraph.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +

@@ -276,6 +276,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Priority = m.Priority
 	r.RetryCount = m.RetryCount
 	r.IsDirect = m.IsDirect
+	r.SkipsCache = m.SkipsCache
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Part, len(rhs))
 		for k, v := range rhs {
@@ -715,6 +716,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		}
 	}
 	if this.IsDirect != that.IsDirect {
+		return false
+	}
+	if this.SkipsCache != that.SkipsCache {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1421,6 +1425,16 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsCache {
+		i--
+		if m.SkipsCache {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsDirect {
 		i--
 		if m.IsDirect {
@@ -1891,6 +1905,9 @@ func (m *Commit) SizeVT() (n int) {
 		}
 	}
 	if m.IsDirect {
+		n += 2
+	}
+	if m.SkipsCache {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3683,6 +3700,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDirect = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsCache", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsCache = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5683,6 +5720,26 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDirect = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsCache", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsCache = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

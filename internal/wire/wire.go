@@ -59,5 +59,5 @@ func (r *ReadRequest) CopyOptions() *ReadRequest {
 // SetOptions copies everything but the keys and counters from other.
 func (r *ReadRequest) SetOptions(other *ReadRequest) {
 	r.Mode, r.Transaction, r.Priority, r.HoldMs, r.HasOtherReservation = other.Mode, other.Transaction, other.Priority, other.HoldMs, other.HasOtherReservation
-	r.TimeoutMs = other.TimeoutMs
+	r.TimeoutMs, r.SkipsCache = other.TimeoutMs, other.SkipsCache
 }
