@@ -14,7 +14,13 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-const deferralTimeout = 25 * time.Millisecond
+const (
+	// deferralTimeout is for messages whose delay a client can notice, such as invalidations.
+	deferralTimeout = 25 * time.Millisecond
+	// cleanupDeferralTimeout is for messages that only let the receiver free a record. It is well below
+	// the interval at which a coordinator repeats a Decide.
+	cleanupDeferralTimeout = 150 * time.Millisecond
+)
 
 // Observer is told about changes of a link.
 type Observer interface {
@@ -86,17 +92,22 @@ func (t *Table) countMessage(server uint32) {
 }
 
 // sendDeferred is Send for a message that nobody waits for. It travels with the link's next batch,
-// or after deferralTimeout. Between servers that rarely talk, that saves a frame.
-func (t *Table) sendDeferred(server uint32) *wire.PeerBatch {
+// or after timeout. Between servers that rarely talk, that saves a frame.
+func (t *Table) sendDeferred(server uint32, timeout time.Duration) *wire.PeerBatch {
 	if server == t.process.Server {
 		return t.Send(server)
 	}
 	t.countMessage(server)
 	l := t.get(server)
-	if l.deferredUntil == 0 {
-		l.deferredUntil = t.process.Now + deferralTimeout
-	}
+	l.limitDeferral(t.process.Now + timeout)
 	return l.getOutgoing()
+}
+
+// limitDeferral makes the outgoing batch leave by deadline. A deadline of 0 sets no limit.
+func (l *link) limitDeferral(deadline time.Duration) {
+	if l.deferredUntil == 0 || deadline != 0 && deadline < l.deferredUntil {
+		l.deferredUntil = deadline
+	}
 }
 
 // SendRequest is Send for a message that has a reply: the server is suspected if it stays silent.

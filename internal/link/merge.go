@@ -1,8 +1,6 @@
 package link
 
 import (
-	"cmp"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dalmoor-freight/qgraph/internal/wire"
@@ -31,7 +29,7 @@ func (t *Table) Merge(copied *Table) {
 		if source.expectingSince != 0 {
 			l.expectReply(source.expectingSince)
 		}
-		l.deferredUntil = cmp.Or(l.deferredUntil, source.deferredUntil)
+		l.limitDeferral(source.deferredUntil)
 		mergeBatch(l.getOutgoing(), source.outgoing)
 		source.clearOutgoing()
 	}

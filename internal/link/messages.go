@@ -32,11 +32,13 @@ func (t *Table) SendInquiry(server uint32, m *wire.Inquiry) {
 
 // SendAnswer sends an Answer, deferred if it is to a Decide.
 func (t *Table) SendAnswer(server uint32, m *wire.Answer) {
-	send := t.Send
+	var batch *wire.PeerBatch
 	if m.State == wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED {
-		send = t.sendDeferred
+		batch = t.sendDeferred(server, cleanupDeferralTimeout)
+	} else {
+		batch = t.Send(server)
 	}
-	wire.MustEncode(m.MarshalToSizedBufferVT(send(server).ReserveMessage(wire.KindAnswer, m.SizeVT())))
+	wire.MustEncode(m.MarshalToSizedBufferVT(batch.ReserveMessage(wire.KindAnswer, m.SizeVT())))
 }
 
 // SendShardRequest sends a read, validation or scan, and expects a reply.
@@ -56,16 +58,16 @@ func (t *Table) SendEncodedShardResponse(server uint32, encoded []byte) {
 
 // SendInvalidation sends a deferred Invalidation.
 func (t *Table) SendInvalidation(server uint32, m *wire.Invalidation) {
-	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server).ReserveMessage(wire.KindInvalidation, m.SizeVT())))
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server, deferralTimeout).ReserveMessage(wire.KindInvalidation, m.SizeVT())))
 }
 
 // SendDeferredWatchPush sends push, which it keeps until then, with the link's next batch.
 func (t *Table) SendDeferredWatchPush(server uint32, push *wire.WatchPush) {
-	batch := t.sendDeferred(server)
+	batch := t.sendDeferred(server, deferralTimeout)
 	batch.WatchPushes = append(batch.WatchPushes, push)
 }
 
 // SendAcknowledge sends a client's acknowledgement, deferred.
 func (t *Table) SendAcknowledge(server uint32, m *wire.Acknowledge) {
-	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server).ReserveMessage(wire.KindAcknowledge, m.SizeVT())))
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server, cleanupDeferralTimeout).ReserveMessage(wire.KindAcknowledge, m.SizeVT())))
 }
