@@ -42,6 +42,7 @@ type Counters struct {
 	ProbeAborts           uint64 `name:"probe_aborts"`
 	ExpiryAborts          uint64 `name:"expiry_aborts"`
 	ExpiredAnswers        uint64 `name:"expired_answers"`
+	WatermarkQueries      uint64 `name:"watermark_queries"`
 	RecordsForgotten      uint64 `name:"records_forgotten"`
 	RecordsRetained       uint64 `name:"records_retained"`
 	RecordsExpired        uint64 `name:"records_expired"`

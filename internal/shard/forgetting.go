@@ -123,7 +123,8 @@ func (h *Host) shareWatermarks() {
 	}
 }
 
-// queryWatermarks asks for the watermarks that forgetting waits for. Vote replies carry the others.
+// queryWatermarks asks for the watermarks that forgetting waits for, and that neither gossip nor
+// vote replies have brought.
 func (h *Host) queryWatermarks() {
 	if h.process.Now-h.watermarksQueriedAt < h.FloorLag/6 {
 		return
@@ -135,6 +136,7 @@ func (h *Host) queryWatermarks() {
 		}
 		h.neededWatermarks[shard] = false
 		if server := h.Routes.FindLeader(uint32(shard)); server != 0 && server != h.process.Server {
+			h.process.Counters.WatermarkQueries++
 			batch := h.links.Send(server)
 			batch.WatermarkQueries = append(batch.WatermarkQueries, uint32(shard))
 		}

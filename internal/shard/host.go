@@ -62,6 +62,7 @@ type Host struct {
 
 	snapshotTable
 
+	gossip              watermarkGossip
 	neededWatermarks    []bool
 	watermarksQueriedAt time.Duration
 	isTicking           bool // set by the first Tick
@@ -146,6 +147,7 @@ func (h *Host) Tick() {
 			l.runRequests()
 		}
 	}
+	h.gossipWatermarks()
 	h.queryWatermarks()
 	h.Watches.Tick()
 	h.expireSnapshots()

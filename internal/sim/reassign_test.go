@@ -27,7 +27,8 @@ type contentionScenario struct {
 	rate, viewRate, wideRate float64
 	// hopLatency is one way. Both latencies vary uniformly by half.
 	hopLatency, syncLatency time.Duration
-	serverCount             int // default 5
+	serverCount             int           // default 5
+	duration                time.Duration // default: -contention-seconds
 	// prepare, unless nil, is called before the load starts.
 	prepare func(*simulation)
 }
@@ -68,7 +69,7 @@ func (c contentionScenario) measure(t *testing.T) map[string]*generator.Series {
 	if c.prepare != nil {
 		c.prepare(s)
 	}
-	schedule := generator.Schedule{Start: convertToTime(s.now), WarmUp: warmUp, Duration: time.Duration(*contentionSeconds) * time.Second}
+	schedule := generator.Schedule{Start: convertToTime(s.now), WarmUp: warmUp, Duration: cmp.Or(c.duration, time.Duration(*contentionSeconds)*time.Second)}
 	r := &contentionRun{simulation: s, recorder: generator.NewRecorder(schedule), end: s.now + warmUp + schedule.Duration}
 	r.fleet, _ = fleet.FindPreset(c.fleet)
 	r.startStream("reassign", c.rate, txn.Options{}, func() (func(*txn.Tx) error, bool) {
