@@ -7,6 +7,8 @@ import * as wire from "./wire.js";
 
 const protocolVersion = 1;
 const livenessIntervalMs = 250;
+/** While calls are pending, a server that is silent for this long is pinged. */
+const busyPingMs = 50;
 const idlePingMs = 2000;
 const acknowledgementDelayMs = 5;
 
@@ -23,12 +25,15 @@ export class Connection {
   readonly openedAtMs = performance.now();
   readonly closeListeners = new Set<() => void>();
   readonly batchListeners = new Set<(batch: wire.ResponseBatch) => void>();
+  /** Called repeatedly while calls are pending and a ping is unanswered. */
+  onLate: ((delayMs: number) => void) | undefined;
   isClosed = false;
 
   readonly #socket: WebSocket;
   readonly #pingTimeoutMs: number;
   readonly #livenessTimer = setInterval(() => this.#checkLiveness(), livenessIntervalMs);
   readonly #pendingCalls = new Map<bigint, PendingCall>();
+  #busyTimer: ReturnType<typeof setTimeout> | undefined;
   #lastId = 0n;
   #outgoing: wire.RequestBatch | undefined;
   #isFlushScheduled = false;
@@ -39,6 +44,7 @@ export class Connection {
 
   /** Connects to the server at url and completes the handshake. */
   static open(url: string, token: string, options: ClientOptions): Promise<Connection> {
+    const startMs = performance.now();
     const socket = openSocket(`${url.replace(/^http/, "ws")}/v1/session`, options.tls);
     socket.binaryType = "arraybuffer";
     return new Promise((resolve, reject) => {
@@ -53,7 +59,7 @@ export class Connection {
       socket.onopen = () => socket.send(toBinary(wire.HelloSchema, create(wire.HelloSchema, { protocolVersion, token })));
       socket.onmessage = (event) => {
         try {
-          resolve(new Connection(url, socket, decodeWelcome(event.data), options));
+          resolve(new Connection(url, socket, decodeWelcome(event.data), performance.now() - startMs, options));
           clearTimeout(timer);
         } catch (error) {
           fail(error);
@@ -66,6 +72,7 @@ export class Connection {
     readonly url: string,
     socket: WebSocket,
     readonly welcome: wire.Welcome,
+    readonly handshakeMs: number,
     options: ClientOptions,
   ) {
     this.cache = new Cache(options.cacheBytes ?? 32 << 20);
@@ -86,6 +93,7 @@ export class Connection {
     if (this.isClosed) return Promise.reject(connectionLostSignal);
     request.id = ++this.#lastId;
     this.post((batch) => batch.requests.push(request));
+    this.#startBusyTimer();
     return new Promise((resolve, reject) => this.#pendingCalls.set(request.id, { request, resolve, reject }));
   }
 
@@ -103,6 +111,18 @@ export class Connection {
     (this.#outgoing ??= create(wire.RequestBatchSchema)).acknowledgements.push(acknowledgement);
   }
 
+  /** True while a ping is unanswered. */
+  get isPinged(): boolean {
+    return this.#ping !== undefined;
+  }
+
+  /** Asks the server for a batch, unless a ping is unanswered. */
+  sendPing(): void {
+    if (this.#ping) return;
+    this.#ping = { sentAtMs: performance.now(), bufferedBytes: this.#socket.bufferedAmount };
+    this.post((batch) => (batch.ping = true));
+  }
+
   /** Closes the connection once its calls have been answered. */
   retire(): void {
     this.#isRetired = true;
@@ -113,6 +133,7 @@ export class Connection {
     this.#flush();
     this.isClosed = true;
     clearInterval(this.#livenessTimer);
+    clearTimeout(this.#busyTimer);
     destroySocket(this.#socket);
     for (const call of this.#pendingCalls.values()) call.reject(connectionLostSignal);
     this.#pendingCalls.clear();
@@ -148,14 +169,22 @@ export class Connection {
     for (const listener of this.batchListeners) listener(batch);
   }
 
+  #startBusyTimer(): void {
+    this.#busyTimer ??= setTimeout(() => {
+      this.#busyTimer = undefined;
+      if (this.#pendingCalls.size === 0) return;
+      this.#startBusyTimer();
+      if (this.#ping) this.onLate?.(performance.now() - this.#ping.sentAtMs);
+      else if (performance.now() - this.#receivedAtMs >= busyPingMs) this.sendPing();
+    }, busyPingMs);
+  }
+
   #checkLiveness(): void {
     const nowMs = performance.now();
     const bufferedBytes = this.#socket.bufferedAmount;
     if (this.#isRetired && this.#pendingCalls.size === 0) return this.close();
     if (!this.#ping) {
-      if (nowMs - this.#receivedAtMs < (this.#pendingCalls.size > 0 ? livenessIntervalMs : idlePingMs)) return;
-      this.#ping = { sentAtMs: nowMs, bufferedBytes };
-      this.post((batch) => (batch.ping = true));
+      if (nowMs - this.#receivedAtMs >= idlePingMs) this.sendPing();
     } else if (bufferedBytes < this.#ping.bufferedBytes) {
       this.#ping = { sentAtMs: nowMs, bufferedBytes }; // the ping waits behind an upload that makes progress
     } else if (nowMs - this.#ping.sentAtMs > this.#pingTimeoutMs) {

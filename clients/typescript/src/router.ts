@@ -8,6 +8,9 @@ const minHomeLifetimeMs = 1000;
 const minUnhealthyHomeLifetimeMs = 5000;
 /** A silent server delays the next dial by this much. */
 const dialStaggerMs = 250;
+/** The least time between two searches for a witness. */
+const witnessIntervalMs = 1000;
+const witnessPollMs = 25;
 const minOutageLimitMs = 4000;
 
 /** Keeps one connection to a home server, and fails over to the next server when it ends. */
@@ -19,6 +22,7 @@ export class Router {
   #home: Connection | undefined;
   #connecting: Promise<Connection> | undefined;
   #clusterId: bigint | undefined;
+  #witnessAllowedAtMs = 0;
   #isClosed = false;
 
   constructor(options: ClientOptions) {
@@ -74,14 +78,37 @@ export class Router {
   }
 
   async #connect(): Promise<Connection> {
-    this.#throwIfClosed();
-    const { token = "" } = this.#options;
-    const tokenText = typeof token === "string" ? token : await token();
-    return this.#dialAny([...this.#urls], tokenText);
+    return this.#dialAny([...this.#urls], (connection) => this.#adopt(connection));
   }
 
-  /** Adopts the first connection that opens. Each dial starts when another fails, or after dialStaggerMs. */
-  #dialAny(urls: string[], token: string): Promise<Connection> {
+  /**
+   * Asks another server whether home, whose ping is late, has failed, and moves to that server if so.
+   * By itself a client cannot tell a failure from a lost packet until pingTimeoutMs has passed.
+   */
+  async #consultWitness(home: Connection): Promise<void> {
+    const urls = this.#urls.filter((url) => url !== home.url);
+    if (urls.length === 0 || home.welcome.server === 0 || performance.now() < this.#witnessAllowedAtMs) return;
+    this.#witnessAllowedAtMs = Infinity;
+    const start = Math.floor(Math.random() * urls.length); // spreads the clients of a failed server
+    const witness = await this.#dialAny([...urls.slice(start), ...urls.slice(0, start)].slice(0, 3), (connection) => connection).catch(() => undefined);
+    let isReported = false;
+    witness?.batchListeners.add((batch) => (isReported = !batch.isUnhealthyHome && batch.unresponsiveServers.includes(home.welcome.server)));
+    const isHomeLate = () => home === this.#home && home.isPinged;
+    while (witness?.welcome.clusterId === this.#clusterId && witness?.isClosed === false && isHomeLate() && !isReported) {
+      witness.sendPing();
+      await new Promise((resolve) => setTimeout(resolve, witnessPollMs));
+    }
+    this.#witnessAllowedAtMs = performance.now() + witnessIntervalMs;
+    if (!witness || witness.isClosed || !isReported || !isHomeLate()) return witness?.close();
+    home.close();
+    this.#adopt(witness);
+  }
+
+  /** Returns the first connection that opens and that accept returns. Each dial starts when another fails, or after dialStaggerMs. */
+  async #dialAny(urls: string[], accept: (connection: Connection) => Connection): Promise<Connection> {
+    this.#throwIfClosed();
+    const { token: tokenOption = "" } = this.#options;
+    const token = typeof tokenOption === "string" ? tokenOption : await tokenOption();
     const urlCount = urls.length;
     const reasons: string[] = [];
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -96,7 +123,7 @@ export class Router {
           this.#throwIfClosed();
           const connection = await Connection.open(url, token, this.#options);
           if (isSettled) return connection.close();
-          resolve(this.#adopt(connection));
+          resolve(accept(connection));
           isSettled = true;
         } catch (error) {
           this.#moveToEnd(url);
@@ -124,6 +151,9 @@ export class Router {
       this.#urls = [...new Set([...this.#urls.filter((url) => known.has(url)), ...known])];
     }
     this.#connections.add(connection);
+    connection.onLate = (delayMs) => {
+      if (connection === this.#home && delayMs > connection.handshakeMs) void this.#consultWitness(connection);
+    };
     connection.closeListeners.add(() => {
       this.#connections.delete(connection);
       this.#leaveHome(connection);

@@ -95,3 +95,16 @@ test("silent servers are dialed in parallel, and a transaction waits at most 4 s
   signalServers(urls, "SIGCONT");
   assert(hasCode(error, "unavailable"), String(error));
 });
+
+test("a silent home server is left before the ping timeout, because another server reports it", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "5");
+  context.after(() => cluster.stop());
+  const urls = cluster.listUrls();
+  const client = await Client.connect({ urls: urls.slice(0, 1), pingTimeoutMs: 3_600_000 });
+  context.after(() => client.close());
+  await client.update((tx) => tx.put("key", "value"));
+
+  cluster.signalServer(urls[0]!, "SIGSTOP");
+  const [object] = await client.view((tx) => tx.getMany(["key"])).finally(() => cluster.signalServer(urls[0]!, "SIGCONT"));
+  assert(object.exists);
+});
