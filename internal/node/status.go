@@ -88,7 +88,7 @@ func (n *Node) GetStatus() *wire.NodeStatus {
 	}
 	n.shards.AddStatus(status)
 	n.home.AddStatus(status)
-	return status
+	return status.CloneVT() // other goroutines encode it, while the shards reuse the memory of closed votes
 }
 
 func (n *Node) getReplicaStatus(data *replicaData) *wire.ReplicaStatus {

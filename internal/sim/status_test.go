@@ -1,0 +1,21 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// A server encodes its status outside the event loop, and panics if the size changes meanwhile.
+func TestStatusSharesNoMemoryWithTheNode(t *testing.T) {
+	s := startContendedCluster(t, time.Millisecond)
+	for p := range s.allProcesses {
+		status := p.node.GetStatus()
+		expected := status.CloneVT()
+		for _, replica := range status.Replicas {
+			replica.Configuration.Voters[0].Incarnation++
+		}
+		if len(status.Replicas) == 0 || !p.node.GetStatus().EqualVT(expected) {
+			t.Fatalf("%v has %d replicas, or a change of its status has changed them", p, len(status.Replicas))
+		}
+	}
+}
