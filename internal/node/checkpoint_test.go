@@ -35,7 +35,9 @@ func (s *testServer) RunAsync(work func() error, done func()) {
 	s.completions = append(s.completions, done)
 }
 
-func (s *testServer) RunParallel(int, func(int)) { s.t.Fatal("a node with one lane forked") }
+func (s *testServer) StartParallelWork(int, func(int)) { s.t.Fatal("a node with one lane forked") }
+func (s *testServer) IsParallelWorkDone() bool         { return true }
+func (s *testServer) WaitForParallelWork()             {}
 
 func (s *testServer) requireSuccess(err error) {
 	s.t.Helper()

@@ -5,11 +5,13 @@ import "github.com/dalmoor-freight/qgraph/internal/wire"
 // StartDigest makes every replica of a shard digest its state at one log index. It returns false if
 // this server does not lead the shard.
 func (n *Node) StartDigest(request *wire.DigestRequest) bool {
+	n.joinLanes()
 	return int(request.Shard) < len(n.replicas) && n.shards.StartDigest(request)
 }
 
 // GetDigest returns this server's result of a StartDigest, or nil if it has not applied that entry.
 func (n *Node) GetDigest(request *wire.DigestRequest) *wire.Digest {
+	n.joinLanes()
 	if int(request.Shard) >= len(n.replicas) {
 		return nil
 	}

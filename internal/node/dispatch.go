@@ -40,7 +40,7 @@ func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
 // dispatch queues the frequent parts of batch, and handles the others.
 func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
 	if len(batch.ForwardedCommits) > 0 {
-		n.queueForHome(input{from: from, batch: &wire.PeerBatch{ForwardedCommits: batch.ForwardedCommits}}, len(batch.ForwardedCommits))
+		n.queueForHome(input{from: from, batch: &wire.PeerBatch{ForwardedCommits: batch.ForwardedCommits}})
 	}
 	for rest := batch.Messages; len(rest) > 0; {
 		kind, encoded, next, err := wire.CutMessage(rest)
@@ -53,8 +53,8 @@ func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
 	for _, release := range batch.Releases {
 		n.queueForLane(input{from: from, shard: release.Shard, release: release})
 	}
-	if count := len(batch.ForwardedResponses) + len(batch.WatchPushes); count > 0 {
-		n.queueForHome(input{from: from, batch: &wire.PeerBatch{ForwardedResponses: batch.ForwardedResponses, WatchPushes: batch.WatchPushes}}, count)
+	if len(batch.ForwardedResponses)+len(batch.WatchPushes) > 0 {
+		n.queueForHome(input{from: from, batch: &wire.PeerBatch{ForwardedResponses: batch.ForwardedResponses, WatchPushes: batch.WatchPushes}})
 	}
 	if hasOrderedFields(batch) {
 		n.drainInboxes()

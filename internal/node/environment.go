@@ -11,7 +11,8 @@ import (
 const TickInterval = 10 * time.Millisecond
 
 // Environment is a Node's only access to the outside. The server implements it with sockets, files
-// and goroutines, and the simulator with an event queue. Only RunParallel blocks or calls the Node.
+// and goroutines, and the simulator with an event queue. No method calls the Node, and only
+// WaitForParallelWork blocks.
 type Environment interface {
 	// SendToServer delivers batch at most once. It may lose it. batch is valid only during the call.
 	SendToServer(server uint32, batch *wire.PeerBatch)
@@ -25,9 +26,13 @@ type Environment interface {
 	// RunAsync runs work concurrently with the Node and with other work, then calls done like any
 	// other input of the Node. If work fails, it stops the server instead (S14).
 	RunAsync(work func() error, done func())
-	// RunParallel calls task with each index below taskCount, in any order or concurrently, and returns
-	// when all calls have. A task may call RunAsync, and one at a time SendToServer or SendToClient.
-	RunParallel(taskCount int, task func(index int))
+	// StartParallelWork calls task with each index below taskCount, in any order, concurrently with the
+	// Node and with each other. A task may call RunAsync. After the last, the environment calls Node.Flush.
+	StartParallelWork(taskCount int, task func(index int))
+	// IsParallelWorkDone reports whether all those calls have returned.
+	IsParallelWorkDone() bool
+	// WaitForParallelWork returns when they have.
+	WaitForParallelWork()
 	// SaveLayout reports a new layout, which a restart passes in Config.
 	SaveLayout(layout *wire.Layout)
 	// Stop ends the server because of cause.
@@ -79,7 +84,7 @@ func DefaultLimits(memoryBytes int) Limits {
 		Requests:               8192,
 		RequestBytes:           64 << 20,
 		RequestsPerClient:      4096,
-		MinParallelInputs:      96,
+		MinParallelInputs:      64,
 		FloorLag:               2 * time.Second,
 		OutcomeRetention:       24 * time.Hour,
 	}

@@ -1,50 +1,41 @@
 package node
 
-// Flush handles the queued inputs and emits what all inputs since the last call have produced. It
-// reports whether another flush is due even if no input arrives.
+// Flush handles the queued inputs and emits what all inputs since the last call have produced. It may
+// leave the lanes running, and then emits their results in a later call. It reports whether another
+// flush is due even if no input arrives.
 func (n *Node) Flush() (hasMoreWork bool) {
 	n.handleQueuedInputs()
-	if batch := n.paxos.TakeLogBatch(); batch != nil {
-		n.env.AppendLog(batch)
+	n.appendLog()
+	n.links.Flush(n.sendToServer)
+	n.home.Flush(n.sendToClient)
+	if !n.lanes.IsForked() {
+		for _, l := range n.paxos.Lanes {
+			l.ApplyBacklogs()
+		}
+		n.maintainCache()
 	}
-	backlogCount := 0
-	for _, l := range n.paxos.Lanes {
-		backlogCount += l.CountDueBacklogs()
-	}
-	// Nobody waits for the followers' applying, so it runs after the sends or beside them.
-	const inputsPerBacklog = 16
-	n.runTasks(n.isWorthForking(backlogCount*inputsPerBacklog), n.sendBatches, n.applyBacklogs)
-	n.considerCheckpoint()
-	n.cache.Evict()
 	return n.hasLocalWork()
 }
 
-// handleQueuedInputs repeats until this server has no message for itself. After a parallel round
-// those wait for the next flush instead, like the messages of other servers.
+// handleQueuedInputs repeats until this server has no message for itself.
 func (n *Node) handleQueuedInputs() {
 	for {
-		if n.routes.TakeChange() {
-			n.drainInboxes()
-			n.commits.Advance(true)
-			n.home.Advance()
+		if n.lanes.IsForked() && n.env.IsParallelWorkDone() {
+			n.joinLanes()
 		}
 		if batch := n.links.TakeLocalBatch(); batch != nil {
 			n.dispatch(n.process.Server, batch)
 		}
-		workCount := n.inputCount
-		for _, l := range n.paxos.Lanes {
-			workCount += l.CountWork()
+		if !n.lanes.IsForked() && n.isWorthForking() {
+			n.forkLanes()
 		}
-		if n.isWorthForking(workCount) {
-			n.process.Counters.ParallelFlushes++
-			n.forkTasks(n.drainHomeInbox, n.drainAndFlushLane)
-			return
+		n.drainHomeInbox()
+		if n.routes.TakeChange() {
+			n.commits.Advance(true)
+			n.home.Advance()
 		}
-		if n.runTasks(false, n.drainHomeInbox, n.drainLaneInbox); n.hasLocalWork() {
-			continue
-		}
-		for _, l := range n.paxos.Lanes {
-			l.Flush()
+		if !n.lanes.IsForked() {
+			n.runLanesSerially()
 		}
 		if !n.hasLocalWork() {
 			return
@@ -54,14 +45,28 @@ func (n *Node) handleQueuedInputs() {
 
 func (n *Node) hasLocalWork() bool { return n.links.HasLocalBatch() || n.routes.HasChanged() }
 
-func (n *Node) drainAndFlushLane(index int) {
-	n.drainLaneInbox(index)
-	n.paxos.Lanes[index].Flush()
+// runLanesSerially flushes only after the last local message, so that a shard sends one Accept.
+func (n *Node) runLanesSerially() {
+	n.drainLaneInboxes()
+	if n.hasLocalWork() {
+		return
+	}
+	for _, l := range n.paxos.Lanes {
+		l.Flush()
+	}
 }
 
-func (n *Node) sendBatches() {
-	n.links.Flush(n.sendToServer)
-	n.home.Flush(n.sendToClient)
+func (n *Node) appendLog() {
+	if n.lanes.IsForked() {
+		return
+	}
+	if batch := n.paxos.TakeLogBatch(); batch != nil {
+		n.env.AppendLog(batch)
+	}
 }
 
-func (n *Node) applyBacklogs(index int) { n.paxos.Lanes[index].ApplyBacklogs() }
+// maintainCache follows appendLog.
+func (n *Node) maintainCache() {
+	n.considerCheckpoint()
+	n.cache.Evict()
+}

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"golang.org/x/sys/cpu"
-
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -13,15 +11,16 @@ import (
 type inboxes struct {
 	homeInbox   []input
 	laneInboxes []laneInbox
-	inputCount  int
 	// isSerial is set while other cores should not be used.
 	isSerial bool
 }
 
 type laneInbox struct {
-	inputs []input
-	_      cpu.CacheLinePad
+	queued []input
+	taken  []input // by the lane
 }
+
+func (i *laneInbox) takeQueued() { i.queued, i.taken = i.taken[:0], i.queued }
 
 // input is an encoded message, or else one of release, requests and batch.
 type input struct {
@@ -35,64 +34,39 @@ type input struct {
 	batch    *wire.PeerBatch
 }
 
-// SetSerial makes the node use one core, as it should when its machine has none to spare, or ends that.
-func (n *Node) SetSerial(isSerial bool) { n.isSerial = isSerial }
-
 func (n *Node) queueMessage(from uint32, kind wire.MessageKind, encoded []byte) {
 	shard, isForReplica := wire.PeekShard(kind, encoded)
 	in := input{from: from, shard: shard, kind: kind, encoded: encoded}
 	if !isForReplica {
-		n.queueForHome(in, 1)
+		n.queueForHome(in)
 		return
 	}
 	if kind == wire.KindAccept && n.replicas[shard] == nil {
+		n.joinLanes()
 		n.paxos.OpenReplica(shard)
 	}
 	n.queueForLane(in)
 }
 
-func (n *Node) queueForHome(in input, weight int) {
-	n.homeInbox = append(n.homeInbox, in)
-	n.inputCount += weight
-}
+func (n *Node) queueForHome(in input) { n.homeInbox = append(n.homeInbox, in) }
 
 func (n *Node) queueForLane(in input) {
 	inbox := &n.laneInboxes[n.lanes.GetIndex(in.shard)]
-	inbox.inputs = append(inbox.inputs, in)
-	n.inputCount++
+	inbox.queued = append(inbox.queued, in)
 }
 
-// drainInboxes handles the queued inputs, and the steps that have waited for a sync.
+// drainInboxes joins the lanes, and handles the queued inputs and the steps that have waited for a sync.
 func (n *Node) drainInboxes() {
-	n.runTasks(n.isWorthForking(n.inputCount), n.drainHomeInbox, n.drainLaneInbox)
+	n.joinLanes()
+	n.drainHomeInbox()
+	n.drainLaneInboxes()
 }
 
-func (n *Node) isWorthForking(inputCount int) bool {
-	return inputCount >= n.limits.MinParallelInputs && len(n.laneInboxes) > 1 && !n.isSerial
-}
-
-// runTasks runs homeTask, which may use everything but the replicas, and laneTask for each lane.
-func (n *Node) runTasks(isParallel bool, homeTask func(), laneTask func(index int)) {
-	if !isParallel {
-		homeTask()
-		for index := range n.laneInboxes {
-			laneTask(index)
-		}
-		return
+func (n *Node) drainLaneInboxes() {
+	for index := range n.laneInboxes {
+		n.laneInboxes[index].takeQueued()
+		n.handleTakenInputs(index)
 	}
-	n.forkTasks(homeTask, laneTask)
-}
-
-func (n *Node) forkTasks(homeTask func(), laneTask func(index int)) {
-	n.lanes.Fork()
-	n.env.RunParallel(1+len(n.laneInboxes), func(index int) {
-		if index == 0 {
-			homeTask()
-		} else {
-			laneTask(index - 1)
-		}
-	})
-	n.lanes.Join()
 }
 
 func (n *Node) drainHomeInbox() {
@@ -106,12 +80,12 @@ func (n *Node) drainHomeInbox() {
 		}
 	}
 	clear(n.homeInbox)
-	n.homeInbox, n.inputCount = n.homeInbox[:0], 0
+	n.homeInbox = n.homeInbox[:0]
 }
 
-func (n *Node) drainLaneInbox(index int) {
+func (n *Node) handleTakenInputs(index int) {
 	n.paxos.Lanes[index].RunContinuations()
-	inputs := n.laneInboxes[index].inputs
+	inputs := n.laneInboxes[index].taken
 	for i := range inputs {
 		if i%prefetchWindow == 0 {
 			n.prefetchInputs(inputs[i:min(i+prefetchWindow, len(inputs))])
@@ -124,5 +98,4 @@ func (n *Node) drainLaneInbox(index int) {
 	n.paxos.Lanes[index].ApplyChosen()
 	n.shards.Lanes[index].SendInvalidations()
 	clear(inputs)
-	n.laneInboxes[index].inputs = inputs[:0]
 }

@@ -33,6 +33,7 @@ func (n *Node) GetLayout() *wire.Layout { return n.process.Layout }
 
 // MergeLayout adopts a newer version or more forgotten servers, and tells the other servers.
 func (n *Node) MergeLayout(layout *wire.Layout) {
+	n.joinLanes()
 	if n.mergeLayout(layout) {
 		n.pingAllServers()
 	}

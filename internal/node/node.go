@@ -64,18 +64,19 @@ func New(config Config, env Environment) (*Node, error) {
 	}
 	limits, shardCount := config.Limits, len(config.Layout.Shards)
 	state := process.NewState(config.Server, config.Incarnation, config.Layout)
-	n := &Node{env: env, store: config.Store, limits: limits, process: state, replicas: make([]*replicaData, shardCount)}
+	n := &Node{store: config.Store, limits: limits, process: state, replicas: make([]*replicaData, shardCount)}
 	watermarks := make([]uint64, shardCount)
-	n.cache = storage.NewCache(config.Store, limits.CacheBytes, env.RunAsync)
 	n.links = link.NewTable(state, (*linkObserver)(n))
 	n.lanes = lane.NewSet(state, n.links, max(1, config.LaneCount))
 	n.laneInboxes = make([]laneInbox, len(n.lanes.Lanes))
+	n.env = &joiningEnvironment{env, n.lanes}
+	n.cache = storage.NewCache(config.Store, limits.CacheBytes, n.env.RunAsync)
 	n.routes = route.NewTable(state, n.links)
 	n.routes.MaxParkedCount = limits.Requests / 2
 	n.paxos = paxos.NewHost(n.lanes, (*replicaOwner)(n), paxos.Limits{LogBytes: limits.LogBytes, UnsyncedLogBytes: limits.UnsyncedLogBytes})
 	n.commits = commit.NewTable(state, n.links, n.routes, watermarks)
 	n.shards = shard.NewHost(shard.Config{
-		LaneSet: n.lanes, Routes: n.routes, RunAsync: env.RunAsync, Watermarks: watermarks, Recover: n.commits.Recover,
+		LaneSet: n.lanes, Routes: n.routes, RunAsync: n.env.RunAsync, Watermarks: watermarks, Recover: n.commits.Recover,
 		InterestEntries: limits.InterestEntries, FloorLag: limits.FloorLag, OutcomeRetention: limits.OutcomeRetention,
 	})
 	n.home = home.New(state, n.links, n.routes, n.commits, home.Limits{
@@ -105,7 +106,13 @@ func (n *Node) SetTime(now time.Duration) { n.process.Now = max(n.process.Now, n
 
 // Tick runs the timers.
 func (n *Node) Tick() {
-	n.drainInboxes()
+	if !n.lanes.IsForked() {
+		n.drainInboxes()
+	}
+	n.lanes.RunExclusively(n.runTimers)
+}
+
+func (n *Node) runTimers() {
 	n.links.Tick()
 	n.checkHealth()
 	n.paxos.Tick()
@@ -134,8 +141,10 @@ func (n *Node) HandleLinkReset(server uint32) {
 
 // HandleLogSynced reports that the write-ahead log is durable up to sequence.
 func (n *Node) HandleLogSynced(sequence uint64) {
-	n.paxos.HandleLogSynced(sequence)
-	n.writeCheckpointOnceSynced()
+	n.lanes.RunExclusively(func() {
+		n.paxos.HandleLogSynced(sequence)
+		n.writeCheckpointOnceSynced()
+	})
 }
 
 // OpenSession adds a client. canRead, unless nil, tells which objects a traversal may return.
@@ -145,27 +154,34 @@ func (n *Node) OpenSession(client uint32, canRead func(key string) bool) {
 
 // HandleRequests takes a client's batch, whose requests have passed wire.CheckRequest.
 func (n *Node) HandleRequests(client uint32, batch *wire.RequestBatch) {
-	n.queueForHome(input{from: client, requests: batch}, 1+len(batch.Requests))
+	n.queueForHome(input{from: client, requests: batch})
 }
 
 // CloseSession removes a client.
 func (n *Node) CloseSession(client uint32) {
-	n.drainInboxes()
+	n.drainHomeInbox()
 	n.home.CloseSession(client)
 }
 
 // Bootstrap creates the first log of each shard that the layout gives this server. Only the creation
 // of a cluster may call it.
-func (n *Node) Bootstrap() { n.paxos.Bootstrap() }
+func (n *Node) Bootstrap() {
+	n.joinLanes()
+	n.paxos.Bootstrap()
+}
 
 // GetClusterTime returns the microseconds that the cluster has run.
 func (n *Node) GetClusterTime() uint64 { return n.process.GetClusterTime() }
 
 // CountLedShards returns the number of shards that this server leads.
-func (n *Node) CountLedShards() int { return n.shards.CountLeaders() }
+func (n *Node) CountLedShards() int {
+	n.joinLanes()
+	return n.shards.CountLeaders()
+}
 
 // IsLeader reports whether this server leads and serves shard.
 func (n *Node) IsLeader(shard uint32) bool {
+	n.joinLanes()
 	return n.replicas[shard] != nil && n.replicas[shard].replica.IsServing()
 }
 

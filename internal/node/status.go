@@ -57,6 +57,7 @@ func (n *Node) checkHealth() {
 
 // GetStatus describes the server.
 func (n *Node) GetStatus() *wire.NodeStatus {
+	n.joinLanes()
 	state := n.process
 	status := &wire.NodeStatus{
 		Server: state.Server, Incarnation: state.Incarnation, Ready: true, Degraded: n.links.IsDegraded(state.Server),

@@ -17,7 +17,7 @@ const (
 func (r *Replica) considerHandover() (hasBetterLeader bool) {
 	p := r.proposer
 	voters := r.log.getLastConfiguration().Voters
-	if r.lane.Links.IsDegraded(r.lane.Process.Server) && r.host.GetSyncDelay() > stallReportDelay && r.lane.Links.GetStableDuration(r.lane.Process.Server) < stallReportDelay {
+	if r.lane.Links.IsDegraded(r.lane.Process.Server) && r.host.getSyncDelayAt(r.lane.Process.Now) > stallReportDelay && r.lane.Links.GetStableDuration(r.lane.Process.Server) < stallReportDelay {
 		return true
 	}
 	isUrgent := r.lane.Links.IsDegraded(r.lane.Process.Server) || findVoter(voters, r.lane.Process.Server) == nil && !r.isDesired()

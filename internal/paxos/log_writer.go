@@ -145,11 +145,13 @@ func (h *Host) GetLogSequences() (issued, synced uint64) { return h.issuedSequen
 func (h *Host) GetLoggedBytes() int { return h.loggedBytes }
 
 // GetSyncDelay returns how long the oldest unsynced batch has waited.
-func (h *Host) GetSyncDelay() time.Duration {
+func (h *Host) GetSyncDelay() time.Duration { return h.getSyncDelayAt(h.process.Now) }
+
+func (h *Host) getSyncDelayAt(now time.Duration) time.Duration {
 	if len(h.unsynced) == 0 {
 		return 0
 	}
-	return h.process.Now - h.unsynced[0].issuedAt
+	return now - h.unsynced[0].issuedAt
 }
 
 // GetSyncLatency returns the smoothed time from taking a batch to its sync.

@@ -3,94 +3,93 @@ package server
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
-	"time"
 )
 
 const (
-	maxLaneThreadCount = 8
-	// A thread without a task polls for this long before it sleeps, because waking it takes about as long.
-	laneSpinDuration = 50 * time.Microsecond
+	maxLaneThreadCount = 8 // the event loop's included
+	lanesPerGoroutine  = 2 // more than one evens out the work
 )
 
-// lanePool runs the tasks of a flush on the event loop and on further goroutines. Each takes the next
-// task that is left, so a goroutine that is slow to wake delays nothing.
+// lanePool runs the lanes' tasks on goroutines beside the event loop. Each takes the next task that is
+// left, so one that is slow to wake delays nothing.
 type lanePool struct {
 	current atomic.Pointer[taskGroup]
 	wakeups []chan struct{} // one per goroutine
-	done    chan struct{}
 }
 
 type taskGroup struct {
-	task                          func(index int)
-	taskCount                     int32
-	startedCount, unfinishedCount atomic.Int32
+	task            func(index int)
+	taskCount       int
+	started         atomic.Uint32 // a bit per task
+	unfinishedCount atomic.Int32
+	done            chan struct{}
+	reportDone      func()
 }
 
 func newLanePool() *lanePool {
-	p := &lanePool{done: make(chan struct{}, 1)}
+	p := &lanePool{}
 	for range min(runtime.GOMAXPROCS(0), maxLaneThreadCount) - 1 {
 		p.wakeups = append(p.wakeups, make(chan struct{}, 1))
 	}
 	return p
 }
 
-// countLanes returns more lanes than goroutines, which evens out their work.
-func (p *lanePool) countLanes() int { return 2 * len(p.wakeups) }
+func (p *lanePool) countLanes() int { return lanesPerGoroutine * len(p.wakeups) }
 
-// run implements node.Environment.RunParallel.
-func (p *lanePool) run(taskCount int, task func(index int)) {
-	group := &taskGroup{task: task, taskCount: int32(taskCount)}
-	group.unfinishedCount.Store(group.taskCount)
-	group.startedCount.Store(1)
+// start calls reportDone after the last task.
+func (p *lanePool) start(taskCount int, task func(index int), reportDone func()) {
+	group := &taskGroup{task: task, taskCount: taskCount, done: make(chan struct{}), reportDone: reportDone}
+	group.unfinishedCount.Store(int32(taskCount))
 	p.current.Store(group)
 	for _, wakeup := range p.wakeups {
 		signal(wakeup)
 	}
-	task(0)
-	group.unfinishedCount.Add(-1)
-	group.runTasks()
-	isFinished := func() bool { return group.unfinishedCount.Load() == 0 }
-	for !spinUntil(isFinished) {
-		<-p.done
-	}
 }
 
-func (g *taskGroup) runTasks() (hasFinishedLast bool) {
-	for index := g.startedCount.Add(1) - 1; index < g.taskCount; index = g.startedCount.Add(1) - 1 {
-		g.task(int(index))
-		hasFinishedLast = g.unfinishedCount.Add(-1) == 0
+func (p *lanePool) isDone() bool { return p.current.Load().unfinishedCount.Load() == 0 }
+
+// wait runs the tasks that are left, so it needs no goroutine of the pool.
+func (p *lanePool) wait() {
+	group := p.current.Load()
+	group.runTasks(0)
+	<-group.done
+}
+
+// runTasks begins at first, so that a lane tends to stay on one goroutine.
+func (g *taskGroup) runTasks(first int) {
+	for offset := range g.taskCount {
+		index := (first + offset) % g.taskCount
+		if bit := uint32(1) << index; g.started.Or(bit)&bit != 0 {
+			continue
+		}
+		if g.task(index); g.unfinishedCount.Add(-1) == 0 {
+			close(g.done)
+			g.reportDone()
+		}
 	}
-	return hasFinishedLast
 }
 
 func (p *lanePool) serve(ctx context.Context, wakeup chan struct{}) {
-	var last *taskGroup
+	first := lanesPerGoroutine * slices.Index(p.wakeups, wakeup)
 	for {
 		select {
 		case <-wakeup:
+			p.current.Load().runTasks(first)
 		case <-ctx.Done():
 			return
 		}
-		if p.current.Load() == last {
-			continue
-		}
-		for hasGroup := true; hasGroup; hasGroup = spinUntil(func() bool { return p.current.Load() != last }) {
-			if last = p.current.Load(); last.runTasks() {
-				signal(p.done)
-			}
-		}
 	}
 }
 
-func spinUntil(isMet func() bool) bool {
-	for start := time.Now(); !isMet(); {
-		if time.Since(start) > laneSpinDuration {
-			return false
-		}
-	}
-	return true
+// StartParallelWork implements node.Environment.
+func (i *instance) StartParallelWork(taskCount int, task func(index int)) {
+	i.lanes.start(taskCount, task, i.poller.Wake)
 }
 
-// RunParallel implements node.Environment.
-func (i *instance) RunParallel(taskCount int, task func(index int)) { i.lanes.run(taskCount, task) }
+// IsParallelWorkDone implements node.Environment.
+func (i *instance) IsParallelWorkDone() bool { return i.lanes.isDone() }
+
+// WaitForParallelWork implements node.Environment.
+func (i *instance) WaitForParallelWork() { i.lanes.wait() }

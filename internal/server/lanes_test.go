@@ -3,16 +3,18 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
-func TestLanePoolRunsEachTaskOnceBeforeItReturns(t *testing.T) {
+func TestLanePoolRunsEachTaskOnceBeforeWaitReturns(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
 	pool := newLanePool()
+	var reportCount atomic.Int32
 	for _, wakeup := range pool.wakeups {
 		goroutines.Go(func() { pool.serve(ctx, wakeup) })
 	}
@@ -21,16 +23,20 @@ func TestLanePoolRunsEachTaskOnceBeforeItReturns(t *testing.T) {
 			cancel() // the caller then runs all tasks itself
 		}
 		runCounts := make([]int, 1+round%9)
-		pool.run(len(runCounts), func(index int) {
+		pool.start(len(runCounts), func(index int) {
 			if (round+index)%97 == 0 {
-				time.Sleep(4 * laneSpinDuration)
+				time.Sleep(200 * time.Microsecond)
 			}
 			runCounts[index]++
-		})
+		}, func() { reportCount.Add(1) })
+		pool.wait()
 		for index, count := range runCounts {
 			if count != 1 {
 				t.Fatalf("task %d of round %d ran %d times, expected once", index, round, count)
 			}
 		}
+	}
+	if goroutines.Wait(); reportCount.Load() != 2000 {
+		t.Errorf("%d rounds were reported, expected 2000", reportCount.Load())
 	}
 }

@@ -35,9 +35,10 @@ type process struct {
 	appendedSequence uint64
 	syncedSequence   uint64
 
-	connections []*connection // by client ID - 1; nil once the session is closed
-	proposals   []proposals   // by shard
-	isClone     bool          // another process has run as this server at the same time
+	connections   []*connection // by client ID - 1; nil once the session is closed
+	proposals     []proposals   // by shard
+	parallelTasks []func()      // of the lanes, not yet run
+	isClone       bool          // another process has run as this server at the same time
 }
 
 // input is a call of the node. Inputs of one source keep their order.
@@ -137,14 +138,6 @@ func (p *process) scheduleFlush() {
 	if !p.isFlushPending {
 		p.isFlushPending = true
 		p.simulation.runAfter(p.simulation.random.drawAround(p.simulation.config.flushDelay), p.flush)
-	}
-}
-
-// RunParallel implements node.Environment. The order of the tasks varies with the time.
-func (p *process) RunParallel(taskCount int, task func(index int)) {
-	first := int(p.simulation.now % time.Duration(taskCount))
-	for offset := range taskCount {
-		task((first + offset) % taskCount)
 	}
 }
 

@@ -1,0 +1,56 @@
+package node
+
+import "github.com/dalmoor-freight/qgraph/internal/lane"
+
+// While the lanes are forked, the Node goes on with all that needs no replica: it receives routine
+// batches, serves clients, coordinates and sends. Anything else joins the lanes first, or is deferred
+// until they are joined. See journal/lanes.md.
+
+// SetSerial makes the node use one core, as it should when its machine has none to spare, or ends that.
+func (n *Node) SetSerial(isSerial bool) { n.isSerial = isSerial }
+
+func (n *Node) isWorthForking() bool {
+	if n.isSerial || len(n.laneInboxes) == 1 {
+		return false
+	}
+	const inputsPerBacklog = 8
+	workCount := 0
+	for index, l := range n.paxos.Lanes {
+		workCount += len(n.laneInboxes[index].queued) + l.CountWork() + inputsPerBacklog*l.CountDueBacklogs()
+	}
+	return workCount >= n.limits.MinParallelInputs
+}
+
+func (n *Node) forkLanes() {
+	n.appendLog()
+	n.maintainCache()
+	for index := range n.laneInboxes {
+		n.laneInboxes[index].takeQueued()
+	}
+	n.process.Counters.ParallelFlushes++
+	n.lanes.Fork()
+	n.env.StartParallelWork(len(n.laneInboxes), n.runLane)
+}
+
+func (n *Node) runLane(index int) {
+	n.handleTakenInputs(index)
+	n.paxos.Lanes[index].Flush()
+	n.paxos.Lanes[index].ApplyBacklogs()
+}
+
+func (n *Node) joinLanes() {
+	if n.lanes.IsForked() {
+		n.env.WaitForParallelWork()
+		n.lanes.Join()
+	}
+}
+
+// joiningEnvironment defers the completions of asynchronous work until the lanes are joined.
+type joiningEnvironment struct {
+	Environment
+	lanes *lane.Set
+}
+
+func (e *joiningEnvironment) RunAsync(work func() error, done func()) {
+	e.Environment.RunAsync(work, func() { e.lanes.RunExclusively(done) })
+}
