@@ -5,7 +5,7 @@ import "time"
 // confirmationDeferral is how much longer than a round trip a deferred confirmation waits for echoes
 // before it pings. At 40,000 transactions a second on 120 servers, a link between replication peers
 // has a batch each way about once a millisecond (journal/ballot-confirmation.md).
-const confirmationDeferral = 4 * time.Millisecond
+const confirmationDeferral = 5 * time.Millisecond
 
 type confirmation struct {
 	round  uint64
@@ -28,9 +28,10 @@ func (r *Replica) ConfirmBallotDeferred(done func(isConfirmed bool)) {
 	h, p := r.lane, r.proposer
 	now, round := h.Process.Now, h.Links.GetRound()
 	if round != h.deferrableRound {
-		h.isDeferring, h.deferrableRound, h.deferrableAt = now-h.deferrableAt < confirmationDeferral, round, now
+		h.deferrableInterval += (min(now-h.deferrableAt, 8*confirmationDeferral) - h.deferrableInterval) / 8
+		h.deferrableRound, h.deferrableAt = round, now
 	}
-	if !h.isDeferring || len(p.members) == 1 {
+	if h.deferrableInterval > confirmationDeferral || len(p.members) == 1 {
 		r.ConfirmBallot(done)
 		return
 	}

@@ -20,10 +20,10 @@ type Lane struct {
 	advanced   []*Replica         // leaders with chosen entries to apply
 	confirming []*Replica         // leaders that wait for ballot confirmations
 
-	// The last flush with a call of ConfirmBallotDeferred, and whether the one before was recent.
-	deferrableRound uint64
-	deferrableAt    time.Duration
-	isDeferring     bool
+	// The last flush with a call of ConfirmBallotDeferred, and the smoothed time between such flushes.
+	deferrableRound    uint64
+	deferrableAt       time.Duration
+	deferrableInterval time.Duration
 
 	logRecords
 	// The Accept being handled, and the one being built.

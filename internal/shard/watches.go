@@ -7,7 +7,7 @@ func (h *Host) IsServing(shard uint32) bool { return h.findLeader(shard) != nil 
 
 // ConfirmBallot implements watch.Leaders.
 func (h *Host) ConfirmBallot(shard uint32, done func(isConfirmed bool)) {
-	h.shards[shard].replica.ConfirmBallot(done)
+	h.shards[shard].replica.ConfirmBallotDeferred(done)
 }
 
 // VisitLockedKeys implements watch.Leaders. A vote that is not chosen yet needs no mention: its
@@ -15,6 +15,9 @@ func (h *Host) ConfirmBallot(shard uint32, done func(isConfirmed bool)) {
 func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64)) {
 	l := h.findLeader(shard)
 	for _, v := range l.votes {
+		if v.isDecideLogged && !v.isAbortLogged {
+			continue // the commit has released its locks
+		}
 		for _, write := range v.Part.Writes {
 			if l.objects.get(write.Key).findWriter() == v {
 				visit(write.Key, v.replyTime)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -123,6 +124,7 @@ func (r *boardRun) takeCounters() map[string]uint64 {
 
 func TestBoardViewsNeedNoValidation(t *testing.T) {
 	const warmUp, duration, clientCount = 200 * time.Millisecond, 500 * time.Millisecond, 200
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(*boardServers) << 26)) // the default is for small clusters
 	s := newSimulation(*firstSeed, nil)
 	s.config = config{
 		serverCount: *boardServers, faultTolerance: 2, shardCount: 1024, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20,

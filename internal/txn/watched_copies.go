@@ -14,8 +14,12 @@ import (
 // A pushed change overrides a read of the same key. The read follows the subscription, so it saw
 // either a pushed change or a version older than all of them.
 type watchedCopies struct {
-	shardCount    uint32
-	delivered     map[string]uint64     // the versions of the existing objects that were delivered
+	shardCount uint32
+	// keys are the watched keys, sorted, and keyVersions their delivered versions; 0 if absent. A map
+	// would give the garbage collector one object per key and watch to mark.
+	keys          []string
+	keyVersions   []uint64
+	delivered     map[string]uint64     // the versions of the other existing objects that were delivered
 	staged        map[string]*wire.Item // not yet delivered
 	missingShards []uint32              // sorted; must be read
 	loadedShards  []uint32              // sorted; staged has all their objects
@@ -23,8 +27,35 @@ type watchedCopies struct {
 	hasDelivered  bool
 }
 
-func newWatchedCopies(shardCount uint32) watchedCopies {
-	return watchedCopies{shardCount: shardCount, delivered: map[string]uint64{}, staged: map[string]*wire.Item{}}
+func newWatchedCopies(shardCount uint32, sortedKeys []string) watchedCopies {
+	return watchedCopies{
+		shardCount: shardCount, keys: sortedKeys, keyVersions: make([]uint64, len(sortedKeys)),
+		delivered: map[string]uint64{}, staged: map[string]*wire.Item{},
+	}
+}
+
+// packStrings replaces texts with parts of one allocation.
+func packStrings(texts []string) {
+	packed := strings.Clone(strings.Join(texts, ""))
+	for i, text := range texts {
+		texts[i], packed = packed[:len(text)], packed[len(text):]
+	}
+}
+
+// recordDelivery stores item's version, and reports whether it differs from the one delivered before.
+func (c *watchedCopies) recordDelivery(item *wire.Item) (isChanged bool) {
+	previous, version := uint64(0), item.Version
+	if item.Absent {
+		version = 0
+	}
+	if index, isListed := slices.BinarySearch(c.keys, item.Key); isListed {
+		previous, c.keyVersions[index] = c.keyVersions[index], version
+	} else if previous = c.delivered[item.Key]; item.Absent {
+		delete(c.delivered, item.Key)
+	} else {
+		c.delivered[strings.Clone(item.Key)] = version
+	}
+	return version != previous
 }
 
 func (c *watchedCopies) isOnShards(key string, sortedShards []uint32) bool {
@@ -68,20 +99,15 @@ func (c *watchedCopies) takeChanges() (Frame, error) {
 			}
 		}
 	}
-	for key, item := range c.staged {
-		version, existed := c.delivered[key]
-		if !frame.Initial && existed != item.Absent && (item.Absent || version == item.Version) {
+	for _, item := range c.staged {
+		if !c.recordDelivery(item) && !frame.Initial {
 			continue
 		}
 		object, err := DecodeItem(item)
 		if err != nil {
 			return Frame{}, err
 		}
-		if frame.Objects = append(frame.Objects, object); item.Absent {
-			delete(c.delivered, key)
-		} else {
-			c.delivered[object.Key] = item.Version
-		}
+		frame.Objects = append(frame.Objects, object)
 	}
 	slices.SortFunc(frame.Objects, func(a, b Object) int { return strings.Compare(a.Key, b.Key) })
 	if len(c.loadedShards) > 0 {

@@ -124,7 +124,8 @@ func (e *Engine) Watch(ctx context.Context, options WatchOptions) (*Watcher, err
 		return nil, err
 	}
 	w := &Watcher{engine: e, options: options, clusterID: home.ClusterID, wake: make(chan struct{}, 1)}
-	w.copies = newWatchedCopies(home.ShardCount)
+	packStrings(options.Keys)
+	w.copies = newWatchedCopies(home.ShardCount, options.Keys)
 	if err := w.open(ctx, home); err != nil {
 		w.Close()
 		return nil, err

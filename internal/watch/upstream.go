@@ -124,7 +124,7 @@ func (h *Hub) detachShard(number uint32) {
 func (h *Hub) followLeaders() (hasAttached bool) {
 	for i := range h.shards {
 		number, shard := uint32(i), &h.shards[i]
-		if shard.isEmpty() {
+		if shard.upstream == nil && shard.isEmpty() { // the first test spares a cache miss
 			continue
 		}
 		leader, epoch := h.Routes.FindLeader(number), h.Routes.GetEpoch(number)

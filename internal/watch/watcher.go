@@ -127,6 +127,10 @@ func (h *Hub) findFrontier(w *watcher) (frontier uint64, limitingShard uint32, n
 		if u := shard.upstream; u == nil || u.isClosed || u.acknowledgedSequence < max(p.sequence, shard.generation) {
 			return 0, p.shard, false
 		}
+		// The route has changed since the last tick, so the client may have loaded from another leader.
+		if !w.isConsistent && shard.routeEpoch != h.Routes.GetEpoch(p.shard) {
+			return 0, p.shard, false
+		}
 		needsReload = needsReload || p.generation != shard.generation
 		resolvedTime := shard.resolvedTime
 		for _, lock := range shard.locks {

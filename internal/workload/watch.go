@@ -1,13 +1,12 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +44,7 @@ type boardWatcher struct {
 	expectedSum uint64
 
 	mutex  sync.Mutex
-	copies map[string]watchedCopy
+	copies map[fleet.Object]watchedCopy // without pointers, so that the driver's collections stay short
 	sum    uint64
 }
 
@@ -70,7 +69,7 @@ func (d *driver) startWatchers(ctx context.Context) (_ *watcherSet, err error) {
 	group.SetLimit(connectConcurrency)
 	for index := range set.watchers {
 		group.Go(func() error {
-			watcher := &boardWatcher{isAuditor: hasAuditor && index == 0, copies: map[string]watchedCopy{}}
+			watcher := &boardWatcher{isAuditor: hasAuditor && index == 0, copies: map[fleet.Object]watchedCopy{}}
 			if err := set.openWatch(ctx, set.clients.get(index), watcher); err != nil {
 				return fmt.Errorf("starting a watcher: %w", err)
 			}
@@ -90,7 +89,7 @@ func (s *watcherSet) openWatch(ctx context.Context, client *qgraph.Client, w *bo
 	d := s.driver
 	if w.isAuditor {
 		for truck := range d.DataSet.Trucks {
-			w.copies[d.formatKey(fleet.Object{Kind: fleet.Truck, Index: truck})] = watchedCopy{}
+			w.copies[fleet.Object{Kind: fleet.Truck, Index: truck}] = watchedCopy{}
 		}
 		for shipment := int64(0); shipment < d.DataSet.Shipments && d.isLinked(shipment); shipment++ {
 			w.expectedSum += uint64(fleet.GetWeight(shipment))
@@ -101,7 +100,8 @@ func (s *watcherSet) openWatch(ctx context.Context, client *qgraph.Client, w *bo
 			objects, err := tx.Traverse(traversal)
 			clear(w.copies)
 			for _, object := range objects {
-				w.copies[strings.Clone(object.Key)] = watchedCopy{} // the copy frees the response's buffer
+				name, parseErr := d.parseKey(object.Key)
+				w.copies[name], err = watchedCopy{}, cmp.Or(err, parseErr)
 			}
 			return err
 		})
@@ -109,7 +109,7 @@ func (s *watcherSet) openWatch(ctx context.Context, client *qgraph.Client, w *bo
 			return err
 		}
 	}
-	if w.watcher, err = client.Watch(ctx, qgraph.WatchOptions{Keys: slices.Collect(maps.Keys(w.copies))}); err != nil {
+	if w.watcher, err = client.Watch(ctx, qgraph.WatchOptions{Keys: s.listKeys(w)}); err != nil {
 		return err
 	}
 	frame, err := w.watcher.Next(ctx)
@@ -117,6 +117,22 @@ func (s *watcherSet) openWatch(ctx context.Context, client *qgraph.Client, w *bo
 		s.applyFrame(w, frame)
 	}
 	return err
+}
+
+func (s *watcherSet) listKeys(w *boardWatcher) (keys []string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for name := range w.copies {
+		keys = append(keys, s.driver.formatKey(name))
+	}
+	return keys
+}
+
+// findCopy reports whether w watches key.
+func (s *watcherSet) findCopy(w *boardWatcher, key string) (name fleet.Object, copied watchedCopy, isWatched bool) {
+	name, err := s.driver.parseKey(key)
+	copied, isWatched = w.copies[name]
+	return name, copied, isWatched && err == nil
 }
 
 func (s *watcherSet) readFrames(ctx context.Context, w *boardWatcher) {
@@ -141,7 +157,7 @@ func (s *watcherSet) applyFrame(w *boardWatcher, frame qgraph.Frame) {
 	for _, object := range frame.Objects {
 		term, termErr := s.computeTerm(w, object)
 		updateTime, timeErr := fleet.ParseUpdateTime(object.Value)
-		previous, isWatched := w.copies[object.Key]
+		name, previous, isWatched := s.findCopy(w, object.Key)
 		if err := errors.Join(termErr, timeErr); err != nil || !isWatched || object.Version() < previous.version {
 			s.driver.violations.addIfViolation(fmt.Errorf("%w: a watcher got an unwatched, older or damaged %s: %w", errViolation, object.Key, err))
 			continue
@@ -150,7 +166,7 @@ func (s *watcherSet) applyFrame(w *boardWatcher, frame qgraph.Frame) {
 			probe.Record(updateTime, now, generator.Outcome{})
 		}
 		w.sum += term - previous.term
-		w.copies[strings.Clone(object.Key)] = watchedCopy{object.Version(), term, updateTime.UnixMicro()}
+		w.copies[name] = watchedCopy{object.Version(), term, updateTime.UnixMicro()}
 	}
 	if w.sum != w.expectedSum {
 		s.driver.violations.addIfViolation(fmt.Errorf("%w: a watcher saw a shipment on two trucks or on none", errViolation))
@@ -162,7 +178,7 @@ func (s *watcherSet) applyFrame(w *boardWatcher, frame qgraph.Frame) {
 func (s *watcherSet) computeTerm(w *boardWatcher, object qgraph.Object) (term uint64, err error) {
 	if !w.isAuditor {
 		var tally fleet.Tally
-		object.Refs = slices.DeleteFunc(object.Refs, func(ref qgraph.Ref) bool { _, isWatched := w.copies[ref.Key]; return !isWatched })
+		object.Refs = slices.DeleteFunc(object.Refs, func(ref qgraph.Ref) bool { _, _, isWatched := s.findCopy(w, ref.Key); return !isWatched })
 		err := s.driver.tallyReferences(&tally, object)
 		return tally.ReferenceResidue, err
 	}
@@ -189,15 +205,13 @@ func (s *watcherSet) awaitDelivery(ctx context.Context) {
 	defer cancel()
 	sample := slices.Values(s.watchers[:min(len(s.watchers), maxComparedWatchers)])
 	err := processInBulk(ctx, s.driver, sample, func(ctx context.Context, client *qgraph.Client, w *boardWatcher) error {
-		w.mutex.Lock()
-		keys := slices.Collect(maps.Keys(w.copies))
-		w.mutex.Unlock()
+		keys := s.listKeys(w)
 		var objects []qgraph.Object
 		err := client.View(ctx, func(tx *qgraph.Tx) (err error) {
 			objects, err = tx.GetMany(keys...)
 			return err
 		})
-		for err == nil && !w.hasReached(objects) {
+		for err == nil && !s.hasReached(w, objects) {
 			generator.SleepUntil(ctx, time.Now().Add(20*time.Millisecond))
 			err = ctx.Err()
 		}
@@ -208,10 +222,13 @@ func (s *watcherSet) awaitDelivery(ctx context.Context) {
 	}
 }
 
-func (w *boardWatcher) hasReached(objects []qgraph.Object) bool {
+func (s *watcherSet) hasReached(w *boardWatcher, objects []qgraph.Object) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return !slices.ContainsFunc(objects, func(object qgraph.Object) bool { return w.copies[object.Key].version < object.Version() })
+	return !slices.ContainsFunc(objects, func(object qgraph.Object) bool {
+		_, copied, _ := s.findCopy(w, object.Key)
+		return copied.version < object.Version()
+	})
 }
 
 // stop may be called repeatedly.
