@@ -44,7 +44,7 @@ func (t *Tx) addPrefetched(response *wire.Response) {
 	} else {
 		t.isPrefetchAtomic = false
 	}
-	t.hasPrefetched = true
+	t.hasPrefetched, t.entries = true, slices.Grow(t.entries, len(response.Items))
 	t.prefetched.addAll(response.Items)
 }
 

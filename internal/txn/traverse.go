@@ -37,6 +37,19 @@ func (w *walk) enqueue(key string) {
 	}
 }
 
+// takeLevel returns the enqueued keys. Those of the next level follow them in the same array.
+func (w *walk) takeLevel() (level []string) {
+	level, w.next = slices.Clip(w.next), w.next[len(w.next):]
+	return level
+}
+
+// reserve makes room for keyCount keys.
+func (w *walk) reserve(keyCount int) {
+	visited := make(map[string]struct{}, keyCount)
+	maps.Copy(visited, w.visited)
+	w.visited, w.next = visited, slices.Grow(w.next, keyCount)
+}
+
 // Traverse returns each object that traversal reaches once, in breadth-first order.
 //
 // The walk runs here, over the run's own view, so it respects own writes and repeated reads. At
@@ -67,10 +80,11 @@ func (t *Tx) runWalk(w *walk) ([]Object, error) {
 		if err := t.prefetchWalk(w, w.next, w.Depth, 0); err != nil {
 			return nil, err
 		}
+		objects = make([]Object, 0, len(t.prefetched))
+		w.reserve(len(t.prefetched))
 	}
 	for remainingDepth := w.Depth; len(w.next) > 0; remainingDepth-- {
-		level := w.next
-		w.next = nil
+		level := w.takeLevel()
 		if !prefetched && remainingDepth > 0 && !t.areBodiesLocal(level) {
 			prefetched = true
 			if err := t.prefetchWalk(w, level, remainingDepth, len(objects)); err != nil {
@@ -102,11 +116,9 @@ func (t *Tx) followRef(w *walk, ref Ref) {
 
 // isWalkCached reports whether a walk that has not started would find a usable copy of every object.
 func (t *Tx) isWalkCached(start *walk) bool {
-	w := &walk{Traversal: start.Traversal, visited: maps.Clone(start.visited), next: start.next}
+	w := &walk{Traversal: start.Traversal, visited: maps.Clone(start.visited), next: slices.Clip(start.next)}
 	for remainingDepth := w.Depth; len(w.next) > 0; remainingDepth-- {
-		level := w.next
-		w.next = nil
-		for _, key := range level {
+		for _, key := range w.takeLevel() {
 			copied, isUsable := t.findUsableCopy(key)
 			if !isUsable {
 				return false

@@ -129,7 +129,7 @@ func (t *Tx) findOrAddEntry(key string) int {
 	index := len(t.entries)
 	t.entries = append(t.entries, entry{key: key, hash: keyspace.HashKey(key), shard: keyspace.FindShard(key, t.home.ShardCount)})
 	if index == maxLinearEntries {
-		t.entryIndexes = make(map[string]int, 4*maxLinearEntries)
+		t.entryIndexes = make(map[string]int, max(4*maxLinearEntries, cap(t.entries)))
 		for i := range index {
 			t.entryIndexes[t.entries[i].key] = i
 		}

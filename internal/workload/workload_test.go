@@ -130,7 +130,7 @@ func TestWatcherDetectsHalfAReassignment(t *testing.T) {
 	const truckKey, shipmentKey = "truck/1", "shipment/2"
 	for _, isAuditor := range []bool{false, true} {
 		set := &watcherSet{driver: &driver{}}
-		watcher := &boardWatcher{isAuditor: isAuditor, copies: map[string]watchedCopy{truckKey: {}, shipmentKey: {}}}
+		watcher := &boardWatcher{isAuditor: isAuditor, copies: map[fleet.Object]watchedCopy{{Kind: fleet.Truck, Index: 1}: {}, {Kind: fleet.Shipment, Index: 2}: {}}}
 		truck := qgraph.Object{Key: truckKey, Value: fleet.NewValue(fleet.Truck, 0), Refs: []qgraph.Ref{{Key: shipmentKey}}}
 		objects := []qgraph.Object{truck, {Key: shipmentKey, Value: fleet.NewValue(fleet.Shipment, 1), Refs: []qgraph.Ref{{Key: truckKey}}}}
 		if isAuditor {
