@@ -20,7 +20,7 @@ import (
 // MaxShardCount keeps an encoded layout within the size limit of one object.
 const MaxShardCount = 16384
 
-// setsPerServer is how many distinct replica sets a server starts in. Each gives it up to 2F peers.
+// setsPerServer is the least number of distinct replica sets that a server's load is spread over.
 const setsPerServer = 3
 
 // CountReplicas returns the size of a replica set, 2F+1.
@@ -44,10 +44,10 @@ func NewLayout(clusterID uint64, servers []*wire.ServerInfo, shardCount, faultTo
 		return nil, err
 	}
 	a := newAssignment(layout, shardCount, Cluster{})
-	a.fillSets()
+	leaders := a.fillRing()
 	a.balanceLoad(0)
 	a.limitPeers()
-	layout.Shards = a.orderSets(nil)
+	layout.Shards = a.orderSets(leaders)
 	return layout, nil
 }
 
@@ -70,32 +70,3 @@ func checkServers(servers []*wire.ServerInfo) error {
 	return nil
 }
 
-// fillSets deals the shards to a few replica sets, each made of the least loaded servers. Among
-// equally loaded servers it prefers those that are not yet peers.
-func (a *assignment) fillSets() {
-	shardCount := len(a.sets)
-	setCount := min(shardCount, (len(a.servers)*setsPerServer+a.replicaCount-1)/a.replicaCount)
-	memberships := make([]int, len(a.servers))
-	for set := range setCount {
-		var members []int
-		for range a.replicaCount {
-			best, bestRank := -1, []float64(nil)
-			for offset := range a.servers {
-				candidate := (offset + set*7) % len(a.servers)
-				if !a.canJoin(members, -1, candidate) {
-					continue
-				}
-				server := &a.servers[candidate]
-				rank := []float64{(float64(memberships[candidate]) + 0.5) / server.quota, float64(a.countSharedPeers(members, candidate)), server.load}
-				if best < 0 || slices.Compare(rank, bestRank) < 0 {
-					best, bestRank = candidate, rank
-				}
-			}
-			members = append(members, best)
-			memberships[best]++
-		}
-		for shard := set; shard < shardCount; shard += setCount {
-			a.setMembers(shard, members)
-		}
-	}
-}
