@@ -28,7 +28,7 @@ type adaptiveTimeout struct {
 }
 
 func (a *adaptiveTimeout) recordDelay(delay time.Duration) {
-	a.peakDelay = max(a.peakDelay, min(delay, silenceTimeout/2))
+	a.peakDelay = max(a.peakDelay, min(delay, silenceTimeout))
 }
 
 // updateTimeout ages the delays by tickGap, and returns the timeout.
@@ -41,7 +41,7 @@ func (t *Table) updateTimeout(tickGap time.Duration) time.Duration {
 		timeout = max(timeout, 2*l.peakDelay)
 		l.peakDelay -= l.peakDelay * min(tickGap, pauseThreshold) / delayMemory
 	}
-	return timeout
+	return min(timeout, silenceTimeout)
 }
 
 // recordTickGap weighs a gap by its length, as a message that arrives at a random time does.
@@ -60,7 +60,7 @@ func (t *Table) hasTimedOut(l *link) bool {
 	switch {
 	case now-l.expectingSince > silenceTimeout+4*l.roundTrip:
 		return true
-	case l.unansweredPingAt == 0 || !l.isAlive():
+	case l.timeout == silenceTimeout || l.unansweredPingAt == 0 || !l.isAlive():
 		return false
 	case l.isReported:
 		return now-l.unansweredPingAt > l.timeout/4+2*max(l.roundTrip, t.nearestRoundTrip)

@@ -61,7 +61,7 @@ func TestRepeatedDelaysLengthenTheTimeoutUntilTheyEnd(t *testing.T) {
 	if suspectedCount == 0 || suspectedCount > delayCount/5 {
 		t.Errorf("%d of %d delays caused a suspicion, expected between 1 and a fifth", suspectedCount, delayCount)
 	}
-	n.runFor(2 * delayMemory)
+	n.runFor(3 * delayMemory)
 	if duration := n.measureDetection(2); duration > 110*time.Millisecond {
 		t.Errorf("server 2 suspected server 1 after %v, expected at most 110ms", duration)
 	}
