@@ -94,7 +94,7 @@ func (r *Replica) rebuildQuorum() {
 
 // loseLeader schedules a campaign after delay plus this replica's turn.
 func (r *Replica) loseLeader(delay time.Duration) {
-	r.leader = 0
+	r.leader, r.isAwaitingTurn = 0, delay == 0
 	if !r.hasData() {
 		return
 	}
@@ -113,6 +113,14 @@ func (r *Replica) loseLeader(delay time.Duration) {
 	r.activate()
 	if delay == 0 && !r.isInstalling {
 		r.startPreVote()
+	}
+}
+
+// advanceTurn follows the failure of a second server, which may have been due to campaign earlier.
+func (r *Replica) advanceTurn() {
+	campaignAt := r.campaignAt
+	if r.loseLeader(0); r.isAwaitingTurn {
+		r.campaignAt = min(r.campaignAt, campaignAt)
 	}
 }
 
@@ -148,6 +156,7 @@ func (r *Replica) isWaitingForSlowSync() bool {
 }
 
 func (r *Replica) postponeCampaign(timeoutCount time.Duration) {
+	r.isAwaitingTurn = false
 	r.campaignAt = max(r.campaignAt, r.lane.Process.Now+timeoutCount*r.getElectionTimeout())
 	r.activate()
 }

@@ -36,6 +36,7 @@ type Replica struct {
 	// While there is no leader:
 	campaignAt          time.Duration
 	failedCampaignCount int
+	isAwaitingTurn      bool // campaignAt only lets the preferred servers go first
 
 	transferCount                                                int
 	isActive, isPeriodic, isUnflushed, isConfirming, isUnapplied bool // membership of the Lane's lists
@@ -105,6 +106,8 @@ func (r *Replica) handleLinkChange(server uint32, isReset bool) {
 		r.answerEarlyPreVote()
 	case server == r.leader && isReset:
 		r.loseLeader(leaderResyncTimeout) // the leader probes this replica again, if it still leads
+	case r.leader == 0 && r.isAwaitingTurn && !links.IsAlive(server):
+		r.advanceTurn()
 	case r.leader == 0 && r.hasData() && r.failedCampaignCount > 1 && links.IsAlive(server):
 		r.failedCampaignCount = 0
 		r.campaignAt = min(r.campaignAt, r.lane.Process.Now+r.getElectionTimeout())
