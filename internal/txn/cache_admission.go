@@ -64,3 +64,22 @@ func (t *Tx) subscribeToReads() error {
 	}
 	return t.fetchItems(names, readOptions{}, func(*wire.Item) {})
 }
+
+// keepBodiesForRerun replaces the cache for the rerun after a stale read: that need not fetch the
+// other bodies again.
+func (t *Tx) keepBodiesForRerun(failure *wire.Failure) {
+	if failure.Code != wire.Code_CODE_STALE {
+		return
+	}
+	items := make([]*wire.Item, 0, len(t.entries))
+	for i := range t.entries {
+		if e := &t.entries[i]; e.source == sourceServer && !e.body.hot && e.body.speculativeBallot == 0 {
+			b := &e.body
+			items = append(items, &wire.Item{Key: e.key, Version: b.version, Absent: b.absent, Content: b.content, Clock: b.clock, ReadIndex: b.readIndex})
+		}
+	}
+	t.refreshed.addAll(items)
+	for _, key := range failure.StaleKeys {
+		delete(t.refreshed, itemName{key: key})
+	}
+}

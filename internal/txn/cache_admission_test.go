@@ -78,3 +78,26 @@ func TestWaitSubscribesToSkippedReads(t *testing.T) {
 		t.Fatalf("got error %v and requests %v, expected a subscribing read before the first validation", err, runtime.requests)
 	}
 }
+
+func TestSkippingRerunFetchesOnlyStaleKeys(t *testing.T) {
+	engine, runtime := newScriptedEngine(t)
+	runtime.home.Cache = NewCache(0)
+	runtime.intercept = func(request *wire.Request) (*wire.Response, error) {
+		if request.Commit == nil {
+			return nil, nil
+		}
+		runtime.intercept = nil
+		failure := &wire.Failure{Code: wire.Code_CODE_STALE, StaleKeys: []string{"b"}, Items: []*wire.Item{runtime.setObject("c", "current", 2)}}
+		return &wire.Response{Failure: failure}, nil
+	}
+	runtime.setObject("a", "unchanged", 1)
+	var objects []Object
+	err := engine.Run(t.Context(), Options{}, func(tx *Tx) (err error) {
+		objects, _ = tx.GetMany("a", "b", "c")
+		return tx.Put("a", nil)
+	})
+	reads := collectRequests(runtime, (*wire.Request).GetRead)
+	if err != nil || len(reads) != 2 || !slices.Equal(reads[1].Keys, []string{"b"}) || string(objects[0].Value) != "unchanged" || string(objects[2].Value) != "current" {
+		t.Fatalf("got error %v, reads %v and objects %v", err, reads, objects)
+	}
+}

@@ -20,6 +20,7 @@ func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 		}
 		if request.Commit.GetSkipsCache() {
 			t.storeHotMarks(failure.Items)
+			t.keepBodiesForRerun(failure)
 		} else {
 			cache.storeItems(failure.Items)
 		}

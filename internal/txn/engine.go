@@ -198,7 +198,7 @@ func (t *Tx) finish() {
 	t.releaseReservations()
 	t.storeDeferredBodies()
 	t.releaseMemory()
-	if t.stats.CacheHits > 0 {
+	if t.stats.CacheHits > 0 && t.stats.Attempts == 1 { // a rerun would have its bodies without the cache too
 		t.home.Cache.recordHits(t.stats.CacheHits)
 	}
 	if t.options.Stats != nil {
