@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,7 +24,6 @@ import (
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/cluster"
 	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/workload"
 	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
 )
 
@@ -245,6 +246,19 @@ func timeCalls(stream generator.Stream, probe *generator.Probe) generator.Stream
 	return stream
 }
 
+// reserveHeap spares this process page faults and collections until the test ends. Each would delay
+// the generator by tens of milliseconds.
+func reserveHeap(t *testing.T) {
+	const heapBytes = 3 << 30
+	gcPercent, memoryLimit := debug.SetGCPercent(-1), debug.SetMemoryLimit(2*heapBytes)
+	t.Cleanup(func() {
+		debug.SetGCPercent(gcPercent)
+		debug.SetMemoryLimit(memoryLimit)
+	})
+	runtime.KeepAlive(bytes.Repeat([]byte{1}, heapBytes))
+	runtime.GC()
+}
+
 // reserveServerCores returns a quarter of the cores, and confines this process to the others until
 // the test ends. A generator that is short of CPU falls behind, and its lag counts as latency.
 func reserveServerCores(t *testing.T) (list string) {
@@ -274,13 +288,13 @@ func TestOverloadAtThreeTimesCapacityKeepsGoodput(t *testing.T) {
 		t.Skip("measures speed; run with -long")
 	}
 	f := newFixtureOfConfig(t, cluster.Config{ServerCount: 5, CPUCount: 1, CPUList: reserveServerCores(t)}, 20)
-	workload.ConfigureRuntime()
 	closedLoop := f.newUniformStream("load", 0, f.prefixes, f.prefixes)
 	closedLoop.Concurrency = 1000
 	load := f.startStreams(closedLoop)
 	end := load.waitSeconds(8)
 	capacity := load.stop()["load"].SummarizeRange(3, end).PerSecond
 
+	reserveHeap(t)
 	background := f.startStreams(f.newUniformStream("background", capacity/10, f.prefixes, f.prefixes))
 	start := background.waitSeconds(4)
 	checkUsage := f.watchUsage()
