@@ -4,6 +4,8 @@
 package home
 
 import (
+	"time"
+
 	"github.com/dalmoor-freight/qgraph/internal/commit"
 	"github.com/dalmoor-freight/qgraph/internal/freelist"
 	"github.com/dalmoor-freight/qgraph/internal/interest"
@@ -43,6 +45,8 @@ type Home struct {
 	requestCount, requestBytes int
 	resolveCount               int // has a budget of its own: it ends work instead of adding any
 
+	shedder loadShedder
+
 	callTable
 	forwardTable
 	coordinatorChoice
@@ -64,6 +68,9 @@ type operation struct {
 	session   *session
 	requestID uint64
 	bytes     int
+	startedAt time.Duration
+	window    int64 // of the loadShedder
+	isCommit  bool
 }
 
 // New returns a Home with no session.
@@ -182,8 +189,8 @@ func (h *Home) handleRequest(s *session, request *wire.Request) {
 		return
 	}
 	s.requestedAt = h.process.Now
-	op := operation{session: s, requestID: request.Id, bytes: request.SizeVT()}
-	if failure := h.admit(op); failure != nil {
+	op := operation{session: s, requestID: request.Id, bytes: request.SizeVT(), startedAt: h.process.Now, isCommit: request.Commit != nil}
+	if failure := h.admit(&op, op.isCommit || request.Validate != nil); failure != nil {
 		h.process.Counters.OverloadRefusals++
 		h.sendResponse(s, request.Id, &wire.Response{Failure: failure})
 		return
@@ -208,8 +215,10 @@ func (h *Home) handleRequest(s *session, request *wire.Request) {
 	}
 }
 
-func (h *Home) admit(op operation) *wire.Failure {
+func (h *Home) admit(op *operation, endsTransaction bool) *wire.Failure {
 	switch {
+	case h.shedder.shouldRefuse(h.process.Now, endsTransaction):
+		return saturated
 	case op.session.requestCount >= h.limits.RequestsPerClient:
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the client has %d requests in progress", op.session.requestCount)
 	case h.requestCount >= h.limits.Requests || h.requestCount > 0 && h.requestBytes+op.bytes > h.limits.RequestBytes:
@@ -218,6 +227,7 @@ func (h *Home) admit(op operation) *wire.Failure {
 	op.session.requestCount++
 	h.requestCount++
 	h.requestBytes += op.bytes
+	op.window = h.shedder.startRequest()
 	return nil
 }
 
@@ -225,6 +235,9 @@ func (h *Home) finish(op operation, response *wire.Response) {
 	op.session.requestCount--
 	h.requestCount--
 	h.requestBytes -= op.bytes
+	if h.shedder.finishRequest(op.window); op.isCommit {
+		h.shedder.recordCommit(h.process.Now-op.startedAt, response.Failure)
+	}
 	h.sendResponse(op.session, op.requestID, response)
 }
 
@@ -287,6 +300,7 @@ func (h *Home) HandleLinkChange(server uint32, isReset bool) {
 
 // Advance runs the timers and reacts to changed routes.
 func (h *Home) Advance() {
+	h.shedder.advance(h.process.Now)
 	h.advanceCalls()
 	h.sendOverdueInvalidations()
 	h.abandonForwards(func(f *forward) bool { return h.process.Now > f.deadline })

@@ -48,7 +48,6 @@ type instance struct {
 	clusterTime     atomic.Uint64 // as of the last flush
 	lastClientID    atomic.Uint32
 	isDelivering    atomic.Bool // the event loop is reading sockets, and takes clientEvents next
-	clientBacklog   backlogDetector
 	isUnhealthyHome atomic.Bool
 	isDraining      atomic.Bool // a graceful stop has begun
 	isRefusing      atomic.Bool // it has handed over leadership, and takes no new request

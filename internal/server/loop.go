@@ -119,7 +119,6 @@ func (i *instance) handleInputs(buffer []event) []event {
 		i.node.HandleLogSynced(sequence)
 	}
 	buffer = i.clientEvents.take(buffer, clientWeightPerIteration)
-	i.clientBacklog.recordIteration(i.getMonotonicTime(), i.clientEvents.isEmpty())
 	i.handleEvents(buffer)
 	return buffer
 }

@@ -90,12 +90,6 @@ func (q *queue[T]) take(buffer []T, maxWeight int) []T {
 	return buffer
 }
 
-func (q *queue[T]) isEmpty() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.items) == 0
-}
-
 // close discards all present and future items.
 func (q *queue[T]) close() {
 	q.mutex.Lock()

@@ -101,7 +101,6 @@ func (s *session) handleBatch(ctx context.Context, batch *wire.RequestBatch, siz
 	if !isQueued && len(admitted) > 0 {
 		s.server.metrics.queueRefusals.Add(uint64(len(admitted)))
 		failure := wire.NewFailure(wire.Code_CODE_OVERLOADED, "the request queue of server %s is full", s.server.config.Name)
-		failure.IsSaturated = s.instance.clientBacklog.isLasting.Load()
 		for _, request := range admitted {
 			responses = append(responses, &wire.Response{Id: request.Id, Failure: failure})
 		}
@@ -150,9 +149,6 @@ func (s *session) queueBatch(batch *wire.RequestBatch, sizeBytes int) bool {
 		s.open()
 	}
 	weight := sizeBytes + eventOverheadBytes + requestWeight*len(batch.Requests)
-	if current.clientBacklog.isLasting.Load() && len(batch.Requests) > 0 {
-		return false
-	}
 	return current.clientEvents.pushUnlessFull(event{session: s, requests: batch}, weight)
 }
 

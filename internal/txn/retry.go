@@ -127,7 +127,7 @@ func (t *Tx) handleFailure(failure *wire.Failure, sentAt time.Duration) error {
 		retries.attemptLead = min(max(2*retries.attemptLead, firstAttemptLead), wire.MaxAttemptLead/2)
 		return t.backOffAfterFailover()
 	case wire.Code_CODE_OVERLOADED:
-		if retries.overloadCount++; retries.overloadCount <= maxOverloadRetries && !engine.admission.isRefusing.Load() && engine.budget.withdraw() {
+		if retries.overloadCount++; retries.overloadCount <= maxOverloadRetries && !failure.IsSaturated && !engine.admission.isRefusing.Load() && engine.budget.withdraw() {
 			return engine.backOff(t.ctx, overloadBackoff, retries.overloadCount-1)
 		}
 	case wire.Code_CODE_UNAVAILABLE:
