@@ -4,6 +4,8 @@
 // however long it has lived, because its release has just used it.
 package freelist
 
+import "github.com/dalmoor-freight/qgraph/internal/prefetch"
+
 const maxLength = 1024
 
 // List is a bounded stack of unused structs. The zero value is an empty list.
@@ -17,6 +19,9 @@ func (l *List[T]) Take() *T {
 	last := len(l.unused) - 1
 	taken := l.unused[last]
 	l.unused[last], l.unused = nil, l.unused[:last]
+	if last > 0 {
+		prefetch.Struct(l.unused[last-1]) // in case it has been unused for long
+	}
 	return taken
 }
 

@@ -37,7 +37,7 @@ func (t *Table) getFirstIndex(hash uint64) uint64 { return hash >> 32 & t.getMas
 func (t *Table) getMask() uint64 { return uint64(len(t.slots) - 1) }
 
 // Prefetch loads the subscriptions of hash.
-func (t *Table) Prefetch(hash uint64) { prefetch.Head(t.slots[t.getFirstIndex(hash):], 64) }
+func (t *Table) Prefetch(hash uint64) { prefetch.Head(t.slots[t.getFirstIndex(hash):], 128) }
 
 // Subscribe records that subscriber caches the given version. A full table invalidates another key.
 func (t *Table) Subscribe(subscriber uint32, hash, version uint64) {

@@ -6,7 +6,7 @@ import (
 )
 
 // prefetchWindow is how many messages have their memory in flight together.
-const prefetchWindow = 24
+const prefetchWindow = 40
 
 // prefetchInputs loads the state that the inputs of a lane will need. See journal/commit-cpu.md for the gain.
 func (n *Node) prefetchInputs(inputs []input) {

@@ -35,7 +35,7 @@ func Head[T any](slice []T, maxBytes uintptr) {
 }
 
 // Tail prefetches the last element of slice, and where the next would go.
-func Tail[T any](slice []T) { Head(slice[max(len(slice), 1)-1:], 2*lineBytes) }
+func Tail[T any](slice []T) { Head(slice[max(len(slice), 1)-1:], 3*lineBytes) }
 
 // Stack prefetches byteCount bytes of the callers' stack frames, for a goroutine that has been blocked.
 func Stack(byteCount uintptr) {
@@ -45,5 +45,5 @@ func Stack(byteCount uintptr) {
 
 // Channel prefetches the state of channel, which must not be nil.
 func Channel[T any](channel chan T) {
-	prefetchLines(reflect.ValueOf(channel).UnsafePointer(), 2*lineBytes)
+	prefetchLines(reflect.ValueOf(channel).UnsafePointer(), 3*lineBytes)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/paxos"
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
@@ -241,6 +242,11 @@ func (l *leader) handleAcknowledgement(id wire.AttemptID) {
 // tickVotes acts on the chosen votes that lack a decision.
 func (l *leader) tickVotes() {
 	now := l.lane.Process.Now
+	for _, v := range l.votes {
+		if v != nil { // the compiler's own check would read v, and wait for it
+			prefetch.Struct(&v.isDecideLogged)
+		}
+	}
 	for _, v := range l.votes {
 		if v.isDecideLogged {
 			continue

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 
+	"github.com/dalmoor-freight/qgraph/internal/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 	"github.com/dalmoor-freight/qgraph/internal/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
@@ -73,7 +74,9 @@ func mustDecodeRecord(data []byte) (record, int) {
 
 // allRecords iterates over the records in data with their offsets.
 func allRecords(data []byte) iter.Seq2[int, record] {
+	const maxPrefetchedBytes = 16 << 10
 	return func(yield func(int, record) bool) {
+		prefetch.Head(data[:len(data):len(data)], maxPrefetchedBytes)
 		for offset := 0; offset < len(data); {
 			r, length := mustDecodeRecord(data[offset:])
 			if !yield(offset, r) {

@@ -116,7 +116,10 @@ func (n *Lane) decodeVote(encoded []byte) *wire.Vote {
 	for _, write := range part.Writes {
 		*write = wire.Write{}
 	}
-	*part = wire.Part{Reads: part.Reads[:0], Writes: part.Writes[:0]}
+	for _, add := range part.Adds {
+		*add = wire.Add{}
+	}
+	*part = wire.Part{Reads: part.Reads[:0], Writes: part.Writes[:0], Adds: part.Adds[:0]}
 	*v = wire.Vote{Part: part, Participants: v.Participants[:0]}
 	mustUnmarshal(encoded, v)
 	return v
