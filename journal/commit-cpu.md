@@ -54,7 +54,4 @@ seconds, but the commit was published before that result was read, and was on ma
 
 ## Not built
 
-- **Several event loops per server.** It would raise the throughput of five large servers, not lower the
-  cost of a commit, and on 120 servers it would make every batch smaller. Running several servers per
-  machine, with the machine as their zone, has the same effect.
 - **Pooling the leader's per-vote state.** It lives for 50-100 ms, by which time it has left the cache.

@@ -1,0 +1,59 @@
+# Several cores for one server
+
+**Problem.** Five servers on 16 cores used under six of them: each had one event loop, and that loop was full.
+
+All figures are from `qgraph bench reassign --pin-servers 0-15 --server-cpus 4 --hot-uniform --concurrency 1024` with the driver on
+four other cores of an idle 32-core virtual machine, unless a row says otherwise. Other changes landed between the tables, so
+compare only within one.
+
+## A node per core, or lanes inside one node
+
+Giving each core a node of its own, with its own links and log, is the same as running more servers. Fifteen servers on those 16 cores
+committed 28,400 txn/s at 470 us against 21,200 at 260 us for five (2,048 in flight, no hot depots, one run each), with 10 frames per commit
+instead of 1.5. It would also have changed the disk and wire formats.
+
+So the links, the log and the cache stay one per server, and only the replicas are divided. A lane has private copies of the time and of the links'
+health while it runs, and collects its messages; a join merges them. With few inputs the event loop runs the lanes itself, so a lightly
+loaded server wakes no other thread. The simulator runs the same code, with the lanes' tasks at random times. It cannot see a data race;
+a `-race` build under load does.
+
+## A barrier in every flush (a724708)
+
+The first version forked and joined twice per flush: the lanes beside the home server, then the followers' applying beside the sends.
+One run each, 2 s of warm-up:
+
+| threads | txn/s | server CPU per commit |
+|--:|--:|--:|
+| 1 | 31,500 | 179 us |
+| 2 | 35,100 | 222 us |
+| 3 | 37,900 | 256 us |
+| 4 | 36,600 | 288 us |
+
+Timers showed why. The loop spent 39% of its time in or waiting for lanes, and 30% in system calls during which the lanes had nothing to do.
+The first goroutine started 90 to 120 us after the fork and the second after about 230 us, because Go wakes its threads one after the other.
+
+## The loop goes on while the lanes run (kept)
+
+Now the loop receives routine batches, serves clients, coordinates and sends while the lanes are forked. Timers, completions and synced batches wait for the
+join. Two runs each in turn, 7 s of warm-up:
+
+| | txn/s | server CPU per commit, us |
+|---|--:|--:|
+| one thread | 37,500; 38,700 | 147; 134 |
+| 2 threads, the loop joins once per iteration | 39,700; 39,700 | 183; 181 |
+| 3 threads, the same | 44,400; 43,400 | 207; 210 |
+| 3 threads, the same, idle threads poll for 400 us | 46,500; 54,700 | 271; 248 |
+| 3 threads, the loop joins only finished lanes | 48,800; 46,500 | 204; 212 |
+| 3 threads, the same, idle threads poll for 400 us | 49,900; 56,300 | 251; 241 |
+| **4 threads, the loop joins only finished lanes** | 52,500; 54,400 | 216; 213 |
+
+Polling gains no more than a fourth thread and costs more, so it was dropped. The price of the rest is half as much CPU again per commit, and only
+while the server is saturated: a freer loop sends more and smaller frames, and data crosses cores. A paced server, whose machine has no core to
+spare, does not fork. At these rates the driver uses over three of its four cores.
+
+## Wrong guesses
+
+- For a quarter of an hour no variant gained more than a third, and the disk was suspected; a run on `tmpfs` was no faster. The runs were too short. Until a
+  process's heap has reached its size, page faults cost it about a third of its throughput here. One run rose from 41,000 to 59,000 txn/s over 14 s.
+- Dealing shards to lanes by their number would put all of a server's shards on one lane whenever placement has the same period. They are dealt in
+  turn, leaders and followers separately.
