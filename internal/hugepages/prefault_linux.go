@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	hugePageBytes = 2 << 20
-	// headroomBytes per prefaultInterval is above the rate at which a saturated server allocates.
-	headroomBytes    = 32 << 20
+	hugePageBytes    = 2 << 20
 	prefaultInterval = 50 * time.Millisecond
+	// The headroom lasts this many intervals at the heap's current growth, up to the collector's goal. A
+	// fault also delays the threads that share its core, so the faults are better done soon and together.
+	headroomIntervalCount = 200
+	minHeadroomBytes      = 4 * hugePageBytes
 )
 
 // prefaulter keeps the start of the advised chunks resident: as much as the heap uses, plus headroom.
@@ -45,7 +47,7 @@ func readHeapUsage() heapUsage {
 	objects, unused, stacks, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()
 	return heapUsage{
 		usedBytes:      int(objects + unused + stacks),
-		remainingBytes: int(min(max(goal, objects)-objects, headroomBytes)),
+		remainingBytes: int(max(goal, objects) - objects),
 	}
 }
 
@@ -53,8 +55,9 @@ func (p *prefaulter) prefaultPages(usage heapUsage) {
 	if usage.usedBytes < p.usedBytes {
 		p.residentBytes = 0 // after a collection, the runtime may return free pages to the kernel
 	}
+	headroomBytes := min(max(headroomIntervalCount*(usage.usedBytes-p.usedBytes), minHeadroomBytes), usage.remainingBytes)
 	p.usedBytes = usage.usedBytes
-	endBytes := min(usage.usedBytes+usage.remainingBytes, len(p.chunkAddresses)*chunkBytes)
+	endBytes := min(usage.usedBytes+headroomBytes, len(p.chunkAddresses)*chunkBytes)
 	// One page per call, because the call holds a lock that mmap needs.
 	for ; p.residentBytes < endBytes; p.residentBytes += hugePageBytes {
 		address := p.chunkAddresses[p.residentBytes/chunkBytes] + uintptr(p.residentBytes%chunkBytes)
