@@ -31,6 +31,7 @@ type settings struct {
 	qgraphProgram, etcdProgram, postgresDirectory string
 	dataDirectory, serverCPUs                     string
 	basePort, qgraphThreadCount                   int
+	initialWarmUp                                 time.Duration
 	warmUp, duration                              time.Duration
 	isZipf                                        bool
 	fleet                                         fleet.Fleet
@@ -66,7 +67,7 @@ func listScenarios(idiom string, levels ...int) (scenarios []scenario) {
 
 // The levels lie around each system's highest throughput.
 var contenders = []contender{
-	{"qgraph", startQgraph, slices.Concat(listScenarios(idiomPlain, 1, 512, 1024, 2048), listScenarios(idiomCounters, 1, 4096))},
+	{"qgraph", startQgraph, slices.Concat(listScenarios(idiomPlain, 1, 512, 1024, 2048), listScenarios(idiomCounters, 1, 2048))},
 	{"postgresql", startPostgres, slices.Concat(listScenarios(idiomRowLocks, 1, 64, 128, 256), listScenarios(idiomSerializable, 1, 96), listScenarios(idiomProcedure, 1, 128))},
 	{"etcd", startEtcd, listScenarios(idiomCompareAndSwap, 1, 256, 768)},
 }
@@ -99,6 +100,7 @@ func runComparison(ctx context.Context) (err error) {
 	flag.StringVar(&s.serverCPUs, "server-cpus", "0-15", "cores of the five members, as a list for taskset")
 	flag.IntVar(&s.qgraphThreadCount, "qgraph-threads", 4, "--cpus of each qgraph server")
 	flag.IntVar(&s.basePort, "base-port", 15400, "first of ten ports")
+	flag.DurationVar(&s.initialWarmUp, "initial-warm-up", 10*time.Second, "time under load before a cluster's first measurement, in which its memory grows")
 	flag.DurationVar(&s.warmUp, "warm-up", time.Second, "time before each measurement")
 	flag.DurationVar(&s.duration, "duration", 3*time.Second, "time of each measurement")
 	flag.BoolVar(&s.isZipf, "zipf", false, "choose among the 50 hot depots by Zipf(1.0), not uniformly")
@@ -155,6 +157,12 @@ func measureContender(ctx context.Context, settings *settings, contender contend
 		return nil, err
 	}
 	defer running.stopServers()
+	warmUpScenario := contender.scenarios[2] // near the highest throughput
+	for start := time.Now(); time.Since(start) < settings.initialWarmUp; {
+		if _, _, err := running.runScenario(ctx, warmUpScenario); err != nil {
+			return nil, fmt.Errorf("warm-up: %w", err)
+		}
+	}
 	syscall.Sync() // so that the write-back of the load is not measured
 	for _, scenario := range contender.scenarios {
 		series, cpuPerCommit, err := running.runScenario(ctx, scenario)
