@@ -16,9 +16,9 @@ import (
 )
 
 var (
-	boardServers  = flag.Int("board-servers", 10, "the servers of TestBoardViewsNeedNoValidation")
+	boardServers  = flag.Int("board-servers", 20, "the servers of TestBoardViewsNeedNoValidation")
 	boardRate     = flag.Float64("board-rate", 1000, "its reassignments per second")
-	boardViewRate = flag.Float64("board-view-rate", 150, "its views per second")
+	boardViewRate = flag.Float64("board-view-rate", 400, "its views per second")
 	boardWatchers = flag.Int("board-watchers", 20, "its watches")
 	boardFleet    = flag.String("board-fleet", "small", "its data set")
 	boardHop      = flag.Duration("board-hop", 500*time.Microsecond, "its one-way latency")
@@ -129,6 +129,7 @@ func TestBoardViewsNeedNoValidation(t *testing.T) {
 	s.config = config{
 		serverCount: *boardServers, faultTolerance: 2, shardCount: 1024, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20,
 		networkLatency: *boardHop, clientLatency: *boardHop, diskLatency: dataCenterSync, flushDelay: 50 * time.Microsecond,
+		usesRealPlacement: true,
 	}
 	defer s.stopTasks()
 	defer func() {

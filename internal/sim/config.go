@@ -13,6 +13,8 @@ const maxServerCount = 11
 
 // config is everything that a seed draws before the run starts.
 type config struct {
+	usesRealPlacement bool // instead of random replica sets
+
 	serverCount, faultTolerance, shardCount int
 	limits                                  node.Limits
 	segmentBytes                            int

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dalmoor-freight/qgraph/internal/placement"
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
@@ -22,6 +23,14 @@ func (s *simulation) createLayout() {
 	s.layout = &wire.Layout{ClusterId: s.random.Uint64() | 1, Version: 1, FaultTolerance: uint32(s.config.faultTolerance)}
 	for range s.config.serverCount {
 		s.addServer(s.layout)
+	}
+	if s.config.usesRealPlacement {
+		placed, err := placement.NewLayout(s.layout.ClusterId, s.layout.Servers, s.config.shardCount, s.config.faultTolerance)
+		if err != nil {
+			s.failf("placing the shards: %w", err)
+		}
+		s.layout.Shards = placed.GetShards()
+		return
 	}
 	for range s.config.shardCount {
 		s.layout.Shards = append(s.layout.Shards, s.completeReplicaSet(s.layout, nil))

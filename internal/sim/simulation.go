@@ -54,7 +54,7 @@ type simulation struct {
 	layout        *wire.Layout // the newest
 	servers       []*server
 	deadProcesses []*process
-	links         [maxServerCount][maxServerCount]link
+	links         [][]link // by sender and receiver
 	clients       []*client
 	load
 
@@ -105,7 +105,9 @@ func (s *simulation) runScript(script func()) (result Result) {
 }
 
 func (s *simulation) startCluster() {
+	s.links = make([][]link, max(maxServerCount, s.config.serverCount))
 	for from := range s.links {
+		s.links[from] = make([]link, len(s.links))
 		for to := range s.links[from] {
 			s.links[from][to].latency = s.random.drawDuration(s.config.networkLatency, s.config.networkLatency*max(s.config.latencySpread, 1))
 		}

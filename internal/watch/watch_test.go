@@ -238,3 +238,37 @@ func BenchmarkFanOut(b *testing.B) {
 	b.ReportMetric(float64(frameCount)/float64(b.N), "frames/op")
 	b.ReportMetric(float64(h.sentItemCount)/float64(b.N), "changes/op")
 }
+
+func TestFramesOfOneTickAreSpreadOverItsFlushes(t *testing.T) {
+	const watchCount = 100
+	h := newHarness(4 << 20)
+	for client := range uint32(watchCount) {
+		h.startWatch(1+client, &wire.WatchRequest{Keys: []string{"a"}})
+	}
+	for range 30 {
+		h.tick()
+	}
+	for _, w := range h.watchers {
+		w.isConsistent = false // so that it has a frame to send
+		h.schedule(w)
+	}
+	h.frames = nil
+	h.tick()
+	for step := 1; step <= 10; step++ {
+		h.Process.Now += tickInterval / 10
+		if h.Flush(); len(h.frames) != min(firstServedCount+step*watchCount/10, watchCount) {
+			t.Fatalf("%d frames were sent after %d tenths of a tick", len(h.frames), step)
+		}
+	}
+}
+
+// The client's load may have gone to the new leader, whose writes the old subscription lacks.
+func TestNoSnapshotBetweenARouteChangeAndTheNextTick(t *testing.T) {
+	h := startWatches(t)
+	w := h.clients[1][1]
+	w.isConsistent, h.frames = false, nil
+	h.Routes.HandleRoute(testServer, &wire.Route{Shard: h.findShard("a"), Leader: testServer, Round: 2})
+	if h.serveWatcher(w); len(h.frames) > 0 {
+		t.Fatalf("got the frame %v, expected none", h.frames[0])
+	}
+}
