@@ -41,7 +41,7 @@ Failures among 80 commits on 8 shards, and the mean time to the result:
 | 500 ms | 47, 25.2 s | 52, 23.6 s | 10, 1.3 s | 2, 1.2 s |
 | 800 ms | 80, 2.9 s | 80, 2.9 s | 3, 2.3 s | 3, 2.3 s |
 
-Not fixed: from about 200 ms per sync, one server can pass the stall threshold while another has not. The handover then needs
+Fixed later ([failover](failover.md#slow-disks-and-cpus)): from about 200 ms per sync, one server can pass the stall threshold while another has not. The handover then needs
 three slow syncs in a row, which can exceed the 2 s after which a request fails with "no reachable leader". Commits on one shard with syncs of 500 ms
 failed in 7 of 80 cases, against 8 before. `TestCommitsContinueWhenEveryDiskIsSlow` uses 120 ms, and so does not cover this.
 
@@ -52,7 +52,7 @@ It takes 1 s, and 6 to 9 s with `-race`, of which 70% is outside Go code, in the
 before the connection's limit of 32 MiB is checked, so a slow iteration makes the next one larger. That is the likely cause of one timeout on
 an overloaded machine, which was not reproduced. Nothing was changed: an iteration is bounded by its requests, not by the bytes of its responses.
 
-## Open: two live clones may fight for a long time
+## Two live clones could fight for a long time
 
 `TestOneOfTwoLiveClonesStops` failed once, in a run of all tests on two shared cores. The two processes took each peer's
 connection from each other every few milliseconds, and neither stopped within 45 s. Commits went on. By itself the test passed 42
@@ -64,5 +64,10 @@ of 42 times, in about a second. Two fixes were tried and dropped, because each m
 | keep a connection for 500 ms against an offer from another incarnation | 15 to 45 s |
 | back off from redialling after a short-lived connection | 1 to 23 s, and over 40 s in three of four series |
 
-The guess, not confirmed, is that a clone that is kept off a connection then uses a relay, so its peers still see both. A peer that
-sees two incarnations alternate should probably tell one of them to stop. The test is unchanged.
+The guess, not confirmed, is that a clone that is kept off a connection then uses a relay, so its peers still see both.
+
+A clone stopped only once a change of voters had replaced it, which the fight probably kept interrupting. Now a peer that
+hears both tells the one with the higher incarnation to stop (`link/clones.go`). Alternation alone would not do as proof, because a dead
+process's batches can arrive late: each must echo a batch that was sent after the other was first heard. The unchanged test passed 38 of 38
+times on two shared cores, in 0.4 to 0.8 s apart from the runs that build the server. If the older rule stops the other clone at the same
+moment, both exit, which costs a restart.

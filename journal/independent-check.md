@@ -56,14 +56,14 @@ late or without cause. The same faults were applied three times to 12 machines (
    (`TestReconnectedServerWaitsForRoutesBeforeItRefuses`).
 3. **A short-lived connection restarted the 2 s wait** (`TestShortLivedConnectionDoesNotRestartTheWait`).
 
-Open:
-
-- Fix 3 is incomplete. With a second power loss 1 s after the restart, 11 probes still passed 5 s, and the
-  slowest error took 6.6 s. The likely cause, not confirmed, is that the new connection stays silent for 2 s, and so
-  no longer counts as short-lived. One limit on all the waits of a transaction would cover every such sequence.
-- Fix 2 covers a server that was cut off from all but one peer. After partitions of three and of six servers
-  healed, 24 probes were refused on healthy shards; each committed on a later call, within the limit.
-- By its code, the TypeScript client dials silent servers one by one for 2 s each, so its calls end at their timeout.
+4. **The waits for two outages added up.** With a second power loss 1 s after the restart, 11 probes still passed 5 s, and the
+   slowest error took 6.6 s: 2 s each for a connection, for a leader, and for the new connection's silence. A test with that sequence took
+   6.0 s. Both clients now limit the sum to 4 s (`txn/outage.go`, `TestWaitsForSuccessiveOutagesHaveOneLimit`). A transaction's first request
+   has no timer, to save CPU, and ends by the other timeouts within about 4.3 s.
+5. **Fix 2 covered only a server that was cut off from all but one peer.** After partitions of three and of six servers
+   healed, 24 probes were refused on healthy shards. Any returning link now postpones refusals by 1 s, at most once in 3 s
+   (`TestNoShardIsRefusedWhileAPartitionHeals`).
+6. **The TypeScript client dialed silent servers one by one**, for 2 s each. It now starts another dial every 250 ms.
 
 ## Mistakes in the audit
 
