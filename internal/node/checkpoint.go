@@ -78,7 +78,7 @@ func (n *Node) deletePartition(shard uint32, generation uint64) {
 // considerCheckpoint runs at the end of a flush, when the write-ahead log has every record so far.
 func (n *Node) considerCheckpoint() {
 	elapsed, loggedBytes := n.process.Now-n.checkpointedAt, n.paxos.GetLoggedBytes()-n.checkpointedBytes
-	isDue := loggedBytes > n.limits.CheckpointLogBytes || n.cache.NeedsCheckpoint() ||
+	isDue := loggedBytes > n.staggerLimit(n.limits.CheckpointLogBytes) || n.cache.GetDirtyBytes() > n.staggerLimit(n.limits.CacheBytes/3) ||
 		(loggedBytes > 0 || n.cache.HasChanges()) && elapsed > n.getCheckpointInterval() ||
 		len(n.next.deletedRanges) > 0 && elapsed > deletionInterval
 	if n.isCheckpointing {
@@ -115,6 +115,12 @@ func (n *Node) considerSavingInstalls() {
 // getCheckpointInterval differs between servers, so that a replica set does not checkpoint at once.
 func (n *Node) getCheckpointInterval() time.Duration {
 	return n.limits.CheckpointInterval - n.limits.CheckpointInterval/512*time.Duration(n.process.Incarnation%256)
+}
+
+// staggerLimit lowers a checkpoint's size limit by up to a quarter. The servers of a replica set log the
+// same bytes, and would otherwise reach it together.
+func (n *Node) staggerLimit(limitBytes int) int {
+	return limitBytes - limitBytes/1024*int(n.process.Incarnation%256)
 }
 
 // storeRecord is a key of the Store and a value that is still to be encoded.

@@ -236,8 +236,8 @@ func (c *Cache) GetUsedBytes() int { return int(c.usedBytes.Load()) }
 // HasChanges reports whether the next checkpoint would write any item.
 func (c *Cache) HasChanges() bool { return c.dirtyBytes.Load() > 0 }
 
-// NeedsCheckpoint reports whether changes fill a third of the cache.
-func (c *Cache) NeedsCheckpoint() bool { return c.dirtyBytes.Load() > c.limitBytes/3 }
+// GetDirtyBytes returns the size of the changes that no checkpoint has frozen.
+func (c *Cache) GetDirtyBytes() int { return int(c.dirtyBytes.Load()) }
 
 // IsFull reports whether writers should pause until the checkpoint in progress ends.
 func (c *Cache) IsFull() bool {
