@@ -236,7 +236,7 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 		batch.IsUnhealthyHome = i.isUnhealthyHome.Load()
 		session.acknowledgements.ObserveResponses(batch)
 		// An error has closed the connection, which ends the session.
-		session.isEvicted = errors.Is(session.conn.SendWithin(batch, session.chooseResponseDelay(batch)), transport.ErrQueueFull)
+		session.isEvicted = errors.Is(session.conn.Send(batch), transport.ErrQueueFull)
 	}
 }
 

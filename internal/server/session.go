@@ -26,7 +26,6 @@ type session struct {
 
 	// Only the event loop uses these.
 	requestCount int  // requests that the node has not answered
-	delayedCount int  // responses since the last that were written at once
 	isEvicted    bool // the client did not read its responses, so its queued requests are dropped
 }
 

@@ -127,13 +127,9 @@ func NewConn(stream net.Conn, options Options) *Conn {
 
 // Send queues message, which must not change afterwards. It never blocks. If the queue is full, it
 // closes the connection and returns ErrQueueFull. After an error, no byte of message is ever sent.
-func (c *Conn) Send(message Message) error { return c.SendWithin(message, 0) }
-
-// SendWithin is Send that lets a connection with a Poller wait up to maxDelay for the next Send, so that
-// one system call writes both frames.
-func (c *Conn) SendWithin(message Message, maxDelay time.Duration) error {
+func (c *Conn) Send(message Message) error {
 	if polled := c.polled.Load(); polled != nil {
-		return polled.send(message, maxDelay)
+		return polled.send(message)
 	}
 	return c.enqueue(queuedFrame{message: message, size: message.SizeVT()})
 }

@@ -36,8 +36,7 @@ type polledConn struct {
 	writtenEnd  int     // the prefix of output that the socket has
 	dueEnd      int     // the prefix of output that may be written
 	delays      []frameDelay
-	heldUntil   time.Duration // nothing is written before then; see Conn.SendWithin
-	isRequested bool          // the poller will call writeOutput
+	isRequested bool // the poller will call writeOutput
 	isClosing   bool
 }
 
@@ -47,8 +46,8 @@ type frameDelay struct {
 	due        time.Duration
 }
 
-// send encodes message, and writes it from the calling goroutine if it is due and maxDelay is 0.
-func (p *polledConn) send(message Message, maxDelay time.Duration) error {
+// send encodes message, and writes it from the calling goroutine if it is due.
+func (p *polledConn) send(message Message) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	c := p.conn
@@ -73,12 +72,6 @@ func (p *polledConn) send(message Message, maxDelay time.Duration) error {
 	} else {
 		p.delays = append(p.delays, frameDelay{frameHeaderBytes + size, c.outgoing.drawDueTime(size)})
 	}
-	if maxDelay == 0 && p.heldUntil != 0 {
-		// The poller's next call is only due at heldUntil.
-		p.heldUntil, p.isRequested = 0, false
-	} else if maxDelay > 0 && !p.isRequested {
-		p.heldUntil = getMonotonicTime() + maxDelay
-	}
 	if !p.isRequested {
 		if _, isDone := p.writeOutputLocked(); !isDone {
 			p.isRequested = true
@@ -102,10 +95,6 @@ func (p *polledConn) writeOutput() (due time.Duration) {
 // writeOutputLocked writes the frames that are due, until the socket is full. It returns when the next
 // delayed frame is due, or never.
 func (p *polledConn) writeOutputLocked() (due time.Duration, isDone bool) {
-	if p.heldUntil != 0 && getMonotonicTime()+timerSlack < p.heldUntil {
-		return p.heldUntil, false
-	}
-	p.heldUntil = 0
 	c, dueCount := p.conn, 0
 	for ; dueCount < len(p.delays) && c.outgoing.isDue(p.delays[dueCount].due); dueCount++ {
 		p.dueEnd += p.delays[dueCount].frameBytes

@@ -113,33 +113,3 @@ func TestPauseIgnoresWakeWithoutLosingIt(t *testing.T) {
 		t.Errorf("Wait took %v with a pause of %v", time.Since(start), pause)
 	}
 }
-
-func TestDelayedFrameIsWrittenWithTheNextOrAtItsDeadline(t *testing.T) {
-	poller, counters := startPoller(t), new(Counters)
-	listener, _ := startListener(t, Options{Counters: counters}, func(conn *Conn, _ *wire.Hello) {
-		conn.Attach(poller, func([]byte) bool { return false })
-		err := conn.SendWelcome(new(wire.Welcome))
-		for err == nil {
-			var message wire.Hello
-			if err = conn.Receive(&message); err == nil {
-				err = conn.SendWithin(&message, time.Duration(message.ProtocolVersion)*time.Millisecond)
-			}
-		}
-	})
-	conn, _, err := Dial(t.Context(), listener.Addr().String(), "", Options{})
-	requireNoError(t, err)
-	defer conn.Close()
-	const hourMilliseconds = 3_600_000
-	for _, delays := range [][]uint32{{hourMilliseconds, hourMilliseconds, 0}, {5}} {
-		writeCount := counters.Writes.Load()
-		for _, delay := range delays {
-			requireNoError(t, conn.Send(&wire.Hello{ProtocolVersion: delay}))
-		}
-		for _, delay := range delays {
-			expectEcho(t, conn, &wire.Hello{ProtocolVersion: delay})
-		}
-		if count := counters.Writes.Load() - writeCount; count != 1 {
-			t.Fatalf("frames with the delays %v ms took %d writes, expected 1", delays, count)
-		}
-	}
-}

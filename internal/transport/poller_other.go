@@ -10,11 +10,11 @@ type Poller struct{ wakeup chan struct{} }
 // polledConn is never created on this platform.
 type polledConn struct{}
 
-func (*polledConn) send(Message, time.Duration) error { return nil }
-func (*polledConn) receiveDeclined() ([]byte, error)  { return nil, nil }
-func (*polledConn) countQueuedBytes() int             { return 0 }
-func (*polledConn) closeAfterOutput()                 {}
-func (*polledConn) forget()                           {}
+func (*polledConn) send(Message) error               { return nil }
+func (*polledConn) receiveDeclined() ([]byte, error) { return nil, nil }
+func (*polledConn) countQueuedBytes() int            { return 0 }
+func (*polledConn) closeAfterOutput()                {}
+func (*polledConn) forget()                          {}
 
 // NewPoller returns a Poller.
 func NewPoller() (*Poller, error) { return &Poller{wakeup: make(chan struct{}, 1)}, nil }
