@@ -209,8 +209,8 @@ func (c *connection) scheduleFlushLocked() {
 
 func (c *connection) flushAndClose() {
 	c.flush()
-	c.sendMutex.Lock() // waits for a batch that another goroutine is sending
-	defer c.sendMutex.Unlock()
+	c.sendMutex.Lock()
+	c.sendMutex.Unlock() //nolint:staticcheck // only waits for a batch that another goroutine is sending
 	c.conn.FlushAndClose()
 }
 
