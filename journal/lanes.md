@@ -48,8 +48,19 @@ join. Two runs each in turn, 7 s of warm-up:
 | **4 threads, the loop joins only finished lanes** | 52,500; 54,400 | 216; 213 |
 
 Polling gains no more than a fourth thread and costs more, so it was dropped. The price of the rest is half as much CPU again per commit, and only
-while the server is saturated: a freer loop sends more and smaller frames, and data crosses cores. A paced server, whose machine has no core to
-spare, does not fork. At these rates the driver uses over three of its four cores.
+while the server is saturated: a freer loop sends more and smaller frames, and data crosses cores. At these rates the driver uses over three of its four cores.
+
+## When to fork
+
+The first rule forked for any 64 inputs unless the server was paced. That lost in two settings:
+
+| | forking | no forking |
+|---|--:|--:|
+| five servers with two threads each and the driver, all on 8 cores: txn/s | 26,100; 20,400; 21,700 | 28,400; 31,600; 28,400 |
+| 16 cores, `--rate 20000`: server CPU per commit (the right column is the release before lanes) | 442 to 464 us | 302 us |
+
+The pacer does not see that shortage, because long iterations hide the wait for a core. Now a server needs three threads, a smoothed 192 inputs per
+flush (96 to go on), and 35% of its cores idle according to `/proc/stat` (10% to go on). On 8 cores it then never forked.
 
 ## Wrong guesses
 

@@ -36,6 +36,7 @@ func (s *testServer) RunAsync(work func() error, done func()) {
 }
 
 func (s *testServer) StartParallelWork(int, func(int)) { s.t.Fatal("a node with one lane forked") }
+func (s *testServer) HasIdleCores() bool               { return false }
 func (s *testServer) IsParallelWorkDone() bool         { return true }
 func (s *testServer) WaitForParallelWork()             {}
 

@@ -26,6 +26,8 @@ type Environment interface {
 	// RunAsync runs work concurrently with the Node and with other work, then calls done like any
 	// other input of the Node. If work fails, it stops the server instead (S14).
 	RunAsync(work func() error, done func())
+	// HasIdleCores reports whether parallel work would run on cores that nothing else needs.
+	HasIdleCores() bool
 	// StartParallelWork calls task with each index below taskCount, in any order, concurrently with the
 	// Node and with each other. A task may call RunAsync. After the last, the environment calls Node.Flush.
 	StartParallelWork(taskCount int, task func(index int))
@@ -65,6 +67,7 @@ type Limits struct {
 	RequestBytes           int
 	RequestsPerClient      int
 	MinParallelInputs      int           // fewer are not worth waking other threads for
+	SaturatedInputs        int           // the lanes' inputs per flush at which one thread is too few
 	FloorLag               time.Duration // how far the floor trails the cluster time
 	OutcomeRetention       time.Duration // how long an unacknowledged commit stays on disk
 }
@@ -84,7 +87,8 @@ func DefaultLimits(memoryBytes int) Limits {
 		Requests:               8192,
 		RequestBytes:           64 << 20,
 		RequestsPerClient:      4096,
-		MinParallelInputs:      64,
+		MinParallelInputs:      48,
+		SaturatedInputs:        192,
 		FloorLag:               2 * time.Second,
 		OutcomeRetention:       24 * time.Hour,
 	}

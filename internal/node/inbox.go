@@ -9,8 +9,10 @@ import (
 // handled in parallel. To the protocol that is a delay of the network, provided that the inboxes are
 // drained before a link changes its state and before any other message is handled.
 type inboxes struct {
-	homeInbox   []input
-	laneInboxes []laneInbox
+	homeInbox      []input
+	laneInboxes    []laneInbox
+	inputsPerFlush float64 // of the lanes, smoothed
+	isBehind       bool
 	// isSerial is set while other cores should not be used.
 	isSerial bool
 }

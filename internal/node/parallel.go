@@ -18,7 +18,15 @@ func (n *Node) isWorthForking() bool {
 	for index, l := range n.paxos.Lanes {
 		workCount += len(n.laneInboxes[index].queued) + l.CountWork() + inputsPerBacklog*l.CountDueBacklogs()
 	}
-	return workCount >= n.limits.MinParallelInputs
+	// Parallel lanes cost half as much CPU again, so only a loop that stays behind uses them. That makes
+	// its batches smaller, hence the lower limit for going on.
+	const smoothingFactor = 32
+	limit := float64(n.limits.SaturatedInputs)
+	if workCount > 0 {
+		n.inputsPerFlush += (min(float64(workCount), 2*limit) - n.inputsPerFlush) / smoothingFactor
+	}
+	n.isBehind = n.inputsPerFlush >= limit || n.isBehind && n.inputsPerFlush >= limit/2
+	return n.isBehind && workCount >= n.limits.MinParallelInputs && n.env.HasIdleCores()
 }
 
 func (n *Node) forkLanes() {

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	maxLaneThreadCount = 8 // the event loop's included
-	lanesPerGoroutine  = 2 // more than one evens out the work
+	// These include the event loop's thread. A single further one gains less than it costs.
+	minLaneThreadCount, maxLaneThreadCount = 3, 8
+	lanesPerGoroutine                      = 2 // more than one evens out the work
 )
 
 // lanePool runs the lanes' tasks on goroutines beside the event loop. Each takes the next task that is
@@ -17,6 +18,7 @@ const (
 type lanePool struct {
 	current atomic.Pointer[taskGroup]
 	wakeups []chan struct{} // one per goroutine
+	cores   coreMonitor
 }
 
 type taskGroup struct {
@@ -30,6 +32,9 @@ type taskGroup struct {
 
 func newLanePool() *lanePool {
 	p := &lanePool{}
+	if runtime.GOMAXPROCS(0) < minLaneThreadCount {
+		return p
+	}
 	for range min(runtime.GOMAXPROCS(0), maxLaneThreadCount) - 1 {
 		p.wakeups = append(p.wakeups, make(chan struct{}, 1))
 	}
@@ -81,6 +86,11 @@ func (p *lanePool) serve(ctx context.Context, wakeup chan struct{}) {
 			return
 		}
 	}
+}
+
+// HasIdleCores implements node.Environment.
+func (i *instance) HasIdleCores() bool {
+	return i.lanes.cores.hasIdleCores(i.getMonotonicTime(), readCoreUsage)
 }
 
 // StartParallelWork implements node.Environment.

@@ -2,6 +2,9 @@ package sim
 
 import "time"
 
+// HasIdleCores implements node.Environment.
+func (p *process) HasIdleCores() bool { return true }
+
 // StartParallelWork implements node.Environment. Each task runs at once or at a time of its own.
 func (p *process) StartParallelWork(taskCount int, task func(index int)) {
 	s := p.simulation

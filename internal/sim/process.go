@@ -71,6 +71,7 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 	var err error
 	config := node.Config{Server: owner.id, Incarnation: p.incarnation, Layout: d.layout, Store: d.store, Limits: s.config.limits}
 	config.LaneCount, config.Limits.MinParallelInputs = 1+int(p.incarnation>>8%3), 1+int(p.incarnation>>16%4)
+	config.Limits.SaturatedInputs = 0
 	if p.node, err = node.New(config, p); err != nil {
 		return nil, err
 	}

@@ -66,6 +66,7 @@ func runSeeds(t *testing.T, count uint64, run func(seed uint64, trace io.Writer)
 
 // rarePaths are counters that a set of seeds must raise, or else it proves nothing about their code.
 var rarePaths = []string{
+	"parallel_flushes",
 	"seals", "revokes", "probe_aborts", "expired_answers", "expiry_aborts", "recoveries", "resolves",
 	"records_forgotten", "records_retained", "records_expired",
 	"cold_restarts", "handovers", "log_truncations", "configuration_changes", "replicas_retired",
