@@ -69,6 +69,11 @@ in seven of those is a failed server until it is noticed. On 120 servers that is
 With `--loss 0.01 --latency 0.25ms` at 2,000 txn/s there was no suspicion and no election, and the p99 was 27 ms. That relies on the
 5 ms retransmission timeout of Linux 6.15.
 
+With the emulator forced to an older kernel's 200 ms, that load collapses. Before these changes it had a p50 of 1.5 s and no error, and with
+them 1.8 to 2.0 s and a few dozen `ErrUnavailable` from the 4 s limit. With client admission too, two thirds were refused as overloaded.
+The emulator stalls a stream for a whole timeout at every loss, where TCP repairs a busy one within a few round trips, so this is an upper bound.
+Real loss on such a kernel was not measured.
+
 ## Slow disks and CPUs
 
 A handover helps only if the successor is faster. Pings now carry the sender's sync latency and the lag of its ticks, and a server

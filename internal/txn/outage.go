@@ -35,11 +35,12 @@ func (t *Tx) recordOutage(start time.Duration) {
 	outage.isOngoing, outage.countedUntil = true, now
 }
 
-// recordPendingTime is recordOutage for the wait for a commit's outcome, which has no limit.
+// recordPendingTime is recordOutage for the wait for a commit's outcome, which has no limit. The outcome
+// ends the outage: the reruns of many such commits may make the next request slow.
 func (t *Tx) recordPendingTime(start time.Duration) {
 	limit := max(t.retries.outage.total, outageLimit-rerunAllowance)
 	t.recordOutage(start)
-	t.retries.outage.total = min(t.retries.outage.total, limit)
+	t.retries.outage.total, t.retries.outage.isOngoing = min(t.retries.outage.total, limit), false
 }
 
 // limitWait calls wait, which must be safe to abandon. During an outage, t.ctx ends at outageLimit.

@@ -22,11 +22,12 @@ export class Outage {
     this.isOngoing = true;
   }
 
-  /** Is record for the wait for a commit's outcome, which has no limit. */
+  /** Is record for the wait for a commit's outcome, which has no limit. The outcome ends the outage. */
   recordPendingTime(startMs: number): void {
     const limitMs = Math.max(this.#totalMs, this.limitMs - rerunAllowanceMs);
     this.record(startMs);
     this.#totalMs = Math.min(this.#totalMs, limitMs);
+    this.isOngoing = false;
   }
 
   /** Settles as wait does. During an outage it rejects at the limit, so wait must be safe to abandon. */
