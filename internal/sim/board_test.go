@@ -21,6 +21,7 @@ var (
 	boardViewRate = flag.Float64("board-view-rate", 400, "its views per second")
 	boardWatchers = flag.Int("board-watchers", 20, "its watches")
 	boardFleet    = flag.String("board-fleet", "small", "its data set")
+	boardDuration = flag.Duration("board-duration", 500*time.Millisecond, "its measured time")
 	boardHop      = flag.Duration("board-hop", 500*time.Microsecond, "its one-way latency")
 )
 
@@ -123,7 +124,8 @@ func (r *boardRun) takeCounters() map[string]uint64 {
 }
 
 func TestBoardViewsNeedNoValidation(t *testing.T) {
-	const warmUp, duration, clientCount = 200 * time.Millisecond, 500 * time.Millisecond, 200
+	const warmUp, clientCount = 200 * time.Millisecond, 200
+	duration := *boardDuration
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(*boardServers) << 26)) // the default is for small clusters
 	s := newSimulation(*firstSeed, nil)
 	s.config = config{
