@@ -1,8 +1,6 @@
 package server
 
 import (
-	"fmt"
-	"os"
 	"time"
 )
 
@@ -39,14 +37,19 @@ type pacer struct {
 	runQueueDelay   time.Duration // per wake-up and less its run time, smoothed
 	framesPerSecond float64       // received, smoothed
 
+	threads     threadMonitor
 	tickCount   int
 	sampleStart loopStatistics
 }
 
 // loopStatistics has cumulative counts of the event loop and of the thread that runs it.
 type loopStatistics struct {
-	time          time.Duration
-	frameCount    uint64
+	time       time.Duration
+	frameCount uint64
+	threadStatistics
+}
+
+type threadStatistics struct {
 	thread        int
 	runQueueDelay time.Duration // zero where the system does not report it
 	runTime       time.Duration
@@ -55,11 +58,9 @@ type loopStatistics struct {
 
 // readLoopStatistics runs on the event loop.
 func (i *instance) readLoopStatistics() loopStatistics {
-	statistics := loopStatistics{time: i.getMonotonicTime(), frameCount: i.server.metrics.traffic.FramesReceived.Load(), thread: getThreadID()}
-	if text, err := os.ReadFile("/proc/thread-self/schedstat"); err == nil {
-		_, _ = fmt.Sscan(string(text), &statistics.runTime, &statistics.runQueueDelay, &statistics.wakeupCount) // a wakeupCount of 0 is ignored
+	return loopStatistics{
+		time: i.getMonotonicTime(), frameCount: i.server.metrics.traffic.FramesReceived.Load(), threadStatistics: i.pacer.threads.readStatistics(),
 	}
-	return statistics
 }
 
 // beginTick and endTick enclose a time in which the event loop normally stays on one thread.

@@ -22,7 +22,8 @@ func TestPacerNeedsBothContentionAndTraffic(t *testing.T) {
 	} {
 		for range 100 {
 			pacer.recordSample(loopStatistics{}, loopStatistics{
-				time: 10 * time.Millisecond, frameCount: step.framesPerTick, runQueueDelay: 2 * step.runQueueDelay, runTime: 2 * step.runTime, wakeupCount: 2,
+				time: 10 * time.Millisecond, frameCount: step.framesPerTick,
+				threadStatistics: threadStatistics{runQueueDelay: 2 * step.runQueueDelay, runTime: 2 * step.runTime, wakeupCount: 2},
 			})
 		}
 		if pacer.interval < step.minInterval || pacer.interval > step.maxInterval {

@@ -2,4 +2,9 @@
 
 package server
 
-func getThreadID() int { return 0 }
+// threadMonitor has no statistics on this system, so the event loop is never paced.
+type threadMonitor struct{}
+
+func (*threadMonitor) readStatistics() threadStatistics { return threadStatistics{} }
+
+func (*threadMonitor) close() {}
