@@ -36,6 +36,9 @@ func (h *Home) commit(op operation, commit *wire.Commit) {
 		}
 	}
 	reply := func(response *wire.Response) { h.finishCommit(pending, response) }
+	if commit.IsDirect {
+		h.process.Counters.DirectCommits++
+	}
 	server := h.chooseCoordinator(commit)
 	if server == h.process.Server {
 		h.commits.Commit(commit, server, reply)
@@ -85,6 +88,10 @@ func (h *Home) chooseCoordinator(commit *wire.Commit) uint32 {
 		return self
 	}
 	start := int(commit.AttemptNonce % uint64(len(servers)))
+	if commit.IsDirect {
+		// A hot object's commits wait for each other, so they share one coordinator, which then stops pacing.
+		start = int(self) + len(servers)/2
+	}
 	for i := range servers {
 		server := servers[(start+i)%len(servers)].Id
 		if h.replicaMarks[server] != h.markNumber && h.links.IsResponsive(server) {

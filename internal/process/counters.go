@@ -50,6 +50,7 @@ type Counters struct {
 	CommitsCoordinated    uint64 `name:"commits_coordinated"`
 	AbortsCoordinated     uint64 `name:"aborts_coordinated"`
 	CommitMicroseconds    uint64 `name:"commit_microseconds"`
+	DirectCommits         uint64 `name:"direct_commits"`
 	CommitsForwarded      uint64 `name:"commits_forwarded"`
 	CommitsPreparedAtHome uint64 `name:"commits_prepared_at_home"`
 	Recoveries            uint64 `name:"recoveries"`

@@ -21,6 +21,8 @@ const (
 	syncPaceThreshold = time.Millisecond
 	// The samples are noisy, so that interval loses only 1/syncDecayFactor per sample.
 	syncDecayFactor = 16
+	// The leader and the coordinator of a hot object run at least this many iterations per turn on it.
+	minIterationsPerHotTurn = 8
 	// The run-queue delay is measured during one tick of this many.
 	ticksPerSample = 4
 	// A new sample has 1/smoothingFactor of the weight.
@@ -34,8 +36,9 @@ type pacer struct {
 	interval     time.Duration
 	syncInterval time.Duration // the least time between two log syncs
 
-	runQueueDelay   time.Duration // per wake-up and less its run time, smoothed
-	framesPerSecond float64       // received, smoothed
+	runQueueDelay     time.Duration // per wake-up and less its run time, smoothed
+	framesPerSecond   float64       // received, smoothed
+	hotTurnsPerSecond float64       // smoothed
 
 	threads     threadMonitor
 	tickCount   int
@@ -44,8 +47,9 @@ type pacer struct {
 
 // loopStatistics has cumulative counts of the event loop and of the thread that runs it.
 type loopStatistics struct {
-	time       time.Duration
-	frameCount uint64
+	time         time.Duration
+	frameCount   uint64
+	hotTurnCount uint64
 	threadStatistics
 }
 
@@ -59,7 +63,8 @@ type threadStatistics struct {
 // readLoopStatistics runs on the event loop.
 func (i *instance) readLoopStatistics() loopStatistics {
 	return loopStatistics{
-		time: i.getMonotonicTime(), frameCount: i.server.metrics.traffic.FramesReceived.Load(), threadStatistics: i.pacer.threads.readStatistics(),
+		time: i.getMonotonicTime(), frameCount: i.server.metrics.traffic.FramesReceived.Load(), hotTurnCount: i.node.CountHotTurns(),
+		threadStatistics: i.pacer.threads.readStatistics(),
 	}
 }
 
@@ -81,11 +86,19 @@ func (p *pacer) recordSample(start, end loopStatistics) {
 		delay := (end.runQueueDelay - start.runQueueDelay - (end.runTime - start.runTime)) / time.Duration(max(wakeupCount, 1))
 		p.runQueueDelay += (min(max(delay, -maxPaceInterval), maxPaceInterval) - p.runQueueDelay) / smoothingFactor
 	}
-	if end.time > start.time {
-		p.framesPerSecond += (float64(end.frameCount-start.frameCount)/(end.time-start.time).Seconds() - p.framesPerSecond) / smoothingFactor
+	if seconds := (end.time - start.time).Seconds(); seconds > 0 {
+		p.framesPerSecond += (float64(end.frameCount-start.frameCount)/seconds - p.framesPerSecond) / smoothingFactor
+		p.hotTurnsPerSecond += (float64(end.hotTurnCount-start.hotTurnCount)/seconds - p.hotTurnsPerSecond) / smoothingFactor
 	}
 	interval := min(max(paceGain*(p.runQueueDelay-idleRunQueueDelay), 0), maxPaceInterval)
-	fraction := min(max(p.framesPerSecond*interval.Seconds()/minFramesPerInterval-1, 0), 1)
-	p.interval = time.Duration(float64(interval) * fraction)
-	p.syncInterval = max(syncPaceGain*(p.interval-syncPaceThreshold), p.syncInterval-p.syncInterval/syncDecayFactor)
+	p.syncInterval = max(p.scaleByTraffic(syncPaceGain*(interval-syncPaceThreshold)), p.syncInterval-p.syncInterval/syncDecayFactor)
+	p.interval = p.scaleByTraffic(interval)
+	if turnFraction := p.interval.Seconds() * p.hotTurnsPerSecond * minIterationsPerHotTurn; turnFraction > 1 {
+		p.interval = time.Duration(float64(p.interval) / turnFraction)
+	}
+}
+
+// scaleByTraffic shortens an interval in which few frames would arrive.
+func (p *pacer) scaleByTraffic(interval time.Duration) time.Duration {
+	return time.Duration(float64(interval) * min(max(p.framesPerSecond*interval.Seconds()/minFramesPerInterval-1, 0), 1))
 }

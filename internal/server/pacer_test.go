@@ -31,3 +31,16 @@ func TestPacerNeedsBothContentionAndTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestPacerShortensOnlyTheLoopIntervalForAHotObject(t *testing.T) {
+	const turnDuration = 5 * time.Millisecond
+	var pacer pacer
+	for range 100 {
+		pacer.recordSample(loopStatistics{}, loopStatistics{
+			time: turnDuration, frameCount: 100, hotTurnCount: 1, threadStatistics: threadStatistics{runQueueDelay: time.Second, wakeupCount: 1},
+		})
+	}
+	if pacer.interval <= 0 || pacer.interval > turnDuration/4 || pacer.syncInterval < maxPaceInterval {
+		t.Errorf("the intervals are %v and %v between syncs, expected at most %v and at least %v", pacer.interval, pacer.syncInterval, turnDuration/4, maxPaceInterval)
+	}
+}
