@@ -57,3 +57,82 @@ takes 2.5 us, of over 200 us of server CPU.
 Huge pages were requested by advising one untouched allocation of the heap's size. In one of three profiles it overlapped
 memory that had been used, so the runtime zeroed all 4 GiB, which took 3 s. Servers used the same code. It now
 advises chunks of 32 MiB.
+
+# Second round: 40 us per commit
+
+**Problem.** T1 needs 90,000 commits a second from 4 cores, so about 40 us each. It took 75 to 117 us.
+
+The servers could not saturate the driver, and an idle driver's wake-ups hide everything else. So most figures
+below are against a stub server (e1c28c9, `internal/workload/stubserver`, removed since). It keeps versions,
+refuses stale reads, invalidates, and answers reads after 1 ms and commits after 3 ms. It has no reservations, so
+a commit takes 1.24 attempts.
+
+```sh
+qgraph bench reassign --address STUB --steps load
+qgraph bench reassign --address STUB --steps run --concurrency 1024 --hot-uniform --warm-up 2s --duration 3s
+```
+
+## Roofline
+
+An estimate from the machine's unit costs, per commit:
+
+| | count | us |
+|---|---|--:|
+| socket writes, with the loopback delivery | 0.3 at 20 us | 6 |
+| socket reads | 0.3 at 7 us | 2 |
+| resuming a goroutine whose memory has left the L2 cache | 3.3 times about 6 dependent misses of 0.25 us | 5 |
+| memory that the application keeps: objects, keys, statistics | 2 KB | 3 |
+| encoding, decoding, hashing, checks, the driver's logic | | 6 |
+| **total** | | **22** |
+
+1,024 transactions have about 7 MB of stacks and state, and a core has 1 MiB of L2. Every first access after a
+response is a miss, and a miss in each call is 1.5% of the whole. That is why the profile is flat.
+
+## What each change gained
+
+Client CPU per commit in us. Each row is one series of alternating runs on an 8-core virtual machine, with the driver on
+four cores (first three rows) or two. The host's speed drifted by up to a factor of two, so rows are not comparable.
+Some series are sorted, so the runs in a row are not pairs.
+
+| change | before | after |
+|---|--:|--:|
+| Purge the cache's tombstones; edit values in place; a context per worker | 82, 75, 66 | 74, 62, 70 |
+| Encode requests at once, write from the caller, decode in the caller | 64, 55, 56 | 66, 60, 64 |
+| Pooled memory per transaction, and no store of a read that is then overwritten | 66, 60, 64 | 57, 51, 51 |
+| Prefetch the stack and the transaction after a wake-up | 63, 61, 59, 58 | 61, 51, 49, 48 |
+| That, plus polled contexts and prefetched channels and stripes | 63, 62, 55, 46 | 48, 47, 46, 44 |
+| [Sampled cache admission](client-cache.md), against five real servers | 65, 61, 60, 58 | 53, 52, 51, 47 |
+
+- The second row gained nothing by itself, and may have lost. It is what allows the third: no request is kept after
+  its call, and a response can be decoded into the caller's memory.
+- The earlier conclusion that pools do not help was right for one pool. It takes all of the entries, messages and
+  bytes: allocation fell from 21% of the profile to 8%.
+- **Polled contexts.** A `select` on the response and the context took 5 to 7% of the profile, with a shared context and
+  with one per worker alike. With 16 or more calls in flight a call now waits on its channel alone, and the connection's
+  25 ms tick checks the contexts. A deadline within a second still gets a `select`. The contexts per worker were removed again.
+
+All together, with the same five new servers on 16 cores and the driver on 4, in turn:
+
+| driver | client CPU, us | txn/s, thousands | attempts | server CPU, us |
+|---|--:|--:|--:|--:|
+| released | 79, 86, 90 | 38.5, 37.1, 39.3 | 1.10, 1.10, 1.10 | 238, 241, 256 |
+| new | 53, 55, 57 | 38.8, 51.6, 55.2 | 1.08, 1.07, 1.07 | 226, 203, 204 |
+
+**The 40 us were not reached reliably.** Saturated, the same code took 34 to 53 us in one series and 64 to 80 in another, on a slower
+host. Of an unsaturated driver's time, a fifth is system calls, and an eighth is the scheduler waking idle threads.
+
+## No gain
+
+| change | without | with |
+|---|--:|--:|
+| The reader prefetches each waiting goroutine's stack; the cost moves to the reader | 66, 80, 64, 65, 65, 71 | 81, 69, 68, 63, 63, 65 |
+| Batches of half the calls in flight instead of a quarter (real servers) | 52, 47, 46, 44 | 48, 46, 45, 44 |
+| The server delays a busy client's responses by up to 1 ms (881990b), driver on 2 cores | 48, 53, 55, 51 | 50, 47, 57, 58 |
+
+The last one halved the client's reads, from 44,000 to 23,000 a second, and saved an idle driver on 4 cores 4 to 16%. It
+raised no throughput, and it adds latency, so it was reverted.
+
+## Attempts per commit
+
+With 1,024 transactions in flight on 2,000 depots, most conflicts are inherent: a depot is read and not yet locked for about
+one call's latency. Stale cached copies caused about a sixth of them, which sampled admission removed (1.128 to 1.107).

@@ -30,3 +30,17 @@ network, and in both one batched connection wins. The first version allowed thre
 A second mistake: a server accepts an acknowledgement only from the session that committed, so
 acknowledgements sent to the home server were dropped, and those outcomes would have stayed on disk for a
 day. They now follow the commit's connection.
+
+## The CPU of a routing client
+
+On 15 servers at 5,000 txn/s a commit costs the client about 480 us, for an estimated 5 frames sent and 9 received. Over half of that is system
+calls and thread wake-ups, so it depends on frames and little else.
+
+| change | before, us | after |
+|---|--:|--:|
+| The caller writes its frame, and all the work on allocation in [client-cpu.md](client-cpu.md) | 478 | 489 |
+| No invalidations for copies that would go unused ([client-cache.md](client-cache.md)) | 484, 481 | 421, 428 |
+| Aligned ticks for all connections, and no flushing goroutine unless several callers were just woken; dropped | 427, 416 | 406, 431 |
+
+A hot key's leader and a busy client's routes had separate code for the connection, the fallback and the cache. The engine now
+only names a preferred address, and `routeCall` chooses the server for both.
