@@ -47,6 +47,8 @@ type Hub struct {
 	shards       []subscribedShard
 	upstreams    []*upstream
 	lastSequence uint64
+
+	loadTable
 }
 
 // NewHub returns a Hub with no watches.
@@ -71,6 +73,7 @@ func (h *Hub) HandleRequest(client uint32, request *wire.WatchRequest) *wire.Fai
 	if !w.isLoaded && w.reloadPosition != 0 && request.LoadedPosition == w.reloadPosition {
 		// The client's reads have passed through this server, so its time is not behind theirs.
 		w.isLoaded, w.floor, w.dueAt = true, max(w.floor, h.Process.GetClusterTime()), 0
+		h.endLoad(w)
 	}
 	h.schedule(w)
 	return h.checkProgress(w)
@@ -128,6 +131,7 @@ func (h *Hub) CloseWatch(client uint32, id uint64) {
 		h.removeTargets(p.shard, p.targets, w)
 	}
 	h.dropBacklog(w)
+	h.endLoad(w)
 	w.isClosed = true
 	h.closedCount++
 	h.targetBytes -= w.targetBytes
@@ -143,6 +147,7 @@ func (h *Hub) CloseClient(client uint32) {
 // Tick follows the shards' leaders, and selects the watchers that the next flushes serve.
 func (h *Hub) Tick() {
 	h.serveDue(len(h.due))
+	h.expireLoads()
 	clear(h.due)
 	h.due, h.servedCount, h.tickedAt = h.due[:0], 0, h.Process.Now
 	if len(h.watchers) == 0 {

@@ -272,3 +272,27 @@ func TestNoSnapshotBetweenARouteChangeAndTheNextTick(t *testing.T) {
 		t.Fatalf("got the frame %v, expected none", h.frames[0])
 	}
 }
+
+func TestWatchersTakeTurnsToLoad(t *testing.T) {
+	const watchCount, keyCount = 12, maxLoadingTargets / 4
+	for _, isSlowClient := range []bool{false, true} {
+		h := newHarness(4 << 20)
+		h.isSlowClient = isSlowClient
+		keys := make([]string, keyCount)
+		for i := range keys {
+			keys[i] = fmt.Sprint(i)
+		}
+		for client := range uint32(watchCount) {
+			h.startWatch(1+client, &wire.WatchRequest{Keys: keys})
+		}
+		for range 100 {
+			previousCount := h.Process.Counters.WatchReloads
+			if h.tick(); h.Process.Counters.WatchReloads-previousCount > 4 {
+				t.Fatalf("%d watchers were told to load at once, expected at most 4", h.Process.Counters.WatchReloads-previousCount)
+			}
+		}
+		if count := h.Process.Counters.WatchReloads; count != watchCount || h.loadingTargetCount+len(h.loading) != 0 {
+			t.Fatalf("%d of %d watchers have had a turn, and %d keys are still loading", count, watchCount, h.loadingTargetCount)
+		}
+	}
+}

@@ -61,6 +61,8 @@ type watcher struct {
 	isConsistent    bool // as the last frame said
 	isScheduled     bool
 	isClosed        bool
+
+	loadTurn
 }
 
 func (w *watcher) isBlocked() bool { return w.position-w.reportedPosition >= wire.WatchWindow }
@@ -169,9 +171,16 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 		return false // until the client reports its position
 	}
 	w.dueAt = h.tickedAt + recheckInterval - servingPeriod/2 // ticks are not exactly periodic
-	frontier, _, needsReload := h.findFrontier(w)
+	frontier, needsReload := uint64(0), true
+	if !w.isWaitingToLoad || h.hasFreeTurn() {
+		frontier, _, needsReload = h.findFrontier(w)
+	}
 	if needsReload {
-		h.requestReload(w)
+		if h.hasFreeTurn() {
+			h.requestReload(w)
+		} else {
+			h.waitToLoad(w)
+		}
 		return true
 	}
 	items, size := h.takeChanges(w, frontier)
@@ -188,11 +197,11 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 // requestReload tells the client to read the shards with missed changes. Their backlog goes, because
 // it may be older than what the client will read.
 func (h *Hub) requestReload(w *watcher) {
-	frame := &wire.WatchFrame{}
+	frame, targetCount := &wire.WatchFrame{}, 0
 	for i := range w.parts {
 		if p := &w.parts[i]; w.needsFullReload || p.generation != h.shards[p.shard].generation {
 			p.generation = h.shards[p.shard].generation
-			frame.ReloadShards = append(frame.ReloadShards, p.shard)
+			frame.ReloadShards, targetCount = append(frame.ReloadShards, p.shard), targetCount+len(p.targets)
 		}
 	}
 	h.removeChanges(w, func(c *change) bool {
@@ -200,6 +209,7 @@ func (h *Hub) requestReload(w *watcher) {
 		return found
 	})
 	h.Process.Counters.WatchReloads++
+	h.startLoad(w, targetCount)
 	h.sendFrame(w, frame, 0)
 	w.reloadPosition, w.isLoaded, w.needsFullReload = w.position, false, false
 }
