@@ -87,6 +87,9 @@ type burst struct {
 	inFlightCount, refusedCount, pendingCount atomic.Int64
 }
 
+// countBurstClients returns so many that no client queues its share of a burst, and all of it reaches the servers.
+func countBurstClients() int { return chooseSize(40, 400) }
+
 // startBurst returns once all transactions have started. Half of them time out after a second, and
 // are then resolved by another client; the others wait for their outcome.
 func (f *fixture) startBurst(count int, firstPrefixes, secondPrefixes []string) *burst {
@@ -180,7 +183,7 @@ func (f *fixture) checkRecovery(series *generator.Series, overloadStart, overloa
 }
 
 func TestOverloadServerDiesWithManyTransactionsInFlight(t *testing.T) {
-	f := newFixture(t, 7, chooseSize(4, 20))
+	f := newFixture(t, 7, countBurstClients())
 	load := f.startStreams(f.newUniformStream("background", chooseSize(50.0, 2000), f.prefixes, f.prefixes))
 	start := load.waitSeconds(chooseSize(1, 8))
 	checkUsage := f.watchUsage()
@@ -199,7 +202,7 @@ func TestOverloadServerDiesWithManyTransactionsInFlight(t *testing.T) {
 }
 
 func TestOverloadShardLosesItsMajorityWithManyTransactionsInFlight(t *testing.T) {
-	f := newFixture(t, chooseSize(8, 10), chooseSize(4, 20))
+	f := newFixture(t, chooseSize(8, 10), countBurstClients())
 	servers := f.layout.Shards[1].Servers[2:] // the leader survives, and holds votes that it cannot choose
 	healthy, lost := f.splitShards(servers)
 	rate := chooseSize(50.0, 1000)
