@@ -11,7 +11,7 @@ var (
 	// ErrUnavailable reports that no server is reachable, that a shard has no majority, or that a
 	// pending attempt locks an object. The message names the shard or the attempt.
 	ErrUnavailable = txn.ErrUnavailable
-	// ErrOverloaded reports that the servers refuse new work. Try again later.
+	// ErrOverloaded reports that the cluster cannot keep up with new work. Try again later.
 	ErrOverloaded = txn.ErrOverloaded
 	// ErrTooLarge reports that a limit was exceeded. The message names the limit.
 	ErrTooLarge = txn.ErrTooLarge
