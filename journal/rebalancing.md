@@ -84,3 +84,22 @@ load average of 60 to 115 copied 3,421 and 3,481 replicas, with a p99 of 40, 129
 go run ./rebalancing -qgraph bin/qgraph -duration 330s -bench-flags "--rate 500" \
   -steps idle:15,grow:20,idle:15,shrink:20,idle:15,wipe:1,restart:10,idle:5
 ```
+
+## A drain that does not finish
+
+One drain had stalled on an overloaded machine. It reproduces with 14 servers, a benchmark at 3,000 txn/s and some busy loops on one
+core, draining 6 servers. There were two causes. Servers judged themselves slow, recovered within 3 s of giving up their shards, and took
+them back, so shard 0 changed its leader every few seconds, and most terms of the controller ended before they had a plan. And the layout's
+transaction often took longer than its timeout of 2 s. The recovery period now doubles after each relapse, and the timeout is 15 s.
+The two changes were measured together, in single runs of at most 300 s:
+
+| busy loops | before | after |
+|--:|---|---|
+| 4 | unfinished; 32,400 handovers by 8 servers; 14 logged failures to store the layout | 174 s; 10,800; 0 |
+| 10 | unfinished; 24,900; 13 | 211 s; 10,800; 0 |
+| 20 | unfinished; 26,700; 23 | unfinished; 9,100; 0 |
+
+The plan is still discarded whenever a server misses a poll, and the progress then shows 0 replicas left.
+
+The same experiment made five servers panic while they encoded a status, which grew meanwhile. The likely cause is that it pointed into
+the reused memory of votes. It is now a copy, and the panic did not recur in eight runs.

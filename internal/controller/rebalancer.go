@@ -16,6 +16,9 @@ import (
 // plan for servers that join together moves less than one plan for each.
 const planDelay = time.Second
 
+// stepTimeout lets a layout commit on a cluster whose transactions take seconds.
+const stepTimeout = 15 * time.Second
+
 // rebalancer is the state of one term as the leader of shard 0. None of it needs to survive: a
 // successor plans again from the stored layout.
 type rebalancer struct {
@@ -128,7 +131,7 @@ func computeMinMoveLimit(layout *wire.Layout, cluster placement.Cluster) int {
 // commitStep stores next, unless the layout has changed since base. Even then, or
 // with nothing to store, it publishes the stored layout, whose editor may have crashed before it could.
 func (r *rebalancer) commitStep(ctx context.Context, base, next *wire.Layout) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	r.syncedAt = time.Now()
 	edited, err := r.editLayout(ctx, func(stored *wire.Layout) error {

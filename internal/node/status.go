@@ -7,17 +7,14 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-const (
-	// A server whose log sync takes this long, and much longer than its peers', hands its leadership over,
-	// and takes none until recoveryPeriod after the last such sync. So does one that is distant.
-	syncStallTimeout = 400 * time.Millisecond
-	recoveryPeriod   = 3 * time.Second
-)
+// A server whose log sync takes this long, and much longer than its peers', hands its leadership over,
+// and takes none for a recoveryPeriod after the last such sync. So does one that is distant.
+const syncStallTimeout = 400 * time.Millisecond
 
 // health decides whether the server should lead.
 type health struct {
 	isDegradedByRequest bool
-	stalledUntil        time.Duration
+	recovery            recoveryPeriod
 }
 
 // SetDegraded makes the server hand over all leadership and take none, or ends that.
@@ -46,9 +43,9 @@ func (n *Node) IsUnhealthyHome() bool { return n.links.IsCutOff() || n.links.IsD
 func (n *Node) checkHealth() {
 	n.process.RecentSyncLatency = max(n.paxos.EstimateSyncLatency(), n.paxos.GetSyncDelay())
 	if n.paxos.GetSyncDelay() > syncStallTimeout && n.links.HasSlowerDiskThanPeers() || n.links.IsDistant() {
-		n.stalledUntil = n.process.Now + recoveryPeriod
+		n.recovery.recordStall(n.process.Now)
 	}
-	isDegraded := n.isDegradedByRequest || n.process.Now < n.stalledUntil
+	isDegraded := n.isDegradedByRequest || n.process.Now < n.recovery.endsAt
 	if isDegraded != n.links.IsDegraded(n.process.Server) {
 		n.links.SetDegraded(isDegraded)
 		n.pingAllServers()
