@@ -34,6 +34,7 @@ type Counters struct {
 	Reservations          uint64 `name:"reservations"`
 	ExpiredReservations   uint64 `name:"expired_reservations"`
 	PreemptedReservations uint64 `name:"preempted_reservations"`
+	RefreshedReservations uint64 `name:"refreshed_reservations"`
 	SpeculativeReads      uint64 `name:"speculative_reads"`
 	DependentVotes        uint64 `name:"dependent_votes"`
 	DependentAborts       uint64 `name:"dependent_aborts"`

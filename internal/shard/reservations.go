@@ -24,6 +24,10 @@ const (
 	// A longer queue would use up its servers' budget of requests, which all other objects share.
 	maxQueueLength = 3000
 
+	// A request that has waited for minRefreshAge is repeated when refreshPosition others are left before it.
+	minRefreshAge   = 250 * time.Millisecond
+	refreshPosition = 16
+
 	minReservation = 10 * time.Millisecond
 	maxReservation = 250 * time.Millisecond
 	maxHold        = time.Second
@@ -220,6 +224,26 @@ func (l *leader) grantReservation(r *request, o *object) {
 		}
 		if len(o.reservationQueue) >= backlogLength {
 			c.backlogEndsAt = state.Now + backlogWindow
+		}
+		l.refreshOldRequest(o, c)
+	}
+}
+
+var waitedTooLong = &wire.Failure{Code: wire.Code_CODE_STALE, Message: "the transaction's other reads have aged in the queue of a hot object"}
+
+// refreshOldRequest reruns one transaction shortly before its turn, after a long wait. Its other reads
+// may be stale by now, which would waste its turn and those of its dependents, so that a long queue
+// would never drain. The rerun keeps its priority, and with it its position.
+func (l *leader) refreshOldRequest(o *object, c *contention) {
+	if len(o.reservationQueue) < refreshPosition {
+		return
+	}
+	arrivedBefore := l.lane.Process.Now - max(minRefreshAge, 3*refreshPosition*c.grantInterval)
+	for _, r := range o.reservationQueue[:refreshPosition] {
+		if r.arrivedAt < arrivedBefore && r.loadCount == 0 {
+			l.lane.Process.Counters.RefreshedReservations++
+			l.refuse(r, waitedTooLong)
+			return
 		}
 	}
 }
