@@ -62,7 +62,16 @@ The two builds differ only in the changes above, apart from the last, and in the
 A trace of a pause: the first suspicion 51 ms after the last message, half of the 136 new leaders at 70 ms, the last at 99 ms.
 
 The others' p99 still rises on 15 servers. The likely cause is that about four in five of their commits need an outside coordinator, and one
-in seven of those is a failed server until it is noticed. On 120 servers that is 16% and one in 60. No build was measured on 120 machines here.
+in seven of those is a failed server until it is noticed. On 120 servers that is 16% and one in 60.
+
+With 60 servers on those 8 cores at 1,000 txn/s, against the previous release, so with other work included (the first pause shared the machine):
+
+| fault | stall before | after | others' p99 without and during the fault, before | after |
+|---|--:|--:|--:|--:|
+| pause | 1,044, 514, 549 | 210, 161, 106 | 311/430, 109/123, 83/101 | 62/61, 55/45, 46/46 |
+| kill | 293, 268, 191 | 199, 166, 126 | 108/97, 90/123, 109/82 | 52/49, 60/61, 44/47 |
+
+So the others keep their p99 there. A kill misses 100 ms on that saturated machine. These changes were not measured on separate machines.
 
 ## Loss
 
