@@ -8,7 +8,8 @@ import (
 )
 
 // After a failover most watchers must read keys again, and those of a dead home server all of theirs.
-// At once, these reads would delay everything else for seconds, so a hub hands out turns.
+// At once, these reads would delay everything else for seconds, so a hub hands out turns
+// (journal/watch-load.md).
 const (
 	// No watcher is told to load while maxLoadingTargets keys and prefixes are being loaded.
 	maxLoadingTargets = 1024
