@@ -17,6 +17,8 @@ type attempt struct {
 	tx *txn.Tx
 	// mayBeRefused is set if ErrBound or ErrNotFound is a correct result.
 	mayBeRefused bool
+	// readsByTraversal is set in half of the views, whose first read then tries to be atomic.
+	readsByTraversal bool
 }
 
 // register is an object whose value is the ID of its writer and a number.
@@ -58,8 +60,16 @@ func (a *attempt) recordReads(objects []txn.Object) []register {
 	return registers
 }
 
+// getObjects takes distinct keys.
+func (a *attempt) getObjects(keys []string) ([]txn.Object, error) {
+	if a.readsByTraversal {
+		return a.tx.Traverse(txn.Traversal{Roots: keys, Labels: []string{"unused"}, Depth: 1})
+	}
+	return a.tx.GetMany(keys...)
+}
+
 func (a *attempt) read(keys ...string) ([]register, error) {
-	objects, err := a.tx.GetMany(keys...)
+	objects, err := a.getObjects(keys)
 	return a.recordReads(objects), err
 }
 

@@ -66,7 +66,7 @@ func (a *attempt) accessList(key string, shouldRead, shouldAppend bool) error {
 }
 
 func (a *attempt) readLists(keys ...string) ([]txn.Object, error) {
-	objects, err := a.tx.GetMany(keys...)
+	objects, err := a.getObjects(keys)
 	for _, object := range objects {
 		elements := make([]history.ID, len(object.Refs))
 		for i, ref := range object.Refs {

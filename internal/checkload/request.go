@@ -34,12 +34,12 @@ func (w *Worker) runRequest(r request) error {
 	var stats txn.Stats
 	r.options.Stats = &stats
 	var last *attempt
-	isRecorded := false
+	isRecorded, readsByTraversal := false, r.options.ReadOnly && w.random.IntN(2) == 0
 	err := w.client.Run(r.options, func(tx *txn.Tx) error {
 		if isRecorded {
 			recorder.RecordOutcome(last.ID, false)
 		}
-		last, isRecorded = &attempt{Attempt: recorder.StartAttempt(r.name, r.id), tx: tx}, false
+		last, isRecorded = &attempt{Attempt: recorder.StartAttempt(r.name, r.id), tx: tx, readsByTraversal: readsByTraversal}, false
 		err := r.function(last)
 		if isRecorded = err == nil && slices.ContainsFunc(last.Operations, isWrite); isRecorded {
 			recorder.RecordAttempt(last.Attempt)

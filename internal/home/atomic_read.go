@@ -5,7 +5,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// atomicRead is the state of a read or traversal that tries to need no validation (S8, spec/read).
+// atomicRead is the state of a traversal that tries to need no validation (S8, spec/read).
 //
 // Each item is current when its leader reads it, which is after the request arrived. It was current
 // at the arrival too if the leader wrote it before a flush that this server had received by then. A
@@ -26,17 +26,6 @@ type shardLeader struct {
 
 func (h *Home) startAtomicRead() *atomicRead {
 	return &atomicRead{knownFlushes: h.links.ListReceivedFlushes()}
-}
-
-func (h *Home) readAtomically(op operation, request *wire.ReadRequest) {
-	read, isAnchor := &atomicRead{}, len(request.Keys) == 1
-	if !isAnchor {
-		read = h.startAtomicRead()
-	}
-	h.startGroup(&callGroup{session: op.session, subscribes: true, atomicRead: read, done: func(response *wire.Response) {
-		response.IsAtomic = response.Failure == nil && read.isIntact()
-		h.finish(op, response)
-	}}, read.planRound(h.splitRead(request), isAnchor, true))
 }
 
 func (a *atomicRead) isIntact() bool { return a != nil && !a.isBroken }

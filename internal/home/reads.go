@@ -9,10 +9,6 @@ import (
 )
 
 func (h *Home) read(op operation, request *wire.ReadRequest) {
-	if request.PrefersAtomic && request.Mode == wire.ReadMode_READ_MODE_PLAIN && len(request.Counters) == 0 {
-		h.readAtomically(op, request)
-		return
-	}
 	h.startCalls(op.session, h.splitRead(request), !request.SkipsCache, func(response *wire.Response) { h.finish(op, response) })
 }
 

@@ -69,4 +69,3 @@ func checkServers(servers []*wire.ServerInfo) error {
 	}
 	return nil
 }
-

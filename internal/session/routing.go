@@ -92,7 +92,7 @@ func (s *Session) routeCall(ctx context.Context, home *connection, request *wire
 	case request.Commit != nil && len(request.Commit.Parts) <= maxRoutedKeys:
 		chosen = s.chooseCoordinator(home, routes, request.Commit)
 	case read == nil || read.ThroughHome || len(read.Keys) > maxRoutedKeys:
-	case read.PrefersAtomic || len(read.Keys) == 1: // an atomic read cannot be split
+	case len(read.Keys) == 1:
 		chosen = s.findLeader(home, routes, read.Keys[0])
 	default:
 		if response := s.readFromLeaders(ctx, home, routes, read); response != nil {

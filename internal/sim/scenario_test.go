@@ -87,6 +87,17 @@ func TestLeaderPausedThenResumed(t *testing.T) {
 			s.failf("no new leader commits: %w", err)
 		}
 		leader.resume()
+		viewer := s.addClient(0)
+		viewer.homeServers = home
+		s.startTask(func(t *task) {
+			err := (&caller{viewer, t, 100 * time.Millisecond}).Run(txn.Options{ReadOnly: true}, func(tx *txn.Tx) error {
+				_, err := tx.Traverse(txn.Traversal{Roots: []string{s.findKey(0)}, Depth: 1})
+				return err
+			})
+			if err == nil {
+				s.failf("the deposed leader served a traversal")
+			}
+		})
 		var object txn.Object
 		err := s.runTransaction(home, 100*time.Millisecond, func(tx *txn.Tx) (err error) {
 			object, err = tx.Get(s.findKey(0))

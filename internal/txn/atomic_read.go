@@ -7,8 +7,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// A view's first request asks for an atomic read: items that were all current at one instant of the
-// request. If the server succeeds and the function reads nothing else, no validation follows (S8).
+// A view that begins with a traversal asks for an atomic read: items that were all current at one instant
+// of the request. If the server succeeds and the function reads nothing else, no validation follows (S8).
 
 func (t *Tx) isFirstReadOfView() bool {
 	return t.options.ReadOnly && len(t.entries) == 0 && len(t.ranges) == 0 && len(t.reservedKeys) == 0 && !t.hasPrefetched
@@ -18,24 +18,6 @@ func (t *Tx) isFirstReadOfView() bool {
 func (t *Tx) findUsableCopy(key string) (copied body, isUsable bool) {
 	copied, origin := t.findLocalBody(key, keyspace.HashKey(key))
 	return copied, origin != sourceNone && !copied.hot
-}
-
-// prefetchAtomically reads keys if they are a view's first read, and none has a usable copy.
-func (t *Tx) prefetchAtomically(keys []string) error {
-	if !t.isFirstReadOfView() || len(keys) == 0 || len(keys) > keyspace.MaxKeysPerRead {
-		return nil
-	}
-	for _, key := range keys {
-		if _, isUsable := t.findUsableCopy(key); isUsable {
-			return nil
-		}
-	}
-	distinctKeys := slices.Compact(slices.Sorted(slices.Values(keys)))
-	response, err := t.call(&wire.Request{Read: &wire.ReadRequest{Keys: distinctKeys, PrefersAtomic: true}})
-	if err == nil {
-		t.addPrefetched(response)
-	}
-	return err
 }
 
 func (t *Tx) addPrefetched(response *wire.Response) {

@@ -212,7 +212,7 @@ func TestHotCopyIsBypassedUntilAReadClearsTheMark(t *testing.T) {
 	for step, test := range []struct {
 		readOnly          bool
 		expectedReadCount int
-	}{{false, 1}, {true, 2}, {false, 3}, {false, 4}, {false, 4}} {
+	}{{false, 1}, {true, 1}, {false, 2}, {false, 3}, {false, 3}} {
 		runtime.items["a"].Hot = step < 3
 		err := engine.Run(t.Context(), Options{ReadOnly: test.readOnly}, func(tx *Tx) error {
 			if _, err := tx.Get("a"); err != nil || test.readOnly {

@@ -45,9 +45,6 @@ func (t *Tx) readInto(objects []Object, keys []string) error {
 
 // loadObjects reads the keys that the run lacks, in one request, and fills objects.
 func (t *Tx) loadObjects(objects []Object, keys []string) (err error) {
-	if err := t.prefetchAtomically(keys); err != nil {
-		return err
-	}
 	t.readCount += len(keys) - 1
 	indexes, missing := make([]int, 0, 8), make([]int, 0, 8)
 	loadedCount := 0

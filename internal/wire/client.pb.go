@@ -630,7 +630,7 @@ type Response struct {
 	Admin       *AdminResponse    `protobuf:"bytes,9,opt,name=admin,proto3" json:"admin,omitempty"`
 	Snapshot    *SnapshotResponse `protobuf:"bytes,16,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Routes      *Routes           `protobuf:"bytes,30,opt,name=routes,proto3" json:"routes,omitempty"`
-	// For a read or traverse with prefers_atomic: all items were current at one instant between the
+	// For a traverse with prefers_atomic: all items were current at one instant between the
 	// request and this response, so they need no validation (S8).
 	IsAtomic      bool `protobuf:"varint,10,opt,name=is_atomic,json=isAtomic,proto3" json:"is_atomic,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -848,7 +848,6 @@ type ReadRequest struct {
 	ThroughHome bool `protobuf:"varint,13,opt,name=through_home,json=throughHome,proto3" json:"through_home,omitempty"`
 	// The client will not cache the items, so it needs no invalidations for them.
 	SkipsCache    bool `protobuf:"varint,11,opt,name=skips_cache,json=skipsCache,proto3" json:"skips_cache,omitempty"`
-	PrefersAtomic bool `protobuf:"varint,12,opt,name=prefers_atomic,json=prefersAtomic,proto3" json:"prefers_atomic,omitempty"` // see Response.is_atomic; only for a plain read of bodies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,13 +948,6 @@ func (x *ReadRequest) GetThroughHome() bool {
 func (x *ReadRequest) GetSkipsCache() bool {
 	if x != nil {
 		return x.SkipsCache
-	}
-	return false
-}
-
-func (x *ReadRequest) GetPrefersAtomic() bool {
-	if x != nil {
-		return x.PrefersAtomic
 	}
 	return false
 }
@@ -1417,7 +1409,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04self\x18\x02 \x01(\rR\x04self\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\rR\aleaders\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\rR\breplicas\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\x80\x03\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xd9\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bcounters\x18\x02 \x03(\tR\bcounters\x12,\n" +
@@ -1430,8 +1422,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x12!\n" +
 	"\fthrough_home\x18\r \x01(\bR\vthroughHome\x12\x1f\n" +
 	"\vskips_cache\x18\v \x01(\bR\n" +
-	"skipsCache\x12%\n" +
-	"\x0eprefers_atomic\x18\f \x01(\bR\rprefersAtomic\"_\n" +
+	"skipsCache\"_\n" +
 	"\x0fValidateRequest\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\"|\n" +

@@ -296,7 +296,6 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.TimeoutMs = m.TimeoutMs
 	r.ThroughHome = m.ThroughHome
 	r.SkipsCache = m.SkipsCache
-	r.PrefersAtomic = m.PrefersAtomic
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -930,9 +929,6 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if this.SkipsCache != that.SkipsCache {
-		return false
-	}
-	if this.PrefersAtomic != that.PrefersAtomic {
 		return false
 	}
 	if this.ThroughHome != that.ThroughHome {
@@ -2023,16 +2019,6 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.PrefersAtomic {
-		i--
-		if m.PrefersAtomic {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
-	}
 	if m.SkipsCache {
 		i--
 		if m.SkipsCache {
@@ -2801,9 +2787,6 @@ func (m *ReadRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldMs))
 	}
 	if m.SkipsCache {
-		n += 2
-	}
-	if m.PrefersAtomic {
 		n += 2
 	}
 	if m.ThroughHome {
@@ -5381,26 +5364,6 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipsCache = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrefersAtomic", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PrefersAtomic = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ThroughHome", wireType)
@@ -8714,26 +8677,6 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipsCache = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PrefersAtomic", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.PrefersAtomic = bool(v != 0)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ThroughHome", wireType)
