@@ -39,7 +39,7 @@ number of its last 64 writes per shard. The [model](../spec/read) has a countere
 the simulator catches the two planted bugs, `atomic_read_ignores_age` and `atomic_read_not_confirmed`, at seed 16.
 
 - A hot depot is always too new. A traversal reads its single root before anything else, though, so the instant of that
-  read can be the view's. The same makes every one-key view atomic.
+  read can be the view's.
 - Confirming each level would take six round trips. The earlier levels are confirmed with the last one instead, by an
   empty validation, which a server of the previous release also understands. It must be answered by the leader that read.
 - The read is not atomic if an object changed between the link's last batch and its read. The client then validates,
@@ -61,6 +61,10 @@ runs, against 28.8, 11.3 and 12.0.
 
 ## Wrong guesses
 
+- `Get` and `GetMany` were atomic reads at first too (b031168, removed in eb9cf2a). That is strictly serializable, but a view
+  whose object is overwritten while its function runs was no longer rerun, which `TestStaleReadNeverReachesTheCaller`
+  requires. Only traversals are atomic now, so a wide `GetMany` gains just the deferred confirmations. A view of one
+  traversal is not rerun in that case either; the client's manual says so.
 - Holds were suspected of delaying the writers. Only 2% of views were rerun at all, so the rule for holds is unchanged.
 - The first counts showed 290 frames per view, and pushes that rarely shared a batch. The simulator placed replicas at
   random, which makes every pair of servers replication peers. The board test now uses the real placement.
