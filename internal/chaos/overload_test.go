@@ -87,8 +87,12 @@ type burst struct {
 	inFlightCount, refusedCount, pendingCount atomic.Int64
 }
 
-// countBurstClients returns so many that no client queues its share of a burst, and all of it reaches the servers.
-func countBurstClients() int { return chooseSize(40, 400) }
+// runWithFewAndManyClients covers both places where a burst can wait. Few clients queue most of it
+// themselves. With many, all of it reaches the servers.
+func runWithFewAndManyClients(t *testing.T, test func(t *testing.T, clientCount int)) {
+	t.Run("few_clients", func(t *testing.T) { test(t, chooseSize(4, 20)) })
+	t.Run("many_clients", func(t *testing.T) { test(t, chooseSize(40, 400)) })
+}
 
 // startBurst returns once all transactions have started. Half of them time out after a second, and
 // are then resolved by another client; the others wait for their outcome.
@@ -183,7 +187,11 @@ func (f *fixture) checkRecovery(series *generator.Series, overloadStart, overloa
 }
 
 func TestOverloadServerDiesWithManyTransactionsInFlight(t *testing.T) {
-	f := newFixture(t, 7, countBurstClients())
+	runWithFewAndManyClients(t, killServerDuringBurst)
+}
+
+func killServerDuringBurst(t *testing.T, clientCount int) {
+	f := newFixture(t, 7, clientCount)
 	load := f.startStreams(f.newUniformStream("background", chooseSize(50.0, 2000), f.prefixes, f.prefixes))
 	start := load.waitSeconds(chooseSize(1, 8))
 	checkUsage := f.watchUsage()
@@ -202,7 +210,11 @@ func TestOverloadServerDiesWithManyTransactionsInFlight(t *testing.T) {
 }
 
 func TestOverloadShardLosesItsMajorityWithManyTransactionsInFlight(t *testing.T) {
-	f := newFixture(t, chooseSize(8, 10), countBurstClients())
+	runWithFewAndManyClients(t, killMajorityDuringBurst)
+}
+
+func killMajorityDuringBurst(t *testing.T, clientCount int) {
+	f := newFixture(t, chooseSize(8, 10), clientCount)
 	servers := f.layout.Shards[1].Servers[2:] // the leader survives, and holds votes that it cannot choose
 	healthy, lost := f.splitShards(servers)
 	rate := chooseSize(50.0, 1000)
