@@ -48,6 +48,10 @@ A short timeout in the client would discard its cache after every lost packet, a
 So a client whose ping is late asks a second server, which lists the unresponsive ones in each batch, and leaves only if the two agree.
 Without that it waits as before. The TypeScript client's read through a paused home server took 183 ms in one run; its timeout is 2 s.
 
+A server that is cut off from its peers still answers pings, and a client heeded its advice to move only on the home connection. Calls on
+a direct connection waited the full 2 s for leaders. That connection is now closed. In two runs of `qgraph chaos --faults one-way-partition`
+each, with 15 to 19 faults, the longest stall fell from 2.04 and 2.13 s to 0.34 and 0.31 s.
+
 ## Real processes
 
 `qgraph bench reassign --servers 15 --rate 2000 --fault F --fault-at 2s --duration 4s`, on 8 cores, alternately, three runs each.

@@ -298,7 +298,9 @@ func (s *Session) handleSilence(c *connection, silence time.Duration) {
 func (s *Session) leaveUnhealthyHome(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if now := s.GetMonotonicTime(); s.current.Load() == c && c.nextDialAt <= now {
+	if now := s.GetMonotonicTime(); s.current.Load() != c {
+		c.conn.Close() // its calls would wait for leaders that the server cannot reach
+	} else if c.nextDialAt <= now {
 		c.moveDelay = min(max(2*c.moveDelay, redialDelay), maxMoveDelay)
 		c.nextDialAt = now + c.moveDelay/2 + rand.N(c.moveDelay/2)
 		s.startDialLocked(c)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -73,4 +74,31 @@ func startReadServer(ctx context.Context, delay time.Duration, unresponsiveServe
 		}
 	}()
 	return transport.NewConn(clientEnd, transport.Options{})
+}
+
+// The server answers pings, so it is not silent, and keeps the request for a leader that it cannot reach.
+func TestCallOnADirectConnectionEndsWhenItsServerIsCutOff(t *testing.T) {
+	defer emptyCallPool()
+	synctest.Test(t, func(t *testing.T) {
+		s, err := Connect(t.Context(), Config{Addresses: []string{"home:1"}, Dial: func(context.Context) (*transport.Conn, *wire.Welcome, error) {
+			clientEnd, serverEnd := net.Pipe()
+			go func() {
+				server := transport.NewConn(serverEnd, transport.Options{})
+				defer server.Close()
+				for server.Receive(new(wire.RequestBatch)) == nil && server.Send(&wire.ResponseBatch{IsUnhealthyHome: true}) == nil {
+				}
+			}()
+			return transport.NewConn(clientEnd, transport.Options{}), &wire.Welcome{ClusterId: 1, ShardCount: 1}, nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		request := &wire.Request{Read: &wire.ReadRequest{Keys: []string{"key"}}}
+		if _, _, err := s.getDirectConnection(ctx, "direct:1", 1).call(ctx, request, nil); !errors.Is(err, txn.ErrConnectionLost) {
+			t.Errorf("got %v, expected %v", err, txn.ErrConnectionLost)
+		}
+	})
 }
