@@ -63,7 +63,7 @@ func (a *attempt) recordReads(objects []txn.Object) []register {
 // getObjects takes distinct keys.
 func (a *attempt) getObjects(keys []string) ([]txn.Object, error) {
 	if a.readsByTraversal {
-		return a.tx.Traverse(txn.Traversal{Roots: keys, Labels: []string{"unused"}, Depth: 1})
+		return a.tx.Traverse(txn.Traversal{Roots: keys, Labels: []string{"unused"}, Depth: len(keys) % 2})
 	}
 	return a.tx.GetMany(keys...)
 }

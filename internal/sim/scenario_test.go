@@ -87,17 +87,19 @@ func TestLeaderPausedThenResumed(t *testing.T) {
 			s.failf("no new leader commits: %w", err)
 		}
 		leader.resume()
-		viewer := s.addClient(0)
-		viewer.homeServers = home
-		s.startTask(func(t *task) {
-			err := (&caller{viewer, t, 100 * time.Millisecond}).Run(txn.Options{ReadOnly: true}, func(tx *txn.Tx) error {
-				_, err := tx.Traverse(txn.Traversal{Roots: []string{s.findKey(0)}, Depth: 1})
-				return err
+		for depth := range 2 { // at depth 0 the read itself confirms the ballot, and otherwise a later request
+			viewer := s.addClient(0)
+			viewer.homeServers = home
+			s.startTask(func(t *task) {
+				err := (&caller{viewer, t, 100 * time.Millisecond}).Run(txn.Options{ReadOnly: true}, func(tx *txn.Tx) error {
+					_, err := tx.Traverse(txn.Traversal{Roots: []string{s.findKey(0)}, Depth: depth})
+					return err
+				})
+				if err == nil {
+					s.failf("the deposed leader served a traversal of depth %d", depth)
+				}
 			})
-			if err == nil {
-				s.failf("the deposed leader served a traversal")
-			}
-		})
+		}
 		var object txn.Object
 		err := s.runTransaction(home, 100*time.Millisecond, func(tx *txn.Tx) (err error) {
 			object, err = tx.Get(s.findKey(0))

@@ -75,7 +75,7 @@ func (t *Tx) Traverse(traversal Traversal) ([]Object, error) {
 
 func (t *Tx) runWalk(w *walk) ([]Object, error) {
 	var objects []Object
-	prefetched := w.Depth > 0 && t.isFirstReadOfView() && !t.isWalkCached(w)
+	prefetched := t.isFirstReadOfView() && !t.isWalkCached(w)
 	if prefetched {
 		if err := t.prefetchWalk(w, w.next, w.Depth, 0); err != nil {
 			return nil, err
