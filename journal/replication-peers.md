@@ -39,6 +39,8 @@ Three sets. Against random placement, a triple failure is 13 times less likely t
 needs 20% fewer batches, for a rebuild bound 1.6 times as long. One set would put all of a dead server's
 leadership on four others, and triple the rebuild bound.
 
+New clusters now start from a ring instead, for the reasons in [frames per commit](frames-per-commit.md).
+
 ## Keeping the bound
 
 Each move that splits a replica set adds peers. The planner rates a transfer by the load that it evens out,

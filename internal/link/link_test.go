@@ -74,3 +74,19 @@ func TestSilenceIsSuspectedButOwnPauseIsNot(t *testing.T) {
 		t.Fatal("a peer that was silent for 250 ms is still alive")
 	}
 }
+
+func TestDeferredBatchLeavesAtItsEarliestTimeout(t *testing.T) {
+	a := newEndpoint(1, 11)
+	flushAfter := func(delay time.Duration) *wire.PeerBatch {
+		a.process.Now += delay
+		a.Tick()
+		return a.flush()
+	}
+	if a.SendAcknowledge(2, &wire.Acknowledge{}); flushAfter(2*deferralTimeout) != nil {
+		t.Fatal("an acknowledgement left before cleanupDeferralTimeout")
+	}
+	a.SendInvalidation(2, &wire.Invalidation{})
+	if a.SendAcknowledge(2, &wire.Acknowledge{}); len(flushAfter(deferralTimeout).GetMessages()) == 0 {
+		t.Fatal("an invalidation did not leave after deferralTimeout")
+	}
+}

@@ -6,5 +6,3 @@ package server
 type threadMonitor struct{}
 
 func (*threadMonitor) readStatistics() threadStatistics { return threadStatistics{} }
-
-func (*threadMonitor) close() {}

@@ -1,0 +1,23 @@
+package server
+
+import (
+	"os"
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestThreadMonitorCountsWakeUps(t *testing.T) {
+	if _, err := os.Stat("/proc/thread-self/schedstat"); err != nil {
+		t.Skip("the kernel has no scheduler statistics")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var monitor threadMonitor
+	defer monitor.close()
+	before := monitor.readStatistics()
+	time.Sleep(20 * time.Millisecond)
+	if after := monitor.readStatistics(); after.thread != before.thread || after.wakeupCount <= before.wakeupCount {
+		t.Errorf("got %+v after a sleep, expected more wake-ups than in %+v", after, before)
+	}
+}
