@@ -35,6 +35,7 @@ type instance struct {
 	store     *pebblestore.Store
 	logWriter *logWriter
 	workers   *workerPool
+	handoffs  handoffMonitor
 	lanes     *lanePool
 	mesh      *transport.Mesh
 
@@ -79,9 +80,9 @@ func newInstance(ctx context.Context, server *Server) (*instance, error) {
 			poller.Wake()
 		}
 	})
-	i.workers = &workerPool{tasks: &i.tasks, limit: workerCount}
-	i.lanes = newLanePool()
-	i.logWriter = newLogWriter(server.metrics, poller.Wake)
+	i.workers = &workerPool{tasks: &i.tasks, handoffs: &i.handoffs, limit: workerCount}
+	i.lanes = newLanePool(&i.handoffs)
+	i.logWriter = newLogWriter(server.metrics, &i.handoffs, poller.Wake)
 	return i, nil
 }
 

@@ -43,7 +43,7 @@ func (s blockedStore) Write(*storage.Batch) error { <-s.release; return nil }
 
 func TestReadsDoNotWaitForWrites(t *testing.T) {
 	var tasks sync.WaitGroup
-	pool, release := &workerPool{tasks: &tasks, limit: 2}, make(chan struct{})
+	pool, release := &workerPool{tasks: &tasks, handoffs: new(handoffMonitor), limit: 2}, make(chan struct{})
 	store := pooledStore{blockedStore{release: release}, pool}
 	for range 10 {
 		pool.submit(func() { _ = store.Write(nil) })

@@ -16,9 +16,10 @@ const (
 // lanePool runs the lanes' tasks on goroutines beside the event loop. Each takes the next task that is
 // left, so one that is slow to wake delays nothing.
 type lanePool struct {
-	current atomic.Pointer[taskGroup]
-	wakeups []chan struct{} // one per goroutine
-	cores   coreMonitor
+	current  atomic.Pointer[taskGroup]
+	wakeups  []chan struct{} // one per goroutine
+	cores    coreMonitor
+	handoffs *handoffMonitor
 }
 
 type taskGroup struct {
@@ -30,8 +31,8 @@ type taskGroup struct {
 	reportDone      func()
 }
 
-func newLanePool() *lanePool {
-	p := &lanePool{}
+func newLanePool(handoffs *handoffMonitor) *lanePool {
+	p := &lanePool{handoffs: handoffs}
 	if runtime.GOMAXPROCS(0) < minLaneThreadCount {
 		return p
 	}
@@ -49,7 +50,10 @@ func (p *lanePool) start(taskCount int, task func(index int), reportDone func())
 	group.unfinishedCount.Store(int32(taskCount))
 	p.current.Store(group)
 	for _, wakeup := range p.wakeups {
-		signal(wakeup)
+		if len(wakeup) == 0 { // the only sender is here
+			p.handoffs.recordRequest()
+			wakeup <- struct{}{}
+		}
 	}
 }
 
@@ -81,6 +85,7 @@ func (p *lanePool) serve(ctx context.Context, wakeup chan struct{}) {
 	for {
 		select {
 		case <-wakeup:
+			p.handoffs.recordStart()
 			p.current.Load().runTasks(first)
 		case <-ctx.Done():
 			return

@@ -13,7 +13,7 @@ func TestLanePoolRunsEachTaskOnceBeforeWaitReturns(t *testing.T) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
-	pool := newLanePool()
+	pool := newLanePool(new(handoffMonitor))
 	var reportCount atomic.Int32
 	for _, wakeup := range pool.wakeups {
 		goroutines.Go(func() { pool.serve(ctx, wakeup) })

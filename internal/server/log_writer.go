@@ -17,6 +17,7 @@ const syncMarkInterval = 100 * time.Millisecond
 // would block to a goroutine (journal/single-client-latency.md).
 type logWriter struct {
 	metrics        *metrics
+	handoffs       *handoffMonitor
 	wakeLoop       func()
 	jobs           chan func() error // of capacity 1
 	syncedSequence atomic.Uint64
@@ -32,8 +33,8 @@ type logWriter struct {
 	needsMark         bool
 }
 
-func newLogWriter(metrics *metrics, wakeLoop func()) *logWriter {
-	return &logWriter{metrics: metrics, wakeLoop: wakeLoop, jobs: make(chan func() error, 1)}
+func newLogWriter(metrics *metrics, handoffs *handoffMonitor, wakeLoop func()) *logWriter {
+	return &logWriter{metrics: metrics, handoffs: handoffs, wakeLoop: wakeLoop, jobs: make(chan func() error, 1)}
 }
 
 // isBusy reports whether an operation is in progress. Its end wakes the event loop.
@@ -93,7 +94,9 @@ func (w *logWriter) delegate(job func() error) {
 	truncatedSequence := w.truncatedSequence
 	w.truncatedSequence = 0
 	w.isDelegated.Store(true)
+	w.handoffs.recordRequest()
 	w.jobs <- func() error {
+		w.handoffs.recordStart()
 		if err := job(); err != nil || truncatedSequence == 0 {
 			return err
 		}

@@ -68,7 +68,7 @@ func (i *instance) runEventLoop() error {
 	var start, nextTick time.Duration
 	for {
 		now := i.getMonotonicTime()
-		deadline := nextTick
+		deadline := min(nextTick, max(i.handoffs.yieldIfOverdue(now), start+i.pacer.interval))
 		if i.logWriter.canSync() {
 			deadline = min(deadline, max(i.getSyncTime(), start+i.pacer.interval))
 		}

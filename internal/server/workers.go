@@ -12,7 +12,8 @@ const workerCount = 16
 // workerPool runs functions in order of submission on at most limit goroutines, which exist only
 // while there is work. The node bounds how many functions are outstanding.
 type workerPool struct {
-	tasks *sync.WaitGroup
+	tasks    *sync.WaitGroup
+	handoffs *handoffMonitor
 
 	mutex        sync.Mutex
 	pending      []func()
@@ -37,11 +38,13 @@ func (p *workerPool) changeLimit(delta int) {
 func (p *workerPool) startWorkerLocked() {
 	if len(p.pending) > 0 && p.runningCount < p.limit {
 		p.runningCount++
+		p.handoffs.recordRequest()
 		p.tasks.Go(p.runWorker)
 	}
 }
 
 func (p *workerPool) runWorker() {
+	p.handoffs.recordStart()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.pending) > 0 && p.runningCount <= p.limit {
