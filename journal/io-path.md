@@ -55,7 +55,8 @@ slower in all of five pairs, and a hot depot up to 16%, so it was removed.
 
 Not built: reading frames into shared chunks, because one retained log entry would pin a whole chunk; and asynchronous
 log writes, which would move the hand-off to a kernel worker thread and hide its CPU from the process. `O_DIRECT` and
-`O_DSYNC` are in [the log's journal](write-ahead-log.md).
+`O_DSYNC` are in [the log's journal](write-ahead-log.md). The guess about asynchronous writes was wrong: they were
+[built later](single-client-latency.md), and cut one client's latency by a quarter.
 
 ## What remains
 
