@@ -55,17 +55,12 @@ func (t *Table) startInquiry(r *row, phase phase, kind wire.InquiryKind) {
 		t.remove(r)
 		return
 	}
-	// A replica of every shard sees the commit entries in its own logs, so it asks for no answers at first.
-	layout := t.process.Layout
-	t.sendInquiries(r, kind != wire.InquiryKind_INQUIRY_KIND_COMMIT || len(layout.Servers) > 2*int(layout.FaultTolerance)+1)
+	t.sendInquiries(r)
 }
 
 // sendInquiries sends the row's inquiry wherever it is unsent, may be lost or is overdue.
-func (t *Table) sendInquiries(r *row, needsAnswers bool) {
-	interval, id := inquiryInterval, uint64(0)
-	if needsAnswers {
-		id = r.id
-	}
+func (t *Table) sendInquiries(r *row) {
+	interval := inquiryInterval
 	if r.role == roleResolver {
 		interval = max(resolveInterval, (t.process.Now-r.startedAt)/2)
 	}
@@ -83,7 +78,7 @@ func (t *Table) sendInquiries(r *row, needsAnswers bool) {
 			t.links.ExpectReply(p.server)
 		}
 		t.links.SendInquiry(p.server, &wire.Inquiry{
-			Id: id, Shard: p.shard, Kind: r.inquiryKind, AttemptTime: r.attempt.Time, AttemptNonce: r.attempt.Nonce, Run: r.run,
+			Id: r.id, Shard: p.shard, Kind: r.inquiryKind, AttemptTime: r.attempt.Time, AttemptNonce: r.attempt.Nonce, Run: r.run,
 			OwnClock: r.ownClock, Clock: r.clock, CommitTime: r.commitTime,
 		})
 	}
@@ -91,10 +86,6 @@ func (t *Table) sendInquiries(r *row, needsAnswers bool) {
 
 // checkInquiry reports whether the row is still needed.
 func (t *Table) checkInquiry(r *row) bool {
-	if r.inquiryKind == wire.InquiryKind_INQUIRY_KIND_COMMIT {
-		t.checkWatermarks(r)
-		return r.phase != phaseDone
-	}
 	if r.reply != nil && t.process.Now-r.startedAt > inDoubtTimeout+r.allowance {
 		r.respond(&wire.Response{Failure: inDoubt})
 	}
@@ -106,29 +97,15 @@ func (t *Table) checkInquiry(r *row) bool {
 	return true
 }
 
-// checkWatermarks stands in for the answers to Decide(commit): a vote at or below its shard's watermark
-// has a chosen decision (S5).
-func (t *Table) checkWatermarks(r *row) {
-	for i := range r.participants {
-		if p := &r.participants[i]; p.isPending && t.watermarks[p.shard] >= p.voteIndex {
-			t.recordDecideLogged(r, p)
-		}
-	}
-}
-
-func (t *Table) recordDecideLogged(r *row, p *participant) {
-	p.isPending = false
-	if r.pendingCount--; r.pendingCount == 0 {
-		t.remove(r)
-	}
-}
-
 func (t *Table) handleAnswer(r *row, answer *wire.Answer) {
 	p := r.findParticipant(answer.Shard)
 	isDecideLogged := answer.State == wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED
 	switch {
 	case r.phase == phaseDeciding && isDecideLogged && p.isPending:
-		t.recordDecideLogged(r, p)
+		p.isPending = false
+		if r.pendingCount--; r.pendingCount == 0 {
+			t.remove(r)
+		}
 	case r.phase != phaseInquiring || isDecideLogged:
 	case r.role == roleResolver:
 		t.handleResolverAnswer(r, p, answer)

@@ -203,11 +203,6 @@ type timer struct {
 
 // Advance runs the timers that are due or, after a change of routes, all of them.
 func (t *Table) Advance(hasRouteChanged bool) {
-	for _, due := range t.timers {
-		if t.process.Now >= due.dueAt {
-			prefetch.Struct(due.row)
-		}
-	}
 	keptCount := 0
 	for i := 0; i < len(t.timers); i++ {
 		if r := t.timers[i].row; r != nil && (hasRouteChanged || t.process.Now >= t.timers[i].dueAt) {
@@ -235,7 +230,7 @@ func (t *Table) advanceRow(r *row) {
 		t.checkVotes(r)
 	case phaseInquiring, phaseDeciding:
 		if t.checkInquiry(r) {
-			t.sendInquiries(r, true)
+			t.sendInquiries(r)
 		}
 	}
 }

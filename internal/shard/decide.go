@@ -212,9 +212,7 @@ func (l *leader) answerInquiry(from uint32, inquiry *wire.Inquiry) {
 
 // answerDecide relies on handleInquiry: no undecided vote of the Decide's run exists or can follow.
 func (l *leader) answerDecide(server uint32, inquiryID uint64) {
-	if inquiryID != 0 {
-		l.lane.Links.SendAnswer(server, &wire.Answer{Id: inquiryID, Shard: l.number, State: wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED})
-	}
+	l.lane.Links.SendAnswer(server, &wire.Answer{Id: inquiryID, Shard: l.number, State: wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED})
 }
 
 func (l *leader) answerFromRecord(from uint32, inquiry *wire.Inquiry, r record) {

@@ -1371,8 +1371,7 @@ func (x *VoteReply) GetFailure() *Failure {
 	return nil
 }
 
-// Inquiry is a message about an attempt that may be repeated. Each gets an Answer, except that a
-// leader need not answer a Decide whose id is 0.
+// Inquiry is a message about an attempt that may be repeated. Each gets an Answer.
 type Inquiry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
