@@ -212,8 +212,8 @@ func describeObstacle(layout *wire.Layout, cluster placement.Cluster, isOverdue 
 		}
 	}
 	switch {
-	case remainingCount < placement.CountReplicas(layout):
-		return fmt.Sprintf("each shard needs %d replicas, but only %d servers remain: add a server", placement.CountReplicas(layout), remainingCount)
+	case remainingCount < layout.CountReplicas():
+		return fmt.Sprintf("each shard needs %d replicas, but only %d servers remain: add a server", layout.CountReplicas(), remainingCount)
 	case isOverdue:
 		return "too many servers are down to replace them automatically: start them, or forget those that are lost"
 	case leaderlessCount > 0 && len(cluster.Health) > 0:

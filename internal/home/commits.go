@@ -67,7 +67,7 @@ func (h *Home) finishCommit(pending *pendingCommit, response *wire.Response) {
 // With a single shard there are no other shards' locks to release.
 func (h *Home) chooseCoordinator(commit *wire.Commit) uint32 {
 	self, servers := h.process.Server, h.process.Layout.Servers
-	if len(commit.Parts) == 1 || len(servers) <= 2*int(h.process.Layout.FaultTolerance)+1 {
+	if len(commit.Parts) == 1 || h.process.Layout.IsFullyReplicated() {
 		return self
 	}
 	if missingCount := int(servers[len(servers)-1].Id) + 1 - len(h.replicaMarks); missingCount > 0 {

@@ -1,6 +1,11 @@
 package home
 
-import "time"
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/wire"
+)
 
 // A client that only watches gets a frame for most changes of what it caches. Its invalidations wait
 // for that frame instead of preceding it in one of their own. A client in Tx.Wait needs them at once;
@@ -57,4 +62,25 @@ func (s *session) moveInvalidations() {
 		s.outgoing.InvalidatedHashes, s.outgoing.InvalidatedVersions = s.deferredHashes, s.deferredVersions
 		s.deferredHashes, s.deferredVersions = nil, nil
 	}
+}
+
+func (h *Home) subscribe(s *session, items []*wire.Item) {
+	for _, item := range items {
+		if item.Counter != "" || item.SpeculativeBallot != 0 {
+			continue
+		}
+		version := item.Version
+		if item.Absent {
+			version = 0
+		}
+		h.interest.Subscribe(s.client, keyspace.HashKey(item.Key), version)
+	}
+}
+
+// HandleInvalidation passes an encoded Invalidation on to the clients that cache the object.
+func (h *Home) HandleInvalidation(encoded []byte) error {
+	var invalidation wire.Invalidation
+	err := invalidation.UnmarshalVTUnsafe(encoded)
+	h.interest.Invalidate(invalidation.KeyHash, invalidation.Version)
+	return err
 }

@@ -5,7 +5,7 @@ import "github.com/dalmoor-freight/qgraph/internal/wire"
 // buildRoutes describes the servers that are fit to serve a client, and their shards.
 func (h *Home) buildRoutes() *wire.Routes {
 	layout := h.process.Layout
-	shardCount, replicaCount := uint32(len(layout.Shards)), 2*layout.FaultTolerance+1
+	shardCount, replicaCount := uint32(len(layout.Shards)), uint32(layout.CountReplicas())
 	routes := &wire.Routes{Leaders: make([]uint32, shardCount), Replicas: make([]uint32, shardCount*replicaCount), ReplicaCount: replicaCount}
 	numbers := make([]uint32, layout.Servers[len(layout.Servers)-1].Id+1)
 	getNumber := func(server uint32) uint32 {

@@ -28,7 +28,7 @@ const (
 	minConflictLatency = 20 * time.Millisecond
 )
 
-var saturated = &wire.Failure{Code: wire.Code_CODE_OVERLOADED, IsSaturated: true, Message: "the server receives more requests than the cluster completes"}
+var saturatedFailure = &wire.Failure{Code: wire.Code_CODE_OVERLOADED, IsSaturated: true, Message: "the server receives more requests than the cluster completes"}
 
 // loadShedder protects the cluster from the clients that cannot limit themselves, because each runs
 // too few transactions, or has no admission control. Its thresholds are above those of package txn.
@@ -73,7 +73,7 @@ func (s *loadShedder) finishRequest(window int64) {
 
 // recordCommit ignores an attempt that has met a failed server.
 func (s *loadShedder) recordCommit(latency time.Duration, failure *wire.Failure) {
-	if code := failure.GetCode(); code == wire.Code_CODE_STALE || code == wire.Code_CODE_LOCKED {
+	if failure.IsConflict() {
 		s.conflictCount++
 	} else if failure != nil {
 		return

@@ -55,7 +55,8 @@ func NewSet(state *process.State, links *link.Table, laneCount int) *Set {
 	return s
 }
 
-// assignShards deals out the shards that server should lead, those that it follows, and the others.
+// assignShards assigns three groups round-robin: the shards that server should lead, those that it
+// follows, and the others.
 func assignShards(layout *wire.Layout, server uint32, laneCount int) []uint8 {
 	indexes := make([]uint8, len(layout.Shards))
 	var counts [3]int
@@ -86,8 +87,8 @@ func (s *Set) RunExclusively(function func()) {
 func (s *Set) Fork() {
 	s.isForked = true
 	for _, l := range s.Lanes {
-		l.privateProcess.Follow(s.Process)
-		l.privateLinks.Follow(s.Links)
+		l.privateProcess.UpdateCopy(s.Process)
+		l.privateLinks.UpdateCopy(s.Links)
 		l.Process, l.Links = l.privateProcess, l.privateLinks
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// Follow makes t, which has nothing to send, a copy of the health of original's links. A lane
+// UpdateCopy makes t, which has nothing to send, a copy of the health of original's links. A lane
 // collects its messages in such a copy while it runs in parallel with others.
-func (t *Table) Follow(original *Table) {
+func (t *Table) UpdateCopy(original *Table) {
 	t.round, t.isDegraded = original.round, original.isDegraded
 	for _, source := range original.links {
 		l := t.get(source.server)

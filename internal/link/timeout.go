@@ -3,7 +3,7 @@ package link
 import "time"
 
 // The silence timeout follows the longest recent delay of a reply to a ping, on any link. So it is
-// short in a calm cluster, and a busy or lossy one does not flap: a wrong suspicion restores
+// short while replies are prompt, and a busy or lossy cluster does not flap: a wrong suspicion restores
 // silenceTimeout.
 const (
 	minSilenceTimeout = 40 * time.Millisecond
@@ -72,43 +72,3 @@ func (t *Table) hasTimedOut(l *link) bool {
 func (d *detector) isLate(now time.Duration) bool {
 	return d.isReported || d.unansweredPingAt != 0 && now-d.unansweredPingAt >= d.timeout/4+2*d.roundTrip
 }
-
-// shareSuspicion tells every server that server is silent. Most are not its replication peers, and
-// would find out only after a request to it had gone unanswered for silenceTimeout.
-func (t *Table) shareSuspicion(server uint32) {
-	for _, l := range t.links {
-		if l.isAlive() && l.server != t.process.Server {
-			batch := t.openBatch(l)
-			batch.SilentServers = append(batch.SilentServers, server)
-		}
-	}
-}
-
-// handleSuspicions pings the servers that another has found silent. The fault may be in that one's
-// link, so a report only shortens the timeout.
-func (t *Table) handleSuspicions(servers []uint32) {
-	for _, server := range servers {
-		if server == t.process.Server || t.process.Layout.FindServer(server) == nil {
-			continue
-		}
-		if l := t.get(server); l.isAlive() {
-			if l.isReported = true; l.unansweredPingAt == 0 {
-				t.Ping(server)
-			}
-			t.updateUnresponsiveServers()
-		}
-	}
-}
-
-// updateUnresponsiveServers makes a new list, because batches for clients refer to the last one.
-func (t *Table) updateUnresponsiveServers() {
-	t.unresponsiveServers = nil
-	for _, l := range t.links {
-		if (l.isBroken || l.isSilent || l.isReported) && t.process.Layout.FindServer(l.server) != nil {
-			t.unresponsiveServers = append(t.unresponsiveServers, l.server)
-		}
-	}
-}
-
-// GetUnresponsiveServers returns the servers that this one suspects, or that another does.
-func (t *Table) GetUnresponsiveServers() []uint32 { return t.unresponsiveServers }

@@ -13,7 +13,7 @@ import (
 // which causes far less compaction than writes that mix several shards.
 const incomingBatchBytes = 2 << 20
 
-// incomingTransfer writes to a new generation, named by the transfer's ID.
+// incomingTransfer writes to a new generation, named by the transfer's ID, so that it is installed atomically (S13).
 type incomingTransfer struct {
 	shard, server  uint32
 	id             uint64

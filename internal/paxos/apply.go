@@ -94,7 +94,7 @@ func (r *Replica) applyConfiguration() {
 	}
 	state := r.lane.Process
 	voter := findVoter(r.log.configurations[0].Voters, state.Server)
-	if r.hasBeenVoter && voter != nil && voter.Incarnation != state.Incarnation {
+	if r.hasBeenVoter && voter != nil && voter.Incarnation != state.Incarnation { // S11
 		r.lane.RunExclusively(func() {
 			r.host.owner.Stop(fmt.Errorf("another process runs as this server and has replaced it in shard %d", r.shard))
 		})

@@ -34,7 +34,7 @@ type serverLoad struct {
 
 // newAssignment returns an assignment with the layout's servers and empty replica sets.
 func newAssignment(layout *wire.Layout, shardCount int, cluster Cluster) *assignment {
-	a := &assignment{replicaCount: CountReplicas(layout), peerLimit: computePeerLimit(layout), sets: make([][]int, shardCount)}
+	a := &assignment{replicaCount: layout.CountReplicas(), peerLimit: computePeerLimit(layout), sets: make([][]int, shardCount)}
 	zones, leaving := map[string]int{}, cluster.findLeavingServers(layout)
 	for index, server := range layout.Servers {
 		zone, found := zones[server.Zone]

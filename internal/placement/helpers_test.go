@@ -68,7 +68,7 @@ func findRange(counts map[uint32]int) (lowest, highest int) {
 func checkSets(t *testing.T, layout *wire.Layout, zoneLimit int) {
 	t.Helper()
 	for shard, set := range layout.Shards {
-		if len(set.Servers) != CountReplicas(layout) || len(slices.Compact(slices.Sorted(slices.Values(set.Servers)))) != len(set.Servers) {
+		if len(set.Servers) != layout.CountReplicas() || len(slices.Compact(slices.Sorted(slices.Values(set.Servers)))) != len(set.Servers) {
 			t.Fatalf("shard %d has the replica set %v", shard, set.Servers)
 		}
 		zoneCounts := map[string]int{}
@@ -117,13 +117,13 @@ func newSettledStates(layout *wire.Layout, cluster Cluster) (states []ShardState
 // were copied, and the number that the servers held.
 func drainAndRemove(t *testing.T, layout *wire.Layout, servers []*wire.ServerInfo) (copyCount, minimum int) {
 	t.Helper()
-	before := countPositions(layout, CountReplicas(layout))
+	before := countPositions(layout, layout.CountReplicas())
 	for _, server := range servers {
 		server.Draining = true
 		minimum += before[server.Id]
 	}
 	copyCount = rebalance(t, layout, Cluster{})
-	after := countPositions(layout, CountReplicas(layout))
+	after := countPositions(layout, layout.CountReplicas())
 	for _, server := range servers {
 		if after[server.Id] > 0 {
 			t.Fatalf("drained server %d still has %d replicas", server.Id, after[server.Id])

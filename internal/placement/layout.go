@@ -23,9 +23,6 @@ const MaxShardCount = 16384
 // setsPerServer is the least number of distinct replica sets that a server's load is spread over.
 const setsPerServer = 3
 
-// CountReplicas returns the size of a replica set, 2F+1.
-func CountReplicas(layout *wire.Layout) int { return 2*int(layout.FaultTolerance) + 1 }
-
 // NewLayout returns version 1 of a cluster's layout. Each server needs a distinct positive ID.
 func NewLayout(clusterID uint64, servers []*wire.ServerInfo, shardCount, faultTolerance int) (*wire.Layout, error) {
 	switch {

@@ -13,8 +13,8 @@ func TestNewLayoutIsEvenAndDeterministic(t *testing.T) {
 		serverCount, shardCount := 2*faultTolerance+1+random.IntN(40), 1+random.IntN(300)
 		layout := newTestLayout(t, serverCount, 0, shardCount, faultTolerance)
 		checkSets(t, layout, 1)
-		mean := float64(shardCount*CountReplicas(layout)) / float64(serverCount)
-		if lowest, highest := findRange(countPositions(layout, CountReplicas(layout))); float64(highest-lowest) > max(2, 2*peerTolerance*mean) {
+		mean := float64(shardCount*layout.CountReplicas()) / float64(serverCount)
+		if lowest, highest := findRange(countPositions(layout, layout.CountReplicas())); float64(highest-lowest) > max(2, 2*peerTolerance*mean) {
 			t.Errorf("%d servers, %d shards, F=%d: %d to %d replicas per server", serverCount, shardCount, faultTolerance, lowest, highest)
 		}
 		if lowest, highest := findRange(countPositions(layout, 1)); highest-lowest > 1 {

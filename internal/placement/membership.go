@@ -77,7 +77,7 @@ func SetDraining(layout *wire.Layout, names []string, isDraining bool, cluster C
 			down = append(down, server.Name)
 		}
 	}
-	if !isDraining || len(remaining) >= CountReplicas(layout) {
+	if !isDraining || len(remaining) >= layout.CountReplicas() {
 		return nil
 	}
 	advice := "add a server first"
@@ -85,7 +85,7 @@ func SetDraining(layout *wire.Layout, names []string, isDraining bool, cluster C
 		advice = "start " + strings.Join(down, ", ") + " or " + advice
 	}
 	return fmt.Errorf("draining %s would leave %d live servers, but each shard needs %d replicas: %s",
-		strings.Join(names, ", "), len(remaining), CountReplicas(layout), advice)
+		strings.Join(names, ", "), len(remaining), layout.CountReplicas(), advice)
 }
 
 // RemoveServer deletes a server that holds no replica from the directory. Its ID is never reused.

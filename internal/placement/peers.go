@@ -14,7 +14,7 @@ const peerTolerance = 0.13
 // computePeerLimit returns the number of peers per server that plans aim to stay within: those of
 // its initial replica sets, and of two more for later moves.
 func computePeerLimit(layout *wire.Layout) int {
-	return (setsPerServer + 2) * (CountReplicas(layout) - 1)
+	return (setsPerServer + 2) * (layout.CountReplicas() - 1)
 }
 
 // limitPeers ends the weakest peer relations of the servers that exceed the peer limit.

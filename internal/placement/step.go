@@ -65,7 +65,7 @@ func (s transferSlots) reserve(shard int, source uint32, receivers []uint32) {
 func PlanStep(layout *wire.Layout, target []*wire.ReplicaSet, cluster Cluster, states []ShardState, moveLimit int) (sets []*wire.ReplicaSet, changeCount int) {
 	isDown := func(id uint32) bool { return !cluster.isLive(layout, id) }
 	slots := transferSlots{cluster: cluster, outgoing: map[uint32]int{}, incoming: map[uint32]int{}}
-	shardsByDownCount := make([][]int, CountReplicas(layout)+1)
+	shardsByDownCount := make([][]int, layout.CountReplicas()+1)
 	for shard, set := range layout.Shards {
 		state := states[shard]
 		receivers := Subtract(set.Servers, state.Voters)

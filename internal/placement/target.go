@@ -62,7 +62,7 @@ func (c Cluster) findLeavingServers(layout *wire.Layout) map[uint32]bool {
 		(*wire.ServerInfo).GetDraining,
 	} {
 		for _, server := range layout.Servers {
-			if mustLeave(server) && len(layout.Servers)-len(leaving) > CountReplicas(layout) {
+			if mustLeave(server) && len(layout.Servers)-len(leaving) > layout.CountReplicas() {
 				leaving[server.Id] = true
 			}
 		}

@@ -62,7 +62,7 @@ func (s *State) NewCopy(index int) *State {
 	return copied
 }
 
-// Follow brings a copy up to date with original.
-func (s *State) Follow(original *State) {
+// UpdateCopy brings a copy up to date with original.
+func (s *State) UpdateCopy(original *State) {
 	s.Layout, s.Now, s.clusterTimeOffset, s.RecentSyncLatency = original.Layout, original.Now, original.clusterTimeOffset, original.RecentSyncLatency
 }

@@ -163,7 +163,7 @@ func checkLayout(layout *wire.Layout) error {
 			}
 			seen[id] = true
 		}
-		if expected := 2*int(layout.FaultTolerance) + 1; len(set.Servers) != expected {
+		if expected := layout.CountReplicas(); len(set.Servers) != expected {
 			return fmt.Errorf("the layout gives shard %d %d servers, expected %d", shard, len(set.Servers), expected)
 		}
 	}

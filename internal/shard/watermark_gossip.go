@@ -33,7 +33,7 @@ type gossipEntry struct {
 func (h *Host) gossipWatermarks() {
 	g, servers := &h.gossip, h.process.Layout.Servers
 	round := h.process.GetClusterTime() / uint64(gossipInterval.Microseconds())
-	if round == g.round || len(servers) <= 2*int(h.process.Layout.FaultTolerance)+1 { // each has every shard
+	if round == g.round || h.process.Layout.IsFullyReplicated() {
 		return
 	}
 	g.round = round

@@ -160,16 +160,6 @@ func (c *Conn) enqueue(frame queuedFrame) error {
 	return nil
 }
 
-// GetQueuedBytes returns the size of the frames that have not been written yet.
-func (c *Conn) GetQueuedBytes() int {
-	if polled := c.polled.Load(); polled != nil {
-		return polled.countQueuedBytes()
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.queuedBytes
-}
-
 // Receive blocks until the next frame arrives and decodes it into message, which must be empty. The
 // message's strings and bytes point into memory that is never reused. The error is io.EOF if the
 // other side closed the connection between frames.

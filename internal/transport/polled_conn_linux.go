@@ -142,15 +142,6 @@ func dropPrefix[T any](elements []T, count int) []T {
 	return elements[:copy(elements, elements[count:])]
 }
 
-func (p *polledConn) countQueuedBytes() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.output == nil {
-		return 0
-	}
-	return len(*p.output) - p.writtenEnd
-}
-
 // closeAfterOutput refuses further frames, and closes the connection once the earlier are written.
 func (p *polledConn) closeAfterOutput() {
 	p.mutex.Lock()

@@ -12,7 +12,6 @@ type polledConn struct{}
 
 func (*polledConn) send(Message) error               { return nil }
 func (*polledConn) receiveDeclined() ([]byte, error) { return nil, nil }
-func (*polledConn) countQueuedBytes() int            { return 0 }
 func (*polledConn) closeAfterOutput()                {}
 func (*polledConn) forget()                          {}
 

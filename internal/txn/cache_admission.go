@@ -32,8 +32,8 @@ func (w *cacheWaste) add(delta int) {
 
 func (c *Cache) recordHits(count int) { c.waste.add(-invalidationsPerHit * count) }
 
-// admits reports whether the read-write transaction with a random ID should add copies.
-func (c *Cache) admits(transactionID uint64) bool {
+// shouldAdmit reports whether the read-write transaction with a random ID should add copies.
+func (c *Cache) shouldAdmit(transactionID uint64) bool {
 	return c.stripeCapacity > 0 && (c.waste.count.Load() < samplingWaste || (transactionID>>1)%samplingInterval == 0)
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/keyspace"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 // Options configures one transaction. The zero value is a read-write transaction.
@@ -58,8 +57,8 @@ type Engine struct {
 
 // NewEngine returns an Engine that uses runtime.
 func NewEngine(runtime Runtime) *Engine {
-	gate := newAdmission(runtime.GetMonotonicTime())
-	return &Engine{runtime: &meteredRuntime{runtime, gate}, admission: gate}
+	limiter := newAdmission(runtime.GetMonotonicTime())
+	return &Engine{runtime: &meteredRuntime{runtime, limiter}, admission: limiter}
 }
 
 // Run runs function until it commits or fails. The result is nil if it committed, a *PendingError
@@ -170,7 +169,7 @@ func (t *Tx) beginRun() error {
 		return NewClusterChangedError(t.home.ClusterID, home.ClusterID)
 	}
 	if t.home == nil && !t.options.ReadOnly {
-		t.skipsCache = !home.Cache.admits(t.id)
+		t.skipsCache = !home.Cache.shouldAdmit(t.id)
 	}
 	t.home = home
 	if t.priority == 0 {
@@ -203,42 +202,6 @@ func (t *Tx) finish() {
 	}
 	if t.options.Stats != nil {
 		*t.options.Stats = t.stats
-	}
-}
-
-// Resolve returns the outcome of attempt, and blocks until it is known.
-func (e *Engine) Resolve(ctx context.Context, attempt Attempt) (committed bool, err error) {
-	participants := attempt.listParticipants()
-	if len(participants) == 0 {
-		return false, fmt.Errorf("%w: the attempt is the zero value", ErrInvalid)
-	}
-	resolve := &wire.ResolveRequest{AttemptTime: attempt.id.Time, AttemptNonce: attempt.id.Nonce, Participants: participants}
-	for retryCount := 0; ; retryCount++ {
-		home, err := e.runtime.GetHome(ctx)
-		if err == nil && home.ClusterID != attempt.clusterID {
-			return false, NewClusterChangedError(attempt.clusterID, home.ClusterID)
-		}
-		sentAt := e.runtime.GetMonotonicTime()
-		var response *wire.Response
-		if err == nil {
-			response, _, err = e.runtime.Call(ctx, &wire.Request{Resolve: resolve}, CallOptions{ClusterID: attempt.clusterID})
-		}
-		switch {
-		case errors.Is(err, ErrConnectionLost), errors.Is(err, ErrUnavailable):
-		case err != nil:
-			return false, err
-		case response.Failure == nil:
-			return response.Committed, nil
-		case response.Failure.Code == wire.Code_CODE_IN_DOUBT, response.Failure.Code == wire.Code_CODE_UNAVAILABLE:
-			if retryCount > 0 {
-				e.runtime.ChangeHome(ctx, sentAt)
-			}
-		case response.Failure.Code != wire.Code_CODE_RETRY && response.Failure.Code != wire.Code_CODE_OVERLOADED:
-			return false, ConvertFailure(response.Failure)
-		}
-		if err := e.backOff(ctx, resolveBackoff, retryCount); err != nil {
-			return false, err
-		}
 	}
 }
 

@@ -43,8 +43,7 @@ func (r *meteredRuntime) endCall(call meteredCall, response *wire.Response) {
 	if response == nil || !call.isCounted {
 		return
 	}
-	code := response.Failure.GetCode()
-	isConflict := call.isCommit && (code == wire.Code_CODE_STALE || code == wire.Code_CODE_LOCKED)
+	isConflict := call.isCommit && response.Failure.IsConflict()
 	if response.Failure != nil && !isConflict || slices.ContainsFunc(response.Items, (*wire.Item).GetHot) {
 		return
 	}

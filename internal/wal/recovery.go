@@ -11,7 +11,7 @@ import (
 
 // Open opens or creates a log, and calls replay in order for each batch after afterSequence. Every
 // batch is durable before replay sees it. A torn tail is dropped. Damage to synced batches, or
-// their absence, is an error that wraps storage.ErrCorrupt.
+// their absence, is an error that wraps storage.ErrCorrupt (S14).
 //
 // A checkpoint may be ahead of the log: the next batch then has sequence afterSequence+1.
 func Open(options Options, afterSequence uint64, replay func(*wire.LogBatch) error) (*Log, error) {

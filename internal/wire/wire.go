@@ -6,7 +6,6 @@ package wire
 
 import (
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -37,17 +36,10 @@ func NewFailure(code Code, format string, arguments ...any) *Failure {
 	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// FindServer returns the server with the given ID, or nil.
-func (l *Layout) FindServer(id uint32) *ServerInfo {
-	index, found := slices.BinarySearchFunc(l.Servers, id, func(s *ServerInfo, id uint32) int { return int(s.Id) - int(id) })
-	if !found {
-		return nil
-	}
-	return l.Servers[index]
+// IsConflict reports whether f, which may be nil, is due to another transaction's write or lock.
+func (f *Failure) IsConflict() bool {
+	return f.GetCode() == Code_CODE_STALE || f.GetCode() == Code_CODE_LOCKED
 }
-
-// IsForgotten reports whether an operator has declared the server lost for good.
-func (l *Layout) IsForgotten(id uint32) bool { return slices.Contains(l.Forgotten, id) }
 
 // CopyOptions returns a request like r without its keys.
 func (r *ReadRequest) CopyOptions() *ReadRequest {

@@ -18,7 +18,7 @@ const shutdownTimeout = time.Second
 // ErrCloseTimeout reports that a failed store may still use its directory.
 var ErrCloseTimeout = errors.New("the failed store did not close")
 
-// failure holds a store's first error. Left alone, Pebble retries a failed flush forever while
+// failure holds a store's first error (S14). By default, Pebble retries a failed flush forever while
 // writers wait, and exits the process on corruption or a failed manifest write.
 type failure struct {
 	options Options
