@@ -54,4 +54,67 @@ seconds, but the commit was published before that result was read, and was on ma
 
 ## Not built
 
-- **Pooling the leader's per-vote state.** It lives for 50-100 ms, by which time it has left the cache.
+- **Pooling the leader's per-vote state**, at first. It lives for 50-100 ms, by which time it has left the cache. That reasoning
+  was wrong; see below.
+
+## From 230 to 150 us
+
+All figures are from `qgraph bench reassign --concurrency 1024 --hot-uniform`, with five servers and the driver on one 8-core
+machine. At 8372233 the profile had allocation at 13%, system calls at 20%, built-in maps at 6%, and otherwise cache misses of
+about 1% each. Even the table of routes, of 64 KiB, missed.
+
+Runs of one binary differ by up to 25%, so single changes of a few percent do not show in the totals. The driver's CPU per commit
+drifts in step, and a function's share of a profile is steadier still. Alternating runs, server CPU per commit in us:
+
+| change | before | after |
+|---|--:|--:|
+| 0db763a: the coordinator's rows and decoded commits reused; the home server's subscriptions queued | 218, 246, 238 | 238, 245, 244 |
+| b81aa09: the leaders' changes of the next table (before: with the first lanes) | 275, 276, 293 | 219, 259, 230 |
+| 7c87f19: dense routes, prefetched calls, no answers to `Decide` | 231, 217, 210 | 215, 209, 199 |
+| f486710: more prefetching (8 s of warm-up or more, from here on) | 194, 197, 193 | 196, 191, 180 |
+| 8372233 against 7f01d41, which also has cheaper syncs, fewer subscriptions and no forking on this machine | 254, 225, 213 | 150, 146, 161, 141, 144, 154 |
+
+The last row is 19,300-22,700 against 29,300-33,300 txn/s. So the cost fell by 35%, not by half, and sits at the target.
+
+Each part of b81aa09 was then switched off with `go build -overlay`, on one thread per server, in one or two runs each:
+
+| part | measure | without | with |
+|---|---|--:|--:|
+| Leaders apply chosen entries after a series of inputs, with six levels of pointers prefetched for 12 shards at once | `ApplyChosen`, share of the profile | 10.7%, 10.8% | 6.0%, 5.4% |
+| Votes, locked objects and rows come from free lists | server CPU over driver CPU | 2.60, 2.66 | 2.55, 2.43 |
+| Encoded `Accept`s share a buffer per log batch | `publish`, share | 1.8% | 1.2%, 1.1% |
+| Subscriptions wait in a queue of 32 for their slots | `interest`, share | 0.4%, 0.6% | 0.4%, 0.9% |
+
+The free lists are stacks: the vote that was closed last is in the cache however long it has lived. The queue shows no gain here
+because these clients now rarely subscribe. While they did, the table's share was about 3.5% before and 2% after. The tables of
+`internal/hashtable`, and showing a committed write without copying it, were not measured alone.
+
+### What lost
+
+- **No answer to `Decide`** (7c87f19, reverted in 514c1b6). On 2F+1 servers the coordinator sees each decision in its own watermarks. That saved 3 of
+  52 messages, but its rows then lived for 250 ms: 141-161 us (mean 149) against 141-159 (mean 151), six runs each.
+- **Profile-guided optimization:** 187, 199, 191 us against 194, 197, 193, for a first build of 40 s.
+- **`GOGC` 100 instead of 300:** 186, 179, 182 us against 221, 169, 216 with the default warm-up of 3 s. But the difference is the first
+  access to a growing heap, up to 13% of a profile, which a server pays once. Marking, at 2%, should triple for good.
+- **Reusing received frames** was not built. They are half of what is still allocated, but an estimated two thirds of their bytes are log entries, which
+  would have to be copied instead.
+
+### Log entries and their frames
+
+A follower's entries share the memory of the frames that brought them. So the last entry of an idle shard could keep a frame of hundreds of
+KiB alive, uncounted. Each tick now copies, for a hundredth of the shards, the entries and undecided votes that have been in memory for one
+to two seconds. Under load nearly all are dropped before that. A leader's pending vote still keeps the frame of its `Prepare`.
+
+## Many undecided adds (b81aa09)
+
+`qgraph bench hot --counters --clients 64` gained almost nothing from more transactions in flight. Each add visited all other claims on the
+depot: to find conflicts, to check the bounds, and twice to release its own. An object now keeps the sums of its claimed adds and their
+tightest bounds, and the exact check of S10 runs only if those leave a doubt. Five servers and the driver on 8 cores, txn/s:
+
+| | 1,024 in flight | 64 in flight |
+|---|--:|--:|
+| 8372233 | 17,200; 14,700; 16,000 | 7,600; 7,600; 7,300 |
+| all later changes, but always the exact check | 18,600; 17,300; 20,300 | |
+| all later changes | 35,200; 32,100; 31,100 | 16,700; 16,300; 16,100 |
+
+With 64 in flight a commit takes 7 frames, and system calls are nearly half of the servers' time.
