@@ -64,8 +64,18 @@ and systems without io_uring, such as Docker's default seccomp profile.
 have hidden every later batch from replay. The sync after such a mark is a full one.
 
 At 10,000 txn/s on 8 cores, p50 fell from 3.46, 3.25 and 3.34 ms to 2.08, 2.11 and 2.13, and to 2.00, 1.98 and 2.05 with the sync
-after the sends; p99 from 9.8-11.3 to 7.2-7.9. Saturated throughput was within the noise (two pairs). The loop now measures
-`qgraph_log_sync_seconds`, so it includes the rest of a long iteration or pause.
+after the sends; p99 from 9.8-11.3 to 7.2-7.9. The loop now measures `qgraph_log_sync_seconds`, so it includes the rest of a long
+iteration or pause.
+
+On a slower 8-core machine, two runs each, against the same code with every sync on the goroutine:
+
+| | goroutine | io_uring |
+|---|--:|--:|
+| five servers, 512 in flight, `--hot-uniform`: txn/s | 15,880, 16,551 | 20,870, 19,830 |
+| 15 servers, the same | 7,198, 8,392 | 10,289, 9,450 |
+| 15 servers, 2,000 txn/s: p50 / p99 in ms | 23 / 86, 21 / 73 | 12 / 47, 10 / 49 |
+
+With 16 cores for five saturated servers, the difference was within the noise.
 
 ## Waiting for siblings
 

@@ -23,7 +23,7 @@ clears a page, for 4.5 ms, nothing else runs on its core, and the syncs of all s
 completes them on a thread that is bound to one core. Faulting up to the collector's goal at once lowered p99 at 8,000 txn/s from 5.8 to 4.3 ms
 (one run each), by doing more of it during the load. The headroom is now ten seconds of growth, up to that goal.
 
-The cost is memory that the heap has not reached yet: 20 to 50 MiB per server in these runs. The faults end when the heap stops growing.
+The cost is memory that the heap has not reached yet: 20 to 50 MiB per server in these runs, and 70 MiB in short runs of 15 servers. The faults end when the heap stops growing.
 
 ## The log writer's goroutine
 
@@ -36,9 +36,26 @@ The interval between checkpoints differed between servers, but the size limits d
 bytes. At 20,000 txn/s all five began in the same millisecond. That second had a p99 of 79 ms and 89% of the run's slow
 transactions; other seconds had 8 to 23 ms. Each server now lowers its limits by up to a quarter.
 
+## Goroutines behind the loop
+
+With data larger than the cache, collections overlapped 85% of the slow transactions, and yet no iteration was long. A goroutine that
+the loop starts for a store read waits in the loop's run queue until an idle processor takes it. During a collection the idle processors
+mark instead, and look only at the global queue. The read then waited for the loop's next tick, and so did lanes. The loop now yields
+if such a goroutine has not started within 300 us.
+
+Three servers, a million shipments, 256 MiB and two threads each, 1,000 txn/s, three runs in turn:
+
+| | p99, ms | p99.9 | p90 during collections |
+|---|--:|--:|--:|
+| without | 14.3, 11.7, 9.8 | 27.5, 20.0, 20.2 | 19.5, 14.5, 16.1 |
+| with | 8.9, 9.3, 8.8 | 13.3, 15.2, 13.6 | 9.4, 10.5, 9.4 |
+
+With five servers of four threads, on a crowded or noisy machine, the gain was lost in the noise: p99 111, 60 and 41 ms against 98, 55 and 70
+without it on 8 cores, and 25 and 20 against 16 and 26 on 16.
+
 ## Together
 
-An idle 32-core machine, three runs of 5 s in turn. They include changes to the client and the shards, and predate the staggered checkpoints.
+An idle 32-core machine, three runs of 5 s in turn. They include changes to the client and the shards, and predate the last two sections.
 
 | txn/s | p50 before | after | p99 before | after |
 |--:|--:|--:|--:|--:|
