@@ -23,8 +23,20 @@ func describeObject(object qgraph.Object) Access {
 	return Access{Item: object.Key, Version: decodeVersion(object.Key, object.Value)}
 }
 
+// getObjects reads distinct keys without references. A Traverse, unlike a GetMany, can end a view without validation.
+func (r *functionRun) getObjects(keys []string) ([]qgraph.Object, error) {
+	if rand.N(2) == 0 {
+		return r.tx.GetMany(keys...)
+	}
+	objects, err := r.tx.Traverse(qgraph.Traversal{Roots: keys, Depth: rand.N(2)})
+	if err == nil && len(objects) != len(keys) {
+		r.Anomaly = fmt.Sprintf("the traversal from %q returned %d objects", keys, len(objects))
+	}
+	return objects, err
+}
+
 func (r *functionRun) readItems(keys ...string) error {
-	objects, err := r.tx.GetMany(keys...)
+	objects, err := r.getObjects(keys)
 	for _, object := range objects {
 		r.Reads = append(r.Reads, describeObject(object))
 	}

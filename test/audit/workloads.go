@@ -105,7 +105,7 @@ func describeCopy(object qgraph.Object) Access {
 }
 
 func (r *functionRun) readCopies(keys []string) error {
-	objects, err := r.tx.GetMany(keys...)
+	objects, err := r.getObjects(keys)
 	for _, object := range objects {
 		r.Reads = append(r.Reads, describeCopy(object))
 	}
