@@ -9,33 +9,36 @@ the protocol. A wrong assumption could be in all of them. `test/audit` was writt
 
 ## Design
 
-- Every value is the ID of the function run that wrote it, and every write follows a read. So the version
-  order is known, and one cycle search decides strict serializability. A discarded run has its own ID, so
-  its writes would be noticed.
+- Every value is the ID of the function run that wrote it, with checksummed padding of up to 32 KiB, which exposes reused memory.
+  Every write follows a read of the same item, so the version order is known, and one cycle search decides strict
+  serializability. A discarded run has its own ID, so its writes would be noticed. Blind writes are copies of an item that was read.
 - An absence has no version. So deletions and reference edits move an item that must be in exactly one
   location, and phantoms use keys that are never deleted. Each add also writes a receipt, which makes every
   counter read exact.
+- Each read path is used: `GetMany`, paged scans, traversals of depth 0 to 2, watches, exports and the HTTP gateway, from clients with
+  a large, a tiny or no cache. Runs also read their own writes, undo a `Nest`, and panic.
 - Availability is judged without knowing the faults: the audit polls each server's HTTP port, and excuses a
   shard from when three of its replicas give no response until all do. It learns replica sets from `qgraph status`,
   and assumes that a key's shard is its xxHash modulo the shard count.
 
-Not covered: rebalancing, old or corrupt disks, TLS, overload, the 24-hour limits, and the TypeScript client.
+Not covered: corrupt disks, TLS, overload, the 24-hour limits, `Tx.Wait`, restoring a backup, and the TypeScript client.
 
 ## Can it fail?
 
-25 violations planted in a record are all rejected (`TestPlantedViolationsAreRejected`). Six bugs of
-`internal/planted` were compiled in, for 30 s each:
+27 violations planted in a record are all rejected (`TestPlantedViolationsAreRejected`). 25 bugs of `internal/planted` were
+compiled in, and 17 were caught. A short run lasted 48 to 70 s with `-- --loss 0.005`. A long run, for the bugs that remained, lasted 180 s
+with about 100 faults of 0.9 s and 1% loss.
 
-| bug | violations |
+| result | bugs, with the number of violations |
 |---|---|
-| `cached_read_not_validated` | 866 stale reads, and more |
-| `range_not_validated` | 483 stale reads |
-| `read_ignores_prepared_write` | 39 stale reads |
-| `rerun_while_in_doubt` | 38 reads of writes that were not reported as committed |
-| `escrow_ignores_undecided_adds` | 7 counter violations |
-| `watch_ignores_locks` | **none**, also in 120 s. Only the simulator is known to catch it. |
+| caught in a short run | `cached_read_not_validated` 1,527; `range_not_validated` 594; `forget_unacknowledged` 376; `rerun_while_in_doubt` 123; `atomic_read_ignores_age` 78; `escrow_ignores_undecided_adds` 49; `snapshot_skips_undecided_votes` 28; `read_ignores_prepared_write` 14; `snapshot_ignores_markers` 13; `vote_below_floor` 5, in one of three runs; `commit_after_revoke` 4; `no_seal` 2; `watch_ignores_locks` 2 |
+| caught in a long run | `promise_to_worse_log` 51; `transfer_omits_records` 13; `speculative_read_validated_once` 1; `snapshot_ignores_dependencies` 1 |
+| **missed** | `no_ballot_confirmation`, `atomic_read_not_confirmed`, `trust_restarted_disk`, `forget_before_watermarks`, `new_leader_drops_read_locks`, `counter_version_of_last_add`, `checkpoint_omits_seals`, `snapshot_ignores_log_order` |
+| not run, as a kill loses no write | `acknowledge_before_sync`, `log_never_synced` |
 
-## Findings
+The simulator catches all of them. `watch_ignores_locks` needs watches of few keys, and packet loss: without loss it is still missed.
+
+## Findings before release 8372233
 
 No run of the unmodified code lost a commit or gave a wrong answer. All findings concern errors that came
 late or without cause. The same faults were applied three times to 12 machines (the first run lacked the last fault):

@@ -34,7 +34,6 @@ place. `revealCommit` replaces the body before anything reads it again, and repl
 - Exports still compete with each other, and there is no quota per principal.
 - Removing an authority from `ca.pem` does not end the connections that it authenticated, and a server trusts it for
   outgoing connections until it restarts. The [procedure](../docs/security.md#renew-and-revoke) now ends with a restart.
-- A log entry keeps its whole frame in memory, while `Limits.LogBytes` counts only the entry. The effect was not measured.
 
 ## Structure
 
@@ -61,7 +60,7 @@ The reviewer wrote none of these changes. No wrong answer or loss of data was fo
 | step | verdict | evidence |
 |---|---|---|
 | `handleRetire` | Safe. | It is now a step of `spec/membership`, with notices of any age. No violation in 2 million schedules each for F=1 and F=2, or in exhaustive searches of 0.9 and 3.9 million states (`campaigns=1,moves=2,retirements=1` and `campaigns=2,moves=1,retirements=2`). Without its guard, `retire-on-any-notice`, a shard cannot recover. |
-| A home server's own `Prepare` | Safe, by reading; it still has no model. | `PreparedShards` is set before the batch is flushed, and the coordinator skips exactly those shards (S3). Both use the forward's ID as the run (S2), and a forward is never repeated. Votes and refusals follow the forward on the same link, which dispatches forwards first. If the forward is lost, one shard has had no `Prepare`, so recovery aborts. For the same reason an unroutable coordinator may abort at once. |
+| A home server's own `Prepare` | Safe, by reading, and later by a model (see below). | `PreparedShards` is set before the batch is flushed, and the coordinator skips exactly those shards (S3). Both use the forward's ID as the run (S2), and a forward is never repeated. Votes and refusals follow the forward on the same link, which dispatches forwards first. If the forward is lost, one shard has had no `Prepare`, so recovery aborts. For the same reason an unroutable coordinator may abort at once. |
 | A sealed vote is published with bounds | Right. | Recovery commits only after a seal everywhere, or after a commit somewhere, whose time its `Decide` has passed. A new leader rebuilds `isSealLogged`. `TestSealedVoteIsPublishedWithBounds` fails without the rule; it checks the rule, and does not stage the race. |
 | The client's direct routing | No caller uses an unvalidated routed read; by reading. | Only `Read` and `Commit` are routed, and items are matched by key. The gateway, the controller, import and restore read in transactions. Backup and export send `Snapshot` requests. The janitor's scan goes to its home server, and it reads each record again in the deleting transaction. Verify reads from servers that it names, and confirms a dangling reference in a `View`. A watch's load sets `ThroughHome`, which a retry keeps. |
 
@@ -69,4 +68,55 @@ The reviewer wrote none of these changes. No wrong answer or loss of data was fo
 
 Read by someone who did not write them, and found as strict: the simulator's `expectCommit` repeats an overload refusal only under a
 tiny limit and within the same timeout; and the locality test retries a status request, which cannot hide a count because counters
-only grow. Not reviewed: the power loss that was added to the independent check's run on separate machines.
+only grow.
+
+# Review of the optimizations after release 8372233
+
+The reviewer wrote none of them, and read every commit for lost safety (S1 to S14), data races, aliases of reused memory, weaker
+durability or tests, and gains that fit only the benchmark. The [independent check](independent-check.md) ran after each round, also with
+`-race` builds of the server and the client, in which every flush forked the lanes.
+
+## Defects
+
+| finding | fix | test |
+|---|---|---|
+| A process can exit before its io_uring write completes. If that write landed after the restart, replay preferred it to the new segment's batch of the same sequence, which had been acknowledged (S1). Found by reading the kernel's source; never observed. | Replay ends a segment where the next one begins. | `TestLateWriteOfAKilledProcessIsIgnored` |
+| Once watchers were served between ticks, a frame could precede the check for a changed route, and so rest on a load from a deposed leader. It also needs that leader's clock to be ahead. | The frontier compares the route epoch. | `TestNoSnapshotBetweenARouteChangeAndTheNextTick` |
+| In the release, the controller and the janitor kept dialing their server's previous address, where another cluster could be listening. | They omit a replaced address. | `TestOwnAddressesOmitAReplacedAddress` |
+| In the release, the demo printed "invariants: not checked" if its check met an absent or damaged object. | That is a violation. | `TestSplitCheckFindsAMovedShipmentAndALostCommit` |
+
+The review missed one alias, which its author found: a status reply pointed into reused votes (7aaa5e5).
+
+## Read, and found safe
+
+| subject | what was checked |
+|---|---|
+| Parallel and pipelined lanes | A lane touches only its replicas, and the loop joins the lanes before it reads one. All inputs precede the fork, so the confirmation rounds taken at the fork are late enough (S8). |
+| Atomic traversals, deferred confirmations, watermark gossip, `Decide` without an answer, ring placement | Against S1 to S14. The audit catches `atomic_read_ignores_age`. |
+| Pooled votes, objects, rows and accept buffers; the client's arena | No pointer outlives its owner. The `Object`s that an application receives are copies. |
+| io_uring with `RWF_DSYNC` | It syncs only its own range, so it is used only if all earlier bytes are durable. Tests on `MemFS` do not reach this path. |
+| epoll, eventfd, raw socket writes, `MADV_POPULATE_WRITE`, Pebble's failure handling, the WebSocket relay | Against their documentation or source; no mismatch. |
+
+Three gains suit the benchmark, but are not limited to it: spinning for a sequential client, the driver's editing of values in place,
+and the comparison's longer warm-up, which all stores get.
+
+## A model of the home server's own Prepare
+
+`spec/commit` has it as `-home SHARD` (`home.go`). Exhaustive searches found no violation, and five mutations of its rules are all caught.
+
+| flags | states |
+|---|--:|
+| `-shards 3 -home 1`, `-shards 3 -home 3` | 1,112,502 and 1,188,852 |
+| `-runs 2 -home 1` | 1,308,902 |
+| `-retention -home 1`, `-retention -home 2` | 69,329 and 69,170 |
+
+## Changed tests
+
+| change | verdict |
+|---|---|
+| The independent check's run on separate machines gained a second power loss. | Stricter: no limit changed. The emulated power loss keeps `O_DIRECT` writes, so only the simulator shows that the log is synced. |
+| The checker excuses absent reads after a delete of unknown outcome. | Sound, and limited to attempts that were never resolved. It still excuses all later absent reads of the key; the independent check has no such rule. |
+| The burst tests run with 20 and with 400 clients; `ThreeTimes` gives the generator its own cores. | As strict, or stricter. With 20 clients alone, their queues would have shielded the servers. |
+| The tests of server shedding and of the client's throttle were deleted with their code. | The tests of client admission replace them. |
+| The timeout test waits three periods, not two, for a delay to be forgotten. | As strict: the peak doubled, and the limit of 110 ms is the same. |
+| `TestLeaderPausedThenResumed` also traverses. | Stricter. |
