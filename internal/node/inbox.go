@@ -13,8 +13,6 @@ type inboxes struct {
 	laneInboxes    []laneInbox
 	inputsPerFlush float64 // of the lanes, smoothed
 	isBehind       bool
-	// isSerial is set while other cores should not be used.
-	isSerial bool
 }
 
 type laneInbox struct {

@@ -6,11 +6,8 @@ import "github.com/dalmoor-freight/qgraph/internal/lane"
 // batches, serves clients, coordinates and sends. Anything else joins the lanes first, or is deferred
 // until they are joined. See journal/lanes.md.
 
-// SetSerial makes the node use one core, as it should when its machine has none to spare, or ends that.
-func (n *Node) SetSerial(isSerial bool) { n.isSerial = isSerial }
-
 func (n *Node) isWorthForking() bool {
-	if n.isSerial || len(n.laneInboxes) == 1 {
+	if len(n.laneInboxes) == 1 {
 		return false
 	}
 	const inputsPerBacklog = 8

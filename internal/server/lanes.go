@@ -93,9 +93,10 @@ func (p *lanePool) serve(ctx context.Context, wakeup chan struct{}) {
 	}
 }
 
-// HasIdleCores implements node.Environment.
+// HasIdleCores implements node.Environment. Pacing means that this thread waits for a core, whatever
+// the mean usage of the cores.
 func (i *instance) HasIdleCores() bool {
-	return i.lanes.cores.hasIdleCores(i.getMonotonicTime(), readCoreUsage)
+	return i.pacer.interval == 0 && i.lanes.cores.hasIdleCores(i.getMonotonicTime(), readCoreUsage)
 }
 
 // StartParallelWork implements node.Environment.

@@ -145,7 +145,6 @@ func (i *instance) runTick() {
 	// The loop never parks. The runtime would take it for a goroutine that has to be preempted, and its
 	// monitor thread would then poll every 20 us.
 	runtime.Gosched()
-	i.node.SetSerial(i.pacer.interval > 0)
 	i.pacer.beginTick(i.readLoopStatistics)
 	i.server.metrics.paceMicroseconds.Store(uint64(i.pacer.interval.Microseconds()))
 }
