@@ -57,6 +57,8 @@ Alternating runs. Both rows were measured with the [grouping of syncs](io-path.m
 | 120 servers, txn/s | 1,916; 1,928; 2,209 | 4,933; 5,691; 5,870 |
 | 30 servers, 1,500 txn/s, p50 / p99 in ms | 307 / 1,196; 311 / 729 | 92 / 215; 76 / 166 |
 
+The pacer now also spares hot objects; see [frames per commit](frames-per-commit.md).
+
 Without that grouping, five servers on 8 cores are within the noise of no pacing: 9,560, 8,949 and 7,229 txn/s against 7,937, 7,873
 and 7,905, and a hot depot 1,682, 1,121 and 968 against 974, 1,171 and 1,632.
 
