@@ -126,3 +126,9 @@ Refusals on lost shards had a p99 of 36 to 96 ms in these runs, beside 92 to 171
 
 With three servers of the system shard and a fourth paused, 12 votes in doubt locked 24 objects, among them 4 of 50 hot depots.
 On 14 dedicated cores, 3 votes locked 6 objects and 1 depot.
+
+## Refusals during an outage
+
+The independent audit found that the client's admission refused 54 of 48,107 transactions on healthy shards, 5 s into a power loss of
+three of 12 machines. The same client had transactions for the lost shards. The likely cause, which was not traced, is that those occupied the limit while
+the queue behind them grew. For 3 s after a call has failed for a server or a shard, a queue now has to pass 4,096 before its growth counts as an overload.

@@ -23,6 +23,10 @@ const (
 	lowCongestion = 0.25
 
 	maxQueuedTransactions = 1 << 16
+	// For outageLifetime after a server or shard has failed a call, a queue of up to outageQueueLength is no
+	// overload: the transactions that wait for the failed part occupy the limit, and the others must go on.
+	outageLifetime    = 3 * time.Second
+	outageQueueLength = 4096
 	// A queued transaction checks the limit after this time at the latest, in case no call ends.
 	maxPollInterval = time.Second
 )
@@ -36,6 +40,7 @@ type admission struct {
 	meter        congestionMeter
 	arrivalCount atomic.Int64 // in the meter's window
 	runningCount atomic.Int64
+	outageUntil  atomic.Int64 // a monotonic time
 	// These are written under mutex.
 	queuedCount  atomic.Int64
 	roundedLimit atomic.Int64
@@ -76,6 +81,8 @@ func (a *admission) admit(ctx context.Context, runtime Runtime) error {
 	}
 	return a.waitInQueue(ctx, runtime, a.queue.PushBack)
 }
+
+func (a *admission) recordOutage(now time.Duration) { a.outageUntil.Store(int64(now + outageLifetime)) }
 
 // isFarAboveLimit reports whether the limit has fallen faster than the running transactions end.
 func (a *admission) isFarAboveLimit() bool { return a.runningCount.Load() > a.roundedLimit.Load()*3/2 }
@@ -166,7 +173,11 @@ func (a *admission) updateIfDue(now time.Duration) {
 	}
 	a.adjustLimit(window, runningCount, now)
 
-	if a.growth.update(now, a.queue.Len(), int(runningCount), weighGrowth(window.congestion, arrivalRate, a.usualRate)) {
+	stepWeight := weighGrowth(window.congestion, arrivalRate, a.usualRate)
+	if int64(now) < a.outageUntil.Load() && a.queue.Len() <= outageQueueLength {
+		stepWeight = 0
+	}
+	if a.growth.update(now, a.queue.Len(), int(runningCount), stepWeight) {
 		a.isRefusing.Store(true)
 		a.refusedAt = now
 	} else if now-a.refusedAt > regulationLifetime {

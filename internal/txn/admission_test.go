@@ -155,6 +155,23 @@ func TestBurstAndClosedLoopAreQueuedAndNotRefused(t *testing.T) {
 	})
 }
 
+func TestOutageCausesRefusalsOnlyWithALongQueue(t *testing.T) {
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		offerDuringOutage := func(load float64) {
+			for range 3 {
+				c.admission.recordOutage(c.GetMonotonicTime())
+				c.offer(t, load, time.Second, time.Hour)
+			}
+		}
+		c.offer(t, 0.2, time.Second, time.Hour)
+		offerDuringOutage(1.3)
+		c.expectNoRefusal(t)
+		if offerDuringOutage(3); c.refusedCount.Load() == 0 {
+			t.Error("nothing was refused at three times the capacity")
+		}
+	})
+}
+
 func TestStallCausesNoRefusal(t *testing.T) {
 	runModel(t, func(t *testing.T, c *modelCluster) {
 		c.offer(t, 0.8, 2*time.Second, time.Hour)

@@ -21,6 +21,9 @@ type meteredRuntime struct {
 func (r *meteredRuntime) Call(ctx context.Context, request *wire.Request, options CallOptions) (*wire.Response, bool, error) {
 	started := r.beginCall(request)
 	response, sent, err := r.Runtime.Call(ctx, request, options)
+	if isOutage(response, err) {
+		r.admission.recordOutage(r.GetMonotonicTime())
+	}
 	r.endCall(started, response)
 	return response, sent, err
 }

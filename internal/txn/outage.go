@@ -78,10 +78,16 @@ func (t *Tx) waitForHome() (home *Home, err error) {
 	return home, err
 }
 
+// isOutage reports whether a call has failed because of a server or a shard.
+func isOutage(response *wire.Response, err error) bool {
+	code := response.GetFailure().GetCode()
+	return errors.Is(err, ErrConnectionLost) || code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_NOT_LEADER
+}
+
 // recordResult starts or ends an outage, by the result of a request that was sent at sentAt.
 func (t *Tx) recordResult(response *wire.Response, err error, sentAt time.Duration) {
-	switch code := response.GetFailure().GetCode(); {
-	case errors.Is(err, ErrConnectionLost), code == wire.Code_CODE_UNAVAILABLE, code == wire.Code_CODE_NOT_LEADER:
+	switch {
+	case isOutage(response, err):
 		t.recordOutage(sentAt)
 	case err == nil:
 		t.retries.outage.isOngoing = false
