@@ -11,11 +11,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// The tags of wire.ResponseBatch.Responses and wire.Response.Id.
-const (
-	batchResponsesTag = 1<<3 | byte(protowire.BytesType)
-	responseIDTag     = 1<<3 | byte(protowire.VarintType)
-)
+// batchResponsesTag is the tag of wire.ResponseBatch.Responses.
+const batchResponsesTag = 1<<3 | byte(protowire.BytesType)
 
 // encodedResponse is an element of a wire.ResponseBatch. The goroutine that waits for it decodes it,
 // so that the one reader does not limit a client with many cores.
@@ -30,7 +27,7 @@ type encodedResponse struct {
 func splitBatch(payload []byte, responses []encodedResponse, batch *wire.ResponseBatch) ([]encodedResponse, error) {
 	for len(payload) > 0 && payload[0] == batchResponsesTag {
 		encoded, rest, isValid := wire.CutLengthPrefixed(payload[1:])
-		if !isValid || len(encoded) == 0 || encoded[0] != responseIDTag {
+		if !isValid || len(encoded) == 0 || encoded[0] != wire.ResponseIDTag {
 			break
 		}
 		id, _ := binary.Uvarint(encoded[1:]) // a malformed ID is 0, which no call has

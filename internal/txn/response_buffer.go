@@ -53,9 +53,8 @@ func (b *ResponseBuffer) Decode(encoded []byte) (*wire.Response, error) {
 	return response, response.UnmarshalVTUnsafe(encoded)
 }
 
-// The tags of wire.Response that decodeCommonFields knows.
+// The tags of wire.Response that decodeCommonFields knows, besides wire.ResponseIDTag.
 const (
-	responseIDTag          = 1<<3 | byte(protowire.VarintType)
 	responseItemsTag       = 3<<3 | byte(protowire.BytesType)
 	responseVoteIndexesTag = 4<<3 | byte(protowire.BytesType)
 	responseClockTag       = 5<<3 | byte(protowire.BytesType)
@@ -69,7 +68,7 @@ func (b *ResponseBuffer) decodeCommonFields(encoded []byte) bool {
 			return true
 		}
 		tag := encoded[0]
-		if tag == responseIDTag {
+		if tag == wire.ResponseIDTag {
 			b.response.Id, encoded, isValid = cutVarint(encoded[1:])
 			continue
 		}

@@ -67,6 +67,9 @@ func CutMessage(data []byte) (kind MessageKind, message, rest []byte, err error)
 	return MessageKind(data[0] >> 3), message, rest, nil
 }
 
+// ResponseIDTag is the first byte of an encoded Response with a nonzero ID.
+const ResponseIDTag = 1<<3 | byte(protowire.VarintType)
+
 // CutLengthPrefixed splits off a field that follows its length, a varint.
 func CutLengthPrefixed(data []byte) (field, rest []byte, ok bool) {
 	length, headerLength := binary.Uvarint(data)
