@@ -12,7 +12,7 @@ import (
 // single first key, the anchor, is exempt: the instant of its read takes the role of the arrival.
 // Every leader confirms its ballot afterwards. The methods accept a nil receiver, for an ordinary read.
 type atomicRead struct {
-	knownFlushes []link.Flush // by server, when the request arrived
+	knownFlushes []link.FlushID // by server, when the request arrived
 	// unconfirmed has the leaders of earlier rounds. The last round confirms them, so that a traversal
 	// waits for one confirmation and not for one per level.
 	unconfirmed []shardLeader
@@ -55,7 +55,7 @@ func (a *atomicRead) setKnownRound(c *call) {
 	if !a.isIntact() || c.request.Read == nil {
 		return
 	}
-	var known link.Flush
+	var known link.FlushID
 	if int(c.server) < len(a.knownFlushes) && !c.request.IsAnchor {
 		known = a.knownFlushes[c.server]
 	}

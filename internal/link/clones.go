@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A clone is told to stop only if its rival was heard within rivalTimeout.
-const rivalTimeout = time.Second
+// A clone is told to stop only if the other process was heard within cloneOverlapTimeout.
+const cloneOverlapTimeout = time.Second
 
 // incarnationRecord is what a link knows of one process that has run as its server.
 type incarnationRecord struct {
@@ -33,7 +33,7 @@ func (t *Table) switchIncarnation(l *link, incarnation uint64) {
 	if found := slices.IndexFunc(l.incarnations[:], func(r incarnationRecord) bool { return r.incarnation == incarnation }); found >= 0 {
 		next, index = l.incarnations[found], found
 	}
-	if previous.overlaps(&next) && t.process.Now-previous.heardAt < rivalTimeout {
+	if previous.overlaps(&next) && t.process.Now-previous.heardAt < cloneOverlapTimeout {
 		t.openBatch(l).CloneToStop = max(previous.incarnation, incarnation)
 	}
 	copy(l.incarnations[1:index+1], l.incarnations[:index])

@@ -1,17 +1,17 @@
 package link
 
-// Flush names one flush of one process. Whatever that process did in or before Round precedes the
+// FlushID names one flush of one process. Whatever that process did in or before Round precedes the
 // receipt of the flush, which orders events on two servers without a clock.
-type Flush struct{ Incarnation, Round uint64 }
+type FlushID struct{ Incarnation, Round uint64 }
 
 // GetRound returns the number of this server's next flush.
 func (t *Table) GetRound() uint64 { return t.round }
 
 // ListReceivedFlushes returns the last flush that was received from each server, by server ID.
-func (t *Table) ListReceivedFlushes() []Flush {
-	flushes := make([]Flush, len(t.links))
+func (t *Table) ListReceivedFlushes() []FlushID {
+	flushes := make([]FlushID, len(t.links))
 	for server, l := range t.links {
-		flushes[server] = Flush{l.incarnation, l.receivedRound}
+		flushes[server] = FlushID{l.incarnation, l.receivedRound}
 	}
 	flushes[t.process.Server].Round = t.round - 1
 	return flushes

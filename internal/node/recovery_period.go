@@ -5,8 +5,8 @@ import "time"
 const (
 	minRecoveryPeriod = 3 * time.Second
 	maxRecoveryPeriod = 48 * time.Second
-	// A stall within relapseWindow of a recovery doubles the period.
-	relapseWindow = 20 * time.Second
+	// A stall within repeatedStallWindow of a recovery doubles the period.
+	repeatedStallWindow = 20 * time.Second
 )
 
 // recoveryPeriod is the time after a stall in which a server takes no leadership. A server that is
@@ -16,7 +16,7 @@ type recoveryPeriod struct{ duration, endsAt time.Duration }
 
 func (p *recoveryPeriod) recordStall(now time.Duration) {
 	switch {
-	case p.duration == 0 || now > p.endsAt+relapseWindow:
+	case p.duration == 0 || now > p.endsAt+repeatedStallWindow:
 		p.duration = minRecoveryPeriod
 	case now >= p.endsAt:
 		p.duration = min(2*p.duration, maxRecoveryPeriod)

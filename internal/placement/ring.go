@@ -7,7 +7,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
-// fillRing deals the shards to the servers of a ring, and makes each one's nearest 2F neighbours its
+// fillRing assigns the shards round-robin to a ring of servers, and makes each one's nearest 2F neighbours its
 // followers. A server then follows exactly the servers that follow it, so all its replication shares 2F
 // links. The result has each shard's leader only.
 func (a *assignment) fillRing() (leaders []*wire.ReplicaSet) {
