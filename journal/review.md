@@ -120,3 +120,39 @@ and the comparison's longer warm-up, which all stores get.
 | The tests of server shedding and of the client's throttle were deleted with their code. | The tests of client admission replace them. |
 | The timeout test waits three periods, not two, for a delay to be forgotten. | As strict: the peak doubled, and the limit of 110 ms is the same. |
 | `TestLeaderPausedThenResumed` also traverses. | Stricter. |
+
+# Review of the structure and the manual after the tuning
+
+The subject was the 13,000 lines that were added after release 8372233. No wrong answer was found.
+
+## Structure
+
+| finding | change |
+|---|---|
+| `home/home.go` had sessions, requests and invalidations; `link/timeout.go` also shared suspicions; `txn/engine.go` also resolved attempts. | Moved to `home/requests.go`, `home/invalidations.go`, `link/suspicions.go` and `txn/resolve.go`. |
+| 2F+1 was computed in five places. Two places each tested for a fully replicated cluster, tested for a conflict, and defined the tag of a response's ID. `duplicates` saw none of these, because each is one line. | `Layout.CountReplicas`, `Layout.IsFullyReplicated`, `Failure.IsConflict` and `wire.ResponseIDTag`. |
+| `Node.SetSerial` was thought redundant beside `HasIdleCores`. It was not quite: one followed the loop's own wait for a core, and the other the mean usage of all cores. | `SetSerial` is deleted, and its condition is part of `HasIdleCores`. The average of inputs per flush now also advances while the loop is paced. Lanes still fork under load; the effect on throughput was not measured. |
+| `Conn.GetQueuedBytes` had lost its caller. `deadcode -test` did not report it; a count of each identifier's uses did. | Deleted. No switch or environment variable of an experiment remained. |
+| `Follow` had nothing to do with followers, and `link.Flush` was a type beside a method of that name. | `UpdateCopy` and `FlushID`. Five more names were changed. |
+| The design's path of a commit lacked admission, routing, inboxes, lanes and the way back. Four files in its table of rules did not cite their rule. | Added. Each of S1-S14 is cited in every file that the table names. |
+
+Left as they are:
+
+- **Two choices of a coordinator.** They share one line of logic, "outside every touched replica set". The client's works on positions in
+  `Routes` and on open connections, sends a one-shard commit to its leader, and is only a hint. The server's works on IDs and link health, and
+  is the one that promise 5 relies on. A common function would need a callback for each difference.
+- **Two tables with linear probing.** `txn/slot_table.go` has separate tags, eviction and prefetching without a lock. `internal/hashtable` has none of these.
+- **Fields that are copied by name.** `Lane.HandleShardRequest` and `ReadRequest.SetOptions` would silently drop a new protobuf field. Both are complete today.
+- **Data races between lanes** are checked only by a command in [testing](../docs/testing.md#data-races), which needs idle cores and is not in `.ci/run`.
+
+## The manual
+
+| check | result |
+|---|---|
+| The README's demo and program, the tutorial, and the examples of the Go client, the HTTP API, the CSV import, certificates and several drivers, in a clean clone on other ports; the TypeScript client's first example | All work as written. `--part` did not say that it counts from 1. |
+| Links, file names, identifiers, flags and metrics in the pages | All exist. |
+| The three state counts of `spec/commit` | As documented. The large searches of the other models were not repeated. |
+| The table of rare paths was from the release's code | Measured again, on 20,000 seeds instead of 100,000. All pass. |
+| The systemd unit and io_uring | `systemd-analyze verify` passes, and the unit has no `SystemCallFilter`. Under `setpriv`, as another user with no capabilities and no new privileges, a server opens its ring and commits. The unit itself was not started. |
+| `ip route ... rto_min` for kernels before 6.15 | The command is accepted in a network namespace. No such kernel was available. |
+| A rolling upgrade of 7 servers from 8372233 and back, under 500 txn/s from that release's client | No miss, the longest transaction took 283 ms, the invariants hold and all replicas agree. |
