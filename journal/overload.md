@@ -88,7 +88,8 @@ Costs, against the same build without a limit:
 
 **Small and old clients.** Without any shedding in the servers, 2,000 clients at twice their closed loop's 6,100/s got 374/s, against 3,700/s
 with the released code. A client with two transactions has too few samples, and cannot go below one. So one mechanism remains in the
-server (`home/shedding.go`), on the same two signals with higher thresholds: 7,900/s. Released clients at 30,000/s get 8,200/s instead of 4,900/s.
+server (`home/shedding.go`), on the same two signals with higher thresholds: 7,900/s. Released clients at 30,000/s get 8,200/s, against 4,900/s from
+released servers and 4,800/s from servers with only the standing-queue rule.
 These refusals take a round trip, and may hit a half-done transaction.
 
 **The generator's lag.** The client refuses in about 0.1 ms at p99, yet the test measured 120 to 146 ms from the scheduled arrival.
@@ -102,7 +103,8 @@ These refusals take a round trip, and may hit a half-done transaction.
 
 An application sees the larger figures if its own process is as cold: the queue holds over a second of work when refusals begin.
 
-**Open.** A closed loop whose workers keep increasing for 0.6 s past the knee is taken for an overload, and is then refused for as long as it
+**Open.** In 4 of the 10 runs with that generator, the p99 from 2 s after the burst was 70 to 122 ms instead of about 15. The cause is not
+isolated; a checkpoint or compaction on the servers' two cores is a guess. A closed loop whose workers keep increasing for 0.6 s past the knee is taken for an overload, and is then refused for as long as it
 exceeds the limit. The TypeScript client has no admission control. The client's refusals appear in no server metric.
 
 ## Large reads
