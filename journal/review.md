@@ -134,7 +134,7 @@ The subject was the 13,000 lines that were added after release 8372233. No wrong
 | `Node.SetSerial` was thought redundant beside `HasIdleCores`. It was not quite: one followed the loop's own wait for a core, and the other the mean usage of all cores. | `SetSerial` is deleted, and its condition is part of `HasIdleCores`. The average of inputs per flush now also advances while the loop is paced. Lanes still fork under load; the effect on throughput was not measured. |
 | `Conn.GetQueuedBytes` had lost its caller. `deadcode -test` did not report it; a count of each identifier's uses did. | Deleted. No switch or environment variable of an experiment remained. |
 | `Follow` had nothing to do with followers, and `link.Flush` was a type beside a method of that name. | `UpdateCopy` and `FlushID`. Five more names were changed. |
-| The design's path of a commit lacked admission, routing, inboxes, lanes and the way back. Four files in its table of rules did not cite their rule. | Added. Each of S1-S14 is cited in every file that the table names. |
+| The design's path of a commit lacked admission, routing, inboxes, lanes and the way back. Four files in its table of rules did not cite their rule, and S2's match of runs is in `commit/table.go`. | Added and corrected. Each of S1-S14 is cited in every file that the table names. |
 
 Left as they are:
 
@@ -142,7 +142,7 @@ Left as they are:
   `Routes` and on open connections, sends a one-shard commit to its leader, and is only a hint. The server's works on IDs and link health, and
   is the one that promise 5 relies on. A common function would need a callback for each difference.
 - **Two tables with linear probing.** `txn/slot_table.go` has separate tags, eviction and prefetching without a lock. `internal/hashtable` has none of these.
-- **Fields that are copied by name.** `Lane.HandleShardRequest` and `ReadRequest.SetOptions` would silently drop a new protobuf field. Both are complete today.
+- **Fields that are copied by name.** `Lane.HandleShardRequest` and `ReadRequest.SetOptions` would silently drop a new protobuf field. Neither drops one that its receiver needs today.
 - **Data races between lanes** are checked only by a command in [testing](../docs/testing.md#data-races), which needs idle cores and is not in `.ci/run`.
 
 ## The manual
