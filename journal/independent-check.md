@@ -68,6 +68,31 @@ late or without cause. The same faults were applied three times to 12 machines (
    (`TestNoShardIsRefusedWhileAPartitionHeals`).
 6. **The TypeScript client dialed silent servers one by one**, for 2 s each. It now starts another dial every 250 ms.
 
+## Runs of c331aa6
+
+These add to the two runs in [guarantees](../docs/guarantees.md#the-independent-audit). None had a violation. The first four shared a busy machine.
+
+| run | calls | faults | longest stall |
+|---|--:|---|--:|
+| `--rebalance`, 9 servers | 215,864 | 6 drains and rejoins, each during another server's restart | 0.06 s |
+| 5 servers with 4 threads, beside 20,000 reassignments a second. The lanes forked in only about 540 flushes. | 85,841 | 9, of two servers | 1.1 s |
+| A build that forks from 6 inputs on, with 7 servers: 254,000 flushes on three of them since their last start | 252,083 | 14, of all 12 kinds | 1.0 s |
+| That build and the audit with `-race` and `--stall-limit 20s`, short of CPU. No data race; 497 probes failed, some as overloaded. | 19,362 | 11, of two servers | 13 s |
+| Rolling upgrade from 8372233 and back, 7 servers, with old and new clients at once. `qgraph verify` agrees. | 71,718 and 71,357 | 14 restarts | 0.16 s |
+
+## Findings after the release
+
+No run lost a commit or gave a wrong answer. The defects that reading found are in the [review](review.md).
+
+1. **An outage made a client refuse healthy transactions.** 54 probes of healthy shards got `ErrOverloaded`; those examined came
+   5 s into a power loss of three servers, when transactions for the lost shards occupy the client's limit. It now tolerates a queue of 4,096
+   during an outage (`TestOutageCausesRefusalsOnlyWithALongQueue`). That power loss then caused no such refusal.
+2. **Open: refusals at the start of a conflicting load.** 21 and 22 probes were refused in two runs, in the second all within the first 7 s.
+   The audit is a closed loop of 192 workers on a few keys. The cause within the admission control was not investigated.
+3. **Open: a rerun after a pending attempt can pass 5 s.** With two double power losses in 150 s, on 21712bb, 2 of 5,792 probes broke the
+   limit. Their attempts were resolved as aborted after 4.05 s, just before the second loss, and a rerun may wait 1 s (`rerunAllowance`).
+   That code is unchanged. Failing such a rerun at once would bring back errors just as a cluster returns, and the limit was not raised.
+
 ## Mistakes in the audit
 
 - The first run on separate machines reported 16 stalls of healthy shards during a split. Two servers had
@@ -76,3 +101,4 @@ late or without cause. The same faults were applied three times to 12 machines (
   the faults now include each server.
 - It signalled a killed server's pid again before the restart. On a busy machine the pid had been reused,
   apparently by threads of two restarted servers, which died without a log line. It now uses process handles.
+- When only traversals remained atomic reads, most of its views stopped using that path. Registers are now read both ways.
