@@ -13,8 +13,8 @@ everything idle, and latency at seven round trips. But a commit spreads about 60
 | the event loop serves its sockets and paces itself; clients route only with few calls in flight | 79, 197; later 79, 239 | 39; 42 |
 | counters, which need one read instead of four | 39, 109 | 36 |
 
-The pacer reacts to a shortage of CPU, not of network, so it does little here. The next step would be fewer links: relaying
-through a grid of servers would batch about ten times better, for one more hop. It was not built.
+The pacer reacts to a shortage of CPU, not of network, so it does little here. The next step seemed to be fewer links: relaying
+through a grid of servers would batch about ten times better, for one more hop.
 
 **Hot depots cannot be faster than the round trip.** With plain code the hottest depot saturated between 12,000 and 16,000 txn/s
 overall, that is at 130 to 180 a second. In the first run at 40,000 its queue grew without bound, and hot transactions took 6 s
@@ -30,3 +30,36 @@ depots' counts with the acknowledged commits, because `bench merge` takes one ru
 **Builds.** The runs span twenty minutes of development. The scale-out, failure, loss and board rows, and plain `reassign` at
 16,000 and 40,000 txn/s, come from builds before the last changes to pacing. Repeating three settings on the later build gave
 the same p50 and a p99 8 to 21% higher.
+
+## The second set of runs, after the tuning
+
+The same sizes, on other virtual machines, with the build of c92a508. The earlier figures, for comparison; the sets did not alternate, so
+differences below a fifth mean little.
+
+| | first set | second set |
+|---|--:|--:|
+| counters at 40,000 txn/s: p50, p99 in ms; frames per commit | 39, 109; 36 | 26, 89; 31 |
+| plain, no hot depots, at 40,000 | 79, 239; 42 | 57, 205; 35 |
+| plain at 12,000 | 20, 63 | 19, 59 |
+| plain at 16,000: hot p99 | 4,391 | 745 |
+| slowest affected transaction, killed | 222 | 228, 266, 713 |
+| the same, paused; cut off | 471; 492 | 299; 494 |
+| boards at a fifth: p99 of reassignments, views, visibility | 205, 545, 1,114 | 79, 148, 237 |
+| closed loop on 120: plain; counters | 57,800; 140,700 | 60,400; 142,300 |
+
+**A third less CPU moved the closed loop by 1 to 4%.** Servers used under 1 ms of CPU per commit there, about 60 of their 480 cores. That fits the earlier
+conclusion that packets through the tunnels are the limit. Relaying through hubs was tried on one machine and lost ([frames per commit](frames-per-commit.md)).
+
+**A killed server with a large heap is a silent one.** Its peers logged the connection resets 190 and 360 ms after the kill of two processes of
+7.5 GiB, presumably because the kernel frees a process's memory before it closes its sockets. So the stall after a kill did not fall to the
+147 ms of a rehearsal on 60 machines with small heaps.
+
+**Wrong suspicions happen.** In two of three inspected runs without a fault, a server was suspected and some of its shards failed over. No request failed.
+
+**Mistakes in the runs.**
+
+- The wiped server was restarted while its old process still held the port, and exited. Nobody noticed for four minutes, so the board, loss,
+  cut-off and last two kill runs had 119 servers. The rebuild was then measured separately.
+- The first closed loop on 120 servers used the boards' data, whose references make counters conflict (1.13 attempts): 52,500 and 121,900 txn/s.
+  It was repeated on a new cluster with the data of the smaller sizes.
+- The first kill began just after an overloaded run, with a p99 of 199 ms before the fault. It is the 713 ms above, and was repeated twice.
