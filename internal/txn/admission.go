@@ -23,8 +23,10 @@ const (
 	lowCongestion = 0.25
 
 	maxQueuedTransactions = 1 << 16
-	// For outageLifetime after a server or shard has failed a call, a queue of up to outageQueueLength is no
-	// overload: the transactions that wait for the failed part occupy the limit, and the others must go on.
+	// A queue this short is no overload however it grows: a pool of workers that is starting looks the same.
+	toleratedQueueLength = 256
+	// For outageLifetime after a server or shard has failed a call, that holds up to
+	// outageQueueLength: the transactions that wait for the failed part occupy the limit, and the others must go on.
 	outageLifetime    = 3 * time.Second
 	outageQueueLength = 4096
 	// A queued transaction checks the limit after this time at the latest, in case no call ends.
@@ -174,7 +176,7 @@ func (a *admission) updateIfDue(now time.Duration) {
 	a.adjustLimit(window, runningCount, now)
 
 	stepWeight := weighGrowth(window.congestion, arrivalRate, a.usualRate)
-	if int64(now) < a.outageUntil.Load() && a.queue.Len() <= outageQueueLength {
+	if length := a.queue.Len(); length <= toleratedQueueLength || length <= outageQueueLength && int64(now) < a.outageUntil.Load() {
 		stepWeight = 0
 	}
 	if a.growth.update(now, a.queue.Len(), int(runningCount), stepWeight) {

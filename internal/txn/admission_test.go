@@ -155,6 +155,29 @@ func TestBurstAndClosedLoopAreQueuedAndNotRefused(t *testing.T) {
 	})
 }
 
+func TestWorkerPoolThatStartsSlowlyIsNotRefused(t *testing.T) {
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		const workerCount = 250
+		end := time.Now().Add(4 * time.Second)
+		for range workerCount {
+			time.Sleep(4 * time.Millisecond)
+			c.transactions.Go(func() {
+				for time.Now().Before(end) {
+					c.runTransaction(t, t.Context(), func() {
+						const latency = 20 * time.Millisecond
+						time.Sleep(latency)
+						c.admission.meter.recordRead(time.Millisecond)
+						c.admission.meter.recordCommit(latency, true) // conflicts keep the limit low
+						c.admission.updateIfDue(c.GetMonotonicTime())
+					})
+				}
+			})
+		}
+		c.transactions.Wait()
+		c.expectNoRefusal(t)
+	})
+}
+
 func TestOutageCausesRefusalsOnlyWithALongQueue(t *testing.T) {
 	runModel(t, func(t *testing.T, c *modelCluster) {
 		offerDuringOutage := func(load float64) {
