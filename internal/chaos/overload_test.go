@@ -196,10 +196,12 @@ func killServerDuringBurst(t *testing.T, clientCount int) {
 	start := load.waitSeconds(chooseSize(1, 8))
 	checkUsage := f.watchUsage()
 	f.check(f.local.Pause(0)) // transactions that need the server accumulate
-	b := f.startBurst(chooseSize(2000, 20_000), f.prefixes, f.prefixes)
+	// Up to half of the burst commits while the rest is being started.
+	b := f.startBurst(chooseSize(2000, 40_000), f.prefixes, f.prefixes)
 	inFlightCount := b.inFlightCount.Load()
 	f.check(f.local.Kill(0))
 	killedAt := time.Now()
+	checkTarget(t, "transactions in flight below 20,000", float64(20_000-inFlightCount), 0)
 	b.group.Wait()
 	t.Logf("%d transactions were in flight at the kill; the last ended %v later", inFlightCount, time.Since(killedAt))
 	end := load.waitSeconds(0)
