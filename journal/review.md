@@ -116,7 +116,10 @@ and the comparison's longer warm-up, which all stores get.
 |---|---|
 | The independent check's run on separate machines gained a second power loss. | Stricter: no limit changed. The emulated power loss keeps `O_DIRECT` writes, so only the simulator shows that the log is synced. |
 | The checker excuses absent reads after a delete of unknown outcome. | Sound, and limited to attempts that were never resolved. It still excuses all later absent reads of the key; the independent check has no such rule. |
-| The burst tests run with 20 and with 400 clients; `ThreeTimes` gives the generator its own cores. | As strict, or stricter. With 20 clients alone, their queues would have shielded the servers. |
+| `ServerDies` and `LosesItsMajority` run with 20 and with 400 clients. | Stricter: with 20 alone, the clients' queues shield the servers. The socket limit grows with the clients, so a pass does not show "no more connections". |
+| `ServerDies` had only about 11,000 transactions in flight at the kill. | Weaker in effect, though its burst was unchanged. It now starts 40,000 and requires 20,000 in flight. Four runs pass, with up to 248 of the 256 MiB. |
+| `ThreeTimes` confines the servers to a quarter of the cores, and spares the generator collections. | The same limits, and the capacity is measured on the same cores. The refusal p99 now holds only for an application without such pauses, as guarantees.md says. |
+| The `Healthy` tests. | Unchanged. Their last run had no vote in doubt, so it did not measure that exception. |
 | The tests of server shedding and of the client's throttle were deleted with their code. | The tests of client admission replace them. |
 | The timeout test waits three periods, not two, for a delay to be forgotten. | As strict: the peak doubled, and the limit of 110 ms is the same. |
 | `TestLeaderPausedThenResumed` also traverses. | Stricter. |
