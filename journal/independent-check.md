@@ -80,6 +80,9 @@ These add to the two runs in [guarantees](../docs/guarantees.md#the-independent-
 | That build and the audit with `-race` and `--stall-limit 20s`, short of CPU. No data race; 497 probes failed, some as overloaded. | 19,362 | 11, of two servers | 13 s |
 | Rolling upgrade from 8372233 and back, 7 servers, with old and new clients at once. `qgraph verify` agrees. | 71,718 and 71,357 | 14 restarts | 0.16 s |
 
+One change followed, 2f5b3f4: a client refuses nothing for a queue of up to 256. With it, 9 local servers with `--rate 3000 --workers 192`
+had no violation and no refused probe of a healthy shard, in 330,875 calls and 13 faults. The refusals had been seen only on separate machines.
+
 ## Findings after the release
 
 No run lost a commit or gave a wrong answer. The defects that reading found are in the [review](review.md).
