@@ -134,3 +134,9 @@ On 14 dedicated cores, 3 votes locked 6 objects and 1 depot.
 The independent audit found that the client's admission refused 54 of 48,107 transactions on healthy shards, 5 s into a power loss of
 three of 12 machines. The same client had transactions for the lost shards. The likely cause, which was not traced, is that those occupied the limit while
 the queue behind them grew. For 3 s after a call has failed for a server or a shard, a queue now has to pass 4,096 before its growth counts as an overload.
+
+## A full queue of a hot object
+
+The limit of 3,000 at first refused the excess. `bench hot --concurrency 5000 --clients 4` then committed 76 and 130 txn/s beside about 50,000 refusals a second,
+where the first release committed 725 with no error, and it broke the rule that a transaction without a deadline waits. The refusal now says whether the read
+has time to come again, and the Go client does so after 0.5 to 1 s: 1,662 txn/s and no error (one run each, on a busy machine).

@@ -160,11 +160,14 @@ func (l *leader) refuseIfTooLate(r *request, o *object, position int) bool {
 	if r.queuedAt != o {
 		needed += needed / 3
 	}
-	if position < maxQueueLength && l.lane.Process.Now-r.arrivedAt+needed <= timeout {
+	hasTime := timeout == 0 || l.lane.Process.Now-r.arrivedAt+needed <= timeout
+	if position < maxQueueLength && hasTime {
 		return false
 	}
 	l.lane.Process.Counters.OverloadRefusals++
-	l.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "%d transactions wait for the hot object %.100q, which is too many to admit this one", len(o.reservationQueue), o.key))
+	failure := wire.NewFailure(wire.Code_CODE_OVERLOADED, "%d transactions wait for the hot object %.100q, which is too many to admit this one", len(o.reservationQueue), o.key)
+	failure.IsQueueFull = hasTime
+	l.refuse(r, failure)
 	return true
 }
 

@@ -77,6 +77,22 @@ func TestRetryBudgetLimitsOverloadRetries(t *testing.T) {
 	}
 }
 
+func TestReadWaitsForRoomInAFullQueue(t *testing.T) {
+	const refusalCount = 10
+	engine, runtime := newScriptedEngine(t)
+	start := runtime.now
+	runtime.intercept = func(*wire.Request) (*wire.Response, error) {
+		if len(runtime.requests) > refusalCount {
+			return nil, nil
+		}
+		return &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_OVERLOADED, IsQueueFull: true}}, nil
+	}
+	err := engine.Run(t.Context(), Options{}, rewriteKeys("a"))
+	if elapsed, expected := runtime.now-start, refusalCount*fullQueueBackoff.first/2; err != nil || elapsed < expected {
+		t.Fatalf("got %v after %v, expected a commit after at least %v", err, elapsed, expected)
+	}
+}
+
 func TestAttemptLeadDoublesWithinLimit(t *testing.T) {
 	engine, runtime := newScriptedEngine(t)
 	var leads []time.Duration

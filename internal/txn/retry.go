@@ -18,6 +18,8 @@ var (
 	failoverBackoff = backoff{2 * time.Millisecond, 64 * time.Millisecond}
 	// throttledBackoff replaces failoverBackoff while the retry budget is empty.
 	throttledBackoff = backoff{8 * time.Millisecond, 250 * time.Millisecond}
+	// A full queue lasts for over a second, and each refusal costs its leader a pass over it.
+	fullQueueBackoff = backoff{time.Second, time.Second}
 	resolveBackoff   = backoff{4 * time.Millisecond, 500 * time.Millisecond}
 	waitBackoff      = backoff{20 * time.Millisecond, time.Second}
 )
@@ -127,6 +129,9 @@ func (t *Tx) handleFailure(failure *wire.Failure, sentAt time.Duration) error {
 		retries.attemptLead = min(max(2*retries.attemptLead, firstAttemptLead), wire.MaxAttemptLead/2)
 		return t.backOffAfterFailover()
 	case wire.Code_CODE_OVERLOADED:
+		if failure.IsQueueFull && !engine.admission.isRefusing.Load() {
+			return engine.backOff(t.ctx, fullQueueBackoff, 0)
+		}
 		if retries.overloadCount++; retries.overloadCount <= maxOverloadRetries && !failure.IsSaturated && !engine.admission.isRefusing.Load() && engine.budget.withdraw() {
 			return engine.backOff(t.ctx, overloadBackoff, retries.overloadCount-1)
 		}

@@ -889,9 +889,10 @@ type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=qgraph.wire.v1.Code" json:"code,omitempty"`
 	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Items         []*Item                `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`                                  // current copies of stale reads, up to a size limit
-	StaleKeys     []string               `protobuf:"bytes,4,rep,name=stale_keys,json=staleKeys,proto3" json:"stale_keys,omitempty"`         // keys to drop from the cache, whose copies are not in items
-	IsSaturated   bool                   `protobuf:"varint,15,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"` // with CODE_OVERLOADED: the overload has lasted, so clients should start less work
+	Items         []*Item                `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`                                    // current copies of stale reads, up to a size limit
+	StaleKeys     []string               `protobuf:"bytes,4,rep,name=stale_keys,json=staleKeys,proto3" json:"stale_keys,omitempty"`           // keys to drop from the cache, whose copies are not in items
+	IsSaturated   bool                   `protobuf:"varint,15,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`   // with CODE_OVERLOADED: the overload has lasted, so clients should start less work
+	IsQueueFull   bool                   `protobuf:"varint,16,opt,name=is_queue_full,json=isQueueFull,proto3" json:"is_queue_full,omitempty"` // with CODE_OVERLOADED: a hot object's queue has no room, but the read has time to come again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +958,13 @@ func (x *Failure) GetStaleKeys() []string {
 func (x *Failure) GetIsSaturated() bool {
 	if x != nil {
 		return x.IsSaturated
+	}
+	return false
+}
+
+func (x *Failure) GetIsQueueFull() bool {
+	if x != nil {
+		return x.IsQueueFull
 	}
 	return false
 }
@@ -1030,14 +1038,15 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x05parts\x18\x06 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12\x1b\n" +
 	"\tis_direct\x18\a \x01(\bR\bisDirect\x12\x1f\n" +
 	"\vskips_cache\x18\b \x01(\bR\n" +
-	"skipsCache\"\xbb\x01\n" +
+	"skipsCache\"\xdf\x01\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.qgraph.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
 	"\x05items\x18\x03 \x03(\v2\x14.qgraph.wire.v1.ItemR\x05items\x12\x1d\n" +
 	"\n" +
 	"stale_keys\x18\x04 \x03(\tR\tstaleKeys\x12!\n" +
-	"\fis_saturated\x18\x0f \x01(\bR\visSaturated*\xb7\x02\n" +
+	"\fis_saturated\x18\x0f \x01(\bR\visSaturated\x12\"\n" +
+	"\ris_queue_full\x18\x10 \x01(\bR\visQueueFull*\xb7\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

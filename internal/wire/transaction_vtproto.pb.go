@@ -303,6 +303,7 @@ func (m *Failure) CloneVT() *Failure {
 	r.Code = m.Code
 	r.Message = m.Message
 	r.IsSaturated = m.IsSaturated
+	r.IsQueueFull = m.IsQueueFull
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -770,6 +771,9 @@ func (this *Failure) EqualVT(that *Failure) bool {
 		}
 	}
 	if this.IsSaturated != that.IsSaturated {
+		return false
+	}
+	if this.IsQueueFull != that.IsQueueFull {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1517,6 +1521,18 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsQueueFull {
+		i--
+		if m.IsQueueFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsSaturated {
 		i--
 		if m.IsSaturated {
@@ -1941,6 +1957,9 @@ func (m *Failure) SizeVT() (n int) {
 	}
 	if m.IsSaturated {
 		n += 2
+	}
+	if m.IsQueueFull {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3908,6 +3927,26 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSaturated = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQueueFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQueueFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5936,6 +5975,26 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSaturated = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQueueFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQueueFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
