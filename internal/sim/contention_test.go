@@ -142,7 +142,10 @@ func TestOverloadedHotObjectCausesNoRefusalOfOthers(t *testing.T) {
 		}
 	}
 	s.runFor(4 * time.Second)
-	if refusedCounts[true] == 0 || refusedCounts[false] > 0 {
-		t.Errorf("%d transactions on the hot object and %d others were refused, expected some and none", refusedCounts[true], refusedCounts[false])
+	if s.sumCounter("overload_refusals") == 0 {
+		t.Error("the hot object's queue was never full")
+	}
+	if len(refusedCounts) > 0 {
+		t.Errorf("%d transactions on the hot object and %d others were refused, expected none", refusedCounts[true], refusedCounts[false])
 	}
 }
