@@ -100,10 +100,42 @@ refuse a read whose turn would come too late (b2f80a4); the same run then kept 7
 **A closed loop with Zipf.** The hottest depot gets 1.1% of all transactions, so total throughput is at most 90 commits per
 turn, and the workers pile up there. Capacity is therefore measured with `--hot-uniform`.
 
+## Ten minutes on 50 hot depots
+
+These figures were recorded in 2ea19be, before lanes and the tuning of the client and the log.
+
+`bench reassign --rate 2000 --hot-fraction 1 --duration 10m --server-cpus 2 --server-memory 2GiB`, once each. The two runs went side by side
+on disjoint cores of a 32-core machine, and shared its disk. From the second to the sixth minute, overload tests and imports used the other 14 cores.
+
+| | target | 200 clients | 30,000 clients, in two drivers |
+|---|--:|--:|--:|
+| servers; cores, drivers included | | 5; 8 | 7; 10 |
+| txn/s | 2,000 | 2,001 | 2,003 |
+| attempts per commit | 1.1 | 1.006 | 1.007 |
+| p50, ms | | 4.6 | 5.4 |
+| p99, ms | 25 | 14.0 | 23.6 |
+| p99.9 and slowest, ms | | 40, 173 | 92, 266 |
+| misses | 0 | 0 | 0 |
+| largest clock, in every minute | flat | 16 | 16 |
+| largest server at 0, 2, 6 and 10 minutes, MiB | flat | 308, 535, 610, 581 | 313, 507, 564, 565 |
+| leadership handovers | | 0 | 0 |
+
+The targets are met over the whole run, narrowly with 30,000 clients, but not in every second: the p99 exceeded 25 ms in 26 of 600 seconds with
+200 clients, and in 122 (in one of the drivers) with 30,000. Memory grows for about six minutes, and is then level.
+
+## In the simulator
+
+Recorded in bffe1f0. The simulator shows what the protocol allows when no CPU is short. With 2,000 txn/s on the 50 depots for 40 simulated seconds and
+0.5 ms per sync, attempts per commit are at most 1.01:
+
+| hot p99 (slowest), ms | 200 clients | 30,000 clients |
+|---|--:|--:|
+| round trip 0.5 ms | 7.4 (14) | 8.0 (15) |
+| round trip 1 ms | 14 (35) | 29 (81) |
+
 ## Real runs on an overloaded machine
 
-With dedicated cores, the ten-minute runs hold the full rate at 1.01 attempts with no handover
-([performance](../docs/performance.md#ten-minutes-on-50-hot-depots)). These ran on 32 cores that were shared with other work, with 5 servers:
+These ran on 32 cores that were shared with other work, with 5 servers:
 
 | target | `qgraph bench ...` | measured | load average | met |
 |---|---|---|--:|---|
@@ -111,6 +143,15 @@ With dedicated cores, the ten-minute runs hold the full rate at 1.01 attempts wi
 | | the same | 1.17 attempts, p99 2,130 ms | 93 | no |
 | | the same with `--duration 10m` | 1,234 txn/s at 2.2 attempts, the rest refused; 556 MiB per server after 100 s, 616 MiB at the end | 35-186 | no |
 | the same from 30,000 clients | two parts, each with `--rate 1000 --clients 15000` | 922 txn/s at 2.9 attempts, the rest refused; 772 MiB, then 806 MiB | 35-186 | no |
+
+Distant clients, failures and wide writes, on the same shared machine with `--server-cpus 3`, one run of 6 to 15 s each (recorded in bffe1f0):
+
+| target | `qgraph bench ...` | measured | load average | met |
+|---|---|---|--:|---|
+| clients 30 ms away, plain code | `hot --client-round-trip 30ms --concurrency 16` | 30 txn/s at 1.01 attempts: one per round trip | 74 | |
+| clients 30 ms away, counters | `reassign --rate 2000 --hot-fraction 1 --clients 200 --client-round-trip 30ms --counters` | the full rate at 1.00 attempts, p50 70 ms, p99 95 ms (487 ms at a load of 125) | 86 | |
+| a hot depot commits while other leaders fail | `hot --servers 7 --concurrency 8 --fault kill` | 1,016 to 1,181 commits in every second, longest gap 21 ms, no error | 79 | yes |
+| a 1,000-object write commits within 1 s | `reassign --rate 3000 --wide-rate 1` | slowest of 14: 432 ms, at 2.1 attempts; none committed at a load of 155, where small ones were refused too | 83 | yes |
 
 T8 at a tenth and a fortieth of its size, p99 in ms:
 

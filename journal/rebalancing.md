@@ -85,6 +85,29 @@ go run ./rebalancing -qgraph bin/qgraph -duration 330s -bench-flags "--rate 500"
   -steps idle:15,grow:20,idle:15,shrink:20,idle:15,wipe:1,restart:10,idle:5
 ```
 
+## Losing two servers for good
+
+Recorded in 99ea142. 2.27 million objects on 10 servers at 500 txn/s, with `--replace-after 5s`, on a machine that was busy with other work (load average 115 to 210):
+
+| step | seconds | p99 ms | replicas copied | minimum | MB copied | MB written to disk |
+|---|--:|--:|--:|--:|--:|--:|
+| idle | 15 | 88 | | | | 402 |
+| lose 2 for good, until every shard has 5 replicas | 34 | 167 | 1,024 | 1,024 | 543 | 4,995 |
+| idle | 15 | 97 | | | | 2,013 |
+| kill 2 more, and the next 3 s | 3.8 | 152 | | | | 63 |
+
+After the 5 s delay the rebuild ran at 19 MB/s. The same disk writes 513 MB/s (`dd conv=fdatasync`) and one loopback
+connection carries 1,190 MB/s. Shards of 0.5 MB are limited by the number of concurrent moves, which the controller
+lowers to protect commits, not by bandwidth; larger shards were not measured.
+
+Disk space follows the data: the stores total 219 MB before and 221 MB after the drain of 20 of 30 servers above.
+Deleting 200,000 objects of 1 KB shrank five stores from 1,011 MB to 93 MB within 20 s.
+
+```sh
+go run ./rebalancing -qgraph bin/qgraph -duration 100s -bench-flags "--rate 500 --fleet large --shipments 2000000" \
+  -steps idle:15,lose:2,idle:15,kill:2,idle:3
+```
+
 ## A drain that does not finish
 
 One drain had stalled on an overloaded machine. It reproduces with 14 servers, a benchmark at 3,000 txn/s and some busy loops on one

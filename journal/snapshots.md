@@ -81,7 +81,7 @@ The two changes were not measured apart. CSV, which has no JSON to parse, took 2
 
 ## Timings on an overloaded machine
 
-On dedicated cores the commands are 2.5 to 7 times faster ([performance](../docs/performance.md#import-and-backup)).
+On dedicated cores the commands are several times faster ([performance](../docs/performance.md#import-and-backup)).
 
 Seconds per command on 5 local servers with F=2 and 1024 shards: the median of three runs, with the worst in brackets.
 An object has a 96-byte value and one reference. The 32-core machine was shared, with a load average of 205 to 255, so
@@ -94,3 +94,7 @@ the times are pessimistic. CPU time and memory are the command's own, for the la
 | `export` (351 MB; two large runs) | 0.5 (1.1) | 8.0 and 19 | 110,000 to 250,000 | 9 | 130 MB |
 | `backup` (142 MB) | 0.5 (1.5) | 11 (15) | 175,000 | 7 | 110 MB |
 | `restore` | 0.4 (0.6) | 24 (27) | 83,000 | 11 | 135 MB |
+
+Recorded in 2301ccb: during `bench reassign` in a closed loop (3,900 commits a second on an overloaded machine), a backup of its 227,000 objects took
+5.7 s, and the slowest second had 2,950 commits. Restored into 7 servers and 100 shards, the backup passed
+`bench reassign --steps check`.
