@@ -149,3 +149,35 @@ func TestOverloadedHotObjectCausesNoRefusalOfOthers(t *testing.T) {
 		t.Errorf("%d transactions on the hot object and %d others were refused, expected none", refusedCounts[true], refusedCounts[false])
 	}
 }
+
+func TestWaitForAFullQueueReservesNoOtherObject(t *testing.T) {
+	const clientCount, hotCount, otherInterval = 20, 12_000, 30
+	s := startContendedCluster(t, 2*time.Millisecond)
+	var clients []*client
+	for range clientCount {
+		clients = append(clients, s.addClient(64<<20))
+	}
+	otherClient, otherCommitCount := s.addClient(64<<20), 0
+	start := func(delay time.Duration, c *client, keys ...string) {
+		s.runAt(s.now+delay, func() {
+			s.startTask(func(running *task) {
+				if (&caller{c, running, time.Minute}).Run(txn.Options{}, rewriteObjects(keys)) == nil && c == otherClient {
+					otherCommitCount++
+				}
+			})
+		})
+	}
+	for index := range hotCount {
+		delay := time.Duration(index) * 300 * time.Microsecond
+		if start(delay, clients[index%clientCount], "hot"); index%otherInterval == 0 {
+			start(delay, otherClient, "other")
+		}
+		if index > hotCount/2 && index%100 == 0 {
+			start(delay, drawElement(s.random, clients...), "other", "hot")
+		}
+	}
+	s.runFor(12 * time.Second)
+	if expected := hotCount / otherInterval; otherCommitCount != expected {
+		t.Errorf("%d transactions on the other object have committed, expected %d", otherCommitCount, expected)
+	}
+}

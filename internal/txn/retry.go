@@ -101,6 +101,10 @@ func (t *Tx) callVia(request *wire.Request, isDirect bool) (*wire.Response, erro
 		case response.Failure == nil:
 			return response, nil
 		default:
+			if response.Failure.IsQueueFull { // other keys may have been granted, and must not be held during the wait
+				t.reservedKeys = append(t.reservedKeys, request.Read.GetKeys()...)
+				t.releaseReservations()
+			}
 			err = t.handleFailure(response.Failure, sentAt)
 		}
 		if err != nil {
