@@ -5,7 +5,7 @@ connections. A history alone also cannot show that healthy shards kept committin
 conflicts and lost shards hide a stall. So probes write fresh keys on two known shards, and are excused only
 while the schedule has taken a majority of one of them.
 
-All runs shared 32 cores with other work, at load averages of 35 to 240.
+All runs shared 32 cores with other work, the first three at load averages of 35 to 240.
 
 ## Runs of 30 minutes
 
@@ -16,6 +16,7 @@ All runs shared 32 cores with other work, at load averages of 35 to 240.
 | 4a6fb81 | 30 | 942,850 | 299 | 3.31 s | held | held |
 | eeca8a0 | 31 | 936,168 | 276 | 2.13 s | held | 2 of 58,278 frames broken (bug 6) |
 | 005718d | 32 | 948,556 | 290 | 1.88 s | held | held |
+| c331aa6 | 33 | 946,201 | 278 | 2.82 s | held | held |
 
 After the fix of bug 6, seed 31 passed 130 s (21 faults) at 23f528b.
 

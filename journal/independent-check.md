@@ -70,7 +70,7 @@ late or without cause. The same faults were applied three times to 12 machines (
 
 ## Runs of c331aa6
 
-These add to the two runs in [guarantees](../docs/guarantees.md#the-independent-audit). None had a violation. The first four shared a busy machine.
+The two main runs had 416,336 calls on one machine and 275,638 on twelve. These add to them. None had a violation. The first four shared a busy machine.
 
 | run | calls | faults | longest stall |
 |---|--:|---|--:|
@@ -82,6 +82,9 @@ These add to the two runs in [guarantees](../docs/guarantees.md#the-independent-
 
 One change followed, 2f5b3f4: a client refuses nothing for a queue of up to 256. With it, 9 local servers with `--rate 3000 --workers 192`
 had no violation and no refused probe of a healthy shard, in 330,875 calls and 13 faults. The refusals had been seen only on separate machines.
+Both main runs were then repeated with the same faults on 2f5b3f4 (415,201 and 260,220 calls), and after one more change on 3078a08
+([guarantees](../docs/guarantees.md#the-independent-audit)). None had a violation or a failed probe of a healthy shard. The slowest explicit errors on
+separate machines took 4.9 and 4.8 s, close to the limit of 5. These repetitions were started by the author of the changes, with the unchanged program.
 
 ## Findings after the release
 
@@ -90,8 +93,9 @@ No run lost a commit or gave a wrong answer. The defects that reading found are 
 1. **An outage made a client refuse healthy transactions.** 54 probes of healthy shards got `ErrOverloaded`; those examined came
    5 s into a power loss of three servers, when transactions for the lost shards occupy the client's limit. It now tolerates a queue of 4,096
    during an outage (`TestOutageCausesRefusalsOnlyWithALongQueue`). That power loss then caused no such refusal.
-2. **Open: refusals at the start of a conflicting load.** 21 and 22 probes were refused in two runs, in the second all within the first 7 s.
-   The audit is a closed loop of 192 workers on a few keys. The cause within the admission control was not investigated.
+2. **Refusals at the start of a conflicting load.** 21 and 22 probes were refused in two runs, in the second all within the first 7 s.
+   The audit is a closed loop of 192 workers on a few keys. A pool that is starting looked like an overload, and its retries kept the refusals going
+   (`TestWorkerPoolThatStartsSlowlyIsNotRefused`). A queue of up to 256 is now tolerated. A larger pool that starts slowly can still be refused.
 3. **Open: a rerun after a pending attempt can pass 5 s.** With two double power losses in 150 s, on 21712bb, 2 of 5,792 probes broke the
    limit. Their attempts were resolved as aborted after 4.05 s, just before the second loss, and a rerun may wait 1 s (`rerunAllowance`).
    That code is unchanged. Failing such a rerun at once would bring back errors just as a cluster returns, and the limit was not raised.

@@ -140,3 +140,8 @@ the queue behind them grew. For 3 s after a call has failed for a server or a sh
 The limit of 3,000 at first refused the excess. `bench hot --concurrency 5000 --clients 4` then committed 76 and 130 txn/s beside about 50,000 refusals a second,
 where the first release committed 725 with no error, and it broke the rule that a transaction without a deadline waits. The refusal now says whether the read
 has time to come again, and the Go client does so after 0.5 to 1 s: 1,662 txn/s and no error (one run each, on a busy machine).
+
+A second reader found that this first version held a transaction's other reservations during the wait: only 240 of 400 transactions on a second object
+committed (`TestWaitForAFullQueueReservesNoOtherObject`). They are now released. The same reader confirmed that
+`TestOverloadedHotObjectCausesNoRefusalOfOthers`, which had expected refusals on the hot object, is as strict without them: it still fails without the limit.
+The TypeScript client does not wait.
