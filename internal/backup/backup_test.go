@@ -22,6 +22,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
 	"github.com/dalmoor-freight/qgraph/internal/history"
 	"github.com/dalmoor-freight/qgraph/internal/session"
+	"github.com/dalmoor-freight/qgraph/internal/status"
 	"github.com/dalmoor-freight/qgraph/internal/txn"
 )
 
@@ -82,6 +83,20 @@ func (p *faultProgress) Start(string, int64) {
 
 func (p *faultProgress) Report(string) { p.restartCount++ }
 
+// killServerWithPins does not assume that a given server leads a shard: a brief stall moves its leadership.
+func killServerWithPins(t *testing.T, local *cluster.Cluster) {
+	report, err := local.GetStatus(t.Context())
+	requireNoError(t, err)
+	for index, address := range local.GetAddresses() {
+		hasPins := func(server status.Server) bool { return server.Address == address && server.Gauges["snapshots"] > 0 }
+		if index > 0 && slices.ContainsFunc(report.Servers, hasPins) {
+			requireNoError(t, local.Kill(index))
+			return
+		}
+	}
+	t.Fatal("no server after the first has a pin")
+}
+
 func TestBackupUnderLoadRestoresIntoAnotherCluster(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -105,7 +120,7 @@ func TestBackupUnderLoadRestoresIntoAnotherCluster(t *testing.T) {
 	}
 
 	startTimes, directory := map[string]time.Duration{}, t.TempDir()
-	for restartCount, injectFault := range []func(){func() {}, func() { requireNoError(t, source.Kill(1)) }} {
+	for restartCount, injectFault := range []func(){func() {}, func() { killServerWithPins(t, source) }} {
 		for goal := stepCount.Load() + 500; stepCount.Load() < goal && ctx.Err() == nil; {
 			time.Sleep(10 * time.Millisecond)
 		}
