@@ -71,3 +71,10 @@ hears both tells the one with the higher incarnation to stop (`link/clones.go`).
 process's batches can arrive late: each must echo a batch that was sent after the other was first heard. The unchanged test passed 38 of 38
 times on two shared cores, in 0.4 to 0.8 s apart from the runs that build the server. If the older rule stops the other clone at the same
 moment, both exit, which costs a restart.
+
+## A backup that had no reason to restart
+
+`TestBackupUnderLoadRestoresIntoAnotherCluster` failed once in a loaded full run: it killed the second server after the pins were taken, and the backup,
+which was correct, did not restart. Silence is now detected from 40 ms on, so a brief stall can leave a server without leadership, and so without a pin.
+That cause is inferred: pausing the server for 150 ms beforehand gave the same failure four times in four. The test now kills a server whose status shows a
+pin, and passes four times in four with that pause. Its assertions are unchanged.
