@@ -5,10 +5,15 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - forbidigo
     - gocheckcompilerdirectives
     - nolintlint
     - unconvert
   settings:
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: call bubble.Run, which is safe under the race detector
     nolintlint:
       require-explanation: true
       require-specific: true

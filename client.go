@@ -1,3 +1,5 @@
+//go:build !wasip1
+
 // Package qgraph is the client of qgraph, a replicated store that gives applications strictly
 // serializable transactions over a graph of objects.
 //
@@ -9,9 +11,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"slices"
 
-	"github.com/dalmoor-freight/qgraph/internal/session"
-	"github.com/dalmoor-freight/qgraph/internal/txn"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // DefaultCacheBytes is the default of Config.CacheBytes.
@@ -20,41 +23,50 @@ const DefaultCacheBytes = 128 << 20
 // Config configures a Client. Only Addresses is required.
 type Config struct {
 	// Addresses are the HOST:PORT addresses of some servers of one cluster. The client connects to
-	// a random one, and learns the others from it.
+	// a random one, and learns the others from it. A host name may resolve to several servers.
 	Addresses []string
 	// TLS secures connections. Nil means plain TCP.
 	TLS *tls.Config
 	// Token authenticates the client. Empty means none.
 	Token string
+	// TokenSource replaces Token if tokens expire. It is called, concurrently, before each connection and whenever half
+	// of a connection's remaining lifetime has passed, so it should cache its token, as an oauth2.TokenSource does.
+	// A new token with the same name and rights keeps the connection, its cache and its watches. An error counts as
+	// an unreachable cluster.
+	TokenSource func(context.Context) (string, error)
 	// CacheBytes bounds the cache, which grows as it is used. Zero means DefaultCacheBytes, and a
 	// negative value disables the cache.
 	CacheBytes int
 	// DisableDiscovery restricts all connections to Addresses. Set it if the client reaches the servers
 	// through proxies.
 	DisableDiscovery bool
+	// Observers are told about each finished transaction. See LogSlowTransactions and package qgraphotel.
+	Observers []Observer
 }
 
 // Client runs transactions on one cluster. It is safe for concurrent use, and one is enough for a
 // process: its transactions share one cache and their connections. It has one connection until it is
 // busy, and then connects to the leaders that it reads from, which saves round trips.
 type Client struct {
-	session *session.Session
+	session   *session.Session
+	observers []Observer
 }
 
 // Connect returns a Client once a server has accepted it. It fails with ErrUnavailable if none of
-// config.Addresses does. ctx bounds only this call.
+// config.Addresses does, and with ErrInvalid if they lead to different clusters. ctx bounds only this call.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	connected, err := session.Connect(ctx, session.Config{
 		Addresses:        config.Addresses,
 		TLS:              config.TLS,
 		Token:            config.Token,
+		TokenSource:      config.TokenSource,
 		CacheBytes:       max(cmp.Or(config.CacheBytes, DefaultCacheBytes), 0),
 		DisableDiscovery: config.DisableDiscovery,
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Client{session: connected}, nil
+	return &Client{session: connected, observers: slices.Clone(config.Observers)}, nil
 }
 
 // Close disconnects. Transactions in progress fail with ErrClosed, or with a *PendingError if their
@@ -74,40 +86,44 @@ func (c *Client) Address() string { return c.session.GetAddress() }
 // outcome was unknown. After any other error it has not committed, and never will. An error or a
 // panic of fn reaches the caller only if fn read current data.
 func (c *Client) Update(ctx context.Context, fn func(*Tx) error, opts ...TxOption) error {
-	return c.runTransaction(ctx, false, fn, opts)
+	return c.runTransaction(ctx, "Update", c.buildOptions(txn.Options{}, opts), fn)
 }
 
 // View runs fn as a read-only transaction. fn may see inconsistent copies, but then it is rerun: use
 // what it computed only after View has returned.
 func (c *Client) View(ctx context.Context, fn func(*Tx) error, opts ...TxOption) error {
-	return c.runTransaction(ctx, true, fn, opts)
+	return c.runTransaction(ctx, "View", c.buildOptions(txn.Options{ReadOnly: true}, opts), fn)
 }
 
-func (c *Client) runTransaction(ctx context.Context, readOnly bool, fn func(*Tx) error, opts []TxOption) error {
-	options := txn.Options{ReadOnly: readOnly}
-	for _, apply := range opts {
-		apply(&options)
-	}
-	return c.session.Engine.Run(ctx, options, func(tx *txn.Tx) error { return fn((*Tx)(tx)) })
+func (c *Client) runTransaction(ctx context.Context, operation string, options txn.Options, fn func(*Tx) error) error {
+	err := c.session.Engine.Run(ctx, options, func(tx *txn.Tx) error { return fn((*Tx)(tx)) })
+	return c.finishTransaction(ctx, operation, &options, err)
 }
 
 // Resolve returns the outcome of the Attempt of a PendingError, from any client of the cluster. It
 // blocks until the outcome is known. An outcome is kept for 24 hours; after that the error is
 // ErrOutcomeExpired.
 func (c *Client) Resolve(ctx context.Context, attempt Attempt) (committed bool, err error) {
-	return c.session.Engine.Resolve(ctx, attempt)
+	return c.session.Engine.Resolve(ctx, txn.Attempt(attempt))
 }
 
 // TxOption configures one call of Update or View.
 type TxOption = txn.Option
 
-// Stats describes how a transaction ran: Attempts (runs of the function), CacheHits, CacheMisses,
-// ClockRefreshes, CommitsSaved, Replayed and Clock (the vector clock of the commit).
-type Stats = txn.Stats
-
 // WithStats stores the transaction's statistics in stats when it ends, with or without an error.
 func WithStats(stats *Stats) TxOption {
-	return func(options *txn.Options) { options.Stats = stats }
+	return func(options *txn.Options) { options.Stats, options.IsTraced = txn.Reinterpret[*txn.Stats](stats), true }
+}
+
+// WithName gives the transaction a name for Config.Observers, such as "reassign". It should not contain an ID.
+func WithName(name string) TxOption {
+	return func(options *txn.Options) { options.Name = name }
+}
+
+// InBackground makes an Update, View or Call use only the capacity that other transactions leave, apart from a small
+// guaranteed share. Large transactions are treated so without it.
+func InBackground() TxOption {
+	return func(options *txn.Options) { options.IsBackground = true }
 }
 
 // WithIdempotencyKey makes an Update commit at most once for key. For 24 hours after a commit, an

@@ -33,12 +33,23 @@ func TestReadsSeeOwnWritesAndNeverAliasTheCache(t *testing.T) {
 	for range 2 {
 		object := f.get(key)
 		requireEqual(t, []any{string(object.Value), object.Refs, object.Clock()}, []any{"value", []qgraph.Ref{ref}, stats.Clock})
-		requireEqual(t, object.Version(), stats.Clock[0].Index)
+		requireEqual(t, object.Version(), f.connectPeer().get(key).Version())
 		clear(object.Value)
 		clear(object.Refs)
 	}
 	f.update(func(tx *qgraph.Tx) error { return tx.Delete(key) })
 	requireEqual(t, f.get(key).Exists, false)
+}
+
+func TestOwnWriteIsCachedWithItsVersion(t *testing.T) {
+	f := newFixture(t)
+	key := f.formatKey("a")
+	f.update(func(tx *qgraph.Tx) error { return tx.Put(key, nil) })
+	stats := f.update(func(tx *qgraph.Tx) error {
+		_, err := tx.Get(key)
+		return errors.Join(err, tx.Put(key, []byte("second")))
+	})
+	requireEqual(t, []int{stats.Attempts, stats.CacheHits}, []int{1, 1})
 }
 
 func TestCacheServesReadsAndNeverAStaleResult(t *testing.T) {

@@ -65,6 +65,22 @@ func ExampleTx_Add() {
 	// full: true
 }
 
+func ExampleTx_Query() {
+	ctx := context.Background()
+	client := connect(ctx, map[string]string{"parcel/1": `{"kg": 30}`, "parcel/2": `{"kg": 2}`, "parcel/3": `{"kg": 45}`})
+	defer func() { check(client.Close()) }()
+	check(client.CreateIndex(ctx, qgraph.Index{Name: "by-weight", Prefix: "parcel/", Fields: []string{"kg"}}))
+
+	// The parcels of 10 kg or more, heaviest first.
+	var page qgraph.Page
+	check(client.View(ctx, func(tx *qgraph.Tx) (err error) {
+		page, err = tx.Query(qgraph.Query{Index: "by-weight", Start: 10, Reverse: true, Limit: 20})
+		return err
+	}))
+	fmt.Println(page.Keys)
+	// Output: [parcel/3 parcel/1]
+}
+
 func ExampleTx_Wait() {
 	ctx := context.Background()
 	client := connect(ctx, map[string]string{"unassigned/{leeds}/1": "timber"})

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os/exec"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,9 +16,9 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/session"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
 // proxy forwards connections to a server, and can discard what the server sends.
@@ -111,11 +113,11 @@ func TestConnectErrors(t *testing.T) {
 }
 
 // firstServerFaults are the ways to make the first server of a cluster useless.
-var firstServerFaults = map[string]func(context.Context, *cluster.Cluster) error{
-	"kill":      func(_ context.Context, servers *cluster.Cluster) error { return servers.Kill(0) },
-	"pause":     func(_ context.Context, servers *cluster.Cluster) error { return servers.Pause(0) },
-	"terminate": func(_ context.Context, servers *cluster.Cluster) error { return servers.Terminate(0) },
-	"isolate": func(ctx context.Context, servers *cluster.Cluster) error {
+var firstServerFaults = map[string]func(context.Context, *devcluster.Cluster) error{
+	"kill":      func(_ context.Context, servers *devcluster.Cluster) error { return servers.Kill(0) },
+	"pause":     func(_ context.Context, servers *devcluster.Cluster) error { return servers.Pause(0) },
+	"terminate": func(_ context.Context, servers *devcluster.Cluster) error { return servers.Terminate(0) },
+	"isolate": func(ctx context.Context, servers *devcluster.Cluster) error {
 		return servers.SetFaults(ctx, 0, transport.Faults{DropFrom: []uint32{2, 3}, DropTo: []uint32{2, 3}})
 	},
 }
@@ -146,7 +148,7 @@ func (f *fixture) startLoad(step func(worker int) error) (stop func(stepCount in
 	}
 }
 
-func TestHomeServerFailureReachesNoCaller(t *testing.T) {
+func TestSessionServerFailureReachesNoCaller(t *testing.T) {
 	for name, injectFault := range firstServerFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -188,14 +190,14 @@ func TestLostMajorityFailsAndClientRecovers(t *testing.T) {
 	requireEqual(t, string(f.get(key).Value), 1)
 }
 
-func TestUnavailableShardCausesFewHomeChanges(t *testing.T) {
+func TestUnavailableShardCausesFewSessionServerChanges(t *testing.T) {
 	connected, err := session.Connect(t.Context(), session.Config{Addresses: addresses})
 	requireError(t, err, nil)
 	defer connected.Close()
 	var changes []bool
 	for range 4 {
 		previous := connected.GetAddress()
-		hasChanged := connected.ChangeHome(t.Context(), connected.GetMonotonicTime())
+		hasChanged := connected.ChangeSessionServer(t.Context(), connected.GetMonotonicTime())
 		requireEqual(t, connected.GetAddress() != previous, hasChanged)
 		changes = append(changes, hasChanged)
 	}
@@ -221,20 +223,35 @@ func TestCloseEndsCallsAndGoroutines(t *testing.T) {
 
 func TestCopiesOfOneClusterAreNotUsedInItsSuccessor(t *testing.T) {
 	t.Parallel()
-	basePort, reservation, err := cluster.ReservePorts(1)
+	basePort, reservation, err := devcluster.ReservePorts(1)
 	requireError(t, err, nil)
 	defer func() { _ = reservation.Close() }()
-	config := cluster.Config{Binary: binaryPath, BasePort: basePort, ServerCount: 1, FaultTolerance: cluster.NoFaultTolerance, ShardCount: 1}
+	config := devcluster.Config{Binary: binaryPath, BasePort: basePort, ServerCount: 1, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: 1}
 	var reader *fixture
-	for _, value := range []string{"first", "second"} { // both get the same version
-		servers, err := cluster.Start(t.Context(), config)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	for _, value := range []string{"first", "second"} {
+		servers, err := devcluster.Start(t.Context(), config)
 		requireError(t, err, nil)
 		t.Cleanup(func() { _ = servers.Stop() })
+		// A client follows only a cluster that was restored from its own.
+		addressFlag := "--address=" + servers.GetAddresses()[0]
+		if reader == nil {
+			requireError(t, exec.Command(binaryPath, "backup", backupPath, addressFlag).Run(), nil)
+		}
+		requireError(t, exec.Command(binaryPath, "restore", backupPath, addressFlag).Run(), nil)
 		writer := connectFixture(t, qgraph.Config{Addresses: servers.GetAddresses()})
 		writer.put("a", value)
 		reader = cmp.Or(reader, writer)
 		reader.waitUntil("the client has a server", func() bool { return reader.View(reader.ctx, func(*qgraph.Tx) error { return nil }) == nil })
-		requireEqual(t, string(reader.get("a").Value), value)
+		// The two versions differ, so validation would hide a kept copy. No run may see one.
+		reader.put("b", value)
+		requireError(t, reader.View(reader.ctx, func(tx *qgraph.Tx) error {
+			object, err := tx.Get("a")
+			if err == nil && string(object.Value) != value {
+				t.Errorf("a run read %q, expected %q", object.Value, value)
+			}
+			return err
+		}), nil)
 		requireError(t, servers.Stop(), nil)
 	}
 }

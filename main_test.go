@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 const (
@@ -56,10 +56,10 @@ func runTests(m *testing.M) (err error) {
 	return shared.Stop()
 }
 
-func startCluster(serverCount, faultTolerance int) (*cluster.Cluster, error) {
+func startCluster(serverCount, faultTolerance int) (*devcluster.Cluster, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
-	return cluster.Start(ctx, cluster.Config{
+	return devcluster.Start(ctx, devcluster.Config{
 		Binary: binaryPath, ServerCount: serverCount, FaultTolerance: faultTolerance, ShardCount: testShardCount,
 		MemoryBytes: 1 << 30, CPUCount: 2, EnableFaults: true,
 	})
@@ -82,7 +82,7 @@ func connectFixture(t *testing.T, config qgraph.Config) *fixture {
 }
 
 // newClusterFixture starts a cluster that the test may break, and connects to its first server.
-func newClusterFixture(t *testing.T) (*fixture, *cluster.Cluster) {
+func newClusterFixture(t *testing.T) (*fixture, *devcluster.Cluster) {
 	servers, err := startCluster(3, 1)
 	requireError(t, err, nil)
 	t.Cleanup(func() { requireError(t, servers.Stop(), nil) })

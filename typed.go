@@ -1,16 +1,18 @@
 package qgraph
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/fastjson"
+	"github.com/dalmoor-freight/qgraph/internal/client/jsonedit"
 )
 
 // DecodeJSON decodes the value of object. It returns ErrNotFound if the object is absent.
 func DecodeJSON[T any](object Object) (T, error) {
 	var value T
-	err := decodeValue(object, "JSON", func(data []byte) error { return json.Unmarshal(data, &value) })
+	err := decodeValue(object, "JSON", func(data []byte) error { return fastjson.Unmarshal(data, &value) })
 	return value, err
 }
 
@@ -25,27 +27,44 @@ func GetJSON[T any](tx *Tx, key string) (value T, err error) {
 
 // PutJSON is Tx.Put with the JSON encoding of value.
 func PutJSON(tx *Tx, key string, value any, refs ...Ref) error {
-	data, err := json.Marshal(value)
+	data, err := fastjson.Marshal(value)
 	if err != nil {
-		return fmt.Errorf("%w: encode the value of %q as JSON: %w", ErrInvalid, key, err)
+		return refuseEncoding(tx, key, "JSON", err)
 	}
 	return tx.Put(key, data, refs...)
 }
 
-// ModifyJSON reads an object's value, lets modify change it, and writes it back with the same references.
+// ModifyJSON decodes an object's value, lets modify change it, and writes the changes back. It keeps all
+// that modify did not change: the references, members that T lacks at any depth, and the digits of numbers.
+// In an interface value, an integer whose magnitude is 2^53 or more is a json.Number, not a float64.
+//
+// If modify moves or removes array elements, their unknown members follow them by the field "id", or else
+// by a string or ID field with distinct values, or else by equality. If that is ambiguous, the error is
+// ErrInvalid. To drop unknown members, use GetJSON and PutJSON.
 func ModifyJSON[T any](tx *Tx, key string, modify func(*T) error) error {
 	object, err := tx.Get(key)
 	if err != nil {
 		return err
 	}
-	value, err := DecodeJSON[T](object)
+	var document *jsonedit.Document[T]
+	err = decodeValue(object, "JSON", func(data []byte) (err error) {
+		document, err = jsonedit.Decode[T](data)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	if err := modify(&value); err != nil {
+	if err := modify(&document.Value); err != nil {
 		return err
 	}
-	return PutJSON(tx, key, &value, object.Refs...)
+	data, err := document.Encode()
+	if err != nil {
+		return refuseEncoding(tx, key, "JSON", err)
+	}
+	if object, err = tx.Get(key); err != nil { // modify may have called AddRef or RemoveRef
+		return err
+	}
+	return tx.Put(key, data, object.Refs...)
 }
 
 // DecodeProto decodes the value of object into message. It returns ErrNotFound if the object is absent.
@@ -66,7 +85,7 @@ func GetProto(tx *Tx, key string, message proto.Message) error {
 func PutProto(tx *Tx, key string, message proto.Message, refs ...Ref) error {
 	data, err := proto.Marshal(message)
 	if err != nil {
-		return fmt.Errorf("%w: encode the value of %q as protobuf: %w", ErrInvalid, key, err)
+		return refuseEncoding(tx, key, "protobuf", err)
 	}
 	return tx.Put(key, data, refs...)
 }
@@ -79,4 +98,9 @@ func decodeValue(object Object, format string, decode func([]byte) error) error 
 		return fmt.Errorf("qgraph: decode the value of %q as %s: %w", object.Key, format, err)
 	}
 	return nil
+}
+
+// refuseEncoding makes cause a refused write, which prevents the commit even if the function ignores it.
+func refuseEncoding(tx *Tx, key, format string, cause error) error {
+	return refuseWrite(tx, key, fmt.Errorf("%w: encode the value of %q as %s: %w", ErrInvalid, key, format, cause))
 }

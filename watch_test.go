@@ -66,7 +66,12 @@ func TestWatchDeliversLoadAndWholeTransactions(t *testing.T) {
 
 func TestWatchRefusesBadOptions(t *testing.T) {
 	f := newFixture(t)
-	for _, options := range []qgraph.WatchOptions{{}, {Keys: []string{""}}, {Prefixes: []string{"untagged"}}, {Keys: []string{"a"}, Interval: -1}} {
+	for _, options := range []qgraph.WatchOptions{
+		{}, {Keys: []string{""}}, {Prefixes: []string{"untagged"}}, {Keys: []string{"a"}, Interval: -1},
+		{Counters: []string{"n"}}, {Keys: []string{"a"}, Counters: []string{""}}, {Traversal: &qgraph.Traversal{}},
+		{Query: &qgraph.Query{Prefix: "untagged"}}, {Query: &qgraph.Query{Index: "missing"}}, {Query: &qgraph.Query{Prefix: "{t}", KeysOnly: true}},
+		{Keys: []string{"a"}, Traversal: &qgraph.Traversal{Roots: []string{"a"}}},
+	} {
 		_, err := f.Watch(f.ctx, options)
 		requireError(t, err, qgraph.ErrInvalid)
 	}
@@ -129,8 +134,12 @@ func TestWatchStaysConsistentThroughServerFailure(t *testing.T) {
 			var replicas []*replica
 			results := make(chan error)
 			// With half of the trucks, the order of two moves depends on a truck that is not watched.
-			for i, client := range []*fixture{f, f, writer, writer} {
-				r := client.watch(qgraph.WatchOptions{Keys: trucks[:len(trucks)>>(i%2)], Interval: time.Millisecond})
+			for i, client := range []*fixture{f, f, writer, writer, f, writer} {
+				options := qgraph.WatchOptions{Keys: trucks[:len(trucks)>>(i%2)], Interval: time.Millisecond}
+				if i >= 4 {
+					options.Keys, options.Traversal = nil, &qgraph.Traversal{Roots: options.Keys}
+				}
+				r := client.watch(options)
 				replicas = append(replicas, r)
 				go func() { results <- r.checkShipments(ctx, shipmentCount, i%2 == 0, func() bool { return false }) }()
 				f.waitUntil("the watch is loaded", r.IsCurrent)

@@ -35,7 +35,14 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} does not vote in all its shards. Its /healthz gives the reason."
+          summary: "{{ $labels.instance }} does not vote in all its shards, or one has no leader. `qgraph status` gives the reason."
+
+      - alert: QgraphLinksCut
+        expr: qgraph_relayed_servers > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} servers only through others, so the cluster survives fewer failures."
 
       - alert: QgraphServerDegraded
         expr: qgraph_degraded == 1
@@ -51,10 +58,17 @@ groups:
           summary: "{{ $labels.instance }} keeps restarting. Its log has the cause, such as a full disk."
 
       - alert: QgraphCorruptData
-        expr: increase(qgraph_corruption_rebuilds_total[1h]) > 0
+        expr: qgraph_damaged_blocks_total + qgraph_restored_log_sectors_total + qgraph_corruption_rebuilds_total > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} found corrupt data and rebuilt it from its peers. Check its disk."
+          summary: "{{ $labels.instance }} has found corrupt data since its start. Check its disk."
+
+      - alert: QgraphReplicaNotRepaired
+        expr: qgraph_damaged_replicas > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged replicas that no peer has repaired. See `qgraph status`."
 
       - alert: QgraphSlowCommits
         expr: histogram_quantile(0.99, sum by (le) (rate(qgraph_commit_seconds_bucket[5m]))) > 0.1
@@ -83,6 +97,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests or connections per second."
+
+      - alert: QgraphConsumerBehind
+        expr: qgraph_consumer_lag_seconds > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A consumer of the change feed, or a continuous backup, is {{ $value | humanizeDuration }} behind. `qgraph status` names it."
+
+      - alert: QgraphTLSFileUnusable
+        expr: qgraph_tls_unusable_files > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reload {{ $value }} of its TLS files."
 
       - alert: QgraphCertificateExpiring
         expr: qgraph_certificate_expiry_seconds - time() < 21 * 86400

@@ -7,7 +7,7 @@ zone: rack-1
 
 data-dir: /var/lib/qgraph
 listen: :7400      # clients and other servers
-http-listen: :7401 # /healthz, /metrics, the status page and the public API
+http-listen: :7401 # health checks, /metrics, the status page and the public API
 
 tls-ca: /etc/qgraph/ca.pem
 tls-cert: /etc/qgraph/server.pem

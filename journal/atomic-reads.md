@@ -1,5 +1,7 @@
 # Views without a validation round
 
+These were replaced by [rules V1 to V3](views.md). Their code and model are in d8f6cd4.
+
 ## Problem
 
 On 120 machines, 6,000 views a second of 113 objects had a p99 of 4.8 s, and took the reassignments with them. The
@@ -35,7 +37,7 @@ floor. The first row is the gain of atomic reads, and the second that of [deferr
 
 If an item was written before the request arrived and is still current after it, it was current at the arrival. "Before"
 needs no clock: the home server names the last batch that it had received from the leader, and the leader keeps the flush
-number of its last 64 writes per shard. The [model](../spec/read) has a counterexample for each rule that is removed, and
+number of its last 64 writes per shard. The model has a counterexample for each rule that is removed, and
 the simulator catches the two planted bugs, `atomic_read_ignores_age` and `atomic_read_not_confirmed`, at seed 16.
 
 - A hot depot is always too new. A traversal reads its single root before anything else, though, so the instant of that

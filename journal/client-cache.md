@@ -80,3 +80,8 @@ The reported hit rate of these runs falls from 5 to 11% to about 1%. With one cl
 
 **A mistake**, which the p99.9 row shows: the cache had also served the rerun after a conflict, which now took two more round
 trips. A run that skips the cache therefore hands its bodies to its rerun.
+
+## Later changes
+
+The open-addressed table was [replaced](client-cpu.md#third-round-deletions) by a Go map and a slice. Sampling went from one transaction in 16 to one in 64, which
+lowered the invalidations of `regional` from 0.23 to 0.07 per commit. Each is a frame of its own for a client that talks to many leaders.

@@ -136,3 +136,50 @@ raised no throughput, and it adds latency, so it was reverted.
 
 With 1,024 transactions in flight on 2,000 depots, most conflicts are inherent: a depot is read and not yet locked for about
 one call's latency. Stale cached copies caused about a sixth of them, which sampled admission removed (1.128 to 1.107).
+
+# Third round: deletions
+
+An optimization stays only if it is worth 10% by itself on `regional`. Each row removes one from the same driver. The machine was quiet, the driver had 4 cores and five servers had 16:
+`regional --groups --hot-uniform --clients 4`, 256 in flight, three runs of 1.5 s in turn, at 25,000 to 37,000 txn/s.
+
+| removed | client CPU per commit, us | decision |
+|---|--:|---|
+| nothing (first and last in each round) | 89, 92, 84, 92, 91, 86 | |
+| memory prefetching | 91, 100, 93 | deleted |
+| that, and the private hash table for a Go map | 91, 91, 91 | deleted |
+| polled contexts | 84, 96, 87 | deleted; a cancellation is noticed at once again |
+| pooled transaction memory and its arena | 95, 102, 106 | kept |
+| hand-written encoding of an object's references | 108, 107, 106 | kept |
+| all of these | 106, 122, 95 | |
+| the goroutine that flushes below 16 calls | 93, 91, 89 | kept, because servers received 15% more frames without it |
+
+`reassign` has more transactions in flight and three wake-ups each, so it pays more. On a busy machine, four drivers ran at the same time on the same four cores, each with
+its own keys, 256 in flight and 5 clients. That gives them the same noise; runs in turn differed by a factor of two.
+
+| driver | client CPU per commit, us |
+|---|--:|
+| 141b739 | 155, 138, 136 |
+| before the deletions (5b882fa) | 151, 133, 129 |
+| after them (a30f420) | 160, 147, 148 |
+| 40abde7 | 157, 151, 142 |
+
+So the three deletions together cost `reassign` 6 to 15%. With 400 in flight and 8 clients, 40abde7 took 164, 154 and 160 us, and 141b739 took 174, 159 and 155.
+Prefetching the stack and the transaction after each wake-up gave 147, 148 and 150, and stayed deleted.
+
+Against its own servers, 141b739 took 52 to 55 us on the quiet machine, and this client 81 to 85 (`--concurrency 1024`). Most of that gap is not the client's code: a commit
+needed 1.23 runs instead of 1.07, and the released driver needed 1.20 against the same new servers.
+
+## Why 50 us is missed
+
+| `regional --groups --hot-uniform`, 256 in flight, quiet machine | client CPU per commit, us | txn/s, thousands |
+|---|--:|--:|
+| 64 clients | 102, 113, 101 | 26.5, 27.2, 27.8 |
+| one client with `--warm-cache` | 73, 71, 67 | 35.1, 38.2, 38.1 |
+
+64 clients have 320 connections for 256 transactions, so nothing is batched. Two socket writes, two reads and their wake-ups are nearly half of that profile, which is about 50 us alone.
+One client's profile is flat: system calls 8%, map lookups 5%, and nothing else above 4%. A transaction allocates about 10 KB, half of it the copies that the application owns.
+
+## A client's conflicts with itself
+
+A warm client ran 1.12 times per commit, because its transactions used the copies that its own commits in flight were overwriting. Such a copy is now hidden until the response,
+and the leader answers the read with the new version. That took the runs from 1.115 and 1.117 to 1.043 and 1.042, and `Prepare`s from 1.36 to 1.27, for up to 0.2 more requests.

@@ -44,3 +44,50 @@ calls and thread wake-ups, so it depends on frames and little else.
 
 A hot key's leader and a busy client's routes had separate code for the connection, the fallback and the cache. The engine now
 only names a preferred address, and `routeCall` chooses the server for both.
+
+## With movable objects
+
+Three alternating runs of 3 or 4 s on 32 idle cores; `regional` with declared groups.
+
+| | split reads and chosen coordinator, up to 6 calls in flight | every one-shard request to its leader, nothing else (7c713b9) |
+|---|---|---|
+| `regional`, 15 servers, 0.5 ms, 8,000/s: p50/p99 ms | 10.7/28.5, 13.6/37.1 (a third run was disturbed) | 8.5/19.2, 8.5/19.7 (the same) |
+| ... client CPU per commit | 762 to 769 us | 480 to 489 us |
+| `reassign`, 5 servers, saturated (the left column is 141b739) | 26,800 to 30,900/s | 25,000 to 27,300/s |
+| `reassign`, 20 servers, 0.5 ms, 5,000/s: p50 ms (likewise) | 9.7 to 10.8 | 11.4 to 11.7 |
+
+The simplest rule wins with locality and loses without: a lone first read then leaves the home connection's batch. So a
+read with no sign of locality keeps the limit of six calls and is split, and everything else on one shard goes to its leader.
+The client no longer chooses coordinators, which the servers do too.
+
+## One read and one commit
+
+`regional --groups --hot-uniform --concurrency 128` on five servers of a busy machine, so only counts are given. They are per commit, from one run of 6 s each.
+
+| | clients | requests | redirects | KB that servers send |
+|---|--:|--:|--:|--:|
+| 63d8d07 | 64 | 4.11 | 0.29 | 15.8 |
+| [location hints](location-hints.md) and [selected referents](short-path.md#selected-referents), with every read split among leaders | 64 | 2.79 | 0.13 | 11.9 |
+| ... but a read without any hint goes to one server | 64 | 2.14 | 0.14 | 11.6 |
+
+- **A read without hints.** Splitting it costs up to three requests, and each directory then asks the same leader. It now goes whole to the leader of its
+  first key's directory. That server gets every client's cold reads of the key, so its own hints for the other keys fill sooner than a home server's.
+- **Coordinators.** The client chooses one outside the replica sets again, as 141b739 did. With 20 servers a home server is a replica of one of two shards in 44% of the cases, and its
+  forward added a round trip to the transfers, which are the slowest tenth. Only requests without locality count towards the limit of six in flight. The gain was not measured by itself.
+- **Acknowledgements** waited 25 ms for a request on their connection. With 120 leaders a connection carries five transactions a second, so most would be frames of
+  their own: three frames per commit instead of two. They now wait 750 ms, well within the 2 s after which a shard stores an outcome. This was not measured on 120 servers.
+- **Direct connections** were limited to 4,096 per process. 64 clients of 120 servers need 7,680, so half of their requests went through the home server. The limit now follows `RLIMIT_NOFILE`.
+
+A long delay shows the sequential hops. With a round trip of 20 ms, the median is now three round trips: the read, the commit and its replication.
+`regional --groups --fleet tiny --shards 128 --latency 10ms --rate 80 --clients 2 --client-cache 64KiB --hot-fraction 0`, one run of 15 s each; 141b739 has no groups.
+
+| servers | build | p50 ms | p99 ms | requests | redirects | KB that servers send |
+|--:|---|--:|--:|--:|--:|--:|
+| 5 | 141b739 | 116 | 244 | 4.08 | | 18.1 |
+| 5 | 63d8d07 | 88 | 194 | 3.16 | 0.82 | 28.8 |
+| 5 | 40abde7 | 68 | 179 | 2.16 | 0.22 | 13.0 |
+| 20 | 141b739 | 164 | 322 | 3.81 | | 26.1 |
+| 20 | 63d8d07 | 90 | 210 | 3.30 | 0.95 | 29.7 |
+| 20 | 40abde7 | 68 | 197 | 2.18 | 0.22 | 17.8 |
+
+The p99 gained little. On 200 depots, 2% of the transactions rerun after a conflict.

@@ -118,3 +118,92 @@ tightest bounds, and the exact check of S10 runs only if those leave a doubt. Fi
 | all later changes | 35,200; 32,100; 31,100 | 16,700; 16,300; 16,100 |
 
 With 64 in flight a commit takes 7 frames, and system calls are nearly half of the servers' time.
+
+## Advisory locks without a backlog (22a3e50)
+
+`qgraph bench regional --servers 20 --hot-uniform --concurrency 1024` with `--no-automatic-placement` cost 704 us per commit on an idle
+machine, against 480 for 141b739. The counters showed why: with 1,024 transactions in flight, many ordinary depots count as hot, and
+about half of all commits held an [advisory lock](advisory-locks.md). Two mechanisms meant for a long queue applied to each of them:
+
+- The commit suspended [flush pacing](flush-pacing.md) on its leader and its coordinator. 141b739 did that only for an object with a backlog.
+- The front end [prefetched](lock-prefetch.md) every referent. It first asked the referring object's shard, which is wrong without groups.
+
+Both now require a backlog: three requests waiting at once within the last second. Only an object with a group suggests a shard.
+
+One run each, of 4 s after 6 s of warm-up, on 32 cores that other work saturated. The CPU time of one binary varied by up to half
+between series, so only adjacent runs compare. The counts were steady.
+
+| per commit | server us | client us | frames | messages | loop iterations | redirects |
+|---|--:|--:|--:|--:|--:|--:|
+| 141b739 | 482 | 221 | 10.2 | 64 | 0.65 | |
+| placement off, e66f294 | 872 | 324 | 17.6 | 83 | 1.79 | 2.9 |
+| placement off, 22a3e50 | 672 | 330 | 11.6 | 67 | 0.69 | 0 |
+| `--groups`, e66f294 | 533 | 270 | 9.5 | 24 | 1.03 | 2.0 |
+| `--groups`, 22a3e50 | 462 | 274 | 7.6 | 22 | 0.38 | 1.9 |
+
+In a prototype with placement off, pacing took 903 us to 807, and the prefetch changes took that to 673.
+
+The cost: in `TestHotDepotsMeetDeadlineOnLoadedMachines/uniform_slow`, seeds 1 to 5, the hot p50 rose from 434-504 ms to 456-589, and
+the p99 from 0.94-1.11 s to 1.05-1.32. With prefetching for every lock, that p99 was 1.05-1.26 s.
+
+### Wrong guesses and dropped changes
+
+| guess | experiment | result |
+|---|---|---|
+| Referents | a budget of 32 per tick instead of 256, `--groups`, one run | 31 to 18 KB and 550 to 507 us, but 2.9 to 3.5 requests |
+| Direct routes lose the batching | none above six calls in flight, as in 141b739; `--groups`, two runs | 8.0 to 7.8 frames; 2 to 9% less server CPU and 9 to 15% less client CPU. Dropped: it adds a round trip on a real network |
+| Too many locks | a grant with a current copy cancels a conflict; 8 servers, `--fleet tiny`, 100 in flight | 1.0 to 0.7 locks per commit, no gain in CPU, and a p99 of 81 ms instead of 68 |
+| The same | a `conflictWindow` of 150 ms instead of 1 s, one run each | 507 to 417 us with `--groups`, no gain with placement off. Not adopted: untested with slow networks |
+
+### What remains
+
+- With placement off, a commit still costs the servers 39% more than in 141b739, and the client 49% more.
+- `bench reassign --hot-uniform --concurrency 1024` on five servers gained nothing measurable: 346 to 410 us against 197 to 238 for 141b739,
+  and twice the client CPU, in three runs. It has as many messages, but 2.0 frames instead of 1.4, and 1.27 runs instead of 1.14.
+- No single function explains either in the profiles. The likely cause is that half of the commits still take a lock. That is a request
+  of its own to the leader, and its commit is sent at once, whereas a reservation was part of a read.
+- With `--groups`, system calls were 40% of the servers' time before the change, so a third of the messages does not mean a third of the CPU.
+- Prefaulting a growing heap takes up to 11% of the servers' time in such short runs.
+
+## Towards 100 us with settled placement (missed)
+
+One commit of `regional` on five servers, profiled on an idle machine at 843fc1c with the changes below: 27,800 txn/s, p99 30 ms, 188 us
+(`qgraph bench regional --groups --hot-uniform --concurrency 256 --pin-servers 0-15 --server-cpus 4 --warm-up 7s`, one run of 8 s).
+
+| | measured, us | estimated bound, us |
+|---|--:|--:|
+| system calls: 3.2 frames, 0.19 syncs | 59 | 35, with two client frames |
+| applying at five replicas | 22 | 8: 20 writes of two misses each, and the copies |
+| `Prepare` and reads at the leader | 24 | 8 |
+| front end and coordinator | 17 | 4 |
+| decoding and checking requests | 11 | 4 |
+| everything else: encoding, checksums, log, timers, garbage | 55 | 20 |
+
+The event loop had 93% of that time, so each server used one core. 70,000 txn/s needs 71 us in the five loops together, which is below
+this bound. So it also needs the system calls on other threads.
+
+Changes, whose separate gains were below the noise of a busy machine. Two clusters that ran side by side, before and after, spent 481 and 447 us per commit in their loops:
+
+| change | evidence |
+|---|---|
+| A checkpoint sorts each partition's changes, not all together | the sort had 4% of a profile that included a checkpoint |
+| Followers prefetch whole entries and items, and apply 12 shards per flush instead of all that are due | `ApplyBacklogs` 43 to 31 us in that pair |
+| Reads of up to 16 unlocked keys need no request or lock entry, and all keys of a request are prefetched | `evaluate` 35 to 24 us in that pair, part of which has only moved |
+| A Bloom filter before the map of hot keys; usage statistics and unacknowledged commits in prefetched tables | built-in maps had about 2% |
+| A write's content is checked without an allocation | 1.4% before |
+| A status is copied outside the loop, and the collector's pacing no longer requests one | not measured |
+| Allocations are sampled only with `--enable-profiling` | 0.7% before |
+
+**Not built: a path without messages to itself.** Encoding, copying and decoding the local messages, and the coordinator's row, add up to an estimated 6 to 7% of
+the profile. That is below what an optimization must gain, and it would be a second implementation that cannot run while the lanes are forked.
+
+### `reassign` against 141b739
+
+`qgraph bench reassign --pin-servers 0-15 --server-cpus 4 --concurrency 1024 --hot-uniform --warm-up 7s --duration 8s`, in turn, both with the profiler on:
+
+| | txn/s | p99, ms | server us | client us | attempts | messages |
+|---|--:|--:|--:|--:|--:|--:|
+| 141b739 | 48,600; 52,200; 52,900 | 52, 47, 50 | 239, 221, 218 | 115 | 1.07 | 51.6 |
+| 843fc1c | 37,300; 39,200; 36,300 | 71, 65, 72 | 281, 279, 298 | 180 | 1.22 | 56.5 |
+
+The 14% more attempts would explain about half of the difference. In the profile, the front end and coordinator took 31 instead of 18 us, and allocation 23 instead of 13.

@@ -106,3 +106,25 @@ Elections in 15 s with all servers on one core (`--concurrency 256 --fleet tiny 
 "Before" also lacks other work that saves CPU, so only the last two rows isolate a change. With 15 servers it is no better than before:
 about once in 15 s all others suspect one server, whose shards then move away and back. With 60 servers on 8 cores, and with 5
 saturated ones, there was no suspicion.
+
+## With the real client in the simulator
+
+The simulator now runs `client/connpool`, so home servers fail too, and the probes of the progress phase run in every scenario of the generator. The slowest transaction of
+`TestTwoFailuresStallTransactionsBriefly`, over seeds 1 to 12, in ms:
+
+| | kill | pause | pause, behind proxies |
+|---|--:|--:|--:|
+| before | 57-105 | 133-163 | 134-315 |
+| with both changes below | 67-96 | 136-165 | 140-177 |
+
+- The 315 ms were an advisory lock that a paused server was still acquiring. It lasted for its 250 ms, and a granted lease lasts up to 4 s. A leader now ends the locks of a server that it suspects.
+  That may be the cause of the 918 ms on 120 machines, where hot depots queue all the time; it was not measured there.
+- The 105 ms were a rerun that read its objects again after its attempt was aborted. It now keeps them.
+
+With half of 1,500 txn/s on hot depots and a 2 ms round trip, eight seeds gave at most 56 ms for kills, 128 for pauses and 167 for cuts.
+On contended machines the detector waits for 120 ms, so 200 ms remains out of reach there.
+
+An attempt's allowance of up to 30 s also postponed the fast failure on its locks after its coordinator was lost, and exceeded the 5 s for which a front end waited for a forwarded commit.
+The loss now ends the allowance, and the front end's timeout includes it.
+
+The scenario with only one-way links had failed in 1 seed of 800. With the real client it passed 4,400 seeds. Nothing was changed for it, so its cause may only be rarer.

@@ -78,3 +78,37 @@ moment, both exit, which costs a restart.
 which was correct, did not restart. Silence is now detected from 40 ms on, so a brief stall can leave a server without leadership, and so without a pin.
 That cause is inferred: pausing the server for 150 ms beforehand gave the same failure four times in four. The test now kills a server whose status shows a
 pin, and passes four times in four with that pause. Its assertions are unchanged.
+
+## A damaged manifest that lost nothing
+
+`TestDamagedManifestDeletesNoTable` failed about one run in seven: the server started although the last edit of both manifests was damaged. The test wrote
+twice the cache's share of changes, so a second checkpoint sometimes followed. Its log was still there, the server replayed it, and all data was readable.
+The test now writes seven eighths as much, which gives exactly one checkpoint, and passed 48 of 48 runs. Its assertions are unchanged.
+
+## A pending outcome that missed the caller's deadline
+
+`TestPendingCommitResolvesToWhatHappened` failed in 1 of 8 runs at a load average of 70: all 16 calls ended with the caller's own deadline. The
+first guess, the client's circuit breaker, was wrong. The gateway answered 50 ms before the end of the timeout in the request's header, and that
+margin also had to cover connecting and a round trip. A caller more than 50 ms away would never have seen a pending attempt. The margin is now a
+tenth of the timeout, up to 500 ms.
+
+No margin survives every stall, so the test now sends the same timeout of 1 s as a header and waits for the response. It requires an outcome from
+all 16 calls, where it used to skip those without one. `TestCallEndsBeforeCallerDeadline` checks the margin on a fake clock.
+
+## A wait that matched a metric's help text
+
+`TestActiveConnectionsLeaveRoomForHealthChecksAndPeers` failed in 3 of 3 runs once metrics had help texts. It waits for `qgraph_ready 1` from a
+restarted server, which `# HELP qgraph_ready 1 if …` also contains. So it killed a second server before the first could vote, which is one failure
+more than the cluster tolerates. The test now matches a whole line, and no help text starts with a number, which would mislead an operator's `grep` too.
+
+## A request that could not be decoded
+
+`TestSecondOperationDoesNotAuthorizeAdminRequest` pairs an administrative request with every other field. It encoded the first string field,
+`renew_token`, as a varint, and the server rightly closed the connection. Strings now have their own wire type. The assertions are unchanged.
+
+## A consumer that repeated an acknowledged transaction
+
+`TestChangeFeed/consumer` once got a transaction twice, a second after its cluster had started. An acknowledgement beyond the stored cursor is only in the
+memory of one shard's leader, so a failover repeats it, as documented. That cause is inferred: the failure did not recur in 78 runs under load, but
+temporary logging showed the leader dropping its consumers six times in them, with no fault injected. The test now waits until every server leads a shard. It
+requires the same exact deliveries. A version that repeated the scenario after an election was withdrawn, because it reran the test until it passed.

@@ -67,3 +67,5 @@ fall by only a sixteenth per sample raised 5,259, 6,098 and 5,647 txn/s to 5,864
 
 The p99 of 120 servers stayed above 1 s in every closed-loop run. A server whose disk is the limit while its CPU is idle has
 only group commit.
+
+A [simpler rule](cost-per-commit.md#pacing) has replaced this one.

@@ -1,5 +1,7 @@
 # Hot objects
 
+[Advisory locks](advisory-locks.md) have since replaced the reservations and holds described here.
+
 About 2,000 transactions a second read and write one of 50 depots. By Zipf(1.0) the hottest gets 444 of them.
 Optimistic transactions answer that with a retry storm. Plain read-modify-write code can commit on one object only
 one transaction after another, so the question is how long one turn takes: it must stay well under 2.25 ms.

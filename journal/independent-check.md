@@ -4,8 +4,8 @@
 
 The simulator and `qgraph chaos` share their workloads and their checker, and were written with knowledge of
 the protocol. A wrong assumption could be in all of them. `test/audit` was written from the README and
-`docs/` alone, and imports only package `qgraph`. The promises and the last results are in
-[guarantees](../docs/guarantees.md#the-independent-audit).
+`docs/` alone, and imports only the public packages. The promises and the last results are in
+[guarantees](../docs/fault-testing.md#the-independent-audit).
 
 ## Design
 
@@ -21,11 +21,11 @@ the protocol. A wrong assumption could be in all of them. `test/audit` was writt
   shard from when three of its replicas give no response until all do. It learns replica sets from `qgraph status`,
   and assumes that a key's shard is its xxHash modulo the shard count.
 
-Not covered: corrupt disks, TLS, overload, the 24-hour limits, `Tx.Wait`, restoring a backup, and the TypeScript client.
+Not covered: corrupt disks, overload, the 24-hour limits, `Tx.Wait`, restoring a backup, and the TypeScript client.
 
 ## Can it fail?
 
-27 violations planted in a record are all rejected (`TestPlantedViolationsAreRejected`). 25 bugs of `internal/planted` were
+The violations planted in a record are all rejected (`TestPlantedViolationsAreRejected`). 25 bugs of `internal/planted` were
 compiled in, and 17 were caught. A short run lasted 48 to 70 s with `-- --loss 0.005`. A long run, for the bugs that remained, lasted 180 s
 with about 100 faults of 0.9 s and 1% loss.
 
@@ -83,7 +83,7 @@ The two main runs had 416,336 calls on one machine and 275,638 on twelve. These 
 One change followed, 2f5b3f4: a client refuses nothing for a queue of up to 256. With it, 9 local servers with `--rate 3000 --workers 192`
 had no violation and no refused probe of a healthy shard, in 330,875 calls and 13 faults. The refusals had been seen only on separate machines.
 Both main runs were then repeated with the same faults on 2f5b3f4 (415,201 and 260,220 calls), and after one more change on 3078a08
-([guarantees](../docs/guarantees.md#the-independent-audit)). None had a violation or a failed probe of a healthy shard. The slowest explicit errors on
+(413,139 and 256,354 calls). None had a violation or a failed probe of a healthy shard. The slowest explicit errors on
 separate machines took 4.9 and 4.8 s, close to the limit of 5. These repetitions were started by the author of the changes, with the unchanged program.
 
 ## Findings after the release
@@ -100,6 +100,48 @@ No run lost a commit or gave a wrong answer. The defects that reading found are 
    limit. Their attempts were resolved as aborted after 4.05 s, just before the second loss, and a rerun may wait 1 s (`rerunAllowance`).
    That code is unchanged. Failing such a rerun at once would bring back errors just as a cluster returns, and the limit was not raised.
 
+## The audit after release 141b739
+
+The audit had passed a release with many faults. The widened one ran against that release, with its client and `--skip moves,calls`.
+
+| fault of the release | why it was missed | now |
+|---|---|---|
+| Write skew through a hot object's counter | Counters were outside the dependency graph, and on objects that nobody rewrote. | A counter of a hot register holds the number of an item's version. Found in all 4 full runs, of 40 to 150 s. |
+| Exports out of real-time order | They were not ordered by real time, and 64 shards were marked at once. | Found in the one run with the new default of 1,024 shards and a sequence written from caches. Missed before that, with 64 and 256. |
+| Errors under partial partitions | No such fault, and errors were only a note. | 580 violations in 45 s. |
+| Any token could administer | No TLS, and only requests that a client library sends. | 57 in 45 s. |
+| A reused idempotency key dropped a write | Only identical requests were repeated. | 78 in 45 s. A record that expires early is not tested. |
+| A clean restart with two servers down | It was excused like a crash. | 7 stalls in one such fault. |
+| Catch-up livelock | Little data, and no slow server. | Found with `--servers 5 --faults tenth --fault-duration 95s --ballast 300`: still behind 2 minutes after the repair. The new code took 13.5 s. The default 8 s misses it. |
+| A stale absent key after a failover | No key was deleted beside others of its shard. | **Still missed**, in 77,479 calls and 63 faults. The workload exists now, but the fault needs two exact delays. |
+
+Runs of the new code, on 32 cores with a load average of 30 to 140. The only violations were calls of over 10 s.
+
+| run | calls | faults | over 10 s |
+|---|--:|--:|--:|
+| 9 servers, 64 shards, before fix 1 | 181,338 | 17 | 0 |
+| 9 servers, e3dfef6 | 233,358 | 16 | 0 |
+| 9 servers, a4572a0, beside two other runs | 126,458 | 14 | 8 |
+| `--rebalance`, a4572a0 | 52,443 | 4 | 0 |
+| `--servers 7 --rate 1500 --faults two --fault-duration 1500ms`, with 0.5% loss; five runs | 44,792 to 120,425 | 23 to 71 | 8, 0, 2, 2, 24 |
+
+1. **A restarted server led shards before it had compiled the functions**, and passed `/healthz`. Every call on those shards waited. It now takes
+   no leadership until then (`TestRestartedServerLeadsNoShardUntilItCanRunCalls`). With two of five servers restarting, the slowest call fell from 7.5 s to 0.3 s, in one run each.
+2. **A repeated call lost its position in a lock queue.** On a hot object, the p90 of calls was 1.4 to 2.2 times that of updates in four runs, and 1.0 times
+   in the one run with the fix (`TestRepeatedCallKeepsItsPriority`). In that run, the one with 24, the updates were slower than in any other.
+3. **Open: writers of two hot objects are slower under constant faults than in the release.** Their p99 was 4.6 to 17 s, against 3.6 s in one run without moves and calls.
+   I suspected leaked advisory locks. A log of every lock refuted that: about 70% of the locked time was ordinary grants of 45 to 50 ms, and 11 clients form small batches.
+4. **Open: calls waited 11 s beside a server with an empty disk and a tenth of its CPU.** They began just as a deployment took effect, during which
+   four servers had restarted. I guessed that the slow server led before it knew the catalog, but its log shows that it declined leadership from its start.
+   The cause is unknown. A call that already waits for a module does not follow a handover, which may be part of it.
+5. **Open: a client does not cross a split.** Nine separate machines were split into four and five for 10 s, and the clients reached all (7b78256).
+   Every shard had a majority on one side, but clients stayed with their home servers: 27 stalls, 4,823 errors and 2 lagging watches. The examples that the audit printed all lie
+   in the split. The run's 358,480 calls had no wrong answer. The release's audit passed splits, presumably because `/healthz` then failed on every server, which excused them.
+   I first blamed the power loss that followed, and repeated it in vain: the audit's clock had started 31 s before that of the faults.
+6. **Calls failed in a partial partition.** Two of nine separate machines reached only each other and a third (c0d8d71). Replication used relays, but the lease on the
+   functions does not, so 24 calls on their shards got `ErrUnavailable`. Such a server now hands its shards over. The next run, with that partition twice
+   and without the split, had no violation.
+
 ## Mistakes in the audit
 
 - The first run on separate machines reported 16 stalls of healthy shards during a split. Two servers had
@@ -109,3 +151,79 @@ No run lost a commit or gave a wrong answer. The defects that reading found are 
 - It signalled a killed server's pid again before the restart. On a busy machine the pid had been reused,
   apparently by threads of two restarted servers, which died without a log line. It now uses process handles.
 - When only traversals remained atomic reads, most of its views stopped using that path. Registers are now read both ways.
+
+## The audit with splits
+
+| commit | setting | calls | result |
+|---|---|--:|---|
+| about 79d8fb8 | One machine at a load average of 150, 12 faults | 67,417 | 80 calls took over 10 s, after restarts. Each server compiled the functions again, for up to 9.5 s. It now caches the machine code. |
+| 1005032 | Nine machines, with a [split](split-clusters.md) | 287,982 | No violation |
+| c14d624 | The same | 263,685 | No violation |
+| c14d624 | One machine, with rights and 21 faults | 360,926 | No violation |
+
+The first setting was not repeated after the fix.
+
+## Limits that the runs up to c14d624 showed
+
+- **A transaction can take over 10 s while servers fail and CPU is short.** That happened to calls on an overloaded machine, while restarted
+  servers compiled the functions. A server with an empty disk still must. In the run above, the slowest took 5.4 s, on a hot object.
+- **An error can take over 5 s.** In an earlier run, 2 of 5,792 probes were pending for 4 s, aborted, and met a second power loss in their
+  rerun. They ended by their own deadline, not committed. The wait for a commit's outcome has no limit, and the rerun gets 1 s more.
+- **The audit misses faults that need exact timing.** An earlier version found 17 of 25 planted bugs. The other bugs, and a log that is
+  not synced, are found only by the simulator.
+
+## The audit of indexes, queries, the feed and the archive
+
+The author of these checks wrote none of the features, and took the promises from the manual.
+
+| promise | how it is checked |
+|---|---|
+| A query is strictly serializable, has no phantoms, and sees its own writes. Indexes, also partial ones and those of references, are never out of date. | Workload `queues`. The length of a queue is an item whose version is that number, and which only queries can read: counts, first and last pages, referrers and prefix listings. Each append writes a new key, so a phantom is a lost update in the existing checker. |
+| A unique index never admits two, allows swaps, and refuses only with a cause. | Workload `plates`, with deletions. Every read, frame, export and prefix of the feed is searched for a duplicate. |
+| An index can be built and dropped under writes and faults. | A second unique index is built, read and dropped again and again. `qgraph verify` recomputes the others. |
+| A write that moves an object's time forward saves it from expiry. | Workload `leases`. In the feed, no deletion may follow a renewal. |
+| A live query's frames are states of the serial order, never go back, start after their client's commits and catch up. | Ranges, the newest three, traversals and counters, by the check of watches. |
+| The feed has each commit whole and once, no other, after those that it read and its client's earlier ones. `HasMore` is exact, cursors sort, and changes survive lost disks. | Each run notes its writes. Two readers, one of which starts after all faults, change clients between pages. |
+| A consumer delivers at least once, in order; a shared one by key. | Two workers each, which release one batch in 20. |
+| An archive has every commit before its first time and none after its second, and a restore has that state and its indexes. | Twelve exports at random times, and one restore. |
+| Rights apply to all of these. | 27 more forbidden requests, and the feed of a token. |
+
+Not covered: OIDC sign-in and changes of roles (only that a token cannot set one), that expired objects are deleted in time, erasure, the expiry of cursors, the
+feed's principal and time, S3 and encryption, and queries and live queries over HTTP or TypeScript.
+
+25 violations planted in a record are rejected (`TestPlantedViolationsOfIndexesAndFeedsAreRejected`). Nine bugs of `mutation` were compiled into three builds,
+each run for 40 s on 5 servers with 0.5% loss.
+
+| result | bugs |
+|---|---|
+| caught | `query_ranges_not_committed`, `unique_entry_is_overwritten`, `expiry_trusts_its_scan`, `feed_ignores_undecided_votes`, `feed_sorts_by_attempt`, `live_query_ignores_page_time` |
+| unknown: another bug of the build broke the same promise | `live_query_ignores_locked_adds`, `shared_consumer_ignores_keys` |
+| **missed** | `backfill_lists_bodies`: no vehicle moves between shards |
+
+### Updates that add to their own index range livelocked
+
+No run gave a wrong answer. But in the first long one, eight updates of one queue made no commit for 21 s, in 40 to 50 runs each. The machine was overloaded,
+and I first blamed that. The runs' reads showed that the queue's length never changed.
+
+After two conflicts, an update locks its ranges and its written keys. Index entries are derived at the commit, so no lock had them: all the locks were granted at once,
+and each refused the others' entries. Scans of a tag escape this because they queue for the start of their range. In the simulator, with a round trip of 10 ms
+(`TestUpdatesThatAddToTheirOwnRangeTakeTurns`):
+
+| rule | 16 updates |
+|---|---|
+| before | 2 commits in 20 s, and 2,854 runs |
+| A writer passes the reads of a younger lock, by its `Prepare`'s priority. | The same: an attempt under a lock has a queue's priority, which hides its age. |
+| The `Prepare` carries its lock's priority. **Chosen.** | 16 commits in 1.15 s, and 115 runs; a tag's range takes 0.9 s and 47 |
+
+An exclusive lock on the range's start was not tried. It would not order updates that read different indexes of the same objects, but would save runs:
+every waiting update still runs once per commit, so 150 of them take 15 s and 12,564 runs, against 8 s and 514 on a tag. That is open.
+
+### Runs
+
+Nine local servers with TLS and `--rate 700`, on 32 cores that were shared with other work.
+
+| commit | load average | calls | faults | violations |
+|---|--:|--:|--:|---|
+| 103f78c4 | 85 to 110 | 69,008 | 9 | 314 calls over 10 s, on the queues and on hot registers; 9 refused calls; two empty disks caught up in 67 s. One false alarm: a token's feed had its own key. |
+| f16e4378 with the fix | 43 to 86 | 96,893 | 11 | None. The slowest call took 9.98 s, and the slowest catch-up 30 s. |
+| 8af507b3, ecfdea6f and the fix | 53 to 79 | 112,712 | 17 | 25 calls over 10 s, up to 16 s, and one refused call. Most wrote hot registers while two servers were down and others restarted. Whether only the load caused that is unknown. |

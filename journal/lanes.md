@@ -68,3 +68,28 @@ flush (96 to go on), and 35% of its cores idle according to `/proc/stat` (10% to
   process's heap has reached its size, page faults cost it about a third of its throughput here. One run rose from 41,000 to 59,000 txn/s over 14 s.
 - Dealing shards to lanes by their number would put all of a server's shards on one lane whenever placement has the same period. They are dealt in
   turn, leaders and followers separately.
+
+## Forking by time
+
+The rule above counted inputs, and a commit with locality has a quarter as many. On separate machines, saturated loops therefore never forked. Now the loop forks when
+the iteration in progress at a random time lasts 0.8 ms, and goes on while the other threads use 0.6 cores. The least work for a fork fell from 48 to 16 inputs, with no measurable effect.
+
+The first version went on while iterations lasted a quarter of the threshold. A forked loop fills its spare time with small frames, so they always did: at 20,000 txn/s
+it stayed forked, for 391 us per commit against 262.
+
+The loop used to yield whenever any lane's goroutine was late. During a collection the third always is, so the loop lost its own processor. Without yields, saturated
+`reassign` had 47,500 and 49,000 txn/s against 43,800 and 47,300. It now yields only if no goroutine has started.
+
+## Socket writes on other threads (not kept)
+
+A saturated loop spends 30 to 40 us per commit in socket writes, a quarter of its time. Five servers of four threads, 1,024 in flight, txn/s and CPU per commit:
+
+| | in the loop | on other threads |
+|---|--:|--:|
+| a goroutine of its own, `reassign` | 45,100; 243 us | 37,800; 319 us |
+| the same without lanes, `regional --groups` | 26,500; 203 us | 26,700; 244 us |
+| the lanes' goroutines between their tasks, `reassign` | 43,800 and 47,300; 254 us | 41,000 and 44,000; 269 us |
+| the same, `regional --groups` | 44,200 and 44,900; 214 us | 49,600 and 50,000; 244 us |
+
+Timers showed that the loop saved 22 us, and lost 11 in its reads and its front end, whose memory now crossed cores. A fifth goroutine on four processors also made it wait 27 us longer.
+The last row gains 12%, but raised the p99 from 67 to 73 ms, and `reassign` must not get slower. Starting syncs on the log's goroutine gained nothing either.

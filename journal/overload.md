@@ -1,5 +1,7 @@
 # Overload control
 
+[scheduler.md](scheduler.md) has since replaced the shedding and the client's controller.
+
 The tests are in `internal/chaos`. The first design was measured on a machine that other work had oversubscribed two to
 seven times, so only large differences mean anything there. [Admission in the client](#admission-in-the-client) replaced it.
 
@@ -145,3 +147,22 @@ A second reader found that this first version held a transaction's other reserva
 committed (`TestWaitForAFullQueueReservesNoOtherObject`). They are now released. The same reader confirmed that
 `TestOverloadedHotObjectCausesNoRefusalOfOthers`, which had expected refusals on the hot object, is as strict without them: it still fails without the limit.
 The TypeScript client does not wait.
+
+## The long overload tests, before servers granted concurrency
+
+These were measured with `go test ./internal/testing/chaos -long -v -timeout 1h -run NAME`, 512 MiB per server, with all processes on one idle
+8-core virtual machine.
+
+| NAME | setting | result | T9 |
+|---|---|---|---|
+| `ServerDies/few` | 7 servers, 20 clients; one server is paused and then killed in a burst of 20,000, of which 10,714 are still in flight | All commit within 0.6 s. At most 104 MiB and 10 sockets more per server. Other load keeps its rate and p99. | met |
+| `ServerDies/many` | the same with 400 clients, which queue nothing; 11,882 still in flight | All commit within 0.4 s. At most 134 MiB more. 222 more sockets, at most one per client. | connections missed |
+| `LosesItsMajority/few` | 10 servers, 20 clients; 26 of 256 shards are lost for 5 minutes with 20,000 in flight | 6,005 wait throughout. 174 MiB more and still rising; 5 more sockets. 4 objects stay locked. Two servers could not bind their ports again, so this run has no later figures. In a run of 20 s, each transaction ended with one outcome, no healthy one failed, and the refusal p99 was 6.1 ms. | met in the short run |
+| `LosesItsMajority/many` | the same for 20 s, with 400 clients | 8,890 wait throughout. 57 MiB and 230 sockets more. 8 objects stay locked, and one healthy transaction fails. Refusal p99 8.1 ms. | connections missed |
+| `OneHotDepot` | one object, offered 3 times its 104 txn/s | Goodput 113 txn/s. | met |
+| `Healthy/system` | 20 servers, 2,000 txn/s on 50 depots; three servers of the system shard are killed | Healthy shards: 1,645 txn/s before, 1,606 during, no error. No object stays locked. | |
+| `Healthy/coordinators` | the same, with those three and a fourth server paused | Healthy shards: 1,620 txn/s before, 1,593 during, no error. No vote was in doubt in this run; one that is keeps its locks. | |
+| `Reconnects` | 5,000 clients; all servers restart | Every client has committed after 1.6 s. | |
+
+`ServerDies` now starts 40,000 transactions, so that T9's 20,000 are in flight at the kill. In two runs of each variant on 12 busy cores, 20,973 to 28,220 were.
+All ended within 1.3 s, and servers grew by 203 to 248 MiB. With 20 clients, 567 and 4,015 of them failed explicitly, and the other load lost a tenth of its rate.

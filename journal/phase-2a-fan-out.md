@@ -21,3 +21,5 @@ and at this rate most links carry a frame in each flush anyway. Latency rose bec
 for particular followers instead of the fastest two. That three were worse than two was not explained.
 
 **Choice.** All five.
+
+Once transactions were local, sending to a quorum [did pay](cost-per-commit.md#phase-2a-to-a-quorum).

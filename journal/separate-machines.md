@@ -63,3 +63,35 @@ conclusion that packets through the tunnels are the limit. Relaying through hubs
 - The first closed loop on 120 servers used the boards' data, whose references make counters conflict (1.13 attempts): 52,500 and 121,900 txn/s.
   It was repeated on a new cluster with the data of the smaller sizes.
 - The first kill began just after an overloaded run, with a p99 of 199 ms before the fault. It is the 713 ms above, and was repeated twice.
+
+## The peak on 400 million objects
+
+The figures are in the manual. These were the previous ones, on 2.27 million objects:
+
+Commit e66f294, on 120 virtual machines of 4 cores with `--memory 8GiB`, and 64 drivers of 3 cores with one client each. Traffic passes through
+user-space tunnels that use the machines' own cores: **the round trip is 2 ms at low load, and longer at the peak**. The hosts were contended.
+
+The load is the whole peak: 40,000 reassignments a second in plain code, 6,000 views a second and 30,000 watchers, but on only 2.27 million objects.
+Placement had settled at 1.13 to 1.15 shards per commit. Each row is one run of 25 s, merged from all drivers. A miss is refused, or takes over 3 s.
+
+```sh
+qgraph bench regional --address $SERVERS --fleet large --steps run --clients 1 --rate 625 --view-rate 94 --watchers 469 \
+  --bulk-concurrency 8 --warm-up 10s --duration 25s --part $I/64 --start-at $TIME --json
+```
+
+| hot depots | p50 ms | p99 ms | hot p99 ms | misses | view p99 ms | commit to visible, p99 ms | server CPU per commit, us |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `--hot-uniform`, from 63 drivers | 45 | 307 | 477 | 307, all on one driver | 218 | 234 | 1,661 |
+| `--hot-uniform` | 35 | 146 | 258 | 0 | 103 | 224 | 1,621 |
+| Zipf | 39 | 2,359 | missed | 6,795 (0.7%) | 272 | 233 | 1,645 |
+
+**Mistakes in the run of 84b5b19.**
+
+- A driver needs 10 to 25 s to open its watchers, and the gaps between runs were 10 s. So the run that was to settle placement, the second run of plain code and
+  most of the Zipf run never started. The 14 drivers that did run Zipf had 3% refusals, while a function was deployed and 50 drivers disconnected. Which of these caused them is unknown.
+- The run with faults lasted 480 s, and its drivers' reports were lost: they exceeded the size of one transfer, and the machines were released before I had checked it.
+  So were the closed loops. Only the history checker's summary and the servers' logs remain, and they do not say when its probe stalled for 11.7 s. The failed pairs were neighbours on the
+  ring, and two further servers were reported slow at the end.
+- Two servers that were emptied together had 27 and 22 of their 43 replicas after 105 s under load.
+
+**Twenty machines.** An earlier build, offered 100,000 txn/s, committed 50,000 to 59,000 in plain code and 65,000 with `Call`. Writing sockets on other threads gained nothing there.

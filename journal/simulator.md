@@ -61,3 +61,14 @@ running 40% of the read-only transactions as read-write ones, which read prepare
 
 The planted counter bug once survived 8,484 seeds, so it has a scenario of its own, which catches it within
 100. Bugs that need a stale read from a deposed leader remain the weak spot of the random mix.
+
+## Open failures after indexes, queries and the feed
+
+About 30,000 seeds from 10,000 on, at 39fe5b1, had seven failures. Five were inconsistent watches, which no longer occur since [a watch loads only through its session server](watch-order.md). Two remain:
+
+- **Seed 35507:** the builder of indexes still has work 30 s after the faults have stopped. The trace shows it advancing by one key per transaction, so it is slow and not stuck.
+- **Seed 35546:** the model reports a stale read of a counter by a transaction that did not commit. An add had changed the counter, and an earlier member of the reader's batch had then
+  cleared it. The trace shows that the reader took the counter from its batch and returned after that had committed, and the replay explains every result.
+  `findProvisionalReads` excuses only bodies, so this is a false alarm by my reading. Nobody else has checked that, and the model is unchanged.
+
+With the fix, 28,500 seeds of the same range passed. They do not include these two, which still fail.

@@ -106,3 +106,14 @@ The spin calls `sched_yield`, and backs off when that takes long. With six proce
 ## What remains
 
 Of the 390 us of one traced transaction, the sync is 180, the ten hops 170, and waking the client for the answer 45.
+
+## With a warm cache, and no busy poll
+
+`bench regional --groups --clients 1 --concurrency 1` on a quiet machine, three runs of 1 s each. The rows are from different builds and machines.
+
+| | requests per commit | p50, ms | p99, ms |
+|---|--:|--:|--:|
+| a new client | 2.3 | 1.25, 1.28, 1.10 | 3.1, 3.3, 3.1 |
+| `--warm-cache` | about 1.2 | 0.93, 0.94, 0.83 | 2.0, 2.1, 1.8 |
+
+A caller that reads the socket itself was not built. It would save the reader's handoff, which I estimate at 2% of this latency.

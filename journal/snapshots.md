@@ -1,5 +1,7 @@
 # Snapshots for backup and export
 
+[Commit times](commit-times.md) have since replaced the markers, which did not respect real time.
+
 ## Problem
 
 A backup reads 1024 independent logs under full load. It must hold back no write, include every commit

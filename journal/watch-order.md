@@ -61,3 +61,10 @@ again until the client's keepalive.
 Counters are not watched. Adds commute, so a counter's value is not a function of commit times; it would
 need deltas and a load that says which of them it includes. Leaders do not merge the writes of a hot key,
 because they do not know where a home server will cut.
+
+## A prefix was loaded from a deposed leader
+
+Seed 873 showed a first frame with an old object beside a commit that depended on its new version. A watch's reads are not validated, so they must
+reach the leader to which the session server has subscribed. Reads of keys said so, but scans did not, and a busy client sent them to the leader in its own
+routes, which had been deposed. The simulator could see this only once it ran the real connection code, and 300 seeds were too few. Scans now carry the same
+flag. A watch also takes no detour in a split cluster any more, in Go and TypeScript, for the same reason; no seed had shown that.

@@ -51,3 +51,19 @@ because after a failed sync Linux keeps the pages readable but marks them clean.
 
 The crash test fails the file system at a random operation, 1,800 times, with or without losing random unsynced blocks,
 and compares each replay with a model.
+
+## Power cuts during direct writes
+
+**Problem.** Two assumptions were wrong. Before Linux 6.7, ext4 does not sync the size of a file that an `RWF_DSYNC` write grows. And each
+sync rewrote the last page, so a drive that garbles the page being written could lose earlier syncs, which looked like a torn tail. The
+simulator missed both: it has no asynchronous writes, and its sectors are atomic. The audit cuts no power.
+
+`TestPowerCutKeepsAcknowledgedDirectWrites` models such a disk, and cuts the power at every write.
+
+- A growing write uses `fdatasync`. Comparing with the file's size was not enough: the test lost a batch after an unsynced mark had grown the file.
+- Each write starts a new page. The padding is a record of a kind that older readers skip, so the format version stays. It holds a parity sector.
+- Recovery repeats the last batches in its new segment, where it used to rewrite them in place.
+- The successor mark is synced, so a spare file with a garbled header can be ignored.
+
+**Cost.** A sync takes at least 4 KiB of log space: 3,000 small syncs a second fill about 700 MiB between checkpoints (computed). Three alternating
+runs of `BenchmarkAppendSync` on an overloaded machine varied fivefold, and showed no difference beyond that.

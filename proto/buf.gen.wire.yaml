@@ -9,5 +9,5 @@ plugins:
   - local: [go, tool, protoc-gen-go-vtproto]
     out: ..
     # The option makes decoding reuse the elements within a list's capacity, and take a nested message
-    # from its pool. Only a Commit is ever returned to one.
-    opt: module=github.com/dalmoor-freight/qgraph,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/dalmoor-freight/qgraph/internal/wire.Part,pool=github.com/dalmoor-freight/qgraph/internal/wire.Vote,pool=github.com/dalmoor-freight/qgraph/internal/wire.Prepare,pool=github.com/dalmoor-freight/qgraph/internal/wire.Request,pool=github.com/dalmoor-freight/qgraph/internal/wire.ForwardedCommit,pool=github.com/dalmoor-freight/qgraph/internal/wire.Commit
+    # from its pool. No message is ever returned to one.
+    opt: module=github.com/dalmoor-freight/qgraph,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool,pool=github.com/dalmoor-freight/qgraph/internal/base/wire.Part,pool=github.com/dalmoor-freight/qgraph/internal/base/wire.Vote,pool=github.com/dalmoor-freight/qgraph/internal/base/wire.Prepare,pool=github.com/dalmoor-freight/qgraph/internal/base/wire.Response

@@ -36,14 +36,28 @@ const (
 	GraphServiceGetProcedure = "/qgraph.v1.GraphService/Get"
 	// GraphServiceScanProcedure is the fully-qualified name of the GraphService's Scan RPC.
 	GraphServiceScanProcedure = "/qgraph.v1.GraphService/Scan"
+	// GraphServiceQueryProcedure is the fully-qualified name of the GraphService's Query RPC.
+	GraphServiceQueryProcedure = "/qgraph.v1.GraphService/Query"
+	// GraphServiceCountProcedure is the fully-qualified name of the GraphService's Count RPC.
+	GraphServiceCountProcedure = "/qgraph.v1.GraphService/Count"
 	// GraphServiceTraverseProcedure is the fully-qualified name of the GraphService's Traverse RPC.
 	GraphServiceTraverseProcedure = "/qgraph.v1.GraphService/Traverse"
 	// GraphServiceCommitProcedure is the fully-qualified name of the GraphService's Commit RPC.
 	GraphServiceCommitProcedure = "/qgraph.v1.GraphService/Commit"
+	// GraphServiceCallProcedure is the fully-qualified name of the GraphService's Call RPC.
+	GraphServiceCallProcedure = "/qgraph.v1.GraphService/Call"
 	// GraphServiceResolveProcedure is the fully-qualified name of the GraphService's Resolve RPC.
 	GraphServiceResolveProcedure = "/qgraph.v1.GraphService/Resolve"
 	// GraphServiceWatchProcedure is the fully-qualified name of the GraphService's Watch RPC.
 	GraphServiceWatchProcedure = "/qgraph.v1.GraphService/Watch"
+	// GraphServiceCreateIndexProcedure is the fully-qualified name of the GraphService's CreateIndex
+	// RPC.
+	GraphServiceCreateIndexProcedure = "/qgraph.v1.GraphService/CreateIndex"
+	// GraphServiceListIndexesProcedure is the fully-qualified name of the GraphService's ListIndexes
+	// RPC.
+	GraphServiceListIndexesProcedure = "/qgraph.v1.GraphService/ListIndexes"
+	// GraphServiceDropIndexProcedure is the fully-qualified name of the GraphService's DropIndex RPC.
+	GraphServiceDropIndexProcedure = "/qgraph.v1.GraphService/DropIndex"
 )
 
 // GraphServiceClient is a client for the qgraph.v1.GraphService service.
@@ -52,16 +66,29 @@ type GraphServiceClient interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Scan reads one page of the objects whose keys start with a prefix, in key order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// Query reads one page of a range of an index, of an object's referrers, or of the keys.
+	Query(context.Context, *QueryRequest) (*QueryResponse, error)
+	// Count returns the number of results of a query.
+	Count(context.Context, *QueryRequest) (*CountResponse, error)
 	// Traverse reads objects and what they refer to, in breadth-first order.
 	Traverse(context.Context, *TraverseRequest) (*TraverseResponse, error)
 	// Commit applies operations atomically if every condition holds. Only an error with a Failure
 	// detail whose outcome is OUTCOME_NOT_COMMITTED is definite; after any other error, or none at
 	// all, ask Resolve.
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
-	// Resolve returns the final outcome of a Commit whose response was lost or was not definite.
+	// Call runs a deployed function as a transaction. Its errors are like those of Commit.
+	Call(context.Context, *CallRequest) (*CallResponse, error)
+	// Resolve returns the final outcome of a Commit or Call whose response was lost or was not definite.
 	Resolve(context.Context, *ResolveRequest) (*ResolveResponse, error)
 	// Watch sends the current objects, then their changes. A response never holds part of a transaction.
 	Watch(context.Context, *WatchRequest) (*connect.ServerStreamForClient[WatchResponse], error)
+	// CreateIndex declares an index, and returns once it is ready. The build outlasts the call's timeout, and
+	// repeating the call waits again. It needs the admin right.
+	CreateIndex(context.Context, *CreateIndexRequest) (*CreateIndexResponse, error)
+	// ListIndexes returns the indexes whose prefixes the caller may read.
+	ListIndexes(context.Context, *ListIndexesRequest) (*ListIndexesResponse, error)
+	// DropIndex removes an index, and returns once no writer maintains it. It needs the admin right.
+	DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error)
 }
 
 // NewGraphServiceClient constructs a client for the qgraph.v1.GraphService service. By default, it
@@ -87,6 +114,18 @@ func NewGraphServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(graphServiceMethods.ByName("Scan")),
 			connect.WithClientOptions(opts...),
 		),
+		query: connect.NewClient[QueryRequest, QueryResponse](
+			httpClient,
+			baseURL+GraphServiceQueryProcedure,
+			connect.WithSchema(graphServiceMethods.ByName("Query")),
+			connect.WithClientOptions(opts...),
+		),
+		count: connect.NewClient[QueryRequest, CountResponse](
+			httpClient,
+			baseURL+GraphServiceCountProcedure,
+			connect.WithSchema(graphServiceMethods.ByName("Count")),
+			connect.WithClientOptions(opts...),
+		),
 		traverse: connect.NewClient[TraverseRequest, TraverseResponse](
 			httpClient,
 			baseURL+GraphServiceTraverseProcedure,
@@ -97,6 +136,12 @@ func NewGraphServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+GraphServiceCommitProcedure,
 			connect.WithSchema(graphServiceMethods.ByName("Commit")),
+			connect.WithClientOptions(opts...),
+		),
+		call: connect.NewClient[CallRequest, CallResponse](
+			httpClient,
+			baseURL+GraphServiceCallProcedure,
+			connect.WithSchema(graphServiceMethods.ByName("Call")),
 			connect.WithClientOptions(opts...),
 		),
 		resolve: connect.NewClient[ResolveRequest, ResolveResponse](
@@ -111,17 +156,41 @@ func NewGraphServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(graphServiceMethods.ByName("Watch")),
 			connect.WithClientOptions(opts...),
 		),
+		createIndex: connect.NewClient[CreateIndexRequest, CreateIndexResponse](
+			httpClient,
+			baseURL+GraphServiceCreateIndexProcedure,
+			connect.WithSchema(graphServiceMethods.ByName("CreateIndex")),
+			connect.WithClientOptions(opts...),
+		),
+		listIndexes: connect.NewClient[ListIndexesRequest, ListIndexesResponse](
+			httpClient,
+			baseURL+GraphServiceListIndexesProcedure,
+			connect.WithSchema(graphServiceMethods.ByName("ListIndexes")),
+			connect.WithClientOptions(opts...),
+		),
+		dropIndex: connect.NewClient[DropIndexRequest, DropIndexResponse](
+			httpClient,
+			baseURL+GraphServiceDropIndexProcedure,
+			connect.WithSchema(graphServiceMethods.ByName("DropIndex")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // graphServiceClient implements GraphServiceClient.
 type graphServiceClient struct {
-	get      *connect.Client[GetRequest, GetResponse]
-	scan     *connect.Client[ScanRequest, ScanResponse]
-	traverse *connect.Client[TraverseRequest, TraverseResponse]
-	commit   *connect.Client[CommitRequest, CommitResponse]
-	resolve  *connect.Client[ResolveRequest, ResolveResponse]
-	watch    *connect.Client[WatchRequest, WatchResponse]
+	get         *connect.Client[GetRequest, GetResponse]
+	scan        *connect.Client[ScanRequest, ScanResponse]
+	query       *connect.Client[QueryRequest, QueryResponse]
+	count       *connect.Client[QueryRequest, CountResponse]
+	traverse    *connect.Client[TraverseRequest, TraverseResponse]
+	commit      *connect.Client[CommitRequest, CommitResponse]
+	call        *connect.Client[CallRequest, CallResponse]
+	resolve     *connect.Client[ResolveRequest, ResolveResponse]
+	watch       *connect.Client[WatchRequest, WatchResponse]
+	createIndex *connect.Client[CreateIndexRequest, CreateIndexResponse]
+	listIndexes *connect.Client[ListIndexesRequest, ListIndexesResponse]
+	dropIndex   *connect.Client[DropIndexRequest, DropIndexResponse]
 }
 
 // Get calls qgraph.v1.GraphService.Get.
@@ -136,6 +205,24 @@ func (c *graphServiceClient) Get(ctx context.Context, req *GetRequest) (*GetResp
 // Scan calls qgraph.v1.GraphService.Scan.
 func (c *graphServiceClient) Scan(ctx context.Context, req *ScanRequest) (*ScanResponse, error) {
 	response, err := c.scan.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Query calls qgraph.v1.GraphService.Query.
+func (c *graphServiceClient) Query(ctx context.Context, req *QueryRequest) (*QueryResponse, error) {
+	response, err := c.query.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Count calls qgraph.v1.GraphService.Count.
+func (c *graphServiceClient) Count(ctx context.Context, req *QueryRequest) (*CountResponse, error) {
+	response, err := c.count.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -160,6 +247,15 @@ func (c *graphServiceClient) Commit(ctx context.Context, req *CommitRequest) (*C
 	return nil, err
 }
 
+// Call calls qgraph.v1.GraphService.Call.
+func (c *graphServiceClient) Call(ctx context.Context, req *CallRequest) (*CallResponse, error) {
+	response, err := c.call.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Resolve calls qgraph.v1.GraphService.Resolve.
 func (c *graphServiceClient) Resolve(ctx context.Context, req *ResolveRequest) (*ResolveResponse, error) {
 	response, err := c.resolve.CallUnary(ctx, connect.NewRequest(req))
@@ -174,22 +270,62 @@ func (c *graphServiceClient) Watch(ctx context.Context, req *WatchRequest) (*con
 	return c.watch.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// CreateIndex calls qgraph.v1.GraphService.CreateIndex.
+func (c *graphServiceClient) CreateIndex(ctx context.Context, req *CreateIndexRequest) (*CreateIndexResponse, error) {
+	response, err := c.createIndex.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListIndexes calls qgraph.v1.GraphService.ListIndexes.
+func (c *graphServiceClient) ListIndexes(ctx context.Context, req *ListIndexesRequest) (*ListIndexesResponse, error) {
+	response, err := c.listIndexes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DropIndex calls qgraph.v1.GraphService.DropIndex.
+func (c *graphServiceClient) DropIndex(ctx context.Context, req *DropIndexRequest) (*DropIndexResponse, error) {
+	response, err := c.dropIndex.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GraphServiceHandler is an implementation of the qgraph.v1.GraphService service.
 type GraphServiceHandler interface {
 	// Get reads objects and counters.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Scan reads one page of the objects whose keys start with a prefix, in key order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// Query reads one page of a range of an index, of an object's referrers, or of the keys.
+	Query(context.Context, *QueryRequest) (*QueryResponse, error)
+	// Count returns the number of results of a query.
+	Count(context.Context, *QueryRequest) (*CountResponse, error)
 	// Traverse reads objects and what they refer to, in breadth-first order.
 	Traverse(context.Context, *TraverseRequest) (*TraverseResponse, error)
 	// Commit applies operations atomically if every condition holds. Only an error with a Failure
 	// detail whose outcome is OUTCOME_NOT_COMMITTED is definite; after any other error, or none at
 	// all, ask Resolve.
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
-	// Resolve returns the final outcome of a Commit whose response was lost or was not definite.
+	// Call runs a deployed function as a transaction. Its errors are like those of Commit.
+	Call(context.Context, *CallRequest) (*CallResponse, error)
+	// Resolve returns the final outcome of a Commit or Call whose response was lost or was not definite.
 	Resolve(context.Context, *ResolveRequest) (*ResolveResponse, error)
 	// Watch sends the current objects, then their changes. A response never holds part of a transaction.
 	Watch(context.Context, *WatchRequest, *connect.ServerStream[WatchResponse]) error
+	// CreateIndex declares an index, and returns once it is ready. The build outlasts the call's timeout, and
+	// repeating the call waits again. It needs the admin right.
+	CreateIndex(context.Context, *CreateIndexRequest) (*CreateIndexResponse, error)
+	// ListIndexes returns the indexes whose prefixes the caller may read.
+	ListIndexes(context.Context, *ListIndexesRequest) (*ListIndexesResponse, error)
+	// DropIndex removes an index, and returns once no writer maintains it. It needs the admin right.
+	DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error)
 }
 
 // NewGraphServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -211,6 +347,18 @@ func NewGraphServiceHandler(svc GraphServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(graphServiceMethods.ByName("Scan")),
 		connect.WithHandlerOptions(opts...),
 	)
+	graphServiceQueryHandler := connect.NewUnaryHandlerSimple(
+		GraphServiceQueryProcedure,
+		svc.Query,
+		connect.WithSchema(graphServiceMethods.ByName("Query")),
+		connect.WithHandlerOptions(opts...),
+	)
+	graphServiceCountHandler := connect.NewUnaryHandlerSimple(
+		GraphServiceCountProcedure,
+		svc.Count,
+		connect.WithSchema(graphServiceMethods.ByName("Count")),
+		connect.WithHandlerOptions(opts...),
+	)
 	graphServiceTraverseHandler := connect.NewUnaryHandlerSimple(
 		GraphServiceTraverseProcedure,
 		svc.Traverse,
@@ -221,6 +369,12 @@ func NewGraphServiceHandler(svc GraphServiceHandler, opts ...connect.HandlerOpti
 		GraphServiceCommitProcedure,
 		svc.Commit,
 		connect.WithSchema(graphServiceMethods.ByName("Commit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	graphServiceCallHandler := connect.NewUnaryHandlerSimple(
+		GraphServiceCallProcedure,
+		svc.Call,
+		connect.WithSchema(graphServiceMethods.ByName("Call")),
 		connect.WithHandlerOptions(opts...),
 	)
 	graphServiceResolveHandler := connect.NewUnaryHandlerSimple(
@@ -235,20 +389,50 @@ func NewGraphServiceHandler(svc GraphServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(graphServiceMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	graphServiceCreateIndexHandler := connect.NewUnaryHandlerSimple(
+		GraphServiceCreateIndexProcedure,
+		svc.CreateIndex,
+		connect.WithSchema(graphServiceMethods.ByName("CreateIndex")),
+		connect.WithHandlerOptions(opts...),
+	)
+	graphServiceListIndexesHandler := connect.NewUnaryHandlerSimple(
+		GraphServiceListIndexesProcedure,
+		svc.ListIndexes,
+		connect.WithSchema(graphServiceMethods.ByName("ListIndexes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	graphServiceDropIndexHandler := connect.NewUnaryHandlerSimple(
+		GraphServiceDropIndexProcedure,
+		svc.DropIndex,
+		connect.WithSchema(graphServiceMethods.ByName("DropIndex")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/qgraph.v1.GraphService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GraphServiceGetProcedure:
 			graphServiceGetHandler.ServeHTTP(w, r)
 		case GraphServiceScanProcedure:
 			graphServiceScanHandler.ServeHTTP(w, r)
+		case GraphServiceQueryProcedure:
+			graphServiceQueryHandler.ServeHTTP(w, r)
+		case GraphServiceCountProcedure:
+			graphServiceCountHandler.ServeHTTP(w, r)
 		case GraphServiceTraverseProcedure:
 			graphServiceTraverseHandler.ServeHTTP(w, r)
 		case GraphServiceCommitProcedure:
 			graphServiceCommitHandler.ServeHTTP(w, r)
+		case GraphServiceCallProcedure:
+			graphServiceCallHandler.ServeHTTP(w, r)
 		case GraphServiceResolveProcedure:
 			graphServiceResolveHandler.ServeHTTP(w, r)
 		case GraphServiceWatchProcedure:
 			graphServiceWatchHandler.ServeHTTP(w, r)
+		case GraphServiceCreateIndexProcedure:
+			graphServiceCreateIndexHandler.ServeHTTP(w, r)
+		case GraphServiceListIndexesProcedure:
+			graphServiceListIndexesHandler.ServeHTTP(w, r)
+		case GraphServiceDropIndexProcedure:
+			graphServiceDropIndexHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -266,6 +450,14 @@ func (UnimplementedGraphServiceHandler) Scan(context.Context, *ScanRequest) (*Sc
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Scan is not implemented"))
 }
 
+func (UnimplementedGraphServiceHandler) Query(context.Context, *QueryRequest) (*QueryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Query is not implemented"))
+}
+
+func (UnimplementedGraphServiceHandler) Count(context.Context, *QueryRequest) (*CountResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Count is not implemented"))
+}
+
 func (UnimplementedGraphServiceHandler) Traverse(context.Context, *TraverseRequest) (*TraverseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Traverse is not implemented"))
 }
@@ -274,10 +466,26 @@ func (UnimplementedGraphServiceHandler) Commit(context.Context, *CommitRequest) 
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Commit is not implemented"))
 }
 
+func (UnimplementedGraphServiceHandler) Call(context.Context, *CallRequest) (*CallResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Call is not implemented"))
+}
+
 func (UnimplementedGraphServiceHandler) Resolve(context.Context, *ResolveRequest) (*ResolveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Resolve is not implemented"))
 }
 
 func (UnimplementedGraphServiceHandler) Watch(context.Context, *WatchRequest, *connect.ServerStream[WatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.Watch is not implemented"))
+}
+
+func (UnimplementedGraphServiceHandler) CreateIndex(context.Context, *CreateIndexRequest) (*CreateIndexResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.CreateIndex is not implemented"))
+}
+
+func (UnimplementedGraphServiceHandler) ListIndexes(context.Context, *ListIndexesRequest) (*ListIndexesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.ListIndexes is not implemented"))
+}
+
+func (UnimplementedGraphServiceHandler) DropIndex(context.Context, *DropIndexRequest) (*DropIndexResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qgraph.v1.GraphService.DropIndex is not implemented"))
 }

@@ -9,6 +9,7 @@ package qgraphv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	structpb "google.golang.org/protobuf/types/known/structpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -355,6 +356,7 @@ type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	Counters      []*CounterName         `protobuf:"bytes,2,rep,name=counters,proto3" json:"counters,omitempty"`
+	Background    bool                   `protobuf:"varint,3,opt,name=background,proto3" json:"background,omitempty"` // as in CommitRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +403,13 @@ func (x *GetRequest) GetCounters() []*CounterName {
 		return x.Counters
 	}
 	return nil
+}
+
+func (x *GetRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
 }
 
 type GetResponse struct {
@@ -457,9 +466,10 @@ func (x *GetResponse) GetCounters() []*Counter {
 
 type ScanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"` // must contain a complete {tag}
-	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`   // the previous page's next_after; empty for the first page
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`  // 0: 1,000
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`          // must contain a complete {tag}
+	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`            // the previous page's next_after; empty for the first page
+	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`           // 0: 1,000
+	Background    bool                   `protobuf:"varint,4,opt,name=background,proto3" json:"background,omitempty"` // as in CommitRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +523,13 @@ func (x *ScanRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
 }
 
 type ScanResponse struct {
@@ -575,19 +592,275 @@ func (x *ScanResponse) GetVersion() string {
 	return ""
 }
 
+// QueryRequest selects a range of an index, of an object's referrers or, without index and refers_to, of all keys.
+// A value is a string, a number, a boolean or null. Write a number of 2^53 or more as {"number": "DIGITS"}.
+type QueryRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    string                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	RefersTo string                 `protobuf:"bytes,2,opt,name=refers_to,json=refersTo,proto3" json:"refers_to,omitempty"` // a key; needs an index with the one field "*:ref"
+	Equal    []*structpb.Value      `protobuf:"bytes,3,rep,name=equal,proto3" json:"equal,omitempty"`                       // the values of the index's first fields
+	// These bound the index's next field or, if there is none, the key.
+	Prefix        string          `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Start         *structpb.Value `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"` // the lowest value, also in reverse order
+	End           *structpb.Value `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`     // above the highest value
+	ExcludeStart  bool            `protobuf:"varint,7,opt,name=exclude_start,json=excludeStart,proto3" json:"exclude_start,omitempty"`
+	IncludeEnd    bool            `protobuf:"varint,8,opt,name=include_end,json=includeEnd,proto3" json:"include_end,omitempty"`
+	Reverse       bool            `protobuf:"varint,9,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Limit         uint32          `protobuf:"varint,10,opt,name=limit,proto3" json:"limit,omitempty"`  // 0: 1,000 for Query, and no limit for Count
+	Cursor        string          `protobuf:"bytes,11,opt,name=cursor,proto3" json:"cursor,omitempty"` // the previous page's; empty for the first page
+	KeysOnly      bool            `protobuf:"varint,12,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	Background    bool            `protobuf:"varint,13,opt,name=background,proto3" json:"background,omitempty"` // as in CommitRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryRequest) Reset() {
+	*x = QueryRequest{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryRequest) ProtoMessage() {}
+
+func (x *QueryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
+func (*QueryRequest) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *QueryRequest) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
+}
+
+func (x *QueryRequest) GetRefersTo() string {
+	if x != nil {
+		return x.RefersTo
+	}
+	return ""
+}
+
+func (x *QueryRequest) GetEqual() []*structpb.Value {
+	if x != nil {
+		return x.Equal
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *QueryRequest) GetStart() *structpb.Value {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetEnd() *structpb.Value {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *QueryRequest) GetExcludeStart() bool {
+	if x != nil {
+		return x.ExcludeStart
+	}
+	return false
+}
+
+func (x *QueryRequest) GetIncludeEnd() bool {
+	if x != nil {
+		return x.IncludeEnd
+	}
+	return false
+}
+
+func (x *QueryRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *QueryRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *QueryRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *QueryRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
+}
+
+func (x *QueryRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
+type QueryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Objects       []*Object              `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"` // parallel to keys, unless keys_only is set
+	Cursor        string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`   // empty if the page is shorter than the limit
+	Version       string                 `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"` // opaque, for QueryCondition.version
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryResponse) Reset() {
+	*x = QueryResponse{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryResponse) ProtoMessage() {}
+
+func (x *QueryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
+func (*QueryResponse) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *QueryResponse) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *QueryResponse) GetObjects() []*Object {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
+func (x *QueryResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *QueryResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+type CountResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountResponse) Reset() {
+	*x = CountResponse{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountResponse) ProtoMessage() {}
+
+func (x *CountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
+func (*CountResponse) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CountResponse) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type TraverseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Labels        []string               `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"`      // the references to follow; empty: all
-	Depth         *uint32                `protobuf:"varint,3,opt,name=depth,proto3,oneof" json:"depth,omitempty"` // unset: 1
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`       // the most objects to return; 0: 1,000
+	Labels        []string               `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"`          // the references to follow; empty: all
+	Depth         *uint32                `protobuf:"varint,3,opt,name=depth,proto3,oneof" json:"depth,omitempty"`     // unset: 1
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`           // the most objects to return; 0: 1,000
+	Background    bool                   `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"` // as in CommitRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TraverseRequest) Reset() {
 	*x = TraverseRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[8]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +872,7 @@ func (x *TraverseRequest) String() string {
 func (*TraverseRequest) ProtoMessage() {}
 
 func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[8]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +885,7 @@ func (x *TraverseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraverseRequest.ProtoReflect.Descriptor instead.
 func (*TraverseRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TraverseRequest) GetKeys() []string {
@@ -643,6 +916,13 @@ func (x *TraverseRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *TraverseRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
 type TraverseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Objects       []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`      // absent ones included
@@ -653,7 +933,7 @@ type TraverseResponse struct {
 
 func (x *TraverseResponse) Reset() {
 	*x = TraverseResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[9]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +945,7 @@ func (x *TraverseResponse) String() string {
 func (*TraverseResponse) ProtoMessage() {}
 
 func (x *TraverseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[9]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +958,7 @@ func (x *TraverseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraverseResponse.ProtoReflect.Descriptor instead.
 func (*TraverseResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TraverseResponse) GetObjects() []*Object {
@@ -700,14 +980,16 @@ type CommitRequest struct {
 	Conditions []*Condition           `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Operations []*Operation           `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"` // applied in order
 	// Of all the caller's requests with this key, at most one commits. Resolve accepts the key.
+	// After that commit, a request with other conditions or operations fails with ALREADY_EXISTS.
 	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	Background     bool   `protobuf:"varint,4,opt,name=background,proto3" json:"background,omitempty"` // use only capacity that other transactions leave, apart from a small minimum
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[10]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +1001,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[10]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +1014,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitRequest) GetConditions() []*Condition {
@@ -756,16 +1038,24 @@ func (x *CommitRequest) GetIdempotencyKey() string {
 	return ""
 }
 
+func (x *CommitRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
 // Condition must hold at the moment of the commit.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // unset with scan
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // unset with scan and query
 	// Types that are valid to be assigned to Test:
 	//
 	//	*Condition_Version
 	//	*Condition_Exists
 	//	*Condition_Counter
 	//	*Condition_Scan
+	//	*Condition_Query
 	Test          isCondition_Test `protobuf_oneof:"test"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -773,7 +1063,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[11]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +1075,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[11]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +1088,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Condition) GetKey() string {
@@ -851,6 +1141,15 @@ func (x *Condition) GetScan() *ScanCondition {
 	return nil
 }
 
+func (x *Condition) GetQuery() *QueryCondition {
+	if x != nil {
+		if x, ok := x.Test.(*Condition_Query); ok {
+			return x.Query
+		}
+	}
+	return nil
+}
+
 type isCondition_Test interface {
 	isCondition_Test()
 }
@@ -871,6 +1170,10 @@ type Condition_Scan struct {
 	Scan *ScanCondition `protobuf:"bytes,5,opt,name=scan,proto3,oneof"`
 }
 
+type Condition_Query struct {
+	Query *QueryCondition `protobuf:"bytes,6,opt,name=query,proto3,oneof"`
+}
+
 func (*Condition_Version) isCondition_Test() {}
 
 func (*Condition_Exists) isCondition_Test() {}
@@ -878,6 +1181,8 @@ func (*Condition_Exists) isCondition_Test() {}
 func (*Condition_Counter) isCondition_Test() {}
 
 func (*Condition_Scan) isCondition_Test() {}
+
+func (*Condition_Query) isCondition_Test() {}
 
 type CounterCondition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -889,7 +1194,7 @@ type CounterCondition struct {
 
 func (x *CounterCondition) Reset() {
 	*x = CounterCondition{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[12]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1206,7 @@ func (x *CounterCondition) String() string {
 func (*CounterCondition) ProtoMessage() {}
 
 func (x *CounterCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[12]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1219,7 @@ func (x *CounterCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterCondition.ProtoReflect.Descriptor instead.
 func (*CounterCondition) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CounterCondition) GetName() string {
@@ -942,7 +1247,7 @@ type ScanCondition struct {
 
 func (x *ScanCondition) Reset() {
 	*x = ScanCondition{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[13]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1259,7 @@ func (x *ScanCondition) String() string {
 func (*ScanCondition) ProtoMessage() {}
 
 func (x *ScanCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[13]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1272,7 @@ func (x *ScanCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanCondition.ProtoReflect.Descriptor instead.
 func (*ScanCondition) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanCondition) GetRequest() *ScanRequest {
@@ -984,6 +1289,97 @@ func (x *ScanCondition) GetVersion() string {
 	return ""
 }
 
+// QueryCondition holds if the query returns the same page, or has count results.
+type QueryCondition struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *QueryRequest          `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// Types that are valid to be assigned to Expected:
+	//
+	//	*QueryCondition_Version
+	//	*QueryCondition_Count
+	Expected      isQueryCondition_Expected `protobuf_oneof:"expected"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryCondition) Reset() {
+	*x = QueryCondition{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryCondition) ProtoMessage() {}
+
+func (x *QueryCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryCondition.ProtoReflect.Descriptor instead.
+func (*QueryCondition) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *QueryCondition) GetRequest() *QueryRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *QueryCondition) GetExpected() isQueryCondition_Expected {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *QueryCondition) GetVersion() string {
+	if x != nil {
+		if x, ok := x.Expected.(*QueryCondition_Version); ok {
+			return x.Version
+		}
+	}
+	return ""
+}
+
+func (x *QueryCondition) GetCount() uint64 {
+	if x != nil {
+		if x, ok := x.Expected.(*QueryCondition_Count); ok {
+			return x.Count
+		}
+	}
+	return 0
+}
+
+type isQueryCondition_Expected interface {
+	isQueryCondition_Expected()
+}
+
+type QueryCondition_Version struct {
+	Version string `protobuf:"bytes,2,opt,name=version,proto3,oneof"`
+}
+
+type QueryCondition_Count struct {
+	Count uint64 `protobuf:"varint,3,opt,name=count,proto3,oneof"`
+}
+
+func (*QueryCondition_Version) isQueryCondition_Expected() {}
+
+func (*QueryCondition_Count) isQueryCondition_Expected() {}
+
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -993,6 +1389,7 @@ type Operation struct {
 	//	*Operation_Add
 	//	*Operation_AddRef
 	//	*Operation_RemoveRef
+	//	*Operation_SetGroup
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1000,7 +1397,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[14]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1409,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[14]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1422,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -1080,6 +1477,15 @@ func (x *Operation) GetRemoveRef() *RefEdit {
 	return nil
 }
 
+func (x *Operation) GetSetGroup() *SetGroup {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetGroup); ok {
+			return x.SetGroup
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -1104,6 +1510,10 @@ type Operation_RemoveRef struct {
 	RemoveRef *RefEdit `protobuf:"bytes,5,opt,name=remove_ref,json=removeRef,proto3,oneof"`
 }
 
+type Operation_SetGroup struct {
+	SetGroup *SetGroup `protobuf:"bytes,6,opt,name=set_group,json=setGroup,proto3,oneof"`
+}
+
 func (*Operation_Put) isOperation_Kind() {}
 
 func (*Operation_Delete) isOperation_Kind() {}
@@ -1113,6 +1523,8 @@ func (*Operation_Add) isOperation_Kind() {}
 func (*Operation_AddRef) isOperation_Kind() {}
 
 func (*Operation_RemoveRef) isOperation_Kind() {}
+
+func (*Operation_SetGroup) isOperation_Kind() {}
 
 // Put replaces an object's value and references, and keeps its counters.
 type Put struct {
@@ -1130,7 +1542,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[15]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1554,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[15]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1567,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Put) GetKey() string {
@@ -1222,7 +1634,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[16]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1646,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[16]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1659,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Delete) GetKey() string {
@@ -1271,7 +1683,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[17]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1695,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[17]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1708,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{17}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Add) GetKey() string {
@@ -1344,7 +1756,7 @@ type RefEdit struct {
 
 func (x *RefEdit) Reset() {
 	*x = RefEdit{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[18]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1768,7 @@ func (x *RefEdit) String() string {
 func (*RefEdit) ProtoMessage() {}
 
 func (x *RefEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[18]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1781,7 @@ func (x *RefEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefEdit.ProtoReflect.Descriptor instead.
 func (*RefEdit) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{18}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RefEdit) GetKey() string {
@@ -1386,6 +1798,59 @@ func (x *RefEdit) GetRef() *Ref {
 	return nil
 }
 
+// SetGroup moves an existing object to the shard of a group, and keeps its version. Its key must have no {tag}.
+type SetGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"` // empty: return the object to automatic placement
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetGroup) Reset() {
+	*x = SetGroup{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetGroup) ProtoMessage() {}
+
+func (x *SetGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetGroup.ProtoReflect.Descriptor instead.
+func (*SetGroup) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SetGroup) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SetGroup) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 type CommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An earlier request with this idempotency key had committed, and this one changed nothing.
@@ -1396,7 +1861,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[19]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1873,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[19]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1886,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{19}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommitResponse) GetDuplicate() bool {
@@ -1430,6 +1895,213 @@ func (x *CommitResponse) GetDuplicate() bool {
 	}
 	return false
 }
+
+type CallRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // the function runs on the server that leads this object, which need not exist
+	// Types that are valid to be assigned to Content:
+	//
+	//	*CallRequest_Argument
+	//	*CallRequest_ArgumentBytes
+	Content        isCallRequest_Content `protobuf_oneof:"content"`
+	IdempotencyKey string                `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"` // as in CommitRequest
+	Background     bool                  `protobuf:"varint,6,opt,name=background,proto3" json:"background,omitempty"`                              // as in CommitRequest
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CallRequest) Reset() {
+	*x = CallRequest{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallRequest) ProtoMessage() {}
+
+func (x *CallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
+func (*CallRequest) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CallRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CallRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *CallRequest) GetContent() isCallRequest_Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *CallRequest) GetArgument() string {
+	if x != nil {
+		if x, ok := x.Content.(*CallRequest_Argument); ok {
+			return x.Argument
+		}
+	}
+	return ""
+}
+
+func (x *CallRequest) GetArgumentBytes() []byte {
+	if x != nil {
+		if x, ok := x.Content.(*CallRequest_ArgumentBytes); ok {
+			return x.ArgumentBytes
+		}
+	}
+	return nil
+}
+
+func (x *CallRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *CallRequest) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
+}
+
+type isCallRequest_Content interface {
+	isCallRequest_Content()
+}
+
+type CallRequest_Argument struct {
+	Argument string `protobuf:"bytes,3,opt,name=argument,proto3,oneof"`
+}
+
+type CallRequest_ArgumentBytes struct {
+	ArgumentBytes []byte `protobuf:"bytes,4,opt,name=argument_bytes,json=argumentBytes,proto3,oneof"`
+}
+
+func (*CallRequest_Argument) isCallRequest_Content() {}
+
+func (*CallRequest_ArgumentBytes) isCallRequest_Content() {}
+
+type CallResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A result that is valid UTF-8 is returned as text, and any other as bytes.
+	//
+	// Types that are valid to be assigned to Content:
+	//
+	//	*CallResponse_Result
+	//	*CallResponse_ResultBytes
+	Content isCallResponse_Content `protobuf_oneof:"content"`
+	// An earlier call with this idempotency key had committed, and this is its result.
+	Duplicate     bool `protobuf:"varint,3,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallResponse) Reset() {
+	*x = CallResponse{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallResponse) ProtoMessage() {}
+
+func (x *CallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
+func (*CallResponse) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CallResponse) GetContent() isCallResponse_Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *CallResponse) GetResult() string {
+	if x != nil {
+		if x, ok := x.Content.(*CallResponse_Result); ok {
+			return x.Result
+		}
+	}
+	return ""
+}
+
+func (x *CallResponse) GetResultBytes() []byte {
+	if x != nil {
+		if x, ok := x.Content.(*CallResponse_ResultBytes); ok {
+			return x.ResultBytes
+		}
+	}
+	return nil
+}
+
+func (x *CallResponse) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
+type isCallResponse_Content interface {
+	isCallResponse_Content()
+}
+
+type CallResponse_Result struct {
+	Result string `protobuf:"bytes,1,opt,name=result,proto3,oneof"`
+}
+
+type CallResponse_ResultBytes struct {
+	ResultBytes []byte `protobuf:"bytes,2,opt,name=result_bytes,json=resultBytes,proto3,oneof"`
+}
+
+func (*CallResponse_Result) isCallResponse_Content() {}
+
+func (*CallResponse_ResultBytes) isCallResponse_Content() {}
 
 type ResolveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1444,7 +2116,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +2128,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +2141,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{20}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResolveRequest) GetSubject() isResolveRequest_Subject {
@@ -1515,15 +2187,22 @@ func (*ResolveRequest_IdempotencyKey) isResolveRequest_Subject() {}
 func (*ResolveRequest_Attempt) isResolveRequest_Subject() {}
 
 type ResolveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Committed     bool                   `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Committed bool                   `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	// The result of a committed Call, unless it is empty.
+	//
+	// Types that are valid to be assigned to Content:
+	//
+	//	*ResolveResponse_Result
+	//	*ResolveResponse_ResultBytes
+	Content       isResolveResponse_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +2214,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +2227,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{21}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResolveResponse) GetCommitted() bool {
@@ -1558,20 +2237,66 @@ func (x *ResolveResponse) GetCommitted() bool {
 	return false
 }
 
+func (x *ResolveResponse) GetContent() isResolveResponse_Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *ResolveResponse) GetResult() string {
+	if x != nil {
+		if x, ok := x.Content.(*ResolveResponse_Result); ok {
+			return x.Result
+		}
+	}
+	return ""
+}
+
+func (x *ResolveResponse) GetResultBytes() []byte {
+	if x != nil {
+		if x, ok := x.Content.(*ResolveResponse_ResultBytes); ok {
+			return x.ResultBytes
+		}
+	}
+	return nil
+}
+
+type isResolveResponse_Content interface {
+	isResolveResponse_Content()
+}
+
+type ResolveResponse_Result struct {
+	Result string `protobuf:"bytes,2,opt,name=result,proto3,oneof"`
+}
+
+type ResolveResponse_ResultBytes struct {
+	ResultBytes []byte `protobuf:"bytes,3,opt,name=result_bytes,json=resultBytes,proto3,oneof"`
+}
+
+func (*ResolveResponse_Result) isResolveResponse_Content() {}
+
+func (*ResolveResponse_ResultBytes) isResolveResponse_Content() {}
+
 type WatchRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Keys       []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`                                // they need not exist
 	Prefixes   []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`                        // each contains a complete {tag}
 	IntervalMs uint32                 `protobuf:"varint,3,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // the least time between responses; 0: 100
-	// Only for the WebSocket endpoint, because a browser cannot set its headers.
-	Token         string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	// For a WebSocket or an EventSource, whose headers a browser cannot set.
+	Token string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	// With any of these, the watch is a live query.
+	Traversal *WatchTraversal `protobuf:"bytes,5,opt,name=traversal,proto3" json:"traversal,omitempty"` // instead of keys and prefixes
+	Counters  []string        `protobuf:"bytes,6,rep,name=counters,proto3" json:"counters,omitempty"`   // the counters to watch on every selected object
+	// Instead of keys and prefixes: a range of an index or within one {tag}. A limit of 0 is as in WatchTraversal.
+	Query         *QueryRequest `protobuf:"bytes,7,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +2308,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +2321,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{22}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchRequest) GetKeys() []string {
@@ -1627,17 +2352,113 @@ func (x *WatchRequest) GetToken() string {
 	return ""
 }
 
-type WatchResponse struct {
+func (x *WatchRequest) GetTraversal() *WatchTraversal {
+	if x != nil {
+		return x.Traversal
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetCounters() []string {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetQuery() *QueryRequest {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+// WatchTraversal selects the objects that Traverse would return.
+type WatchTraversal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Objects       []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`  // those that changed, in key order
-	Initial       bool                   `protobuf:"varint,2,opt,name=initial,proto3" json:"initial,omitempty"` // the first response, which has every watched object
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Labels        []string               `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"`      // the references to follow; empty: all
+	Depth         *uint32                `protobuf:"varint,3,opt,name=depth,proto3,oneof" json:"depth,omitempty"` // unset: 1
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`       // the most objects; 0: the watch fails if it reaches more than 10,000
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *WatchTraversal) Reset() {
+	*x = WatchTraversal{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchTraversal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchTraversal) ProtoMessage() {}
+
+func (x *WatchTraversal) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchTraversal.ProtoReflect.Descriptor instead.
+func (*WatchTraversal) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *WatchTraversal) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *WatchTraversal) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *WatchTraversal) GetDepth() uint32 {
+	if x != nil && x.Depth != nil {
+		return *x.Depth
+	}
+	return 0
+}
+
+func (x *WatchTraversal) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// A gRPC stream that is idle gets a response without objects every 10 s, so that proxies keep it open.
+type WatchResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Objects []*Object              `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`  // those that changed, in key order
+	Initial bool                   `protobuf:"varint,2,opt,name=initial,proto3" json:"initial,omitempty"` // the first response, which has every watched object
+	// Only for a live query:
+	Counters       []*Counter `protobuf:"bytes,3,rep,name=counters,proto3" json:"counters,omitempty"` // those that changed, and all those of a new member
+	MembersChanged bool       `protobuf:"varint,4,opt,name=members_changed,json=membersChanged,proto3" json:"members_changed,omitempty"`
+	Members        []string   `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"` // with members_changed: the keys of the whole result, in its order
+	Removed        []string   `protobuf:"bytes,6,rep,name=removed,proto3" json:"removed,omitempty"` // the keys that have left the result
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +2470,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +2483,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{23}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchResponse) GetObjects() []*Object {
@@ -1679,20 +2500,540 @@ func (x *WatchResponse) GetInitial() bool {
 	return false
 }
 
-// Failure is the detail of an error of Commit.
+func (x *WatchResponse) GetCounters() []*Counter {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetMembersChanged() bool {
+	if x != nil {
+		return x.MembersChanged
+	}
+	return false
+}
+
+func (x *WatchResponse) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+type CreateIndexRequest struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix             string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"` // of the keys of the indexed objects; empty: all
+	Fields             []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"` // each is PATH, PATH:time, LABEL:ref or *:ref
+	Where              []string               `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty"`   // conditions such as "status = open"; an object has entries only if all hold
+	Unique             bool                   `protobuf:"varint,5,opt,name=unique,proto3" json:"unique,omitempty"`
+	Partitions         uint32                 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`                                                   // 0: 16
+	NoWait             bool                   `protobuf:"varint,7,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`                                             // return while the index is still being built
+	ExpireAfterSeconds *uint32                `protobuf:"varint,8,opt,name=expire_after_seconds,json=expireAfterSeconds,proto3,oneof" json:"expire_after_seconds,omitempty"` // delete each object this long after the time in its first field
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CreateIndexRequest) Reset() {
+	*x = CreateIndexRequest{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateIndexRequest) ProtoMessage() {}
+
+func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
+func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *CreateIndexRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateIndexRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *CreateIndexRequest) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *CreateIndexRequest) GetWhere() []string {
+	if x != nil {
+		return x.Where
+	}
+	return nil
+}
+
+func (x *CreateIndexRequest) GetUnique() bool {
+	if x != nil {
+		return x.Unique
+	}
+	return false
+}
+
+func (x *CreateIndexRequest) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *CreateIndexRequest) GetNoWait() bool {
+	if x != nil {
+		return x.NoWait
+	}
+	return false
+}
+
+func (x *CreateIndexRequest) GetExpireAfterSeconds() uint32 {
+	if x != nil && x.ExpireAfterSeconds != nil {
+		return *x.ExpireAfterSeconds
+	}
+	return 0
+}
+
+type CreateIndexResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         *Index                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateIndexResponse) Reset() {
+	*x = CreateIndexResponse{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateIndexResponse) ProtoMessage() {}
+
+func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateIndexResponse.ProtoReflect.Descriptor instead.
+func (*CreateIndexResponse) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *CreateIndexResponse) GetIndex() *Index {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+type ListIndexesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListIndexesRequest) Reset() {
+	*x = ListIndexesRequest{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListIndexesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListIndexesRequest) ProtoMessage() {}
+
+func (x *ListIndexesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListIndexesRequest.ProtoReflect.Descriptor instead.
+func (*ListIndexesRequest) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{34}
+}
+
+type ListIndexesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Indexes       []*Index               `protobuf:"bytes,1,rep,name=indexes,proto3" json:"indexes,omitempty"` // in order of creation
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListIndexesResponse) Reset() {
+	*x = ListIndexesResponse{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListIndexesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListIndexesResponse) ProtoMessage() {}
+
+func (x *ListIndexesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListIndexesResponse.ProtoReflect.Descriptor instead.
+func (*ListIndexesResponse) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListIndexesResponse) GetIndexes() []*Index {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type DropIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropIndexRequest) Reset() {
+	*x = DropIndexRequest{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropIndexRequest) ProtoMessage() {}
+
+func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
+func (*DropIndexRequest) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *DropIndexRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DropIndexResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropIndexResponse) Reset() {
+	*x = DropIndexResponse{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropIndexResponse) ProtoMessage() {}
+
+func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
+func (*DropIndexResponse) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{37}
+}
+
+// Index has the fields of its CreateIndexRequest, and its state.
+type Index struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix             string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Fields             []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	Where              []string               `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty"`
+	Unique             bool                   `protobuf:"varint,5,opt,name=unique,proto3" json:"unique,omitempty"`
+	Partitions         uint32                 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`
+	State              string                 `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`                                 // building, ready, dropping or failed
+	Progress           float64                `protobuf:"fixed64,8,opt,name=progress,proto3" json:"progress,omitempty"`                         // of the build, from 0 to 1
+	ObjectCount        uint64                 `protobuf:"varint,9,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"` // that the build has read
+	Error              string                 `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`                                // why the build failed
+	ExpireAfterSeconds *uint32                `protobuf:"varint,11,opt,name=expire_after_seconds,json=expireAfterSeconds,proto3,oneof" json:"expire_after_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Index) Reset() {
+	*x = Index{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Index) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Index) ProtoMessage() {}
+
+func (x *Index) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Index.ProtoReflect.Descriptor instead.
+func (*Index) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Index) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Index) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Index) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Index) GetWhere() []string {
+	if x != nil {
+		return x.Where
+	}
+	return nil
+}
+
+func (x *Index) GetUnique() bool {
+	if x != nil {
+		return x.Unique
+	}
+	return false
+}
+
+func (x *Index) GetPartitions() uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return 0
+}
+
+func (x *Index) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Index) GetProgress() float64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *Index) GetObjectCount() uint64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *Index) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *Index) GetExpireAfterSeconds() uint32 {
+	if x != nil && x.ExpireAfterSeconds != nil {
+		return *x.ExpireAfterSeconds
+	}
+	return 0
+}
+
+// UniqueViolation reports that the object with key would have the same values as another in a unique index.
+type UniqueViolation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         string                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	ExistingKey   string                 `protobuf:"bytes,3,opt,name=existing_key,json=existingKey,proto3" json:"existing_key,omitempty"` // empty if the caller may not read it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UniqueViolation) Reset() {
+	*x = UniqueViolation{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UniqueViolation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UniqueViolation) ProtoMessage() {}
+
+func (x *UniqueViolation) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UniqueViolation.ProtoReflect.Descriptor instead.
+func (*UniqueViolation) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *UniqueViolation) GetIndex() string {
+	if x != nil {
+		return x.Index
+	}
+	return ""
+}
+
+func (x *UniqueViolation) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *UniqueViolation) GetExistingKey() string {
+	if x != nil {
+		return x.ExistingKey
+	}
+	return ""
+}
+
+// Failure is the detail of an error of Commit or Call.
 type Failure struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Outcome          Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=qgraph.v1.Outcome" json:"outcome,omitempty"`
 	Attempt          string                 `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                   // with OUTCOME_PENDING
 	FailedConditions []uint32               `protobuf:"varint,3,rep,packed,name=failed_conditions,json=failedConditions,proto3" json:"failed_conditions,omitempty"` // indexes into CommitRequest.conditions; the first 100
 	Objects          []*Object              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`                                                   // the current objects of those conditions, as far as they fit in 4 KiB
+	FunctionCode     string                 `protobuf:"bytes,5,opt,name=function_code,json=functionCode,proto3" json:"function_code,omitempty"`                     // the code of the error with which the function of a Call has failed
+	UniqueViolation  *UniqueViolation       `protobuf:"bytes,12,opt,name=unique_violation,json=uniqueViolation,proto3" json:"unique_violation,omitempty"`           // with the code ALREADY_EXISTS
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +3045,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +3058,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{24}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Failure) GetOutcome() Outcome {
@@ -1748,11 +3089,25 @@ func (x *Failure) GetObjects() []*Object {
 	return nil
 }
 
+func (x *Failure) GetFunctionCode() string {
+	if x != nil {
+		return x.FunctionCode
+	}
+	return ""
+}
+
+func (x *Failure) GetUniqueViolation() *UniqueViolation {
+	if x != nil {
+		return x.UniqueViolation
+	}
+	return nil
+}
+
 var File_qgraph_v1_graph_proto protoreflect.FileDescriptor
 
 const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\n" +
-	"\x15qgraph/v1/graph.proto\x12\tqgraph.v1\"\xb6\x01\n" +
+	"\x15qgraph/v1/graph.proto\x12\tqgraph.v1\x1a\x1cgoogle/protobuf/struct.proto\"\xb6\x01\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06exists\x18\x02 \x01(\bR\x06exists\x12\x16\n" +
@@ -1771,32 +3126,66 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\aCounter\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\tR\acounter\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x03R\x05value\"T\n" +
+	"\x05value\x18\x03 \x01(\x03R\x05value\"t\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x122\n" +
-	"\bcounters\x18\x02 \x03(\v2\x16.qgraph.v1.CounterNameR\bcounters\"j\n" +
+	"\bcounters\x18\x02 \x03(\v2\x16.qgraph.v1.CounterNameR\bcounters\x12\x1e\n" +
+	"\n" +
+	"background\x18\x03 \x01(\bR\n" +
+	"background\"j\n" +
 	"\vGetResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12.\n" +
-	"\bcounters\x18\x02 \x03(\v2\x12.qgraph.v1.CounterR\bcounters\"Q\n" +
+	"\bcounters\x18\x02 \x03(\v2\x12.qgraph.v1.CounterR\bcounters\"q\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"t\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1e\n" +
+	"\n" +
+	"background\x18\x04 \x01(\bR\n" +
+	"background\"t\n" +
 	"\fScanResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12\x1d\n" +
 	"\n" +
 	"next_after\x18\x02 \x01(\tR\tnextAfter\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\tR\aversion\"x\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion\"\xaa\x03\n" +
+	"\fQueryRequest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\tR\x05index\x12\x1b\n" +
+	"\trefers_to\x18\x02 \x01(\tR\brefersTo\x12,\n" +
+	"\x05equal\x18\x03 \x03(\v2\x16.google.protobuf.ValueR\x05equal\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12,\n" +
+	"\x05start\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x05start\x12(\n" +
+	"\x03end\x18\x06 \x01(\v2\x16.google.protobuf.ValueR\x03end\x12#\n" +
+	"\rexclude_start\x18\a \x01(\bR\fexcludeStart\x12\x1f\n" +
+	"\vinclude_end\x18\b \x01(\bR\n" +
+	"includeEnd\x12\x18\n" +
+	"\areverse\x18\t \x01(\bR\areverse\x12\x14\n" +
+	"\x05limit\x18\n" +
+	" \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\v \x01(\tR\x06cursor\x12\x1b\n" +
+	"\tkeys_only\x18\f \x01(\bR\bkeysOnly\x12\x1e\n" +
+	"\n" +
+	"background\x18\r \x01(\bR\n" +
+	"background\"\x82\x01\n" +
+	"\rQueryResponse\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12+\n" +
+	"\aobjects\x18\x02 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\"%\n" +
+	"\rCountResponse\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\"\x98\x01\n" +
 	"\x0fTraverseRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x19\n" +
 	"\x05depth\x18\x03 \x01(\rH\x00R\x05depth\x88\x01\x01\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limitB\b\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1e\n" +
+	"\n" +
+	"background\x18\x05 \x01(\bR\n" +
+	"backgroundB\b\n" +
 	"\x06_depth\"]\n" +
 	"\x10TraverseResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12\x1c\n" +
-	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xa4\x01\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\xc4\x01\n" +
 	"\rCommitRequest\x124\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x14.qgraph.v1.ConditionR\n" +
@@ -1804,27 +3193,38 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x14.qgraph.v1.OperationR\n" +
 	"operations\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\"\xc4\x01\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
+	"\n" +
+	"background\x18\x04 \x01(\bR\n" +
+	"background\"\xf7\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\aversion\x18\x02 \x01(\tH\x00R\aversion\x12\x18\n" +
 	"\x06exists\x18\x03 \x01(\bH\x00R\x06exists\x127\n" +
 	"\acounter\x18\x04 \x01(\v2\x1b.qgraph.v1.CounterConditionH\x00R\acounter\x12.\n" +
-	"\x04scan\x18\x05 \x01(\v2\x18.qgraph.v1.ScanConditionH\x00R\x04scanB\x06\n" +
+	"\x04scan\x18\x05 \x01(\v2\x18.qgraph.v1.ScanConditionH\x00R\x04scan\x121\n" +
+	"\x05query\x18\x06 \x01(\v2\x19.qgraph.v1.QueryConditionH\x00R\x05queryB\x06\n" +
 	"\x04test\"<\n" +
 	"\x10CounterCondition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value\"[\n" +
 	"\rScanCondition\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.qgraph.v1.ScanRequestR\arequest\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion\"\xec\x01\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"\x83\x01\n" +
+	"\x0eQueryCondition\x121\n" +
+	"\arequest\x18\x01 \x01(\v2\x17.qgraph.v1.QueryRequestR\arequest\x12\x1a\n" +
+	"\aversion\x18\x02 \x01(\tH\x00R\aversion\x12\x16\n" +
+	"\x05count\x18\x03 \x01(\x04H\x00R\x05countB\n" +
+	"\n" +
+	"\bexpected\"\xa0\x02\n" +
 	"\tOperation\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.qgraph.v1.PutH\x00R\x03put\x12+\n" +
 	"\x06delete\x18\x02 \x01(\v2\x11.qgraph.v1.DeleteH\x00R\x06delete\x12\"\n" +
 	"\x03add\x18\x03 \x01(\v2\x0e.qgraph.v1.AddH\x00R\x03add\x12-\n" +
 	"\aadd_ref\x18\x04 \x01(\v2\x12.qgraph.v1.RefEditH\x00R\x06addRef\x123\n" +
 	"\n" +
-	"remove_ref\x18\x05 \x01(\v2\x12.qgraph.v1.RefEditH\x00R\tremoveRefB\x06\n" +
+	"remove_ref\x18\x05 \x01(\v2\x12.qgraph.v1.RefEditH\x00R\tremoveRef\x122\n" +
+	"\tset_group\x18\x06 \x01(\v2\x13.qgraph.v1.SetGroupH\x00R\bsetGroupB\x06\n" +
 	"\x04kind\"\x81\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
@@ -1845,40 +3245,122 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x04_max\"=\n" +
 	"\aRefEdit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12 \n" +
-	"\x03ref\x18\x02 \x01(\v2\x0e.qgraph.v1.RefR\x03ref\".\n" +
+	"\x03ref\x18\x02 \x01(\v2\x0e.qgraph.v1.RefR\x03ref\"2\n" +
+	"\bSetGroup\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\".\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
-	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"b\n" +
+	"\tduplicate\x18\x01 \x01(\bR\tduplicate\"\xce\x01\n" +
+	"\vCallRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1c\n" +
+	"\bargument\x18\x03 \x01(\tH\x00R\bargument\x12'\n" +
+	"\x0eargument_bytes\x18\x04 \x01(\fH\x00R\rargumentBytes\x12'\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
+	"\n" +
+	"background\x18\x06 \x01(\bR\n" +
+	"backgroundB\t\n" +
+	"\acontent\"v\n" +
+	"\fCallResponse\x12\x18\n" +
+	"\x06result\x18\x01 \x01(\tH\x00R\x06result\x12#\n" +
+	"\fresult_bytes\x18\x02 \x01(\fH\x00R\vresultBytes\x12\x1c\n" +
+	"\tduplicate\x18\x03 \x01(\bR\tduplicateB\t\n" +
+	"\acontent\"b\n" +
 	"\x0eResolveRequest\x12)\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tH\x00R\x0eidempotencyKey\x12\x1a\n" +
 	"\aattempt\x18\x02 \x01(\tH\x00R\aattemptB\t\n" +
-	"\asubject\"/\n" +
+	"\asubject\"y\n" +
 	"\x0fResolveResponse\x12\x1c\n" +
-	"\tcommitted\x18\x01 \x01(\bR\tcommitted\"u\n" +
+	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x18\n" +
+	"\x06result\x18\x02 \x01(\tH\x00R\x06result\x12#\n" +
+	"\fresult_bytes\x18\x03 \x01(\fH\x00R\vresultBytesB\t\n" +
+	"\acontent\"\xf9\x01\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x1f\n" +
 	"\vinterval_ms\x18\x03 \x01(\rR\n" +
 	"intervalMs\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\tR\x05token\"V\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\x127\n" +
+	"\ttraversal\x18\x05 \x01(\v2\x19.qgraph.v1.WatchTraversalR\ttraversal\x12\x1a\n" +
+	"\bcounters\x18\x06 \x03(\tR\bcounters\x12-\n" +
+	"\x05query\x18\a \x01(\v2\x17.qgraph.v1.QueryRequestR\x05query\"w\n" +
+	"\x0eWatchTraversal\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x16\n" +
+	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x19\n" +
+	"\x05depth\x18\x03 \x01(\rH\x00R\x05depth\x88\x01\x01\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limitB\b\n" +
+	"\x06_depth\"\xe3\x01\n" +
 	"\rWatchResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12\x18\n" +
-	"\ainitial\x18\x02 \x01(\bR\ainitial\"\xab\x01\n" +
+	"\ainitial\x18\x02 \x01(\bR\ainitial\x12.\n" +
+	"\bcounters\x18\x03 \x03(\v2\x12.qgraph.v1.CounterR\bcounters\x12'\n" +
+	"\x0fmembers_changed\x18\x04 \x01(\bR\x0emembersChanged\x12\x18\n" +
+	"\amembers\x18\x05 \x03(\tR\amembers\x12\x18\n" +
+	"\aremoved\x18\x06 \x03(\tR\aremoved\"\x8f\x02\n" +
+	"\x12CreateIndexRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x14\n" +
+	"\x05where\x18\x04 \x03(\tR\x05where\x12\x16\n" +
+	"\x06unique\x18\x05 \x01(\bR\x06unique\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x06 \x01(\rR\n" +
+	"partitions\x12\x17\n" +
+	"\ano_wait\x18\a \x01(\bR\x06noWait\x125\n" +
+	"\x14expire_after_seconds\x18\b \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01B\x17\n" +
+	"\x15_expire_after_seconds\"=\n" +
+	"\x13CreateIndexResponse\x12&\n" +
+	"\x05index\x18\x01 \x01(\v2\x10.qgraph.v1.IndexR\x05index\"\x14\n" +
+	"\x12ListIndexesRequest\"A\n" +
+	"\x13ListIndexesResponse\x12*\n" +
+	"\aindexes\x18\x01 \x03(\v2\x10.qgraph.v1.IndexR\aindexes\"&\n" +
+	"\x10DropIndexRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x13\n" +
+	"\x11DropIndexResponse\"\xd4\x02\n" +
+	"\x05Index\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x14\n" +
+	"\x05where\x18\x04 \x03(\tR\x05where\x12\x16\n" +
+	"\x06unique\x18\x05 \x01(\bR\x06unique\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x06 \x01(\rR\n" +
+	"partitions\x12\x14\n" +
+	"\x05state\x18\a \x01(\tR\x05state\x12\x1a\n" +
+	"\bprogress\x18\b \x01(\x01R\bprogress\x12!\n" +
+	"\fobject_count\x18\t \x01(\x04R\vobjectCount\x12\x14\n" +
+	"\x05error\x18\n" +
+	" \x01(\tR\x05error\x125\n" +
+	"\x14expire_after_seconds\x18\v \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01B\x17\n" +
+	"\x15_expire_after_seconds\"\\\n" +
+	"\x0fUniqueViolation\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\tR\x05index\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12!\n" +
+	"\fexisting_key\x18\x03 \x01(\tR\vexistingKey\"\x97\x02\n" +
 	"\aFailure\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.qgraph.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\tR\aattempt\x12+\n" +
 	"\x11failed_conditions\x18\x03 \x03(\rR\x10failedConditions\x12+\n" +
-	"\aobjects\x18\x04 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects*R\n" +
+	"\aobjects\x18\x04 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12#\n" +
+	"\rfunction_code\x18\x05 \x01(\tR\ffunctionCode\x12E\n" +
+	"\x10unique_violation\x18\f \x01(\v2\x1a.qgraph.v1.UniqueViolationR\x0funiqueViolation*R\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OUTCOME_NOT_COMMITTED\x10\x01\x12\x13\n" +
-	"\x0fOUTCOME_PENDING\x10\x022\x81\x03\n" +
+	"\x0fOUTCOME_PENDING\x10\x022\x96\x06\n" +
 	"\fGraphService\x124\n" +
 	"\x03Get\x12\x15.qgraph.v1.GetRequest\x1a\x16.qgraph.v1.GetResponse\x127\n" +
-	"\x04Scan\x12\x16.qgraph.v1.ScanRequest\x1a\x17.qgraph.v1.ScanResponse\x12C\n" +
+	"\x04Scan\x12\x16.qgraph.v1.ScanRequest\x1a\x17.qgraph.v1.ScanResponse\x12:\n" +
+	"\x05Query\x12\x17.qgraph.v1.QueryRequest\x1a\x18.qgraph.v1.QueryResponse\x12:\n" +
+	"\x05Count\x12\x17.qgraph.v1.QueryRequest\x1a\x18.qgraph.v1.CountResponse\x12C\n" +
 	"\bTraverse\x12\x1a.qgraph.v1.TraverseRequest\x1a\x1b.qgraph.v1.TraverseResponse\x12=\n" +
-	"\x06Commit\x12\x18.qgraph.v1.CommitRequest\x1a\x19.qgraph.v1.CommitResponse\x12@\n" +
+	"\x06Commit\x12\x18.qgraph.v1.CommitRequest\x1a\x19.qgraph.v1.CommitResponse\x127\n" +
+	"\x04Call\x12\x16.qgraph.v1.CallRequest\x1a\x17.qgraph.v1.CallResponse\x12@\n" +
 	"\aResolve\x12\x19.qgraph.v1.ResolveRequest\x1a\x1a.qgraph.v1.ResolveResponse\x12<\n" +
-	"\x05Watch\x12\x17.qgraph.v1.WatchRequest\x1a\x18.qgraph.v1.WatchResponse0\x01B3Z1github.com/dalmoor-freight/qgraph/api/v1;qgraphv1b\x06proto3"
+	"\x05Watch\x12\x17.qgraph.v1.WatchRequest\x1a\x18.qgraph.v1.WatchResponse0\x01\x12L\n" +
+	"\vCreateIndex\x12\x1d.qgraph.v1.CreateIndexRequest\x1a\x1e.qgraph.v1.CreateIndexResponse\x12L\n" +
+	"\vListIndexes\x12\x1d.qgraph.v1.ListIndexesRequest\x1a\x1e.qgraph.v1.ListIndexesResponse\x12F\n" +
+	"\tDropIndex\x12\x1b.qgraph.v1.DropIndexRequest\x1a\x1c.qgraph.v1.DropIndexResponseB3Z1github.com/dalmoor-freight/qgraph/api/v1;qgraphv1b\x06proto3"
 
 var (
 	file_qgraph_v1_graph_proto_rawDescOnce sync.Once
@@ -1893,34 +3375,51 @@ func file_qgraph_v1_graph_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_v1_graph_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_v1_graph_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_qgraph_v1_graph_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_qgraph_v1_graph_proto_goTypes = []any{
-	(Outcome)(0),             // 0: qgraph.v1.Outcome
-	(*Object)(nil),           // 1: qgraph.v1.Object
-	(*Ref)(nil),              // 2: qgraph.v1.Ref
-	(*CounterName)(nil),      // 3: qgraph.v1.CounterName
-	(*Counter)(nil),          // 4: qgraph.v1.Counter
-	(*GetRequest)(nil),       // 5: qgraph.v1.GetRequest
-	(*GetResponse)(nil),      // 6: qgraph.v1.GetResponse
-	(*ScanRequest)(nil),      // 7: qgraph.v1.ScanRequest
-	(*ScanResponse)(nil),     // 8: qgraph.v1.ScanResponse
-	(*TraverseRequest)(nil),  // 9: qgraph.v1.TraverseRequest
-	(*TraverseResponse)(nil), // 10: qgraph.v1.TraverseResponse
-	(*CommitRequest)(nil),    // 11: qgraph.v1.CommitRequest
-	(*Condition)(nil),        // 12: qgraph.v1.Condition
-	(*CounterCondition)(nil), // 13: qgraph.v1.CounterCondition
-	(*ScanCondition)(nil),    // 14: qgraph.v1.ScanCondition
-	(*Operation)(nil),        // 15: qgraph.v1.Operation
-	(*Put)(nil),              // 16: qgraph.v1.Put
-	(*Delete)(nil),           // 17: qgraph.v1.Delete
-	(*Add)(nil),              // 18: qgraph.v1.Add
-	(*RefEdit)(nil),          // 19: qgraph.v1.RefEdit
-	(*CommitResponse)(nil),   // 20: qgraph.v1.CommitResponse
-	(*ResolveRequest)(nil),   // 21: qgraph.v1.ResolveRequest
-	(*ResolveResponse)(nil),  // 22: qgraph.v1.ResolveResponse
-	(*WatchRequest)(nil),     // 23: qgraph.v1.WatchRequest
-	(*WatchResponse)(nil),    // 24: qgraph.v1.WatchResponse
-	(*Failure)(nil),          // 25: qgraph.v1.Failure
+	(Outcome)(0),                // 0: qgraph.v1.Outcome
+	(*Object)(nil),              // 1: qgraph.v1.Object
+	(*Ref)(nil),                 // 2: qgraph.v1.Ref
+	(*CounterName)(nil),         // 3: qgraph.v1.CounterName
+	(*Counter)(nil),             // 4: qgraph.v1.Counter
+	(*GetRequest)(nil),          // 5: qgraph.v1.GetRequest
+	(*GetResponse)(nil),         // 6: qgraph.v1.GetResponse
+	(*ScanRequest)(nil),         // 7: qgraph.v1.ScanRequest
+	(*ScanResponse)(nil),        // 8: qgraph.v1.ScanResponse
+	(*QueryRequest)(nil),        // 9: qgraph.v1.QueryRequest
+	(*QueryResponse)(nil),       // 10: qgraph.v1.QueryResponse
+	(*CountResponse)(nil),       // 11: qgraph.v1.CountResponse
+	(*TraverseRequest)(nil),     // 12: qgraph.v1.TraverseRequest
+	(*TraverseResponse)(nil),    // 13: qgraph.v1.TraverseResponse
+	(*CommitRequest)(nil),       // 14: qgraph.v1.CommitRequest
+	(*Condition)(nil),           // 15: qgraph.v1.Condition
+	(*CounterCondition)(nil),    // 16: qgraph.v1.CounterCondition
+	(*ScanCondition)(nil),       // 17: qgraph.v1.ScanCondition
+	(*QueryCondition)(nil),      // 18: qgraph.v1.QueryCondition
+	(*Operation)(nil),           // 19: qgraph.v1.Operation
+	(*Put)(nil),                 // 20: qgraph.v1.Put
+	(*Delete)(nil),              // 21: qgraph.v1.Delete
+	(*Add)(nil),                 // 22: qgraph.v1.Add
+	(*RefEdit)(nil),             // 23: qgraph.v1.RefEdit
+	(*SetGroup)(nil),            // 24: qgraph.v1.SetGroup
+	(*CommitResponse)(nil),      // 25: qgraph.v1.CommitResponse
+	(*CallRequest)(nil),         // 26: qgraph.v1.CallRequest
+	(*CallResponse)(nil),        // 27: qgraph.v1.CallResponse
+	(*ResolveRequest)(nil),      // 28: qgraph.v1.ResolveRequest
+	(*ResolveResponse)(nil),     // 29: qgraph.v1.ResolveResponse
+	(*WatchRequest)(nil),        // 30: qgraph.v1.WatchRequest
+	(*WatchTraversal)(nil),      // 31: qgraph.v1.WatchTraversal
+	(*WatchResponse)(nil),       // 32: qgraph.v1.WatchResponse
+	(*CreateIndexRequest)(nil),  // 33: qgraph.v1.CreateIndexRequest
+	(*CreateIndexResponse)(nil), // 34: qgraph.v1.CreateIndexResponse
+	(*ListIndexesRequest)(nil),  // 35: qgraph.v1.ListIndexesRequest
+	(*ListIndexesResponse)(nil), // 36: qgraph.v1.ListIndexesResponse
+	(*DropIndexRequest)(nil),    // 37: qgraph.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),   // 38: qgraph.v1.DropIndexResponse
+	(*Index)(nil),               // 39: qgraph.v1.Index
+	(*UniqueViolation)(nil),     // 40: qgraph.v1.UniqueViolation
+	(*Failure)(nil),             // 41: qgraph.v1.Failure
+	(*structpb.Value)(nil),      // 42: google.protobuf.Value
 }
 var file_qgraph_v1_graph_proto_depIdxs = []int32{
 	2,  // 0: qgraph.v1.Object.refs:type_name -> qgraph.v1.Ref
@@ -1928,39 +3427,64 @@ var file_qgraph_v1_graph_proto_depIdxs = []int32{
 	1,  // 2: qgraph.v1.GetResponse.objects:type_name -> qgraph.v1.Object
 	4,  // 3: qgraph.v1.GetResponse.counters:type_name -> qgraph.v1.Counter
 	1,  // 4: qgraph.v1.ScanResponse.objects:type_name -> qgraph.v1.Object
-	1,  // 5: qgraph.v1.TraverseResponse.objects:type_name -> qgraph.v1.Object
-	12, // 6: qgraph.v1.CommitRequest.conditions:type_name -> qgraph.v1.Condition
-	15, // 7: qgraph.v1.CommitRequest.operations:type_name -> qgraph.v1.Operation
-	13, // 8: qgraph.v1.Condition.counter:type_name -> qgraph.v1.CounterCondition
-	14, // 9: qgraph.v1.Condition.scan:type_name -> qgraph.v1.ScanCondition
-	7,  // 10: qgraph.v1.ScanCondition.request:type_name -> qgraph.v1.ScanRequest
-	16, // 11: qgraph.v1.Operation.put:type_name -> qgraph.v1.Put
-	17, // 12: qgraph.v1.Operation.delete:type_name -> qgraph.v1.Delete
-	18, // 13: qgraph.v1.Operation.add:type_name -> qgraph.v1.Add
-	19, // 14: qgraph.v1.Operation.add_ref:type_name -> qgraph.v1.RefEdit
-	19, // 15: qgraph.v1.Operation.remove_ref:type_name -> qgraph.v1.RefEdit
-	2,  // 16: qgraph.v1.Put.refs:type_name -> qgraph.v1.Ref
-	2,  // 17: qgraph.v1.RefEdit.ref:type_name -> qgraph.v1.Ref
-	1,  // 18: qgraph.v1.WatchResponse.objects:type_name -> qgraph.v1.Object
-	0,  // 19: qgraph.v1.Failure.outcome:type_name -> qgraph.v1.Outcome
-	1,  // 20: qgraph.v1.Failure.objects:type_name -> qgraph.v1.Object
-	5,  // 21: qgraph.v1.GraphService.Get:input_type -> qgraph.v1.GetRequest
-	7,  // 22: qgraph.v1.GraphService.Scan:input_type -> qgraph.v1.ScanRequest
-	9,  // 23: qgraph.v1.GraphService.Traverse:input_type -> qgraph.v1.TraverseRequest
-	11, // 24: qgraph.v1.GraphService.Commit:input_type -> qgraph.v1.CommitRequest
-	21, // 25: qgraph.v1.GraphService.Resolve:input_type -> qgraph.v1.ResolveRequest
-	23, // 26: qgraph.v1.GraphService.Watch:input_type -> qgraph.v1.WatchRequest
-	6,  // 27: qgraph.v1.GraphService.Get:output_type -> qgraph.v1.GetResponse
-	8,  // 28: qgraph.v1.GraphService.Scan:output_type -> qgraph.v1.ScanResponse
-	10, // 29: qgraph.v1.GraphService.Traverse:output_type -> qgraph.v1.TraverseResponse
-	20, // 30: qgraph.v1.GraphService.Commit:output_type -> qgraph.v1.CommitResponse
-	22, // 31: qgraph.v1.GraphService.Resolve:output_type -> qgraph.v1.ResolveResponse
-	24, // 32: qgraph.v1.GraphService.Watch:output_type -> qgraph.v1.WatchResponse
-	27, // [27:33] is the sub-list for method output_type
-	21, // [21:27] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	42, // 5: qgraph.v1.QueryRequest.equal:type_name -> google.protobuf.Value
+	42, // 6: qgraph.v1.QueryRequest.start:type_name -> google.protobuf.Value
+	42, // 7: qgraph.v1.QueryRequest.end:type_name -> google.protobuf.Value
+	1,  // 8: qgraph.v1.QueryResponse.objects:type_name -> qgraph.v1.Object
+	1,  // 9: qgraph.v1.TraverseResponse.objects:type_name -> qgraph.v1.Object
+	15, // 10: qgraph.v1.CommitRequest.conditions:type_name -> qgraph.v1.Condition
+	19, // 11: qgraph.v1.CommitRequest.operations:type_name -> qgraph.v1.Operation
+	16, // 12: qgraph.v1.Condition.counter:type_name -> qgraph.v1.CounterCondition
+	17, // 13: qgraph.v1.Condition.scan:type_name -> qgraph.v1.ScanCondition
+	18, // 14: qgraph.v1.Condition.query:type_name -> qgraph.v1.QueryCondition
+	7,  // 15: qgraph.v1.ScanCondition.request:type_name -> qgraph.v1.ScanRequest
+	9,  // 16: qgraph.v1.QueryCondition.request:type_name -> qgraph.v1.QueryRequest
+	20, // 17: qgraph.v1.Operation.put:type_name -> qgraph.v1.Put
+	21, // 18: qgraph.v1.Operation.delete:type_name -> qgraph.v1.Delete
+	22, // 19: qgraph.v1.Operation.add:type_name -> qgraph.v1.Add
+	23, // 20: qgraph.v1.Operation.add_ref:type_name -> qgraph.v1.RefEdit
+	23, // 21: qgraph.v1.Operation.remove_ref:type_name -> qgraph.v1.RefEdit
+	24, // 22: qgraph.v1.Operation.set_group:type_name -> qgraph.v1.SetGroup
+	2,  // 23: qgraph.v1.Put.refs:type_name -> qgraph.v1.Ref
+	2,  // 24: qgraph.v1.RefEdit.ref:type_name -> qgraph.v1.Ref
+	31, // 25: qgraph.v1.WatchRequest.traversal:type_name -> qgraph.v1.WatchTraversal
+	9,  // 26: qgraph.v1.WatchRequest.query:type_name -> qgraph.v1.QueryRequest
+	1,  // 27: qgraph.v1.WatchResponse.objects:type_name -> qgraph.v1.Object
+	4,  // 28: qgraph.v1.WatchResponse.counters:type_name -> qgraph.v1.Counter
+	39, // 29: qgraph.v1.CreateIndexResponse.index:type_name -> qgraph.v1.Index
+	39, // 30: qgraph.v1.ListIndexesResponse.indexes:type_name -> qgraph.v1.Index
+	0,  // 31: qgraph.v1.Failure.outcome:type_name -> qgraph.v1.Outcome
+	1,  // 32: qgraph.v1.Failure.objects:type_name -> qgraph.v1.Object
+	40, // 33: qgraph.v1.Failure.unique_violation:type_name -> qgraph.v1.UniqueViolation
+	5,  // 34: qgraph.v1.GraphService.Get:input_type -> qgraph.v1.GetRequest
+	7,  // 35: qgraph.v1.GraphService.Scan:input_type -> qgraph.v1.ScanRequest
+	9,  // 36: qgraph.v1.GraphService.Query:input_type -> qgraph.v1.QueryRequest
+	9,  // 37: qgraph.v1.GraphService.Count:input_type -> qgraph.v1.QueryRequest
+	12, // 38: qgraph.v1.GraphService.Traverse:input_type -> qgraph.v1.TraverseRequest
+	14, // 39: qgraph.v1.GraphService.Commit:input_type -> qgraph.v1.CommitRequest
+	26, // 40: qgraph.v1.GraphService.Call:input_type -> qgraph.v1.CallRequest
+	28, // 41: qgraph.v1.GraphService.Resolve:input_type -> qgraph.v1.ResolveRequest
+	30, // 42: qgraph.v1.GraphService.Watch:input_type -> qgraph.v1.WatchRequest
+	33, // 43: qgraph.v1.GraphService.CreateIndex:input_type -> qgraph.v1.CreateIndexRequest
+	35, // 44: qgraph.v1.GraphService.ListIndexes:input_type -> qgraph.v1.ListIndexesRequest
+	37, // 45: qgraph.v1.GraphService.DropIndex:input_type -> qgraph.v1.DropIndexRequest
+	6,  // 46: qgraph.v1.GraphService.Get:output_type -> qgraph.v1.GetResponse
+	8,  // 47: qgraph.v1.GraphService.Scan:output_type -> qgraph.v1.ScanResponse
+	10, // 48: qgraph.v1.GraphService.Query:output_type -> qgraph.v1.QueryResponse
+	11, // 49: qgraph.v1.GraphService.Count:output_type -> qgraph.v1.CountResponse
+	13, // 50: qgraph.v1.GraphService.Traverse:output_type -> qgraph.v1.TraverseResponse
+	25, // 51: qgraph.v1.GraphService.Commit:output_type -> qgraph.v1.CommitResponse
+	27, // 52: qgraph.v1.GraphService.Call:output_type -> qgraph.v1.CallResponse
+	29, // 53: qgraph.v1.GraphService.Resolve:output_type -> qgraph.v1.ResolveResponse
+	32, // 54: qgraph.v1.GraphService.Watch:output_type -> qgraph.v1.WatchResponse
+	34, // 55: qgraph.v1.GraphService.CreateIndex:output_type -> qgraph.v1.CreateIndexResponse
+	36, // 56: qgraph.v1.GraphService.ListIndexes:output_type -> qgraph.v1.ListIndexesResponse
+	38, // 57: qgraph.v1.GraphService.DropIndex:output_type -> qgraph.v1.DropIndexResponse
+	46, // [46:58] is the sub-list for method output_type
+	34, // [34:46] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_v1_graph_proto_init() }
@@ -1972,36 +3496,57 @@ func file_qgraph_v1_graph_proto_init() {
 		(*Object_Value)(nil),
 		(*Object_ValueBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[8].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[11].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[11].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[14].OneofWrappers = []any{
 		(*Condition_Version)(nil),
 		(*Condition_Exists)(nil),
 		(*Condition_Counter)(nil),
 		(*Condition_Scan)(nil),
+		(*Condition_Query)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[14].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[17].OneofWrappers = []any{
+		(*QueryCondition_Version)(nil),
+		(*QueryCondition_Count)(nil),
+	}
+	file_qgraph_v1_graph_proto_msgTypes[18].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
 		(*Operation_Add)(nil),
 		(*Operation_AddRef)(nil),
 		(*Operation_RemoveRef)(nil),
+		(*Operation_SetGroup)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[15].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[19].OneofWrappers = []any{
 		(*Put_Value)(nil),
 		(*Put_ValueBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[17].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[20].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[21].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[25].OneofWrappers = []any{
+		(*CallRequest_Argument)(nil),
+		(*CallRequest_ArgumentBytes)(nil),
+	}
+	file_qgraph_v1_graph_proto_msgTypes[26].OneofWrappers = []any{
+		(*CallResponse_Result)(nil),
+		(*CallResponse_ResultBytes)(nil),
+	}
+	file_qgraph_v1_graph_proto_msgTypes[27].OneofWrappers = []any{
 		(*ResolveRequest_IdempotencyKey)(nil),
 		(*ResolveRequest_Attempt)(nil),
 	}
+	file_qgraph_v1_graph_proto_msgTypes[28].OneofWrappers = []any{
+		(*ResolveResponse_Result)(nil),
+		(*ResolveResponse_ResultBytes)(nil),
+	}
+	file_qgraph_v1_graph_proto_msgTypes[30].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[32].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_v1_graph_proto_rawDesc), len(file_qgraph_v1_graph_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

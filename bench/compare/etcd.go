@@ -12,7 +12,7 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/fleet"
 )
 
 const (

@@ -1,4 +1,4 @@
-// Command compare runs the reassign workload on qgraph, PostgreSQL and etcd in turn, with five
+// Command compare runs the reassign or the regional workload on qgraph, PostgreSQL and etcd in turn, with five
 // members each, and prints a table. bench/compare.sh builds and starts it.
 package main
 
@@ -16,22 +16,19 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/workload"
-	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
-	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/fleet"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
 )
 
-const (
-	memberCount = 5
-	// hotConcurrency is the number of clients on one depot.
-	hotConcurrency = 64
-)
+const memberCount = 5
 
 type settings struct {
 	qgraphProgram, etcdProgram, postgresDirectory string
 	dataDirectory, serverCPUs                     string
 	basePort, qgraphThreadCount                   int
-	initialWarmUp                                 time.Duration
+	workload                                      string
+	initialWarmUp, settleTimeout                  time.Duration
 	warmUp, duration                              time.Duration
 	isZipf                                        bool
 	fleet                                         fleet.Fleet
@@ -44,34 +41,6 @@ type system interface {
 	stopServers()
 }
 
-// scenario is one closed-loop measurement.
-type scenario struct {
-	Idiom       string `json:"idiom"`
-	Concurrency int    `json:"concurrency"`
-	SingleDepot bool   `json:"single_depot"`
-}
-
-type contender struct {
-	name      string
-	start     func(ctx context.Context, settings *settings, directory string) (system, error)
-	scenarios []scenario
-}
-
-// listScenarios returns the levels of concurrency, and then one depot.
-func listScenarios(idiom string, levels ...int) (scenarios []scenario) {
-	for _, level := range levels {
-		scenarios = append(scenarios, scenario{Idiom: idiom, Concurrency: level})
-	}
-	return append(scenarios, scenario{Idiom: idiom, Concurrency: hotConcurrency, SingleDepot: true})
-}
-
-// The levels lie around each system's highest throughput.
-var contenders = []contender{
-	{"qgraph", startQgraph, slices.Concat(listScenarios(idiomPlain, 1, 512, 1024, 2048), listScenarios(idiomCounters, 1, 2048))},
-	{"postgresql", startPostgres, slices.Concat(listScenarios(idiomRowLocks, 1, 64, 128, 256), listScenarios(idiomSerializable, 1, 96), listScenarios(idiomProcedure, 1, 128))},
-	{"etcd", startEtcd, listScenarios(idiomCompareAndSwap, 1, 256, 768)},
-}
-
 type measurement struct {
 	System string `json:"system"`
 	scenario
@@ -82,7 +51,6 @@ type measurement struct {
 
 func main() {
 	log.SetFlags(log.Ltime)
-	workload.ConfigureRuntime()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runComparison(ctx)
 	stop()
@@ -104,74 +72,139 @@ func runComparison(ctx context.Context) (err error) {
 	flag.DurationVar(&s.warmUp, "warm-up", time.Second, "time before each measurement")
 	flag.DurationVar(&s.duration, "duration", 3*time.Second, "time of each measurement")
 	flag.BoolVar(&s.isZipf, "zipf", false, "choose among the 50 hot depots by Zipf(1.0), not uniformly")
+	flag.StringVar(&s.workload, "workload", bench.Reassign, "reassign or regional")
+	flag.DurationVar(&s.settleTimeout, "settle-timeout", 3*time.Minute, "longest time in which qgraph's placement settles, for regional")
 	fleetName := flag.String("fleet", "small", "data set")
-	roundCount := flag.Int("rounds", 3, "number of times that each system is started and measured")
-	systemNames := flag.String("systems", "qgraph,postgresql,etcd", "systems to measure")
+	roundCount := flag.Int("rounds", 3, "number of times that each system is measured")
+	keepsClusters := flag.Bool("keep-clusters", false, "start each system once, not once per round")
+	systemNames := flag.String("systems", "", "systems to measure, separated by commas (default: all)")
 	jsonPath := flag.String("json", "", "file that receives every measurement")
+	flag.BoolFunc("quick", "-keep-clusters with short times, which later flags override", func(string) error {
+		*keepsClusters, s.initialWarmUp, s.settleTimeout, s.duration = true, 4*time.Second, time.Minute, time.Second
+		return nil
+	})
 	flag.Parse()
+	contenders, err := selectContenders(s.workload, *systemNames)
+	if err != nil {
+		return err
+	}
 	if s.fleet, err = fleet.FindPreset(*fleetName); err != nil {
 		return err
 	}
-	machine, err := workload.MeasureMachine(s.dataDirectory)
+	machine, err := bench.MeasureMachine(s.dataDirectory)
 	if err != nil {
 		return err
 	}
-	measurements, err := runRounds(ctx, &s, strings.Split(*systemNames, ","), *roundCount)
+	c := comparison{settings: &s, running: map[string]system{}}
+	err = c.runRounds(ctx, contenders, *roundCount, *keepsClusters)
 	fmt.Printf("\n%d members on cores %s, driver on %d cores, sync %d us, loopback %d us; Zipf %t; median (range) of %d x %s\n",
 		memberCount, s.serverCPUs, machine.CoreCount, machine.SyncMicroseconds, machine.LoopbackMicroseconds, s.isZipf, *roundCount, s.duration)
-	err = errors.Join(err, printTable(os.Stdout, measurements))
+	err = errors.Join(err, printTable(os.Stdout, c.measurements))
 	if *jsonPath == "" {
 		return err
 	}
-	data, encodeErr := json.Marshal(measurements)
+	data, encodeErr := json.Marshal(c.measurements)
 	return errors.Join(err, encodeErr, os.WriteFile(*jsonPath, data, 0o644))
 }
 
-// runRounds returns the measurements up to the first error.
-func runRounds(ctx context.Context, settings *settings, systemNames []string, roundCount int) (all []measurement, err error) {
-	for round := 1; round <= roundCount; round++ {
-		for _, name := range systemNames {
-			index := slices.IndexFunc(contenders, func(c contender) bool { return c.name == name })
-			if index < 0 {
-				return all, fmt.Errorf("unknown system %q: expected qgraph, postgresql or etcd", name)
-			}
-			measurements, err := measureContender(ctx, settings, contenders[index], round)
-			if err != nil {
-				return all, fmt.Errorf("%s, round %d: %w", name, round, err)
-			}
-			all = append(all, measurements...)
-		}
+func selectContenders(workloadName, systemNames string) (selected []contender, err error) {
+	contenders := contendersByWorkload[workloadName]
+	if contenders == nil {
+		return nil, fmt.Errorf("unknown workload %q: expected reassign or regional", workloadName)
 	}
-	return all, nil
+	if systemNames == "" {
+		return contenders, nil
+	}
+	for name := range strings.SplitSeq(systemNames, ",") {
+		index := slices.IndexFunc(contenders, func(c contender) bool { return c.name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("unknown system %q: expected qgraph, postgresql, etcd (reassign) or qgraph-1ms (regional)", name)
+		}
+		selected = append(selected, contenders[index])
+	}
+	return selected, nil
 }
 
-// measureContender runs all scenarios on a new cluster.
-func measureContender(ctx context.Context, settings *settings, contender contender, round int) (measurements []measurement, err error) {
-	directory, err := os.MkdirTemp(settings.dataDirectory, contender.name)
+// comparison has the running systems by name, and the measurements so far.
+type comparison struct {
+	settings     *settings
+	running      map[string]system
+	measurements []measurement
+}
+
+// runRounds stops at the first error.
+func (c *comparison) runRounds(ctx context.Context, contenders []contender, roundCount int, keepsClusters bool) error {
+	defer func() {
+		for _, running := range c.running {
+			running.stopServers()
+		}
+	}()
+	for round := 1; round <= roundCount; round++ {
+		for _, contender := range contenders {
+			err := c.measureContender(ctx, contender, round)
+			if running := c.running[contender.name]; err == nil && (!keepsClusters || round == roundCount) {
+				err = running.checkInvariants(ctx)
+				running.stopServers()
+				delete(c.running, contender.name)
+			}
+			if err != nil {
+				return fmt.Errorf("%s, round %d: %w", contender.name, round, err)
+			}
+		}
+	}
+	return nil
+}
+
+// temporarySystem deletes its directory when it stops.
+type temporarySystem struct {
+	system
+	directory string
+}
+
+func (s temporarySystem) stopServers() {
+	s.system.stopServers()
+	if err := os.RemoveAll(s.directory); err != nil {
+		log.Print(err)
+	}
+}
+
+// startContender starts a cluster and warms it up, unless one is running.
+func (c *comparison) startContender(ctx context.Context, contender contender) (system, error) {
+	if running := c.running[contender.name]; running != nil {
+		return running, nil
+	}
+	directory, err := os.MkdirTemp(c.settings.dataDirectory, contender.name)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	running, err := contender.start(ctx, settings, directory)
+	running, err := contender.start(ctx, c.settings, directory)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
-	defer running.stopServers()
-	warmUpScenario := contender.scenarios[2] // near the highest throughput
-	for start := time.Now(); time.Since(start) < settings.initialWarmUp; {
-		if _, _, err := running.runScenario(ctx, warmUpScenario); err != nil {
+	c.running[contender.name] = temporarySystem{running, directory}
+	for start := time.Now(); time.Since(start) < c.settings.initialWarmUp; {
+		if _, _, err := running.runScenario(ctx, contender.warmUp); err != nil {
 			return nil, fmt.Errorf("warm-up: %w", err)
 		}
 	}
-	syscall.Sync() // so that the write-back of the load is not measured
+	return running, nil
+}
+
+// measureContender runs all scenarios of contender once.
+func (c *comparison) measureContender(ctx context.Context, contender contender, round int) error {
+	running, err := c.startContender(ctx, contender)
+	if err != nil {
+		return err
+	}
+	syscall.Sync() // so that the write-back of the load, or of another system, is not measured
 	for _, scenario := range contender.scenarios {
 		series, cpuPerCommit, err := running.runScenario(ctx, scenario)
 		if err = errors.Join(err, ctx.Err()); err != nil {
-			return nil, fmt.Errorf("%+v: %w", scenario, err)
+			return fmt.Errorf("%s: %w", scenario, err)
 		}
-		log.Printf("%s %+v: %.0f txn/s, p50 %s ms, p99 %s ms, %.2f attempts, %.0f us of CPU, errors %v",
+		log.Printf("%s %s: %.0f txn/s, p50 %s ms, p99 %s ms, %.2f attempts, %.0f us of CPU, errors %v",
 			contender.name, scenario, series.PerSecond, series.P50, series.P99, series.AttemptsPerCommit, cpuPerCommit, series.Errors)
-		measurements = append(measurements, measurement{contender.name, scenario, round, series.Summary, cpuPerCommit})
+		c.measurements = append(c.measurements, measurement{contender.name, scenario, round, series.Summary, cpuPerCommit})
 	}
-	return measurements, running.checkInvariants(ctx)
+	return nil
 }

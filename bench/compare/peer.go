@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
-	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/fleet"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
 )
 
 // errConflict ends an attempt that certainly did not commit and should be repeated.

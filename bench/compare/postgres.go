@@ -14,14 +14,16 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/fleet"
 )
 
 // The ways to use PostgreSQL.
 const (
-	idiomRowLocks     = "row locks"
-	idiomSerializable = "serializable"
-	idiomProcedure    = "stored procedure"
+	idiomRowLocks      = "row locks"
+	idiomSerializable  = "serializable"
+	idiomProcedure     = "procedure"
+	idiomJSONProcedure = "JSON procedure"
 )
 
 // A commit is synced on the primary and two of four standbys: three of five, as in qgraph and etcd.
@@ -66,6 +68,9 @@ type postgresPeer struct {
 func startPostgres(ctx context.Context, settings *settings, directory string) (system, error) {
 	// SIGQUIT makes the postmaster end its children without a checkpoint.
 	p := &postgresPeer{processGroup{cpus: settings.serverCPUs, directory: directory, stopSignal: syscall.SIGQUIT}, settings}
+	if settings.workload == bench.Regional {
+		return startPeer(ctx, settings, &regionalPostgres{p, settings.fleet.NewRoster(), settings.fleet.NewRoster()})
+	}
 	return startPeer(ctx, settings, p)
 }
 
@@ -145,14 +150,19 @@ func (p *postgresPeer) loadFleet(ctx context.Context) error {
 	return err
 }
 
-func (p *postgresPeer) tallyFleet(ctx context.Context) (tally fleet.Tally, err error) {
+func (p *postgresPeer) tallyFleet(ctx context.Context) (fleet.Tally, error) {
+	return p.tallyRows(ctx, "SELECT id, field FROM objects")
+}
+
+// tallyRows tallies the ID and the field that query returns for each object.
+func (p *postgresPeer) tallyRows(ctx context.Context, query string) (tally fleet.Tally, err error) {
 	connection, err := pgx.Connect(ctx, p.getConnectionString())
 	if err != nil {
 		return tally, err
 	}
 	defer func() { _ = connection.Close(ctx) }()
 	var id, field int64
-	rows, _ := connection.Query(ctx, "SELECT id, field FROM objects") // ForEachRow returns the error
+	rows, _ := connection.Query(ctx, query) // ForEachRow returns the error
 	_, err = pgx.ForEachRow(rows, []any{&id, &field}, func() error {
 		tally.AddObject(p.settings.fleet.GetObject(id), field)
 		return nil

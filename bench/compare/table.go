@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -26,48 +25,40 @@ func (s sample) getMedian(getFigure func(measurement) float64) float64 {
 	return (figures[(len(s)-1)/2] + figures[len(s)/2]) / 2
 }
 
-func (s sample) formatRange(decimalCount int, getFigure func(measurement) float64) string {
+func (s sample) formatRange(getFigure func(measurement) float64) string {
 	figures := s.listSorted(getFigure)
-	return fmt.Sprintf("%.*f (%.*f-%.*f)", decimalCount, s.getMedian(getFigure), decimalCount, figures[0], decimalCount, figures[len(s)-1])
+	return fmt.Sprintf("%.0f (%.0f-%.0f)", s.getMedian(getFigure), figures[0], figures[len(s)-1])
 }
 
-// printTable prints one row per system and idiom.
+// printTable prints one row per scenario, under the name of its system. "xN" is the number of transactions in flight.
 func printTable(output io.Writer, measurements []measurement) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	rows := "\tmax txn/s\tin flight\tp99 ms\tCPU us\t1 client p50 ms\tone depot txn/s\tattempts\tmisses\n"
-	var printed []string
-	for _, m := range measurements {
-		if name := m.System + " " + m.Idiom; !slices.Contains(printed, name) {
-			printed = append(printed, name)
-			rows += name + "\t" + formatRow(measurements, m.System, m.Idiom)
+	var rows, previousSystem string
+	for _, first := range measurements {
+		if first.Round > 1 {
+			break
 		}
+		if first.System != previousSystem {
+			rows, previousSystem = rows+first.System+"\ttxn/s\tp50\tp99\tCPU\n", first.System
+		}
+		var rounds sample
+		var missCount int64
+		for _, m := range measurements {
+			if m.System == first.System && m.scenario == first.scenario {
+				rounds, missCount = append(rounds, m), missCount+m.Summary.Misses
+			}
+		}
+		rows += fmt.Sprintf(" %s\t%s\t%.2f\t%.1f\t%.0f", first.scenario, rounds.formatRange(getRate),
+			rounds.getMedian(func(m measurement) float64 { return float64(m.Summary.P50) }),
+			rounds.getMedian(func(m measurement) float64 { return float64(m.Summary.P99) }),
+			rounds.getMedian(func(m measurement) float64 { return m.CPUMicrosecondsPerCommit }))
+		if missCount > 0 {
+			rows += fmt.Sprintf(" (%d misses)", missCount)
+		}
+		rows += "\n"
 	}
-	if _, err := io.WriteString(table, rows); err != nil {
+	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', 0)
+	if _, err := io.WriteString(table, rows+"p50 and p99 in ms; server CPU in us per commit\n"); err != nil {
 		return err
 	}
 	return table.Flush()
-}
-
-func formatRow(measurements []measurement, system, idiom string) string {
-	samples, missCount := map[scenario]sample{}, int64(0)
-	for _, m := range measurements {
-		if m.System == system && m.Idiom == idiom {
-			samples[m.scenario] = append(samples[m.scenario], m)
-			missCount += m.Summary.Misses
-		}
-	}
-	var levels []sample
-	for scenario, level := range samples {
-		if !scenario.SingleDepot {
-			levels = append(levels, level)
-		}
-	}
-	best := slices.MaxFunc(levels, func(a, b sample) int { return cmp.Compare(a.getMedian(getRate), b.getMedian(getRate)) })
-	single, hot := samples[scenario{idiom, 1, false}], samples[scenario{idiom, hotConcurrency, true}]
-	return fmt.Sprintf("%s\t%d\t%.0f\t%.0f\t%s\t%s\t%.2f\t%d\n",
-		best.formatRange(0, getRate), best[0].Concurrency,
-		best.getMedian(func(m measurement) float64 { return float64(m.Summary.P99) }),
-		best.getMedian(func(m measurement) float64 { return m.CPUMicrosecondsPerCommit }),
-		single.formatRange(2, func(m measurement) float64 { return float64(m.Summary.P50) }),
-		hot.formatRange(0, getRate), hot.getMedian(func(m measurement) float64 { return m.Summary.AttemptsPerCommit }), missCount)
 }

@@ -20,11 +20,11 @@ import (
 	"gonum.org/v1/plot/plotutil"
 	"gonum.org/v1/plot/vg"
 
-	"github.com/dalmoor-freight/qgraph/internal/workload"
-	"github.com/dalmoor-freight/qgraph/internal/workload/generator"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
 )
 
-var drawers = map[string]func(*plot.Plot, []*workload.Report) error{"latency": drawLatency, "scaling": drawScaling, "timeline": drawTimeline}
+var drawers = map[string]func(*plot.Plot, []*bench.Report) error{"latency": drawLatency, "scaling": drawScaling, "timeline": drawTimeline}
 
 func main() {
 	log.SetFlags(0)
@@ -36,10 +36,10 @@ func main() {
 	}
 }
 
-func writePlot(draw func(*plot.Plot, []*workload.Report) error, outputPath string, reportPaths []string) error {
-	var reports []*workload.Report
+func writePlot(draw func(*plot.Plot, []*bench.Report) error, outputPath string, reportPaths []string) error {
+	var reports []*bench.Report
 	for _, path := range reportPaths {
-		report, err := workload.ReadReport(path)
+		report, err := bench.ReadReport(path)
 		if err != nil {
 			return err
 		}
@@ -83,8 +83,8 @@ func addLatencyLines(chart *plot.Plot, lines map[string]plotter.XYs) error {
 	return err
 }
 
-func drawLatency(chart *plot.Plot, reports []*workload.Report) error {
-	slices.SortFunc(reports, func(a, b *workload.Report) int {
+func drawLatency(chart *plot.Plot, reports []*bench.Report) error {
+	slices.SortFunc(reports, func(a, b *bench.Report) int {
 		return cmp.Or(cmp.Compare(a.Settings.Rate, b.Settings.Rate), cmp.Compare(a.Settings.Concurrency, b.Settings.Concurrency))
 	})
 	lines := map[string]plotter.XYs{}
@@ -103,8 +103,8 @@ func drawLatency(chart *plot.Plot, reports []*workload.Report) error {
 	return addLatencyLines(chart, lines)
 }
 
-func drawScaling(chart *plot.Plot, reports []*workload.Report) error {
-	slices.SortFunc(reports, func(a, b *workload.Report) int { return cmp.Compare(a.ServerCount, b.ServerCount) })
+func drawScaling(chart *plot.Plot, reports []*bench.Report) error {
+	slices.SortFunc(reports, func(a, b *bench.Report) int { return cmp.Compare(a.ServerCount, b.ServerCount) })
 	var measured, linear plotter.XYs
 	perServer := reports[0].GetMainSeries().PerSecond / float64(reports[0].ServerCount)
 	for _, report := range reports {
@@ -118,7 +118,7 @@ func drawScaling(chart *plot.Plot, reports []*workload.Report) error {
 	return err
 }
 
-func drawTimeline(chart *plot.Plot, reports []*workload.Report) error {
+func drawTimeline(chart *plot.Plot, reports []*bench.Report) error {
 	if len(reports) != 1 {
 		return fmt.Errorf("timeline takes one report, got %d", len(reports))
 	}

@@ -20,24 +20,24 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/status"
-	"github.com/dalmoor-freight/qgraph/internal/workload"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench"
 )
 
 const warmUp = 10 * time.Second
 
 type experiment struct {
-	config     cluster.Config
+	config     devcluster.Config
 	steps      string
 	benchFlags string
 	duration   time.Duration
-	local      *cluster.Cluster
+	local      *devcluster.Cluster
 	killed     []int
 }
 
 func main() {
-	e := &experiment{config: cluster.Config{ServerArguments: []string{"--replace-after=5s", "--enable-profiling"}}}
+	e := &experiment{config: devcluster.Config{ServerArguments: []string{"--replace-after=5s", "--enable-profiling"}}}
 	flag.StringVar(&e.config.Binary, "qgraph", "qgraph", "the qgraph executable")
 	flag.IntVar(&e.config.ServerCount, "servers", 10, "initial number of servers")
 	flag.IntVar(&e.config.BasePort, "base-port", 7400, "first port; each server takes two")
@@ -68,7 +68,7 @@ func (e *experiment) newCommand(ctx context.Context, arguments ...string) *exec.
 }
 
 func (e *experiment) run(ctx context.Context) (err error) {
-	if e.local, err = cluster.Start(ctx, e.config); err != nil {
+	if e.local, err = devcluster.Start(ctx, e.config); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, e.local.Stop()) }()
@@ -83,10 +83,10 @@ func (e *experiment) run(ctx context.Context) (err error) {
 	defer reportFile.Close()
 	start := time.Now().Add(5*time.Second + warmUp).Truncate(time.Second)
 	group, loadCtx := errgroup.WithContext(ctx)
-	bench := e.newCommand(loadCtx, append(benchArguments, "--steps=run,check", "--bulk-concurrency=128", "--json", "--duration", e.duration.String(),
+	benchCommand := e.newCommand(loadCtx, append(benchArguments, "--steps=run,check", "--bulk-concurrency=128", "--json", "--duration", e.duration.String(),
 		"--warm-up", warmUp.String(), "--start-at", strconv.FormatInt(start.Add(-warmUp).Unix(), 10))...)
-	bench.Stdout = reportFile
-	group.Go(bench.Run)
+	benchCommand.Stdout = reportFile
+	group.Go(benchCommand.Run)
 	group.Go(e.newCommand(loadCtx, "chaos", "--workloads=reassign", "--rate=100", "--groups=64", "--no-watches",
 		"--duration", (time.Until(start) + e.duration).String(), "--output", filepath.Join(e.local.GetDirectory(), "chaos")).Run)
 	var results []stepResult
@@ -100,14 +100,14 @@ func (e *experiment) run(ctx context.Context) (err error) {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	report, err := workload.ReadReport(reportFile.Name())
+	report, err := bench.ReadReport(reportFile.Name())
 	if err != nil {
 		return err
 	}
 	return errors.Join(printResults(results, report), e.verifyReplicas(ctx))
 }
 
-func printResults(results []stepResult, report *workload.Report) error {
+func printResults(results []stepResult, report *bench.Report) error {
 	series, table := report.GetMainSeries(), tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	_, _ = fmt.Fprintln(table, "step\tseconds\ttxn/s\tmisses\tp50 ms\tp99 ms\tmax ms\tcopies\tminimum\tMB copied\tMB/s\tMB written\tstores MB\tbatches/txn\tCPU us/txn\t")
 	for _, r := range results {

@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/dalmoor-freight/qgraph/internal/backup"
-	"github.com/dalmoor-freight/qgraph/internal/session"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
 )
 
 // dataAction returns the line that describes its success.
@@ -22,11 +24,7 @@ type dataAction func(ctx context.Context, connected *session.Session, arguments 
 func setDataAction(command *cobra.Command, action dataAction) {
 	connection := addConnectionFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		config, err := connection.newClientConfig()
-		if err != nil {
-			return err
-		}
-		connected, err := session.Connect(command.Context(), session.Config{Addresses: config.Addresses, TLS: config.TLS, Token: config.Token})
+		connected, err := connection.connectSession(command.Context(), command.Name() == "restore")
 		if err != nil {
 			return err
 		}
@@ -54,21 +52,32 @@ func getPathArgument(arguments []string) string {
 	return arguments[0]
 }
 
+func getDestination(command *cobra.Command, arguments []string) backup.Destination {
+	return backup.Destination{Path: getPathArgument(arguments), Stream: interruptibleWriter{command.Context(), command.OutOrStdout()}}
+}
+
 func describeBackup(summary *wire.BackupSummary) string {
 	return fmt.Sprintf("%d objects as of %s", summary.GetObjectCount(), time.Unix(summary.GetStartedAt(), 0).UTC().Format(time.RFC3339))
 }
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup FILE",
+		Use:   "backup {FILE | --continuous ARCHIVE}",
 		Short: "Write a consistent backup of a running cluster",
-		Long: "Write all objects, counters and idempotency keys to FILE, or to standard output if FILE is -. The backup has\n" +
+		Long: "Write all objects, counters, idempotency keys and functions to FILE, or to standard output if FILE is -. The backup has\n" +
 			"every commit that was acknowledged before it began, and no part of a transaction. Writes are not held back.\n" +
-			"FILE is replaced only once the backup is complete.",
-		Args: cobra.ExactArgs(1),
+			"FILE is replaced only once the backup is complete.\n\n" +
+			"With --continuous, keep writing full backups and every commit to ARCHIVE until interrupted. `restore` and `export` can\n" +
+			"then read any second of it. " + archiveHelp,
+		Example: "  qgraph backup fleet.backup\n  qgraph backup --continuous s3://backups/fleet --encrypt-to age1...",
+		Args:    cobra.ExactArgs(1),
 	}
+	continuous := addContinuousFlags(command)
 	setDataAction(command, func(ctx context.Context, connected *session.Session, arguments []string, progress *progressPrinter) (string, error) {
-		destination := backup.Destination{Path: getPathArgument(arguments), Stream: command.OutOrStdout()}
+		if continuous.isEnabled {
+			return continuous.runWriter(ctx, connected, arguments[0], progress)
+		}
+		destination := getDestination(command, arguments)
 		if destination.Path == "" && term.IsTerminal(int(os.Stdout.Fd())) {
 			return "", errors.New("a backup is binary, and standard output is a terminal")
 		}
@@ -80,13 +89,16 @@ func newBackupCommand() *cobra.Command {
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE",
+		Use:   "restore {FILE | ARCHIVE --as-of TIME}",
 		Short: "Restore a backup into an empty cluster",
-		Long: "Check the backup in FILE, and write it into an empty cluster of any size and shard count. Keep applications\n" +
-			"away until it has finished. To continue an interrupted restore, run it again.",
-		Args: cobra.ExactArgs(1),
+		Long: "Check the backup in FILE, and write it into an empty cluster of any size and shard count. The cluster\n" +
+			"refuses applications until the restore has finished. To continue an interrupted restore, run it again.\n\n" +
+			"With --as-of, restore the state that a continuous backup has for TIME. That needs room for one backup in $TMPDIR.",
+		Example: "  qgraph restore fleet.backup\n  qgraph restore s3://backups/fleet --as-of 2027-03-01T14:03:20Z --identity key.txt",
+		Args:    cobra.ExactArgs(1),
 	}
 	checksOnly := command.Flags().Bool("check", false, "only check that FILE is intact, which needs no cluster")
+	source := addAsOfFlags(command)
 	var file *os.File
 	setDataAction(command, func(ctx context.Context, connected *session.Session, _ []string, progress *progressPrinter) (string, error) {
 		summary, err := backup.Restore(ctx, connected, file, progress)
@@ -94,12 +106,15 @@ func newRestoreCommand() *cobra.Command {
 	})
 	restore := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if file, err = os.Open(arguments[0]); err != nil {
+		if file, err = source.openBackup(command, arguments[0]); err != nil {
 			return err
 		}
 		defer file.Close()
 		if !*checksOnly {
 			return restore(command, arguments)
+		}
+		if err := refuseFlags(command.Flags(), "with --check, which uses no cluster", append(credentialFlagNames, "address")...); err != nil {
+			return err
 		}
 		return runWithProgress(command, func(progress *progressPrinter) (string, error) {
 			summary, err := backup.Check(file, progress)
@@ -112,14 +127,53 @@ func newRestoreCommand() *cobra.Command {
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export [FILE]",
-		Short: "Write objects as JSON Lines",
-		Long:  "Write the objects of a consistent snapshot to FILE, or to standard output, in the form that `qgraph import` reads.",
-		Args:  cobra.MaximumNArgs(1),
+		Short: "Write objects as JSON Lines or CSV",
+		Long: "Write the objects of a consistent snapshot to FILE, or to standard output, in the form that `qgraph import` reads.\n" +
+			"With --archive and --as-of, read them from a continuous backup instead of the cluster.",
+		Args: cobra.MaximumNArgs(1),
 	}
-	prefix := command.Flags().String("prefix", "", "export only the keys that start with this text")
+	var options backup.ExportOptions
+	command.Flags().BoolVar(&options.SkipsUnavailableShards, "skip-unavailable", false,
+		"to salvage data when shards are lost: omit the shards without a leader, and read each other one at an instant of its own")
+	command.Flags().StringVar(&options.Prefix, "prefix", "", "export only the keys that start with this text")
+	formatName := command.Flags().String("format", "",
+		"jsonl, csv (for spreadsheets) or raw-csv (default: csv if FILE ends in .csv, or else jsonl)")
+	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
+		if *formatName == "" && strings.EqualFold(filepath.Ext(getPathArgument(arguments)), ".csv") {
+			*formatName = "csv"
+		}
+		formats := map[string]backup.ExportFormat{"": backup.JSONLines, "jsonl": backup.JSONLines, "csv": backup.CSV, "raw-csv": backup.RawCSV}
+		format, found := formats[*formatName]
+		if options.Format = format; !found {
+			return fmt.Errorf("--format is %q, expected jsonl, csv or raw-csv", *formatName)
+		}
+		return nil
+	}
 	setDataAction(command, func(ctx context.Context, connected *session.Session, arguments []string, progress *progressPrinter) (string, error) {
-		count, err := backup.Export(ctx, connected, *prefix, backup.Destination{Path: getPathArgument(arguments), Stream: command.OutOrStdout()}, progress)
+		count, err := backup.Export(ctx, connected, options, getDestination(command, arguments), progress)
 		return fmt.Sprintf("exported %d objects", count), err
 	})
+	source, location := addAsOfFlags(command), command.Flags().String("archive", "", "with --as-of, the continuous backup to read: a directory or an s3:// `URL`")
+	command.MarkFlagsRequiredTogether("as-of", "archive")
+	exportCluster := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !command.Flags().Changed("as-of") {
+			if err := refuseFlags(command.Flags(), "without --as-of", "identity"); err != nil {
+				return err
+			}
+			return exportCluster(command, arguments)
+		}
+		if err := refuseFlags(command.Flags(), "with --as-of, which uses no cluster", "skip-unavailable"); err != nil {
+			return err
+		}
+		return runWithProgress(command, func(progress *progressPrinter) (string, error) {
+			replay, err := source.openReplay(command.Context(), *location, progress)
+			if err != nil {
+				return "", err
+			}
+			count, err := replay.Export(command.Context(), options, getDestination(command, arguments))
+			return fmt.Sprintf("exported %d objects", count), err
+		})
+	}
 	return command
 }

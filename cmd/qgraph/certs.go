@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dalmoor-freight/qgraph/internal/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
 const defaultCertificateLifetime = 365 * 24 * time.Hour
@@ -26,7 +26,7 @@ func newCertsCommand() *cobra.Command {
 	issuer := new(auth.Issuer)
 	command.PersistentFlags().StringVar(&issuer.Directory, "dir", "certs", "directory `DIR` of the authority and of the issued certificates")
 	command.AddCommand(newCertsInitCommand(issuer), newCertsServerCommand(issuer), newCertsClientCommand(issuer),
-		newCertsTokenCommand(issuer), newCertsRevokeCommand(issuer))
+		newCertsTokenCommand(issuer), newCertsRevokeCommand(issuer), newCertsUnrevokeCommand(issuer))
 	return command
 }
 
@@ -75,17 +75,6 @@ func newCertsTokenCommand(issuer *auth.Issuer) *cobra.Command {
 	return command
 }
 
-func newCertsRevokeCommand(issuer *auth.Issuer) *cobra.Command {
-	return &cobra.Command{
-		Use:   "revoke NAME",
-		Short: "Revoke every certificate and token with this name",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return reportFile(command, issuer.Revoke(arguments[0]), issuer.GetTrustPath(), "copy it to every server, which reloads it without a restart")
-		},
-	}
-}
-
 func addLifetimeFlag(command *cobra.Command, defaultLifetime time.Duration) *time.Duration {
 	return command.Flags().Duration("lifetime", defaultLifetime, "how long the credential is valid")
 }
@@ -95,11 +84,21 @@ func addRightsFlags(command *cobra.Command) *auth.Rights {
 	rights, flags := new(auth.Rights), command.Flags()
 	flags.StringArrayVar(&rights.Read, "read", nil, "allow reading the keys that start with `PREFIX` (\"\": all); repeat it for several")
 	flags.StringArrayVar(&rights.Write, "write", nil, "allow reading and writing the keys that start with `PREFIX`")
+	flags.StringArrayVar(&rights.Call, "call", nil,
+		"allow calling `FUNCTION`, whichever keys it uses; a final * matches any suffix")
 	flags.BoolVar(&rights.Monitor, "monitor", false, "allow /metrics and the status page")
 	flags.BoolVar(&rights.Admin, "admin", false, "allow everything that a client can do")
 	command.PreRunE = func(*cobra.Command, []string) error {
-		if len(rights.Read)+len(rights.Write) == 0 && !rights.Monitor && !rights.Admin {
-			return errors.New("the credential would have no rights: pass --read, --write, --monitor or --admin")
+		for _, pattern := range rights.Call {
+			if err := auth.CheckCallPattern(pattern); err != nil {
+				return fmt.Errorf("--call: %w", err)
+			}
+		}
+		if len(rights.Read)+len(rights.Write)+len(rights.Call) == 0 && !rights.Monitor && !rights.Admin {
+			return errors.New("there would be no rights: pass --read, --write, --call, --monitor or --admin")
+		}
+		if rights.Admin {
+			return refuseFlags(flags, "with --admin, which covers every key", "read", "write")
 		}
 		return nil
 	}

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dalmoor-freight/qgraph/internal/chaos"
-	"github.com/dalmoor-freight/qgraph/internal/checkload"
-	"github.com/dalmoor-freight/qgraph/internal/history"
+	"github.com/dalmoor-freight/qgraph/internal/testing/chaos"
+	"github.com/dalmoor-freight/qgraph/internal/testing/history"
+	"github.com/dalmoor-freight/qgraph/internal/testing/invariants"
 )
 
 func newChaosCommand() *cobra.Command {
@@ -23,12 +23,15 @@ func newChaosCommand() *cobra.Command {
 Prints one row per promise, and exits non-zero if one was broken. With --address, use that cluster
 and inject nothing; the workloads leave their objects under chaos/.
 
-Faults: ` + strings.Join(chaos.ListFaults(), ", ") + ".\nWorkloads: " + strings.Join(checkload.ListWorkloads(), ", ") + ".",
+Faults: ` + strings.Join(chaos.ListFaults(), ", ") + ".\nWorkloads: " + strings.Join(invariants.ListWorkloads(), ", ") + ".",
 		Args: cobra.NoArgs,
 	}
 	connection, getClusterConfig := addConnectionFlags(command), addLocalClusterFlags(command)
 	config, flags := addChaosFlags(command), command.Flags()
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if err := checkClusterChoice(flags); err != nil {
+			return err
+		}
 		if flags.Changed("address") {
 			if config.Client, err = connection.newClientConfig(); err == nil {
 				config.Caller, err = connection.newCaller()
@@ -66,7 +69,12 @@ func addChaosFlags(command *cobra.Command) *chaos.Config {
 	flags.Float64Var(&config.Rate, "rate", chaos.DefaultRate, "requests per second")
 	flags.IntVar(&config.ClientCount, "clients", chaos.DefaultClientCount, "number of clients, each with its own cache and connection")
 	flags.IntVar(&config.Load.GroupCount, "groups", chaos.DefaultGroupCount, "independent groups of keys per workload; fewer cause more conflicts")
+	flags.BoolVar(&config.UsesCalls, "calls", false,
+		"also use function calls, and redeploy their function under load; needs Go and qgraph's source")
+	flags.BoolVar(&config.UsesIndexes, "indexes", false, "also keep indexes on the objects, rebuild some under load, and compare each with its recomputation")
 	flags.BoolVar(&config.DisableWatches, "no-watches", false, "run no watchers")
+	flags.BoolVar(&config.DisableFeed, "no-changes", false, "neither enable nor read the change feed")
+	flags.BoolVar(&config.BacksUp, "backup", false, "also run a continuous backup, and check its state at 20 random times")
 	flags.DurationVar(&config.StallLimit, "stall-limit", chaos.DefaultStallLimit, "longest time for which healthy shards may fail to commit")
 	flags.StringVar(&config.OutputDirectory, "output", "", "directory `DIR` for the history, report and timeline (default: a new one in the current directory)")
 	flags.StringVar(&config.Load.Prefix, "shared-prefix", "", "unused key prefix that several runs share; check their histories together with \"chaos check\"")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,14 +12,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dalmoor-freight/qgraph/internal/status"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
 const (
 	membershipRequestTimeout = 20 * time.Second
 	rebalancingPrintInterval = 2 * time.Second
+	// missingServerTimeout is how long `cluster wait` allows a server that is starting to join.
+	missingServerTimeout = 5 * time.Second
 )
 
 func newClusterCommand() *cobra.Command {
@@ -32,11 +35,10 @@ func newClusterCommand() *cobra.Command {
 	connection := addConnectionFlags(command)
 	addSubcommand := func(subcommand *cobra.Command, run func(*clusterOperation, context.Context, []string) error) {
 		subcommand.RunE = func(subcommand *cobra.Command, names []string) error {
-			caller, err := connection.newCaller()
+			operation, err := newClusterOperation(subcommand, connection)
 			if err != nil {
 				return err
 			}
-			operation := &clusterOperation{caller: caller, addresses: connection.addresses, output: subcommand.OutOrStdout(), progress: subcommand.ErrOrStderr()}
 			return run(operation, subcommand.Context(), names)
 		}
 		command.AddCommand(subcommand)
@@ -53,18 +55,45 @@ func newClusterCommand() *cobra.Command {
 		Use:   "forget ID...",
 		Short: "Declare servers lost for good",
 		Long: "Declare servers lost for good. Their replicas are rebuilt at once, and shards stop waiting for them.\n" +
-			"This cannot be undone: a forgotten server never runs again with its data directory.",
+			"This cannot be undone: a forgotten server never runs again with its data directory.\n" +
+			"It takes effect once most of the cluster's servers run.",
 		Args: cobra.MinimumNArgs(1),
 	}, (*clusterOperation).forgetServers)
-	addSubcommand(&cobra.Command{Use: "wait", Short: "Return when rebalancing has finished", Args: cobra.NoArgs}, (*clusterOperation).waitUntilBalanced)
+	addSubcommand(&cobra.Command{
+		Use:   "wait",
+		Short: "Return when rebalancing has finished",
+		Long: "Return when rebalancing has finished and every shard has all its replicas, and say which failures the\n" +
+			"cluster would survive. The command fails if too few servers remain for that.",
+		Args: cobra.NoArgs,
+	}, (*clusterOperation).waitUntilBalanced)
+	addSubcommand(&cobra.Command{
+		Use:   "can-stop ID...",
+		Short: "Succeed only if every shard would keep its quorum without these servers",
+		Long: "Succeed only if every shard would keep its quorum with all these servers stopped. The answer describes\n" +
+			"the present and reserves nothing, so stop servers from one script at a time.",
+		Args: cobra.MinimumNArgs(1),
+	}, (*clusterOperation).checkCanStop)
 	return command
 }
 
-// clusterOperation is one run of a subcommand of `qgraph cluster`.
+// clusterOperation is one run of a command that changes the layout.
 type clusterOperation struct {
 	caller           status.Caller
 	addresses        []string
 	output, progress io.Writer
+}
+
+func newClusterOperation(command *cobra.Command, connection *connectionFlags) (*clusterOperation, error) {
+	caller, err := connection.newCaller()
+	if err != nil {
+		return nil, err
+	}
+	layout, err := caller.FetchLayout(command.Context(), connection.addresses...)
+	if err != nil {
+		return nil, err
+	}
+	caller.Options.ClusterID = layout.ClusterId
+	return &clusterOperation{caller: caller, addresses: connection.addresses, output: command.OutOrStdout(), progress: command.ErrOrStderr()}, nil
 }
 
 // sendRequest sends request, which may be repeated, to the first server that answers.
@@ -98,7 +127,7 @@ func (o *clusterOperation) followProgress(ctx context.Context, layout *wire.Layo
 		if isDone(report) {
 			return nil
 		}
-		if report.Rebalancing != (status.Rebalancing{}) && time.Since(printedAt) >= rebalancingPrintInterval {
+		if time.Since(printedAt) >= rebalancingPrintInterval {
 			printedAt = time.Now()
 			_, _ = fmt.Fprintln(o.progress, report.Rebalancing.FormatProgress())
 		}
@@ -139,10 +168,15 @@ func (o *clusterOperation) undrainServers(ctx context.Context, names []string) e
 
 func (o *clusterOperation) forgetServers(ctx context.Context, names []string) error {
 	for _, name := range names {
-		if _, err := o.sendRequest(ctx, &wire.AdminRequest{Forget: name}); err != nil {
+		layout, err := o.sendRequest(ctx, &wire.AdminRequest{Forget: name})
+		if err != nil {
 			return err
 		}
-		if _, err := fmt.Fprintf(o.output, "forgot %s; `qgraph cluster wait` follows the rebuild of its replicas\n", name); err != nil {
+		format := "forgot %s; `qgraph cluster wait` follows the rebuild of its replicas\n"
+		if server := layout.FindServerByName(name); server != nil && !layout.IsForgotten(server.Id) {
+			format = "%s will be forgotten once most servers run, unless it runs by then or a shard needs it\n"
+		}
+		if _, err := fmt.Fprintf(o.output, format, name); err != nil {
 			return err
 		}
 	}
@@ -154,9 +188,34 @@ func (o *clusterOperation) waitUntilBalanced(ctx context.Context, _ []string) er
 	if err != nil {
 		return err
 	}
-	if err := o.followProgress(ctx, layout, func(report *status.Report) bool { return report.Rebalancing.IsBalanced }); err != nil {
+	var last *status.Report
+	blockedSince := time.Now()
+	err = o.followProgress(ctx, layout, func(report *status.Report) bool {
+		last = report
+		if report.Rebalancing.MissingServerCount == 0 || report.Rebalancing.HasWork() {
+			blockedSince = time.Now()
+		}
+		return report.Rebalancing.IsBalanced || time.Since(blockedSince) >= missingServerTimeout
+	})
+	if err != nil {
 		return err
 	}
+	_, _ = io.WriteString(o.progress, last.FormatTolerance())
+	if !last.Rebalancing.IsBalanced {
+		return fmt.Errorf("rebalancing cannot finish: %s", cmp.Or(last.Rebalancing.Obstacle, "add a server"))
+	}
 	_, err = fmt.Fprintln(o.output, "the cluster is balanced")
+	return err
+}
+
+func (o *clusterOperation) checkCanStop(ctx context.Context, names []string) error {
+	report, err := o.caller.Collect(ctx, o.addresses...)
+	if err != nil {
+		return err
+	}
+	if err := report.CheckCanStop(names...); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(o.output, "every shard would keep its quorum without %s\n", strings.Join(names, ", "))
 	return err
 }

@@ -12,12 +12,15 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/auth"
-	"github.com/dalmoor-freight/qgraph/internal/status"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
 const defaultAddress = "127.0.0.1:7400"
+
+var credentialFlagNames = []string{"token", "tls-ca", "tls-cert"}
 
 // connectionFlags are the flags of every command that connects to a cluster.
 type connectionFlags struct {
@@ -41,6 +44,9 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 
 // loadTLS checks the flags, and returns nil for plain TCP.
 func (c *connectionFlags) loadTLS() (*tls.Config, error) {
+	if len(c.addresses) == 0 {
+		return nil, errors.New("--address is empty, expected HOST:PORT")
+	}
 	for _, address := range c.addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
 			return nil, fmt.Errorf("--address is %q, expected HOST:PORT, such as %s", address, defaultAddress)
@@ -74,4 +80,13 @@ func (c *connectionFlags) connect(ctx context.Context) (*qgraph.Client, error) {
 		return nil, err
 	}
 	return qgraph.Connect(ctx, config)
+}
+
+// connectSession is connect for a command that sends its own requests. See session.Config for isMaintenance.
+func (c *connectionFlags) connectSession(ctx context.Context, isMaintenance bool) (*session.Session, error) {
+	config, err := c.loadTLS()
+	if err != nil {
+		return nil, err
+	}
+	return session.Connect(ctx, session.Config{Addresses: c.addresses, TLS: config, Token: c.token, IsMaintenance: isMaintenance})
 }

@@ -11,10 +11,20 @@ import (
 	"github.com/spf13/cobra"
 
 	dispatchboard "github.com/dalmoor-freight/qgraph/examples/dispatch-board"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/workload"
-	"github.com/dalmoor-freight/qgraph/internal/workload/fleet"
+	boardfleet "github.com/dalmoor-freight/qgraph/examples/dispatch-board/fleet"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/client/linked"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/fleet"
 )
+
+// findDemoFunction serves the board's function from the demo's own binary, because a deployment needs the Go toolchain.
+func findDemoFunction(name string) linked.Function {
+	if name != boardfleet.MoveShipmentName {
+		return nil
+	}
+	return linked.Find(name)
+}
 
 func newDemoCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -25,7 +35,7 @@ has passed or SIGINT arrives. Then check that every shipment is on exactly one t
 Open the dispatch board meanwhile, and kill any two servers: the board and the reassignments continue.`,
 		Args: cobra.NoArgs,
 	}
-	options, flags := workload.NewOptions(workload.Reassign), command.Flags()
+	options, flags := bench.NewOptions(bench.Reassign), command.Flags()
 	options.DataSet.Fleet, _ = fleet.FindPreset("tiny")
 	options.DataSet.HasReferences, options.KeyPrefix, options.WarmUp, options.Live = true, "", 0, true
 	getConfig := addLocalClusterFlags(command)
@@ -41,10 +51,15 @@ Open the dispatch board meanwhile, and kill any two servers: the board and the r
 			return err
 		}
 		defer listener.Close()
+		config.ServerArguments = append(config.ServerArguments, "--enable-demo-function")
 		if err := startLocalCluster(command, config, &options); err != nil {
 			return err
 		}
-		board := &http.Server{Handler: dispatchboard.NewHandler(options.Local), ReadHeaderTimeout: 10 * time.Second}
+		report, err := options.Local.GetStatus(command.Context())
+		if err != nil {
+			return errors.Join(err, options.Local.Stop())
+		}
+		board := &http.Server{Handler: dispatchboard.NewHandler(options.Local, report.FaultTolerance), ReadHeaderTimeout: 10 * time.Second}
 		go board.Serve(listener) //nolint:errcheck // it retries temporary errors, and returns at Close
 		defer board.Close()
 		servers := options.Local.GetServers()
@@ -58,7 +73,7 @@ Open the dispatch board meanwhile, and kill any two servers: the board and the r
 }
 
 // listenForBoard takes the port after the servers' ports, and makes the servers allow its origin.
-func listenForBoard(config *cluster.Config) (net.Listener, error) {
+func listenForBoard(config *devcluster.Config) (net.Listener, error) {
 	port := 0
 	if config.BasePort != 0 && config.ServerCount != 0 {
 		port = config.BasePort + 2*config.ServerCount

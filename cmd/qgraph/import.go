@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dalmoor-freight/qgraph/internal/bulk"
-	"github.com/dalmoor-freight/qgraph/internal/importer"
-	"github.com/dalmoor-freight/qgraph/internal/session"
-	"github.com/dalmoor-freight/qgraph/internal/txn"
+	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/admin/importer"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 func newImportCommand() *cobra.Command {
@@ -27,12 +27,28 @@ func newImportCommand() *cobra.Command {
 	}
 	var options importer.Options
 	flags := command.Flags()
-	flags.StringVar(&options.Format, "format", "", "jsonl or csv (default: jsonl if the input starts with {)")
+	flags.StringVar(&options.Format, "format", "", "jsonl, csv, or postgres for the text format of COPY (default: jsonl if the input starts with {, or else csv)")
 	flags.StringVar(&options.Encoding, "encoding", "", "character encoding, such as windows-1252 (default: UTF-8, or what a byte order mark says)")
-	flags.StringVar(&options.KeyField, "key-field", "key", "the `FIELD` with the key")
+	flags.StringVar(&options.KeyField, "key-field", "key", "the `FIELD` with the key; OUTER.INNER names a nested one")
+	flags.StringVar(&options.KeyTemplate, "key-template", "", "`TEXT` in which each ${FIELD} is replaced to give the key, such as 'stop/${route}/${number}'")
 	flags.StringVar(&options.KeyPrefix, "key-prefix", "", "text to put before each key")
 	flags.StringArrayVar(&options.RefFields, "ref-field", nil, "a `FIELD[=KEY_PREFIX]` with a reference; repeat it for several")
 	flags.StringArrayVar(&options.CounterFields, "counter-field", nil, "a `FIELD` with a counter; repeat it for several")
+	flags.StringVar(&options.GroupField, "group-field", "", "the `FIELD[=PREFIX]` that names each object's group; other flags may name it too")
+	flags.StringArrayVar(&options.IgnoredFields, "ignore-field", nil, "a `FIELD` to leave out; repeat it for several")
+	flags.StringVar(&options.DeleteField, "delete-field", "", "delete the object of each row in which `FIELD[=TEXT]` is true, or is TEXT")
+	flags.StringArrayVar(&options.Types, "type", nil, "`FIELD=TYPE` converts a field to string, integer, number, decimal-comma, boolean, objectid or json; repeat it for several")
+	flags.StringArrayVar(&options.NullTexts, "null", nil, "the `TEXT` of an unquoted cell that is a missing value, such as NA; repeat it for several")
+	flags.StringVar(&options.Duplicates, "duplicates", importer.DuplicatesRefuse, "for different rows with one key: refuse, last (the last row wins) or merge (join their references)")
+	command.MarkFlagsMutuallyExclusive("key-field", "key-template")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		for _, name := range []string{"key-field", "key-template", "delete-field", "group-field"} {
+			if flags.Changed(name) && flags.Lookup(name).Value.String() == "" {
+				return fmt.Errorf("--%s is empty", name)
+			}
+		}
+		return nil
+	}
 	setDataAction(command, func(ctx context.Context, connected *session.Session, arguments []string, progress *progressPrinter) (string, error) {
 		input := command.InOrStdin()
 		if path := getPathArgument(arguments); path != "" {
@@ -43,7 +59,7 @@ func newImportCommand() *cobra.Command {
 			defer file.Close()
 			input = file
 		}
-		return importObjects(ctx, connected, input, options, progress)
+		return importObjects(ctx, connected, newInterruptibleReader(ctx, input), options, progress)
 	})
 	return command
 }
@@ -55,20 +71,34 @@ func importObjects(ctx context.Context, connected *session.Session, input io.Rea
 		return "", err
 	}
 	defer loader.Close()
-	badRowCount := 0
-	err = importer.Read(input, options, importer.Handler{HandleObject: loader.Add, HandleNotice: progress.Report, HandleBadRow: func(err error) {
+	badRowCount, deletionCount := 0, int64(0)
+	addObject := func(object bulk.Object) error {
+		if object.IsDeleted {
+			deletionCount++
+		}
+		return loader.Add(object)
+	}
+	err = importer.Read(input, options, importer.Handler{HandleObject: addObject, HandleNotice: progress.Report, HandleBadRow: func(err error) {
 		badRowCount++
 		progress.Report(err.Error())
 	}})
 	err = cmp.Or(err, loader.Flush()) // the rows before a fatal one are written too
-	switch count := progress.finish(); {
+	count := progress.finish()
+	summary := fmt.Sprintf("imported %d objects", count-deletionCount)
+	if options.Duplicates == importer.DuplicatesLast {
+		summary = fmt.Sprintf("imported %d rows (the last of each key wins)", count-deletionCount)
+	}
+	if deletionCount > 0 {
+		summary += fmt.Sprintf(" and %d deletions", deletionCount)
+	}
+	switch {
 	case err != nil && count > 0:
-		return "", fmt.Errorf("%w; %d objects were imported, and the import can be run again", err, count)
+		return "", fmt.Errorf("%w; %d rows were imported, and the import can be run again", err, count)
 	case err != nil:
 		return "", err
 	case badRowCount > 0:
-		return "", fmt.Errorf("imported %d objects and skipped %d bad rows; correct them and run the import again", count, badRowCount)
+		return "", fmt.Errorf("%s and skipped %d bad rows; correct them and run the import again", summary, badRowCount)
 	default:
-		return fmt.Sprintf("imported %d objects", count), nil
+		return summary, nil
 	}
 }

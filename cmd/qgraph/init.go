@@ -2,14 +2,17 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/keyspace"
-	"github.com/dalmoor-freight/qgraph/internal/status"
+	"github.com/dalmoor-freight/qgraph/internal/admin/bootstrap"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
 )
 
 func newInitCommand() *cobra.Command {
@@ -18,23 +21,30 @@ func newInitCommand() *cobra.Command {
 		Short: "Create a cluster from running servers",
 		Long: `Create a cluster from running servers, and wait until every shard serves.
 List every server, as arguments or in --address, by an address at which the others and all clients reach it.
-If the servers already form a cluster, nothing changes. If the command is interrupted, run it again.`,
+If the servers already form a cluster, nothing changes, so every machine may run the same command at the
+same time. If the command is interrupted, run it again.`,
 		Example: "  qgraph init db1:7400 db2:7400 db3:7400 db4:7400 db5:7400",
 	}
 	connection := addConnectionFlags(command)
-	var config cluster.InitConfig
+	var config bootstrap.InitConfig
 	addShapeFlags(command, &config.ShardCount, &config.FaultTolerance)
 	timeout := command.Flags().Duration("timeout", 2*time.Minute, "how long to wait for the servers")
 	command.RunE = func(command *cobra.Command, addresses []string) (err error) {
 		if config.Addresses = addresses; len(addresses) == 0 {
 			config.Addresses = connection.addresses
 		}
+		isUnlisted := func(address string) bool { return !slices.Contains(connection.addresses, address) }
+		if !slices.ContainsFunc(config.Addresses, isUnlisted) {
+			config.RelatedAddresses = connection.addresses
+		} else if err := refuseFlags(command.Flags(), "unless it lists every server in the arguments", "address"); err != nil {
+			return err
+		}
 		if config.Caller, err = connection.newCaller(); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout, fmt.Errorf("--timeout %s expired", *timeout))
 		defer cancel()
-		_, isNew, err := cluster.Init(ctx, config)
+		_, isNew, err := bootstrap.Init(ctx, config)
 		if err != nil {
 			return err
 		}
@@ -45,6 +55,9 @@ If the servers already form a cluster, nothing changes. If the command is interr
 		if err != nil {
 			return err
 		}
+		if err := checkShapeFlags(command.Flags(), report); err != nil {
+			return err
+		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "ready: cluster %s has %d servers and %d shards, and survives %d failed servers\n",
 			report.ClusterID, len(report.Servers), report.Shards.Total, report.FaultTolerance)
 		return err
@@ -52,9 +65,20 @@ If the servers already form a cluster, nothing changes. If the command is interr
 	return command
 }
 
+// checkShapeFlags fails if a flag of addShapeFlags asks for another value than the cluster of report has.
+func checkShapeFlags(flags *pflag.FlagSet, report *status.Report) error {
+	checkFlag := func(name string, actual int) error {
+		if requested, _ := flags.GetInt(name); flags.Changed(name) && requested != actual {
+			return fmt.Errorf("--%s is %d, but the existing cluster has %d, which cannot change", name, requested, actual)
+		}
+		return nil
+	}
+	return errors.Join(checkFlag("shards", report.Shards.Total), checkFlag("fault-tolerance", int(report.FaultTolerance)))
+}
+
 // addShapeFlags defines the settings that are fixed when a cluster is created.
 func addShapeFlags(command *cobra.Command, shardCount, faultTolerance *int) {
 	command.Flags().IntVar(shardCount, "shards", keyspace.DefaultShardCount, "number of shards of a new cluster")
-	command.Flags().IntVar(faultTolerance, "fault-tolerance", cluster.DefaultFaultTolerance,
+	command.Flags().IntVar(faultTolerance, "fault-tolerance", bootstrap.DefaultFaultTolerance,
 		"failed servers `F` that a new cluster survives; each object has 2F+1 replicas")
 }

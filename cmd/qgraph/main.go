@@ -3,9 +3,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
 	"syscall"
 
@@ -13,24 +13,38 @@ import (
 )
 
 func main() {
-	// Each command's context ends at the first signal. A second signal ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "qgraph:", strings.TrimPrefix(err.Error(), "qgraph: ")) // the client's errors have the prefix
+	root := newRootCommand(os.Args[1:]...)
+	selected, _, _ := root.Find(os.Args[1:]) // ExecuteContext reports the error
+	ctx, cancel := context.WithCancelCause(captureInterrupts(selected.CommandPath() == "qgraph server"))
+	root.SetOut(escapeIfTerminal(os.Stdout, pipeWriter{os.Stdout, cancel}))
+	root.SetErr(escapeIfTerminal(os.Stderr, os.Stderr))
+	err := root.ExecuteContext(ctx)
+	if errors.Is(context.Cause(ctx), syscall.EPIPE) {
+		os.Exit(closedPipeStatus)
+	} else if err != nil {
+		root.PrintErrln("qgraph:", strings.TrimPrefix(err.Error(), "qgraph: ")) // the client's errors have the prefix
 		os.Exit(1)
 	}
 }
 
-func newRootCommand() *cobra.Command {
+func newRootCommand(arguments ...string) *cobra.Command {
 	root := &cobra.Command{
-		Use:               "qgraph",
-		Short:             "A replicated object-graph store with strictly serializable transactions",
-		Version:           getVersion(),
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command.Flags()) },
+		Use:           "qgraph",
+		Short:         "A replicated object-graph store with strictly serializable transactions",
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if err := checkCommandLine(command.Flags(), arguments); err != nil {
+				return command.FlagErrorFunc()(command, err)
+			}
+			for _, variable := range findUnknownVariables(command.Root(), os.Environ()) {
+				command.PrintErrf("qgraph: the environment variable %s is not a setting, and has no effect\n", variable)
+			}
+			return applySettings(command.Flags())
+		},
 	}
+	root.SetArgs(arguments)
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
@@ -40,13 +54,21 @@ func newRootCommand() *cobra.Command {
 		newServerCommand(),
 		newInitCommand(),
 		newCertsCommand(),
+		newRoleCommand(),
 		newStatusCommand(),
 		newClusterCommand(),
 		newVerifyCommand(),
 		newGetCommand(),
+		newScanCommand(),
 		newPutCommand(),
 		newDeleteCommand(),
+		newSetGroupCommand(),
+		newLocateCommand(),
+		newCallCommand(),
 		newWatchCommand(),
+		newChangesCommand(),
+		newFunctionCommand(),
+		newIndexCommand(),
 		newImportCommand(),
 		newExportCommand(),
 		newBackupCommand(),

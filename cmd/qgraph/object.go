@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
 // setClientAction makes command connect and run action, both within --timeout.
@@ -38,7 +38,7 @@ func newGetCommand() *cobra.Command {
 		Long:  "Print an object's value and a newline. Fails if the object does not exist.",
 		Args:  cobra.ExactArgs(1),
 	}
-	isRaw := command.Flags().Bool("raw", false, "print the value without a newline")
+	isRaw := command.Flags().Bool("raw", false, "print the exact bytes without a newline, even on a terminal")
 	asJSON := command.Flags().Bool("json", false, "print the key, the value and the references as JSON")
 	command.MarkFlagsMutuallyExclusive("raw", "json")
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, arguments []string) error {
@@ -52,6 +52,7 @@ func newGetCommand() *cobra.Command {
 		case *asJSON:
 			err = writeObjectJSON(output, object)
 		case *isRaw:
+			output, _ = getRawOutput(output)
 			_, err = output.Write(object.Value)
 		default:
 			_, err = fmt.Fprintf(output, "%s\n", object.Value)
@@ -63,6 +64,10 @@ func newGetCommand() *cobra.Command {
 
 // writeObjectJSON writes one line. A value that is not UTF-8 appears as value_base64.
 func writeObjectJSON(output io.Writer, object qgraph.Object) error {
+	return writeJSONLine(output, listObjectFields(object))
+}
+
+func listObjectFields(object qgraph.Object) map[string]any {
 	refs := make([]map[string]string, len(object.Refs))
 	for index, ref := range object.Refs {
 		refs[index] = map[string]string{"label": ref.Label, "key": ref.Key}
@@ -76,9 +81,13 @@ func writeObjectJSON(output io.Writer, object qgraph.Object) error {
 	default:
 		fields["value_base64"] = object.Value
 	}
+	return fields
+}
+
+func writeJSONLine(output io.Writer, value any) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(fields)
+	return encoder.Encode(value)
 }
 
 func newPutCommand() *cobra.Command {
@@ -88,6 +97,7 @@ func newPutCommand() *cobra.Command {
 		Example: "  qgraph put shipment/9 'steel coils' --ref truck=truck/2\n  qgraph put photo/9 --stdin < photo.jpg",
 	}
 	refTexts := command.Flags().StringArray("ref", nil, "a reference `LABEL=KEY`; repeat it for several")
+	group := command.Flags().String("group", "", "move the object to the shard of `GROUP`; see set-group")
 	usesStdin := command.Flags().Bool("stdin", false, "read the value from standard input instead of VALUE")
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		if *usesStdin {
@@ -114,7 +124,12 @@ func newPutCommand() *cobra.Command {
 		return err
 	}
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, arguments []string) error {
-		return client.Update(ctx, func(tx *qgraph.Tx) error { return tx.Put(arguments[0], value, refs...) })
+		return client.Update(ctx, func(tx *qgraph.Tx) error {
+			if err := tx.Put(arguments[0], value, refs...); err != nil || !command.Flags().Changed("group") {
+				return err
+			}
+			return tx.SetGroup(arguments[0], *group)
+		})
 	})
 	return command
 }

@@ -3,12 +3,10 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
-	"golang.org/x/term"
 )
 
 // progressLogInterval is the time between progress lines if standard error is not a terminal.
@@ -17,6 +15,7 @@ const progressLogInterval = 10 * time.Second
 // progressPrinter implements backup.Progress: a bar on a terminal, and otherwise an occasional line.
 type progressPrinter struct {
 	output     io.Writer
+	barOutput  io.Writer // does not escape control characters
 	isTerminal bool
 
 	mutex        sync.Mutex
@@ -27,8 +26,8 @@ type progressPrinter struct {
 }
 
 func newProgressPrinter(output io.Writer) *progressPrinter {
-	file, isFile := output.(*os.File)
-	return &progressPrinter{output: output, isTerminal: isFile && term.IsTerminal(int(file.Fd()))}
+	barOutput, isTerminal := getRawOutput(output)
+	return &progressPrinter{output: output, barOutput: barOutput, isTerminal: isTerminal}
 }
 
 func (p *progressPrinter) Start(step string, total int64) {
@@ -36,7 +35,7 @@ func (p *progressPrinter) Start(step string, total int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.step, p.count, p.total, p.printedAt = step, 0, total, time.Now(); p.isTerminal && total != 0 {
-		p.bar = progressbar.NewOptions64(total, progressbar.OptionSetWriter(p.output), progressbar.OptionSetDescription(step), progressbar.OptionSetSpinnerChangeInterval(0),
+		p.bar = progressbar.NewOptions64(total, progressbar.OptionSetWriter(p.barOutput), progressbar.OptionSetDescription(step), progressbar.OptionSetSpinnerChangeInterval(0),
 			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionClearOnFinish())
 	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -35,12 +36,34 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	}
 }
 
+func TestEveryDocumentAndEmptyListenAddressApply(t *testing.T) {
+	t.Setenv("QGRAPH_HTTP_LISTEN", "")
+	getValue, err := parseServerFlags(t, "---\nname: a\n---\n---\ntls-ca: ca.pem\n")
+	if err != nil || getValue("name") != "a" || getValue("tls-ca") != "ca.pem" || getValue("http-listen") != "" {
+		t.Errorf("got name %q, tls-ca %q, http-listen %q and %v", getValue("name"), getValue("tls-ca"), getValue("http-listen"), err)
+	}
+}
+
+func TestUnknownVariablesAreFound(t *testing.T) {
+	environment := []string{"HOME=/", "QGRAPH_TLS_CA=a", "QGRAPH_TLSCA=a", "QGRAPH_TOKEN=a", "QGRAPH_SERVICE_HOST=a", "QGRAPH_PORT=tcp://a:1"}
+	if names := findUnknownVariables(newRootCommand(), environment); !slices.Equal(names, []string{"QGRAPH_TLSCA"}) {
+		t.Errorf("got %q, expected only QGRAPH_TLSCA", names)
+	}
+}
+
 func TestBadSettingsNameTheirSource(t *testing.T) {
 	for configText, expected := range map[string]string{
-		"name: a\ndatadir: b": `line 2: unknown setting "datadir"`,
-		"memory: much":        "expected a size",
-		"zone: [a, b]":        "zone needs a value of type string",
-		"- a":                 "qgraph.yaml",
+		"name: a\ndatadir: b":    `line 2: unknown setting "datadir"`,
+		"memory: 1,5GiB":         "comma",
+		"zone: a\n---\nzone: b":  "line 3: zone is already set on line 1",
+		"zone: a\n---\ntlsca: b": `unknown setting "tlsca"`,
+		"data-dir: ~":            "data-dir needs a value",
+		"tls-ca: !env CA":        "unsupported tag",
+		"cpus: 010":              "leading zeros",
+		"replace-after: -1m":     "not negative",
+		"memory: much":           "expected a size",
+		"zone: [a, b]":           "zone needs a value of type string",
+		"- a":                    "qgraph.yaml",
 	} {
 		if _, err := parseServerFlags(t, configText); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: got %v, expected an error with %q", configText, err, expected)

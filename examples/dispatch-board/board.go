@@ -4,14 +4,17 @@ package dispatchboard
 
 import (
 	"embed"
-	"encoding/json"
 	"net/http"
 	"path"
 	"slices"
 	"sync"
+	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/auth"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
 // bundle is built from src by `npm run build`. It is committed, so that building qgraph needs no Node.js.
@@ -19,42 +22,60 @@ import (
 //go:embed bundle
 var bundle embed.FS
 
+const processCheckInterval = 50 * time.Millisecond
+
 type handler struct {
-	cluster *cluster.Cluster
-	mutex   sync.Mutex // serializes kills and starts
+	faultTolerance uint32
+	cluster        *devcluster.Cluster
+	mutex          sync.Mutex // serializes kills and starts
 }
 
 // NewHandler returns the board's routes. The servers of local must allow the origin at which they are served.
-func NewHandler(local *cluster.Cluster) http.Handler {
-	h, mux := &handler{cluster: local}, http.NewServeMux()
+func NewHandler(local *devcluster.Cluster, faultTolerance uint32) http.Handler {
+	h, mux := &handler{cluster: local, faultTolerance: faultTolerance}, http.NewServeMux()
 	mux.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(writer, request, bundle, path.Join("bundle", request.URL.Path))
 	})
-	mux.HandleFunc("GET /demo/servers", h.listServers)
+	mux.HandleFunc("GET /demo/servers", h.streamServers)
 	mux.Handle("POST /demo/servers/{id}/kill", h.newServerAction(local.Kill))
 	mux.Handle("POST /demo/servers/{id}/start", h.newServerAction(local.Restart))
 	return auth.OriginPolicy{}.Protect(mux)
 }
 
-func (h *handler) listServers(writer http.ResponseWriter, _ *http.Request) {
-	type row struct {
-		ID      string `json:"id"`
-		URL     string `json:"url"`
-		Running bool   `json:"running"`
-	}
-	var rows []row
+type serverState struct {
+	ID      string `json:"id"`
+	URL     string `json:"url"`
+	Running bool   `json:"running"`
+}
+
+func (h *handler) listServers() (servers []serverState) {
 	for index, server := range h.cluster.GetServers() {
-		rows = append(rows, row{server.ID, "http://" + server.HTTPAddress, h.cluster.IsRunning(index)})
+		servers = append(servers, serverState{server.ID, "http://" + server.HTTPAddress, h.cluster.IsRunning(index)})
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(rows) // fails only if the browser has gone
+	return servers
+}
+
+// streamServers sends the state of the servers on a WebSocket, at once and after each change.
+func (h *handler) streamServers(writer http.ResponseWriter, request *http.Request) {
+	socket, err := websocket.Accept(writer, request, nil)
+	if err != nil {
+		return // Accept has answered
+	}
+	defer socket.CloseNow() //nolint:errcheck // fails only if it is closed already
+	ctx := socket.CloseRead(request.Context())
+	var sent []serverState
+	for ; err == nil && ctx.Err() == nil; time.Sleep(processCheckInterval) {
+		if servers := h.listServers(); !slices.Equal(servers, sent) {
+			sent, err = servers, wsjson.Write(ctx, socket, map[string]any{"servers": servers, "faultTolerance": h.faultTolerance})
+		}
+	}
 }
 
 func (h *handler) newServerAction(action func(index int) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		index := slices.IndexFunc(h.cluster.GetServers(), func(server cluster.Server) bool { return server.ID == request.PathValue("id") })
+		index := slices.IndexFunc(h.cluster.GetServers(), func(server devcluster.Server) bool { return server.ID == request.PathValue("id") })
 		if index < 0 {
 			http.NotFound(writer, request)
 		} else if err := action(index); err != nil {

@@ -2,9 +2,10 @@ package server
 
 import (
 	"context"
+	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/controller"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/server/controller"
 )
 
 // handleAdminRequest runs on the session's goroutine, so a session has one such request at a time.
@@ -14,20 +15,31 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 	case request.Init != nil:
 		return response, s.prepareCluster(request.Init)
 	case request.MergeLayout != nil:
-		if failure := s.adoptLayout(ctx, request.MergeLayout); failure != nil {
-			return nil, failure
-		}
-		s.MergeLayout(request.MergeLayout)
+		return response, s.mergeLayoutDurably(ctx, request.MergeLayout)
+	case request.PrepareVersion != 0:
+		return response, s.prepareVersion(request.PrepareVersion)
+	case request.GetWallTime:
+		response.WallTimeMs = time.Now().UnixMilli()
 	case request.GetLayout || request.GetStatus:
 		if request.GetLayout {
+			response.InitState = s.describeInitState()
 			response.Layout = s.GetLayout()
 		}
 		if request.GetStatus {
 			response.Status, response.Rebalancing = s.GetStatus(ctx), s.controller.Load().GetStatus()
+			response.ForgetState = s.controller.Load().GetForgetState()
 		}
 		if request.WithShardBytes {
 			response.ShardBytes = s.estimateShardBytes(ctx, response.Status)
 		}
+	case request.ExchangeRevocations != nil || request.ChangeRevocation != nil:
+		return response, s.handleRevocationRequest(ctx, request, response)
+	case request.Functions != nil:
+		var failure *wire.Failure
+		response.Functions, failure = s.functions.HandleRequest(ctx, request.Functions)
+		return response, failure
+	case request.ForgetProposal != nil:
+		return response, s.handleForgetProposal(request.ForgetProposal, response)
 	case controller.IsMembershipRequest(request):
 		var failure *wire.Failure
 		response.Layout, failure = s.changeMembership(ctx, request)

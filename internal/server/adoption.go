@@ -2,14 +2,17 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
 // adoptionTimeout is below transport.HandshakeTimeout, so that the dialling peer gets an answer.
 const adoptionTimeout = 3 * time.Second
+
+const layoutPollInterval = 2 * time.Millisecond
 
 // newIdentity returns this server's identity in a layout that came from the network.
 func (s *Server) newIdentity(layout *wire.Layout) (*identity, *wire.Failure) {
@@ -23,9 +26,9 @@ func (s *Server) newIdentity(layout *wire.Layout) (*identity, *wire.Failure) {
 	return &identity{server: self.Id, name: s.config.Name, layout: layout}, nil
 }
 
-// adoptLayout makes layout's cluster this server's if it has none, and waits until the node runs. It
-// fails if the server belongs to another cluster.
-func (s *Server) adoptLayout(ctx context.Context, layout *wire.Layout) *wire.Failure {
+// adoptLayout makes layout's cluster this server's if it has none, which starts the node. It
+// fails if the server belongs to another cluster. isRunning says that layout came from a running member.
+func (s *Server) adoptLayout(layout *wire.Layout, isRunning bool) *wire.Failure {
 	if err := checkLayout(layout); err != nil {
 		return wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
@@ -34,8 +37,10 @@ func (s *Server) adoptLayout(ctx context.Context, layout *wire.Layout) *wire.Fai
 		if failure != nil {
 			return failure
 		}
-		isCreated, err := s.directory.createIdentity(created)
-		if err != nil {
+		isCreated, err := s.directory.createIdentity(created, isRunning)
+		if errors.Is(err, errSuperseded) {
+			return wire.NewFailure(wire.Code_CODE_STALE, "%v", err)
+		} else if err != nil {
 			s.fail(err)
 			return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%v", err)
 		}
@@ -47,12 +52,50 @@ func (s *Server) adoptLayout(ctx context.Context, layout *wire.Layout) *wire.Fai
 		return wire.NewFailure(wire.Code_CODE_INVALID, "server %s belongs to cluster %016x with %d shards, not %016x with %d",
 			s.config.Name, own.ClusterId, len(own.Shards), layout.ClusterId, len(layout.Shards))
 	}
+	return nil
+}
+
+// mergeLayoutOnceStarted waits until the node runs, and gives it layout.
+func (s *Server) mergeLayoutOnceStarted(ctx context.Context, layout *wire.Layout) {
 	select {
 	case <-s.started:
-		return nil
+		s.MergeLayout(layout)
 	case <-ctx.Done():
-		return s.newNotRunningFailure()
 	}
+}
+
+// waitForFirstStart delays a peer's handshake while this server starts in a cluster that it has just adopted. A
+// refusal would count as a failure, and the first server of a new cluster would take the leadership of every shard.
+func (s *Server) waitForFirstStart(ctx context.Context) {
+	if !s.isNew || s.GetLayout() == nil {
+		return
+	}
+	select {
+	case <-s.started:
+	case <-time.After(adoptionTimeout):
+	case <-ctx.Done():
+	}
+}
+
+// mergeLayoutDurably handles AdminRequest.merge_layout. It returns once the identity file has layout's version.
+func (s *Server) mergeLayoutDurably(ctx context.Context, layout *wire.Layout) *wire.Failure {
+	if failure := s.adoptLayout(layout, false); failure != nil {
+		return failure
+	}
+	if s.directory.getIdentity().layout.EqualVT(layout) {
+		return nil // so `qgraph init` starts the other servers while this one starts
+	}
+	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)
+	defer cancel()
+	s.mergeLayoutOnceStarted(ctx, layout)
+	for s.directory.getIdentity().layout.Version < layout.Version {
+		select {
+		case <-time.After(layoutPollInterval):
+		case <-ctx.Done():
+			return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has not saved the layout yet", s.config.Name)
+		}
+	}
+	return nil
 }
 
 // adoptPeerLayout joins the cluster of a peer that has dialled this server. The server's disk was
@@ -72,5 +115,5 @@ func (s *Server) adoptPeerLayout(ctx context.Context, hello *wire.PeerHello) *wi
 	if layout == nil || layout.ClusterId != hello.ClusterId || layout.FindServer(hello.TargetServer).GetName() != s.config.Name {
 		return wire.NewFailure(wire.Code_CODE_INVALID, "this server is named %q, which is not server %d of cluster %016x", s.config.Name, hello.TargetServer, hello.ClusterId)
 	}
-	return s.adoptLayout(ctx, layout)
+	return s.adoptLayout(layout, true)
 }

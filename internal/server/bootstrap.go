@@ -6,17 +6,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
-	"github.com/dalmoor-freight/qgraph/internal/wal"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/storage/wal"
 )
 
 // A cluster is created in two phases. First every server durably stores the initial layout in its
 // bootstrap file, and nothing starts. Then the servers adopt the layout, from `qgraph init` or from each
 // other. A server creates its first logs only if it has that file, and deletes the file once they are
 // synced. So a crash at any point loses nothing, and a server that has lost its disk creates no log (S11).
+//
+// Concurrent inits use the cluster ID as a ballot. A server refuses to prepare a lower ID than it has, and lets
+// `qgraph init` start only the layout that it prepared last. Package cluster describes the order of the requests.
 
 const bootstrapPollInterval = 20 * time.Millisecond
+
+var errSuperseded = errors.New("another `qgraph init` has prepared this server for another cluster")
 
 // prepareCluster handles AdminRequest.init. It replaces the layout of an earlier, interrupted init.
 func (s *Server) prepareCluster(layout *wire.Layout) *wire.Failure {
@@ -28,19 +33,38 @@ func (s *Server) prepareCluster(layout *wire.Layout) *wire.Failure {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	if own := d.getIdentity(); own != nil {
-		return wire.NewFailure(wire.Code_CODE_INVALID, "server %s already belongs to cluster %016x", s.config.Name, own.layout.ClusterId)
+		return wire.NewFailure(wire.Code_CODE_STALE, "server %s already belongs to cluster %016x", s.config.Name, own.layout.ClusterId)
 	}
-	if err := d.writeIdentityFile(bootstrapName, prepared); err != nil {
+	previous, err := d.readBootstrap()
+	if previous != nil && previous.layout.ClusterId > layout.ClusterId {
+		return wire.NewFailure(wire.Code_CODE_STALE, "%v", errSuperseded)
+	}
+	if err == nil {
+		err = d.writeIdentityFile(bootstrapName, prepared)
+	}
+	if err != nil {
 		s.fail(err)
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%v", err)
 	}
 	return nil
 }
 
-// readBootstrap returns the content of the bootstrap file, or nil unless it is intact and for clusterID.
-func (d *dataDirectory) readBootstrap(clusterID uint64) (*identity, error) {
+// describeInitState returns nil if the server has a cluster.
+func (s *Server) describeInitState() *wire.InitState {
+	if s.GetLayout() != nil {
+		return nil
+	}
+	state := &wire.InitState{BinaryVersion: wire.BinaryVersion, JoinAddresses: s.config.JoinAddresses}
+	if prepared, _ := s.directory.readBootstrap(); prepared != nil { // prepareCluster reports a read error
+		state.PreparedClusterId = prepared.layout.ClusterId
+	}
+	return state
+}
+
+// readBootstrap returns the content of the bootstrap file, or nil unless it exists and is intact.
+func (d *dataDirectory) readBootstrap() (*identity, error) {
 	prepared, err := d.readIdentityFile(bootstrapName)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) || err == nil && prepared.layout.ClusterId != clusterID {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrCorrupt) {
 		return nil, nil
 	}
 	return prepared, err
@@ -49,8 +73,8 @@ func (d *dataDirectory) readBootstrap(clusterID uint64) (*identity, error) {
 // isBootstrapDue reports whether the recovered node has to create the first logs. All replicas must start
 // from the same configuration, so a server that knows a later placement receives checkpoints instead.
 func (i *instance) isBootstrapDue(current *wire.Layout) (bool, error) {
-	prepared, err := i.server.directory.readBootstrap(current.ClusterId)
-	return prepared != nil && i.node.GetLogSequence() == 0 &&
+	prepared, err := i.server.directory.readBootstrap()
+	return prepared != nil && prepared.layout.ClusterId == current.ClusterId && i.node.GetLogSequence() == 0 &&
 		slices.EqualFunc(prepared.layout.Shards, current.Shards, (*wire.ReplicaSet).EqualVT), err
 }
 

@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/placement"
+	"github.com/dalmoor-freight/qgraph/internal/admin/bootstrap"
+	"github.com/dalmoor-freight/qgraph/internal/base/placement"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/server"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 // restartFromSyncedData restarts the server as after a power cut.
@@ -49,7 +49,7 @@ func startUninitialized(t *testing.T) (servers []*testServer, addresses []string
 
 func runInit(t *testing.T, addresses []string) {
 	t.Helper()
-	_, _, err := cluster.Init(newTestContext(t), cluster.InitConfig{Addresses: addresses, ShardCount: shardCount, FaultTolerance: 1})
+	_, _, err := bootstrap.Init(newTestContext(t), bootstrap.InitConfig{Addresses: addresses, ShardCount: shardCount, FaultTolerance: 1})
 	requireSuccess(t, err)
 }
 

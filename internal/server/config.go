@@ -7,13 +7,15 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/dalmoor-freight/qgraph/internal/auth"
-	"github.com/dalmoor-freight/qgraph/internal/controller"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
+	"github.com/dalmoor-freight/qgraph/internal/client/linked"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/server/controller"
 )
 
 const (
@@ -31,16 +33,19 @@ const (
 type Config struct {
 	// Name is the server's name in the layout.
 	Name string
+	// Release names the binary in status reports. It may be empty.
+	Release string
 	// ListenAddress is the host and port on which clients and other servers connect.
 	ListenAddress string
 	// AdvertisedAddress is the address that other servers dial. Empty means the listener's address.
 	AdvertisedAddress string
-	// HTTPAddress is where /healthz, /metrics and Mux are served. Empty means no HTTP listener.
+	// HTTPAddress is where the health checks, /metrics and Mux are served. Empty means no HTTP listener.
 	HTTPAddress string
 	// Zone names the server's failure domain. It may be empty.
 	Zone string
 	// JoinAddresses are servers of a cluster that this server asks to admit it. Empty means that it
-	// waits to be initialized, or to be contacted by a cluster that lists it.
+	// waits to be initialized, or to be contacted by a cluster that lists it. A member asks them for
+	// the addresses of peers that it cannot dial.
 	JoinAddresses []string
 	// ReplaceAfter is how long another server may be down before this one, while it runs the placement
 	// controller, rebuilds its replicas elsewhere. Zero means controller.DefaultReplaceAfter.
@@ -55,16 +60,19 @@ type Config struct {
 	// CheckpointInterval is the longest time between checkpoints, which bounds the log that a restart
 	// replays. Zero means a minute.
 	CheckpointInterval time.Duration
+	// ErasureInterval is the longest time between two erasures of deleted values from the files. Zero means 24 hours.
+	ErasureInterval time.Duration
 	// FrameTimeout ends a connection on which one frame takes longer to arrive. Idle connections stay
 	// open. Zero means DefaultFrameTimeout.
 	FrameTimeout time.Duration
-	// BusyPoll lets the event loop spin while transactions arrive one after the other. That shortens them
-	// by a third and uses a core (journal/single-client-latency.md). The loop then keeps a processor of the
-	// runtime, so set it only in a process that runs one server, as `qgraph server` does by default.
-	BusyPoll bool
+	// DisablesPlacement keeps this server from moving objects automatically. That saves the sampling of about
+	// 1% of transactions and keeps locations fixed, at the cost of all gain (journal/automatic-placement.md).
+	DisablesPlacement bool
 
 	// Authenticator secures both ports. Nil means plain TCP, with every right.
 	Authenticator *auth.Authenticator
+	// ReloadSignals makes Authenticator reload its files at once. It may be nil.
+	ReloadSignals <-chan os.Signal
 	// Insecure allows a listener beyond loopback without an Authenticator.
 	Insecure bool
 	// AllowedOrigins lists the origins of other web pages that may use the HTTP port.
@@ -81,8 +89,12 @@ type Config struct {
 
 	// Mux holds further HTTP handlers. Run adds its own to it. Nil means a new one.
 	Mux *http.ServeMux
+	// FindLinkedFunction, if set, returns the function of this process that serves a name which is not deployed, or nil.
+	FindLinkedFunction func(name string) linked.Function
 	// Services run from when the server has a cluster until it stops.
 	Services []Service
+	// HandleListening, unless it is nil, receives the bound ListenAddress once it accepts connections.
+	HandleListening func(address string)
 	// Logger may be nil, which discards the log.
 	Logger *slog.Logger
 	// FS holds the data directory. Nil means the operating system's file system.
@@ -115,6 +127,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("the memory limit is %d bytes, below the minimum of %d MiB", c.MemoryBytes, minMemoryBytes>>20)
 	case c.ReplaceAfter < 0:
 		return fmt.Errorf("the delay before a replacement is %v, expected a positive duration", c.ReplaceAfter)
+	case c.ErasureInterval < 0:
+		return fmt.Errorf("the erasure interval is %v, expected a positive duration", c.ErasureInterval)
 	case c.CheckpointInterval < 0:
 		return fmt.Errorf("the checkpoint interval is %v, expected a positive duration", c.CheckpointInterval)
 	case c.MaxConnections < 0:

@@ -12,17 +12,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dalmoor-freight/qgraph/internal/storage"
-	"github.com/dalmoor-freight/qgraph/internal/wal"
+	"github.com/dalmoor-freight/qgraph/internal/storage/wal"
 )
 
 // The entries of a data directory.
 const (
-	lockName      = "LOCK"
-	identityName  = "identity"
-	bootstrapName = "bootstrap" // an identity that `qgraph init` has prepared
-	dataName      = "data"
-	logName       = "data/wal"
-	storeName     = "data/store"
+	lockName         = "LOCK"
+	identityName     = "identity"
+	identityCopyName = "identity.copy" // replaces a damaged identity
+	bootstrapName    = "bootstrap"     // an identity that `qgraph init` has prepared
+	dataName         = "data"
+	logName          = "data/wal"
+	storeName        = "data/store"
 	// The first corrupt data is kept for good, since it is the most complete. The latest replaces others.
 	firstQuarantineName  = "corrupt-first"
 	latestQuarantineName = "corrupt-latest"
@@ -82,6 +83,10 @@ func (d *dataDirectory) hasEntry(name string) bool {
 
 func (d *dataDirectory) loadIdentity(serverName string, logger *slog.Logger) error {
 	loaded, err := d.readIdentityFile(identityName)
+	if copied, _ := d.readIdentityFile(identityCopyName); copied != nil && errors.Is(err, storage.ErrCorrupt) {
+		logger.Error("replacing a damaged file with its copy", "error", err)
+		loaded, err = copied, d.writeIdentityFile(identityName, copied)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && d.hasEntry(dataName):
 		return fmt.Errorf("it has data but no %s file, so its server and cluster are unknown; empty it to rebuild this server from the other replicas", identityName)
@@ -102,32 +107,41 @@ func (d *dataDirectory) loadIdentity(serverName string, logger *slog.Logger) err
 	return wal.SyncDirectory(d.fs, d.path) // the last process may have died between a rename and its sync
 }
 
-func (d *dataDirectory) readIdentityFile(name string) (*identity, error) {
+func (d *dataDirectory) readFile(name string) ([]byte, error) {
 	file, err := d.fs.Open(d.getPath(name))
 	if err != nil {
 		return nil, err
 	}
 	data, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close()); err != nil {
+	return data, errors.Join(err, file.Close())
+}
+
+func (d *dataDirectory) readIdentityFile(name string) (*identity, error) {
+	data, err := d.readFile(name)
+	if err != nil {
 		return nil, err
 	}
 	return decodeIdentity(data)
 }
 
 // createIdentity saves created unless there is an identity already, and reports whether it did. A
-// server that has been prepared for that cluster starts from the initial layout instead.
-func (d *dataDirectory) createIdentity(created *identity) (bool, error) {
+// server that has been prepared for that cluster starts from the initial layout instead. One that has been
+// prepared for another cluster returns errSuperseded, unless isRunning says that created's cluster has started.
+func (d *dataDirectory) createIdentity(created *identity, isRunning bool) (bool, error) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	if d.getIdentity() != nil {
 		return false, nil
 	}
-	prepared, err := d.readBootstrap(created.layout.ClusterId)
-	if err != nil {
+	prepared, err := d.readBootstrap()
+	switch {
+	case err != nil:
 		return false, err
-	}
-	if prepared != nil && prepared.server == created.server {
+	case prepared == nil:
+	case prepared.layout.ClusterId == created.layout.ClusterId && prepared.server == created.server:
 		created = prepared
+	case !isRunning:
+		return false, errSuperseded
 	}
 	err = d.saveIdentityLocked(created)
 	return err == nil, err
@@ -139,8 +153,24 @@ func (d *dataDirectory) saveIdentity(saved *identity) error {
 	return d.saveIdentityLocked(saved)
 }
 
+// raiseVersion durably makes binaries below version refuse the directory, which must have an identity.
+func (d *dataDirectory) raiseVersion(version uint32) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	raised := *d.getIdentity()
+	raised.version = version
+	return d.saveIdentityLocked(&raised)
+}
+
+// saveIdentityLocked never lowers the format version.
 func (d *dataDirectory) saveIdentityLocked(saved *identity) error {
-	err := d.writeIdentityFile(identityName, saved)
+	if previous := d.getIdentity(); previous != nil {
+		saved.version = max(saved.version, previous.version)
+	}
+	err := d.writeIdentityFile(identityCopyName, saved)
+	if err == nil {
+		err = d.writeIdentityFile(identityName, saved)
+	}
 	if err == nil {
 		d.identity.Store(saved)
 	}

@@ -13,7 +13,7 @@ const (
 	drainTimeout      = 5 * time.Second
 )
 
-// drain hands over leadership, and then lets the requests in progress finish.
+// drain hands over leadership, lets the requests in progress finish, and writes the stop record.
 func (i *instance) drain() {
 	ctx, cancel := context.WithTimeout(i.ctx, drainTimeout)
 	defer cancel()
@@ -28,7 +28,27 @@ func (i *instance) drain() {
 		}
 		return count
 	})
+	if !i.syncStopRecord() {
+		i.server.logger.Warn("the stop record is not synced, so the next process votes only after a leader has added it")
+	}
 	i.server.logger.Info("stopped", "led_shard_count", ledShardCount, "unanswered_request_count", requestCount)
+}
+
+// syncStopRecord ends the node's output, and reports whether its log was synced within drainTimeout.
+func (i *instance) syncStopRecord() bool {
+	ctx, cancel := context.WithTimeout(i.ctx, drainTimeout)
+	defer cancel()
+	var sequence uint64
+	if !i.call(ctx, func() { sequence = i.node.StopCleanly() }) {
+		return false
+	}
+	for i.logWriter.syncedSequence.Load() < sequence {
+		if ctx.Err() != nil {
+			return false
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return true
 }
 
 // waitUntilZero polls getCount on the event loop while its result falls, and returns the last result.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"net"
 
-	"github.com/dalmoor-freight/qgraph/internal/auth"
-	"github.com/dalmoor-freight/qgraph/internal/status"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
 // DialLocal implements gateway.Backend. The connection is served, limited and checked like a remote client's.
@@ -15,7 +15,10 @@ func (s *Server) DialLocal(ctx context.Context, principal *auth.Principal) (*tra
 	clientSide, serverSide := net.Pipe()
 	go func() { // ends with the connection, which the gateway closes before the server stops
 		conn := transport.NewConn(serverSide, transport.Options{MaxQueueBytes: maxClientQueueBytes})
-		if failure := s.serveClient(context.WithoutCancel(ctx), conn, principal); failure != nil {
+		if s.config.Conditions.Latency > 0 { // HTTP and WebSocket connections are not delayed themselves
+			s.injector.AttachClient(conn)
+		}
+		if failure := s.serveClient(context.WithoutCancel(ctx), conn, principal, false); failure != nil {
 			conn.Refuse(failure)
 		}
 	}()
@@ -38,8 +41,11 @@ func (s *Server) CollectStatus(ctx context.Context) (*status.Report, error) {
 		return nil, status.ErrNoCluster
 	}
 	caller := status.Caller{Options: transport.Options{TLS: s.config.Authenticator.GetDialerTLS()}}
-	return status.Aggregate(layout, caller.FetchStatuses(ctx, layout)), nil
+	return caller.BuildReport(ctx, layout), nil
 }
+
+// GetName implements gateway.Backend.
+func (s *Server) GetName() string { return s.config.Name }
 
 // getOriginPolicy adds the names under which this server is configured to Config.AllowedOrigins.
 func (s *Server) getOriginPolicy() auth.OriginPolicy {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 const (
@@ -95,6 +95,20 @@ func runWithClient(ctx context.Context, addresses []string, run func(*qgraph.Cli
 	}
 	defer func() { _ = client.Close() }()
 	return run(client)
+}
+
+// writeSeparately commits each object by itself. One large transaction can be aborted and repeated on a busy
+// machine, which would change the number and content of the checkpoints.
+func (d dataset) writeSeparately(t *testing.T, addresses []string) {
+	t.Helper()
+	for index := range objectCount {
+		putObject := func(tx *qgraph.Tx) error { return tx.Put(formatKey(index), d.buildValue(index)) }
+		waitUntil(t, func() error {
+			return runWithClient(t.Context(), addresses, func(client *qgraph.Client) error {
+				return client.Update(t.Context(), putObject)
+			})
+		})
+	}
 }
 
 func (d dataset) write(ctx context.Context, addresses []string) error {

@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 // The layout of the identity file; docs/formats.md describes it field by field.
 const (
-	identityMagic = "qgraphID"
-	// directoryVersion is the format version of the whole data directory.
-	directoryVersion    = 1
+	identityMagic       = "qgraphID"
 	identityHeaderBytes = 20
 	checksumBytes       = 4
 )
@@ -23,14 +21,17 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // identity says whose a data directory is, and holds the last layout that its server knew.
 type identity struct {
-	server uint32
-	name   string
-	layout *wire.Layout
+	// version is the format version of the whole data directory: the lowest wire.BinaryVersion that may open it.
+	// The file has at least the layout's cluster version.
+	version wire.ClusterVersion
+	server  uint32
+	name    string
+	layout  *wire.Layout
 }
 
 func (i *identity) encode() ([]byte, error) {
 	layout, err := i.layout.MarshalVT()
-	data := binary.LittleEndian.AppendUint32([]byte(identityMagic), directoryVersion)
+	data := binary.LittleEndian.AppendUint32([]byte(identityMagic), max(i.version, i.layout.ClusterVersion, wire.Version1))
 	data = binary.LittleEndian.AppendUint32(data, i.server)
 	data = binary.LittleEndian.AppendUint32(data, uint32(len(i.name)))
 	data = append(append(data, i.name...), layout...)
@@ -44,11 +45,13 @@ func decodeIdentity(data []byte) (*identity, error) {
 		crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
 		return nil, errDamaged
 	}
-	if version := binary.LittleEndian.Uint32(data[8:]); version != directoryVersion {
-		return nil, fmt.Errorf("it has format version %d, and this binary reads version %d", version, directoryVersion)
+	version := binary.LittleEndian.Uint32(data[8:])
+	if version > wire.BinaryVersion {
+		return nil, fmt.Errorf("it has format version %d, and this binary reads versions up to %d; install a newer release",
+			version, wire.BinaryVersion)
 	}
 	nameBytes, body := binary.LittleEndian.Uint32(data[16:]), data[identityHeaderBytes:end]
-	decoded := &identity{server: binary.LittleEndian.Uint32(data[12:]), layout: new(wire.Layout)}
+	decoded := &identity{version: version, server: binary.LittleEndian.Uint32(data[12:]), layout: new(wire.Layout)}
 	if uint64(nameBytes) > uint64(len(body)) || decoded.layout.UnmarshalVT(body[nameBytes:]) != nil {
 		return nil, errDamaged
 	}

@@ -10,11 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/node"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+	"github.com/dalmoor-freight/qgraph/internal/server/conflictlog"
 	"github.com/dalmoor-freight/qgraph/internal/storage/pebblestore"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wal"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/storage/wal"
 )
 
 // closeTimeout bounds the wait for goroutines that a failed or stalled disk may block.
@@ -36,33 +37,34 @@ type instance struct {
 	logWriter *logWriter
 	workers   *workerPool
 	handoffs  handoffMonitor
-	lanes     *lanePool
+	executors *executorPool
+	calls     *callRunner
 	mesh      *transport.Mesh
 
 	poller       *transport.Poller
 	peerEvents   *queue[event] // also completions and calls
 	clientEvents *queue[event]
 
-	layout          atomic.Pointer[wire.Layout]
-	layoutChanged   chan struct{}
-	drained         chan struct{} // closed when a drain has removed the server from the layout
-	clusterTime     atomic.Uint64 // as of the last flush
-	lastClientID    atomic.Uint32
-	isDelivering    atomic.Bool // the event loop is reading sockets, and takes clientEvents next
-	isUnhealthyHome atomic.Bool
-	isDraining      atomic.Bool // a graceful stop has begun
-	isRefusing      atomic.Bool // it has handed over leadership, and takes no new request
+	layout                   atomic.Pointer[wire.Layout]
+	layoutChanged            chan struct{}
+	drained                  chan struct{} // closed when a drain has removed the server from the layout
+	clusterTime              sharedClusterTime
+	lastClientID             atomic.Uint32
+	isDelivering             atomic.Bool // the event loop is reading sockets, and takes clientEvents next
+	isUnhealthySessionServer atomic.Bool
+	isDraining               atomic.Bool // a graceful stop has begun
+	isRefusing               atomic.Bool // it has handed over leadership, and takes no new request
 
 	// Only the event loop uses these.
 	node           *node.Node
+	parallelism    parallelismMonitor
 	startTime      time.Time
 	sessions       map[uint32]*session
+	conflicts      conflictlog.Log
 	syncedSequence uint64
-	lastSyncTime   time.Duration // when the last sync started
-	attempts       attemptTracker
 	pacer          pacer
-	lag            lagDetector
 	isDegraded     bool // because of lag
+	loggedHealth   healthReasons
 }
 
 var _ node.Environment = (*instance)(nil)
@@ -75,13 +77,14 @@ func newInstance(ctx context.Context, server *Server) (*instance, error) {
 	i := &instance{server: server, poller: poller, layoutChanged: make(chan struct{}, 1), drained: make(chan struct{}), sessions: map[uint32]*session{}}
 	i.ctx, i.cancel = context.WithCancelCause(ctx)
 	i.peerEvents = newQueue[event](min(server.config.MemoryBytes/32, maxPeerQueueBytes), poller.Wake)
-	i.clientEvents = newQueue[event](maxClientQueueWeight, func() {
+	i.clientEvents = newQueue[event](maxRequestQueueBytes, func() {
 		if !i.isDelivering.Load() {
 			poller.Wake()
 		}
 	})
 	i.workers = &workerPool{tasks: &i.tasks, handoffs: &i.handoffs, limit: workerCount}
-	i.lanes = newLanePool(&i.handoffs)
+	i.executors = newExecutorPool(&i.handoffs)
+	i.parallelism = parallelismMonitor{readCoreUsage: readCoreUsage, takeOffloadedTime: i.executors.takeBusyTime}
 	i.logWriter = newLogWriter(server.metrics, &i.handoffs, poller.Wake)
 	return i, nil
 }
@@ -91,9 +94,10 @@ func (i *instance) start() error {
 	server, identity := i.server, i.server.directory.getIdentity()
 	incarnation, beginning := max(1, rand.Uint64()), time.Now()
 	i.layout.Store(identity.layout)
-	i.attempts.server = identity.server
 	i.mesh = transport.NewMesh(transport.MeshConfig{
 		Server: identity.server, Incarnation: incarnation, Address: server.GetAddress(), Layout: identity.layout,
+		IsAddressDeclared: server.declaresAddress(),
+		SeedAddresses:     server.config.JoinAddresses,
 		Options:           server.getPeerOptions(),
 		Logger:            server.logger,
 		Poller:            i.poller,
@@ -112,18 +116,21 @@ func (i *instance) start() error {
 		return err
 	}
 	i.startTime = time.Now()
+	i.calls = startCallRunner(i)
 	i.node.Start(i.getMonotonicTime())
+	i.node.SetWallTime(time.Now())
 	if isBootstrapDue {
 		i.node.Bootstrap()
 	}
 	i.clusterTime.Store(i.node.GetClusterTime())
 	i.startTask(i.runEventLoop)
-	for _, wakeup := range i.lanes.wakeups {
-		i.tasks.Go(func() { i.lanes.serve(i.ctx, wakeup) })
+	for _, wakeup := range i.executors.wakeups {
+		i.tasks.Go(func() { i.executors.serve(i.ctx, wakeup) })
 	}
 	i.startTask(func() error { return i.logWriter.runJobs(i.ctx) })
 	i.startTask(func() error { return i.saveLayouts(*identity) })
-	i.startTask(i.watchStore)
+	i.startTask(func() error { return i.store.RunScrubber(i.ctx, i.waitForScrubTurn) })
+	i.startTask(i.runErasures)
 	i.startTask(i.removeBootstrapFile)
 	server.logger.Info("started", "cluster", fmt.Sprintf("%016x", identity.layout.ClusterId), "server", identity.server,
 		"incarnation", fmt.Sprintf("%016x", incarnation), "recovery_time", time.Since(beginning).Round(time.Millisecond))
@@ -131,26 +138,29 @@ func (i *instance) start() error {
 }
 
 func (i *instance) recoverNode(identity *identity, incarnation uint64) (err error) {
-	config, directory := i.server.config, i.server.directory
-	if err := createDirectory(config.FS, directory.getPath(storeName)); err != nil {
+	config := i.server.config
+	if i.store, err = i.server.openStore(); err != nil {
 		return err
 	}
-	i.store, err = pebblestore.Open(pebblestore.Options{FS: config.FS, Directory: directory.getPath(storeName), MemoryBytes: config.MemoryBytes, Logger: config.Logger})
-	if err != nil {
-		return err
-	}
-	limits := node.DefaultLimits(config.MemoryBytes)
+	limits := node.DefaultLimits(computeDataBytes(config.MemoryBytes))
 	limits.CheckpointInterval = cmp.Or(config.CheckpointInterval, limits.CheckpointInterval)
+	if i.server.config.DisablesPlacement {
+		limits.MovesPerSecond = 0
+	}
 	i.node, err = node.New(node.Config{
 		Server: identity.server, Incarnation: incarnation, Layout: identity.layout,
-		Store: pooledStore{i.store, i.workers}, Limits: limits, LaneCount: i.lanes.countLanes(),
+		Store: pooledStore{i.store, i.workers}, Limits: limits, ExecutorCount: i.executors.countExecutors(),
 	}, i)
 	if err != nil {
 		return err
 	}
-	i.logWriter.log, err = wal.Open(wal.Options{FS: config.FS, Directory: directory.getPath(logName)}, i.node.GetLogSequence(), i.node.Replay)
+	i.logWriter.log, err = wal.Open(i.server.getLogOptions(), i.node.GetLogSequence(), i.node.Replay)
 	if err != nil {
 		return err
+	}
+	if count := i.logWriter.log.CountRestoredSectors(); count > 0 {
+		i.server.logger.Warn("restored damaged or torn sectors of the log from parity", "sector_count", count)
+		i.server.metrics.restoredLogSectors.Add(uint64(count))
 	}
 	if err := i.logWriter.log.EnableAsyncSync(i.poller.GetWakeupDescriptor()); err != nil {
 		i.server.logger.Info("io_uring is unavailable, so a thread performs the log's syncs", "error", err)
@@ -166,16 +176,6 @@ func (i *instance) startTask(task func() error) {
 func (i *instance) stopOnError(err error) {
 	if err != nil {
 		i.Stop(err)
-	}
-}
-
-// watchStore reports failures of background flushes and compactions.
-func (i *instance) watchStore() error {
-	select {
-	case <-i.store.Failed():
-		return i.store.Err()
-	case <-i.ctx.Done():
-		return nil
 	}
 }
 
@@ -232,9 +232,17 @@ func (i *instance) SendToServer(server uint32, batch *wire.PeerBatch) {
 
 // SendToClient implements node.Environment.
 func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
-	if session := i.sessions[client]; session != nil && i.ctx.Err() == nil {
+	for _, response := range batch.Responses {
+		if conflictlog.IsConflict(response) {
+			i.conflicts.RecordResponse(response, time.Since(i.startTime))
+			i.server.metrics.observeConflict(response)
+		}
+	}
+	if client == i.calls.session.id {
+		i.calls.session.handleResponses(batch)
+	} else if session := i.sessions[client]; session != nil && !session.isEvicted && i.ctx.Err() == nil {
 		session.requestCount -= len(batch.Responses)
-		batch.IsUnhealthyHome = i.isUnhealthyHome.Load()
+		batch.IsUnhealthySessionServer = i.isUnhealthySessionServer.Load()
 		session.acknowledgements.ObserveResponses(batch)
 		// An error has closed the connection, which ends the session.
 		session.isEvicted = errors.Is(session.conn.Send(batch), transport.ErrQueueFull)
@@ -246,7 +254,6 @@ func (i *instance) AppendLog(batch *wire.LogBatch) {
 	// The sync starts after the flush's sends, because the other acceptors' syncs end later than this one.
 	if i.ctx.Err() == nil {
 		i.logWriter.batches = append(i.logWriter.batches, batch)
-		i.attempts.recordBatch(batch, i.syncedSequence, i.layout.Load(), i.getMonotonicTime())
 	}
 }
 
@@ -273,6 +280,11 @@ func (i *instance) SaveLayout(layout *wire.Layout) {
 	i.mesh.SetLayout(layout)
 	signal(i.layoutChanged)
 	i.stopIfRemoved(previous, layout)
+	if layout.IsRestoring() {
+		for _, session := range i.sessions {
+			session.evictIfBlockedByRestore()
+		}
+	}
 }
 
 // Stop implements node.Environment. Only the first cause is reported.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 func TestQueueIsBoundedAndOrdered(t *testing.T) {
@@ -21,7 +21,7 @@ func TestQueueIsBoundedAndOrdered(t *testing.T) {
 	var all []int
 	for len(all) < 4 {
 		<-wakeup
-		all = append(all, q.take(nil, 1)...)
+		all = append(all, q.take(nil)...)
 	}
 	if !slices.Equal(all, []int{1, 2, 3, 4}) {
 		t.Errorf("took %v", all)
@@ -29,7 +29,7 @@ func TestQueueIsBoundedAndOrdered(t *testing.T) {
 	q.pushBlocking(5, 10)
 	go q.close()
 	q.pushBlocking(6, 1)
-	if items := q.take(nil, 100); len(items) > 0 {
+	if items := q.take(nil); len(items) > 0 {
 		t.Errorf("took %v from a closed queue", items)
 	}
 }

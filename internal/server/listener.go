@@ -7,24 +7,27 @@ import (
 	"net"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/auth"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/connlimit"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/server/audit"
 )
 
 const (
-	// maxHandshakeCount bounds the connections that have not sent a Hello. Past it the oldest is closed,
-	// so silent connections cannot lock others out.
-	maxHandshakeCount = 4096
-	acceptRetryDelay  = 50 * time.Millisecond
+	acceptRetryDelay = 50 * time.Millisecond
 	// maxClientQueueBytes is how much output may wait for a client before it is disconnected.
 	maxClientQueueBytes = 32 << 20
 	// minFrameBudgetBytes lets the largest frame pass, however little memory the server has.
 	minFrameBudgetBytes = 128 << 20
 )
 
+// getPeerOptions returns the options for dials. Once the server has a cluster, they refuse servers of any other.
 func (s *Server) getPeerOptions() transport.Options {
-	return transport.Options{TLS: s.config.Authenticator.GetDialerTLS(), Counters: &s.metrics.traffic, Injector: s.injector}
+	return transport.Options{
+		TLS: s.config.Authenticator.GetDialerTLS(), ClusterID: s.GetLayout().GetClusterId(),
+		Counters: &s.metrics.traffic, Injector: s.injector, OnDial: s.closeOnRevocation,
+	}
 }
 
 func (s *Server) acceptConnections(ctx context.Context) {
@@ -32,8 +35,7 @@ func (s *Server) acceptConnections(ctx context.Context) {
 		TLS: s.config.Authenticator.GetListenerTLS(), MaxQueueBytes: maxClientQueueBytes, FrameTimeout: s.config.FrameTimeout,
 		Counters: &s.metrics.traffic, Injector: s.injector,
 	}
-	var cancelHandshakes [maxHandshakeCount]context.CancelFunc
-	for index := 0; ; index = (index + 1) % maxHandshakeCount {
+	for {
 		socket, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -43,16 +45,14 @@ func (s *Server) acceptConnections(ctx context.Context) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		if cancelOldest := cancelHandshakes[index]; cancelOldest != nil {
-			cancelOldest()
-		}
-		handshakeCtx, cancel := context.WithCancel(ctx)
-		cancelHandshakes[index] = cancel
+		slot := s.connections.Admit(socket)
 		s.tasks.Go(func() {
-			conn, hello, err := transport.Accept(handshakeCtx, socket, options)
-			if cancel(); err != nil {
+			defer slot.Release()
+			conn, hello, err := transport.Accept(ctx, socket, options)
+			if err != nil {
+				s.audit.RecordHandshakeError(socket.RemoteAddr().String(), err)
 				s.logger.Debug("handshake failed", "error", err)
-			} else if failure := s.serveConnection(ctx, conn, hello); failure != nil {
+			} else if failure := s.serveConnection(ctx, conn, hello, slot); failure != nil {
 				conn.Refuse(failure)
 			}
 		})
@@ -60,23 +60,35 @@ func (s *Server) acceptConnections(ctx context.Context) {
 }
 
 // serveConnection answers hello and takes over conn, unless it returns a failure.
-func (s *Server) serveConnection(ctx context.Context, conn *transport.Conn, hello *wire.Hello) *wire.Failure {
-	principal, err := s.config.Authenticator.Authenticate(conn.GetTLSState(), hello.Token)
+func (s *Server) serveConnection(
+	ctx context.Context, conn *transport.Conn, hello *wire.Hello, slot *connlimit.Slot,
+) *wire.Failure {
+	principal, err := s.Authenticate(conn.RemoteAddr().String(), conn.GetTLSState(), hello.Token)
 	if err != nil {
-		return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%v", err)
+		return auth.ConvertRefusal(err)
 	}
 	if failure := principal.CheckHello(hello); failure != nil {
+		s.audit.RecordDenial(audit.Actor{Principal: principal.Name, Address: conn.RemoteAddr().String()}, failure.Message)
 		return failure
 	}
+	if hello.Peer != nil || principal.HasServerCertificate() {
+		slot.Release() // maxInternalDescriptorCount covers it
+	} else if err := slot.Pin(); err != nil {
+		s.metrics.refusedConnections.Add(1)
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %s: %v", s.config.Name, err)
+	}
 	if hello.Peer != nil {
+		s.closeOnRevocation(conn)
 		return s.acceptPeer(ctx, conn, hello.Peer)
 	}
-	return s.serveClient(ctx, conn, principal)
+	return s.serveClient(ctx, conn, principal, hello.IsMaintenance && principal.Admin)
 }
 
-func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, principal *auth.Principal) *wire.Failure {
+func (s *Server) serveClient(
+	ctx context.Context, conn *transport.Conn, principal *auth.Principal, isMaintenance bool,
+) *wire.Failure {
 	defer s.metrics.connections.Add(-1)
-	if s.metrics.connections.Add(1) > int64(s.config.MaxConnections) {
+	if s.metrics.connections.Add(1) > int64(s.config.MaxConnections) && !principal.HasServerCertificate() {
 		s.metrics.refusedConnections.Add(1)
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %s is at its limit of %d connections", s.config.Name, s.config.MaxConnections)
 	}
@@ -87,9 +99,11 @@ func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, principa
 	if reason := s.describeForeignDirectory(); reason != "" {
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s: %s", s.config.Name, reason)
 	}
-	defer s.config.Authenticator.WatchValidity(principal, func(error) { conn.Close() })()
 	conn.GuardClient(&s.metrics.frameBudget)
-	session := &session{server: s, instance: current, conn: conn, principal: principal}
+	session := &session{server: s, instance: current, conn: conn, principal: principal, isMaintenance: isMaintenance}
+	session.actor = audit.Actor{Principal: principal.Name, Address: conn.RemoteAddr().String()}
+	session.watchCredential(principal)
+	defer func() { session.stopWatchingCredential() }()
 	switch err := session.run(ctx); {
 	case errors.Is(err, transport.ErrQueueFull):
 		s.metrics.slowClients.Add(1)
@@ -116,11 +130,12 @@ func (s *Server) newNotRunningFailure() *wire.Failure {
 }
 
 func (s *Server) acceptPeer(ctx context.Context, conn *transport.Conn, hello *wire.PeerHello) *wire.Failure {
-	if s.GetLayout() == nil {
+	if s.GetLayout() == nil && hello.TargetServer != 0 {
 		if failure := s.adoptPeerLayout(ctx, hello); failure != nil {
 			return failure
 		}
 	}
+	s.waitForFirstStart(ctx)
 	current := s.instance.Load()
 	if current == nil {
 		return s.newNotRunningFailure()

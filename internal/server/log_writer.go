@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/wal"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/storage/wal"
 )
 
 // A log that has been idle for syncMarkInterval records its last sync.
@@ -30,6 +30,7 @@ type logWriter struct {
 	// Only the event loop uses these.
 	batches           []*wire.LogBatch // not yet given to log; bounded by node.Limits.UnsyncedLogBytes
 	truncatedSequence uint64           // 0 unless a truncation is due
+	task              func() error     // nil unless an operation on log is due
 	needsMark         bool
 }
 
@@ -49,7 +50,7 @@ func (w *logWriter) startSync() (err error) {
 	remaining := w.batches
 	w.syncStartTime, w.needsMark = time.Now(), true
 	// A sync that ended without effect is repeated by the goroutine.
-	if w.truncatedSequence == 0 && w.log.GetSyncedSequence() == w.log.GetLastSequence() {
+	if !w.hasDueWork() && w.log.GetSyncedSequence() == w.log.GetLastSequence() {
 		if remaining, err = w.log.StartSync(w.batches); err != nil {
 			return err
 		}
@@ -83,25 +84,32 @@ func (w *logWriter) publishSync() {
 
 // maintainIdleLog records the last sync, and truncates a log that has nothing to sync.
 func (w *logWriter) maintainIdleLog() {
-	if !w.isBusy() && (w.needsMark || w.truncatedSequence > 0) && time.Since(w.syncStartTime) >= syncMarkInterval {
+	if !w.isBusy() && (w.needsMark || w.hasDueWork()) && time.Since(w.syncStartTime) >= syncMarkInterval {
 		w.needsMark = false
 		w.delegate(w.log.MarkSynced)
 	}
 }
 
-// delegate passes job, and then a truncation that is due, to the goroutine.
+func (w *logWriter) hasDueWork() bool { return w.truncatedSequence > 0 || w.task != nil }
+
+// delegate passes job, and then a truncation and a task that are due, to the goroutine.
 func (w *logWriter) delegate(job func() error) {
-	truncatedSequence := w.truncatedSequence
-	w.truncatedSequence = 0
+	truncatedSequence, task := w.truncatedSequence, w.task
+	w.truncatedSequence, w.task = 0, nil
 	w.isDelegated.Store(true)
 	w.handoffs.recordRequest()
 	w.jobs <- func() error {
 		w.handoffs.recordStart()
-		if err := job(); err != nil || truncatedSequence == 0 {
-			return err
+		err := job()
+		if err == nil && truncatedSequence > 0 {
+			w.wakeLoop()
+			err = w.log.Truncate(truncatedSequence)
 		}
-		w.wakeLoop()
-		return w.log.Truncate(truncatedSequence)
+		if err == nil && task != nil {
+			w.wakeLoop()
+			err = task()
+		}
+		return err
 	}
 }
 

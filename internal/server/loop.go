@@ -2,27 +2,19 @@ package server
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/node"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
-// A queue's weights are bytes. A client request also counts requestWeight, for the work it causes.
+// A queue's weights are bytes.
 const (
 	eventOverheadBytes   = 512
-	requestWeight        = 2 << 10
 	maxPeerQueueBytes    = 4 << 20
-	maxClientQueueWeight = 8192 * requestWeight
-
-	// One iteration of the loop starts at most this much new work, so that ticks and replies stay timely.
-	clientWeightPerIteration = 512 * requestWeight
+	maxRequestQueueBytes = 32 << 20
 )
-
-// tickSlack lets an iteration run a tick early, which saves a wake-up.
-const tickSlack = time.Millisecond
 
 // event is an input of the node: a call, a peer's batch, a client's requests, or else a link reset.
 type event struct {
@@ -65,14 +57,12 @@ func (i *instance) call(ctx context.Context, function func()) bool {
 func (i *instance) runEventLoop() error {
 	defer i.poller.Close()
 	var events []event
-	var start, nextTick time.Duration
+	var start, periodicTick time.Duration
 	for {
 		now := i.getMonotonicTime()
+		nextTick := max(periodicTick, i.node.GetEarliestTickTime())
 		deadline := min(nextTick, max(i.handoffs.yieldIfOverdue(now), start+i.pacer.interval))
-		if i.logWriter.canSync() {
-			deadline = min(deadline, max(i.getSyncTime(), start+i.pacer.interval))
-		}
-		now = i.spinIfDue(now, deadline)
+		i.poller.SetIdle(i.node.IsIdle())
 		i.poller.Wait(start+i.pacer.interval-now, deadline-now)
 		if i.ctx.Err() != nil {
 			return nil
@@ -80,35 +70,26 @@ func (i *instance) runEventLoop() error {
 		start = i.getMonotonicTime()
 		i.node.SetTime(start)
 		events = i.handleInputs(events)
-		if start+max(i.pacer.interval, tickSlack) >= nextTick {
-			nextTick = max(nextTick, start-node.TickInterval/2) + node.TickInterval
+		if start+paceInterval >= nextTick { // a slightly early tick saves a wake-up
+			periodicTick = max(periodicTick, start-node.TickInterval/2) + node.TickInterval
 			i.runTick()
 		}
 		if i.node.Flush() {
 			i.poller.Wake()
 		}
-		i.requestSyncIfDue()
+		i.startSync()
+		if len(i.executors.wakeups) > 0 {
+			i.parallelism.recordIteration(start, i.getMonotonicTime())
+		}
 		i.clusterTime.Store(i.node.GetClusterTime())
 		i.server.metrics.loopIterations.Add(1)
 	}
 }
 
-// spinIfDue returns the time at its end.
-func (i *instance) spinIfDue(now, deadline time.Duration) time.Duration {
-	end := min(deadline, i.attempts.spinner.getSpinEnd())
-	if end <= now || i.pacer.interval > 0 || !i.server.config.BusyPoll {
-		return now
-	}
-	if i.poller.Spin(end - now) {
-		i.attempts.spinner.lowerScore()
-	}
-	return i.getMonotonicTime()
-}
-
 // handleInputs returns buffer for the next call.
 func (i *instance) handleInputs(buffer []event) []event {
 	// A connection's queued reset or first batch precedes its polled batches.
-	buffer = i.peerEvents.take(buffer, math.MaxInt)
+	buffer = i.peerEvents.take(buffer)
 	i.handleEvents(buffer)
 	i.isDelivering.Store(true)
 	i.poller.Deliver()
@@ -118,34 +99,35 @@ func (i *instance) handleInputs(buffer []event) []event {
 		i.syncedSequence = sequence
 		i.node.HandleLogSynced(sequence)
 	}
-	buffer = i.clientEvents.take(buffer, clientWeightPerIteration)
+	buffer = i.clientEvents.take(buffer)
 	i.handleEvents(buffer)
 	return buffer
 }
 
-func (i *instance) getSyncTime() time.Duration {
-	return max(i.lastSyncTime+i.pacer.syncInterval, i.attempts.getSyncTime())
-}
-
-func (i *instance) requestSyncIfDue() {
+// startSync keeps one sync in flight while there is something to sync.
+func (i *instance) startSync() {
 	i.stopOnError(i.logWriter.pollSync())
-	if now := i.getMonotonicTime(); i.logWriter.canSync() && now >= i.getSyncTime() {
-		i.lastSyncTime = now
-		i.attempts.recordSyncStart()
+	if i.logWriter.canSync() {
 		i.stopOnError(i.logWriter.startSync())
 	}
 }
 
 func (i *instance) runTick() {
-	i.checkLag()
+	i.checkFunctionHealth()
+	i.node.SetWallTime(time.Now())
 	i.node.Tick()
+	i.logHealth()
 	i.logWriter.maintainIdleLog()
-	i.isUnhealthyHome.Store(i.node.IsUnhealthyHome() || i.isDraining.Load())
-	i.pacer.endTick(i.readLoopStatistics)
-	// The loop never parks. The runtime would take it for a goroutine that has to be preempted, and its
-	// monitor thread would then poll every 20 us.
-	runtime.Gosched()
-	i.pacer.beginTick(i.readLoopStatistics)
+	i.isUnhealthySessionServer.Store(i.node.IsUnhealthySessionServer() || i.isDraining.Load())
+	if i.node.IsIdle() {
+		i.pacer.reset()
+	} else {
+		i.pacer.endTick(i.node.CountHotTurns())
+		// A busy loop never parks. The runtime would take it for a goroutine that has to be preempted, and its
+		// monitor thread would then poll every 20 us.
+		runtime.Gosched()
+		i.pacer.beginTick(i.getMonotonicTime())
+	}
 	i.server.metrics.paceMicroseconds.Store(uint64(i.pacer.interval.Microseconds()))
 }
 

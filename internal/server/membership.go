@@ -4,19 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"slices"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/controller"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	clientsession "github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/server/controller"
 )
 
-const (
-	membershipTimeout = 10 * time.Second
-	joinRetryDelay    = 500 * time.Millisecond
-)
+const membershipTimeout = 10 * time.Second
 
 // checkMembership fails if the server has been removed from its cluster.
 func checkMembership(layout *wire.Layout, id uint32, name string) error {
@@ -49,71 +46,49 @@ func (s *Server) describeSelf() *wire.ServerInfo {
 	return &wire.ServerInfo{Id: s.GetID(), Name: s.config.Name, Address: s.GetAddress(), HttpAddress: s.GetHTTPAddress(), Zone: s.config.Zone}
 }
 
-// joinCluster asks the servers at Config.JoinAddresses to admit this server, until one does or
-// refuses. A server that is a member already only fetches their layout, once.
-func (s *Server) joinCluster(ctx context.Context) error {
-	if host, _, err := net.SplitHostPort(s.GetAddress()); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("other servers cannot dial the address %s: set --advertise", s.GetAddress())
-	}
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		address, isMember := s.config.JoinAddresses[attempt%len(s.config.JoinAddresses)], !s.isNew
-		request := &wire.AdminRequest{GetLayout: true}
-		if !isMember {
-			request = &wire.AdminRequest{Join: s.describeSelf()}
-		}
-		callCtx, cancel := context.WithTimeout(ctx, membershipTimeout)
-		response, err := transport.CallAdmin(callCtx, address, "", s.getPeerOptions(), request)
-		cancel()
-		refused, isRefused := errors.AsType[*transport.RefusedError](err)
-		switch {
-		case err == nil && response.Layout != nil:
-			if failure := s.adoptLayout(ctx, response.Layout); failure != nil {
-				return fmt.Errorf("cannot join the cluster of %s: %s", address, failure.Message)
-			}
-			s.MergeLayout(response.Layout)
-			return nil
-		case isMember && attempt+1 == len(s.config.JoinAddresses):
-			return nil
-		case isMember:
-		case isRefused && (refused.Failure.Code == wire.Code_CODE_INVALID || refused.Failure.Code == wire.Code_CODE_PERMISSION_DENIED):
-			return fmt.Errorf("cannot join: %w", err)
-		default:
-			s.logger.Warn("cannot join the cluster; retrying", "error", err)
-			select {
-			case <-ctx.Done():
-			case <-time.After(time.Duration(min(attempt+1, 10)) * joinRetryDelay):
-			}
-		}
-	}
-	return nil
-}
-
 // startController starts the server's part in changing the layout.
 func (s *Server) startController(ctx context.Context) {
 	self := s.describeSelf()
-	if !s.declaresAddress() {
-		self.Address = "" // the address given to `qgraph init` may be the only one that others can dial
+	if !s.declaresAddress() && !s.isAtMemberAddress() {
+		// The address given to `qgraph init` may be the only one that others can dial.
+		self.Address = ""
 	}
-	store := &controller.ClientStore{ShardCount: uint32(len(s.GetLayout().Shards)), Connect: s.connectClient}
+	store := &controller.ClientStore{ShardCount: uint32(len(s.GetLayout().Shards)), GetSession: s.getMaintenanceSession}
 	running := controller.New(controller.Config{
 		Self: self, Node: s, Store: store, Network: &transport.Pool{GetOptions: s.getPeerOptions},
 		ReplaceAfter: s.config.ReplaceAfter, Logger: s.logger,
+		ForgetState: s.loadForgetState(), SaveForgetState: s.saveForgetState,
 	})
 	s.controller.Store(running)
-	s.tasks.Go(func() {
-		defer store.Close()
-		running.Run(ctx)
-	})
+	s.tasks.Go(func() { running.RunUpgrade(ctx) })
+	s.tasks.Go(func() { running.Run(ctx) })
 }
 
-// connectClient returns a client without a cache whose first home is this server.
-func (s *Server) connectClient(ctx context.Context) (*qgraph.Client, error) {
-	return qgraph.Connect(ctx, qgraph.Config{Addresses: s.listOwnAddresses(), TLS: s.config.Authenticator.GetDialerTLS(), CacheBytes: -1})
+// newSessionConfig configures a session whose first session server is this server, and that never leaves its cluster.
+func (s *Server) newSessionConfig() clientsession.Config {
+	return clientsession.Config{
+		Addresses: s.listOwnAddresses(), TLS: s.config.Authenticator.GetDialerTLS(), ClusterID: s.GetLayout().ClusterId,
+		OnDial: s.closeOnRevocation,
+	}
+}
+
+// GetClusterTime implements controller.Node. It returns 0 if no node runs.
+func (s *Server) GetClusterTime() uint64 {
+	if current := s.instance.Load(); current != nil {
+		return current.clusterTime.Load()
+	}
+	return 0
 }
 
 // declaresAddress reports whether the server's own address replaces the one in the layout.
 func (s *Server) declaresAddress() bool {
-	return len(s.config.JoinAddresses) > 0 || s.config.AdvertisedAddress != ""
+	return len(s.config.JoinAddresses) > 0 || s.config.AdvertisedAddress != "" || s.hasMemberAddress
+}
+
+// isAtMemberAddress reports whether the layout lists the listener's address, for this server or another.
+func (s *Server) isAtMemberAddress() bool {
+	isOwnAddress := func(member *wire.ServerInfo) bool { return member.Address == s.GetAddress() }
+	return slices.ContainsFunc(s.GetLayout().GetServers(), isOwnAddress)
 }
 
 // listOwnAddresses omits a replaced address, where a server of another cluster may run by now.
@@ -125,11 +100,14 @@ func (s *Server) listOwnAddresses() []string {
 	return addresses
 }
 
-// changeMembership handles a join, drain, undrain or forget.
+// changeMembership handles a request that changes the layout.
 func (s *Server) changeMembership(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, *wire.Failure) {
 	running := s.controller.Load()
 	if running == nil {
 		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s is starting, or has no cluster yet", s.config.Name)
+	}
+	if err := s.GetLayout().CheckBinaryVersion(request.BinaryVersion); request.Join != nil && err != nil {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
@@ -137,7 +115,7 @@ func (s *Server) changeMembership(ctx context.Context, request *wire.AdminReques
 	switch {
 	case err == nil:
 		return layout, nil
-	case errors.Is(err, controller.ErrStoreUnavailable):
+	case errors.Is(err, controller.ErrUnavailable):
 		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%v", err)
 	}
 	return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
@@ -167,5 +145,5 @@ func checkLayout(layout *wire.Layout) error {
 			return fmt.Errorf("the layout gives shard %d %d servers, expected %d", shard, len(set.Servers), expected)
 		}
 	}
-	return nil
+	return layout.CheckBinaryVersion(wire.BinaryVersion)
 }

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// The controller and the janitor write through these addresses, and accept any cluster there.
+// The controller and the expiry collector write through these addresses.
 func TestOwnAddressesOmitAReplacedAddress(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

@@ -15,17 +15,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 // checkpointedValueBytes makes a dataset exceed the cache's share of changes, forcing a checkpoint.
 const checkpointedValueBytes = 256 << 10
 
 // startProcesses returns three servers that each hold every shard. It makes the test parallel.
-func startProcesses(t *testing.T, handleExit func(cluster.Server, error)) *cluster.Cluster {
+func startProcesses(t *testing.T, handleExit func(devcluster.Server, error)) *devcluster.Cluster {
 	t.Parallel()
-	return clustertest.Start(t, cluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: shardCount, MemoryBytes: 64 << 20, CPUCount: 2, HandleExit: handleExit})
+	return clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: shardCount, MemoryBytes: 64 << 20, CPUCount: 2, HandleExit: handleExit})
 }
 
 func replaceDirectory(t *testing.T, target, source string) {
@@ -34,7 +34,7 @@ func replaceDirectory(t *testing.T, target, source string) {
 }
 
 // copyDataDirectory restarts a server, and returns a copy of its directory from while it was down.
-func copyDataDirectory(t *testing.T, servers *cluster.Cluster, index int) string {
+func copyDataDirectory(t *testing.T, servers *devcluster.Cluster, index int) string {
 	path := filepath.Join(t.TempDir(), "copy")
 	requireSuccess(t, servers.Kill(index))
 	replaceDirectory(t, path, servers.GetServers()[index].DataDirectory)
@@ -44,7 +44,7 @@ func copyDataDirectory(t *testing.T, servers *cluster.Cluster, index int) string
 }
 
 // verifyReplicas makes each replica read all its data, and compares them.
-func verifyReplicas(t *testing.T, servers *cluster.Cluster) error {
+func verifyReplicas(t *testing.T, servers *devcluster.Cluster) error {
 	command := exec.CommandContext(newTestContext(t), clustertest.BuildBinary(t), "verify", "--address", servers.GetAddresses()[0])
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("qgraph verify: %w: %s", err, output)
@@ -53,7 +53,7 @@ func verifyReplicas(t *testing.T, servers *cluster.Cluster) error {
 }
 
 // requireRepair checks that all replicas become equal voters, and serve expected without server 0.
-func requireRepair(t *testing.T, servers *cluster.Cluster, expected dataset) {
+func requireRepair(t *testing.T, servers *devcluster.Cluster, expected dataset) {
 	t.Helper()
 	requireSuccess(t, servers.WaitUntilReady(newTestContext(t)))
 	requireSuccess(t, verifyReplicas(t, servers))
@@ -63,7 +63,7 @@ func requireRepair(t *testing.T, servers *cluster.Cluster, expected dataset) {
 
 // testLostWrites loses server 1's copy of a write that only servers 0 and 1 have. Servers 1 and 2 are
 // then a majority that does not know it.
-func testLostWrites(t *testing.T, servers *cluster.Cluster, loseWrites func(directory string)) {
+func testLostWrites(t *testing.T, servers *devcluster.Cluster, loseWrites func(directory string)) {
 	latest := dataset{generation: 2}
 	requireSuccess(t, servers.Kill(2))
 	latest.waitForWrite(t, servers.GetAddresses())
@@ -103,7 +103,7 @@ func TestEmptyDirectoryRejoinsIdleCluster(t *testing.T) {
 
 func TestCloneOfAnotherServerIsRefused(t *testing.T) {
 	exits := make(chan error, 3)
-	servers := startProcesses(t, func(server cluster.Server, _ error) { exits <- errors.New(server.ReadLogTail()) })
+	servers := startProcesses(t, func(server devcluster.Server, _ error) { exits <- errors.New(server.ReadLogTail()) })
 	clone := copyDataDirectory(t, servers, 0)
 	requireSuccess(t, servers.Kill(1))
 	replaceDirectory(t, servers.GetServers()[1].DataDirectory, clone)
@@ -125,7 +125,7 @@ func waitForExit(t *testing.T, exits <-chan error) error {
 
 func TestOneOfTwoLiveClonesStops(t *testing.T) {
 	exits := make(chan error, 3)
-	servers := startProcesses(t, func(server cluster.Server, _ error) { exits <- errors.New(server.ReadLogTail()) })
+	servers := startProcesses(t, func(server devcluster.Server, _ error) { exits <- errors.New(server.ReadLogTail()) })
 	directory := copyDataDirectory(t, servers, 1)
 	var output bytes.Buffer
 	clone := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "server", "--name", "s2", "--data-dir", directory,
@@ -148,7 +148,7 @@ func TestOneOfTwoLiveClonesStops(t *testing.T) {
 
 func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 	servers := startProcesses(t, nil)
-	other := clustertest.Start(t, cluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: shardCount, CPUCount: 2})
+	other := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: shardCount, CPUCount: 2})
 	dataset{generation: 1}.waitForWrite(t, other.GetAddresses())
 	// The other cluster's ports stay reserved, so its server dials nothing of another test.
 	requireSuccess(t, errors.Join(other.Kill(0), other.Kill(1), other.Kill(2), servers.Kill(1)))
@@ -164,7 +164,7 @@ func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 }
 
 // findFile returns the path and content of the server's largest file that matches pattern.
-func findFile(t *testing.T, server cluster.Server, pattern string) (path string, content []byte) {
+func findFile(t *testing.T, server devcluster.Server, pattern string) (path string, content []byte) {
 	paths, err := filepath.Glob(filepath.Join(server.DataDirectory, pattern))
 	requireSuccess(t, err)
 	for _, next := range paths {
@@ -176,7 +176,7 @@ func findFile(t *testing.T, server cluster.Server, pattern string) (path string,
 }
 
 // waitForValue waits until a file of the server that matches pattern contains value.
-func waitForValue(t *testing.T, server cluster.Server, pattern string, value []byte) {
+func waitForValue(t *testing.T, server devcluster.Server, pattern string, value []byte) {
 	waitUntil(t, func() error {
 		if _, content := findFile(t, server, pattern); !bytes.Contains(content, value) {
 			return fmt.Errorf("no file %s has the value", pattern)
@@ -211,10 +211,11 @@ func TestFlippedBitIsRepairedFromPeers(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			servers, data := startProcesses(t, nil), dataset{valueBytes: test.valueBytes}
 			faultTarget := servers.GetServers()[1]
-			data.waitForWrite(t, servers.GetAddresses())
 			if test.valueBytes == checkpointedValueBytes {
+				data.writeSeparately(t, servers.GetAddresses())
 				waitForPage(t, faultTarget.HTTPAddress, "/metrics", "qgraph_checkpoints_total 1")
 			} else {
+				data.waitForWrite(t, servers.GetAddresses())
 				waitForValue(t, faultTarget, "data/wal/*.wal", data.buildValue(0))
 			}
 			requireSuccess(t, servers.Terminate(1))
@@ -223,12 +224,17 @@ func TestFlippedBitIsRepairedFromPeers(t *testing.T) {
 			requireSuccess(t, errors.Join(os.WriteFile(path, content, 0o600), servers.Restart(1)))
 			requireSuccess(t, servers.WaitUntilReady(newTestContext(t)))
 			data.waitForRead(t, []string{faultTarget.Address})
-			_ = verifyReplicas(t, servers) // finds the damage if no read has, and may fail for that
 			requireRepair(t, servers, data)
-			// Pebble takes a damaged end of its manifest for a torn one, and the log then repeats the checkpoint.
-			if _, err := os.Stat(filepath.Join(faultTarget.DataDirectory, "corrupt-first")); err != nil && test.name != "manifest" {
-				t.Errorf("the damaged data was not moved aside: %v", err)
+			if _, err := os.Stat(filepath.Join(faultTarget.DataDirectory, "corrupt-first")); err == nil {
+				t.Error("the server discarded all its replicas")
 			}
+			// If a transfer has replaced the damaged items, only the scrubber reads them.
+			waitUntil(t, func() error {
+				if path, _ := findFile(t, faultTarget, "corrupt-tables/*.sst"); path == "" && test.name == "table" {
+					return errors.New("the damaged table was not preserved")
+				}
+				return nil
+			})
 		})
 	}
 }
@@ -241,11 +247,26 @@ func TestSecondProcessOnOneDirectoryIsRefused(t *testing.T) {
 	}
 }
 
-func TestGracefulStopHandsOverLeadership(t *testing.T) {
+func TestGracefulStopTransfersLeadership(t *testing.T) {
 	servers := startProcesses(t, nil)
 	dataset{}.waitForWrite(t, servers.GetAddresses())
 	requireSuccess(t, servers.Terminate(1))
 	if tail := servers.GetServers()[1].ReadLogTail(); !strings.Contains(tail, "led_shard_count=0 unanswered_request_count=0") {
 		t.Errorf("the log ends with:\n%s", tail)
+	}
+}
+
+func TestLostLogPageIsRebuiltFromPeers(t *testing.T) {
+	servers, data := startProcesses(t, nil), dataset{valueBytes: 1000}
+	faultTarget := servers.GetServers()[1]
+	data.waitForWrite(t, servers.GetAddresses())
+	waitForValue(t, faultTarget, "data/wal/*.wal", data.buildValue(0))
+	requireSuccess(t, servers.Terminate(1))
+	path, content := findFile(t, faultTarget, "data/wal/*.wal")
+	clear(content[4096 : 2*4096])
+	requireSuccess(t, errors.Join(os.WriteFile(path, content, 0o600), servers.Restart(1)))
+	requireRepair(t, servers, data)
+	if _, err := os.Stat(filepath.Join(faultTarget.DataDirectory, "corrupt-first")); err != nil {
+		t.Errorf("the damaged data was not moved aside: %v", err)
 	}
 }

@@ -10,14 +10,9 @@ type queue[T any] struct {
 
 	mutex    sync.Mutex
 	hasSpace sync.Cond
-	items    []weighted[T]
+	items    []T
 	weight   int
 	isClosed bool
-}
-
-type weighted[T any] struct {
-	item   T
-	weight int
 }
 
 func newQueue[T any](limit int, wake func()) *queue[T] {
@@ -55,7 +50,7 @@ func (q *queue[T]) pushBlocking(item T, weight int) {
 func (q *queue[T]) appendAndUnlock(item T, weight int) {
 	wasEmpty := len(q.items) == 0
 	if !q.isClosed {
-		q.items, q.weight = append(q.items, weighted[T]{item, weight}), q.weight+weight
+		q.items, q.weight = append(q.items, item), q.weight+weight
 	}
 	q.mutex.Unlock()
 	if wasEmpty {
@@ -63,30 +58,15 @@ func (q *queue[T]) appendAndUnlock(item T, weight int) {
 	}
 }
 
-// take clears buffer and fills it with the oldest items, until their weights reach maxWeight.
-func (q *queue[T]) take(buffer []T, maxWeight int) []T {
+// take removes and returns all items. It keeps buffer, the result of an earlier call, for the next ones.
+func (q *queue[T]) take(buffer []T) []T {
 	clear(buffer)
-	buffer = buffer[:0]
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	takenWeight := 0
-	for _, next := range q.items {
-		if takenWeight >= maxWeight {
-			q.wake()
-			break
-		}
-		buffer, takenWeight = append(buffer, next.item), takenWeight+next.weight
-	}
 	if q.weight >= q.limit {
 		q.hasSpace.Broadcast()
 	}
-	q.weight -= takenWeight
-	clear(q.items[:len(buffer)])
-	if len(buffer) == len(q.items) {
-		q.items = q.items[:0]
-	} else {
-		q.items = q.items[len(buffer):]
-	}
+	buffer, q.items, q.weight = q.items, buffer[:0], 0
 	return buffer
 }
 

@@ -3,8 +3,8 @@ package server
 import (
 	"context"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 // estimateShardBytes returns the size on disk of the replicas in status. It runs as one of the

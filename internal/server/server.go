@@ -3,7 +3,8 @@
 //
 // A Server owns what lasts as long as the process: the data directory, the listeners and the
 // counters. Once it has a cluster it runs an instance, which is one incarnation of the node with its
-// store, log, peer connections and sessions. Corruption replaces the instance by an empty one.
+// store, log, peer connections and sessions. Damage that cannot be confined to some replicas replaces
+// the instance by an empty one.
 //
 // One goroutine, the event loop, owns the node, and reads and writes the sockets. Everything that
 // blocks or takes long is elsewhere: handshakes, large and administrative requests, the log writer
@@ -16,14 +17,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/controller"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/connlimit"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/server/audit"
+	"github.com/dalmoor-freight/qgraph/internal/server/controller"
+	"github.com/dalmoor-freight/qgraph/internal/server/deployment"
+	"github.com/dalmoor-freight/qgraph/internal/server/revocation"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 // maxRebuildCount ends a process whose disk keeps corrupting new data.
@@ -33,15 +41,23 @@ const maxRebuildCount = 8
 type Server struct {
 	config       Config
 	logger       *slog.Logger
+	audit        *audit.Log
 	directory    *dataDirectory
 	listener     net.Listener
 	httpListener net.Listener // nil without Config.HTTPAddress
 	injector     *transport.Injector
+	descriptors  descriptorBudget
+	connections  *connlimit.Limiter
+	revocations  *revocation.Replicator // nil without TLS
+	functions    *deployment.Registry
 	metrics      *metrics
 	fail         context.CancelCauseFunc // stops the server with an error
 	tasks        sync.WaitGroup
+	maintenance  maintenanceSession
 
-	isNew   bool          // the directory had no identity at process start
+	isNew            bool // the directory had no identity at process start
+	hasMemberAddress bool // isAtMemberAddress held at process start, so the other servers can dial the listener
+
 	adopted chan struct{} // closed once the directory has an identity
 	started chan struct{} // closed once the first instance runs
 
@@ -50,6 +66,8 @@ type Server struct {
 	foreignCluster atomic.Uint64                         // the last other cluster of which a server has dialled this one
 	hasHeardPeer   atomic.Bool                           // a server of its own cluster has sent a batch
 	isFetching     atomic.Bool                           // a layout is being fetched from a peer
+
+	indexRequestCount atomic.Int32 // in progress
 }
 
 // Run runs a server until ctx ends, and then stops it gracefully and returns nil. It returns an error
@@ -60,6 +78,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	s := &Server{config: config, logger: config.Logger, metrics: newMetrics(), adopted: make(chan struct{}), started: make(chan struct{})}
+	s.audit = audit.NewLog(s.logger.Handler())
 	s.metrics.frameBudget.LimitBytes = max(config.MemoryBytes/8, minFrameBudgetBytes)
 	// lifetime outlasts ctx by the graceful stop.
 	lifetime, fail := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -68,12 +87,21 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := s.open(ctx); err != nil {
 		return err
 	}
+	s.startFunctions(lifetime)
+	if config.Authenticator != nil {
+		config.Authenticator.SetRoleSource(func() []*wire.Role { return s.GetLayout().GetRoles() })
+		s.tasks.Go(func() { config.Authenticator.RunOIDC(lifetime, s.logger) })
+		s.tasks.Go(func() { config.Authenticator.RunReloader(lifetime, config.ReloadSignals, s.logger) })
+		s.tasks.Go(func() { s.revocations.Run(lifetime) })
+	}
 	s.tasks.Go(func() { s.acceptConnections(lifetime) })
-	s.tasks.Go(func() { config.Authenticator.RunReloader(lifetime, s.logger) })
 	if s.httpListener != nil {
 		s.tasks.Go(func() { s.serveHTTP(lifetime) })
 	}
 	s.logger.Info("listening", "name", config.Name, "address", s.listener.Addr().String(), "http_address", s.GetHTTPAddress())
+	if config.HandleListening != nil {
+		config.HandleListening(s.listener.Addr().String())
+	}
 	if len(s.config.JoinAddresses) > 0 {
 		s.tasks.Go(func() {
 			if err := s.joinCluster(lifetime); err != nil {
@@ -85,6 +113,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	select {
 	case <-s.adopted:
+		if s.revocations != nil {
+			s.revocations.CatchUp(ctx)
+		}
 		return s.runInstances(lifetime, ctx.Done())
 	case <-lifetime.Done():
 		return context.Cause(lifetime)
@@ -94,11 +125,17 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (s *Server) open(ctx context.Context) (err error) {
+	if err := s.limitDescriptors(); err != nil {
+		return err
+	}
 	if s.directory, err = openDataDirectory(s.config.FS, s.config.DataDirectory, s.config.Name, s.logger); err != nil {
 		return err
 	}
 	if s.isNew = s.directory.getIdentity() == nil; !s.isNew {
 		close(s.adopted)
+	}
+	if err := s.openRevocations(); err != nil {
+		return err
 	}
 	if s.config.EnableFaults || s.config.Conditions != (transport.Conditions{}) {
 		if s.injector, err = transport.NewInjector(s.config.Conditions); err != nil {
@@ -108,6 +145,7 @@ func (s *Server) open(ctx context.Context) (err error) {
 	if s.listener, err = transport.Listen(ctx, s.config.ListenAddress); err != nil {
 		return err
 	}
+	s.hasMemberAddress = s.isAtMemberAddress()
 	if s.config.HTTPAddress != "" {
 		s.httpListener, err = new(net.ListenConfig).Listen(ctx, "tcp", s.config.HTTPAddress)
 	}
@@ -186,6 +224,7 @@ func (s *Server) runInstance(lifetime context.Context, stop <-chan struct{}, ann
 func (s *Server) startServices(lifetime context.Context, stop <-chan struct{}) {
 	ctx, cancel := context.WithCancel(lifetime)
 	s.tasks.Go(func() {
+		defer s.maintenance.close()
 		defer cancel()
 		select {
 		case <-stop:
@@ -193,7 +232,8 @@ func (s *Server) startServices(lifetime context.Context, stop <-chan struct{}) {
 		}
 	})
 	s.startController(ctx)
-	s.startJanitor(ctx)
+	s.startIdempotencyCollector(ctx)
+	s.tasks.Go(func() { s.runIndexTasks(ctx) })
 	for _, service := range s.config.Services {
 		s.tasks.Go(func() {
 			if err := service(ctx, s); err != nil && ctx.Err() == nil {
@@ -216,17 +256,21 @@ func (s *Server) GetAddress() string {
 	return cmp.Or(s.config.AdvertisedAddress, s.listener.Addr().String())
 }
 
-// GetHTTPAddress returns the address of the HTTP listener, or "" if there is none. If it listens on
-// all interfaces, the host is that of GetAddress.
+// GetHTTPAddress returns the address of the HTTP listener, or "" if there is none. Its host is the first for which
+// the certificate is valid: the listener's IP address, the host of Config.HTTPAddress, or that of GetAddress.
 func (s *Server) GetHTTPAddress() string {
 	if s.httpListener == nil {
 		return ""
 	}
 	address := s.httpListener.Addr().(*net.TCPAddr)
-	if host, _, err := net.SplitHostPort(s.GetAddress()); err == nil && address.IP.IsUnspecified() {
-		return net.JoinHostPort(host, fmt.Sprint(address.Port))
+	configuredHost, _, _ := net.SplitHostPort(s.config.HTTPAddress) // both were checked at the start
+	advertisedHost, _, _ := net.SplitHostPort(s.GetAddress())
+	hosts := []string{address.IP.String(), configuredHost, advertisedHost}
+	if address.IP.IsUnspecified() {
+		hosts = []string{advertisedHost}
 	}
-	return address.String()
+	host := hosts[max(slices.IndexFunc(hosts, s.config.Authenticator.IsHTTPHostValid), 0)]
+	return net.JoinHostPort(host, fmt.Sprint(address.Port))
 }
 
 // GetLayout returns the latest layout, or nil while the server has no cluster. It does not block.
@@ -258,10 +302,16 @@ func (s *Server) IsLeader(shard uint32) bool {
 func (s *Server) GetStatus(ctx context.Context) *wire.NodeStatus {
 	current := s.instance.Load()
 	var status *wire.NodeStatus
-	if current == nil || !current.call(ctx, func() { status = current.node.GetStatus() }) {
+	if current == nil || !current.call(ctx, func() {
+		status = current.node.CaptureStatus()
+		status.Conflicts = current.conflicts.ListConflicts(time.Since(current.startTime))
+	}) {
 		return nil
 	}
+	status = status.CloneVT() // off the event loop, because it takes milliseconds
 	status.Ready = status.Ready && !current.isDraining.Load()
+	status.BinaryVersion, status.Release = wire.BinaryVersion, s.config.Release
 	s.metrics.addToStatus(status)
+	maps.Copy(status.Counters, current.store.GetCounters())
 	return status
 }

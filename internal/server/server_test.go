@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,10 +18,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
+	"github.com/dalmoor-freight/qgraph/internal/admin/bootstrap"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 	"github.com/dalmoor-freight/qgraph/internal/server"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 type testServer struct {
@@ -56,7 +58,7 @@ func (s *testServer) cloneDisk(config vfs.CrashCloneCfg) *vfs.MemFS {
 
 func (s *testServer) start(t *testing.T) {
 	// A process that another test has just forked holds the previous run's listeners until its exec.
-	waitUntil(t, func() error { return cluster.CheckPorts(s.port, 2) })
+	waitUntil(t, func() error { return devcluster.CheckPorts(s.port, 2) })
 	config := s.config
 	config.FS = errorfs.Wrap(linkLockingFS{s.disk, &s.linkMutex}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if fault := s.fault.Load(); fault != nil {
@@ -98,7 +100,7 @@ func (s *testServer) waitUntilReady(t *testing.T) {
 // startServers starts servers without a cluster. It makes the test parallel.
 func startServers(t *testing.T, count int, template server.Config) (servers []*testServer, addresses []string) {
 	t.Parallel()
-	basePort, reservation, err := cluster.ReservePorts(count)
+	basePort, reservation, err := devcluster.ReservePorts(count)
 	requireSuccess(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	for index := range count {
@@ -115,7 +117,7 @@ func startServers(t *testing.T, count int, template server.Config) (servers []*t
 
 func startCluster(t *testing.T, count int, template server.Config) (servers []*testServer, addresses []string) {
 	servers, addresses = startServers(t, count, template)
-	_, _, err := cluster.Init(newTestContext(t), cluster.InitConfig{Addresses: addresses, ShardCount: shardCount, FaultTolerance: count / 2})
+	_, _, err := bootstrap.Init(newTestContext(t), bootstrap.InitConfig{Addresses: addresses, ShardCount: shardCount, FaultTolerance: count / 2})
 	requireSuccess(t, err)
 	for _, next := range servers {
 		next.waitUntilReady(t)
@@ -209,10 +211,16 @@ func TestOnlyReplicaKeepsCorruptData(t *testing.T) {
 	only.stop()
 	data, err := only.disk.UnsafeGetFileDataBuffer("/var/qgraph/data/wal/000000000001.wal")
 	requireSuccess(t, err)
-	data[100] ^= 1
+	invertFirstBatches := func() {
+		for offset := 4096; offset < 2*4096; offset++ {
+			data[offset] ^= 0xff
+		}
+	}
+	invertFirstBatches()
 	only.start(t)
 	requireErrorContaining(t, waitForExit(t, only.exit), "restore a backup")
-	data[100] ^= 1
+	invertFirstBatches()
+	data[4096+100] ^= 1 // the log corrects one byte
 	only.start(t)
 	dataset{}.waitForRead(t, addresses)
 }
@@ -246,6 +254,38 @@ func TestStatusHasProcessCounters(t *testing.T) {
 		if response.Status.Counters[name] == 0 {
 			t.Errorf("counter %s is 0", name)
 		}
-		waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_"+name+"_total ")
+		waitForPage(t, servers[0].config.HTTPAddress, "/metrics", "qgraph_"+strings.Replace(name, "microseconds", "seconds", 1)+"_total ")
 	}
+}
+
+func TestDamagedManifestDeletesNoTable(t *testing.T) {
+	servers, addresses := startCluster(t, 1, server.Config{})
+	only := servers[0]
+	only.stop() // the restart begins a segment, so that the checkpoint releases the first
+	only.start(t)
+	// The data exceeds the cache's share of changes once, but not twice. The log could replay a second checkpoint.
+	data := dataset{valueBytes: checkpointedValueBytes * 7 / 8}
+	data.writeSeparately(t, addresses)
+	waitForPage(t, only.config.HTTPAddress, "/metrics", "qgraph_checkpoints_total 1")
+	only.stop()
+	const directory = "/var/qgraph/data/store/"
+	names, err := only.disk.List(directory)
+	requireSuccess(t, errors.Join(err, only.disk.Remove("/var/qgraph/data/wal/000000000001.wal")))
+	slices.Sort(names)
+	flipLastEdits := func() {
+		for _, name := range names {
+			if content, _ := only.disk.UnsafeGetFileDataBuffer(directory + name); len(content) > 0 && strings.Contains(name, "MANIFEST") {
+				content[len(content)-5] ^= 1
+			}
+		}
+	}
+	flipLastEdits()
+	only.start(t)
+	requireErrorContaining(t, waitForExit(t, only.exit), "restore a backup")
+	if remaining, _ := only.disk.List(directory); !slices.Equal(slices.Sorted(slices.Values(remaining)), names) {
+		t.Fatalf("the store has the files %v, expected %v", remaining, names)
+	}
+	flipLastEdits()
+	only.start(t)
+	data.waitForRead(t, addresses)
 }

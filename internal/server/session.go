@@ -6,9 +6,11 @@ import (
 	"io"
 	"slices"
 
-	"github.com/dalmoor-freight/qgraph/internal/auth"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/frontend"
+	"github.com/dalmoor-freight/qgraph/internal/server/audit"
 )
 
 // maxPolledFrameBytes is the largest frame of a client that the event loop decodes and checks itself.
@@ -22,11 +24,18 @@ type session struct {
 	conn             *transport.Conn
 	principal        *auth.Principal
 	acknowledgements *auth.AcknowledgementFilter // nil for an administrator
+	isMaintenance    bool                        // see wire.Hello
 	id               uint32                      // 0 until the first request for the node
+	actor            audit.Actor
+	auditedSnapshot  uint64 // one more than the ID of the last snapshot that was logged
+
+	// Only the session's goroutine uses these.
+	credential             *auth.Principal // principal, with the expiry of its latest token
+	stopWatchingCredential func()
 
 	// Only the event loop uses these.
 	requestCount int  // requests that the node has not answered
-	isEvicted    bool // the client did not read its responses, so its queued requests are dropped
+	isEvicted    bool // the server has closed the connection, so the queued requests are dropped
 }
 
 func (s *session) run(ctx context.Context) error {
@@ -36,7 +45,9 @@ func (s *session) run(ctx context.Context) error {
 		shardCount := welcome.ShardCount
 		s.conn.Attach(s.instance.poller, func(payload []byte) bool { return s.handlePayload(ctx, payload, shardCount) })
 	}
+	welcome.IsRestoring = s.isBlockedByRestore()
 	welcome.IdempotencyPrefix = s.principal.GetIdempotencyPrefix()
+	welcome.CredentialLifetimeMs = s.credential.GetLifetimeMs()
 	if !s.principal.Admin {
 		s.acknowledgements = new(auth.AcknowledgementFilter)
 	}
@@ -53,6 +64,9 @@ func (s *session) run(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		if len(frame.refusals) > 0 {
+			_ = s.conn.Send(&wire.ResponseBatch{Responses: frame.refusals}) // the next read reports an error
+		}
 		s.handleBatch(ctx, &frame.RequestBatch, size, welcome.ShardCount)
 	}
 }
@@ -62,25 +76,26 @@ func (s *session) run(ctx context.Context) error {
 func (s *session) handlePayload(ctx context.Context, payload []byte, shardCount uint32) (isHandled bool) {
 	batch := new(wire.RequestBatch)
 	if len(payload) > maxPolledFrameBytes || batch.UnmarshalVTUnsafe(payload) != nil ||
-		slices.ContainsFunc(batch.Requests, func(request *wire.Request) bool { return request.Admin != nil }) {
+		slices.ContainsFunc(batch.Requests, mayBlock) {
 		return false
 	}
 	s.handleBatch(ctx, batch, len(payload), shardCount)
 	return true
 }
 
+// mayBlock reports whether answerLocally can wait for other servers, or for the identity provider.
+func mayBlock(request *wire.Request) bool {
+	switch request.Operation.(type) {
+	case *wire.Request_Admin, *wire.Request_RenewToken:
+		return true
+	}
+	return false
+}
+
 func (i *instance) newWelcome() *wire.Welcome {
 	layout := i.layout.Load()
-	welcome := &wire.Welcome{ClusterId: layout.ClusterId, ShardCount: uint32(len(layout.Shards)), Time: i.clusterTime.Load()}
-	welcome.Server, welcome.IsUnhealthyHome = layout.FindServerByName(i.server.config.Name).GetId(), i.isUnhealthyHome.Load()
-	for _, server := range layout.Servers {
-		if !server.Draining && !layout.IsForgotten(server.Id) {
-			welcome.Addresses = append(welcome.Addresses, server.Address)
-			if server.HttpAddress != "" {
-				welcome.HttpAddresses = append(welcome.HttpAddresses, server.HttpAddress)
-			}
-		}
-	}
+	welcome := layout.NewWelcome(layout.FindServerByName(i.server.config.Name).GetId())
+	welcome.Time, welcome.IsUnhealthySessionServer = i.clusterTime.Load(), i.isUnhealthySessionServer.Load()
 	return welcome
 }
 
@@ -90,6 +105,8 @@ func (s *session) handleBatch(ctx context.Context, batch *wire.RequestBatch, siz
 	for _, request := range batch.Requests {
 		if response := s.answerLocally(ctx, request, shardCount); response != nil {
 			responses = append(responses, response)
+		} else if request.GetIndexes() != nil {
+			s.startIndexRequest(ctx, request)
 		} else {
 			admitted = append(admitted, request)
 		}
@@ -108,7 +125,7 @@ func (s *session) handleBatch(ctx context.Context, batch *wire.RequestBatch, siz
 	if len(responses) > 0 || !isQueued && batch.Ping {
 		reply := &wire.ResponseBatch{Responses: responses}
 		if s.instance != nil {
-			reply.Time, reply.IsUnhealthyHome = s.instance.clusterTime.Load(), s.instance.isUnhealthyHome.Load()
+			reply.Time, reply.IsUnhealthySessionServer = s.instance.clusterTime.Load(), s.instance.isUnhealthySessionServer.Load()
 		}
 		_ = s.conn.Send(reply) // an error has closed the connection, which the next read reports
 	}
@@ -116,23 +133,44 @@ func (s *session) handleBatch(ctx context.Context, batch *wire.RequestBatch, siz
 
 // answerLocally returns nil if the request is for the node.
 func (s *session) answerLocally(ctx context.Context, request *wire.Request, shardCount uint32) *wire.Response {
+	if renewal, isRenewal := request.Operation.(*wire.Request_RenewToken); isRenewal {
+		response := s.renewToken(renewal.RenewToken)
+		response.Id = request.Id
+		return response
+	}
 	failure := s.checkRequest(request, shardCount)
-	if failure == nil && request.Admin == nil {
+	if commit := request.GetCommit(); commit != nil {
+		commit.IsMaintenance = s.isMaintenance
+	}
+	if call := request.GetCall(); call != nil {
+		call.Caller = s.principal.BuildCaller(call.Name)
+	}
+	if failure == nil && request.GetAdmin() == nil {
+		s.auditRequest(request, nil)
 		return nil
 	}
 	response := &wire.Response{Id: request.Id, Failure: failure}
 	if failure == nil {
-		response.Admin, response.Failure = s.server.handleAdminRequest(ctx, request.Admin)
+		response.Admin, response.Failure = s.server.handleAdminRequest(ctx, request.GetAdmin())
+		s.auditRequest(request, response.Failure)
+	} else if failure.Code == wire.Code_CODE_PERMISSION_DENIED {
+		s.server.audit.RecordDenial(s.actor, failure.Message)
 	}
 	return response
 }
 
 func (s *session) checkRequest(request *wire.Request, shardCount uint32) *wire.Failure {
 	switch {
-	case request.Admin != nil:
+	case request.GetAdmin() != nil:
+		// A revoked administrator must not undo the revocation before its connection is closed.
+		if err := s.server.config.Authenticator.CheckValidity(s.credential); err != nil {
+			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%v", err)
+		}
 	case s.instance == nil:
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has no cluster yet; run `qgraph init`", s.server.config.Name)
-	case s.instance.isRefusing.Load() && request.Resolve == nil:
+	case s.isBlockedByRestore():
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, wire.UnfinishedRestoreMessage)
+	case s.instance.isRefusing.Load() && request.GetResolve() == nil:
 		return wire.NewFailure(wire.Code_CODE_RETRY, "server %s is stopping", s.server.config.Name)
 	default:
 		if failure := wire.CheckRequest(request, shardCount); failure != nil {
@@ -148,8 +186,7 @@ func (s *session) queueBatch(batch *wire.RequestBatch, sizeBytes int) bool {
 	if s.id == 0 {
 		s.open()
 	}
-	weight := sizeBytes + eventOverheadBytes + requestWeight*len(batch.Requests)
-	return current.clientEvents.pushUnlessFull(event{session: s, requests: batch}, weight)
+	return current.clientEvents.pushUnlessFull(event{session: s, requests: batch}, sizeBytes+eventOverheadBytes)
 }
 
 func (s *session) open() {
@@ -157,13 +194,17 @@ func (s *session) open() {
 	for s.id == 0 {
 		s.id = current.lastClientID.Add(1)
 	}
-	var canRead func(string) bool
+	identity := frontend.Identity{Principal: s.principal.Name, Address: s.conn.RemoteAddr().String(), IsMaintenance: s.isMaintenance}
 	if !s.principal.Admin {
-		canRead = s.principal.CanRead
+		identity.CanRead, identity.ReadablePrefixes = s.principal.CanRead, slices.Concat(s.principal.Read, s.principal.Write)
 	}
 	current.clientEvents.push(event{call: func() {
+		if s.isEvicted { // the connection failed while the event loop handled its first frame
+			return
+		}
 		current.sessions[s.id] = s
-		current.node.OpenSession(s.id, canRead)
+		current.node.OpenSession(s.id, identity)
+		s.evictIfBlockedByRestore()
 	}})
 }
 
@@ -171,13 +212,16 @@ func (s *session) open() {
 // bounds the events of opening and closing.
 func (s *session) close() {
 	s.conn.Close()
-	if s.id == 0 {
+	if s.instance == nil {
 		return
 	}
 	current, done := s.instance, make(chan struct{})
 	current.clientEvents.push(event{call: func() {
-		delete(current.sessions, s.id)
-		current.node.CloseSession(s.id)
+		s.isEvicted = true
+		if current.sessions[s.id] == s {
+			delete(current.sessions, s.id)
+			current.node.CloseSession(s.id)
+		}
 		close(done)
 	}})
 	select {

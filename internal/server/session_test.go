@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 	"github.com/dalmoor-freight/qgraph/internal/server"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
 )
 
 // openSession returns a client connection and its socket, on which a test can write any bytes.
@@ -55,7 +55,7 @@ func requireRejection(t *testing.T, conn *transport.Conn, message string) {
 }
 
 func newReadRequest(keys ...string) *wire.Request {
-	return &wire.Request{Id: 1, Read: &wire.ReadRequest{Keys: keys}}
+	return &wire.Request{Id: 1, Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: keys}}}
 }
 
 func TestInvalidRequestIsRefusedAndSessionContinues(t *testing.T) {
@@ -65,9 +65,9 @@ func TestInvalidRequestIsRefusedAndSessionContinues(t *testing.T) {
 	for expected, request := range map[string]*wire.Request{
 		"exactly one operation":     {Id: 1},
 		"key size in bytes is 1025": newReadRequest(strings.Repeat("k", 1025)),
-		"object size in bytes":      {Id: 1, Commit: &wire.Commit{AttemptTime: 1, Transaction: 1, Parts: []*wire.Part{largeWrite}}},
-		"shard that does not exist": {Id: 1, Scan: &wire.ScanRequest{Shard: shardCount}},
-		"names no operation":        {Id: 1, Admin: &wire.AdminRequest{}},
+		"object size in bytes":      {Id: 1, Operation: &wire.Request_Commit{Commit: &wire.Commit{AttemptTime: 1, Transaction: 1, Parts: []*wire.Part{largeWrite}}}},
+		"shard that does not exist": {Id: 1, Operation: &wire.Request_Scan{Scan: &wire.ScanRequest{Shard: shardCount}}},
+		"names no operation":        {Id: 1, Operation: &wire.Request_Admin{Admin: &wire.AdminRequest{}}},
 	} {
 		if failure := sendRequest(t, conn, request).Failure; !strings.Contains(failure.GetMessage(), expected) {
 			t.Errorf("failure is %v, expected %q", failure, expected)
@@ -206,7 +206,9 @@ func TestLargeReadsAreSpreadOverIterations(t *testing.T) {
 			t.Errorf("one iteration sent %d bytes, expected at most %d", size, limit)
 		}
 		for _, response := range responses.Responses {
-			if answeredCount++; len(response.Items) != 1 {
+			if response.Failure.GetCode() == wire.Code_CODE_RETRY { // it has waited too long on a slow machine
+				requireSuccess(t, conn.Send(&wire.RequestBatch{Requests: batch.Requests[response.Id-1 : response.Id]}))
+			} else if answeredCount++; len(response.Items) != 1 {
 				t.Fatalf("read %d returned %d items and the failure %v", response.Id, len(response.Items), response.Failure)
 			} else if !bytes.Contains(response.Items[0].Content, data.buildValue(int(response.Id-1)%objectCount)) {
 				t.Errorf("read %d returned another value", response.Id)

@@ -7,17 +7,15 @@ import (
 	"time"
 )
 
-func TestThreadMonitorCountsWakeUps(t *testing.T) {
+func TestThreadStatisticsCountWakeUps(t *testing.T) {
 	if _, err := os.Stat("/proc/thread-self/schedstat"); err != nil {
 		t.Skip("the kernel has no scheduler statistics")
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var monitor threadMonitor
-	defer monitor.close()
-	before := monitor.readStatistics()
+	before := readThreadStatistics()
 	time.Sleep(20 * time.Millisecond)
-	if after := monitor.readStatistics(); after.thread != before.thread || after.wakeupCount <= before.wakeupCount {
+	if after := readThreadStatistics(); after.thread != before.thread || after.wakeupCount <= before.wakeupCount {
 		t.Errorf("got %+v after a sleep, expected more wake-ups than in %+v", after, before)
 	}
 }

@@ -2,7 +2,5 @@
 
 package server
 
-// threadMonitor has no statistics on this system, so the event loop is never paced.
-type threadMonitor struct{}
-
-func (*threadMonitor) readStatistics() threadStatistics { return threadStatistics{} }
+// readThreadStatistics returns no statistics on this system, so the event loop is never paced.
+func readThreadStatistics() threadStatistics { return threadStatistics{} }

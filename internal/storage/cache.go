@@ -1,21 +1,24 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 
-	"github.com/dalmoor-freight/qgraph/internal/prefetch"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 )
 
 // Space separates the kinds of items in a partition.
-type Space byte
+type ColumnFamily byte
 
 // The spaces of a partition.
 const (
-	Bodies Space = iota
+	Bodies ColumnFamily = iota
 	Counters
 	Records
 	spaceCount
@@ -23,7 +26,6 @@ const (
 
 const (
 	itemOverheadBytes = 96 // its share of the table and of the list of changes
-	minSlotCount      = 8
 	itemKeyPrefix     = 'i'
 	partitionKeyBytes = 13
 )
@@ -47,6 +49,8 @@ type Cache struct {
 	epoch, durableEpoch uint32
 	frozenBytes         int64
 	frozenPartitions    []*Partition
+	// frozenDisposable belongs to the checkpoint in progress, and replaces disposable when that ends.
+	frozenDisposable, disposable []disposableItem
 
 	_                     cpu.CacheLinePad
 	usedBytes, dirtyBytes atomic.Int64
@@ -56,20 +60,27 @@ type Cache struct {
 // server starts a new generation.
 type Partition struct {
 	cache *Cache
-	table
+	// mutex is held to change the table or an item, for the sake of CopyConcurrently.
+	mutex         sync.Mutex
+	items         itemTable
 	dirty, frozen []item
 	loads         map[loadKey]*load
 	prefix        []byte
+	// While openCursorCount is positive, no item is overwritten in place.
+	openCursorCount atomic.Int32
+	pageIndexes     [spaceCount]*pageIndex
 }
 
 type loadKey struct {
-	space Space
-	key   string
+	family ColumnFamily
+	key    string
 }
 
 // load is a read of the Store in progress. The key's item, if a Put creates one meanwhile, is newer
 // than its result and is not evicted.
-type load struct{ callbacks []func(value []byte) }
+type load struct {
+	callbacks []func(value []byte, err error)
+}
 
 // NewCache returns an empty cache of about limitBytes.
 func NewCache(store Store, limitBytes int, runAsync RunAsync) *Cache {
@@ -85,7 +96,7 @@ func EncodePartitionPrefix(shard uint32, generation uint64) []byte {
 
 // OpenPartition returns the partition of a shard's generation.
 func (c *Cache) OpenPartition(shard uint32, generation uint64) *Partition {
-	p := &Partition{cache: c, prefix: EncodePartitionPrefix(shard, generation), table: table{slots: make([]slot, minSlotCount)}}
+	p := &Partition{cache: c, prefix: EncodePartitionPrefix(shard, generation)}
 	c.partitions = append(c.partitions, p)
 	return p
 }
@@ -93,49 +104,58 @@ func (c *Cache) OpenPartition(shard uint32, generation uint64) *Partition {
 // Close discards the cached items, and the changes that no checkpoint has frozen.
 func (p *Partition) Close() {
 	c := p.cache
-	for i := range p.slots {
-		if it := p.slots[i].item; it != nil {
-			c.usedBytes.Add(-it.countBytes())
-		}
+	for _, s := range p.items.All {
+		c.usedBytes.Add(-s.item.countBytes())
 	}
-	p.table, p.dirty, p.loads = table{slots: make([]slot, minSlotCount)}, nil, nil
+	for index := range p.allPageIndexes {
+		index.dirty.discard(c)
+		index.frozen.discard(c)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.items, p.dirty, p.loads = itemTable{}, nil, nil
 	c.partitions = slices.DeleteFunc(c.partitions, func(other *Partition) bool { return other == p })
 }
 
-func (p *Partition) appendStoreKey(buffer []byte, space Space, key string) []byte {
-	return append(append(append(buffer, p.prefix...), byte(space)), key...)
+func (p *Partition) appendStoreKey(buffer []byte, family ColumnFamily, key string) []byte {
+	return append(append(append(buffer, p.prefix...), byte(family)), key...)
 }
 
 // Get returns the value of key, nil if it is absent, provided that it is cached. The next Put of key
 // may overwrite the value's memory.
-func (p *Partition) Get(space Space, key string) (value []byte, isCached bool) {
-	s := p.find(space, key, hashKey(space, key))
-	if s.item == nil {
+func (p *Partition) Get(family ColumnFamily, key string) (value []byte, isCached bool) {
+	s := p.items.find(family, key, keyspace.HashKey(key))
+	if s == nil {
 		return nil, false
 	}
 	s.isReferenced = true
 	return s.item.getValue(), true
 }
 
+// CopyConcurrently returns a copy of the cached value of key, or nil. Any goroutine may call it at any time.
+func (p *Partition) CopyConcurrently(family ColumnFamily, key string, keyHash uint64) []byte {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if s := p.items.find(family, key, keyHash); s != nil {
+		return bytes.Clone(s.item.getValue())
+	}
+	return nil
+}
+
 // Prefetch loads the slot of the key with the given keyspace.HashKey.
-func (p *Partition) Prefetch(space Space, keyHash uint64) {
-	prefetch.Head(p.slots[reduceHash(space, keyHash)&uint32(len(p.slots)-1):], 64)
+func (p *Partition) Prefetch(family ColumnFamily, keyHash uint64) {
+	p.items.Prefetch(hashItem(family, keyHash))
 }
 
 // PrefetchItem follows Prefetch, and loads the item that is probably the key's.
-func (p *Partition) PrefetchItem(space Space, keyHash uint64) {
-	hash, mask := reduceHash(space, keyHash), uint32(len(p.slots)-1)
-	index := hash & mask
-	for p.slots[index].item != nil && p.slots[index].hash != hash {
-		index = (index + 1) & mask
-	}
-	prefetch.Head(p.slots[index].item, 384)
+func (p *Partition) PrefetchItem(family ColumnFamily, keyHash uint64) {
+	prefetch.All(p.items.Peek(hashItem(family, keyHash)).item)
 }
 
 // Load reads a key for which Get has just failed, and later calls done with what Get would then
-// return, unless the partition is closed by then.
-func (p *Partition) Load(space Space, key string, done func(value []byte)) {
-	id := loadKey{space, key}
+// return, unless the partition is closed by then. err is nil or wraps ErrUnreadable.
+func (p *Partition) Load(family ColumnFamily, key string, done func(value []byte, err error)) {
+	id := loadKey{family, key}
 	if pending := p.loads[id]; pending != nil {
 		pending.callbacks = append(pending.callbacks, done)
 		return
@@ -143,92 +163,80 @@ func (p *Partition) Load(space Space, key string, done func(value []byte)) {
 	if p.loads == nil {
 		p.loads = map[loadKey]*load{}
 	}
-	pending := &load{callbacks: []func([]byte){done}}
+	pending := &load{callbacks: []func([]byte, error){done}}
 	p.loads[id] = pending
 	var loaded item
-	p.cache.runAsync(func() error {
-		stored, err := p.cache.store.Get(p.appendStoreKey(nil, space, key))
-		loaded = newItem(space, key, len(stored))
-		copy(loaded.resizeValue(len(stored)), stored)
+	p.cache.runAsync.Read(func() error {
+		stored, err := p.cache.store.Get(p.appendStoreKey(nil, family, key))
+		loaded = newItemWithValue(family, key, stored)
 		return err
-	}, func() {
+	}, func(err error) {
 		if p.loads[id] != pending {
 			return
 		}
 		delete(p.loads, id)
-		if hash := hashKey(space, key); p.find(space, key, hash).item == nil {
-			p.insert(slot{item: loaded, hash: hash})
+		if hash := keyspace.HashKey(key); p.items.find(family, key, hash) != nil {
+			err = nil
+		} else if err == nil {
+			p.mutex.Lock()
+			p.items.insert(loaded, hash)
+			p.mutex.Unlock()
 			p.cache.usedBytes.Add(loaded.countBytes())
 		}
 		for _, callback := range pending.callbacks {
-			value, _ := p.Get(space, key)
-			callback(value)
+			value, _ := p.Get(family, key)
+			callback(value, err)
 		}
 	})
 }
 
 // Put sets the value of key to a copy of value, or deletes it if value is empty.
-func (p *Partition) Put(space Space, key string, value []byte) {
-	copy(p.Reserve(space, key, len(value)), value)
+func (p *Partition) Put(family ColumnFamily, key string, value []byte) {
+	p.Write(family, key, len(value), func(destination []byte) { copy(destination, value) })
 }
 
-// Reserve is Put for a caller that writes the value, of length bytes, into the result.
-func (p *Partition) Reserve(space Space, key string, length int) []byte {
-	c, hash := p.cache, hashKey(space, key)
-	s := p.find(space, key, hash)
-	isDirty, isFrozen := s.epoch == c.epoch, s.epoch > c.durableEpoch && s.epoch != c.epoch
-	// An item is overwritten in place, unless a checkpoint is reading it or the size is far off.
-	if neededBytes := itemHeaderBytes + len(key) + length; isFrozen || neededBytes > len(s.item) || 2*neededBytes < len(s.item) {
-		replacement := newItem(space, key, length)
-		growth := replacement.countBytes()
-		if s.item == nil {
-			s = p.insert(slot{item: replacement, hash: hash})
-		} else {
-			growth -= s.item.countBytes()
-			s.item = replacement
-		}
-		if c.usedBytes.Add(growth); isDirty {
-			c.dirtyBytes.Add(growth)
-			p.dirty[s.changeIndex] = replacement
-		}
+// Write is Put for a value of length bytes that encode writes in place.
+func (p *Partition) Write(family ColumnFamily, key string, length int, encode func(destination []byte)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	encode(p.reserve(family, key, length))
+}
+
+func (p *Partition) reserve(family ColumnFamily, key string, length int) []byte {
+	c, hash := p.cache, keyspace.HashKey(key)
+	s := p.items.find(family, key, hash)
+	if s == nil {
+		s = p.items.insert(newItem(family, key, length), hash)
+		c.usedBytes.Add(s.item.countBytes())
+	} else {
+		p.replaceUnlessReusable(s, key, length)
 	}
-	if !isDirty {
+	if s.epoch != c.epoch {
 		c.dirtyBytes.Add(s.item.countBytes())
 		s.epoch, s.changeIndex, p.dirty = c.epoch, int32(len(p.dirty)), append(p.dirty, s.item)
 	}
 	return s.item.resizeValue(length)
 }
 
-func (it item) countBytes() int64 { return int64(len(it)) + itemOverheadBytes }
-
-// Evict does a bounded amount of work towards bringing the cache under its limit.
-func (c *Cache) Evict() {
-	const maxSteps = 8192
-	for steps, turns := 0, 0; steps < maxSteps && turns <= len(c.partitions) && c.usedBytes.Load() > c.limitBytes; steps++ {
-		p := c.partitions[c.evictedPartition%len(c.partitions)]
-		if c.evictedSlot >= len(p.slots) {
-			if len(p.slots) > minSlotCount && 8*p.count < len(p.slots) {
-				p.resize(len(p.slots) / 2)
-			}
-			c.evictedPartition, c.evictedSlot, turns = c.evictedPartition+1, 0, turns+1
-			continue
-		}
-		// Visiting the slots in order would leave the rest of the table crowded. An odd stride visits all.
-		const stride = 0x9e3779b1
-		index := uint32(c.evictedSlot) * stride & uint32(len(p.slots)-1)
-		c.evictedSlot++
-		if s := &p.slots[index]; s.isReferenced {
-			s.isReferenced = false
-		} else if s.item != nil && s.epoch <= c.durableEpoch && !p.isLoading(s.item) {
-			c.usedBytes.Add(-s.item.countBytes())
-			p.remove(index)
-		}
+// replaceUnlessReusable keeps the item of s for a value of length bytes, unless a checkpoint or cursor may be
+// reading it or its size is far off.
+func (p *Partition) replaceUnlessReusable(s *slot, key string, length int) {
+	c, neededBytes := p.cache, itemHeaderBytes+len(key)+length
+	isDirty := s.epoch == c.epoch
+	isShared := !isDirty && s.epoch > c.durableEpoch || p.openCursorCount.Load() > 0
+	if !isShared && neededBytes <= len(s.item) && 2*neededBytes >= len(s.item) {
+		return
+	}
+	replacement := newItem(s.item.getColumnFamily(), key, length)
+	growth := replacement.countBytes() - s.item.countBytes()
+	s.item = replacement
+	if c.usedBytes.Add(growth); isDirty {
+		c.dirtyBytes.Add(growth)
+		p.dirty[s.changeIndex] = replacement
 	}
 }
 
-func (p *Partition) isLoading(it item) bool {
-	return len(p.loads) > 0 && p.loads[loadKey{it.getSpace(), string(it.getKey())}] != nil
-}
+func (it item) countBytes() int64 { return int64(len(it)) + itemOverheadBytes }
 
 // GetUsedBytes returns the estimated memory of the cached items.
 func (c *Cache) GetUsedBytes() int { return int(c.usedBytes.Load()) }
@@ -245,7 +253,7 @@ func (c *Cache) IsFull() bool {
 }
 
 // Freeze starts a checkpoint of all changes so far, in time proportional to the partition count.
-// The result lists them as mutations and may run on any goroutine. One checkpoint runs at a time.
+// The result lists them as sorted mutations and may run on any goroutine. One checkpoint runs at a time.
 func (c *Cache) Freeze() (listMutations func() []Mutation) {
 	var partitions []*Partition
 	changeCount := 0
@@ -253,22 +261,32 @@ func (c *Cache) Freeze() (listMutations func() []Mutation) {
 		if len(p.dirty) > 0 {
 			p.frozen, p.dirty, partitions = p.dirty, nil, append(partitions, p)
 			changeCount += len(p.frozen)
+			for index := range p.allPageIndexes {
+				index.frozen, index.dirty = index.dirty, changeIndex{}
+			}
 		}
 	}
 	c.frozenPartitions, c.frozenBytes = partitions, c.dirtyBytes.Swap(0)
 	c.epoch++
+	spareCount := 2 * (len(c.partitions) + 1) // for the checkpoint's records and their copies
 	return func() []Mutation {
-		mutations := make([]Mutation, 0, changeCount)
+		mutations, ordered := make([]Mutation, 0, changeCount+spareCount), slices.Clone(partitions)
 		var keys []byte
-		for _, p := range partitions {
+		slices.SortFunc(ordered, func(a, b *Partition) int { return bytes.Compare(a.prefix, b.prefix) })
+		for _, p := range ordered {
 			for _, it := range p.frozen {
 				if keyBytes := partitionKeyBytes + 1 + len(it.getKey()); cap(keys)-len(keys) < keyBytes {
 					keys = make([]byte, 0, max(keyBytes, min(64*changeCount, 64<<10)))
 				}
 				start := len(keys)
-				keys = append(p.appendStoreKey(keys, it.getSpace(), ""), it.getKey()...)
+				keys = append(p.appendStoreKey(keys, it.getColumnFamily(), ""), it.getKey()...)
 				mutations = append(mutations, Mutation{Key: keys[start:len(keys):len(keys)], Value: it.getValue()})
+				if it.isDisposable() {
+					c.frozenDisposable = append(c.frozenDisposable, disposableItem{p, it})
+				}
 			}
+			// The keys of one partition are still in the processor's cache.
+			slices.SortFunc(mutations[len(mutations)-len(p.frozen):], compareMutations)
 		}
 		return mutations
 	}
@@ -278,8 +296,12 @@ func (c *Cache) Freeze() (listMutations func() []Mutation) {
 func (c *Cache) FinishCheckpoint() {
 	for _, p := range c.frozenPartitions {
 		p.frozen = nil
+		for index := range p.allPageIndexes {
+			index.frozen.discard(c)
+		}
 	}
 	c.frozenPartitions, c.frozenBytes, c.durableEpoch = nil, 0, c.epoch-1
+	c.disposable, c.frozenDisposable = c.frozenDisposable, nil
 }
 
 // DecodePartitionPrefix is the inverse of EncodePartitionPrefix, for a key that starts with one.

@@ -11,72 +11,57 @@ type Cursor struct {
 	partition *Partition
 	snapshot  Snapshot
 	next, end []byte // store keys
-	// overlay is what the snapshot may lack: oldest first, until the first Read sorts it.
-	overlay  []Mutation
-	isSorted bool
+	isReverse bool   // it reads from end towards next
+	// changes has the cached items that the snapshot may lack, oldest first. The first Read sorts those
+	// in the range into overlay.
+	changes []item
+	overlay []Mutation
 }
 
-// Change is a value that the partition does not have yet. A nil Value is a deletion.
-type Change struct {
-	Key   string
-	Value []byte
-}
-
-// OpenCursor returns a cursor over the keys in [start, end) of one space; an empty end means no
-// bound. The caller's own changes in that range take precedence over the partition's.
-func (p *Partition) OpenCursor(space Space, start, end string, ownChanges []Change) *Cursor {
-	c := &Cursor{partition: p, snapshot: p.cache.store.OpenSnapshot(), next: p.appendStoreKey(nil, space, start)}
-	if c.end = p.appendStoreKey(nil, space, end); end == "" {
-		c.end = p.appendStoreKey(nil, space+1, "")
-	}
-	isInRange := func(key string) bool { return key >= start && (end == "" || key < end) }
-	c.copyChanges(func(it item) bool { return it.getSpace() == space && isInRange(string(it.getKey())) })
-	for _, change := range ownChanges {
-		if isInRange(change.Key) {
-			c.overlay = append(c.overlay, Mutation{p.appendStoreKey(nil, space, change.Key), bytes.Clone(change.Value)})
-		}
-	}
-	return c
+// OpenCursor returns a cursor over the keys in [start, end) of one space; an empty end means no bound.
+// It copies a reference to each of the partition's changes, so short reads use OpenPage.
+func (p *Partition) OpenCursor(family ColumnFamily, start, end string) *Cursor {
+	return p.openRange(family, start, end, slices.Concat(p.frozen, p.dirty))
 }
 
 // OpenFullCursor returns a cursor over every space.
 func (p *Partition) OpenFullCursor() *Cursor {
-	c := &Cursor{partition: p, snapshot: p.cache.store.OpenSnapshot(), next: p.appendStoreKey(nil, 0, ""), end: p.appendStoreKey(nil, spaceCount, "")}
-	c.copyChanges(func(item) bool { return true })
+	c := p.OpenCursor(0, "", "")
+	c.end = p.appendStoreKey(nil, spaceCount, "")
 	return c
 }
 
-// copyChanges copies the values, because the partition overwrites its items in place.
-func (c *Cursor) copyChanges(isInRange func(item) bool) {
-	p := c.partition
-	for _, items := range [][]item{p.frozen, p.dirty} {
-		for _, it := range items {
-			if isInRange(it) {
-				key := append(p.appendStoreKey(make([]byte, 0, partitionKeyBytes+len(it)), it.getSpace(), ""), it.getKey()...)
-				mutation := Mutation{Key: slices.Clip(key)}
-				if value := it.getValue(); value != nil {
-					mutation.Value = append(key, value...)[len(key):]
-				}
-				c.overlay = append(c.overlay, mutation)
-			}
-		}
+func (p *Partition) openRange(family ColumnFamily, start, end string, changes []item) *Cursor {
+	p.openCursorCount.Add(1)
+	c := &Cursor{partition: p, snapshot: p.cache.store.OpenSnapshot(), changes: changes}
+	c.next, c.end = p.appendStoreKey(nil, family, start), p.appendStoreKey(nil, family, end)
+	if end == "" {
+		c.end = p.appendStoreKey(nil, family+1, "")
 	}
+	return c
 }
 
 // Read passes the next items to visit until it returns false, which leaves that item unread, and
 // reports whether the range is exhausted. key and value are valid only during the call.
-func (c *Cursor) Read(visit func(space Space, key, value []byte) bool) (isExhausted bool, err error) {
+func (c *Cursor) Read(visit func(family ColumnFamily, key, value []byte) bool) (isExhausted bool, err error) {
 	c.sortChanges()
-	isStopped := false
+	isStopped, scan, direction := false, c.snapshot.Scan, 1
+	if c.isReverse {
+		scan, direction = c.snapshot.ScanReverse, -1
+	}
 	emit := func(storeKey, value []byte) bool {
-		if value != nil && !visit(Space(storeKey[partitionKeyBytes]), storeKey[partitionKeyBytes+1:], value) {
-			c.next, isStopped = bytes.Clone(storeKey), true
+		if value != nil && !visit(ColumnFamily(storeKey[partitionKeyBytes]), storeKey[partitionKeyBytes+1:], value) {
+			if isStopped = true; c.isReverse {
+				c.end = append(bytes.Clone(storeKey), 0)
+			} else {
+				c.next = bytes.Clone(storeKey)
+			}
 		}
 		return !isStopped
 	}
-	err = c.snapshot.Scan(c.next, c.end, func(key, value []byte) bool {
+	err = scan(c.next, c.end, func(key, value []byte) bool {
 		for len(c.overlay) > 0 {
-			order := bytes.Compare(c.overlay[0].Key, key)
+			order := direction * bytes.Compare(c.overlay[0].Key, key)
 			if order > 0 {
 				break
 			}
@@ -100,14 +85,28 @@ func (c *Cursor) Read(visit func(space Space, key, value []byte) bool) (isExhaus
 
 // sortChanges keeps the newest change of each key.
 func (c *Cursor) sortChanges() {
-	if c.isSorted {
+	if c.changes == nil {
 		return
 	}
-	c.isSorted = true
-	slices.Reverse(c.overlay)
+	var key []byte
+	for _, it := range slices.Backward(c.changes) {
+		key = append(c.partition.appendStoreKey(key[:0], it.getColumnFamily(), ""), it.getKey()...)
+		if bytes.Compare(key, c.next) >= 0 && bytes.Compare(key, c.end) < 0 {
+			c.overlay = append(c.overlay, Mutation{bytes.Clone(key), it.getValue()})
+		}
+	}
+	c.changes = nil
 	slices.SortStableFunc(c.overlay, func(a, b Mutation) int { return bytes.Compare(a.Key, b.Key) })
 	c.overlay = slices.CompactFunc(c.overlay, func(a, b Mutation) bool { return bytes.Equal(a.Key, b.Key) })
+	if c.isReverse {
+		slices.Reverse(c.overlay)
+	}
 }
 
-// Close releases the cursor's snapshot.
-func (c *Cursor) Close() error { return c.snapshot.Close() }
+// Close releases the cursor's snapshot. It must be called exactly once.
+func (c *Cursor) Close() error {
+	if c.partition.openCursorCount.Add(-1) < 0 {
+		panic("storage: a cursor was closed twice")
+	}
+	return c.snapshot.Close()
+}

@@ -1,20 +1,27 @@
 // Package storage keeps a server's objects: a write-back cache over an ordered key-value store.
 package storage
 
-import "errors"
+import (
+	"bytes"
+	"errors"
+	"slices"
+)
 
 // ErrCorrupt is wrapped by every error that reports a checksum failure.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
 // Store is an ordered key-value store. It is safe for concurrent use. Its methods block, except
-// OpenSnapshot.
+// OpenSnapshot and GetUnreadableRanges.
 type Store interface {
 	// Get returns a copy of the value, or nil if key is absent.
 	Get(key []byte) ([]byte, error)
-	// Write applies batch atomically, and returns once it is durable.
+	// Write applies batch atomically, and returns once it is durable. It may reorder batch.Mutations.
 	Write(batch *Batch) error
 	// OpenSnapshot returns the state after every Write that has returned.
 	OpenSnapshot() Snapshot
+	// GetUnreadableRanges returns the keys that are known to be lost to damage. Reads of them fail with
+	// ErrUnreadable, even after a Mutation, until a Write has them in its DeletedRanges.
+	GetUnreadableRanges() RangeSet
 }
 
 // Snapshot is an immutable view of a Store.
@@ -22,6 +29,8 @@ type Snapshot interface {
 	// Scan calls visit for each key in [start, end) in order, until it returns false. The
 	// arguments of visit are valid only during the call.
 	Scan(start, end []byte, visit func(key, value []byte) bool) error
+	// ScanReverse is Scan in descending order. It fails if any key of the range is unreadable.
+	ScanReverse(start, end []byte, visit func(key, value []byte) bool) error
 	Close() error
 }
 
@@ -32,8 +41,21 @@ type Batch struct {
 	Mutations     []Mutation
 }
 
-// KeyRange is the keys in [Start, End).
-type KeyRange struct{ Start, End []byte }
-
 // Mutation sets a key to a non-empty value or, if Value is nil, deletes it.
 type Mutation struct{ Key, Value []byte }
+
+func compareMutations(a, b Mutation) int { return bytes.Compare(a.Key, b.Key) }
+
+// SortMutations orders b.Mutations by key. It takes linear time for a sorted prefix below all other keys.
+func (b *Batch) SortMutations() {
+	sortedCount := 1
+	for sortedCount < len(b.Mutations) && compareMutations(b.Mutations[sortedCount-1], b.Mutations[sortedCount]) < 0 {
+		sortedCount++
+	}
+	if sortedCount >= len(b.Mutations) {
+		return
+	}
+	lowest := slices.MinFunc(b.Mutations[sortedCount:], compareMutations)
+	start, _ := slices.BinarySearchFunc(b.Mutations[:sortedCount], lowest, compareMutations)
+	slices.SortFunc(b.Mutations[start:], compareMutations)
+}

@@ -12,14 +12,14 @@
 // The rules are in protocol.go, the transitions in steps.go and the properties in properties.go.
 //
 // Abstractions:
-//   - There is one attempt. Other transactions appear only as refusals and as a rising floor.
+//   - There is one attempt. Other transactions appear only as refusals and as a rising low watermark.
 //   - A shard is a chosen log prefix plus the leader's suffix, which a failover may lose. Paxos
 //     itself (S1) and membership changes are assumed correct.
 //   - Messages are delayed, lost and reordered, and all but Prepare are duplicated. A crashed
 //     coordinator is one that takes no more steps. Timers may fire at any time.
 //   - Recoverers have no state: any of them may act on any answers ever sent. This covers any
 //     number of them, run by participants, deposed leaders, coordinators and the client.
-//   - Time is one bit per shard: whether the floor has passed the attempt. The watermark is one
+//   - Time is one bit per shard: whether the low watermark has passed the attempt. The watermark is one
 //     bit per vote: whether its decision is chosen. Retention may end at any time.
 //
 // Not modeled: objects, reads, lock conflicts between attempts, and limits on memory.
@@ -40,13 +40,13 @@ func main() {
 	runs := flag.Int("runs", 1, "coordinator runs with the same attempt ID: 1 or 2")
 	overlap := flag.Bool("overlap", false, "run A omits the last shard and run B the first (needs -shards 3 -runs 2)")
 	retention := flag.Bool("retention", false, "model outcome retention and Resolve (not with -overlap)")
-	home := flag.Uint("home", 0, "bit `mask` of the shards whose Prepare the home server sends: not all (not with -overlap)")
+	sessionServer := flag.Uint("home", 0, "bit `mask` of the shards whose Prepare the session server sends: not all (not with -overlap)")
 	mutate := flag.String("mutate", "", "comma-separated `mutations`; see mutations.go")
 	check := flag.String("check", "", "comma-separated `properties` (default all); see properties.go")
 	suite := flag.Bool("mutants", false, "check that every mutation has a counterexample on two shards")
 	flag.Parse()
-	if *shards < 2 || *shards > maxShards || *runs < 1 || *runs > maxRuns || *overlap && (*shards != 3 || *runs != 2 || *retention || *home != 0) ||
-		*home >= 1<<*shards-1 {
+	if *shards < 2 || *shards > maxShards || *runs < 1 || *runs > maxRuns || *overlap && (*shards != 3 || *runs != 2 || *retention || *sessionServer != 0) ||
+		*sessionServer >= 1<<*shards-1 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -59,7 +59,7 @@ func main() {
 
 	m := newModel(*shards, *runs, parseMutations(*mutate))
 	m.Retention = m.Retention || *retention
-	m.HomeShards |= *home
+	m.SessionServerShards |= *sessionServer
 	if *overlap {
 		m.Participants = [][]int{{0, 1}, {1, 2}}
 	}
@@ -84,8 +84,8 @@ func newModel(shards, runs int, mutations Mutation) *Model {
 		Mutations:    mutations,
 		Retention:    mutations&retentionMutations != 0,
 	}
-	if mutations&homeMutations != 0 {
-		m.HomeShards = 1
+	if mutations&sessionServerMutations != 0 {
+		m.SessionServerShards = 1
 	}
 	return m
 }

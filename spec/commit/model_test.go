@@ -7,21 +7,21 @@ import (
 
 func TestRulesHold(t *testing.T) {
 	configurations := map[string]struct {
-		shards, runs int
-		retention    bool
-		homeShards   uint
+		shards, runs        int
+		retention           bool
+		sessionServerShards uint
 	}{
-		"three shards":                       {3, 1, false, 0},
-		"two runs":                           {2, 2, false, 0},
-		"two shards with retention":          {2, 1, true, 0},
-		"first participant prepared at home": {2, 1, true, 0b01},
-		"other participant prepared at home": {2, 1, true, 0b10},
+		"three shards":              {3, 1, false, 0},
+		"two runs":                  {2, 2, false, 0},
+		"two shards with retention": {2, 1, true, 0},
+		"first participant prepared at session server": {2, 1, true, 0b01},
+		"other participant prepared at session server": {2, 1, true, 0b10},
 	}
 	for name, configuration := range configurations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newModel(configuration.shards, configuration.runs, 0)
-			m.Retention, m.HomeShards = configuration.retention, configuration.homeShards
+			m.Retention, m.SessionServerShards = configuration.retention, configuration.sessionServerShards
 			result := checkModel(m, properties)
 			if result.Violation != "" {
 				t.Fatalf("%s\n%s", result.Violation, strings.Join(result.Trace, "\n"))

@@ -11,17 +11,17 @@ const (
 	ackUnchosenVote
 	noWatermark
 	unchosenWatermark
-	noFloor
+	noLowWatermark
 	resendPrepare
 	refuseAppendedVote
 	commitAfterRevoke
 	revokeAfterSeal
 	noRevoke
-	logAbortBelowFloor
-	answerUnchosenFloor
+	logAbortBelowLowWatermark
+	answerUnchosenLowWatermark
 	decideAbortOnExpired
 	waitOnExpired
-	forgetCommitAboveFloor
+	forgetCommitAboveLowWatermark
 	decideOnce
 	ignoreAbortWithoutRecord
 	sealAfterRevoke
@@ -38,15 +38,15 @@ const (
 	unloggedRetention
 	resolveAfterAcknowledging
 	concludeFromAllPrepared
-	homePreparesAll
-	prepareHomeShardsAgain
+	sessionServerPreparesAll
+	prepareSessionServerShardsAgain
 	repeatForward
 	refuseWithoutDecide
 	abortOnSilentCoordinator
 )
 
-// homeMutations are the mutations that need Model.HomeShards.
-const homeMutations = homePreparesAll | prepareHomeShardsAgain | repeatForward | refuseWithoutDecide | abortOnSilentCoordinator
+// sessionServerMutations are the mutations that need Model.SessionServerShards.
+const sessionServerMutations = sessionServerPreparesAll | prepareSessionServerShardsAgain | repeatForward | refuseWithoutDecide | abortOnSilentCoordinator
 
 // retentionMutations are the mutations that need Model.Retention.
 const retentionMutations = concludeFromAnyExpired | dropUnacknowledged | concludeAfterRetention |
@@ -69,17 +69,17 @@ var mutants = []Mutant{
 	{"ack-unchosen-vote", ackUnchosenVote, 1, "atomicity", "a vote is reported to the coordinator when appended"},
 	{"no-watermark", noWatermark, 1, "atomicity", "a commit record is dropped without waiting for the watermarks"},
 	{"unchosen-watermark", unchosenWatermark, 1, "atomicity", "the watermark counts decisions that are only applied"},
-	{"no-floor", noFloor, 1, "atomicity", "records are dropped without a floor"},
+	{"no-floor", noLowWatermark, 1, "atomicity", "records are dropped without a low watermark"},
 	{"resend-prepare", resendPrepare, 1, "atomicity", "Prepare is sent twice, and an unlogged refusal is still final"},
 	{"refuse-appended-vote", refuseAppendedVote, 1, "atomicity", "a leader that steps down refuses a Prepare whose vote it appended"},
 	{"commit-after-revoke", commitAfterRevoke, 1, "atomicity", "the coordinator commits on late votes after sending Revoke"},
 	{"revoke-after-seal", revokeAfterSeal, 1, "atomicity", "a sealed shard accepts Revoke"},
 	{"no-revoke", noRevoke, 1, "dead-shard", "plain Paxos Commit"},
-	{"log-abort-below-floor", logAbortBelowFloor, 1, "client", "a shard with no record logs an abort even at or below its floor"},
-	{"answer-unchosen-floor", answerUnchosenFloor, 1, "atomicity", "expired is answered before the floor is chosen"},
+	{"log-abort-below-floor", logAbortBelowLowWatermark, 1, "client", "a shard with no record logs an abort even at or below its low watermark"},
+	{"answer-unchosen-floor", answerUnchosenLowWatermark, 1, "atomicity", "expired is answered before the low watermark is chosen"},
 	{"decide-abort-on-expired", decideAbortOnExpired, 1, "agreement", "a recoverer turns expired into Decide(abort)"},
 	{"wait-on-expired", waitOnExpired, 1, "release", "a participant learns nothing from expired"},
-	{"forget-commit-above-floor", forgetCommitAboveFloor, 2, "atomicity", "a commit record is dropped before the floor passes it"},
+	{"forget-commit-above-floor", forgetCommitAboveLowWatermark, 2, "atomicity", "a commit record is dropped before the low watermark passes it"},
 	{"decide-once", decideOnce, 1, "dead-shard", "the coordinator stops once a leader has received Decide"},
 	{"ignore-abort-without-record", ignoreAbortWithoutRecord, 1, "dead-shard", "Decide(abort) that overtakes Prepare is acknowledged and dropped"},
 	{"seal-after-revoke", sealAfterRevoke, 1, "atomicity", "Seal overwrites an abort"},
@@ -96,9 +96,9 @@ var mutants = []Mutant{
 	{"unlogged-retention", unloggedRetention, 1, "resolve", "the end of retention is read from the leader's clock instead of the log"},
 	{"resolve-after-acknowledging", resolveAfterAcknowledging, 1, "resolve", "a client resolves an attempt that it has acknowledged"},
 	{"conclude-from-all-prepared", concludeFromAllPrepared, 1, "resolve", "Resolve reports committed when all answer prepared"},
-	{"home-prepares-all", homePreparesAll, 1, "atomicity", "the home server leaves no Prepare to the coordinator"},
-	{"prepare-home-shards-again", prepareHomeShardsAgain, 1, "atomicity", "the coordinator does not skip the home server's shards"},
-	{"repeat-forward", repeatForward, 1, "client", "the home server forwards an attempt twice"},
+	{"home-prepares-all", sessionServerPreparesAll, 1, "atomicity", "the session server leaves no Prepare to the coordinator"},
+	{"prepare-home-shards-again", prepareSessionServerShardsAgain, 1, "atomicity", "the coordinator does not skip the session server's shards"},
+	{"repeat-forward", repeatForward, 1, "client", "the session server forwards an attempt twice"},
 	{"refuse-without-decide", refuseWithoutDecide, 1, "dead-shard", "a coordinator that lacks a route sends no Decide"},
-	{"abort-on-silent-coordinator", abortOnSilentCoordinator, 1, "client", "the home server reports an unanswered forward as aborted"},
+	{"abort-on-silent-coordinator", abortOnSilentCoordinator, 1, "client", "the session server reports an unanswered forward as aborted"},
 }

@@ -4,18 +4,18 @@ import "slices"
 
 // Model is the protocol for one configuration.
 type Model struct {
-	Shards       int
-	Participants [][]int // the participant list of each coordinator run
-	Mutations    Mutation
-	Retention    bool // the rules of retention.go apply
-	HomeShards   uint // bit i: the home server sends the Prepare of shard i; see home.go
+	Shards              int
+	Participants        [][]int // the participant list of each coordinator run
+	Mutations           Mutation
+	Retention           bool // the rules of retention.go apply
+	SessionServerShards uint // bit i: the session server sends the Prepare of shard i; see home.go
 
 	suffixOverflowed bool
 }
 
 func (m *Model) has(mutation Mutation) bool { return m.Mutations&mutation != 0 }
 
-// buildInitialState returns the state in which every coordinator has sent its Prepares, or every home
+// buildInitialState returns the state in which every coordinator has sent its Prepares, or every session server
 // server its forward.
 func (m *Model) buildInitialState() State {
 	var s State
@@ -26,7 +26,7 @@ func (m *Model) buildInitialState() State {
 				s.Shards[i].Links[run].Prepares = 2
 			}
 		}
-		if m.HomeShards != 0 {
+		if m.SessionServerShards != 0 {
 			m.forwardAttempt(&s, run)
 		}
 	}
@@ -97,8 +97,8 @@ func (m *Model) readVisible(sh *Shard) Record {
 			visible = m.has(actOnUnchosenRevoke)
 		case entryProbeAbort:
 			visible = m.has(actOnUnchosenProbeAbort)
-		case entryFloor:
-			visible = m.has(answerUnchosenFloor) && sh.readTail().Status == noRecord
+		case entryLowWatermark:
+			visible = m.has(answerUnchosenLowWatermark) && sh.readTail().Status == noRecord
 		}
 		if visible {
 			r = r.applyEntry(e)
@@ -122,7 +122,7 @@ func (m *Model) sendAnswers(sh *Shard) {
 
 func (m *Model) canVote(sh *Shard) bool {
 	tail := sh.readTail()
-	return tail.Status == noRecord && !tail.BelowFloor
+	return tail.Status == noRecord && !tail.BelowLowWatermark
 }
 
 func (m *Model) queuePrepare(s *State, i, run int) bool {
@@ -172,7 +172,7 @@ func (m *Model) refusePrepare(s *State, i, run int) bool {
 func (m *Model) handleProbe(s *State, i, _ int) bool {
 	sh := &s.Shards[i]
 	tail := sh.readTail()
-	if tail.Status != noRecord || tail.BelowFloor && !m.has(logAbortBelowFloor) {
+	if tail.Status != noRecord || tail.BelowLowWatermark && !m.has(logAbortBelowLowWatermark) {
 		return false
 	}
 	return m.appendEntry(sh, entryProbeAbort, 0)
@@ -250,9 +250,9 @@ func (m *Model) abortOwnVote(s *State, i, run int) bool {
 
 // Forgetting.
 
-func (m *Model) raiseFloor(s *State, i, _ int) bool {
+func (m *Model) raiseLowWatermark(s *State, i, _ int) bool {
 	sh := &s.Shards[i]
-	return !m.has(noFloor) && !sh.readTail().BelowFloor && m.appendEntry(sh, entryFloor, 0)
+	return !m.has(noLowWatermark) && !sh.readTail().BelowLowWatermark && m.appendEntry(sh, entryLowWatermark, 0)
 }
 
 func (m *Model) forgetRecord(s *State, i, _ int) bool {
@@ -262,7 +262,7 @@ func (m *Model) forgetRecord(s *State, i, _ int) bool {
 		return false
 	}
 	isCommit := sh.Chosen.Status == committed
-	if !tail.BelowFloor && !m.has(noFloor) && (!isCommit || !m.has(forgetCommitAboveFloor)) {
+	if !tail.BelowLowWatermark && !m.has(noLowWatermark) && (!isCommit || !m.has(forgetCommitAboveLowWatermark)) {
 		return false
 	}
 	if isCommit && !m.has(noWatermark) && !m.isBelowWatermarks(s, int(sh.Chosen.Run)) {

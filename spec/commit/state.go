@@ -25,7 +25,7 @@ type Run struct {
 	RevokeSent bool
 	Applied    Outcome // history variable: every outcome that a shard applied to a vote of this run
 
-	Forwards      uint8 // in flight from the home server; see home.go
+	Forwards      uint8 // in flight from the session server; see home.go
 	AwaitsForward bool  // the coordinator does not know the attempt yet
 }
 
@@ -61,9 +61,9 @@ type Link struct {
 
 // Record is what a shard knows about the attempt.
 type Record struct {
-	Status     Status
-	Run        uint8 // whose vote; zero if Status is noRecord or aborted
-	BelowFloor bool  // the attempt's time is at or below the shard's floor
+	Status            Status
+	Run               uint8 // whose vote; zero if Status is noRecord or aborted
+	BelowLowWatermark bool  // the attempt's time is at or below the shard's low watermark
 
 	RetentionEnded bool // the attempt's time is at or below the shard's logged retention horizon
 }
@@ -96,7 +96,7 @@ const (
 	entryExpiryAbort // aborts the shard's own vote after a peer answered expired
 	entryDecideCommit
 	entryDecideAbort
-	entryFloor
+	entryLowWatermark
 	entryForget
 	entryEndRetention
 )
@@ -128,7 +128,7 @@ func (r Record) toAnswer() AnswerSet {
 		return answerAborted
 	case r.Status != noRecord:
 		return answerFor(r.Status, int(r.Run))
-	case r.BelowFloor:
+	case r.BelowLowWatermark:
 		return answerExpired
 	}
 	return 0
@@ -144,8 +144,8 @@ func (r Record) applyEntry(e Entry) Record {
 		r.Status, r.Run = committed, e.Run
 	case entryRevoke, entryProbeAbort, entryExpiryAbort, entryDecideAbort:
 		r.Status, r.Run = aborted, 0
-	case entryFloor:
-		r.BelowFloor = true
+	case entryLowWatermark:
+		r.BelowLowWatermark = true
 	case entryEndRetention:
 		r.RetentionEnded = true
 	case entryForget:
@@ -178,7 +178,7 @@ func (sh Shard) String() string {
 	if sh.Chosen.holdsLocks() || sh.Chosen.Status == committed {
 		text += "(" + runNames[sh.Chosen.Run] + ")"
 	}
-	if sh.Chosen.BelowFloor {
+	if sh.Chosen.BelowLowWatermark {
 		text += ",floor"
 	}
 	var suffix []string

@@ -39,7 +39,7 @@ func (m *Model) visitSteps(s *State, visit func(Step, *State)) {
 	for run, participants := range m.Participants {
 		st.try("coordinator gets the forward, sends Prepares", m.sendRemainingPrepares, none, run)
 		st.try("coordinator gets the forward, lacks a route", m.abortUnroutable, none, run)
-		st.try("home server gives the coordinator up", m.abandonForward, none, run)
+		st.try("session server gives the coordinator up", m.abandonForward, none, run)
 		st.try("coordinator announces commit", m.announceCommit, none, run)
 		st.try("coordinator announces abort", m.announceAbort, none, run)
 		st.try("coordinator times out, sends Revoke", m.sendRevoke, none, run)
@@ -71,7 +71,7 @@ func (m *Model) visitSteps(s *State, visit func(Step, *State)) {
 		st.try("chooses an entry", m.chooseEntry, i, none)
 		st.try("changes leader", m.changeLeader, i, none)
 		st.try("gets Probe", m.handleProbe, i, none)
-		st.try("raises its floor", m.raiseFloor, i, none)
+		st.try("raises its low watermark", m.raiseLowWatermark, i, none)
 		st.try("forgets", m.forgetRecord, i, none)
 	}
 	if m.Retention {

@@ -10,7 +10,7 @@ import (
 type actionKind uint8
 
 const (
-	campaignAction actionKind = iota // arg: rank; set: roster
+	campaignAction actionKind = iota // arg: rank; set: incarnation set
 	prepareAction
 	acceptAction // arg: length of the prefix
 	writeAction
@@ -22,7 +22,11 @@ const (
 	rollbackAction // arg: the log on the replacement disk
 	cloneAction    // arg: likewise
 	forgetAction
-	retireAction // arg: the sender's chosen log
+	retireAction       // arg: the sender's chosen log
+	cleanRestartAction // arg: the grantors' servers
+	oldRecordAction    // arg: the stop record on the replacement disk
+	clonedRecordAction // arg: likewise
+	grantAction        // arg: the grantor's slot
 )
 
 // action is one step of a schedule, taken by the process in slot proc.
@@ -48,11 +52,11 @@ func (s *state) applyAction(a action) bool {
 	}
 	switch left := &s.left; a.kind {
 	case campaignAction:
-		roster := s.listIncarnations()
+		incarnationSet := s.listIncarnations()
 		if inc := s.duplicate().inc; a.set&inc != 0 {
-			roster = roster.replace(inc.server(), inc)
+			incarnationSet = incarnationSet.replace(inc.server(), inc)
 		}
-		return left.campaigns > 0 && spend(&left.campaigns, s.startCampaign(p, a.arg, roster))
+		return left.campaigns > 0 && spend(&left.campaigns, s.startCampaign(p, a.arg, incarnationSet))
 	case prepareAction:
 		return a.ballot != 0 && s.handlePrepare(p, a.ballot)
 	case acceptAction:
@@ -80,6 +84,14 @@ func (s *state) applyAction(a action) bool {
 		return isServer && left.clones > 0 && spend(&left.clones, s.rollBackServer(a.proc, entryID(a.arg), true))
 	case forgetAction:
 		return isServer && left.forgets > 0 && spend(&left.forgets, s.forgetServer(a.proc))
+	case cleanRestartAction:
+		return isServer && left.cleanStops > 0 && spend(&left.cleanStops, s.restartCleanly(a.proc, serverSet(a.arg)))
+	case oldRecordAction:
+		return isServer && left.rollbacks > 0 && spend(&left.rollbacks, s.startFromRecord(a.proc, a.arg, false))
+	case clonedRecordAction:
+		return isServer && left.clones > 0 && spend(&left.clones, s.startFromRecord(a.proc, a.arg, true))
+	case grantAction:
+		return s.grantRecord(p, &s.procs[a.arg])
 	}
 	return false
 }
@@ -195,6 +207,15 @@ func formatSchedule(p *params, c *counterexample) string {
 			line = fmt.Sprintf("keeps running beside %v, started with log %s", proc.inc, formatLog(proc.log))
 		case forgetAction:
 			line = "is forgotten"
+		case cleanRestartAction:
+			line = fmt.Sprintf("writes stop record %d with grantors %v, and restarts as %v",
+				proc.record-1, s.records[proc.record-1].grantors, proc.inc)
+		case oldRecordAction:
+			line = fmt.Sprintf("restarts as %v from stop record %d", proc.inc, a.arg)
+		case clonedRecordAction:
+			line = fmt.Sprintf("keeps running beside %v, started from stop record %d", proc.inc, a.arg)
+		case grantAction:
+			line = fmt.Sprintf("gets a grant from %v, and has inherited {%v}", s.procs[a.arg].inc, proc.inherited)
 		}
 		if len(s.entries) > entries {
 			line += "; the leader appends " + formatLog(entryID(entries))

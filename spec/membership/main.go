@@ -1,6 +1,6 @@
-// Command membership model-checks one shard's log, rejoin, cold restart and membership change
-// (design rules S1 and S11 to S13). protocol.go holds the rules, faults.go the faults and the
-// bound on them, and properties.go what is checked.
+// Command membership model-checks one shard's log, rejoin, cold and clean restart and membership change
+// (design rules S1 and S11 to S13). protocol.go and inheritance.go hold the rules, faults.go the faults
+// and the bound on them, and properties.go what is checked.
 //
 //	go test .                                    a short run of everything
 //	go run . -f 2 -spares 2 -schedules 1000000   random schedules
@@ -16,6 +16,8 @@
 //   - A checkpoint is a log prefix, and every chosen entry counts as acknowledged to a client.
 //   - Liveness means that recovery is possible over a reliable network, without an operator.
 //     Timers, pre-vote, discovery of peers and read confirmation (S8) are not modelled.
+//   - A grantor remembers every stop record that it has granted. A server remembers the time of the
+//     last, and refuses all earlier ones too.
 //   - The exhaustive search stores 64-bit fingerprints, so a collision could hide a state.
 package main
 
@@ -43,6 +45,7 @@ func parseBudget(text string) (b budget, err error) {
 	fields := map[string]*int{
 		"campaigns": &b.campaigns, "writes": &b.writes, "swaps": &b.swaps, "moves": &b.moves, "restarts": &b.restarts,
 		"rollbacks": &b.rollbacks, "powerCuts": &b.powerCuts, "clones": &b.clones, "forgets": &b.forgets, "retirements": &b.retirements,
+		"cleanStops": &b.cleanStops,
 	}
 	for _, item := range strings.Split(text, ",") {
 		name, value, _ := strings.Cut(item, "=")

@@ -40,6 +40,17 @@ func TestRulesHoldWithDelayedRetirements(t *testing.T) {
 	}
 }
 
+func TestRulesHoldWithCleanRestartsOfOldAndClonedDisks(t *testing.T) {
+	p := makeParams(t, 1, 0, "campaigns=1,writes=1,clones=1,cleanStops=1")
+	_, found := searchExhaustively(p, 24)
+	failOnViolation(t, p, found)
+	for f := 1; f <= 2; f++ {
+		p := makeParams(t, f, 2, defaultBudget+",cleanStops=8")
+		_, found := searchRandomly(p, 0, 50_000)
+		failOnViolation(t, p, found)
+	}
+}
+
 // firstSeeds skips the schedules that precede the first counterexample of a mutation that is rarely
 // exposed. "go run . -f 2 -spares 2 -schedules 10000000 -mutation all" prints the counts.
 var firstSeeds = map[mutation]uint64{

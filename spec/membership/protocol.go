@@ -9,12 +9,12 @@ func (s *state) isQuorum(p *process, c config, replies incSet) bool {
 }
 
 // isQuorumOf accepts a majority of the voters' incarnations (S11), or a reply from the
-// roster's incarnation on every one of their servers that is not forgotten (S12).
+// incarnation set's incarnation on every one of their servers that is not forgotten (S12).
 func (s *state) isQuorumOf(p *process, voters, replies incSet) bool {
-	if (voters & replies).count() > s.f {
+	if (voters & s.addInheritedVotes(replies)).count() > s.f {
 		return true
 	}
-	servers, replied := voters.servers(), (replies & p.roster).servers()
+	servers, replied := voters.servers(), (replies & p.incarnationSet).servers()
 	switch s.mutation {
 	case trustDisk:
 		return (servers & replies.servers()).count() > s.f
@@ -23,7 +23,7 @@ func (s *state) isQuorumOf(p *process, voters, replies incSet) bool {
 	case coldAnyIncarnation:
 		replied = replies.servers()
 	case coldMajorityAccept:
-		if p.cold && (voters&p.roster).count() <= s.f {
+		if p.cold && (voters&p.incarnationSet).count() <= s.f {
 			return (servers & replied).count() > s.f
 		}
 	case coldPrepareOnly:
@@ -35,8 +35,8 @@ func (s *state) isQuorumOf(p *process, voters, replies incSet) bool {
 }
 
 // startCampaign opens a new ballot at the given place in the ballot order. Any replica with
-// data may campaign, voter or not. It fixes the roster and promises to itself before it sends Prepare.
-func (s *state) startCampaign(p *process, rank uint8, roster incSet) bool {
+// data may campaign, voter or not. It fixes the incarnation set and promises to itself before it sends Prepare.
+func (s *state) startCampaign(p *process, rank uint8, incarnationSet incSet) bool {
 	if p.log == emptyLog || p.tombstone || rank <= s.rank(p.promise) || int(rank) > len(s.ballots) {
 		return false
 	}
@@ -70,7 +70,7 @@ func (s *state) startCampaign(p *process, rank uint8, roster incSet) bool {
 	s.stepDown(p)
 	b := ballotID(len(s.ballots))
 	s.ballots = append(s.ballots, ballot{rank: rank, server: uint8(server), log: p.log})
-	p.proposer = proposer{ballot: b, electorate: electorate, roster: roster, forgotten: s.forgotten}
+	p.proposer = proposer{ballot: b, electorate: electorate, incarnationSet: incarnationSet, forgotten: s.forgotten}
 	p.promise, p.promises = b, p.inc
 	return true
 }

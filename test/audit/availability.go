@@ -10,24 +10,26 @@ import (
 const sampleInterval = 20 * time.Millisecond
 
 // listExcusedSamples returns, for each sample of the run, whether shard may be unavailable. That starts
-// when more than F of its replicas are down. It ends when all are up, because a restarted server does not vote.
+// when more than F of its replicas are down. Unless that took a clean stop, it ends only when all are up, because
+// a server does not vote after a crash.
 func (r *Record) listExcusedSamples(shard int) []bool {
 	isExcused := make([]bool, r.LoadEnd/sampleInterval+1)
 	hasLostMajority := false
 	for sample := range isExcused {
-		now, downCount, downReplicaCount := time.Duration(sample)*sampleInterval, 0, 0
+		now, downReplicaCount, cleanCount := time.Duration(sample)*sampleInterval, 0, 0
 		for server, outages := range r.Outages {
-			if slices.ContainsFunc(outages, func(outage Interval) bool { return outage.Start <= now && now <= outage.End }) {
-				downCount++
-				if r.Replicas[shard][server] {
-					downReplicaCount++
+			index := slices.IndexFunc(outages, func(outage Interval) bool { return outage.Start <= now && now <= outage.End })
+			if index < 0 {
+				continue
+			}
+			if shard == anyShard || r.Replicas[shard][server] {
+				if downReplicaCount++; outages[index].overlapsAny(r.CleanStops[server]) {
+					cleanCount++
 				}
 			}
 		}
-		// With few servers up, any replica set has lost members, whether or not they are known.
-		downReplicaCount = max(downReplicaCount, 2*r.FaultTolerance+1-(r.ServerCount-downCount))
-		hasLostMajority = downReplicaCount > r.FaultTolerance || hasLostMajority && downReplicaCount > 0
-		isExcused[sample] = hasLostMajority
+		hasLostMajority = downReplicaCount-cleanCount > r.FaultTolerance || hasLostMajority && downReplicaCount > 0
+		isExcused[sample] = hasLostMajority || downReplicaCount > r.FaultTolerance
 	}
 	return isExcused
 }
@@ -46,31 +48,21 @@ func (c *checker) checkAvailability(stallLimit time.Duration) {
 			probes[t.Workload] = append(probes[t.Workload], t)
 		}
 	}
-	incompleteCount := 0
-	for shard := range excused {
-		if len(c.record.Replicas[shard]) <= 2*c.record.FaultTolerance {
-			incompleteCount++
-		}
-	}
-	if incompleteCount > 0 {
-		c.notes = append(c.notes, fmt.Sprintf("%d probed shards have replicas that no status report named. "+
-			"Those count as up, which can cause false stalls; fail every server once to name them.", incompleteCount))
-	}
 	var summary probeSummary
 	for _, calls := range probes {
 		c.checkProbe(calls, stallLimit, &summary, func(at time.Duration) bool {
-			return at > c.record.LoadEnd || slices.ContainsFunc(calls[0].Shards, func(shard int) bool { return excused[shard][at/sampleInterval] })
+			return at > c.record.LoadEnd || c.record.areSeparated(calls[0].Shards, at) ||
+				slices.ContainsFunc(calls[0].Shards, func(shard int) bool { return excused[shard][at/sampleInterval] })
 		})
 	}
 	c.notes = append(c.notes,
-		fmt.Sprintf("probes on healthy shards: longest stall %v, at %v; longest wait after a majority returned %v; %d errors %v",
-			summary.longestStall, summary.longestStallStart.Round(time.Millisecond), summary.longestRecovery, len(summary.errors), summary.errors[:min(3, len(summary.errors))]),
+		fmt.Sprintf("probes on healthy shards: longest stall %v, at %v; longest wait after a majority returned %v",
+			summary.longestStall, summary.longestStallStart.Round(time.Millisecond), summary.longestRecovery),
 		fmt.Sprintf("probes without a majority: slowest explicit error %v", summary.slowestRefusal.Round(time.Millisecond)))
 }
 
 type probeSummary struct {
 	longestStall, longestStallStart, longestRecovery, slowestRefusal time.Duration
-	errors                                                           []*Transaction // of calls that began long after an excused period
 }
 
 // checkProbe judges the consecutive calls of one probe. A stall lasts from the start of a call to the
@@ -80,8 +72,9 @@ func (c *checker) checkProbe(calls []*Transaction, stallLimit time.Duration, sum
 	for index, t := range calls {
 		if _, wasExcused := measureHealthyTime(Interval{max(0, t.Start-stallLimit), t.End}, isExcused); !wasExcused {
 			c.checkCount[promiseAvailable]++
+			c.checkCount[promiseNoErrors]++
 			if t.Outcome != outcomeCommitted {
-				summary.errors = append(summary.errors, t)
+				c.addViolation(promiseNoErrors, "%v on shards %v", t, t.Shards)
 			}
 		} else if t.Outcome != outcomeCommitted {
 			c.checkCount[promiseFailFast]++

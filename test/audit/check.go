@@ -3,6 +3,8 @@ package main
 import (
 	"slices"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/test/audit/workload"
 )
 
 const finalWorkload = "final read"
@@ -28,15 +30,14 @@ func checkRecord(record *Record, stallLimit time.Duration) *report {
 	c.checkOutcomes()
 	c.checkCounters()
 	c.checkSnapshots()
+	c.checkUniqueIndex()
+	c.checkFeeds()
 	c.checkAvailability(stallLimit)
+	c.checkProgress(stallLimit)
+	c.checkCatchUp(stallLimit)
+	c.checkRevisions()
+	c.checkRights(stallLimit)
 	return c.report
-}
-
-func findAccess(accesses []Access, item string) Access {
-	if index := slices.IndexFunc(accesses, func(access Access) bool { return access.Item == item }); index >= 0 {
-		return accesses[index]
-	}
-	return Access{}
 }
 
 func (c *checker) orderVersions() {
@@ -47,7 +48,7 @@ func (c *checker) orderVersions() {
 		for _, write := range t.Writes {
 			c.checkCount[promiseDurable]++
 			c.writers[itemVersion{write.Item, write.Version}] = t
-			previous := itemVersion{write.Item, findAccess(t.Reads, write.Item).Version}
+			previous := itemVersion{write.Item, workload.FindAccess(t.Reads, write.Item).Version}
 			if other := c.successors[previous]; other != nil {
 				c.addViolation(promiseFresh, "lost update: %v and %v both overwrote %v", other, t, previous)
 			}
@@ -60,7 +61,7 @@ func (c *checker) orderVersions() {
 func (c *checker) checkRead(reader any, read Access, start time.Duration, ifUncommitted, ifPartial, ifStale promise) {
 	version, written := itemVersion{read.Item, read.Version}, Access{Item: read.Item}
 	if writer := c.writers[version]; writer != nil {
-		written = findAccess(writer.Writes, read.Item)
+		written = workload.FindAccess(writer.Writes, read.Item)
 	} else if read.Version != "" {
 		c.addViolation(ifUncommitted, "%v read %v, which no committed transaction wrote", reader, version)
 		return
@@ -106,7 +107,7 @@ func (c *checker) addDependencies(g *graph, node any, reads []Access) {
 }
 
 // checkSerialOrder looks for a cycle of dependencies and real-time order. Real time is a chain with one
-// node for each time at which an outcome became known.
+// node for each time at which an outcome became known. An export counts as a read-only transaction.
 func (c *checker) checkSerialOrder() {
 	g := newGraph()
 	var times []time.Duration
@@ -126,6 +127,17 @@ func (c *checker) checkSerialOrder() {
 	for _, t := range c.record.Transactions {
 		if index, _ := slices.BinarySearch(times, t.Start); index > 0 && t.hasCurrentReads() {
 			g.addEdge(times[index-1], t)
+		}
+	}
+	for _, s := range c.record.Snapshots {
+		if s.Source == exportSource {
+			c.addDependencies(g, s.formatName(), s.States[0])
+			if index, _ := slices.BinarySearch(times, s.Start); index > 0 {
+				g.addEdge(times[index-1], s.formatName())
+			}
+			if index, _ := slices.BinarySearch(times, s.End); index < len(times) {
+				g.addEdge(s.formatName(), times[index])
+			}
 		}
 	}
 	if cycle := g.findCycle(); cycle != nil {
@@ -153,8 +165,13 @@ func (c *checker) checkOutcomes() {
 		}
 	}
 	for _, t := range c.record.Transactions {
-		if first := committedByKey[t.IdempotencyKey]; t.Outcome == outcomeReplayed && (first == nil || first.Start > t.End) {
+		if t.Outcome != outcomeReplayed {
+			continue
+		}
+		if first := committedByKey[t.IdempotencyKey]; first == nil || first.Start > t.End {
 			c.addViolation(promiseIdempotent, "%v returned nil, but no call with its key had committed", t)
+		} else if t.Method != methodUpdate && t.Version != first.Version {
+			c.addViolation(promiseIdempotent, "%v succeeded with another request or result than %v", t, first)
 		}
 	}
 }
@@ -169,19 +186,33 @@ func (c *checker) checkSnapshots() {
 		}
 	}
 	for _, s := range c.record.Snapshots {
-		name := s.Source + " from " + s.Start.String()
+		name, p := s.formatName(), promiseSnapshots
+		switch s.Source {
+		case liveQuerySource:
+			p = promiseLive
+		case archiveSource, restoreSource:
+			p = promiseArchive
+		}
 		if s.Error != "" || s.CurrentAt > 0 && len(s.States) == 0 {
-			c.addViolation(promiseSnapshots, "%s ended after %d states, with error %q", name, len(s.States), s.Error)
+			c.addViolation(p, "%s ended after %d states, with error %q", name, len(s.States), s.Error)
 		}
 		g := newGraph()
 		for index, state := range s.States {
-			c.checkCount[promiseSnapshots]++
+			c.checkCount[p]++
 			currentAt := s.Start
 			if index == len(s.States)-1 {
 				currentAt = max(currentAt, s.CurrentAt)
 			}
 			for _, read := range state {
-				c.checkRead(name, read, currentAt, promiseSnapshots, promiseSnapshots, promiseSnapshots)
+				if writer := c.writers[itemVersion{read.Item, read.Version}]; p == promiseArchive && writer != nil && writer.Start > s.End {
+					c.addViolation(p, "%s has %v, which began after %v", name, writer, s.End)
+				}
+				successor := c.successors[itemVersion{read.Item, read.Version}]
+				if p == promiseLive && currentAt == s.Start && successor != nil && (successor.Client != s.Client || successor.Outcome == outcomePending) {
+					c.checkRead(name, read, 0, p, p, p) // it starts after the commits of its own client only
+				} else {
+					c.checkRead(name, read, currentAt, p, p, p)
+				}
 			}
 			c.addDependencies(g, index, state)
 			g.addEdge(index, index+1)
@@ -189,7 +220,7 @@ func (c *checker) checkSnapshots() {
 		// Only a transaction that began before the last state can precede one.
 		g.addReachableEdges(0, writes, func(node any) bool { return node.(*Transaction).Start <= s.End })
 		if cycle := g.findCycle(); cycle != nil {
-			c.addViolation(promiseSnapshots, "%s: cycle of %d transactions and state indexes: %v", name, len(cycle), cycle[:min(8, len(cycle))])
+			c.addViolation(p, "%s: cycle of %d transactions and state indexes: %v", name, len(cycle), cycle[:min(8, len(cycle))])
 		}
 	}
 }
@@ -224,8 +255,8 @@ func (c *checker) checkCounters() {
 			for _, read := range t.Reads {
 				expected += totals[itemVersion{read.Item, read.Version}]
 			}
-			if value != expected || max(value, -value) > counterLimit {
-				c.addViolation(promiseCounters, "%v read %s = %d; expected %d, within ±%d", t, counter, value, expected, counterLimit)
+			if value != expected || max(value, -value) > workload.CounterLimit {
+				c.addViolation(promiseCounters, "%v read %s = %d; expected %d, within ±%d", t, counter, value, expected, workload.CounterLimit)
 			}
 		}
 		for counter, delta := range t.Adds {
@@ -245,7 +276,7 @@ func (c *checker) checkBoundError(t *Transaction, counter string, delta int64, a
 			extreme += add
 		}
 	}
-	if delta > 0 && extreme <= counterLimit || delta < 0 && extreme >= -counterLimit {
+	if delta > 0 && extreme <= workload.CounterLimit || delta < 0 && extreme >= -workload.CounterLimit {
 		c.addViolation(promiseCounters, "%v could take %s only to %d", t, counter, extreme)
 	}
 }

@@ -3,13 +3,16 @@ package main
 import (
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/test/audit/workload"
 )
 
 const testStallLimit = 5 * time.Second
 
 // newCall returns a committed call from second start to second end. reads has pairs of item and version.
 func newCall(version string, start, end int, writtenItem string, reads ...string) *Transaction {
-	t := &Transaction{Version: version, Start: time.Duration(start) * time.Second, End: time.Duration(end) * time.Second, Outcome: outcomeCommitted}
+	t := &Transaction{Start: time.Duration(start) * time.Second, End: time.Duration(end) * time.Second, Outcome: outcomeCommitted}
+	t.Version, t.Method = version, methodUpdate
 	for index := 0; index < len(reads); index += 2 {
 		t.Reads = append(t.Reads, Access{Item: reads[index], Version: reads[index+1]})
 	}
@@ -45,12 +48,16 @@ func newValidRun() *validRun {
 	r.add.Adds, r.bound.Adds, r.counterView.Counters = map[string]int64{"n": 7}, map[string]int64{"n": 7}, map[string]int64{"n": 7}
 	r.bound.Outcome, r.final.Workload = outcomeBound, finalWorkload
 	r.refusedProbe.Outcome, r.refusedProbe.Shards, r.lastProbe.Shards = outcomeRefused, []int{1}, []int{1}
-	r.FaultTolerance, r.ServerCount, r.LoadEnd = 2, 9, 30*time.Second
+	r.FaultTolerance, r.LoadEnd = 2, 30*time.Second
 	outage := []Interval{{9 * time.Second, 20 * time.Second}}
 	r.Outages = map[string][]Interval{"s1": outage, "s2": outage, "s3": outage}
 	r.Replicas[1] = map[string]bool{"s1": true, "s2": true, "s3": true}
 	r.Transactions = []*Transaction{r.writeX, r.writeY, r.view, r.pending, r.replay, r.add, r.bound, r.counterView, r.final, r.refusedProbe, r.lastProbe}
 	r.Snapshots = []*Snapshots{r.watch}
+	r.view.Revision, r.final.Timeout = "first", callTimeout
+	r.Deployments = []Deployment{{Interval{0, 1}, "first", true}, {Interval{2, 3}, "second", false}}
+	r.Forbidden = []ForbiddenOperation{{Name: "Put"}, {Name: revokedOperation, Interval: outage[0], IsGranted: true}}
+	r.Unhealthy["s1"] = []Interval{{9 * time.Second, 30 * time.Second}}
 	return r
 }
 
@@ -60,12 +67,27 @@ func TestValidRecordPasses(t *testing.T) {
 	}
 }
 
+// replaceOutagesBySplit separates shards 1 and 2 from the others, and moves the probes to shards.
+func (r *validRun) replaceOutagesBySplit(shards ...int) {
+	r.Splits, r.Outages = []Split{{r.Outages["s1"][0], []string{"s1", "s2", "s3", "s4"}}}, nil
+	r.Replicas[2] = map[string]bool{"s2": true, "s3": true, "s4": true}
+	r.refusedProbe.Shards, r.lastProbe.Shards = shards, shards
+}
+
+func TestProbeAcrossASplitMayFail(t *testing.T) {
+	run := newValidRun()
+	run.replaceOutagesBySplit(1, 3)
+	if violations := checkRecord(run.Record, testStallLimit).violations; len(violations) > 0 {
+		t.Errorf("violations = %v, expected none", violations)
+	}
+}
+
 func TestDamagedOrMisplacedValueHasNoWriter(t *testing.T) {
-	value := encodeValue("x", "a")
-	if version := decodeVersion("x", value); version != "a" {
+	value := workload.EncodeValue("x", "a")
+	if version := workload.DecodeVersion("x", value); version != "a" {
 		t.Errorf("version = %q, expected \"a\"", version)
 	}
-	if decodeVersion("y", value) == "a" || decodeVersion("x", value[:len(value)-1]) == "a" {
+	if workload.DecodeVersion("y", value) == "a" || workload.DecodeVersion("x", value[:len(value)-1]) == "a" {
 		t.Error("another key's value, or a truncated one, has its writer's version")
 	}
 }
@@ -95,6 +117,21 @@ func TestPlantedViolationsAreRejected(t *testing.T) {
 		{"stall with two servers down", promiseAvailable, func(r *validRun) { delete(r.Outages, "s3") }},
 		{"stall with three other servers down", promiseAvailable, func(r *validRun) { delete(r.Replicas[1], "s3") }},
 		{"stall after the servers returned", promiseAvailable, func(r *validRun) { r.lastProbe.End = 26 * time.Second }},
+		{"stall after a clean restart", promiseAvailable, func(r *validRun) {
+			r.Outages["s3"] = []Interval{{9 * time.Second, 11 * time.Second}}
+			r.CleanStops["s3"] = r.Outages["s3"]
+		}},
+		{"stall inside one part of a split", promiseAvailable, func(r *validRun) { r.replaceOutagesBySplit(1, 2) }},
+		{"one failed probe", promiseNoErrors, func(r *validRun) { r.refusedProbe.Start, r.refusedProbe.End = 1, 2 }},
+		{"one failed call", promiseNoErrors, func(r *validRun) { r.final.Outcome = outcomeRefused }},
+		{"starved call", promiseNoStarvation, func(r *validRun) { r.final.End += 10 * time.Second }},
+		{"stalled watch", promiseNoStarvation, func(r *validRun) { r.watch.Times = []time.Duration{0, 1, 35 * time.Second} }},
+		{"server stays behind", promiseCatchUp, func(r *validRun) { r.Unhealthy["s1"][0].End = 90 * time.Second }},
+		{"replicas differ", promiseCatchUp, func(r *validRun) { r.VerifyError = "shard 1 differs" }},
+		{"replaced revision", promiseDeployed, func(r *validRun) { r.Deployments[1].HasSucceeded = true }},
+		{"forbidden write", promiseRights, func(r *validRun) { r.Forbidden[0].IsGranted = true }},
+		{"ignored revocation", promiseRights, func(r *validRun) { r.Forbidden[1].Interval = Interval{} }},
+		{"replay with another result", promiseIdempotent, func(r *validRun) { r.replay.Method = methodCall }},
 		{"doubled add", promiseCounters, func(r *validRun) { r.add.Adds["n"], r.bound.Adds["n"], r.counterView.Counters["n"] = 6, 7, 12 }},
 		{"counter out of bounds", promiseCounters, func(r *validRun) { r.add.Adds["n"], r.counterView.Counters["n"] = 13, 13 }},
 		{"ErrBound without a cause", promiseCounters, func(r *validRun) { r.bound.Adds["n"] = 5 }},
@@ -104,6 +141,10 @@ func TestPlantedViolationsAreRejected(t *testing.T) {
 		{"frame without an indirect dependency", promiseSnapshots, func(r *validRun) {
 			r.Transactions = append(r.Transactions, newCall("l", 4, 5, "z", "z", "", "y", "b"))
 			r.watch.States = [][]Access{{{Item: "x"}, {Item: "z", Version: "l"}}, newState("d", "b")}
+		}},
+		{"export without an earlier, independent commit", promiseSerializable, func(r *validRun) {
+			r.Transactions = append(r.Transactions, newCall("l", 4, 5, "z", "z", ""))
+			r.Snapshots = append(r.Snapshots, &Snapshots{Source: exportSource, End: time.Minute, States: [][]Access{{{Item: "x"}, {Item: "z", Version: "l"}}}})
 		}},
 		{"frame goes back", promiseSnapshots, func(r *validRun) { r.watch.States[0], r.watch.States[1] = r.watch.States[1], r.watch.States[0] }},
 		{"stale first frame", promiseSnapshots, func(r *validRun) { r.watch.Start = 3 * time.Second }},

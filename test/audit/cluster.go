@@ -20,6 +20,7 @@ const savedSuffix = ".saved"
 // localCluster is a `qgraph dev` cluster whose servers this program stops and restarts.
 type localCluster struct {
 	options options
+	record  *Record
 	dev     *exec.Cmd
 	Servers []*localServer
 }
@@ -39,8 +40,9 @@ type localServer struct {
 func startLocalCluster(o options) (*localCluster, error) {
 	directory := filepath.Join(o.outputDirectory, "cluster")
 	cluster := &localCluster{options: o, dev: exec.Command(o.binary, append([]string{
-		"dev", "--data-dir", directory, "--shards", "64", "--servers", strconv.Itoa(o.serverCount), "--base-port", strconv.Itoa(o.basePort),
+		"dev", "--data-dir", directory, "--servers", strconv.Itoa(o.serverCount), "--base-port", strconv.Itoa(o.basePort),
 		"--server-cpus", "2", "--server-memory", "512MiB", "--server-flag=--checkpoint-interval=7s", "--enable-fault-injection",
+		"--tls=" + strconv.FormatBool(o.isEnabled("rights")),
 	}, o.devArguments...)...)}
 	output, err := cluster.dev.StdoutPipe()
 	if err != nil {

@@ -7,11 +7,12 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/test/audit/workload"
 )
 
 type serverAction func(context.Context, *localCluster, *localServer) error
@@ -28,6 +29,9 @@ var (
 	resumeServer            = sendSignal(syscall.SIGCONT)
 	restartServer           = restartAfter(func(string) error { return nil })
 	healNetwork             = setNetworkFaults(func([]int) jsonObject { return jsonObject{} })
+	cutAllLinksButOne       = setNetworkFaults(func(all []int) jsonObject {
+		return jsonObject{"drop_to": all[1:], "drop_from": all[1:]}
+	})
 )
 
 var faults = []fault{
@@ -36,12 +40,16 @@ var faults = []fault{
 	{"kill all", 0, killServer, restartAfter(saveDirectory)},
 	{"pause two", 2, pauseServer, resumeServer},
 	{"empty the disks of two", 2, killServer, restartAfter(os.RemoveAll)},
+	{"kill two and restart others cleanly", 2, killAndRestartOthers, stopThen(restartServer)},
+	{"empty the disk of one and give it a tenth of its CPU", 1, throttleEmptyServer, stopThen(resumeServer)},
 	{"pause three", 3, pauseServer, resumeServer},
 	{"terminate two", 2, sendSignal(syscall.SIGTERM), restartServer},
 	{"pause all", 0, pauseServer, resumeServer},
 	{"restore old disks of two", 2, killServer, restartAfter(restoreDirectory)},
 	{"cut two off from their peers", 2, setNetworkFaults(func(all []int) jsonObject { return jsonObject{"drop_to": all, "drop_from": all} }), healNetwork},
-	{"flap the links of two", 2, flapLinks, stopFlapping},
+	{"leave two with one link each", 2, cutAllLinksButOne, healNetwork},
+	{"split the servers in half", 0, splitServers, healSplit},
+	{"flap the links of two", 2, flapLinks, stopThen(healNetwork)},
 	{"delay two", 2, setNetworkFaults(func([]int) jsonObject { return jsonObject{"extra_delay_ns": 100 * time.Millisecond} }), healNetwork},
 }
 
@@ -81,39 +89,81 @@ func setNetworkFaults(describe func(serverNumbers []int) jsonObject) serverActio
 		for index := range numbers {
 			numbers[index]++
 		}
-		return requestURL(ctx, recoveryTimeout, http.MethodPut, "http://"+s.HTTPAddress+"/debug/faults", describe(numbers), &struct{}{})
+		url := c.options.web.scheme + s.HTTPAddress + "/debug/faults"
+		return c.options.web.requestURL(ctx, recoveryTimeout, http.MethodPut, url, describe(numbers), &struct{}{})
 	}
 }
 
 // flapLinks drops what s sends to a changing half of the servers, so that a decision reaches only some shards.
 func flapLinks(ctx context.Context, c *localCluster, s *localServer) error {
 	cutHalf := setNetworkFaults(func(all []int) jsonObject { return jsonObject{"drop_to": all[:len(all)/2]} })
-	flapping, stop := context.WithCancel(ctx)
+	s.repeatInBackground(ctx, func(fault context.Context) error {
+		err := cutHalf(ctx, c, s)
+		sleepFor(fault, rand.N(400*time.Millisecond))
+		err = errors.Join(err, healNetwork(ctx, c, s))
+		sleepFor(fault, rand.N(time.Second))
+		return err
+	})
+	return nil
+}
+
+// repeatInBackground repeats step until it fails or s.stopFault is called, which also ends its context.
+func (s *localServer) repeatInBackground(ctx context.Context, step func(fault context.Context) error) {
+	fault, stop := context.WithCancel(ctx)
 	result := make(chan error, 1)
 	s.stopFault = func() error { stop(); return <-result }
 	go func() {
 		var err error
-		for err == nil && flapping.Err() == nil {
-			err = cutHalf(ctx, c, s)
-			sleepFor(flapping, rand.N(400*time.Millisecond))
-			err = errors.Join(err, healNetwork(ctx, c, s))
-			sleepFor(flapping, rand.N(time.Second))
+		for err == nil && fault.Err() == nil {
+			err = step(fault)
 		}
 		result <- err
 	}()
-	return nil
 }
 
-func stopFlapping(_ context.Context, _ *localCluster, s *localServer) error { return s.stopFault() }
+// stopThen ends a server's background fault before repair.
+func stopThen(repair serverAction) serverAction {
+	return func(ctx context.Context, c *localCluster, s *localServer) error {
+		return errors.Join(s.stopFault(), repair(ctx, c, s))
+	}
+}
+
+func throttleEmptyServer(ctx context.Context, c *localCluster, s *localServer) error {
+	err := restartAfter(os.RemoveAll)(ctx, c, s)
+	s.repeatInBackground(ctx, func(fault context.Context) error {
+		err := pauseServer(ctx, c, s)
+		sleepFor(fault, 90*time.Millisecond)
+		err = errors.Join(err, resumeServer(ctx, c, s))
+		sleepFor(fault, 10*time.Millisecond)
+		return err
+	})
+	return err
+}
+
+// killAndRestartOthers kills s. For the first of its two targets, it also restarts one other server after another
+// by SIGTERM. Each restart is followed by more than the stall limit, so a shard that waits for the two is noticed.
+func killAndRestartOthers(ctx context.Context, c *localCluster, s *localServer) error {
+	s.repeatInBackground(ctx, func(fault context.Context) error {
+		if !sleepFor(fault, rand.N(time.Second)) || s != c.Servers[0] {
+			return nil
+		}
+		other, start := workload.ChooseOne(c.Servers[2:]), c.record.getTime()
+		for err := other.process.Signal(syscall.SIGTERM); err == nil; err = other.process.Signal(syscall.Signal(0)) {
+			if time.Sleep(10 * time.Millisecond); c.record.getTime()-start > recoveryTimeout {
+				return fmt.Errorf("%s still runs %v after SIGTERM", other.ID, recoveryTimeout)
+			}
+		}
+		time.Sleep(300 * time.Millisecond) // recordOutages must notice the stop
+		c.record.CleanStops[other.ID] = append(c.record.CleanStops[other.ID], Interval{start, c.record.getTime()})
+		err := other.startProcess()
+		sleepFor(fault, 2*c.options.stallLimit)
+		return err
+	})
+	return killServer(ctx, c, s)
+}
 
 func (c *localCluster) runClusterCommand(ctx context.Context, arguments ...string) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	arguments = slices.Concat([]string{"cluster"}, arguments, []string{"--address", strings.Join(c.listAddresses(), ",")})
-	if output, err := exec.CommandContext(ctx, c.options.binary, arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %v: %w: %s", c.options.binary, arguments, err, output)
-	}
-	return nil
+	return getError(runQgraph(ctx, c.options, append([]string{"cluster"}, arguments...)...))
 }
 
 func drainServer(ctx context.Context, c *localCluster, s *localServer) error {
@@ -136,6 +186,7 @@ func rejoinServer(ctx context.Context, c *localCluster, s *localServer) error {
 
 // injectFaults applies the faults in turn until ctx ends, and waits for recovery after each.
 func (c *localCluster) injectFaults(ctx context.Context, o options, record *Record) error {
+	c.options, c.record = o, record
 	schedule, lifetime := faults, context.WithoutCancel(ctx)
 	if o.isRebalancing {
 		schedule = rebalancingFaults
@@ -152,7 +203,8 @@ func (c *localCluster) injectFaults(ctx context.Context, o options, record *Reco
 			targets = targets[:f.serverCount]
 		}
 		var err error
-		description := fmt.Sprintf("%.1fs %s:", record.getTime().Seconds(), f.name)
+		start := record.getTime()
+		description := fmt.Sprintf("%.1fs %s:", start.Seconds(), f.name)
 		for _, server := range targets {
 			description += " " + server.ID
 			err = errors.Join(err, f.inject(lifetime, c, server))
@@ -162,6 +214,7 @@ func (c *localCluster) injectFaults(ctx context.Context, o options, record *Reco
 		for _, server := range targets {
 			err = errors.Join(err, f.repair(lifetime, c, server))
 		}
+		record.FaultPeriods = append(record.FaultPeriods, Interval{start, record.getTime()})
 		if err == nil {
 			_, err = waitUntilHealthy(lifetime, o)
 		}

@@ -3,17 +3,32 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/test/audit/workload"
 )
 
 type jsonObject = map[string]any
 
-var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}
+// webClient sends requests to HTTP ports.
+type webClient struct {
+	client        *http.Client
+	scheme, token string
+}
+
+// newWebClient uses plain HTTP if config is nil.
+func newWebClient(config *tls.Config) webClient {
+	transport := &http.Transport{MaxIdleConnsPerHost: 16, TLSClientConfig: config}
+	if config == nil {
+		return webClient{client: &http.Client{Transport: transport}, scheme: "http://"}
+	}
+	return webClient{client: &http.Client{Transport: transport}, scheme: "https://"}
+}
 
 // httpError is the body of an error response.
 type httpError struct {
@@ -50,28 +65,31 @@ func (r *readResponse) listObjects() (objects []qgraph.Object) {
 }
 
 func (a *auditor) chooseURL(path string) string {
-	return "http://" + chooseOne(a.status.Servers).HTTPAddress + path
+	return a.options.web.scheme + workload.ChooseOne(a.status.Servers).HTTPAddress + path
 }
 
 // requestJSON posts request to a random server.
 func (a *auditor) requestJSON(ctx context.Context, timeout time.Duration, path string, request, response any) error {
-	return requestURL(ctx, timeout, http.MethodPost, a.chooseURL(path), request, response)
+	return a.options.web.requestURL(ctx, timeout, http.MethodPost, a.chooseURL(path), request, response)
 }
 
-func requestURL(ctx context.Context, timeout time.Duration, method, url string, request, response any) error {
+func (w webClient) requestURL(ctx context.Context, timeout time.Duration, method, url string, request, response any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return streamURL(ctx, method, url, request, func(body *json.Decoder) error { return body.Decode(response) })
+	return w.streamURL(ctx, method, url, request, func(body *json.Decoder) error { return body.Decode(response) })
 }
 
 // streamURL calls readBody if the status is 200.
-func streamURL(ctx context.Context, method, url string, request any, readBody func(*json.Decoder) error) error {
+func (w webClient) streamURL(ctx context.Context, method, url string, request any, readBody func(*json.Decoder) error) error {
 	body, _ := json.Marshal(request) // maps, slices and strings always encode
 	httpRequest, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	httpResponse, err := httpClient.Do(httpRequest)
+	if w.token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+w.token)
+	}
+	httpResponse, err := w.client.Do(httpRequest)
 	if err != nil {
 		return err
 	}

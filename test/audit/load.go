@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/test/audit/workload"
 )
 
 const (
@@ -24,8 +26,6 @@ const (
 	maxProbeCount   = 64
 )
 
-var errFunction = errors.New("the transaction function failed on purpose")
-
 // auditor applies the load and fills the record.
 type auditor struct {
 	options     options
@@ -33,6 +33,7 @@ type auditor struct {
 	prefix      string
 	status      clusterStatus // at the start
 	clients     []*qgraph.Client
+	firstCursor string // of the change feed
 	lastVersion atomic.Int64
 	// lifetime bounds the resolvers, which outlive the load.
 	lifetime  context.Context
@@ -52,9 +53,13 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 
 func (a *auditor) chooseClient() *qgraph.Client {
 	if rand.N(10) == 0 {
-		return chooseOne(a.clients[busyClientCount:])
+		return workload.ChooseOne(a.clients[busyClientCount:])
 	}
-	return chooseOne(a.clients[:busyClientCount])
+	return workload.ChooseOne(a.clients[:busyClientCount])
+}
+
+func (a *auditor) getClientNumber(client *qgraph.Client) int {
+	return slices.Index(a.clients, client) + 1
 }
 
 // chooseTimeout returns a timeout that in one call of eight tends to end during the commit.
@@ -65,42 +70,48 @@ func chooseTimeout() time.Duration {
 	return callTimeout
 }
 
+func listOptions(t *Transaction, stats *qgraph.Stats) []qgraph.TxOption {
+	if t.IdempotencyKey == "" {
+		return []qgraph.TxOption{qgraph.WithStats(stats)}
+	}
+	return []qgraph.TxOption{qgraph.WithStats(stats), qgraph.WithIdempotencyKey(t.IdempotencyKey)}
+}
+
 // callTransaction calls Update or View once, and records t. Other clients resolve a pending outcome.
-func (a *auditor) callTransaction(client *qgraph.Client, t *Transaction, isWrite bool, timeout time.Duration, function transactionFunction) Outcome {
-	ctx, cancel := context.WithTimeout(a.lifetime, timeout)
+func (a *auditor) callTransaction(client *qgraph.Client, t *Transaction, function func(*workload.Run) error) Outcome {
+	ctx, cancel := context.WithTimeout(a.lifetime, t.Timeout)
 	defer cancel()
 	var stats qgraph.Stats
-	call, options := client.View, []qgraph.TxOption{qgraph.WithStats(&stats)}
-	if isWrite {
+	call := client.View
+	if t.Method == methodUpdate {
 		call = client.Update
 	}
-	if t.IdempotencyKey != "" {
-		options = append(options, qgraph.WithIdempotencyKey(t.IdempotencyKey))
-	}
-	t.Start = a.record.getTime()
+	t.Client, t.Start = a.getClientNumber(client), a.record.getTime()
 	err := recoverFunctionPanic(func() error {
 		return call(ctx, func(tx *qgraph.Tx) error {
-			t.RunStart = a.record.getTime()
-			t.Version, t.Reads, t.Writes, t.Adds, t.Counters, t.Anomaly = a.createVersion(), nil, nil, nil, nil, ""
-			return function(&functionRun{t, tx, a.prefix})
-		}, options...)
+			t.RunCount++
+			t.RunStart, t.Accesses = a.record.getTime(), workload.Accesses{Version: a.createVersion()}
+			return function(workload.NewRun(tx, workload.Request{Prefix: a.prefix}, &t.Accesses))
+		}, listOptions(t, &stats)...)
 	})
 	t.End, t.CacheHitCount, t.Outcome = a.record.getTime(), stats.CacheHits, classifyResult(err, stats.Replayed)
 	if err != nil {
 		t.Error = err.Error()
 	}
 	if pending, ok := errors.AsType[*qgraph.PendingError](err); ok {
-		a.resolveTwice(t, func(ctx context.Context) (bool, error) { return a.resolveAttempt(ctx, client, pending.Attempt) })
+		a.resolveTwice(t, func(ctx context.Context) (bool, error) {
+			return a.chooseOtherClient(client).Resolve(ctx, pending.Attempt)
+		})
 	}
 	a.record.addTransaction(t)
 	return t.Outcome
 }
 
-// recoverFunctionPanic returns errFunction if call panics with it.
+// recoverFunctionPanic returns workload.ErrFunction if call panics with it.
 func recoverFunctionPanic(call func() error) (err error) {
 	defer func() {
-		if value := recover(); value == errFunction { //nolint:errorlint // the panic's value itself
-			err = errFunction
+		if value := recover(); value == workload.ErrFunction { //nolint:errorlint // the panic's value itself
+			err = workload.ErrFunction
 		} else if value != nil {
 			panic(value)
 		}
@@ -117,23 +128,24 @@ func classifyResult(err error, isReplayed bool) Outcome {
 		return outcomeCommitted
 	case isPending:
 		return outcomePending
-	case errors.Is(err, errFunction):
+	case errors.Is(err, workload.ErrFunction):
 		return outcomeValidated
 	case errors.Is(err, qgraph.ErrBound):
 		return outcomeBound
+	case errors.Is(err, qgraph.ErrUniqueViolation):
+		return outcomeUnique
 	case errors.Is(err, context.DeadlineExceeded):
 		return outcomeTimeout
 	}
 	return outcomeRefused
 }
 
-// resolveAttempt asks a client other than sender.
-func (a *auditor) resolveAttempt(ctx context.Context, sender *qgraph.Client, attempt qgraph.Attempt) (bool, error) {
+func (a *auditor) chooseOtherClient(sender *qgraph.Client) *qgraph.Client {
 	client := sender
 	for client == sender {
-		client = chooseOne(a.clients)
+		client = workload.ChooseOne(a.clients)
 	}
-	return client.Resolve(ctx, attempt)
+	return client
 }
 
 // resolveTwice gets two answers in the background. They are up to 8 s apart, so that the second often
@@ -152,77 +164,73 @@ func (a *auditor) resolveTwice(t *Transaction, resolve func(context.Context) (bo
 	})
 }
 
-// runWorker makes its share of options.rate calls a second until ctx ends.
-func (a *auditor) runWorker(ctx context.Context) {
-	var weighted []workload
-	for _, w := range workloads {
-		for range w.weight {
-			weighted = append(weighted, w)
-		}
+func (a *auditor) countProbes() int { return min(maxProbeCount, 1+a.options.rate/20) }
+
+func (a *auditor) listProbeKeys(index int) (keys []string, shards []int) {
+	for _, tag := range workload.ListKeys(2, "probe%d-", index) { // a key with a tag never moves
+		keys = append(keys, a.prefix+"{"+tag+"}")
+		shards = append(shards, int(xxhash.Sum64String(tag)%uint64(a.status.Shards.Total)))
 	}
-	for sleepFor(ctx, rand.N(2*time.Duration(a.options.workerCount)*time.Second/time.Duration(a.options.rate))) {
-		w, group, isWrite, variant := chooseOne(weighted), rand.N(groupCount), rand.N(5) < 3, rand.N(20)
-		function := func(r *functionRun) error {
-			if err := w.run(r, group, isWrite); err != nil || variant != 0 {
-				return err
-			}
-			if rand.N(2) == 0 {
-				panic(errFunction)
-			}
-			return errFunction
-		}
-		switch {
-		case variant == 1 && isWrite:
-			a.repeatIdempotently(ctx, w.name, function)
-		case variant == 2:
-			chooseOne(httpWorkloads)(a, group)
-		default:
-			a.callTransaction(a.chooseClient(), &Transaction{Workload: w.name}, isWrite, chooseTimeout(), function)
-		}
-	}
+	return keys, shards
 }
 
-// repeatIdempotently sends one request from two clients at once, each of which repeats it after an error.
-func (a *auditor) repeatIdempotently(ctx context.Context, name string, function transactionFunction) {
-	key := a.prefix + a.createVersion()
-	var senders sync.WaitGroup
-	for range 2 {
-		senders.Go(func() {
-			for timeout := time.Millisecond << rand.N(6); timeout < callTimeout && ctx.Err() == nil; timeout *= 8 {
-				outcome := a.callTransaction(a.chooseClient(), &Transaction{Workload: name, IdempotencyKey: key}, true, timeout, function)
-				if outcome == outcomeCommitted || outcome == outcomeReplayed {
-					return
-				}
-			}
-		})
+// locateProbes records the replica sets of the probes' shards.
+func (a *auditor) locateProbes() error {
+	var group errgroup.Group
+	group.SetLimit(4)
+	for index := range a.countProbes() {
+		keys, _ := a.listProbeKeys(index)
+		for _, key := range keys {
+			group.Go(func() error { return a.recordReplicaSet(key) })
+		}
 	}
-	senders.Wait()
+	return group.Wait()
 }
 
 // runProbe writes two keys of its own, on known shards, until ctx ends. Every fourth probe only reads
 // them, because a View cannot be pending and so must fail fast.
 func (a *auditor) runProbe(ctx context.Context, index int) {
-	keys, shards := listKeys(2, "%sprobe/%d/", a.prefix, index), []int{}
-	for _, key := range keys {
-		shards = append(shards, int(xxhash.Sum64String(key)%uint64(a.status.Shards.Total)))
-	}
+	keys, shards := a.listProbeKeys(index)
 	client, isWrite := a.clients[index%len(a.clients)], index%4 != 3
 	for sleepFor(ctx, rand.N(probeInterval)) {
 		t := &Transaction{Workload: fmt.Sprint("probe ", index), Shards: shards}
-		a.callTransaction(client, t, isWrite, a.options.stallLimit, func(r *functionRun) error {
-			if err := r.readItems(keys...); err != nil || !isWrite {
+		t.Method, t.Timeout = methodView, a.options.stallLimit
+		if isWrite {
+			t.Method = methodUpdate
+		}
+		a.callTransaction(client, t, func(r *workload.Run) error {
+			if err := r.ReadItems(keys...); err != nil || !isWrite {
 				return err
 			}
-			return errors.Join(r.writeItem(keys[0]), r.writeItem(keys[1]))
+			return errors.Join(r.WriteItem(keys[0]), r.WriteItem(keys[1]))
 		})
 	}
 }
 
-// createObjects creates the objects that Add and AddRef need.
+// createObjects creates the objects that Add, AddRef and SetGroup need, the ballast and the indexes.
 func (a *auditor) createObjects() error {
+	for index := range a.options.ballastMiB {
+		keys := workload.ListKeys(1<<20/workload.BallastBytes, "%s%s%d/", workload.BallastPrefix, a.prefix, index)
+		t := &Transaction{Workload: "ballast", Method: methodUpdate, Timeout: callTimeout}
+		outcome := a.callTransaction(a.clients[len(a.clients)-1], t, func(r *workload.Run) error {
+			err := r.ReadItems(keys...)
+			for _, key := range keys {
+				err = errors.Join(err, r.WriteItem(key))
+			}
+			return err
+		})
+		if outcome != outcomeCommitted {
+			return fmt.Errorf("writing the ballast: %s", t.Error)
+		}
+	}
+	for _, index := range workload.ListIndexes(a.prefix) {
+		if err := a.createIndex(index); err != nil {
+			return err
+		}
+	}
 	return a.clients[0].Update(a.lifetime, func(tx *qgraph.Tx) (err error) {
-		for group := range groupCount {
-			for _, key := range append(listTrucks(a.prefix, group), getDepotKey(a.prefix, group)) {
+		for group := range workload.GroupCount {
+			for _, key := range workload.ListPermanentKeys(a.prefix, group) {
 				err = errors.Join(err, tx.Put(key, nil))
 			}
 		}
@@ -232,34 +240,32 @@ func (a *auditor) createObjects() error {
 
 // readFinalState reads every item that any call tried to write, and every counter, with a new client.
 func (a *auditor) readFinalState() error {
-	client, err := qgraph.Connect(a.lifetime, qgraph.Config{Addresses: a.options.addresses})
+	client, err := qgraph.Connect(a.lifetime, a.options.getClientConfig())
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	var functions []transactionFunction
-	for group := range groupCount {
-		functions = append(functions, func(r *functionRun) error {
-			return errors.Join(r.traverseTrucks(group), r.readCopies(listCopies(r.prefix, group)))
-		})
-		for _, run := range []func(*functionRun, int, bool) error{runTokens, runCounters} {
-			functions = append(functions, func(r *functionRun) error { return run(r, group, false) })
-		}
+	var functions []func(*workload.Run) error
+	for group := range workload.GroupCount {
+		functions = append(functions, workload.ListFinalReads(group)...)
+		functions = append(functions, func(r *workload.Run) error { return r.ReadVehicles("plates", group) })
 	}
-	items := map[string]bool{}
+	items, queues := map[string]bool{}, map[string]bool{}
 	for _, t := range a.record.Transactions {
 		for _, write := range t.Writes {
 			if write.Location == "" {
 				items[write.Item] = true
+			} else if queue, _ := workload.ParseTicketKey(write.Item); write.Location == workload.QueueLocation && !queues[queue] {
+				queues[queue], functions = true, append(functions, func(r *workload.Run) error { return r.ReadQueue(queue) })
 			}
 		}
 	}
 	for keys := range slices.Chunk(slices.Collect(maps.Keys(items)), 100) {
-		functions = append(functions, func(r *functionRun) error { return r.readItems(keys...) })
+		functions = append(functions, func(r *workload.Run) error { return r.ReadItems(keys...) })
 	}
 	for _, function := range functions {
-		t := &Transaction{Workload: finalWorkload}
-		if a.callTransaction(client, t, false, callTimeout, function) != outcomeCommitted {
+		t := &Transaction{Workload: finalWorkload, Method: methodView, Timeout: callTimeout}
+		if a.callTransaction(client, t, function) != outcomeCommitted {
 			return fmt.Errorf("final read: %s", t.Error)
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -11,9 +12,11 @@ import (
 const modulePath = "github.com/dalmoor-freight/qgraph"
 
 func TestAuditImportsNoInternalPackage(t *testing.T) {
-	imports, err := exec.CommandContext(t.Context(), "go", "list", "-f", "{{.Imports}}", ".").Output()
+	imports, err := exec.CommandContext(t.Context(), "go", "list", "-f", "{{.Imports}}", "./...").Output()
+	imports = bytes.ReplaceAll(imports, []byte(modulePath+"/test/audit/workload"), nil)
+	imports = bytes.ReplaceAll(imports, []byte(modulePath+"/function"), nil)
 	if err != nil || !strings.Contains(string(imports), modulePath) || strings.Contains(string(imports), modulePath+"/") {
-		t.Errorf("imports = %s, error %v; expected only the root package of %s", imports, err, modulePath)
+		t.Errorf("imports = %s, error %v; expected only the public packages of %s", imports, err, modulePath)
 	}
 }
 
@@ -21,6 +24,7 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	directory := t.TempDir()
 	o := options{
 		binary: filepath.Join(directory, "qgraph"), outputDirectory: filepath.Join(directory, "output"),
+		functionDirectory: "functions", ballastMiB: 2, devArguments: []string{"--shards", "64"},
 		serverCount: 7, rate: 200, workerCount: 96, duration: 15 * time.Second, faultDuration: 2 * time.Second, stallLimit: 10 * time.Second,
 	}
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", o.binary, modulePath+"/cmd/qgraph").CombinedOutput(); err != nil {
@@ -35,8 +39,13 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	}
 	report := checkRecord(record, o.stallLimit)
 	report.printSummary(t.Output())
-	if len(report.violations) > 0 || len(record.Faults) == 0 || report.checkCount[promiseDurable] == 0 {
-		t.Fatal("expected faults, commits and no violation")
+	if len(report.violations) > 0 || len(record.Faults) == 0 {
+		t.Fatal("expected faults and no violation")
+	}
+	for _, p := range []promise{promiseDurable, promiseDeployed, promiseRights, promiseCatchUp, promiseLive, promiseUnique, promiseFeed, promiseArchive} {
+		if report.checkCount[p] == 0 {
+			t.Errorf("%q was never checked", p)
+		}
 	}
 
 	// Every write is read at the end or overwritten, so withdrawing any one acknowledgement must be noticed.

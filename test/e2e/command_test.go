@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
-	"github.com/dalmoor-freight/qgraph/internal/status"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 // manifestServer repeats the documented fields of cluster.json, so that a renamed one fails the test.
@@ -42,7 +42,7 @@ func readManifest(t *testing.T, directory string) []manifestServer {
 }
 
 func reservePorts(t *testing.T, serverCount int) int {
-	basePort, reservation, err := cluster.ReservePorts(serverCount)
+	basePort, reservation, err := devcluster.ReservePorts(serverCount)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	return basePort

@@ -16,14 +16,14 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 // Each testdata/COMMIT.zip has a data directory and a backup that the release of that commit wrote.
 // To add one: go test ./test/e2e -run TestWriteReleaseData -release-binary PATH -release-commit COMMIT
 var (
-	releaseBinary = flag.String("release-binary", "", "the released qgraph with which TestWriteReleaseData writes")
+	releaseBinary = flag.String("release-binary", "", "the released qgraph for TestWriteReleaseData and TestRollingUpgrade")
 	releaseCommit = flag.String("release-commit", "", "the commit of -release-binary")
 )
 
@@ -50,7 +50,7 @@ func writeStep(t *testing.T, client *qgraph.Client, step int) (isReplayed bool) 
 }
 
 // expectSteps checks that local has exactly the objects and the idempotency keys of the steps up to lastStep.
-func expectSteps(t *testing.T, local *cluster.Cluster, lastStep int) {
+func expectSteps(t *testing.T, local *devcluster.Cluster, lastStep int) {
 	t.Helper()
 	client, lines, trips := connect(t, qgraph.Config{Addresses: local.GetAddresses(), DisableDiscovery: true}), map[int]string{}, map[int]int{}
 	for step := 1; step <= lastStep; step++ {
@@ -69,8 +69,8 @@ func expectSteps(t *testing.T, local *cluster.Cluster, lastStep int) {
 	}
 }
 
-func newOneServerConfig(directory string) cluster.Config {
-	return cluster.Config{Directory: directory, ServerCount: 1, FaultTolerance: cluster.NoFaultTolerance, ShardCount: 4}
+func newOneServerConfig(directory string) devcluster.Config {
+	return devcluster.Config{Directory: directory, ServerCount: 1, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: 4}
 }
 
 func TestDataOfEachReleaseOpensWhole(t *testing.T) {
@@ -85,7 +85,7 @@ func TestDataOfEachReleaseOpensWhole(t *testing.T) {
 		requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 		t.Run(path+"/directory", func(t *testing.T) { checkReleaseDirectory(t, directory) })
 		t.Run(path+"/backup", func(t *testing.T) {
-			local := clustertest.Start(t, cluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 5})
+			local := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 5})
 			expectSuccess(t, "restore", filepath.Join(directory, "backup"), formatAddressFlag(local))
 			expectSteps(t, local, stepInLog)
 		})
@@ -97,6 +97,7 @@ func checkReleaseDirectory(t *testing.T, directory string) {
 	config.BasePort = reservePorts(t, 1)
 	config.ServerArguments = []string{fmt.Sprint("--advertise=127.0.0.1:", config.BasePort)}
 	local := clustertest.Start(t, config)
+	waitForLatestVersion(t, local.GetAddresses()...)
 	expectSteps(t, local, stepUndecided)
 
 	layout, err := local.GetCaller().FetchLayout(newStepContext(t), local.GetAddresses()...)
@@ -113,7 +114,7 @@ func checkReleaseDirectory(t *testing.T, directory string) {
 }
 
 // commitUnacknowledged returns an attempt that changes no object, and whose client gave up before it committed.
-func commitUnacknowledged(t *testing.T, local *cluster.Cluster) qgraph.Attempt {
+func commitUnacknowledged(t *testing.T, local *devcluster.Cluster) qgraph.Attempt {
 	client := connectTo(t, local, 0)
 	for timeout := 20 * time.Microsecond; timeout < time.Second; timeout += timeout / 8 {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
@@ -136,7 +137,7 @@ func TestWriteReleaseData(t *testing.T) {
 	directory := t.TempDir()
 	config := newOneServerConfig(directory)
 	config.Binary, config.ServerArguments = *releaseBinary, []string{"--checkpoint-interval=1s"}
-	local, err := cluster.Start(newStepContext(t), config)
+	local, err := devcluster.Start(newStepContext(t), config)
 	requireNoError(t, err)
 	defer func() { _ = local.Stop() }()
 	writeStep(t, connectTo(t, local, 0), stepInStore)
@@ -146,7 +147,7 @@ func TestWriteReleaseData(t *testing.T) {
 	requireNoError(t, local.Stop())
 
 	config.ServerArguments = []string{"--checkpoint-interval=1h"}
-	local, err = cluster.Start(newStepContext(t), config)
+	local, err = devcluster.Start(newStepContext(t), config)
 	requireNoError(t, err)
 	client := connectTo(t, local, 0)
 	writeStep(t, client, stepInLog)

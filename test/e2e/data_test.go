@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 func TestImportExportBackupAndRestore(t *testing.T) {
@@ -31,9 +31,9 @@ func TestImportExportBackupAndRestore(t *testing.T) {
 		}
 	}
 
-	source := formatAddressFlag(clustertest.Start(t, cluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 2}))
+	source := formatAddressFlag(clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 2}))
 	for range 2 {
-		expectFailure(t, "line 2: invalid JSON", "import", inputPath, source)
+		expectFailure(t, "line 2: invalid JSON", "import", "--duplicates=last", inputPath, source)
 		expectExport(source, expected)
 	}
 	expectExport(source, expected[1:2], "--prefix=depot/")
@@ -42,7 +42,7 @@ func TestImportExportBackupAndRestore(t *testing.T) {
 	expectFailure(t, "not empty", "restore", backupPath, source)
 	expectFailure(t, "not a qgraph backup", "restore", inputPath, source)
 
-	target := formatAddressFlag(clustertest.Start(t, cluster.Config{ServerCount: 1, FaultTolerance: cluster.NoFaultTolerance, ShardCount: 5}))
+	target := formatAddressFlag(clustertest.Start(t, devcluster.Config{ServerCount: 1, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: 5}))
 	expectSuccess(t, "restore", backupPath, target)
 	expectExport(target, expected)
 }

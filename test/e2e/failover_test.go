@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 const (
@@ -74,8 +74,8 @@ func (w *transferWorker) recordCommit() {
 	w.acknowledged.Add(1)
 }
 
-// startTransferLoad gives every server a client, so that any failure hits a home server.
-func startTransferLoad(t *testing.T, local *cluster.Cluster) *transferLoad {
+// startTransferLoad gives every server a client, so that any failure hits a session server.
+func startTransferLoad(t *testing.T, local *devcluster.Cluster) *transferLoad {
 	ctx, cancel := context.WithCancel(t.Context())
 	load := &transferLoad{cancel: cancel}
 	t.Cleanup(load.waitGroup.Wait)
@@ -175,7 +175,7 @@ func applyToServers(t *testing.T, action func(index int) error, indexes ...int) 
 }
 
 func TestAcknowledgedCommitsSurviveTwoKillsAndAFullRestart(t *testing.T) {
-	local := clustertest.Start(t, cluster.Config{ServerCount: 7})
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 7})
 	load := startTransferLoad(t, local)
 	load.awaitProgress(t)
 	t.Logf("longest transaction without a failure: %s", load.awaitProgress(t))
@@ -199,7 +199,7 @@ func TestAcknowledgedCommitsSurviveTwoKillsAndAFullRestart(t *testing.T) {
 }
 
 func TestCommitsContinueWithTwoServersPausedOrWiped(t *testing.T) {
-	local := clustertest.Start(t, cluster.Config{ServerCount: 7})
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 7})
 	load := startTransferLoad(t, local)
 	load.awaitProgress(t)
 	applyToServers(t, local.Pause, 3, 4)

@@ -3,13 +3,13 @@ package e2e
 import (
 	"testing"
 
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 func TestDirectoryIsReusedAfterMembershipChanges(t *testing.T) {
 	directory := t.TempDir()
-	local := clustertest.Start(t, cluster.Config{Directory: directory, BasePort: reservePorts(t, 5), ServerCount: 4, ShardCount: 16, FaultTolerance: 1})
+	local := clustertest.Start(t, devcluster.Config{Directory: directory, BasePort: reservePorts(t, 5), ServerCount: 4, ShardCount: 16, FaultTolerance: 1})
 	putObject(t, connectTo(t, local, 0), "key", "value")
 	added, err := local.AddServer()
 	requireNoError(t, err)
@@ -20,7 +20,7 @@ func TestDirectoryIsReusedAfterMembershipChanges(t *testing.T) {
 	requireNoError(t, local.Stop())
 
 	exits := make(chan string, 5)
-	local = clustertest.Start(t, cluster.Config{Directory: directory, HandleExit: func(server cluster.Server, _ error) { exits <- server.ID }})
+	local = clustertest.Start(t, devcluster.Config{Directory: directory, HandleExit: func(server devcluster.Server, _ error) { exits <- server.ID }})
 	select {
 	case id := <-exits:
 		if id != "s2" {

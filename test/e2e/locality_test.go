@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
-	"github.com/dalmoor-freight/qgraph/internal/keyspace"
-	"github.com/dalmoor-freight/qgraph/internal/status"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 // countReplicas returns, by server ID, how many of the shards of keys each server holds, and the
@@ -94,14 +94,14 @@ func subtractCounters(after, before map[uint32]status.Answer) counterDeltas {
 }
 
 func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
-	const serverCount, home = 30, 1
-	local := clustertest.Start(t, cluster.Config{ServerCount: serverCount})
+	const serverCount, sessionServer = 30, 1
+	local := clustertest.Start(t, devcluster.Config{ServerCount: serverCount})
 	var caller status.Caller
 	layout, err := caller.FetchLayout(newStepContext(t), local.GetAddresses()...)
 	requireNoError(t, err)
-	client := connectTo(t, local, home-1)
+	client := connectTo(t, local, sessionServer-1)
 
-	var keysWithoutHome []string
+	var keysWithoutSessionServer []string
 	hasSingleAttempt := false
 	for transaction := range 12 {
 		var keys []string
@@ -124,9 +124,9 @@ func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
 			return checkReplicasAgree(after)
 		})
 		t.Logf("%d shards on %d servers: %v", shardCount, len(replicaCounts), deltas)
-		checkLocality(t, deltas, replicaCounts, shardCount, attemptCount, home)
-		if shardCount == 2 && replicaCounts[home] == 0 {
-			keysWithoutHome = keys
+		checkLocality(t, deltas, replicaCounts, shardCount, attemptCount, sessionServer)
+		if shardCount == 2 && replicaCounts[sessionServer] == 0 {
+			keysWithoutSessionServer = keys
 		}
 	}
 
@@ -135,22 +135,22 @@ func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
 	}
 
 	// The counters could miss a dependency, so remove every other server.
-	if keysWithoutHome == nil {
-		t.Fatal("the home server is a replica in every transaction on two shards")
+	if keysWithoutSessionServer == nil {
+		t.Fatal("the session server is a replica in every transaction on two shards")
 	}
-	replicaCounts, _ := countReplicas(layout, keysWithoutHome)
+	replicaCounts, _ := countReplicas(layout, keysWithoutSessionServer)
 	for server := uint32(1); server <= serverCount; server++ {
-		if server != home && replicaCounts[server] == 0 {
+		if server != sessionServer && replicaCounts[server] == 0 {
 			requireNoError(t, local.Kill(int(server-1)))
 		}
 	}
-	readAndWrite(t, client, keysWithoutHome)
-	if objects := getObjects(t, client, keysWithoutHome...); slices.ContainsFunc(objects, func(o qgraph.Object) bool { return string(o.Value) != "++" }) {
+	readAndWrite(t, client, keysWithoutSessionServer)
+	if objects := getObjects(t, client, keysWithoutSessionServer...); slices.ContainsFunc(objects, func(o qgraph.Object) bool { return string(o.Value) != "++" }) {
 		t.Errorf("got %v, expected the value ++ twice", objects)
 	}
 }
 
-func checkLocality(t *testing.T, deltas counterDeltas, replicaCounts map[uint32]uint64, shardCount, attemptCount uint64, home uint32) {
+func checkLocality(t *testing.T, deltas counterDeltas, replicaCounts map[uint32]uint64, shardCount, attemptCount uint64, sessionServer uint32) {
 	t.Helper()
 	for _, name := range []string{"prepares_handled", "votes_applied"} {
 		for server := range deltas[name] {
@@ -166,7 +166,7 @@ func checkLocality(t *testing.T, deltas counterDeltas, replicaCounts map[uint32]
 	if prepareCount := deltas.sumCounter("prepares_handled"); prepareCount < shardCount || prepareCount > attemptCount*shardCount {
 		t.Errorf("%d attempts on %d shards took %d prepares", attemptCount, shardCount, prepareCount)
 	}
-	if deltas.sumCounter("commits_forwarded") != deltas["commits_forwarded"][home] {
-		t.Errorf("commits_forwarded rose on a server other than the home server: %v", deltas["commits_forwarded"])
+	if deltas.sumCounter("commits_forwarded") != deltas["commits_forwarded"][sessionServer] {
+		t.Errorf("commits_forwarded rose on a server other than the session server: %v", deltas["commits_forwarded"])
 	}
 }

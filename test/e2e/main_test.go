@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 // stepTimeout bounds each wait. It is a limit for a broken system on a slow machine, not a target.
@@ -49,8 +49,8 @@ func connect(t testing.TB, config qgraph.Config) *qgraph.Client {
 	return client
 }
 
-// connectTo returns a client whose first home server is the one at index.
-func connectTo(t testing.TB, local *cluster.Cluster, index int) *qgraph.Client {
+// connectTo returns a client whose first session server is the one at index.
+func connectTo(t testing.TB, local *devcluster.Cluster, index int) *qgraph.Client {
 	t.Helper()
 	return connect(t, qgraph.Config{Addresses: local.GetAddresses()[index : index+1]})
 }

@@ -14,22 +14,22 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/chaos"
-	"github.com/dalmoor-freight/qgraph/internal/checkload"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
-	"github.com/dalmoor-freight/qgraph/internal/status"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/testing/chaos"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/testing/invariants"
 )
 
 const rebalancingShardCount = 24
 
 // startCheckedLoad runs reassignments under the history checker, beside transfers that tolerate no
 // error. finish ends both and fails the test if either saw a wrong result.
-func startCheckedLoad(t *testing.T, local *cluster.Cluster) (transfers *transferLoad, finish func()) {
+func startCheckedLoad(t *testing.T, local *devcluster.Cluster) (transfers *transferLoad, finish func()) {
 	transfers = startTransferLoad(t, local)
 	finished, result := make(chan struct{}), make(chan error, 1)
 	config := chaos.Config{
-		Client: qgraph.Config{Addresses: local.GetAddresses()}, Load: checkload.Config{Workloads: []string{"reassign"}},
+		Client: qgraph.Config{Addresses: local.GetAddresses()}, Load: invariants.Config{Workloads: []string{"reassign"}},
 		Duration: time.Hour, Finish: finished, Rate: 200, DisableWatches: true, OutputDirectory: t.TempDir(),
 	}
 	go func() {
@@ -54,12 +54,12 @@ func startCheckedLoad(t *testing.T, local *cluster.Cluster) (transfers *transfer
 	}
 }
 
-func formatAddressFlag(local *cluster.Cluster) string {
+func formatAddressFlag(local *devcluster.Cluster) string {
 	return "--address=" + strings.Join(local.GetAddresses(), ",")
 }
 
 // waitForReport returns the first report on the cluster that isExpected accepts.
-func waitForReport(t *testing.T, local *cluster.Cluster, isExpected func(*status.Report) bool) *status.Report {
+func waitForReport(t *testing.T, local *devcluster.Cluster, isExpected func(*status.Report) bool) *status.Report {
 	t.Helper()
 	report, err := status.Caller{}.WaitUntil(newStepContext(t), local.GetAddresses(), func(report *status.Report) error {
 		if !isExpected(report) {
@@ -71,7 +71,7 @@ func waitForReport(t *testing.T, local *cluster.Cluster, isExpected func(*status
 	return report
 }
 
-func waitUntilBalanced(t *testing.T, local *cluster.Cluster, serverCount int) *status.Report {
+func waitUntilBalanced(t *testing.T, local *devcluster.Cluster, serverCount int) *status.Report {
 	t.Helper()
 	return waitForReport(t, local, func(report *status.Report) bool {
 		return len(report.Servers) == serverCount && report.Rebalancing.IsBalanced && report.Shards.Healthy == report.Shards.Total &&
@@ -81,9 +81,9 @@ func waitUntilBalanced(t *testing.T, local *cluster.Cluster, serverCount int) *s
 
 // collectExits returns a Config.HandleExit, and the channel that receives the logs of the servers
 // that end by themselves.
-func collectExits() (func(cluster.Server, error), <-chan string) {
+func collectExits() (func(devcluster.Server, error), <-chan string) {
 	logs := make(chan string, 16)
-	return func(server cluster.Server, _ error) { logs <- server.ReadLogTail() }, logs
+	return func(server devcluster.Server, _ error) { logs <- server.ReadLogTail() }, logs
 }
 
 func expectExit(t *testing.T, logs <-chan string, expectedMessage string) {
@@ -100,7 +100,7 @@ func expectExit(t *testing.T, logs <-chan string, expectedMessage string) {
 
 func TestGrowingShrinkingAndRestartingCauseNoError(t *testing.T) {
 	handleExit, exits := collectExits()
-	local := clustertest.Start(t, cluster.Config{ServerCount: 5, ShardCount: rebalancingShardCount, HandleExit: handleExit})
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 5, ShardCount: rebalancingShardCount, HandleExit: handleExit})
 	_, finish := startCheckedLoad(t, local)
 	for range 3 {
 		_, err := local.AddServer()
@@ -132,7 +132,7 @@ func TestGrowingShrinkingAndRestartingCauseNoError(t *testing.T) {
 }
 
 func TestClusterReplacesTwoLostServersAndSurvivesTwoMore(t *testing.T) {
-	local := clustertest.Start(t, cluster.Config{ServerCount: 7, ShardCount: rebalancingShardCount, ServerArguments: []string{"--replace-after=2s"}})
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 7, ShardCount: rebalancingShardCount, ServerArguments: []string{"--replace-after=2s"}})
 	transfers, finish := startCheckedLoad(t, local)
 	applyToServers(t, local.Wipe, 0, 3)
 	waitUntilBalanced(t, local, 7)
@@ -144,7 +144,7 @@ func TestClusterReplacesTwoLostServersAndSurvivesTwoMore(t *testing.T) {
 
 func TestRemovedServerStopsEvenWithAnOldDisk(t *testing.T) {
 	handleExit, exits := collectExits()
-	local := clustertest.Start(t, cluster.Config{ServerCount: 7, ShardCount: rebalancingShardCount, HandleExit: handleExit})
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 7, ShardCount: rebalancingShardCount, HandleExit: handleExit})
 	_, finish := startCheckedLoad(t, local)
 	drained, oldDisk := local.GetServers()[0], filepath.Join(t.TempDir(), "old")
 	requireNoError(t, local.Terminate(0))
@@ -167,7 +167,7 @@ func TestRemovedServerStopsEvenWithAnOldDisk(t *testing.T) {
 }
 
 func TestForgettingRestartsShardsThatWaitForALostServer(t *testing.T) {
-	local := clustertest.Start(t, cluster.Config{ServerCount: 5, ShardCount: rebalancingShardCount})
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 5, ShardCount: rebalancingShardCount})
 	putObject(t, connectTo(t, local, 0), "key", "value")
 	applyToServers(t, local.Kill, 0, 1, 2, 3, 4)
 	applyToServers(t, local.Restart, 0, 1)
@@ -185,7 +185,7 @@ func TestForgettingRestartsShardsThatWaitForALostServer(t *testing.T) {
 }
 
 func TestServerKeepsItsReplicasAtANewAddress(t *testing.T) {
-	local := clustertest.Start(t, cluster.Config{ServerCount: 5, ShardCount: rebalancingShardCount})
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 5, ShardCount: rebalancingShardCount})
 	address := fmt.Sprint("127.0.0.1:", reservePorts(t, 1))
 	arguments := []string{"server", "--name=s5", "--listen", address, "--http-listen=", "--join", local.GetAddresses()[0], "--data-dir"}
 	expectFailure(t, "server s5 is running at", append(arguments, t.TempDir())...)
@@ -197,8 +197,8 @@ func TestServerKeepsItsReplicasAtANewAddress(t *testing.T) {
 	}
 }
 
-func TestServerThatIsShortOfCPUHandsOverItsLeadership(t *testing.T) {
-	local := clustertest.Start(t, cluster.Config{ServerCount: 5, ShardCount: rebalancingShardCount})
+func TestServerThatIsShortOfCPUTransfersItsLeadership(t *testing.T) {
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 5, ShardCount: rebalancingShardCount})
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	defer group.Wait()

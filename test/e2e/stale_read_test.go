@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
-	"github.com/dalmoor-freight/qgraph/internal/transport"
-	"github.com/dalmoor-freight/qgraph/internal/wire"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 // connectWithoutInvalidations returns a client behind a proxy that removes all invalidations, so
@@ -122,7 +122,7 @@ var resultChannels = map[string]resultChannel{
 }
 
 func TestStaleReadNeverReachesTheCaller(t *testing.T) {
-	local := clustertest.Start(t, cluster.Config{ServerCount: 5})
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 5})
 	reader, writer := connectWithoutInvalidations(t, local.GetAddresses()[0]), connectTo(t, local, 1)
 	for name, channel := range resultChannels {
 		for _, states := range [][]string{{"old", "new"}, {"old", absent}, {absent, "new"}, {absent, "new", absent}, {"old", "new", "old"}} {

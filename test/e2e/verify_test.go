@@ -11,15 +11,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/cluster"
-	"github.com/dalmoor-freight/qgraph/internal/cluster/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 	"github.com/dalmoor-freight/qgraph/internal/storage/pebblestore"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 // plantDifference appends an empty value field to an object in a stopped server's store. The store's
 // checksums stay valid.
-func plantDifference(t *testing.T, server cluster.Server, key string) {
+func plantDifference(t *testing.T, server devcluster.Server, key string) {
 	store, err := pebblestore.Open(pebblestore.Options{FS: vfs.Default, Directory: filepath.Join(server.DataDirectory, "data", "store"), MemoryBytes: 64 << 20})
 	requireNoError(t, err)
 	batch := &storage.Batch{}
@@ -36,7 +36,7 @@ func plantDifference(t *testing.T, server cluster.Server, key string) {
 }
 
 func TestVerifyFindsAPlantedDifferenceAndADanglingReference(t *testing.T) {
-	local := clustertest.Start(t, cluster.Config{ServerCount: 5, ShardCount: 8})
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 5, ShardCount: 8})
 	requireNoError(t, connectTo(t, local, 0).Update(newStepContext(t), func(tx *qgraph.Tx) error {
 		return errors.Join(tx.Put("depot/1", nil), tx.Put("truck/1", nil, qgraph.Ref{Label: "depot", Key: "depot/1"}, qgraph.Ref{Label: "load", Key: "shipment/9"}))
 	}))

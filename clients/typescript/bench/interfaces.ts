@@ -1,4 +1,4 @@
-// The TypeScript rows of BenchmarkInterfaces in internal/gateway. Run it with `npm run bench`.
+// The TypeScript rows of BenchmarkInterfaces in internal/server/gateway. Run it with `npm run bench`.
 import { Client } from "@dalmoor-freight/qgraph";
 import { TestCluster } from "../test/cluster.js";
 

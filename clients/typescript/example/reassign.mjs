@@ -13,11 +13,10 @@ await client.update((tx) => {
 // The function is rerun if it read stale data, so it has no side effects.
 async function reassign(tx) {
   const shipment = await tx.get(shipmentKey);
-  const [oldTruck, newTruck] = await tx.getMany([shipment.listRefs("truck")[0], secondTruck]);
   const { weightKg } = shipment.json();
-  tx.putJson(oldTruck.key, { loadKg: oldTruck.json().loadKg - weightKg });
-  tx.putJson(newTruck.key, { loadKg: newTruck.json().loadKg + weightKg });
-  tx.put(shipmentKey, shipment.value, [{ label: "truck", key: newTruck.key }]);
+  const addLoad = (truckKey, deltaKg) => tx.modifyJson(truckKey, (truck) => ({ ...truck, loadKg: truck.loadKg + deltaKg }));
+  await Promise.all([addLoad(shipment.listRefs("truck")[0], -weightKg), addLoad(secondTruck, weightKg)]);
+  tx.put(shipmentKey, shipment.value, [{ label: "truck", key: secondTruck }]);
 }
 
 for await (const frame of client.watch({ keys: [shipmentKey] })) {

@@ -1,10 +1,11 @@
 import { create } from "@bufbuild/protobuf";
+import type { Connection } from "./connection.js";
 import { base64Decode, base64Encode, BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
 import { type Deadline, drawDelayMs } from "./deadline.js";
 import { connectionLostSignal, convertFailure, hasCode, QGraphError } from "./errors.js";
 import { quote } from "./keyspace.js";
 import { newClusterChangedError, type Router } from "./router.js";
-import { Code, type Commit, RequestSchema } from "./wire.js";
+import { Code, type Commit, RequestSchema, type Response } from "./wire.js";
 
 const resolveBackoff = { firstMs: 4, limitMs: 500 };
 const attemptPattern = /^([0-9a-f]{1,16})-([0-9a-f]{16})\.([0-9a-f]{16})\.([\w-]+)$/;
@@ -12,7 +13,8 @@ const attemptPattern = /^([0-9a-f]{1,16})-([0-9a-f]{16})\.([0-9a-f]{16})\.([\w-]
 /** Returns the text form of an attempt, which the Go client and the HTTP API accept too. */
 export function formatAttempt(clusterId: bigint, commit: Commit): string {
   const participants = new BinaryWriter();
-  for (const part of commit.parts) participants.uint32(part.shard);
+  const shards = commit.parts.map((part) => part.shard);
+  for (const shard of new Set([commit.retainingShard ?? shards[0]!, ...shards])) participants.uint32(shard);
   const pad = (value: bigint) => value.toString(16).padStart(16, "0");
   return `${commit.attemptTime.toString(16)}-${pad(commit.attemptNonce)}.${pad(clusterId)}.${base64Encode(participants.finish(), "url")}`;
 }
@@ -30,18 +32,28 @@ function parseAttempt(text: string) {
 
 /** Returns whether attempt committed, and waits until that is known. */
 export async function resolveAttempt(router: Router, attempt: string, deadline: Deadline): Promise<boolean> {
+  return (await fetchOutcome(router, attempt, deadline)).committed;
+}
+
+/** Is resolveAttempt, and returns the whole response. */
+export async function fetchOutcome(router: Router, attempt: string, deadline: Deadline): Promise<Response> {
   const { clusterId, resolve } = parseAttempt(attempt);
+  let detour: Connection | undefined;
   for (let retryCount = 0; ; retryCount++) {
-    const home = await router.getHome(deadline).catch((error: unknown) => {
+    const sessionServer = await router.getSessionServer(deadline).catch((error: unknown) => {
       if (!hasCode(error, "unavailable")) throw error;
     });
-    if (home && home.welcome.clusterId !== clusterId) throw newClusterChangedError(clusterId, home.welcome.clusterId);
+    if (sessionServer && sessionServer.welcome.clusterId !== clusterId) throw newClusterChangedError(clusterId, sessionServer.welcome.clusterId);
     try {
-      const response = home && (await deadline.race(home.call(create(RequestSchema, { resolve }))));
-      if (response && !response.failure) return response.committed;
+      const operation = { case: "resolve", value: resolve } as const;
+      const connection = detour?.isClosed === false ? detour : sessionServer;
+      const sentAtMs = performance.now();
+      const response = connection && (await deadline.race(connection.call(create(RequestSchema, { operation }))));
+      if (response && !response.failure) return response;
       const code = response?.failure?.code;
       if (code === Code.IN_DOUBT || code === Code.UNAVAILABLE) {
-        if (retryCount > 0) router.changeHome(home!);
+        detour = await router.findDetour(response!.failure!, sentAtMs, deadline);
+        if (sessionServer && !detour && retryCount > 0) router.changeSessionServer(sessionServer);
       } else if (response?.failure && code !== Code.RETRY && code !== Code.OVERLOADED) {
         throw convertFailure(response.failure);
       }

@@ -1,24 +1,32 @@
 import { create } from "@bufbuild/protobuf";
 import { LRUCache } from "lru-cache";
 import { hashKey } from "./keyspace.js";
-import { type Commit, type Item, ItemSchema, type Request, type Response } from "./wire.js";
+import { type Commit, type Item, ItemSchema, type Redirect, type Request, type Response } from "./wire.js";
 
 /** A cached copy or, without item, what remains of an invalidated one. */
 interface Slot {
   item?: Item;
-  /** The log index that a replacement must have reached. */
-  readIndex: bigint;
+  /** The version that a replacement must have reached. */
+  version: bigint;
+  /** A hint, encoded as Item.location. */
+  location: number;
   hot: boolean;
 }
 
+/** The version of an absent object orders nothing. Only the log indexes of one shard order it with another copy. */
+function isOlder(item: Item, slot: Slot): boolean {
+  if (!item.absent && !slot.item?.absent) return item.version < slot.version;
+  return item.location === slot.item?.location && item.readIndex < slot.item.readIndex;
+}
+
+/** In an invalidation, this version only says that a server has dropped the subscription. */
+const droppedVersion = 2n ** 64n - 1n;
 const slotOverheadBytes = 400;
 const noClock = new Uint8Array();
 
 /** Copies of objects by key hash. A copy may be stale: validation alone carries safety. */
 export class Cache {
   readonly #slots: LRUCache<bigint, Slot>;
-  /** Called with the hash of each key that is reported or known to have changed. */
-  readonly listeners = new Set<(hash: bigint) => void>();
 
   constructor(capacityBytes: number) {
     this.#slots = new LRUCache({
@@ -32,8 +40,12 @@ export class Cache {
     return item?.key === key ? item : undefined;
   }
 
-  isHot(key: string): boolean {
+  #isHot(key: string): boolean {
     return this.#slots.peek(hashKey(key))?.hot ?? false;
+  }
+
+  findLocation(key: string): number {
+    return this.#slots.peek(hashKey(key))?.location ?? 0;
   }
 
   drop(key: string): void {
@@ -41,41 +53,68 @@ export class Cache {
   }
 
   invalidate(hash: bigint, version: bigint): void {
-    for (const listener of this.listeners) listener(hash);
     const slot = this.#slots.peek(hash);
-    // The version of an absent object is not a log index.
-    if (slot?.item && (slot.item.absent ? slot.readIndex : slot.item.version) < version) {
-      this.#slots.set(hash, { readIndex: slot.readIndex > version ? slot.readIndex : version, hot: slot.hot });
+    if (slot && slot.version < version) {
+      this.#slots.set(hash, { ...slot, item: undefined, version: version === droppedVersion ? slot.version : version });
     }
   }
 
   /** Stores what response tells about the objects of request. */
   applyResponse(request: Request, response: Response): void {
+    if (request.operation.case === "lock") return;
     if (response.failure) {
       for (const key of response.failure.staleKeys) this.drop(key);
       for (const item of response.failure.items) this.#store(item);
-    } else if (request.commit) {
-      this.#storeWrites(request.commit, response.voteIndexes);
-    } else if (request.scan) {
-      // A scan subscribes to nothing, so its items only displace older copies.
+    } else if (request.operation.case === "commit") {
+      this.#storeWrites(request.operation.value, response.versions);
+    } else if (request.operation.case === "scan" || request.operation.case === "query") {
+      // These subscribe to nothing, so their items only displace older copies.
       for (const item of response.items) this.invalidate(hashKey(item.key), item.version);
     } else {
       for (const item of response.items) this.#store(item);
     }
+    this.#storeRedirects(response.failure?.redirects ?? response.redirects);
+  }
+
+  /** Stores objects of a watch. Their items have no hot mark. */
+  storeWatched(items: Item[]): void {
+    for (const item of items) {
+      this.#store({ ...item, hot: this.#isHot(item.key) });
+    }
+  }
+
+  /** Is applyResponse for another server than the session server, whose subscriptions do not cover this cache. */
+  dropChangedCopies({ operation }: Request, { failure, redirects }: Response): void {
+    const writes = operation.case === "commit" ? operation.value.parts.flatMap((part) => part.writes) : [];
+    const changed = [...writes, ...(failure?.items ?? [])].map(({ key }) => key);
+    for (const key of [...changed, ...(failure?.staleKeys ?? [])]) {
+      this.invalidate(hashKey(key), droppedVersion);
+    }
+    this.#storeRedirects(failure?.redirects ?? redirects);
   }
 
   #store(item: Item): void {
     if (item.counter !== "") return;
     const hash = hashKey(item.key);
-    if (item.readIndex < (this.#slots.peek(hash)?.readIndex ?? 0n)) return;
+    const known = this.#slots.peek(hash);
+    if (known && isOlder(item, known)) return;
     // The copy must not pin the network frame, and speculative content must not be cached.
     const copy = item.speculativeBallot === 0n ? { ...item, content: item.content.slice(), clock: noClock } : undefined;
-    this.#slots.set(hash, { item: copy, readIndex: item.readIndex, hot: item.hot });
+    this.#slots.set(hash, { item: copy, version: copy && !item.absent ? item.version : 0n, location: item.location, hot: item.hot });
   }
 
-  #storeWrites(commit: Commit, voteIndexes: bigint[]): void {
+  #storeRedirects(redirects: Redirect[]): void {
+    for (const { read, shard } of redirects) {
+      const hash = hashKey(read?.key ?? "");
+      const { item, version = 0n, hot = false } = this.#slots.peek(hash) ?? {};
+      const location = shard + 1;
+      this.#slots.set(hash, { item: item && { ...item, location }, version, location, hot });
+    }
+  }
+
+  #storeWrites(commit: Commit, versions: bigint[]): void {
     for (const [index, part] of commit.parts.entries()) {
-      const version = voteIndexes[index];
+      const version = versions[index];
       for (const { key, content, refEdits, delete: isDelete } of part.writes) {
         if (version === undefined) {
           this.drop(key);
@@ -84,7 +123,7 @@ export class Cache {
         const hash = hashKey(key);
         this.invalidate(hash, version);
         if (!isDelete && refEdits.length === 0) {
-          this.#store(create(ItemSchema, { key, content, version, readIndex: version, hot: this.#slots.peek(hash)?.hot ?? false }));
+          this.#store(create(ItemSchema, { key, content, version, location: part.shard + 1, hot: this.#isHot(key) }));
         }
       }
     }

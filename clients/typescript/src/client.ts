@@ -1,30 +1,44 @@
-import { resolveAttempt } from "./attempt.js";
+import { Admission } from "./admission.js";
+import { fetchOutcome, resolveAttempt } from "./attempt.js";
+import { FunctionCaller } from "./call.js";
+import { ChangeFeed } from "./changes.js";
 import { type CallOptions, Deadline } from "./deadline.js";
-import { loadHashFunction } from "./keyspace.js";
+import { QGraphError } from "./errors.js";
+import { createIndex, dropIndex, type Index, type IndexStatus, listIndexes } from "./indexes.js";
+import { encodeJson } from "./json.js";
+import { encodeText, loadHashFunction } from "./keyspace.js";
+import { LockTable } from "./lock.js";
 import type { ClientOptions, IdempotentOptions, TransactionOptions } from "./options.js";
 import { Requester, RetryBudget } from "./requester.js";
 import { Router } from "./router.js";
 import { Runner } from "./runner.js";
 import type { ReadTransaction, Transaction } from "./transaction.js";
-import { Watcher, type WatchOptions } from "./watcher.js";
+import { Watcher } from "./watcher.js";
+import type { WatchOptions } from "./watchoptions.js";
 
 /** A connection to a qgraph cluster, with one bounded cache. Any number of calls may overlap. */
 export class Client {
+  /** Reads the change feed, and manages its consumers. */
+  readonly changes: ChangeFeed;
   readonly #router: Router;
   readonly #budget = new RetryBudget();
+  readonly #foreground = new Admission(false);
+  readonly #background = new Admission(true);
+  readonly #locks = new LockTable();
   readonly #timeoutMs: number;
 
   /** Connects to the first server that answers. */
   static async connect(options: ClientOptions): Promise<Client> {
     await loadHashFunction();
     const client = new Client(options);
-    await client.#runWithDeadline({ timeoutMs: Infinity }, (deadline) => client.#router.getHome(deadline));
+    await client.#runWithDeadline({ timeoutMs: Infinity }, (deadline) => client.#router.getSessionServer(deadline));
     return client;
   }
 
   private constructor(options: ClientOptions) {
     this.#router = new Router(options);
     this.#timeoutMs = options.timeoutMs ?? 10_000;
+    this.changes = new ChangeFeed(this.#router, this.#budget, this.#timeoutMs);
   }
 
   /**
@@ -43,14 +57,62 @@ export class Client {
     return this.#runTransaction(true, body, options) as Promise<T>;
   }
 
+  /**
+   * Runs the deployed function `name` as one transaction, on the server that leads the object `key`, and returns its
+   * result. It fails as `update` does, or with a FunctionError. A repeated idempotency key returns the first result.
+   */
+  call(name: string, key: string, argument: string | Uint8Array = "", options: Partial<IdempotentOptions> = {}): Promise<Uint8Array> {
+    return this.#runWithDeadline(options, async (deadline) => {
+      if (typeof argument !== "string" && !ArrayBuffer.isView(argument)) {
+        throw new QGraphError("invalid", "argument is neither a string nor a Uint8Array; see callJson");
+      }
+      const encoded = typeof argument === "string" ? encodeText(argument) : new Uint8Array(argument);
+      const input = { name, key, argument: encoded, idempotencyKey: options.idempotencyKey };
+      const result = await new FunctionCaller(this.#createRequester(deadline, options), input).execute();
+      const stats = { attempts: result.runCount, cacheHits: 0, cacheMisses: 0, replayed: result.isReplayed, conflicts: [] };
+      if (options.onStats) queueMicrotask(() => options.onStats?.(stats));
+      return result.value.slice();
+    });
+  }
+
+  /** Is `call` with an argument and a result in JSON. An empty result is undefined. */
+  async callJson<T = unknown>(name: string, key: string, argument: unknown = null, options?: Partial<IdempotentOptions>): Promise<T> {
+    const result = await this.call(name, key, encodeJson(argument), options);
+    return (result.length === 0 ? undefined : JSON.parse(new TextDecoder().decode(result))) as T;
+  }
+
+  /** Is `resolve` for the PendingError of a call. It returns the result, or undefined if the call has not committed. */
+  async resolveCall(attempt: string, options: CallOptions = {}): Promise<Uint8Array | undefined> {
+    const outcome = await this.#runWithDeadline(options, (deadline) => fetchOutcome(this.#router, attempt, deadline));
+    return outcome.committed ? new Uint8Array(outcome.call?.value ?? []) : undefined;
+  }
+
   /** Returns whether the attempt of a PendingError committed, and waits until that is known. */
   resolve(attempt: string, options: CallOptions = {}): Promise<boolean> {
     return this.#runWithDeadline(options, (deadline) => resolveAttempt(this.#router, attempt, deadline));
   }
 
-  /** Returns a watcher. The watch starts with the iteration, and its first frame includes every earlier commit. */
+  /** Returns a watcher. The watch starts with the iteration, and its first frame includes every earlier commit or, for a live query, those that this client has seen. */
   watch(options: WatchOptions): Watcher {
     return new Watcher(this.#router, this.#budget, options);
+  }
+
+  /**
+   * Declares an index, and returns once it is ready; by default without a timeout. Writers go on meanwhile. It changes nothing
+   * if an equal index exists, and throws a UniqueViolationError if existing objects violate it. It needs the admin right.
+   */
+  createIndex(index: Index, options: CallOptions = {}): Promise<void> {
+    return this.#runWithDeadline({ timeoutMs: Infinity, ...options }, (deadline) => createIndex(this.#createRequester(deadline, {}), index));
+  }
+
+  /** Returns the indexes whose prefixes the client may read, in order of creation. */
+  listIndexes(options: CallOptions = {}): Promise<IndexStatus[]> {
+    return this.#runWithDeadline(options, (deadline) => listIndexes(this.#createRequester(deadline, {})));
+  }
+
+  /** Removes an index, and returns once no writer maintains it. It needs the admin right. */
+  dropIndex(name: string, options: CallOptions = {}): Promise<void> {
+    return this.#runWithDeadline(options, (deadline) => dropIndex(this.#createRequester(deadline, {}), name));
   }
 
   /** Closes the connection. Calls in progress fail with "closed" or PendingError. */
@@ -60,14 +122,20 @@ export class Client {
 
   #runTransaction<T>(isReadOnly: boolean, body: (transaction: Transaction) => T | Promise<T>, options: TransactionOptions, idempotencyKey?: string) {
     return this.#runWithDeadline(options, async (deadline) => {
-      const runner = new Runner(new Requester(this.#router, deadline, this.#budget), isReadOnly, body, idempotencyKey);
+      const runner = new Runner(this.#createRequester(deadline, options), this.#locks, isReadOnly, body, idempotencyKey);
       try {
+        runner.requester.slot = await (options.background ? this.#background : this.#foreground).admit(deadline);
         return await runner.execute();
       } finally {
+        runner.requester.slot?.finish();
         // An exception of the callback must not replace the transaction's result.
         if (options.onStats) queueMicrotask(() => options.onStats?.(runner.stats));
       }
     });
+  }
+
+  #createRequester(deadline: Deadline, options: TransactionOptions): Requester {
+    return Object.assign(new Requester(this.#router, deadline, this.#budget), { isBackground: Boolean(options.background) });
   }
 
   async #runWithDeadline<T>(options: CallOptions, call: (deadline: Deadline) => Promise<T>): Promise<T> {

@@ -2,7 +2,9 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { destroySocket, openSocket } from "#socket";
 import { Cache } from "./cache.js";
 import { connectionLostSignal, convertFailure, QGraphError } from "./errors.js";
+import { ChunkAssembler, encodeFrames, maxRequestBytes } from "./frames.js";
 import type { ClientOptions } from "./options.js";
+import { startTokenRenewal } from "./token.js";
 import * as wire from "./wire.js";
 
 const protocolVersion = 1;
@@ -11,30 +13,48 @@ const livenessIntervalMs = 250;
 const busyPingMs = 50;
 const idlePingMs = 2000;
 const acknowledgementDelayMs = 5;
+/** The operations that can end a transaction, and so must follow all that the client has seen. */
+const orderedOperations = new Set<wire.Request["operation"]["case"]>(["commit", "call", "validate", "traverse", "query"]);
+
+/** A server's URL. ip selects one server if the URL's host name has several IP addresses. */
+export interface Endpoint {
+  url: string;
+  ip?: string | undefined;
+}
 
 interface PendingCall {
   request: wire.Request;
+  cache: Cache;
   resolve(response: wire.Response): void;
   reject(error: Error): void;
 }
 
-/** One WebSocket to a home server. Each binary message is one message of the client protocol. */
+/** One WebSocket to a session server. It carries the messages of the client protocol. */
 export class Connection {
   /** New for each connection, because subscriptions end with the connection. */
   readonly cache: Cache;
+  /** Wakes the transaction with each wait ID that the server has not reported yet. */
+  readonly waits = new Map<bigint, () => void>();
   readonly openedAtMs = performance.now();
   readonly closeListeners = new Set<() => void>();
   readonly batchListeners = new Set<(batch: wire.ResponseBatch) => void>();
   /** Called repeatedly while calls are pending and a ping is unanswered. */
   onLate: ((delayMs: number) => void) | undefined;
   isClosed = false;
+  /** The highest commit time in any response to the client, which all its connections share (H3). */
+  clientTime = { highest: 0n };
+  /** As of the last response. A batch then lists what each member changes. */
+  retainsChanges = false;
 
   readonly #socket: WebSocket;
   readonly #pingTimeoutMs: number;
   readonly #livenessTimer = setInterval(() => this.#checkLiveness(), livenessIntervalMs);
   readonly #pendingCalls = new Map<bigint, PendingCall>();
+  readonly #chunks = new ChunkAssembler();
   #busyTimer: ReturnType<typeof setTimeout> | undefined;
   #lastId = 0n;
+  readonly #encodedRequests: Uint8Array[] = [];
+  /** The next batch, apart from its requests. */
   #outgoing: wire.RequestBatch | undefined;
   #isFlushScheduled = false;
   #isRetired = false;
@@ -42,10 +62,10 @@ export class Connection {
   #receivedAtMs = performance.now();
   #ping: { sentAtMs: number; bufferedBytes: number } | undefined;
 
-  /** Connects to the server at url and completes the handshake. */
-  static open(url: string, token: string, options: ClientOptions): Promise<Connection> {
+  /** Connects to the server at an endpoint and completes the handshake. */
+  static open({ url, ip }: Endpoint, token: string, options: ClientOptions): Promise<Connection> {
     const startMs = performance.now();
-    const socket = openSocket(`${url.replace(/^http/, "ws")}/v1/session`, options.tls);
+    const socket = openSocket(`${url.replace(/^http/, "ws")}/v1/session?chunks`, options.tls, ip);
     socket.binaryType = "arraybuffer";
     return new Promise((resolve, reject) => {
       const fail = (error: unknown) => {
@@ -59,7 +79,9 @@ export class Connection {
       socket.onopen = () => socket.send(toBinary(wire.HelloSchema, create(wire.HelloSchema, { protocolVersion, token })));
       socket.onmessage = (event) => {
         try {
-          resolve(new Connection(url, socket, decodeWelcome(event.data), performance.now() - startMs, options));
+          const connection = new Connection(url, ip, socket, decodeWelcome(event.data), performance.now() - startMs, options);
+          if (typeof options.token === "function") startTokenRenewal(connection, options.token);
+          resolve(connection);
           clearTimeout(timer);
         } catch (error) {
           fail(error);
@@ -70,6 +92,7 @@ export class Connection {
 
   private constructor(
     readonly url: string,
+    readonly ip: string | undefined,
     socket: WebSocket,
     readonly welcome: wire.Welcome,
     readonly handshakeMs: number,
@@ -78,7 +101,7 @@ export class Connection {
     this.cache = new Cache(options.cacheBytes ?? 32 << 20);
     this.#socket = socket;
     this.#pingTimeoutMs = options.pingTimeoutMs ?? 2000;
-    this.#clusterTime = welcome.time;
+    this.#clusterTime = welcome.time || 1n; // an attempt time is positive
     socket.onerror = socket.onclose = () => this.close();
     socket.onmessage = (event) => this.#receive(event.data);
   }
@@ -88,18 +111,31 @@ export class Connection {
     return this.#clusterTime + BigInt(Math.round((performance.now() - this.#receivedAtMs) * 1000));
   }
 
-  /** Sends request once. It rejects with connectionLostSignal if the connection ends first. */
-  call(request: wire.Request): Promise<wire.Response> {
+  /** Sends request once, and updates cache with the response. It rejects with connectionLostSignal if the connection ends first. */
+  call(request: wire.Request, cache = this.cache): Promise<wire.Response> {
     if (this.isClosed) return Promise.reject(connectionLostSignal);
     request.id = ++this.#lastId;
-    this.post((batch) => batch.requests.push(request));
+    const { highest } = this.clientTime;
+    const startsLiveQuery = request.operation.case === "watch" && request.operation.value.query !== undefined;
+    if ((startsLiveQuery || orderedOperations.has(request.operation.case)) && request.clientTime < highest) request.clientTime = highest;
+    const encoded = toBinary(wire.RequestSchema, request);
+    if (encoded.length > maxRequestBytes) {
+      const message = `the request has ${encoded.length} bytes of keys and values; the limit is ${maxRequestBytes}`;
+      return Promise.resolve(create(wire.ResponseSchema, { failure: { code: wire.Code.TOO_LARGE, message } }));
+    }
+    this.#encodedRequests.push(encoded);
+    this.#scheduleFlush();
     this.#startBusyTimer();
-    return new Promise((resolve, reject) => this.#pendingCalls.set(request.id, { request, resolve, reject }));
+    return new Promise((resolve, reject) => this.#pendingCalls.set(request.id, { request, cache, resolve, reject }));
   }
 
   /** Adds to the batch that is sent once the current task's promises have run. */
   post(edit: (batch: wire.RequestBatch) => void): void {
     edit((this.#outgoing ??= create(wire.RequestBatchSchema)));
+    this.#scheduleFlush();
+  }
+
+  #scheduleFlush(): void {
     if (this.#isFlushScheduled) return;
     this.#isFlushScheduled = true;
     queueMicrotask(() => this.#flush());
@@ -144,28 +180,39 @@ export class Connection {
     const batch = this.#outgoing;
     this.#outgoing = undefined;
     this.#isFlushScheduled = false;
-    if (batch && this.#socket.readyState === this.#socket.OPEN) this.#socket.send(toBinary(wire.RequestBatchSchema, batch));
+    const requests = this.#encodedRequests.splice(0);
+    if ((!batch && requests.length === 0) || this.#socket.readyState !== this.#socket.OPEN) return;
+    for (const frame of encodeFrames(requests, batch ?? create(wire.RequestBatchSchema))) this.#socket.send(frame);
   }
 
-  #receive(data: ArrayBuffer): void {
+  #receive(data: ArrayBuffer | string): void {
     if (this.isClosed) return;
+    this.#ping = undefined; // its answer may wait behind a long download
     let batch: wire.ResponseBatch;
     try {
-      batch = fromBinary(wire.ResponseBatchSchema, new Uint8Array(data));
+      const message = this.#chunks.add(data);
+      if (!message) return;
+      batch = fromBinary(wire.ResponseBatchSchema, message);
     } catch {
       return this.close();
     }
     this.#clusterTime = batch.time || this.getClusterTime();
     this.#receivedAtMs = performance.now();
-    this.#ping = undefined;
     for (const response of batch.responses) {
       const call = this.#pendingCalls.get(response.id);
       if (!call) continue;
       this.#pendingCalls.delete(response.id);
-      this.cache.applyResponse(call.request, response);
+      if (response.retainsChanges || response.highestCommitTime !== 0n) this.retainsChanges = response.retainsChanges;
+      if (response.highestCommitTime > this.clientTime.highest) this.clientTime.highest = response.highestCommitTime;
+      if (call.cache === this.cache) this.cache.applyResponse(call.request, response);
+      else call.cache.dropChangedCopies(call.request, response);
       call.resolve(response);
     }
     batch.invalidatedHashes.forEach((hash, index) => this.cache.invalidate(hash, batch.invalidatedVersions[index] ?? 0n));
+    for (const id of batch.wokenWaits) {
+      this.waits.get(id)?.();
+      this.waits.delete(id);
+    }
     for (const listener of this.batchListeners) listener(batch);
   }
 
@@ -188,7 +235,8 @@ export class Connection {
     } else if (bufferedBytes < this.#ping.bufferedBytes) {
       this.#ping = { sentAtMs: nowMs, bufferedBytes }; // the ping waits behind an upload that makes progress
     } else if (nowMs - this.#ping.sentAtMs > this.#pingTimeoutMs) {
-      this.close();
+      const ping = this.#ping;
+      setTimeout(() => this.#ping === ping && this.close()); // if the application has blocked the event loop, the answer may be unread
     }
   }
 }
@@ -197,5 +245,6 @@ function decodeWelcome(data: ArrayBuffer): wire.Welcome {
   const welcome = fromBinary(wire.WelcomeSchema, new Uint8Array(data));
   if (welcome.failure) throw convertFailure(welcome.failure);
   if (welcome.clusterId === 0n) throw new QGraphError("unavailable", "the server belongs to no cluster yet");
+  if (welcome.isRestoring) throw new QGraphError("unavailable", "the cluster has an unfinished restore");
   return welcome;
 }

@@ -14,13 +14,15 @@ export class Deadline {
   #error: QGraphError | undefined;
   readonly #listeners = new Set<(error: QGraphError) => void>();
   readonly #timer: ReturnType<typeof setTimeout> | undefined;
+  readonly #endsAtMs: number;
+  readonly #onTimeout: () => void;
   readonly #signal: AbortSignal | undefined;
   readonly #onAbort = () => this.end(new QGraphError("aborted", "the signal was aborted", { cause: this.#signal?.reason }));
 
   constructor(timeoutMs: number, signal?: AbortSignal) {
-    if (timeoutMs <= maxTimerMs) {
-      this.#timer = setTimeout(() => this.end(new QGraphError("timeout", `timed out after ${timeoutMs} ms`)), timeoutMs);
-    }
+    this.#endsAtMs = performance.now() + timeoutMs;
+    this.#onTimeout = () => this.end(new QGraphError("timeout", `timed out after ${timeoutMs} ms`));
+    if (timeoutMs <= maxTimerMs) this.#timer = setTimeout(this.#onTimeout, timeoutMs);
     this.#signal = signal;
     if (signal?.aborted) this.#onAbort();
     signal?.addEventListener("abort", this.#onAbort);
@@ -36,7 +38,14 @@ export class Deadline {
     this.#signal?.removeEventListener("abort", this.#onAbort);
   }
 
+  /** Returns the whole milliseconds that are left, or 0 for no limit. */
+  getTimeoutMs(): number {
+    return this.#endsAtMs === Infinity ? 0 : Math.floor(Math.min(Math.max(this.#endsAtMs - performance.now(), 1), 3_600_000));
+  }
+
+  /** It reads the clock, because no timer fires while a function loops over local reads. */
   throwIfEnded(): void {
+    if (!this.#error && performance.now() >= this.#endsAtMs) this.#onTimeout();
     if (this.#error) throw this.#error;
   }
 

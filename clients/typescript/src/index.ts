@@ -1,9 +1,14 @@
+export type { Change, ChangeFeed, ChangePage, ChangesOptions, CommittedTransaction, ConsumeOptions, Consumer, ConsumerOptions } from "./changes.js";
 export { Client } from "./client.js";
+export type { Conflict } from "./conflicts.js";
 export type { CallOptions } from "./deadline.js";
-export { type ErrorCode, hasCode, PendingError, QGraphError } from "./errors.js";
+export { BoundError, type ErrorCode, FunctionError, hasCode, PendingError, QGraphError, UniqueViolationError } from "./errors.js";
+export type { Index, IndexStatus } from "./indexes.js";
 export { GraphObject, type Ref } from "./object.js";
 export type { ClientOptions, IdempotentOptions, Stats, TlsOptions, TransactionOptions } from "./options.js";
+export type { Page, Query, QueryValue } from "./query.js";
 export type { ReadTransaction, ScanOptions, Transaction, TraverseOptions } from "./transaction.js";
-export type { Frame } from "./watched.js";
-export type { Watcher, WatchOptions } from "./watcher.js";
+export type { Counter, Frame } from "./watched.js";
+export type { Watcher } from "./watcher.js";
+export type { WatchOptions } from "./watchoptions.js";
 export type { Bounds } from "./writes.js";

@@ -8,6 +8,12 @@ export const limits = {
   writtenObjects: 10_000,
   writtenBytes: 16 << 20,
   readObjects: 100_000,
+  lockedScans: 16,
+  contendedKeys: 64,
+  followedRefs: 64,
+  followedLabels: 16,
+  refreshedQueries: 1024,
+  limitedScans: 256,
   keysPerRead: 4096,
 } as const;
 
@@ -31,6 +37,17 @@ function findTag(key: string): string {
   return end < 0 ? "" : key.slice(start + 1, end);
 }
 
+/** Reports whether the object with key may leave its directory shard. */
+export function isMovable(key: string): boolean {
+  return findTag(key) === "" && !isSystemKey(key);
+}
+
+/** Returns the hash that stands for a group's name. It is 0 only for the empty name. */
+export function hashGroup(name: string): bigint {
+  return name === "" ? 0n : hashKey(name) || 1n;
+}
+
+/** Returns the directory shard of key. */
 export function findShard(key: string, shardCount: number): number {
   return Number(hashKey(findTag(key) || key) % BigInt(shardCount));
 }

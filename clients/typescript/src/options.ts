@@ -1,3 +1,4 @@
+import type { Conflict } from "./conflicts.js";
 import type { CallOptions } from "./deadline.js";
 
 /** PEM text, for Node.js only. */
@@ -11,10 +12,13 @@ export interface TlsOptions {
 export interface ClientOptions {
   /** HTTP addresses of servers, such as `http://127.0.0.1:7401`. They are tried in order. */
   urls: readonly string[];
-  /** A token, or a function that is asked for one before each connection. */
+  /**
+   * A token, or a function that is asked for one before each connection and whenever half of the connection's remaining
+   * lifetime has passed. A new token with the same name and rights keeps the connection, its cache and its watches.
+   */
   token?: string | (() => string | Promise<string>);
   tls?: TlsOptions;
-  /** Also fail over to the servers that the cluster names. Default: true. Turn it off behind a proxy. */
+  /** Also use the servers that the cluster names, for failover and hot objects. Default: true. Turn it off behind a proxy. */
   discoverServers?: boolean;
   /** Default: 32 MiB. 0 turns the cache off. */
   cacheBytes?: number;
@@ -22,17 +26,19 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** How long a server may leave a handshake or a ping unanswered. Default: 2,000. */
   pingTimeoutMs?: number;
-  /** Called with the home server's URL after each connection, and with undefined after its loss. */
+  /** Called with the session server's URL after each connection, and with undefined after its loss. */
   onConnectionChange?: (url: string | undefined) => void;
 }
 
 export interface TransactionOptions extends CallOptions {
+  /** Use only the capacity that other transactions leave, apart from a small guaranteed share. */
+  background?: boolean;
   /** Receives how the transaction ran, whatever its result. */
   onStats?: (stats: Stats) => void;
 }
 
 export interface IdempotentOptions extends TransactionOptions {
-  /** Of all the principal's transactions with this key, at most one commits. A repeat returns undefined. */
+  /** Of all the principal's transactions with this key, at most one commits. A repeated `update` returns undefined. */
   idempotencyKey: string;
 }
 
@@ -43,4 +49,6 @@ export interface Stats {
   cacheMisses: number;
   /** The idempotency key had been committed before. */
   replayed: boolean;
+  /** Why the transaction was rerun or had to wait: the first 8 distinct causes. `qgraph status` has those of a call. */
+  conflicts: Conflict[];
 }

@@ -1,9 +1,16 @@
-import { create } from "@bufbuild/protobuf";
+import type { Batch, Member } from "./batch.js";
 import type { Connection } from "./connection.js";
+import type { ShardRange } from "./consistent.js";
 import { conflictSignal, QGraphError } from "./errors.js";
 import { findShard, limits } from "./keyspace.js";
+import type { AdvisoryLock, Locker } from "./lock.js";
+import { decodeItem, type Ref } from "./object.js";
+import { Locations } from "./locations.js";
 import type { Stats } from "./options.js";
+import { PartBuilder } from "./parts.js";
+import { getQueryId, listRanges } from "./query.js";
 import { getItemId, type ItemName, type Requester } from "./requester.js";
+import { type View, ViewRun } from "./view.js";
 import * as wire from "./wire.js";
 
 /** What the runs of one transaction share. */
@@ -11,44 +18,101 @@ export interface TransactionState {
   readonly id: bigint;
   readonly isReadOnly: boolean;
   readonly stats: Stats;
-  /** Hot or held keys whose reservations have not ended. */
-  readonly reservedKeys: Set<string>;
+  /** Set if isReadOnly is. */
+  readonly view?: View | undefined;
+  readonly locker: Locker;
+  /** Set during the transaction's turn in a batch. */
+  member?: Member | undefined;
   requester: Requester;
   priority: bigint;
-}
-
-/** The parts of a commit or validation, by shard. */
-export class PartBuilder {
-  readonly #parts = new Map<number, wire.Part>();
-
-  constructor(readonly shardCount: number) {}
-
-  getPart(key: string): wire.Part {
-    const shard = findShard(key, this.shardCount);
-    let part = this.#parts.get(shard);
-    if (!part) this.#parts.set(shard, (part = create(wire.PartSchema, { shard })));
-    return part;
-  }
-
-  build(): wire.Part[] {
-    return [...this.#parts.values()].sort((first, second) => first.shard - second.shard);
-  }
 }
 
 /** What one run has read. The first copy of an item stays, so that reads are repeatable. */
 export class ReadSet {
   readonly items = new Map<string, wire.Item>();
-  readonly #scannedKeys = new Set<string>(); // validated by their ranges
-  readonly #ranges: { prefix: string; range: wire.RangeRead }[] = [];
+  readonly scannedKeys = new Set<string>(); // validated by their ranges
+  readonly ranges: ShardRange[] = [];
+  /** The first page of each scan, which the grant of an advisory lock brings. */
+  readonly scans: { shard: number; start: string; end: string; limit: number }[] = [];
+  readonly locations: Locations;
   readonly #prefetched = new Map<string, wire.Item>();
+  /** The number of the call of load that added each item. */
+  readonly #loadNumbers = new Map<string, number>();
+  #loadCount = 0;
+  readonly #lock: AdvisoryLock | undefined;
+  /** Has the reads and writes of the earlier members. */
+  readonly batch: Batch | undefined;
+  readonly viewRun: ViewRun | undefined;
 
   constructor(
     readonly state: TransactionState,
-    readonly home: Connection,
-  ) {}
+    readonly sessionServer: Connection,
+  ) {
+    this.#lock = state.requester.lock;
+    this.batch = state.member?.batch;
+    state.requester.locations = this.locations = this.batch?.reads.locations ?? new Locations(sessionServer);
+    this.viewRun = state.view && new ViewRun(state.view, this);
+  }
+
+  /** Reports whether there is no counter and no range, which a grant does not compare. */
+  hasOnlyBodies(): boolean {
+    return this.ranges.length === 0 && [...this.items.values()].every((item) => item.counter === "");
+  }
+
+  /** Gives the copies of keys a version that no object has. */
+  markStale(keys: Iterable<string>): void {
+    for (const key of keys) {
+      const item = this.items.get(key);
+      if (item) this.items.set(key, { ...item, version: 0n, absent: false });
+    }
+  }
+
+  /** Returns the copies that a grant has compared, or has no reason to doubt. */
+  listReusableItems(): wire.Item[] {
+    const isReusable = (item: wire.Item) => item.counter === "" && item.version !== 0n && !this.scannedKeys.has(item.key);
+    return [...this.items.values()].filter(isReusable);
+  }
+
+  /** Returns the label and the source key of references that led to a later read, one per object. */
+  listFollowedRefs(): Ref[] {
+    return [...this.items.values()].slice(0, limits.followedRefs).flatMap((item) => {
+      const loadNumber = this.#loadNumbers.get(item.key) ?? 0;
+      if (item.counter !== "" || loadNumber === this.#loadCount) return [];
+      const followed = decodeItem(item).refs.find((ref) => (this.#loadNumbers.get(ref.key) ?? 0) > loadNumber);
+      return followed ? { label: followed.label, key: item.key } : [];
+    });
+  }
+
+  /** Adds the reads of other. It returns false if they have another version of an item. */
+  merge(other: ReadSet): boolean {
+    for (const [id, item] of other.items) {
+      const known = this.items.get(id);
+      if (known && (known.version !== item.version || known.absent !== item.absent)) return false;
+      if (!known) this.items.set(id, item);
+      if (!known && other.scannedKeys.has(id)) this.scannedKeys.add(id);
+    }
+    for (const range of other.ranges) this.ranges.push(range);
+    return true;
+  }
 
   isEmpty(): boolean {
-    return this.items.size === 0 && this.#ranges.length === 0;
+    return this.items.size === 0 && this.ranges.length === 0;
+  }
+
+  hasItem(name: ItemName): boolean {
+    return this.items.has(getItemId(name));
+  }
+
+  /** Reports whether a traversal or a query would be the first read of a view. */
+  isStartOfView(): boolean {
+    return this.viewRun?.set.size === 0 && this.isEmpty();
+  }
+
+  #addItem(item: wire.Item): void {
+    const id = getItemId(item);
+    this.items.set(id, item);
+    this.locations.recordItem(item);
+    if (this.viewRun && this.viewRun.set.items.get(id) !== item) this.viewRun.needsValidation = true;
   }
 
   /** Offers fresh items to later reads, without adding them to the read set. */
@@ -56,37 +120,37 @@ export class ReadSet {
     for (const item of items) this.#prefetched.set(getItemId(item), item);
   }
 
-  /** A read-write transaction skips hot copies, so that its read joins the reservation queue. */
+  /** A stale copy would waste a lock, so a run that has one skips hot copies, and the whole cache if it has wasted one. */
   findLocalItem(name: ItemName): wire.Item | undefined {
-    const item = this.#prefetched.get(getItemId(name)) ?? (name.counter === "" ? this.home.cache.lookUp(name.key) : undefined);
-    return item?.hot && !this.state.isReadOnly ? undefined : item;
+    const id = getItemId(name);
+    const fresh = this.viewRun?.set.items.get(id) ?? this.batch?.reads.items.get(id) ?? this.#lock?.items.get(id);
+    if (fresh || this.#lock?.grant.staleKeys.includes(name.key)) return fresh;
+    if (this.#prefetched.has(id) || name.counter !== "") return this.#prefetched.get(id);
+    const cached = this.sessionServer.cache.lookUp(name.key);
+    const isInLockedGroup = this.batch && cached?.location === this.batch.retainingShard + 1;
+    return this.#lock && (cached?.hot || isInLockedGroup || this.state.locker.grantCount > 1) ? undefined : cached;
   }
 
   /** Adds the named items to the read set, with one round trip for those that are not local. */
   async load(names: ItemName[], bypassCache = false): Promise<void> {
-    const { stats, isReadOnly, requester, id: transaction, priority } = this.state;
+    const { stats, isReadOnly, requester } = this.state;
     const missing = new Map<string, ItemName>();
+    this.#loadCount++;
     for (const name of names) {
       const id = getItemId(name);
       if (this.items.has(id)) continue;
-      const item = bypassCache ? undefined : this.findLocalItem(name);
-      if (item) this.items.set(id, item);
+      if (!isReadOnly) this.#loadNumbers.set(id, this.#loadCount);
+      const item = bypassCache && !this.#lock ? undefined : this.findLocalItem(name);
+      if (item) this.#addItem(item);
       else missing.set(id, name);
       if (name.counter === "") stats[item && !this.#prefetched.has(id) ? "cacheHits" : "cacheMisses"]++;
     }
     this.#checkSize(missing.size);
     if (missing.size === 0) return;
-    const reservation = isReadOnly ? undefined : { mode: wire.ReadMode.RESERVE, transaction, priority, hasOtherReservation: this.#holdsOthers(missing) };
-    for (const item of await requester.readItems([...missing.values()], reservation)) {
-      if (item.hot && !isReadOnly) this.state.reservedKeys.add(item.key);
-      if (!this.items.has(getItemId(item))) this.items.set(getItemId(item), item);
+    const options = isReadOnly ? undefined : { isForUpdate: true, transaction: this.#lock?.id };
+    for (const item of await requester.readItems([...missing.values()], options)) {
+      if (!this.items.has(getItemId(item))) this.#addItem(item);
     }
-  }
-
-  /** Reports whether a read of names would not be the transaction's only reservation. */
-  #holdsOthers(names: Map<string, ItemName>): boolean {
-    const isHot = (key: string) => this.#prefetched.get(key)?.hot ?? this.home.cache.isHot(key);
-    return this.state.reservedKeys.size > 0 || (names.size > 1 && [...names.values()].filter((name) => isHot(name.key)).length > 1);
   }
 
   async loadOne(name: ItemName, bypassCache = false): Promise<wire.Item> {
@@ -96,27 +160,62 @@ export class ReadSet {
 
   async prefetchTraversal(roots: string[], labels: readonly string[], depth: number, objectCount: number): Promise<void> {
     const limit = Math.min(objectCount, limits.keysPerRead);
-    const traverse = { keys: roots.slice(0, limit), labels: [...labels], depth: Math.min(depth, limit), limit };
-    this.prefetch((await this.state.requester.call({ traverse })).items);
+    const traverse = { keys: roots.slice(0, limit), labels: [...labels], depth: Math.min(depth, limit), limit, prefersAtomic: this.isStartOfView() };
+    const { items, isAtomic } = await this.state.requester.call({ case: "traverse", value: { ...traverse, transaction: this.#lock?.id } });
+    if (!isAtomic || !this.viewRun?.adoptItems(items)) this.prefetch(items);
+  }
+
+  /** Returns one page of query, which reflects writes. Its ranges join the read set, and its objects are prefetched. */
+  async readQuery(query: wire.Query, writes: wire.Write[]): Promise<wire.QueryResult> {
+    const { viewRun } = this;
+    const id = getQueryId(query);
+    let answered = viewRun?.set.queries.get(id);
+    if (!answered) {
+      const value = { query, writes, prefersAtomic: this.isStartOfView(), transaction: this.#lock?.id };
+      const { query: result, items, isAtomic } = await this.state.requester.call({ case: "query", value });
+      answered = { id, query, result: result! };
+      if (isAtomic && viewRun?.adoptItems(items)) {
+        viewRun.set.queries.set(id, answered);
+      } else {
+        this.prefetch(items);
+        if (viewRun) [viewRun.newRanges, viewRun.needsValidation] = [viewRun.newRanges.concat(listRanges(result!.parts)), true];
+      }
+    }
+    if (!viewRun?.queries.has(answered)) for (const range of listRanges(answered.result.parts)) this.ranges.push(range);
+    viewRun?.queries.add(answered);
+    return answered.result;
   }
 
   /** Scans from start towards end, and returns the keys found and the end of the range that was covered. */
   async scanPage(prefix: string, start: string, end: string, limit: number): Promise<{ keys: string[]; end: string }> {
-    const shard = findShard(prefix, this.home.welcome.shardCount);
-    const { items, range } = await this.state.requester.scan(shard, start, end, limit);
-    this.#ranges.push({ prefix, range });
+    const shard = findShard(prefix, this.sessionServer.welcome.shardCount);
+    const { viewRun } = this;
+    const isFirstPage = this.ranges.at(-1)?.range.end !== start;
+    if (isFirstPage && this.scans.length < limits.lockedScans) this.scans.push({ shard, start, end, limit: Math.min(limit, limits.keysPerRead) });
+    const localPage = (viewRun?.set ?? this.#lock)?.scanPage(shard, start, end, limit);
+    const { items, range } = localPage ?? (await this.state.requester.scan(shard, start, end, limit));
+    this.ranges.push({ shard, range });
+    if (viewRun && !localPage) {
+      viewRun.newRanges.push({ shard, range });
+      viewRun.needsValidation = true;
+    }
+    let isOutdated = false;
     for (const item of items) {
       const known = this.items.get(item.key);
-      if (!known) {
-        this.items.set(item.key, item);
-        this.#scannedKeys.add(item.key);
-        this.state.stats.cacheMisses++;
-      } else if (known.version !== item.version || known.absent) {
-        this.state.requester.conflictCount++;
-        throw conflictSignal;
+      if (known) {
+        isOutdated ||= known.version !== item.version || known.absent;
+        continue;
       }
+      this.items.set(item.key, item);
+      this.scannedKeys.add(item.key);
+      this.state.stats.cacheMisses++;
     }
     this.#checkSize(0);
+    if (isOutdated) {
+      this.state.requester.conflictCount++;
+      await viewRun?.validate(); // the rerun needs a consistent set
+      throw conflictSignal;
+    }
     return { keys: items.map((item) => item.key), end: range.end };
   }
 
@@ -126,36 +225,24 @@ export class ReadSet {
   }
 
   buildParts(): PartBuilder {
-    const parts = new PartBuilder(this.home.welcome.shardCount);
-    for (const [id, { key, counter, version, absent, speculativeBallot }] of this.items) {
-      if (!this.#scannedKeys.has(id)) parts.getPart(key).reads.push(create(wire.ReadSchema, { key, counter, version, absent, speculativeBallot }));
-    }
-    for (const { prefix, range } of this.#ranges) parts.getPart(prefix).ranges.push(range);
-    return parts;
+    return new PartBuilder(this.locations).addReads(this);
   }
 
   listSpeculativeItems(): wire.Item[] {
     return [...this.items.values()].filter((item) => item.speculativeBallot !== 0n);
   }
 
-  /** Throws conflictSignal if the read set is stale (S8). The final validation also ends its reservations. */
+  /** Throws conflictSignal if the read set is stale (S8). The final validation also ends its advisory locks. */
   async validate(isFinal: boolean): Promise<void> {
     if (this.isEmpty()) return;
-    const { requester, reservedKeys, id } = this.state;
+    const { requester } = this.state;
     // The writer of a speculative read may not have voted on the other shards yet, so their
     // validation would miss its writes. A first round waits until it has committed.
     const speculative = this.listSpeculativeItems();
-    if (speculative.length > 0) await requester.call({ validate: { parts: this.buildParts().build() } });
+    if (speculative.length > 0) await requester.call({ case: "validate", value: { parts: this.buildParts().build() } });
     for (const item of speculative) this.items.set(getItemId(item), { ...item, speculativeBallot: 0n });
-    const transaction = isFinal && reservedKeys.size > 0 ? id : 0n;
-    await requester.call({ validate: { parts: this.buildParts().build(), transaction } });
-    if (isFinal) this.forgetEndedReservations();
-  }
-
-  /** A commit or a final validation ends the reservations of the keys that it reads. */
-  forgetEndedReservations(): void {
-    for (const key of this.state.reservedKeys) {
-      if (this.items.has(key) && !this.#scannedKeys.has(key)) this.state.reservedKeys.delete(key);
-    }
+    const transaction = isFinal ? (requester.lock?.id ?? 0n) : 0n;
+    await requester.call({ case: "validate", value: { parts: this.buildParts().build(), transaction } });
+    if (isFinal) requester.lock = undefined;
   }
 }

@@ -1,11 +1,15 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import type { Slot } from "./admission.js";
+import { type Conflict, recordFailure } from "./conflicts.js";
 import type { Connection } from "./connection.js";
 import { type Backoff, type Deadline, drawDelayMs } from "./deadline.js";
 import { conflictSignal, connectionLostSignal, convertFailure, QGraphError } from "./errors.js";
 import { limits } from "./keyspace.js";
+import type { AdvisoryLock } from "./lock.js";
+import type { Locations } from "./locations.js";
 import { Outage } from "./outage.js";
-import type { Router } from "./router.js";
-import { Code, type Failure, type Item, type RangeRead, type ReadMode, RequestSchema, type Response } from "./wire.js";
+import { newClusterChangedError, type Router } from "./router.js";
+import { Code, type Failure, type Item, type Part, type RangeRead, type Request, RequestSchema, type Response } from "./wire.js";
 
 const lockedBackoff = { firstMs: 1, limitMs: 32 };
 const overloadBackoff = { firstMs: 2, limitMs: 4 };
@@ -14,8 +18,12 @@ const throttledBackoff = { firstMs: 8, limitMs: 250 };
 
 const immediateRerunCount = 6;
 const maxOverloadRetries = 2;
-const firstAttemptLeadMs = 250;
-const maxAttemptLeadMs = 60_000;
+/** A transaction that needs shards in several parts of a split cluster alternates between them this often. */
+const maxDetourCount = 3;
+const maxRedirectedAttempts = 16;
+const maxWrongEntryAttempts = 3;
+const firstTimestampOffsetMs = 250;
+const maxTimestampOffsetMs = 60_000;
 
 /** Names a body (counter is "") or a counter. */
 export interface ItemName {
@@ -28,13 +36,25 @@ export function getItemId({ key, counter }: ItemName): string {
   return counter === "" ? key : `${key}\ud800${counter}`;
 }
 
-/** How a read reserves its keys. */
-export interface Reservation {
-  mode: ReadMode;
-  transaction: bigint;
-  priority: bigint;
-  holdMs?: number;
-  hasOtherReservation?: boolean;
+/** The fields of a ReadRequest that a read-write transaction sets. */
+export interface ReadOptions {
+  transaction?: bigint;
+  isForUpdate?: boolean;
+}
+
+/** Reports whether a server may treat request as background work. See internal/protocol/scheduler/cost.go. */
+function mayBeLarge({ operation }: Request): boolean {
+  if (operation.case === "read") return operation.value.keys.length >= (operation.value.isForUpdate ? 99 : 499);
+  return operation.case === "commit" && isLargeCommit(operation.value.parts);
+}
+
+export function isLargeCommit(parts: Part[]): boolean {
+  let costUs = 10;
+  for (const part of parts) {
+    costUs += 40 + 2 * part.reads.length + 20 * part.adds.length;
+    for (const write of part.writes) costUs += 20 + write.content.length / 50;
+  }
+  return costUs >= 5000;
 }
 
 /** Allows a client 100 retries, and one more per 10 successes, so that it adds at most 10% to an overload. */
@@ -54,65 +74,140 @@ export class RetryBudget {
 
 /** Sends the requests of one transaction, and decides after each failure whether and when to retry. */
 export class Requester {
+  /** For Stats. */
+  conflicts: Conflict[] = [];
   conflictCount = 0;
   failoverCount = 0;
+  wrongEntryCount = 0;
   /** How far ahead attempts are dated, so that they reach their leaders before the floors pass them (S6). */
-  attemptLeadMs = 0;
+  timestampOffsetMs = 0;
   /** Current copies that refusals returned, for the next run. */
   refreshedItems: Item[] = [];
+  /** The keys that the last conflict named, and whether each is contended. */
+  refusals = new Map<string, boolean>();
+  /** The advisory lock of the current run. */
+  lock: AdvisoryLock | undefined;
+  /** Reports whether a rerun after a conflict needs no backoff. */
+  skipsBackoff = () => false;
+  /** The duration of the last call, and of all. */
+  lastCallMs = 0;
+  totalCallMs = 0;
+  /** Of the current run. */
+  locations: Locations | undefined;
+  /** Unset for a call, a batch and a watch. */
+  slot: Slot | undefined;
+  isBackground = false;
   readonly outage: Outage;
+  #redirectCount = 0;
+  #hasForgottenHints = false;
   #lockedCount = 0;
   #overloadCount = 0;
-  #hasChangedHome = false;
+  #hasChangedSessionServer = false;
+  #detour: Connection | undefined;
+  #detourCount = 0;
+  /** Set for a watch's reads, which are never validated, and so must reach the leaders that its session server follows. */
+  forbidsDetour = false;
+  #lastSentAtMs = performance.now();
+  #clusterId: bigint | undefined;
 
   constructor(
     readonly router: Router,
     readonly deadline: Deadline,
     readonly budget: RetryBudget,
+    clusterId?: bigint,
   ) {
+    this.#clusterId = clusterId;
     this.outage = new Outage(router.outageLimitMs);
   }
 
-  /** Returns an open connection, within the outage limit. */
-  async getHome(): Promise<Connection> {
-    const home = this.router.getHome(this.deadline);
-    return this.router.isConnected ? home : this.outage.limitSearch(home);
+  /** Returns an open connection, within the outage limit. It fails if the client has moved to another cluster. */
+  async getSessionServer(): Promise<Connection> {
+    const search = this.router.getSessionServer(this.deadline);
+    const sessionServer = await (this.router.isConnected ? search : this.outage.limitSearch(search));
+    this.#clusterId ??= sessionServer.welcome.clusterId;
+    if (sessionServer.welcome.clusterId !== this.#clusterId) throw newClusterChangedError(this.#clusterId, sessionServer.welcome.clusterId);
+    return sessionServer;
   }
 
-  /** Starts or ends an outage, by the response to a request that was sent at sentAtMs. */
+  /** The server of another part of a split cluster, which takes this transaction's requests. */
+  get detour(): Connection | undefined {
+    return this.#detour?.isClosed === false ? this.#detour : undefined;
+  }
+
+  /** Returns the connection of the advisory lock if that is usable, and otherwise the detour or session server. */
+  chooseConnection(sessionServer: Connection): Connection {
+    return this.lock?.connection.isClosed === false && !this.outage.isOngoing ? this.lock.connection : (this.detour ?? sessionServer);
+  }
+
+  /** Reports whether failure only names other shards or wrong index entries, so that a new attempt needs no rerun. */
+  mayRepeatAttempt(failure: Failure): boolean {
+    if (failure.hasWrongEntries) return this.wrongEntryCount++ < maxWrongEntryAttempts;
+    return failure.redirects.length > 0 && this.#redirectCount++ < maxRedirectedAttempts;
+  }
+
+  /** Takes the redirects of the response to a request that was sent at sentAtMs, and starts or ends an outage. */
   recordResponse(response: Response, sentAtMs: number): void {
+    this.#lastSentAtMs = sentAtMs;
+    this.locations?.applyRedirects(response.failure?.redirects ?? response.redirects);
     if (response.failure?.code === Code.UNAVAILABLE) this.outage.record(sentAtMs);
     else this.outage.isOngoing = false;
   }
 
+  /** Sends request once. A large or background one may wait in its server, so it holds no foreground slot. */
+  async send(connection: Connection, request: Request, sessionServer: Connection): Promise<Response> {
+    const { slot, deadline } = this;
+    request.isBackground = this.isBackground;
+    if (!this.isBackground && !mayBeLarge(request)) {
+      slot?.admission.describeDemand(request);
+      const response = await deadline.race(connection.call(request, sessionServer.cache));
+      slot?.admission.obeyLimit(response);
+      return response;
+    }
+    request.timeoutMs = deadline.getTimeoutMs();
+    const sentAtMs = performance.now();
+    const call = deadline.race(connection.call(request, sessionServer.cache));
+    const response = await (this.isBackground ? call : this.waitWithoutSlot(call));
+    const latencyMs = Math.min(performance.now() - sentAtMs, maxTimestampOffsetMs / 4);
+    if (slot) slot.admission.backgroundLatencyMs = Math.max(latencyMs, (slot.admission.backgroundLatencyMs * 7) / 8);
+    return response;
+  }
+
+  /** Lets another transaction start until promise settles. */
+  waitWithoutSlot<T>(promise: Promise<T>): Promise<T> {
+    return this.slot?.releaseDuring(promise) ?? promise;
+  }
+
   /** Sends a request that may be repeated, until it succeeds or fails for good. */
-  async call(request: MessageInitShape<typeof RequestSchema>): Promise<Response> {
+  async call(operation: NonNullable<MessageInitShape<typeof RequestSchema>["operation"]>): Promise<Response> {
     for (;;) {
-      const home = await this.getHome();
+      const sessionServer = await this.getSessionServer();
       const sentAtMs = performance.now();
+      const connection = this.chooseConnection(sessionServer);
+      this.lock?.renew();
       let response: Response;
       try {
-        response = await this.outage.limitWait(this.deadline.race(home.call(create(RequestSchema, request))));
+        response = await this.outage.limitWait(this.send(connection, create(RequestSchema, { operation }), sessionServer));
       } catch (error) {
         if (error !== connectionLostSignal) throw error;
         this.outage.record(sentAtMs);
         await this.backOffAfterFailover();
         continue;
       }
+      this.totalCallMs += this.lastCallMs = performance.now() - sentAtMs;
       this.recordResponse(response, sentAtMs);
       if (!response.failure) return response;
-      await this.handleFailure(response.failure, home);
+      await this.handleFailure(response.failure, connection);
     }
   }
 
   /** Reads distinct names from their leaders. It splits large reads and asks again for omitted items. */
-  async readItems(names: ItemName[], reservation?: Reservation): Promise<Item[]> {
+  async readItems(names: ItemName[], options?: ReadOptions): Promise<Item[]> {
     let received: Item[] = [];
     for (let remaining = names; remaining.length > 0; ) {
       const requested = remaining.slice(0, limits.keysPerRead);
       const keys = requested.map((name) => name.key);
       const counters = requested.some((name) => name.counter !== "") ? requested.map((name) => name.counter) : [];
-      const { items } = await this.call({ read: { keys, counters, ...reservation } });
+      const { items } = await this.call({ case: "read", value: { keys, counters, ...this.locations?.listHints(keys), ...options } });
       if (items.length === 0) throw new QGraphError("protocol", "the server answered a read with none of the requested items");
       received = received.concat(items);
       const receivedIds = items.length < requested.length ? new Set(items.map(getItemId)) : undefined;
@@ -123,32 +218,55 @@ export class Requester {
 
   /** Reads one page from start towards end. */
   async scan(shard: number, start: string, end: string, limit: number): Promise<{ items: Item[]; range: RangeRead }> {
-    const { items, range } = await this.call({ scan: { shard, start, end, limit: Math.min(limit, limits.keysPerRead) } });
+    const scan = { shard, start, end, limit: Math.min(limit, limits.keysPerRead), transaction: this.lock?.id };
+    const { items, range } = await this.call({ case: "scan", value: scan });
     if (!range?.end || range.end === start) throw new QGraphError("protocol", "the server answered a scan with an empty range");
     return { items, range };
   }
 
+  /** Reports whether the stale keys of failure need an advisory lock. */
+  #isContended(failure: Failure): boolean {
+    return failure.needsLock || (failure.code === Code.LOCKED && this.conflictCount > 0);
+  }
+
   /** Returns if the request should be sent again, and throws conflictSignal if the function must be rerun first. */
-  async handleFailure(failure: Failure, home: Connection): Promise<void> {
+  async handleFailure(failure: Failure, sessionServer: Connection): Promise<void> {
+    recordFailure(this.conflicts, failure);
     switch (failure.code) {
       case Code.STALE:
       case Code.LOCKED:
         this.refreshedItems = this.refreshedItems.concat(failure.items);
-        if (++this.conflictCount > immediateRerunCount || failure.code === Code.LOCKED) await this.#backOff(lockedBackoff, this.#lockedCount++);
+        this.refusals = new Map(failure.staleKeys.map((key) => [key, this.#isContended(failure)]));
+        for (const item of failure.items) this.refusals.set(item.key, item.hot);
+        this.conflictCount++;
+        if ((this.conflictCount > immediateRerunCount || failure.code === Code.LOCKED) && !this.skipsBackoff()) {
+          await this.#backOff(lockedBackoff, this.#lockedCount++);
+        }
         throw conflictSignal;
       case Code.ATTEMPT_TIME:
-        this.attemptLeadMs = Math.min(Math.max(2 * this.attemptLeadMs, firstAttemptLeadMs), maxAttemptLeadMs);
+        this.timestampOffsetMs = Math.min(Math.max(2 * this.timestampOffsetMs, firstTimestampOffsetMs), maxTimestampOffsetMs);
         return this.backOffAfterFailover();
       case Code.RETRY:
       case Code.NOT_LEADER:
         return this.backOffAfterFailover();
       case Code.OVERLOADED:
-        if (this.#overloadCount < maxOverloadRetries && this.budget.withdraw()) return this.#backOff(overloadBackoff, this.#overloadCount++);
+        if (this.#overloadCount < maxOverloadRetries && !failure.isSaturated && this.budget.withdraw()) return this.#backOff(overloadBackoff, this.#overloadCount++);
         break;
       case Code.UNAVAILABLE:
-        // The home server may be the one that is cut off.
-        if (!this.#hasChangedHome && (this.#hasChangedHome = this.router.changeHome(home))) return;
+        return this.#handleUnavailable(failure, sessionServer);
     }
+    throw convertFailure(failure);
+  }
+
+  async #handleUnavailable(failure: Failure, sessionServer: Connection): Promise<void> {
+    const mayDetour = !this.forbidsDetour && this.#detourCount < maxDetourCount;
+    this.#detour = mayDetour ? await this.router.findDetour(failure, this.#lastSentAtMs, this.deadline) : undefined;
+    const isFirstDetour = this.#detour !== undefined && ++this.#detourCount === 1;
+    // A hint may name an unavailable shard that its object has left.
+    if (!isFirstDetour && !this.#hasForgottenHints && (this.#hasForgottenHints = this.locations?.forgetHints() ?? false)) throw conflictSignal;
+    if (this.#detour) return;
+    // The session server may be cut off, in a cluster that the client reaches only through proxies.
+    if (this.#detourCount === 0 && !this.#hasChangedSessionServer && (this.#hasChangedSessionServer = this.router.changeSessionServer(sessionServer))) return;
     throw convertFailure(failure);
   }
 

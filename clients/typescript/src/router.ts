@@ -1,28 +1,38 @@
-import { Connection } from "./connection.js";
+import { Connection, type Endpoint } from "./connection.js";
 import { type Deadline, maxTimerMs } from "./deadline.js";
+import { checkSingleCluster, listEndpoints, openFirst, rotateRandomly } from "./dialer.js";
+import { DirectRoutes } from "./direct.js";
 import { hasCode, QGraphError } from "./errors.js";
 import type { ClientOptions } from "./options.js";
+import type { Failure, IndexedPrefixes, LockGrant } from "./wire.js";
 
-/** The least time between two voluntary changes of the home server. */
-const minHomeLifetimeMs = 1000;
-const minUnhealthyHomeLifetimeMs = 5000;
-/** A silent server delays the next dial by this much. */
-const dialStaggerMs = 250;
-/** The least time between two searches for a witness. */
-const witnessIntervalMs = 1000;
-const witnessPollMs = 25;
+/** The least time between two voluntary changes of the session server. */
+const minSessionServerLifetimeMs = 1000;
+const minUnhealthySessionServerLifetimeMs = 5000;
+/** The least time between two searches for a probe server. */
+const probeServerIntervalMs = 1000;
+const probeServerPollMs = 25;
+const minDetourDialMs = 50;
 const minOutageLimitMs = 4000;
+/** A direct connection is closed once a ping is this much later than its handshake took. */
+const directPingTimeoutMs = 200;
 
-/** Keeps one connection to a home server, and fails over to the next server when it ends. */
+/** Keeps one connection to a session server, and fails over to the next server when it ends. */
 export class Router {
+  readonly directRoutes = new DirectRoutes((url) => this.#dialDirect(url));
+  /** Unset until a commit has met an index. */
+  indexedPrefixes: IndexedPrefixes | undefined;
   readonly #options: ClientOptions;
   readonly #seedUrls: string[];
-  readonly #connections = new Set<Connection>(); // the home and retired ones
+  readonly #connections = new Set<Connection>(); // the session server and retired ones
+  #clientTime = { highest: 0n };
   #urls: string[];
-  #home: Connection | undefined;
+  #sessionServer: Connection | undefined;
   #connecting: Promise<Connection> | undefined;
-  #clusterId: bigint | undefined;
-  #witnessAllowedAtMs = 0;
+  #clusterId = 0n;
+  #previousSessionServer: Endpoint | undefined;
+  #hasSearchFailed = false;
+  #probeServerAllowedAtMs = 0;
   #isClosed = false;
 
   constructor(options: ClientOptions) {
@@ -32,8 +42,13 @@ export class Router {
     this.#urls = [...this.#seedUrls];
   }
 
+  /** The cluster of the latest session server, or 0 before the first connection. */
+  get clusterId(): bigint {
+    return this.#clusterId;
+  }
+
   get isConnected(): boolean {
-    return this.#home !== undefined;
+    return this.#sessionServer !== undefined;
   }
 
   /** The most that one transaction waits for connections and leaders. It outlasts a silent server. */
@@ -42,19 +57,56 @@ export class Router {
   }
 
   /** Returns an open connection. It fails with "unavailable" once every server has failed once. */
-  async getHome(deadline: Deadline): Promise<Connection> {
+  async getSessionServer(deadline: Deadline): Promise<Connection> {
     deadline.throwIfEnded();
-    while (!this.#home) await deadline.race((this.#connecting ??= this.#connect().finally(() => (this.#connecting = undefined))));
-    return this.#home;
+    while (!this.#sessionServer) await deadline.race((this.#connecting ??= this.#connect().finally(() => (this.#connecting = undefined))));
+    return this.#sessionServer;
   }
 
   /** Leaves connection, whose server may be cut off or stopping. Returns true if the next call uses another. */
-  changeHome(connection: Connection, minLifetimeMs = minHomeLifetimeMs): boolean {
-    if (connection !== this.#home) return true;
-    if (this.#urls.length < 2 || performance.now() - connection.openedAtMs < minLifetimeMs) return false;
-    this.#leaveHome(connection);
+  changeSessionServer(connection: Connection, minLifetimeMs = minSessionServerLifetimeMs): boolean {
+    if (connection !== this.#sessionServer) return true;
+    const hasOtherServers = this.#urls.length > 1 || connection.ip !== undefined;
+    if (!hasOtherServers || performance.now() - connection.openedAtMs < minLifetimeMs) return false;
+    this.#leaveSessionServer(connection);
     connection.retire();
     return true;
+  }
+
+  /** Takes the hint of grant. */
+  recordLeader({ key, leaderHttpAddress }: LockGrant, sessionServer: Connection): void {
+    const url = this.#findUrl(leaderHttpAddress, sessionServer);
+    if (url) this.directRoutes.setLeader(key, url, sessionServer);
+  }
+
+  /**
+   * Returns a connection to a replica that the sender of failure cannot reach, as when the servers are split.
+   * Usually the replicas are down, so it waits long only if the request, sent at sentAtMs, was slow anyway.
+   */
+  async findDetour(failure: Failure, sentAtMs: number, deadline: Deadline): Promise<Connection | undefined> {
+    const sessionServer = this.#sessionServer;
+    if (!sessionServer) return undefined;
+    const urls = failure.unreachableReplicas.flatMap((replica) => this.#findUrl(replica.httpAddress, sessionServer) ?? []);
+    const dialTimeoutMs = minDetourDialMs + 2 * sessionServer.handshakeMs + (performance.now() - sentAtMs) / 4;
+    return this.directRoutes.connectToAny(rotateRandomly(urls), sessionServer, dialTimeoutMs, deadline);
+  }
+
+  /** Returns undefined if the client must use only its configured servers, and httpAddress is not among them. */
+  #findUrl(httpAddress: string, sessionServer: Connection): string | undefined {
+    const url = `${sessionServer.url.split("/", 1)[0]}//${httpAddress}`;
+    return this.#urls.includes(url) ? url : undefined;
+  }
+
+  async #dialDirect(url: string): Promise<Connection> {
+    const connection = await Connection.open({ url }, await this.#getToken(), { ...this.#options, cacheBytes: 0 });
+    this.#connections.add(connection);
+    connection.clientTime = this.#clientTime;
+    connection.closeListeners.add(() => this.#connections.delete(connection));
+    connection.onLate = (delayMs) => {
+      if (delayMs > connection.handshakeMs + directPingTimeoutMs) connection.close();
+    };
+    if (this.#isClosed || connection.welcome.isUnhealthySessionServer) connection.close();
+    return connection;
   }
 
   close(): void {
@@ -66,9 +118,10 @@ export class Router {
     if (this.#isClosed) throw newClosedError();
   }
 
-  #leaveHome(connection: Connection): void {
-    if (connection !== this.#home) return;
-    this.#home = undefined;
+  #leaveSessionServer(connection: Connection): void {
+    if (connection !== this.#sessionServer) return;
+    this.#sessionServer = undefined;
+    this.#previousSessionServer = { url: connection.url, ip: connection.ip };
     this.#moveToEnd(connection.url);
     queueMicrotask(() => this.#options.onConnectionChange?.(undefined));
   }
@@ -78,93 +131,111 @@ export class Router {
   }
 
   async #connect(): Promise<Connection> {
-    return this.#dialAny([...this.#urls], (connection) => this.#adopt(connection));
+    this.#throwIfClosed();
+    const token = await this.#getToken();
+    const connection = await this.#dialAny(this.#urls, token).catch((error: Error) => {
+      if (!hasCode(error, "unavailable")) throw error;
+      this.#hasSearchFailed = true;
+      throw new QGraphError("unavailable", `none of ${this.#urls.length} servers is reachable: ${error.message}`);
+    });
+    try {
+      if (this.#clusterId === 0n) await checkSingleCluster(connection, this.#seedUrls, token, this.#options);
+      this.#throwIfClosed();
+      if (connection.isClosed) throw new QGraphError("unavailable", `${connection.url} closed the connection`);
+    } catch (error) {
+      connection.close();
+      throw error;
+    }
+    return this.#adopt(connection);
   }
 
   /**
-   * Asks another server whether home, whose ping is late, has failed, and moves to that server if so.
+   * Asks another server whether session server, whose ping is late, has failed, and moves to that server if so.
    * By itself a client cannot tell a failure from a lost packet until pingTimeoutMs has passed.
    */
-  async #consultWitness(home: Connection): Promise<void> {
-    const urls = this.#urls.filter((url) => url !== home.url);
-    if (urls.length === 0 || home.welcome.server === 0 || performance.now() < this.#witnessAllowedAtMs) return;
-    this.#witnessAllowedAtMs = Infinity;
-    const start = Math.floor(Math.random() * urls.length); // spreads the clients of a failed server
-    const witness = await this.#dialAny([...urls.slice(start), ...urls.slice(0, start)].slice(0, 3), (connection) => connection).catch(() => undefined);
+  async #consultProbeServer(sessionServer: Connection): Promise<void> {
+    const urls = this.#urls.filter((url) => url !== sessionServer.url || sessionServer.ip !== undefined);
+    if (urls.length === 0 || sessionServer.welcome.server === 0 || performance.now() < this.#probeServerAllowedAtMs) return;
+    this.#probeServerAllowedAtMs = Infinity;
+    const candidates = rotateRandomly(urls).slice(0, 3); // spreads the clients of a failed server
+    const dialing = this.#getToken().then((token) => this.#dialAny(candidates, token, sessionServer));
+    const probeServer = await dialing.catch(() => undefined);
     let isReported = false;
-    witness?.batchListeners.add((batch) => (isReported = !batch.isUnhealthyHome && batch.unresponsiveServers.includes(home.welcome.server)));
-    const isHomeLate = () => home === this.#home && home.isPinged;
-    while (witness?.welcome.clusterId === this.#clusterId && witness?.isClosed === false && isHomeLate() && !isReported) {
-      witness.sendPing();
-      await new Promise((resolve) => setTimeout(resolve, witnessPollMs));
+    probeServer?.batchListeners.add((batch) => (isReported = !batch.isUnhealthySessionServer && batch.unresponsiveServers.includes(sessionServer.welcome.server)));
+    const isSessionServerLate = () => sessionServer === this.#sessionServer && sessionServer.isPinged;
+    while (probeServer?.welcome.clusterId === this.#clusterId && probeServer?.isClosed === false && isSessionServerLate() && !isReported) {
+      probeServer.sendPing();
+      await new Promise((resolve) => setTimeout(resolve, probeServerPollMs));
     }
-    this.#witnessAllowedAtMs = performance.now() + witnessIntervalMs;
-    if (!witness || witness.isClosed || !isReported || !isHomeLate()) return witness?.close();
-    home.close();
-    this.#adopt(witness);
+    this.#probeServerAllowedAtMs = performance.now() + probeServerIntervalMs;
+    if (!probeServer || probeServer.isClosed || !isReported || !isSessionServerLate()) return probeServer?.close();
+    sessionServer.close();
+    this.#adopt(probeServer);
   }
 
-  /** Returns the first connection that opens and that accept returns. Each dial starts when another fails, or after dialStaggerMs. */
-  async #dialAny(urls: string[], accept: (connection: Connection) => Connection): Promise<Connection> {
+  async #getToken(): Promise<string> {
+    const { token = "" } = this.#options;
+    return typeof token === "string" ? token : token();
+  }
+
+  /** Returns a connection to the first usable server at urls. It does not dial excluded. */
+  async #dialAny(urls: string[], token: string, excluded?: Endpoint): Promise<Connection> {
+    return openFirst(urls, async (url) => {
+      try {
+        const endpoints = (await listEndpoints(url)).filter((endpoint) => !isSameEndpoint(endpoint, excluded));
+        const getRank = (endpoint: Endpoint) => Number(isSameEndpoint(endpoint, this.#previousSessionServer));
+        endpoints.sort((first, second) => getRank(first) - getRank(second));
+        return await openFirst(endpoints, (endpoint) => this.#dialEndpoint(endpoint, token));
+      } catch (error) {
+        this.#moveToEnd(url);
+        if (hasCode(error, "closed", "permission_denied", "invalid")) throw error;
+        throw new Error(`${url}: ${(error as Error).message}`);
+      }
+    });
+  }
+
+  /** Accepts the client's own cluster. If that is unreachable, it accepts one restored from it at a configured URL. */
+  async #dialEndpoint(endpoint: Endpoint, token: string): Promise<Connection> {
     this.#throwIfClosed();
-    const { token: tokenOption = "" } = this.#options;
-    const token = typeof tokenOption === "string" ? tokenOption : await tokenOption();
-    const urlCount = urls.length;
-    const reasons: string[] = [];
-    let timer: ReturnType<typeof setTimeout> | undefined;
-    let isSettled = false;
-    return new Promise<Connection>((resolve, reject) => {
-      const dialNext = async () => {
-        clearTimeout(timer);
-        const url = urls.shift();
-        if (url === undefined || isSettled) return;
-        timer = setTimeout(dialNext, dialStaggerMs);
-        try {
-          this.#throwIfClosed();
-          const connection = await Connection.open(url, token, this.#options);
-          if (isSettled) return connection.close();
-          resolve(accept(connection));
-          isSettled = true;
-        } catch (error) {
-          this.#moveToEnd(url);
-          reasons.push(`${url}: ${(error as Error).message}`);
-          if (this.#isClosed || hasCode(error, "permission_denied", "invalid")) reject(this.#isClosed ? newClosedError() : error);
-          else if (reasons.length < urlCount) return void dialNext();
-          else reject(new QGraphError("unavailable", `none of ${urlCount} servers is reachable: ${reasons.slice(0, 3).join("; ")}`));
-          isSettled = true;
-        }
-      };
-      void dialNext();
-    }).finally(() => clearTimeout(timer));
+    const connection = await Connection.open(endpoint, token, this.#options);
+    const { clusterId, ancestorClusterIds } = connection.welcome;
+    const expectedId = this.#clusterId || clusterId;
+    const isSuccessor = this.#seedUrls.includes(endpoint.url) && ancestorClusterIds.includes(expectedId);
+    if (clusterId === expectedId || (isSuccessor && this.#hasSearchFailed)) return connection;
+    connection.close();
+    throw newClusterChangedError(expectedId, clusterId);
   }
 
   #adopt(connection: Connection): Connection {
     const { clusterId, httpAddresses } = connection.welcome;
-    this.#clusterId ??= clusterId;
-    if (this.#isClosed || clusterId !== this.#clusterId) {
-      connection.close();
-      throw newClusterChangedError(this.#clusterId, clusterId);
-    }
+    if (clusterId !== this.#clusterId) this.#clientTime = { highest: 0n }; // each cluster has a time of its own
+    this.#clusterId = clusterId;
+    this.#hasSearchFailed = false;
     if (this.#options.discoverServers ?? true) {
       const known = new Set([...this.#seedUrls, ...httpAddresses.map((address) => `${new URL(connection.url).protocol}//${address}`)]);
       // Known servers keep their order, so that the ones that failed stay last.
       this.#urls = [...new Set([...this.#urls.filter((url) => known.has(url)), ...known])];
     }
     this.#connections.add(connection);
+    connection.clientTime = this.#clientTime;
     connection.onLate = (delayMs) => {
-      if (connection === this.#home && delayMs > connection.handshakeMs) void this.#consultWitness(connection);
+      if (connection === this.#sessionServer && delayMs > connection.handshakeMs) void this.#consultProbeServer(connection);
     };
     connection.closeListeners.add(() => {
       this.#connections.delete(connection);
-      this.#leaveHome(connection);
+      this.#leaveSessionServer(connection);
     });
     connection.batchListeners.add((batch) => {
       // If the server was unhealthy from the start, the others may be too, and each move discards the cache.
-      if (batch.isUnhealthyHome) this.changeHome(connection, connection.welcome.isUnhealthyHome ? minUnhealthyHomeLifetimeMs : 0);
+      if (batch.isUnhealthySessionServer) this.changeSessionServer(connection, connection.welcome.isUnhealthySessionServer ? minUnhealthySessionServerLifetimeMs : 0);
     });
     queueMicrotask(() => this.#options.onConnectionChange?.(connection.url));
-    return (this.#home = connection);
+    return (this.#sessionServer = connection);
   }
+}
+
+function isSameEndpoint(first: Endpoint, second: Endpoint | undefined): boolean {
+  return first.url === second?.url && first.ip === second.ip;
 }
 
 function newClosedError(): QGraphError {

@@ -1,81 +1,115 @@
-import { create } from "@bufbuild/protobuf";
-import { formatAttempt, resolveAttempt } from "./attempt.js";
-import type { Connection } from "./connection.js";
+import type { Member } from "./batch.js";
+import { commitRun } from "./commit.js";
 import { drawDelayMs } from "./deadline.js";
-import { conflictSignal, convertFailure, PendingError, QGraphError, waitSignal } from "./errors.js";
-import { checkName, encodeText, hashKey, limits, quote } from "./keyspace.js";
+import { conflictSignal, grantSignal, hasCode, leftBatchSignal, PendingError, QGraphError, waitSignal } from "./errors.js";
+import { checkName, encodeText, limits, quote } from "./keyspace.js";
+import { Locker, type LockTable } from "./lock.js";
 import { decodeItem, encodeContent } from "./object.js";
 import type { Stats } from "./options.js";
 import { drawRandom } from "./random.js";
 import { ReadSet, type TransactionState } from "./reads.js";
 import { Requester } from "./requester.js";
-import { Run, type Transaction } from "./transaction.js";
-import * as wire from "./wire.js";
-import { addToPart } from "./writes.js";
+import { Run } from "./run.js";
+import type { Transaction } from "./transaction.js";
+import { View } from "./view.js";
+import { applyChange } from "./writes.js";
 
 const waitBackoff = { firstMs: 20, limitMs: 1000 };
-// A transaction holds its read set after this many conflicts, or after one if the set is this wide.
-const conflictsBeforeHold = 3;
-const wideReadObjects = 32;
-/** An idempotency record holds the cluster time. A longer one marks a cancelled key. */
-const committedRecordBytes = 8;
+/** The value of an idempotency record that the servers have yet to date. A longer one marks a cancelled key. */
+const undatedRecord = new Uint8Array([0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff]);
 
 /** Runs one transaction function until it commits or fails for good. */
 export class Runner<T> implements TransactionState {
   readonly id = drawRandom() | 1n;
-  readonly stats: Stats = { attempts: 0, cacheHits: 0, cacheMisses: 0, replayed: false };
-  readonly reservedKeys = new Set<string>();
+  readonly stats: Stats = { attempts: 0, cacheHits: 0, cacheMisses: 0, replayed: false, conflicts: [] };
+  view: View | undefined;
   priority = 0n;
-  #holdCount = 0;
+  locker: Locker;
+  member: Member | undefined;
 
   constructor(
     public requester: Requester,
+    locks: LockTable,
     readonly isReadOnly: boolean,
     readonly body: (transaction: Transaction) => T | Promise<T>,
     readonly idempotencyKey?: string,
-  ) {}
+  ) {
+    requester.conflicts = this.stats.conflicts;
+    this.locker = new Locker(this, locks);
+    this.view = isReadOnly ? new View() : undefined;
+  }
 
   async execute(): Promise<T | undefined> {
-    let run: Run | undefined;
     try {
       for (;;) {
-        run = await this.#beginRun(run);
+        const run = await this.#beginRun();
         try {
           const result = await this.#runOnce(run);
           this.requester.budget.deposit();
           return result;
         } catch (error) {
-          if (error === waitSignal) await this.#waitForChange(run.reads);
-          else if (error !== conflictSignal) throw error;
+          await this.#prepareRerun(run, error);
         }
       }
     } finally {
-      if (run) this.#releaseReservations(run.reads.home);
+      this.locker.releaseLock();
+      this.view?.releaseLease();
     }
   }
 
-  /** Starts a run. If the transaction starves, it first holds the previous run's read set. */
-  async #beginRun(previous: Run | undefined): Promise<Run> {
-    const { requester } = this;
-    const home = await requester.getHome();
-    this.priority ||= home.getClusterTime();
-    const run = new Run(new ReadSet(this, home));
-    run.reads.prefetch(requester.refreshedItems.splice(0));
-    if (!previous || requester.conflictCount < (previous.reads.items.size < wideReadObjects ? conflictsBeforeHold : 1)) return run;
-    const held = [...previous.reads.items.values()].filter((item) => this.isReadOnly || !item.hot); // a hot key has its own queue
-    for (const item of held) this.reservedKeys.add(item.key);
-    const holdMs = Math.round(Math.min(Math.max(2 * (run.startedAtMs - previous.startedAtMs), 10), 1000));
-    if (++this.#holdCount > 1 && this.isReadOnly) {
-      // Repeated holds of all clients start together, and so leave writers the time in between.
-      const periodMicroseconds = 2 ** (Math.floor(Math.log2(holdMs * 1000)) + 2);
-      await requester.deadline.sleep((periodMicroseconds - (Number(home.getClusterTime()) % periodMicroseconds)) / 1000);
-      run.startedAtMs = performance.now();
-    }
+  /** Throws error unless it asks for another run. */
+  async #prepareRerun(run: Run, error: unknown): Promise<void> {
+    if (error === grantSignal) return;
+    if (this.member) this.#leaveBatch(this.member, run, error);
+    else if (error === waitSignal) return this.requester.waitWithoutSlot(this.#waitForChange(run.reads));
+    else if (error !== conflictSignal) throw error;
+    this.locker.releaseLock();
     try {
-      run.reads.prefetch(await requester.readItems(held, { mode: wire.ReadMode.HOLD, holdMs, transaction: this.id, priority: this.priority }));
-    } catch (error) {
-      if (error !== conflictSignal) throw error; // a refused hold costs only its benefit
+      if (this.locker.shouldLockAfterConflict()) await this.locker.requestLock();
+    } catch (lockError) {
+      if (lockError !== conflictSignal) throw lockError;
     }
+  }
+
+  /** Follows a run that ended with error during its turn. A failed read may be caused by the other members (M3). */
+  #leaveBatch(member: Member, run: Run, error: unknown): void {
+    run.runError ??= error;
+    member.skipTurn(run);
+    if (error === waitSignal) this.#forgetFailures(); // a run outside the batch finds what to wait for
+    else if (error === leftBatchSignal) this.locker.grantCount = 1; // it needs no longer lease
+    else if (error !== conflictSignal) this.locker.runsAlone = true;
+  }
+
+  #forgetFailures(): void {
+    this.priority = 0n;
+    this.view &&= new View();
+    const { router, deadline, budget, slot, isBackground, conflicts } = this.requester;
+    this.requester = Object.assign(new Requester(router, deadline, budget), { slot, isBackground, conflicts });
+    this.locker = new Locker(this, this.locker.table);
+  }
+
+  /** Returns once the reads of run, which writes nothing, are known to have been current (S8). */
+  #validateRun(run: Run): Promise<void> {
+    this.locker.lastRun = run;
+    return this.member?.finish(run, false) ?? run.reads.viewRun?.validate(run.runMs) ?? run.reads.validate(true);
+  }
+
+  async #commit(run: Run): Promise<void> {
+    this.locker.lastRun = run;
+    if (this.member) return this.member.finish(run, true);
+    const needsLock = !this.requester.lock && this.locker.listContendedKeys().length > 0;
+    if (needsLock && (await this.locker.requestLock())) throw grantSignal;
+    return commitRun(run);
+  }
+
+  async #beginRun(): Promise<Run> {
+    const { requester } = this;
+    const sessionServer = await requester.getSessionServer();
+    this.priority ||= sessionServer.getClusterTime();
+    const run = new Run(new ReadSet(this, sessionServer));
+    run.reads.prefetch(requester.refreshedItems.splice(0));
+    if (requester.lock) run.reads.prefetch(this.locker.lastRun!.reads.listReusableItems());
+    if (!this.member) this.locker.lastRun = run;
     return run;
   }
 
@@ -84,130 +118,73 @@ export class Runner<T> implements TransactionState {
     if (this.idempotencyKey !== undefined && !(await this.#claimIdempotencyKey(run, this.idempotencyKey))) return undefined;
     let result: T;
     try {
-      result = await this.body(run);
-      if (run.runError || run.writeError) throw run.writeError;
+      result = await run.execute(this.body);
     } catch (error) {
-      run.isRunning = false;
-      if (run.runError) throw run.runError;
-      // The error may be the result of a stale read (S8).
-      await run.reads.validate(true);
+      const { runError } = run;
+      if (runError && (this.member || !hasCode(runError, "permission_denied"))) throw runError;
+      // The error, or the denied key, may be the result of a stale read (S8).
+      await this.#validateRun(run);
+      if (runError) throw runError;
       // Here, PendingError would claim that this transaction may commit.
       throw error instanceof PendingError ? new QGraphError("invalid", "the function threw another transaction's PendingError", { cause: error }) : error;
     }
-    run.isRunning = false;
-    await (run.writes.changes.size === 0 ? run.reads.validate(true) : this.#commit(run));
+    if (run.writes.changes.size > 0) {
+      await this.#commit(run);
+    } else {
+      await this.#validateRun(run);
+      if (run.runError && !this.isReadOnly) throw run.runError; // code that was not awaited tried to write meanwhile
+    }
     return result;
   }
 
   /** Returns false if the key was committed before. Otherwise it adds the key's record to the writes. */
-  async #claimIdempotencyKey({ reads, writes }: Run, idempotencyKey: string): Promise<boolean> {
-    const prefix = reads.home.welcome.idempotencyPrefix;
+  async #claimIdempotencyKey(run: Run, idempotencyKey: string): Promise<boolean> {
+    const { reads, writes } = run;
+    const prefix = reads.sessionServer.welcome.idempotencyPrefix;
     checkName("idempotency key", idempotencyKey, limits.keyBytes - encodeText(prefix).length);
     const key = prefix + idempotencyKey;
-    const record = decodeItem(await reads.loadOne({ key, counter: "" }, true));
+    const stored = await reads.loadOne({ key, counter: "" }, true);
+    const record = applyChange(key, writes.getChange(key), () => decodeItem(stored)); // an earlier member may have written it
     if (!record.exists) {
-      const time = new DataView(new ArrayBuffer(committedRecordBytes));
-      time.setBigUint64(0, reads.home.getClusterTime());
-      writes.set(key, { content: encodeContent(new Uint8Array(time.buffer), []) });
+      writes.updateChange(key, () => ({ content: encodeContent(undatedRecord, []) }));
       return true;
     }
-    await reads.validate(true);
-    if (record.value.length > committedRecordBytes) throw new QGraphError("invalid", `idempotency key ${quote(idempotencyKey)} was cancelled by Resolve`);
+    await this.#validateRun(run);
+    if (record.value.length > undatedRecord.length) throw new QGraphError("invalid", `idempotency key ${quote(idempotencyKey)} was cancelled by Resolve`);
     this.stats.replayed = true;
     return false;
   }
 
-  #buildCommit({ reads, writes }: Run, home: Connection): wire.Commit {
-    const parts = reads.buildParts();
-    for (const [key, change] of writes.changes) addToPart(parts.getPart(key), key, change);
-    // A large attempt is dated about a second per MiB ahead, to allow for its transfer.
-    const byteCount = writes.byteCount + 64 * reads.items.size;
-    const leadMicroseconds = this.requester.attemptLeadMs * 1000 + (byteCount > 65_536 ? byteCount : 0);
-    return create(wire.CommitSchema, {
-      attemptTime: home.getClusterTime() + BigInt(leadMicroseconds),
-      attemptNonce: drawRandom(),
-      transaction: this.id,
-      priority: this.priority,
-      retryCount: this.requester.failoverCount,
-      parts: parts.build(),
-    });
-  }
-
-  /** Makes one attempt and sends it once (S3). It throws conflictSignal only if the attempt did not commit. */
-  async #commit(run: Run): Promise<void> {
-    const { requester } = this;
-    const home = await requester.getHome();
-    const commit = this.#buildCommit(run, home);
-    run.reads.forgetEndedReservations();
-    const sentAtMs = performance.now();
-    const response = await requester.deadline.race(home.call(create(wire.RequestSchema, { commit }))).catch(() => undefined);
-    if (!response || response.failure?.code === wire.Code.IN_DOUBT) {
-      await this.#resolveCommit(commit, home, sentAtMs);
-    } else if (response.failure) {
-      requester.recordResponse(response, sentAtMs);
-      return this.#handleRefusal(response.failure, run, home);
-    }
-    home.acknowledge(create(wire.AcknowledgeSchema, { attemptTime: commit.attemptTime, attemptNonce: commit.attemptNonce, shard: commit.parts[0]!.shard }));
-  }
-
-  async #handleRefusal(failure: wire.Failure, run: Run, home: Connection): Promise<void> {
-    if ([wire.Code.BOUND, wire.Code.NOT_FOUND, wire.Code.TOO_LARGE].includes(failure.code)) {
-      // The function may have chosen the operation because of a stale read, and the refusal may
-      // describe the state before a speculative write that the function has read.
-      const wasSpeculative = run.reads.listSpeculativeItems().length > 0;
-      await run.reads.validate(!wasSpeculative);
-      if (wasSpeculative) return this.#commit(run);
-      throw convertFailure(failure);
-    }
-    await this.requester.handleFailure(failure, home);
-    throw conflictSignal;
-  }
-
-  async #resolveCommit(commit: wire.Commit, home: Connection, sentAtMs: number): Promise<void> {
-    const attempt = formatAttempt(home.welcome.clusterId, commit);
-    const isCommitted = await resolveAttempt(this.requester.router, attempt, this.requester.deadline).catch((error: unknown) => {
-      throw new PendingError(attempt, error);
-    });
-    if (!isCommitted) {
-      this.requester.outage.recordPendingTime(sentAtMs);
-      await this.requester.backOffAfterFailover();
-      throw conflictSignal;
-    }
-    for (const write of commit.parts.flatMap((part) => part.writes)) home.cache.drop(write.key);
-  }
-
-  /** Returns once the read set is stale. Invalidations are best effort and cover only bodies, so it also polls. */
+  /** Returns once the read set is stale. */
   async #waitForChange(reads: ReadSet): Promise<void> {
-    this.#releaseReservations(reads.home);
-    const hashes = new Set([...reads.items.keys()].map(hashKey));
-    let isInvalidated = false;
-    let wake = () => {};
-    const listener = (hash: bigint) => {
-      if (!hashes.has(hash)) return;
-      isInvalidated = true;
-      wake();
-    };
-    reads.home.cache.listeners.add(listener);
+    this.locker.releaseLock();
+    this.view?.releaseLease();
     try {
-      for (let pollCount = 0; ; pollCount++) {
-        isInvalidated = false;
-        await reads.validate(false);
-        if (!isInvalidated) await this.requester.deadline.sleep(drawDelayMs(waitBackoff, pollCount), (resolve) => (wake = resolve));
-      }
+      for (let validationCount = 0; ; validationCount++) await this.#validateAndSleep(reads, validationCount);
     } catch (error) {
       if (error !== conflictSignal) throw error;
-    } finally {
-      reads.home.cache.listeners.delete(listener);
     }
-    this.priority = 0n;
-    this.requester = new Requester(this.requester.router, this.requester.deadline, this.requester.budget);
+    this.#forgetFailures();
   }
 
-  #releaseReservations(home: Connection): void {
-    for (const keys = [...this.reservedKeys]; keys.length > 0; ) {
-      const release = create(wire.ReleaseSchema, { transaction: this.id, keys: keys.splice(0, limits.keysPerRead) });
-      home.post((batch) => batch.releases.push(release));
+  /**
+   * Throws conflictSignal if reads is stale, and otherwise returns once it may have become so. waitBackoff limits the
+   * rate of validations after spurious wake-ups, and if the server accepts no wait.
+   */
+  async #validateAndSleep(reads: ReadSet, validationCount: number): Promise<void> {
+    const { requester } = this;
+    const sessionServer = await requester.getSessionServer();
+    const wait = drawRandom() | 1n;
+    sessionServer.waits.set(wait, () => {});
+    try {
+      const response = await requester.call({ case: "validate", value: { parts: reads.buildParts().build(), wait } });
+      const hasWait = response.hasWait && !requester.detour; // only the loss of the session server would be noticed
+      if (validationCount > 0 || !hasWait) await requester.deadline.sleep(drawDelayMs(waitBackoff, validationCount));
+      while (hasWait && sessionServer === (await requester.getSessionServer()) && sessionServer.waits.has(wait)) {
+        await requester.deadline.sleep(waitBackoff.limitMs, (resolve) => sessionServer.waits.set(wait, resolve));
+      }
+    } finally {
+      sessionServer.waits.delete(wait);
     }
-    this.reservedKeys.clear();
   }
 }

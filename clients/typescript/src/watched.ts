@@ -4,10 +4,33 @@ import type { Item, WatchFrame } from "./wire.js";
 
 /** Takes a watcher's copies from one consistent state to a later one. It holds whole transactions. */
 export interface Frame {
-  /** Marks the first frame, which has every watched key and every object under a prefix. */
+  /** Marks the first frame, which has every selected object. */
   initial: boolean;
   /** The objects that changed, in key order. A deleted one has `exists: false`. */
   objects: GraphObject[];
+  /** The watched counters that changed, and all those of a new member, in order of key and name. */
+  counters: Counter[];
+  /** For a live query: the keys of the whole result, in its order. `objects` has each new one. */
+  members: readonly string[];
+  /** For a live query: true in the first frame, and if `members` differs from that of the previous frame. */
+  membersChanged: boolean;
+  /** The keys that have left `members`, in key order. */
+  removed: string[];
+}
+
+export interface Counter {
+  key: string;
+  name: string;
+  value: bigint;
+}
+
+export function createFrame(initial: boolean): Frame {
+  return { initial, objects: [], counters: [], members: [], membersChanged: false, removed: [] };
+}
+
+/** Returns undefined for a frame that tells the application nothing. */
+export function omitEmptyFrame(frame: Frame): Frame | undefined {
+  return frame.initial || frame.membersChanged || frame.objects.length + frame.counters.length > 0 ? frame : undefined;
 }
 
 /**
@@ -17,7 +40,6 @@ export interface Frame {
 export class WatchedCopies {
   /** Shards whose objects must be read. */
   readonly missingShards = new Set<number>();
-  isConsistent = false;
   readonly #deliveredVersions = new Map<string, bigint>(); // of existing objects
   readonly #staged = new Map<string, Item>();
   readonly #loadedShards = new Set<number>(); // #staged has all their objects
@@ -36,7 +58,6 @@ export class WatchedCopies {
       if (reloaded.has(findShard(key, this.shardCount))) this.#staged.delete(key);
     }
     for (const item of frame.items) this.#staged.set(item.key, item);
-    this.isConsistent = frame.consistent;
   }
 
   /** Records all objects of missingShards. */
@@ -48,7 +69,7 @@ export class WatchedCopies {
 
   /** Returns the difference between the delivered state and the staged one. */
   takeChanges(): Frame {
-    const frame: Frame = { initial: !this.#hasDelivered, objects: [] };
+    const frame = createFrame(!this.#hasDelivered);
     for (const key of this.#loadedShards.size > 0 ? this.#deliveredVersions.keys() : []) {
       if (!this.#staged.has(key) && this.#loadedShards.has(findShard(key, this.shardCount))) frame.objects.push(new GraphObject(key, false));
     }

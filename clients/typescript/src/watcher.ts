@@ -2,26 +2,15 @@ import { create } from "@bufbuild/protobuf";
 import type { Connection } from "./connection.js";
 import { Deadline, drawDelayMs } from "./deadline.js";
 import { conflictSignal, connectionLostSignal, convertFailure, hasCode, QGraphError } from "./errors.js";
-import { checkCount, checkKey, checkPrefix, findPrefixEnd, findShard, limits } from "./keyspace.js";
+import { findPrefixEnd, findShard, limits } from "./keyspace.js";
+import { WatchedMembers } from "./members.js";
 import { drawRandom } from "./random.js";
 import { Requester, type RetryBudget } from "./requester.js";
-import type { Router } from "./router.js";
-import { type Frame, WatchedCopies } from "./watched.js";
+import { newClusterChangedError, type Router } from "./router.js";
+import { type Frame, omitEmptyFrame, WatchedCopies } from "./watched.js";
+import { encodeWatchRequest, type WatchOptions } from "./watchoptions.js";
 import * as wire from "./wire.js";
 
-export interface WatchOptions {
-  /** The objects to watch. They need not exist. */
-  keys?: readonly string[];
-  /** Selects all objects whose keys start with one of these. Each must contain a whole `{tag}`. */
-  prefixes?: readonly string[];
-  /** The least time between frames. Default: 100. */
-  intervalMs?: number;
-  /** Aborting it closes the watcher. */
-  signal?: AbortSignal;
-}
-
-const maxTargets = 10_000;
-const maxIntervalMs = 3_600_000;
 const keepaliveMs = 1000;
 /** Half the server's window: how far consumed frames may run ahead of the last report. */
 const reportedPositions = 32n;
@@ -35,14 +24,17 @@ class Subscription {
   reportedPosition = 0n;
   /** Of the last frame with reload shards. */
   reloadPosition = 0n;
+  /** As the last frame said. */
+  isConsistent = false;
   contactAtMs = performance.now();
 
   constructor(
-    readonly home: Connection,
+    readonly sessionServer: Connection,
     readonly wake: () => void,
+    readonly onDisconnect: () => void,
   ) {
-    home.batchListeners.add(this.#receive);
-    home.closeListeners.add(wake);
+    sessionServer.batchListeners.add(this.#receive);
+    sessionServer.closeListeners.add(onDisconnect);
   }
 
   readonly #receive = (batch: wire.ResponseBatch) => {
@@ -56,9 +48,9 @@ class Subscription {
   }
 
   close(): void {
-    this.home.batchListeners.delete(this.#receive);
-    this.home.closeListeners.delete(this.wake);
-    this.home.post((batch) => batch.releases.push(create(wire.ReleaseSchema, { watch: this.id })));
+    this.sessionServer.batchListeners.delete(this.#receive);
+    this.sessionServer.closeListeners.delete(this.onDisconnect);
+    this.sessionServer.post((batch) => batch.releases.push(create(wire.ReleaseSchema, { watch: this.id })));
   }
 }
 
@@ -67,29 +59,36 @@ class Subscription {
  * a sequence of serializable snapshots. It resumes by itself after a lost connection or a failover.
  */
 export class Watcher implements AsyncIterable<Frame> {
-  /** Whether changes are arriving: false before the first frame and during an outage. */
-  isCurrent = false;
-  readonly #request: { keys: string[]; prefixes: string[]; intervalMs: number };
+  readonly #request: wire.WatchRequest;
+  readonly #onCurrentChange: WatchOptions["onCurrentChange"];
   readonly #router: Router;
   readonly #budget: RetryBudget;
   readonly #lifetime: Deadline;
   readonly #frames = this.#generateFrames();
-  #copies: WatchedCopies | undefined;
+  readonly #clusterId: bigint;
+  #copies: WatchedCopies | WatchedMembers | undefined;
   #subscription: Subscription | undefined;
+  #isCurrent = false;
   #wake = () => {};
 
   /** @internal Use Client.watch. */
-  constructor(router: Router, budget: RetryBudget, { keys = [], prefixes = [], intervalMs = 100, signal }: WatchOptions) {
-    keys.forEach(checkKey);
-    prefixes.forEach(checkPrefix);
-    checkCount("intervalMs", intervalMs);
-    const targetCount = keys.length + prefixes.length;
-    if (targetCount === 0) throw new QGraphError("invalid", "the watch has no keys and no prefixes");
-    if (targetCount > maxTargets) throw new QGraphError("too_large", `the watch has ${targetCount} keys and prefixes; the limit is ${maxTargets}`);
-    this.#request = { keys: [...new Set(keys)], prefixes: [...new Set(prefixes)], intervalMs: Math.min(Math.max(intervalMs, 1), maxIntervalMs) };
+  constructor(router: Router, budget: RetryBudget, options: WatchOptions) {
+    this.#request = encodeWatchRequest(options);
+    this.#onCurrentChange = options.onCurrentChange;
     this.#router = router;
+    this.#clusterId = router.clusterId;
     this.#budget = budget;
-    this.#lifetime = new Deadline(Infinity, signal);
+    this.#lifetime = new Deadline(Infinity, options.signal);
+  }
+
+  /** Whether changes are arriving: false before the first frame, and from a few seconds into an outage until the watcher has caught up. */
+  get isCurrent(): boolean {
+    return this.#isCurrent;
+  }
+
+  #setCurrent(isCurrent: boolean): void {
+    if (isCurrent !== this.#isCurrent) queueMicrotask(() => this.#onCurrentChange?.(isCurrent));
+    this.#isCurrent = isCurrent;
   }
 
   [Symbol.asyncIterator](): AsyncGenerator<Frame, void> {
@@ -106,7 +105,7 @@ export class Watcher implements AsyncIterable<Frame> {
   #unsubscribe(): void {
     this.#subscription?.close();
     this.#subscription = undefined;
-    this.isCurrent = false;
+    this.#setCurrent(false);
   }
 
   async *#generateFrames(): AsyncGenerator<Frame, void> {
@@ -121,37 +120,51 @@ export class Watcher implements AsyncIterable<Frame> {
 
   async #waitForFrame(): Promise<Frame> {
     for (let failureCount = 0; ; ) {
+      this.#throwIfClusterChanged();
       try {
-        const home = await this.#router.getHome(this.#lifetime);
-        const copies = (this.#copies ??= new WatchedCopies(home.welcome.shardCount));
-        const subscription = this.#subscription?.home === home ? this.#subscription : await this.#subscribe(home, copies);
-        if (subscription.isContactDue()) await this.#contactHome(subscription, copies);
+        const sessionServer = await this.#router.getSessionServer(this.#lifetime);
+        this.#throwIfClusterChanged();
+        const copies = (this.#copies ??= this.#request.query ? new WatchedMembers() : new WatchedCopies(sessionServer.welcome.shardCount));
+        const subscription = this.#subscription?.sessionServer === sessionServer ? this.#subscription : await this.#subscribe(sessionServer);
+        if (subscription.isContactDue()) await this.#contactSessionServer(subscription);
         const frame = this.#consumeFrames(subscription, copies);
         if (frame) return frame;
-        if (subscription.inbox.length > 0 || subscription.isContactDue() || home.isClosed) continue;
+        if (subscription.inbox.length > 0 || subscription.isContactDue() || sessionServer.isClosed) continue;
         await this.#lifetime.sleep(subscription.contactAtMs + keepaliveMs - performance.now(), (wake) => (this.#wake = wake));
       } catch (error) {
         if (error === connectionLostSignal) this.#unsubscribe();
         else if (error !== conflictSignal && !hasCode(error, "unavailable", "overloaded")) throw error;
-        this.isCurrent = false;
+        this.#setCurrent(false);
         await this.#lifetime.sleep(drawDelayMs(watchBackoff, failureCount++));
       }
     }
   }
 
-  #createRequester(): Requester {
-    return new Requester(this.#router, this.#lifetime, this.#budget);
+  /** The copies' versions mean nothing in another cluster, so the watch ends when the client moves to one. */
+  #throwIfClusterChanged(): void {
+    if (this.#router.clusterId !== this.#clusterId) throw newClusterChangedError(this.#clusterId, this.#router.clusterId);
   }
 
-  async #subscribe(home: Connection, copies: WatchedCopies): Promise<Subscription> {
+  #createRequester(): Requester {
+    const requester = new Requester(this.#router, this.#lifetime, this.#budget);
+    requester.forbidsDetour = true;
+    return requester;
+  }
+
+  async #subscribe(sessionServer: Connection): Promise<Subscription> {
     this.#unsubscribe();
-    copies.missingShards.clear();
-    const subscription = new Subscription(home, () => this.#wake());
+    if (this.#copies instanceof WatchedCopies) this.#copies.missingShards.clear();
+    const handleDisconnect = () => {
+      this.#setCurrent(false);
+      this.#wake();
+    };
+    const subscription = new Subscription(sessionServer, () => this.#wake(), handleDisconnect);
     try {
-      const request = create(wire.RequestSchema, { watch: { id: subscription.id, ...this.#request } });
-      const { failure } = await this.#lifetime.race(home.call(request));
+      const watch = { ...this.#request, id: subscription.id };
+      const request = create(wire.RequestSchema, { operation: { case: "watch", value: watch } });
+      const { failure } = await this.#lifetime.race(sessionServer.call(request));
       if (!failure) return (this.#subscription = subscription);
-      await this.#createRequester().handleFailure(failure, home);
+      await this.#createRequester().handleFailure(failure, sessionServer);
       throw connectionLostSignal;
     } catch (error) {
       subscription.close();
@@ -160,14 +173,20 @@ export class Watcher implements AsyncIterable<Frame> {
   }
 
   /** Reads the missing shards and reports progress. */
-  async #contactHome(subscription: Subscription, copies: WatchedCopies): Promise<void> {
-    if (copies.missingShards.size > 0) copies.addLoaded(await this.#loadMissingShards(copies));
-    const { id, home, position, reloadPosition } = subscription;
-    const { failure } = await this.#lifetime.race(home.call(create(wire.RequestSchema, { watch: { id, position, loadedPosition: reloadPosition } })));
+  async #contactSessionServer(subscription: Subscription): Promise<void> {
+    const copies = this.#copies;
+    if (copies instanceof WatchedCopies && copies.missingShards.size > 0) {
+      const items = await this.#loadMissingShards(copies);
+      copies.addLoaded(items);
+      if (this.#request.prefixes.length > 0) subscription.sessionServer.cache.storeWatched(items); // a scan caches nothing
+    }
+    const { id, sessionServer, position, reloadPosition } = subscription;
+    const operation = { case: "watch", value: { id, position, loadedPosition: reloadPosition } } as const;
+    const { failure } = await this.#lifetime.race(sessionServer.call(create(wire.RequestSchema, { operation })));
     if (failure?.code === wire.Code.NOT_FOUND) throw connectionLostSignal;
-    if (failure?.code === wire.Code.UNAVAILABLE) this.#router.changeHome(home);
+    if (failure?.code === wire.Code.UNAVAILABLE) this.#router.changeSessionServer(sessionServer);
     else if (failure) throw convertFailure(failure);
-    this.isCurrent = !failure && copies.isConsistent;
+    this.#setCurrent(!failure && subscription.isConsistent);
     subscription.reportedPosition = position;
     subscription.contactAtMs = performance.now();
   }
@@ -188,17 +207,22 @@ export class Watcher implements AsyncIterable<Frame> {
   }
 
   /** Merges the received frames up to the last consistent one, or all if there is none. */
-  #consumeFrames(subscription: Subscription, copies: WatchedCopies): Frame | undefined {
+  #consumeFrames(subscription: Subscription, copies: WatchedCopies | WatchedMembers): Frame | undefined {
     const { inbox } = subscription;
     if (inbox.length === 0) return undefined;
     for (const frame of inbox.splice(0, inbox.findLastIndex((frame) => frame.consistent) + 1 || inbox.length)) {
+      if (frame.failure) {
+        this.#unsubscribe();
+        throw convertFailure(frame.failure);
+      }
       subscription.position = frame.position;
+      subscription.isConsistent = frame.consistent;
       if (frame.reloadShards.length > 0) subscription.reloadPosition = frame.position;
       copies.applyFrame(frame);
+      subscription.sessionServer.cache.storeWatched(frame.items);
     }
     subscription.contactAtMs = performance.now();
-    this.isCurrent = copies.isConsistent;
-    const frame = copies.isConsistent ? copies.takeChanges() : undefined;
-    return frame?.initial || frame?.objects.length ? frame : undefined;
+    this.#setCurrent(subscription.isConsistent && !subscription.sessionServer.isClosed);
+    return subscription.isConsistent ? omitEmptyFrame(copies.takeChanges()) : undefined;
   }
 }

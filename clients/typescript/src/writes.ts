@@ -1,6 +1,6 @@
 import { create } from "@bufbuild/protobuf";
-import { QGraphError } from "./errors.js";
-import { checkKey, checkName, checkText, limits, quote } from "./keyspace.js";
+import { BoundError, QGraphError } from "./errors.js";
+import { checkKey, checkName, checkText, hashGroup, isMovable, limits, quote } from "./keyspace.js";
 import { decodeObject, encodeContent, GraphObject, type Ref } from "./object.js";
 import * as wire from "./wire.js";
 
@@ -16,7 +16,7 @@ interface Add {
   readonly max: bigint;
 }
 
-/** A persistent list, newest first, so that an undo log can share it. */
+/** A persistent list, newest first, so that the changes of nested scopes can share it. */
 interface RefEdit {
   readonly ref: Ref;
   readonly remove: boolean;
@@ -27,9 +27,13 @@ interface RefEdit {
 export interface Change {
   readonly content?: Uint8Array;
   readonly isDelete?: boolean;
-  readonly clearsCounters?: boolean;
+  /** Is a new object for each deletion, so that a member of a batch can tell its own from an earlier member's. */
+  readonly clearsCounters?: object;
   readonly lastEdit?: RefEdit;
   readonly adds?: ReadonlyMap<string, Add>;
+  /** An earlier member of the batch was the last to change the body. */
+  readonly isInherited?: boolean;
+  readonly group?: string;
 }
 
 const minInt64 = -(2n ** 63n);
@@ -37,6 +41,20 @@ const maxInt64 = 2n ** 63n - 1n;
 
 export function replacesBody(change: Change | undefined): boolean {
   return change?.content !== undefined || change?.isDelete === true;
+}
+
+export function changesBody(change: Change): boolean {
+  return replacesBody(change) || change.lastEdit !== undefined;
+}
+
+/** Reports whether next could keep a leader from refusing an add, a reference edit or a group of earlier members (M1). */
+export function hidesOperation(earlier: Change, next: Change, isStored: boolean): boolean {
+  const hasGroup = earlier.group !== undefined;
+  if (hasGroup && next.group !== earlier.group) return true;
+  if (next.isDelete) return Boolean(earlier.adds || earlier.lastEdit);
+  if (next.content) return Boolean(((earlier.adds || hasGroup) && !earlier.content && !isStored) || earlier.lastEdit);
+  // An added reference may have made the object too large.
+  return next.lastEdit !== earlier.lastEdit && next.lastEdit!.remove && listEdits(earlier).some((edit) => !edit.remove);
 }
 
 function listEdits(change: Change): RefEdit[] {
@@ -76,14 +94,14 @@ export function withContent(key: string, change: Change, value: Uint8Array, refs
   if (content.length > limits.objectBytes) {
     throw new QGraphError("too_large", `object ${quote(key)} has ${content.length} bytes; the limit is ${limits.objectBytes} (1 MiB)`);
   }
-  return { content, clearsCounters: change.clearsCounters, adds: change.adds };
+  return { content, clearsCounters: change.clearsCounters, adds: change.adds, group: change.group };
 }
 
 export function withRefEdit(key: string, change: Change, { label, key: target }: Ref, remove: boolean): Change {
   const ref = { label, key: target };
   checkRef(ref);
   checkNotDeleted(key, change);
-  if (!change.content) return { ...change, lastEdit: { ref, remove, previous: change.lastEdit } };
+  if (!change.content) return { ...change, isInherited: false, lastEdit: { ref, remove, previous: change.lastEdit } };
   const object = decodeObject(key, change.content);
   return withContent(key, change, object.value, applyEdit(object.refs, { ref, remove }));
 }
@@ -107,62 +125,39 @@ export function withAdd(key: string, change: Change, counter: string, amount: nu
     delta += earlier.delta;
   }
   if (min > max || delta !== BigInt.asIntN(64, delta)) {
-    throw new QGraphError("bound", `adding ${amount} to counter ${quote(counter)} of ${quote(key)} overflows, or no value satisfies the bounds`);
+    throw new BoundError(key, counter, `adding ${amount} to counter ${quote(counter)} of ${quote(key)} overflows, or no value satisfies the bounds`);
   }
   return { ...change, adds: new Map(change.adds).set(counter, { delta, min, max }) };
 }
 
+export function withGroup(key: string, change: Change, group: string): Change {
+  if (!isMovable(key)) throw new QGraphError("invalid", `key ${quote(key)} has a {tag}, so it cannot have a group`);
+  checkText("group", group, limits.keyBytes);
+  checkNotDeleted(key, change);
+  return { ...change, group };
+}
+
+export function listGroupChanges(changes: ReadonlyMap<string, Change>): wire.GroupChange[] {
+  const groupChanges: wire.GroupChange[] = [];
+  for (const [key, { group }] of changes) {
+    if (group !== undefined) groupChanges.push(create(wire.GroupChangeSchema, { key, group: hashGroup(group), isDeclared: group !== "" }));
+  }
+  return groupChanges;
+}
+
 export function addToPart(part: wire.Part, key: string, change: Change): void {
-  if (replacesBody(change) || change.lastEdit) {
+  if (changesBody(change)) {
     part.writes.push(
       create(wire.WriteSchema, {
         key,
         content: change.content,
         delete: change.isDelete,
-        clearCounters: change.clearsCounters && !change.isDelete,
+        clearCounters: change.clearsCounters !== undefined && !change.isDelete,
         refEdits: listEdits(change).map(({ ref, remove }) => ({ ref, remove })),
       }),
     );
   }
   for (const [counter, { delta, min, max }] of change.adds ?? []) {
     part.adds.push(create(wire.AddSchema, { key, counter, delta, min: min === minInt64 ? undefined : min, max: max === maxInt64 ? undefined : max }));
-  }
-}
-
-/** The changes of one run, with an undo log for nested transactions. */
-export class WriteSet {
-  readonly changes = new Map<string, Change>();
-  /** Keys and contents only; the server counts edits and adds too. */
-  byteCount = 0;
-  readonly #undoLog: [key: string, previous: Change | undefined][] = [];
-
-  set(key: string, change: Change): void {
-    const savepoint = this.getSavepoint();
-    this.#undoLog.push([key, this.#swap(key, change)]);
-    const { byteCount } = this;
-    const objectCount = this.changes.size;
-    if (objectCount <= limits.writtenObjects && byteCount <= limits.writtenBytes) return;
-    this.rollBack(savepoint);
-    throw new QGraphError(
-      "too_large",
-      `the transaction writes ${objectCount} objects and ${byteCount} bytes; the limits are ${limits.writtenObjects} objects and 16 MiB`,
-    );
-  }
-
-  getSavepoint(): number {
-    return this.#undoLog.length;
-  }
-
-  rollBack(savepoint: number): void {
-    for (const [key, previous] of this.#undoLog.splice(savepoint).reverse()) this.#swap(key, previous);
-  }
-
-  #swap(key: string, next: Change | undefined): Change | undefined {
-    const measure = (change: Change | undefined) => (change ? key.length + (change.content?.length ?? 0) : 0);
-    const previous = this.changes.get(key);
-    this.byteCount += measure(next) - measure(previous);
-    if (next) this.changes.set(key, next);
-    else this.changes.delete(key);
-    return previous;
   }
 }

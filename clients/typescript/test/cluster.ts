@@ -32,7 +32,7 @@ export class TestCluster {
     return cluster;
   }
 
-  listServers(): { id: string; pid: number; http_address: string }[] {
+  listServers(): { id: string; pid: number; address: string; http_address: string }[] {
     return JSON.parse(readFileSync(join(this.#dataDirectory, "cluster.json"), "utf8")).servers;
   }
 
@@ -40,8 +40,18 @@ export class TestCluster {
     return this.listServers().map((server) => `${scheme}://${server.http_address}`);
   }
 
+  async listRunningUrls(): Promise<string[]> {
+    const lists = await Promise.all(this.listUrls().map((url) => fetch(`${url}/healthz`).then(() => [url], () => [])));
+    return lists.flat();
+  }
+
   signalServer(url: string, signal: NodeJS.Signals): void {
     process.kill(this.listServers().find((server) => url.endsWith(server.http_address))!.pid, signal);
+  }
+
+  /** Runs a qgraph command against the first server of a cluster without --tls. */
+  runCommand(...commandArguments: string[]): void {
+    execFileSync(this.#binary, [...commandArguments, "--address", this.listServers()[0]!.address], { stdio: "pipe" });
   }
 
   /** Runs `qgraph certs` on the authority of a cluster with --tls. */

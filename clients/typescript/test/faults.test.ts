@@ -1,5 +1,9 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer } from "node:net";
+import { pipeline } from "node:stream";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, hasCode, PendingError, type Transaction } from "@dalmoor-freight/qgraph";
 import { TestCluster, waitUntil } from "./cluster.js";
 
@@ -14,11 +18,11 @@ async function transfer(tx: Transaction, worker: number, sequence: number): Prom
   tx.putJson(tally.key, (tally.exists ? tally.json<number>() : 0) + 1);
 }
 
-test("transfers and a watch continue, each exactly once, while the home server is killed and the next is paused", async (context) => {
+test("transfers and a watch continue, each exactly once, while the session server is killed and the next is paused", async (context) => {
   const cluster = await TestCluster.start("dev", "--servers", "5");
   context.after(() => cluster.stop());
-  let homeUrl = "";
-  const client = await Client.connect({ urls: cluster.listUrls().slice(0, 1), timeoutMs: 30_000, onConnectionChange: (url) => (homeUrl = url ?? homeUrl) });
+  let sessionServerUrl = "";
+  const client = await Client.connect({ urls: cluster.listUrls().slice(0, 1), timeoutMs: 30_000, onConnectionChange: (url) => (sessionServerUrl = url ?? sessionServerUrl) });
   context.after(() => client.close());
   await client.update((tx) => accountKeys.forEach((key) => tx.putJson(key, 100)));
 
@@ -44,14 +48,14 @@ test("transfers and a watch continue, each exactly once, while the home server i
   const failedUrls: string[] = [];
   for (const signal of ["SIGKILL", "SIGSTOP"] as const) {
     await waitForProgress();
-    failedUrls.push(homeUrl);
-    cluster.signalServer(homeUrl, signal);
+    failedUrls.push(sessionServerUrl);
+    cluster.signalServer(sessionServerUrl, signal);
   }
   await waitForProgress();
   isStopping = true;
   await Promise.all(workers);
 
-  assert(!failedUrls.includes(homeUrl));
+  assert(!failedUrls.includes(sessionServerUrl));
   const readNumbers = async (keys: string[]) => (await client.view((tx) => tx.getMany(keys))).map((object) => object.json());
   assert.deepEqual(await readNumbers(commitCounts.map((_, worker) => `tally/${worker}`)), commitCounts);
   const balances = await readNumbers(accountKeys);
@@ -96,7 +100,7 @@ test("silent servers are dialed in parallel, and a transaction waits at most 4 s
   assert(hasCode(error, "unavailable"), String(error));
 });
 
-test("a silent home server is left before the ping timeout, because another server reports it", async (context) => {
+test("a silent session server is left before the ping timeout, because another server reports it", async (context) => {
   const cluster = await TestCluster.start("dev", "--servers", "5");
   context.after(() => cluster.stop());
   const urls = cluster.listUrls();
@@ -107,4 +111,56 @@ test("a silent home server is left before the ping timeout, because another serv
   cluster.signalServer(urls[0]!, "SIGSTOP");
   const [object] = await client.view((tx) => tx.getMany(["key"])).finally(() => cluster.signalServer(urls[0]!, "SIGCONT"));
   assert(object.exists);
+});
+
+test("a client commits on the shards of both parts of a split cluster", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "6", "--fault-tolerance", "1", "--enable-fault-injection");
+  context.after(() => cluster.stop());
+  const urls = cluster.listUrls();
+  const sessionServers: (string | undefined)[] = [];
+  for (const [index, url] of urls.entries()) {
+    const otherPart = index < 3 ? [4, 5, 6] : [1, 2, 3];
+    const body = JSON.stringify({ drop_to: otherPart, drop_from: otherPart });
+    assert((await fetch(`${url}/debug/faults`, { method: "PUT", body })).ok);
+  }
+  const client = await Client.connect({ urls, timeoutMs: 30_000, onConnectionChange: (url) => sessionServers.push(url) });
+  context.after(() => client.close());
+  const keys = Array.from({ length: 64 }, (_, index) => `{${index}}`);
+  const append = (key: string) => client.update(async (tx) => tx.put(key, (await tx.getMany([key]))[0].exists ? "again" : "first"));
+
+  await Promise.all(keys.map(append));
+  const sessionServerCount = sessionServers.length;
+  for (const key of keys) await append(key);
+
+  for (const key of keys) assert.equal((await client.view((tx) => tx.get(key))).text(), "again");
+  assert.equal(sessionServers.length, sessionServerCount);
+});
+
+/** Returns the URL of a proxy that passes the responses of the server at url on in small pieces. */
+async function startSlowProxy(context: TestContext, url: string, bytesPerSecond: number): Promise<string> {
+  const proxy = createServer((downstream) => {
+    const upstream = connect(Number(new URL(url).port), "127.0.0.1");
+    const throttle = async function* (source: AsyncIterable<Buffer>) {
+      for await (const data of source) {
+        yield data;
+        await sleep((1000 * data.length) / bytesPerSecond);
+      }
+    };
+    pipeline(downstream, upstream, throttle, downstream, () => {});
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => proxy.close());
+  return `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+}
+
+test("a response arrives although its download takes longer than the ping timeout", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0");
+  context.after(() => cluster.stop());
+  const value = new Uint8Array(1_000_000).map((_, index) => index % 251);
+  const writer = await Client.connect({ urls: cluster.listUrls() });
+  await writer.update((tx) => tx.put("large", value)).finally(() => writer.close());
+  const reader = await Client.connect({ urls: [await startSlowProxy(context, cluster.listUrls()[0]!, 300_000)], discoverServers: false, timeoutMs: 20_000 });
+  context.after(() => reader.close());
+
+  assert.deepEqual((await reader.view((tx) => tx.get("large"))).value, value);
 });

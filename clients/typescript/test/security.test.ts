@@ -31,6 +31,20 @@ test("credentials and rights are enforced", async (context) => {
   ];
   for (const body of forbidden) await assert.rejects(alice.update(body), denied, String(body));
   await assert.rejects(alice.watch({ prefixes: ["{secret}/"] })[Symbol.asyncIterator]().next(), denied);
+  await assert.rejects(alice.watch({ traversal: { roots: ["depot/1"] } })[Symbol.asyncIterator]().next(), denied);
+  await assert.rejects(alice.watch({ query: { prefix: "{secret}/" } })[Symbol.asyncIterator]().next(), denied);
+
+  // A denied key that came from a stale read causes a rerun.
+  for (const access of [(tx: Transaction, key: string) => tx.get(key), (tx: Transaction, key: string) => tx.put(key, "")]) {
+    await admin.update((tx) => tx.put("depot/pointer", "{secret}/1"));
+    await alice.view((tx) => tx.get("depot/pointer"));
+    await alice.update(async (tx) => {
+      const key = (await tx.get("depot/pointer")).text();
+      if (key === "") return;
+      await admin.update((other) => other.put("depot/pointer", ""));
+      await access(tx, key);
+    });
+  }
 
   // A revocation also ends what is already open.
   const frames = alice.watch({ keys: ["depot/1"] })[Symbol.asyncIterator]();

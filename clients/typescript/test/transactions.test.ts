@@ -3,8 +3,8 @@ import { execFileSync } from "node:child_process";
 import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { Client, type GraphObject, type Stats, type Transaction } from "@dalmoor-freight/qgraph";
-import { TestCluster } from "./cluster.js";
+import { Client, type Conflict, type GraphObject, type Stats, type Transaction } from "@dalmoor-freight/qgraph";
+import { TestCluster, waitUntil } from "./cluster.js";
 
 let cluster: TestCluster;
 let client: Client;
@@ -63,6 +63,7 @@ test("counters keep their bounds", async () => {
   const results = await Promise.allSettled(Array.from({ length: 15 }, () => other.update((tx) => tx.add("depot", "free", -1, { min: 0 }))));
   assert.deepEqual(results.flatMap((result) => (result.status === "rejected" ? [result.reason.code] : [])), Array(5).fill("bound"));
   await assert.rejects(client.update((tx) => (tx.add("depot", "free", -1, { min: 0 }), tx.add("depot", "free", 5))), { code: "bound" });
+  await assert.rejects(client.update((tx) => tx.add("depot", "free", -1, { min: 0 })), { name: "BoundError", key: "depot", counter: "free" });
   await assert.rejects(client.update((tx) => tx.add("absent", "free", 1)), { code: "not_found" });
   assert.equal(await client.update((tx) => (tx.add("depot", "free", 2n ** 62n), tx.getCounter("depot", "free"))), 2n ** 62n);
 });
@@ -133,6 +134,20 @@ test("wait reruns the function after a change, or times out", async () => {
   assert.equal(await waiting, "set");
 });
 
+test("the waiting consumers of a queue each take another entry", async () => {
+  const keys = Array.from({ length: 60 }, (_, index) => `{jobs}/${100 + index}`);
+  const consumers = keys.map((_, index) =>
+    (index % 2 === 0 ? client : other).update(async (tx) => {
+      const [first] = await tx.scan("{jobs}/", { limit: 1 });
+      if (!first) return tx.wait();
+      tx.delete(first.key);
+      return first.key;
+    }, { timeoutMs: 60_000 }),
+  );
+  await other.update((tx) => keys.forEach((key) => tx.put(key, "")));
+  assert.deepEqual((await Promise.all(consumers)).sort(), keys);
+});
+
 test("a watch reports inserts and deletes under a prefix", async () => {
   await other.update((tx) => tx.put("{w}/1", "a"));
   const frames = [];
@@ -144,6 +159,48 @@ test("a watch reports inserts and deletes under a prefix", async () => {
   assert.deepEqual(frames, [[["w/absent", false], ["{w}/1", true]], [["{w}/1", false], ["{w}/2", true]]]);
 });
 
+test("a move keeps the version and reruns no transaction", async () => {
+  await other.update((tx) => tx.put("moved", "a"));
+  const { version } = await client.view((tx) => tx.get("moved"));
+  for (const group of ["north", "south", "east", "west"]) {
+    let runCount = 0;
+    await client.update(async (tx) => {
+      runCount++;
+      assert.equal((await tx.get("moved")).version, version);
+      await other.update((moving) => moving.setGroup("moved", group));
+      tx.add("moved", "trips", 1);
+    });
+    assert.equal(runCount, 1);
+  }
+  assert.equal(await other.view((tx) => tx.getCounter("moved", "trips")), 4n);
+  await assert.rejects(client.update((tx) => tx.setGroup("never", "north")), { code: "not_found" });
+});
+
+test("wait ignores a move, and sees the next write", async () => {
+  await other.update((tx) => tx.put("moving signal", ""));
+  let runCount = 0;
+  const waiting = client.view(async (tx) => (runCount++, (await tx.get("moving signal")).text() || tx.wait()));
+  for (const group of ["north", "south", "east"]) await other.update((tx) => tx.setGroup("moving signal", group));
+  await other.update((tx) => tx.put("moving signal", "set"));
+  assert.deepEqual([await waiting, runCount], ["set", 2]);
+});
+
+test("a watch follows moves and fills the cache", async () => {
+  const groups = ["north", "south", "east", "west"];
+  await other.update((tx) => tx.putJson("watched truck", 0));
+  let frameCount = 0;
+  for await (const frame of client.watch({ keys: ["watched truck"] })) {
+    assert.equal(frame.objects[0]!.json(), frameCount++);
+    let stats: Stats | undefined;
+    await client.view((tx) => tx.get("watched truck"), { onStats: (result) => (stats = result) });
+    assert.deepEqual([stats?.attempts, stats?.cacheMisses], [1, 0]);
+    const group = groups.pop();
+    if (!group) break;
+    await other.update((tx) => tx.setGroup("watched truck", group));
+    await other.update((tx) => increment(tx, "watched truck"));
+  }
+});
+
 test("the packed client runs its example outside the checkout", () => {
   const project = join(cluster.directory, "project");
   mkdirSync(project);
@@ -151,4 +208,93 @@ test("the packed client runs its example outside the checkout", () => {
   execFileSync("npm", ["install", "--prefix", project, "--no-audit", "--no-fund", "--prefer-offline", join(project, archive)]);
   execFileSync("cp", [join(project, "node_modules/@dalmoor-freight/qgraph/example/reassign.mjs"), project]);
   assert.match(execFileSync("node", ["reassign.mjs", cluster.listUrls()[0]!], { cwd: project, encoding: "utf8" }), /is on example\/truck\/2/);
+});
+
+test("a view fetches changes that exceed one response", async () => {
+  const keys = Array.from({ length: 12 }, (_, index) => `large/${index}`);
+  const writeAll = (generation: number) => other.update((tx) => keys.forEach((key) => tx.put(key, new Uint8Array(1_000_000).fill(generation))));
+  await writeAll(0);
+  let runCount = 0;
+  const objects = await client.view(async (tx) => {
+    const read = await tx.getMany(keys);
+    if (++runCount <= 2) await writeAll(runCount);
+    return read;
+  });
+  assert.deepEqual([runCount, objects.map((object) => object.value.at(-1))], [2, keys.map(() => 1)]);
+});
+
+test("concurrent reads of a view that leave its refreshed set are validated", async () => {
+  const writeAll = (generation: number) =>
+    other.update((tx) => ["pointer", "target/0", "target/1", "{pages}/0/a", "{pages}/1/a"].forEach((key) => tx.putJson(key, generation)));
+  await writeAll(0);
+  let runCount = 0;
+  const values = await client.view(async (tx) => {
+    const pointer = await tx.getJson<number>("pointer");
+    if (++runCount <= 2) await writeAll(runCount);
+    const [target, [entry]] = await Promise.all([tx.getJson<number>(`target/${pointer % 2}`), tx.scan(`{pages}/${pointer % 2}/`)]);
+    return [pointer, target, entry!.json<number>()];
+  });
+  assert.deepEqual([runCount, values], [3, [2, 2, 2]]);
+});
+
+test("members of a batch get their own outcomes while others fail or are aborted", async () => {
+  await client.update((tx) => tx.putJson("batch/hot", 0));
+  const runMember = async (index: number): Promise<boolean> => {
+    const controller = new AbortController();
+    let runCount = 0;
+    const body = async (tx: Transaction) => {
+      await increment(tx, "batch/hot");
+      tx.put(`batch/${index}`, "");
+      if (index % 17 === 0) tx.add(`batch/${index}`, "n", 1, { max: 0 });
+      // The abort comes during the turn, or while the batch commits.
+      if (++runCount > 1 && index % 7 === 0) (index % 2 === 0 ? queueMicrotask : setImmediate)(() => controller.abort());
+    };
+    try {
+      await client.update(body, { signal: controller.signal, timeoutMs: 60_000 });
+      return true;
+    } catch (error) {
+      const { attempt, code } = error as { attempt?: string; code?: string };
+      if (attempt) return other.resolve(attempt);
+      assert.ok((code === "bound" && index % 17 === 0) || (code === "aborted" && index % 7 === 0), `${index}: ${error}`);
+      return false;
+    }
+  };
+  const outcomes: boolean[] = [];
+  while (outcomes.length < 200) outcomes.push(...(await Promise.all(Array.from({ length: 10 }, (_, offset) => runMember(outcomes.length + offset)))));
+  const markers = await other.view((tx) => tx.getMany(outcomes.map((_, index) => `batch/${index}`)));
+  assert.deepEqual(markers.map((marker) => marker.exists), outcomes);
+  assert.equal(await other.view((tx) => tx.getJson("batch/hot")), outcomes.filter(Boolean).length);
+});
+
+test("a burst runs within the granted limit, and background transactions take none of its slots", async (context) => {
+  const limited = await Client.connect({ urls: cluster.listUrls(), timeoutMs: Infinity });
+  context.after(() => limited.close());
+  // Without responses the limit grows with time, so the clock stands still until the burst has started.
+  const nowMs = performance.now();
+  const clock = context.mock.method(performance, "now", () => nowMs);
+  let finishBackground = () => {};
+  const finished = new Promise<void>((resolve) => (finishBackground = resolve));
+  const writeLater = (index: number) => async (tx: Transaction) => finished.then(() => tx.putJson(`background/${index}`, index));
+  const background = Array.from({ length: 200 }, (_, index) => limited.update(writeLater(index), { background: true }));
+  let startedCount = 0;
+  const burst = Array.from({ length: 1000 }, (_, index) => limited.update((tx) => tx.putJson(`burst/${index}`, startedCount++)));
+  for (let turn = 0; turn < 100; turn++) await Promise.resolve(); // no timer fires and no response arrives
+  const initialCount = startedCount;
+  clock.mock.restore();
+  await Promise.all(burst);
+  finishBackground();
+  await Promise.all(background);
+  assert.equal(await limited.view((tx) => tx.getJson("background/199"), { background: true }), 199);
+  assert.equal(initialCount, 64);
+});
+
+test("onStats names the keys that caused reruns and waits", async () => {
+  await client.update((tx) => tx.put("contended", "0"));
+  const conflicts: Conflict[] = [];
+  const increment = async (tx: Transaction) => tx.put("contended", String(Number((await tx.get("contended")).text()) + 1));
+  await waitUntil(async () => {
+    await Promise.all(Array.from({ length: 16 }, () => client.update(increment, { onStats: (stats) => conflicts.push(...stats.conflicts) })));
+    return conflicts.some(({ key, reason, waitMs }) => key === "contended" && reason === "queued" && waitMs > 0);
+  });
+  assert.ok(conflicts.some(({ key, reason }) => key === "contended" && (reason === "stale" || reason === "locked")), JSON.stringify(conflicts));
 });

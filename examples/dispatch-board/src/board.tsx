@@ -1,5 +1,6 @@
 import type { GraphObject } from "@dalmoor-freight/qgraph";
-import { type Carrier, fleetKey, formatTonnes, type Shipment } from "./fleet.js";
+import type { ComponentChildren } from "preact";
+import { type Carrier, fleetKey, formatTonnes, getTruckKey, type Shipment } from "./fleet.js";
 import type { Store } from "./store.js";
 
 interface ObjectProps {
@@ -7,27 +8,45 @@ interface ObjectProps {
   object: GraphObject;
 }
 
+const urgentWithinMs = 2 * 3_600_000;
+
 export function Board({ store }: { store: Store }) {
   return (
-    <main>
-      {store.listTargets(fleetKey, "depot").map((depot) => (
+    <main class={store.connection}>
+      {!store.fleet.isLoaded && <p class="muted">Loading the fleet</p>}
+      {store.fleet.isLoaded && store.due.isLoaded && <DueList store={store} />}
+      {store.fleet.listTargets(fleetKey, "depot").map((depot) => (
         <Depot key={depot.key} store={store} object={depot} />
       ))}
     </main>
   );
 }
 
-function Depot({ store, object }: ObjectProps) {
-  const depot = object.json<Carrier>();
+function DueList({ store }: { store: Store }) {
+  // Each live query has frames of its own, so both may have a shipment for a moment.
+  const shipments = store.due.listMembers().filter((shipment) => !store.fleet.objects.has(shipment.key));
   return (
-    <section class="depot">
+    <DropTarget store={store} truckKey="" title="Unassigned" description="The loads that are due first">
+      <div class="due">
+        {shipments.map((shipment) => (
+          <ShipmentCard key={shipment.key} store={store} object={shipment} />
+        ))}
+      </div>
+    </DropTarget>
+  );
+}
+
+function Depot({ store, object }: ObjectProps) {
+  const depot = store.fleet.getCarrier(object.key);
+  return (
+    <section class="depot" data-key={object.key}>
       <header>
         <h2>{depot.name}</h2>
         <span class="muted">{depot.description}</span>
         <LoadMeter carrier={depot} />
       </header>
       <div class="trucks">
-        {store.listTargets(object.key, "truck").map((truck) => (
+        {store.fleet.listTargets(object.key, "truck").map((truck) => (
           <Truck key={truck.key} store={store} object={truck} />
         ))}
       </div>
@@ -35,66 +54,99 @@ function Depot({ store, object }: ObjectProps) {
   );
 }
 
-function Truck({ store, object }: ObjectProps) {
-  const truck = object.json<Carrier>();
-  const { selectedKey } = store;
-  const isTarget = selectedKey !== undefined && !object.listRefs("shipment").includes(selectedKey);
-  const drop = (event: Event) => {
-    event.preventDefault();
-    store.select(undefined);
-    if (isTarget) void store.move(selectedKey, object.key);
-  };
+function Truck({ store, object: { key } }: ObjectProps) {
+  const truck = store.fleet.getCarrier(key);
   return (
-    <article class={isTarget ? "truck target" : "truck"} data-key={object.key} onDragOver={(event) => event.preventDefault()} onDrop={drop}>
-      <header>
-        <h3>{truck.name}</h3>
-        {isTarget ? <button onClick={drop}>Move here</button> : <span class="muted">{truck.description}</span>}
-      </header>
+    <DropTarget store={store} truckKey={key} title={truck.name} description={truck.description}>
       <LoadMeter carrier={truck} />
-      {store.listTargets(object.key, "shipment").map((shipment) => (
+      {store.fleet.listTargets(key, "shipment").map((shipment) => (
         <ShipmentCard key={shipment.key} store={store} object={shipment} />
       ))}
+    </DropTarget>
+  );
+}
+
+interface DropTargetProps {
+  store: Store;
+  truckKey: string;
+  title: string;
+  description: string;
+  children: ComponentChildren;
+}
+
+function DropTarget({ store, truckKey, title, description, children }: DropTargetProps) {
+  const isTarget = store.canMoveSelected(truckKey);
+  const drop = (event: Event) => {
+    event.preventDefault();
+    store.moveSelected(truckKey);
+  };
+  return (
+    <article class={isTarget ? "panel target" : "panel"} data-key={truckKey} onDragOver={(event) => event.preventDefault()} onDrop={drop}>
+      <header>
+        <h3>{title}</h3>
+        {isTarget ? (
+          <button aria-label={`Move to ${title}`} onClick={drop}>
+            Move here
+          </button>
+        ) : (
+          <span class="muted">{description}</span>
+        )}
+      </header>
+      {children}
     </article>
   );
 }
 
-function ShipmentCard({ store, object: { key }, object }: ObjectProps) {
+function ShipmentCard({ store, object }: ObjectProps) {
   const shipment = object.json<Shipment>();
-  const isSelected = store.selectedKey === key;
-  const toggle = () => store.select(isSelected ? undefined : key);
+  const isSelected = store.selected?.key === object.key;
+  const toggleSelection = () => store.select(isSelected ? undefined : object);
   return (
     <div
-      class={`shipment ${shipment.service}`}
-      data-key={key}
+      class={`shipment ${shipment.service} ${store.search?.objects.has(object.key) ? "found" : ""}`}
+      data-key={object.key}
       role="button"
       tabIndex={0}
-      title={`${shipment.name}, ${shipment.service}`}
+      title={`${shipment.reference}, ${shipment.service}`}
       aria-pressed={isSelected}
-      aria-busy={store.movingKeys.has(key)}
+      aria-busy={store.moves.isMoving(object.key)}
       draggable
       onDragStart={(event) => {
-        event.dataTransfer?.setData("text/plain", key);
-        store.select(key);
+        event.dataTransfer?.setData("text/plain", object.key);
+        store.select(object, { isDragged: true });
       }}
       onDragEnd={() => store.select(undefined)}
-      onClick={toggle}
-      onKeyDown={(event) => event.key === "Enter" && toggle()}
+      onClick={toggleSelection}
+      onKeyDown={(event) => {
+        if (event.key !== "Enter" && event.key !== " ") return;
+        event.preventDefault(); // the space bar would scroll
+        toggleSelection();
+      }}
     >
       <b>{shipment.cargo}</b>
       <span class="weight">{formatTonnes(shipment.weightKg)}</span>
       <span class="muted">
-        {shipment.name} to {shipment.destination}
+        {shipment.reference} to {shipment.destination}
       </span>
+      {getTruckKey(object) === "" && <DueTime dueAt={shipment.dueAt} />}
     </div>
   );
 }
 
-function LoadMeter({ carrier: { loadKg, capacityKg } }: { carrier: Carrier }) {
-  const fraction = loadKg / capacityKg;
+function DueTime({ dueAt }: { dueAt: string }) {
   return (
-    <div class={fraction > 0.8 ? "meter high" : "meter"}>
+    <time class={Date.parse(dueAt) - Date.now() < urgentWithinMs ? "urgent" : "muted"} dateTime={dueAt}>
+      due {new Date(dueAt).toLocaleTimeString("en-GB", { timeStyle: "short" })}
+    </time>
+  );
+}
+
+function LoadMeter({ carrier: { freeKg, capacityKg } }: { carrier: Carrier & { freeKg: number } }) {
+  const loadKg = capacityKg - freeKg;
+  return (
+    <div class={loadKg > 0.8 * capacityKg ? "meter high" : "meter"}>
       <div class="track">
-        <div style={{ width: `${100 * fraction}%` }} />
+        <div style={{ width: `${(100 * loadKg) / capacityKg}%` }} />
       </div>
       <span>
         {(loadKg / 1000).toFixed(1)} / {formatTonnes(capacityKg)}

@@ -1,59 +1,68 @@
-// The data model and its one transaction. Fleet, depots, trucks and shipments refer to each other:
+// The data model, its indexes and its live queries. ../fleet/fleet.go moves loads.
 //
 //   board/fleet -depot-> board/depot/N <-depot/truck-> board/truck/N <-truck/shipment-> board/shipment/N
-import type { GraphObject, Transaction } from "@dalmoor-freight/qgraph";
+//
+// A shipment without a truck is unassigned.
+
+import type { GraphObject, Index, WatchOptions } from "@dalmoor-freight/qgraph";
 
 export const fleetKey = "board/fleet";
+const shipmentPrefix = "board/shipment/";
+/** A counter of each depot and truck. */
+export const freeCapacityCounter = "free_kg";
 
 /** The value of a depot and of a truck. */
 export interface Carrier {
   name: string;
   description: string;
-  loadKg: number;
   capacityKg: number;
 }
 
 export interface Shipment {
-  name: string;
+  reference: string;
   cargo: string;
   destination: string;
   weightKg: number;
   service: "standard" | "express" | "chilled";
+  dueAt: string;
+  /** A user has moved it, so the simulator leaves it. */
+  isManual: boolean;
 }
 
-/** A move that the fleet's rules forbid. */
-export class CapacityError extends Error {}
+/** The argument of the function "board.move-shipment". `from` and `to` are keys of trucks, or "" for none. */
+export interface Move {
+  shipment: string;
+  from: string;
+  to: string;
+  isSimulated?: boolean;
+}
+
+export const indexes: Index[] = [
+  { name: "board-due", prefix: shipmentPrefix, fields: ["dueAt:time"], where: ["truck:ref = null"] },
+  { name: "board-reference", prefix: shipmentPrefix, fields: ["reference"], unique: true },
+  { name: "board-referrers", prefix: shipmentPrefix, fields: ["*:ref"] },
+];
+
+/** Every depot, truck and assigned shipment, with the free capacities. */
+export const fleetQuery: WatchOptions = { traversal: { roots: [fleetKey], depth: 3 }, counters: [freeCapacityCounter] };
+
+/** The unassigned shipments that are due first. */
+export const dueQuery: WatchOptions = { query: { index: "board-due", limit: 8 } };
+
+const searchLimit = 5;
+
+/** Selects the shipments that refer to a truck, such as "truck 102", or else those whose reference starts with text. */
+export function buildSearchQuery(text: string): WatchOptions {
+  const truckNumber = /^truck\s*(\d+)$/i.exec(text)?.[1];
+  if (truckNumber) return { query: { refersTo: `board/truck/${truckNumber}`, prefix: shipmentPrefix, limit: searchLimit } };
+  return { query: { index: "board-reference", prefix: text.toUpperCase().replace(/^\d/, "DF-$&"), limit: searchLimit } };
+}
+
+/** Returns "" for an unassigned shipment. */
+export function getTruckKey(shipment: GraphObject): string {
+  return shipment.listRefs("truck")[0] ?? "";
+}
 
 export function formatTonnes(weightKg: number): string {
   return `${(weightKg / 1000).toFixed(1)} t`;
-}
-
-/**
- * Moves a shipment to a truck, and updates the loads of both trucks and both depots. It returns
- * false if the shipment is there already.
- */
-export async function moveShipment(tx: Transaction, shipmentKey: string, truckKey: string): Promise<boolean> {
-  const [shipment, newTruck] = await tx.getMany([shipmentKey, truckKey]);
-  const oldTruck = await tx.get(shipment.listRefs("truck")[0]!);
-  if (oldTruck.key === newTruck.key) return false;
-
-  const { weightKg } = shipment.json<Shipment>();
-  const [oldDepot, newDepot] = await tx.getMany([oldTruck.listRefs("depot")[0]!, newTruck.listRefs("depot")[0]!]);
-  addLoad(tx, oldTruck, -weightKg);
-  addLoad(tx, newTruck, weightKg);
-  if (oldDepot.key !== newDepot.key) {
-    addLoad(tx, oldDepot, -weightKg);
-    addLoad(tx, newDepot, weightKg);
-  }
-  tx.removeRef(oldTruck.key, { label: "shipment", key: shipmentKey });
-  tx.addRef(newTruck.key, { label: "shipment", key: shipmentKey });
-  tx.put(shipmentKey, shipment.value, [{ label: "truck", key: truckKey }]);
-  return true;
-}
-
-function addLoad(tx: Transaction, object: GraphObject, weightKg: number): void {
-  const carrier = object.json<Carrier>();
-  const freeKg = carrier.capacityKg - carrier.loadKg;
-  if (weightKg > freeKg) throw new CapacityError(`${carrier.name} has ${formatTonnes(freeKg)} free; the load weighs ${formatTonnes(weightKg)}`);
-  tx.putJson(object.key, { ...carrier, loadKg: carrier.loadKg + weightKg }, object.refs);
 }

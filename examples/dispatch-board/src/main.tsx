@@ -1,7 +1,12 @@
 import { render } from "preact";
 import { Board } from "./board.js";
+import { animateMovedCards, FocusKeeper } from "./cards.js";
+import { MoveNotice, OutageBanner } from "./notices.js";
 import { Sidebar } from "./sidebar.js";
+import { isSimulating, setSimulating } from "./simulator.js";
 import { Store } from "./store.js";
+
+const connectionLabels = { connecting: "Connecting", live: "Live", frozen: "Frozen" };
 
 function Page({ store }: { store: Store }) {
   return (
@@ -10,44 +15,35 @@ function Page({ store }: { store: Store }) {
         <h1>
           Dalmoor Freight <span>Dispatch</span>
         </h1>
-        <span class={store.isLive ? "connection" : "connection down"}>
+        <span class={`connection ${store.connection}`}>
           <i class="dot" />
-          {store.isLive ? "Live" : "Connecting"}
+          {connectionLabels[store.connection]}
         </span>
         <label>
-          <input type="checkbox" checked={store.isSimulating} onChange={(event) => store.setSimulating(event.currentTarget.checked)} />
+          <input type="checkbox" checked={isSimulating()} onChange={(event) => setSimulating(event.currentTarget.checked)} />
           Simulate a dispatcher
         </label>
         <a href="?simulate=off" target="_blank">
-          Open a second window
+          Second window
         </a>
       </nav>
-      <Board store={store} />
-      <Sidebar store={store} />
+      <OutageBanner store={store} />
+      <div class="content">
+        <Board store={store} />
+        <Sidebar store={store} />
+      </div>
+      <MoveNotice store={store} />
     </>
   );
 }
 
-function listCards(): HTMLElement[] {
-  return [...document.querySelectorAll<HTMLElement>(".shipment")];
-}
-
-/** Renders the page, and animates each card that is now on another truck from where it was. */
 function renderPage(): void {
-  const before = new Map(listCards().map((card) => [card.dataset.key, { card, bounds: card.getBoundingClientRect() }]));
-  render(<Page store={store} />, document.body);
-  if (matchMedia("(prefers-reduced-motion)").matches) return;
-  for (const card of listCards()) {
-    const previous = before.get(card.dataset.key);
-    if (!previous || previous.card === card) continue;
-    const bounds = card.getBoundingClientRect();
-    const offset = `${previous.bounds.x - bounds.x}px ${previous.bounds.y - bounds.y}px`;
-    card.animate({ translate: [offset, "0 0"], zIndex: [1, 1] }, { duration: 400, easing: "cubic-bezier(.2, .8, .2, 1)" });
-    card.animate({ background: ["#fef3c7", "#fef3c7", "#f8fafc"] }, 2000);
-  }
+  animateMovedCards(() => render(<Page store={store} />, document.body));
+  focusKeeper.restoreFocus(store.selected?.key);
 }
 
+const focusKeeper = new FocusKeeper();
 const store = new Store(renderPage);
-store.run().catch((error: Error) => {
-  document.body.replaceWith(Object.assign(document.createElement("body"), { className: "failed", textContent: `${error.message}. Reload to try again.` }));
-});
+document.addEventListener("keydown", (event) => event.key === "Escape" && store.select(undefined));
+renderPage();
+store.start().catch(store.fail);

@@ -1,35 +1,56 @@
+import type { Server } from "./cluster.js";
+import { getTruckKey, type Shipment } from "./fleet.js";
+import type { Activity } from "./moves.js";
 import type { Store } from "./store.js";
 
 export function Sidebar({ store }: { store: Store }) {
   return (
     <aside>
+      <Search store={store} />
       <Servers store={store} />
       <Activities store={store} />
     </aside>
   );
 }
 
-function Servers({ store }: { store: Store }) {
-  const runningServers = store.servers.filter((server) => server.running);
+function Search({ store }: { store: Store }) {
+  const shipments = store.search?.listMembers() ?? [];
+  const describeLocation = (truckKey: string) => (store.fleet.objects.has(truckKey) ? store.fleet.getCarrier(truckKey).name : "unassigned");
   return (
-    <section>
+    <section role="search">
+      <header>
+        <h2>Find a load</h2>
+      </header>
+      <input type="search" aria-label="Reference or truck" placeholder="DF-4112, or truck 102" maxLength={40} onInput={(event) => store.setSearchText(event.currentTarget.value)} />
+      {store.search?.isLoaded && shipments.length === 0 && <p class="muted">No load matches.</p>}
+      {shipments.map((shipment) => (
+        <div key={shipment.key} class="result">
+          <b>{shipment.json<Shipment>().reference}</b>
+          <span>{shipment.json<Shipment>().cargo}</span>
+          <span class="muted">{describeLocation(getTruckKey(shipment))}</span>
+        </div>
+      ))}
+    </section>
+  );
+}
+
+function Servers({ store }: { store: Store }) {
+  const { servers, downCount, faultTolerance } = store.cluster;
+  return (
+    <section id="cluster">
       <header>
         <h2>Cluster</h2>
         <span class="muted">
-          {runningServers.length} of {store.servers.length} servers up
+          {servers.length - downCount} of {servers.length} servers up
         </span>
       </header>
-      {store.servers.map((server) => (
-        <div key={server.id} class={server.running ? "server" : "server down"} data-server={server.id}>
-          <i class="dot" />
-          <b>{server.id}</b>
-          <span class={server.url === store.homeUrl ? "home" : "muted"}>{server.url === store.homeUrl ? "this window" : server.running ? "" : "killed"}</span>
-          <button onClick={() => store.toggleServer(server)}>{server.running ? "Kill" : "Start"}</button>
-        </div>
+      {servers.map((server) => (
+        <ServerRow key={server.id} store={store} server={server} />
       ))}
       <p class="muted">
-        Kill any two servers and keep dragging.{" "}
-        <a href={store.homeUrl ?? runningServers[0]?.url} target="_blank">
+        Kill any {faultTolerance} servers and keep dragging.
+        <br />
+        <a href={store.sessionServerUrl ?? servers.find((server) => server.running)?.url} target="_blank">
           Status page
         </a>
       </p>
@@ -37,20 +58,41 @@ function Servers({ store }: { store: Store }) {
   );
 }
 
-function Activities({ store }: { store: Store }) {
+function ServerRow({ store, server }: { store: Store; server: Server }) {
+  const isSessionServer = server.running && server.url === store.sessionServerUrl;
+  const toggle = (event: MouseEvent) => {
+    if (event.detail < 2) void store.cluster.toggleServer(server); // the second click of a double click would undo the first
+  };
+  return (
+    <div class={server.running ? "server" : "server down"} data-server={server.id}>
+      <i class="dot" />
+      <b>{server.id}</b>
+      <span class={isSessionServer ? "home" : "muted"}>{isSessionServer ? "this window" : server.running ? "" : "killed"}</span>
+      <button onClick={toggle}>{server.running ? "Kill" : "Start"}</button>
+    </div>
+  );
+}
+
+function Activities({ store: { moves } }: { store: Store }) {
   return (
     <section aria-live="polite">
       <header>
-        <h2>Moves from this window</h2>
+        <h2>Your moves</h2>
       </header>
-      {store.activities.length === 0 && <p class="muted">Drag a load to another truck.</p>}
-      {store.activities.map((activity) => (
-        <div key={activity.id} class={`activity ${activity.state}`}>
-          <i class="dot" />
-          <b>{activity.title}</b>
-          <span class="muted">{activity.detail}</span>
-        </div>
+      {moves.activities.length === 0 && <p class="muted">Drag a load to another truck, or select it and choose Move here.</p>}
+      {moves.activities.map((activity) => (
+        <ActivityRow key={activity.id} activity={activity} />
       ))}
     </section>
+  );
+}
+
+export function ActivityRow({ activity }: { activity: Activity }) {
+  return (
+    <div class={`activity ${activity.state}`}>
+      <i class="dot" />
+      <b>{activity.title}</b>
+      <span class="muted">{activity.detail}</span>
+    </div>
   );
 }

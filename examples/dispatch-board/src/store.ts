@@ -1,118 +1,124 @@
-import { Client, type GraphObject, PendingError } from "@dalmoor-freight/qgraph";
-import { type Carrier, fleetKey, moveShipment, type Shipment } from "./fleet.js";
+import { Client, type GraphObject, hasCode, PendingError } from "@dalmoor-freight/qgraph";
+import { DemoCluster } from "./cluster.js";
+import { buildSearchQuery, dueQuery, fleetQuery, getTruckKey, indexes, type Shipment } from "./fleet.js";
+import { callMove, MoveLog } from "./moves.js";
 import { seedFleet } from "./seed.js";
+import { chooseSimulatedMove, isSimulating, simulationIntervalMs } from "./simulator.js";
+import { LiveView } from "./view.js";
 
-/** A server of the demo's cluster. */
-export interface Server {
-  id: string;
-  url: string;
-  running: boolean;
+const retryDelayMs = 500;
+/** A failover interrupts the live queries for less than this. */
+const freezeDelayMs = 1500;
+
+/** Repeats attempt until it is no longer refused for lack of servers. */
+async function retryDuringOutage<T>(attempt: () => Promise<T>): Promise<T> {
+  for (;;) {
+    try {
+      return await attempt();
+    } catch (error) {
+      if (!(error instanceof PendingError) && !hasCode(error, "unavailable", "overloaded", "timeout")) throw error;
+      await new Promise((resolve) => setTimeout(resolve, retryDelayMs));
+    }
+  }
 }
 
-export interface Activity {
-  id: number;
-  state: "sent" | "committed" | "pending" | "refused";
-  title: string;
-  detail: string;
-}
-
-const maxActivityCount = 9;
-const serverPollMs = 500;
-const simulationIntervalMs = 1500;
-
-/** The board's state. The objects change only by watch frames, so they are always a consistent snapshot. */
+/** The board's state. */
 export class Store {
-  readonly objects = new Map<string, GraphObject>();
-  readonly movingKeys = new Set<string>();
-  servers: Server[] = [];
-  activities: Activity[] = [];
-  homeUrl: string | undefined;
-  isLive = false;
-  isSimulating = new URLSearchParams(location.search).get("simulate") !== "off";
-  /** The shipment that the user drags or has selected. */
-  selectedKey: string | undefined;
-  #client!: Client;
-  #activityCount = 0;
+  readonly #notify = () => this.#handleChange();
+  readonly cluster = new DemoCluster(this.#notify);
+  readonly fleet = new LiveView(fleetQuery, this.#notify);
+  readonly due = new LiveView(dueQuery, this.#notify);
+  readonly moves = new MoveLog(this.fleet, this.#notify);
+  search: LiveView | undefined;
+  sessionServerUrl: string | undefined;
+  /** The shipment that the user drags or has selected, as it was at that moment. */
+  selected: GraphObject | undefined;
+  /** An error that no retry can end. */
+  failure: Error | undefined;
+  #client: Client | undefined;
+  #freezeTimer: ReturnType<typeof setTimeout> | undefined;
+  #isStalled = false;
 
   constructor(readonly onChange: () => void) {}
 
-  /** Connects, and applies watch frames for as long as the page is open. */
-  async run(): Promise<void> {
-    await this.#pollServers();
-    const urls = this.servers.map((server) => server.url);
+  get connection(): "connecting" | "live" | "frozen" {
+    if (this.cluster.isBeyondTolerance || this.cluster.hasEnded || this.#isStalled || this.failure) return "frozen";
+    return this.#isCurrent ? "live" : "connecting";
+  }
+
+  get #isCurrent(): boolean {
+    return this.fleet.isCurrent && this.due.isCurrent;
+  }
+
+  /** Connects, creates what is missing, and starts the live queries. */
+  async start(): Promise<void> {
+    await this.cluster.loaded;
+    const urls = this.cluster.servers.map((server) => server.url);
     urls.push(...urls.splice(0, Math.floor(Math.random() * urls.length))); // spreads the windows over the servers
-    this.#client = await Client.connect({ urls, onConnectionChange: (url) => this.#change(() => (this.homeUrl = url)) });
-    await this.#client.update(seedFleet);
-    const fleet = await this.#client.view((tx) => tx.traverse([fleetKey], { depth: 3 }));
-    const watcher = this.#client.watch({ keys: fleet.map((object) => object.key), intervalMs: 20 });
-    setInterval(() => this.#pollServers().then(() => this.#change(() => (this.isLive = watcher.isCurrent))), serverPollMs);
-    setInterval(() => this.isSimulating && !this.selectedKey && this.#moveRandomShipment(), simulationIntervalMs);
-    for await (const frame of watcher) {
-      for (const object of frame.objects) this.objects.set(object.key, object);
-      this.#change(() => (this.isLive = true));
-    }
+    const onConnectionChange = (url: string | undefined) => {
+      this.sessionServerUrl = url;
+      this.onChange();
+    };
+    const client = await retryDuringOutage(() => Client.connect({ urls, onConnectionChange }));
+    await retryDuringOutage(() => Promise.all(indexes.map((index) => client.createIndex(index))));
+    await retryDuringOutage(() => client.update(seedFleet));
+    this.#client = client;
+    for (const view of [this.fleet, this.due, this.search]) this.#runView(view);
+    setInterval(() => this.#simulateMove(client), simulationIntervalMs);
   }
 
-  /** Returns the objects that key refers to with label. */
-  listTargets(key: string, label: string): GraphObject[] {
-    return (this.objects.get(key)?.listRefs(label) ?? []).map((target) => this.objects.get(target)!);
+  readonly fail = (error: Error): void => {
+    this.failure = error;
+    this.onChange();
+  };
+
+  #runView(view: LiveView | undefined): void {
+    if (this.#client) view?.run(this.#client).catch(this.fail);
   }
 
-  select(shipmentKey: string | undefined): void {
-    this.#change(() => (this.selectedKey = shipmentKey));
-  }
-
-  setSimulating(isSimulating: boolean): void {
-    this.#change(() => (this.isSimulating = isSimulating));
-  }
-
-  async move(shipmentKey: string, truckKey: string): Promise<void> {
-    const title = `${this.objects.get(shipmentKey)!.json<Shipment>().name} to ${this.objects.get(truckKey)!.json<Carrier>().name}`;
-    const activity: Activity = { id: ++this.#activityCount, state: "sent", title, detail: "committing" };
-    const report = (state: Activity["state"], detail: string) => this.#change(() => Object.assign(activity, { state, detail }));
-    this.activities = [activity, ...this.activities].slice(0, maxActivityCount);
-    this.#change(() => this.movingKeys.add(shipmentKey));
-    const startedAtMs = performance.now();
-    try {
-      await this.#client.update((tx) => moveShipment(tx, shipmentKey, truckKey));
-      report("committed", `committed in ${(performance.now() - startedAtMs).toFixed(1)} ms`);
-    } catch (error) {
-      if (!(error instanceof PendingError)) return report("refused", (error as Error).message);
-      report("pending", "outcome unknown until more servers return");
-      const isCommitted = await this.#client.resolve(error.attempt, { timeoutMs: Infinity });
-      report(isCommitted ? "committed" : "refused", isCommitted ? "committed after recovery" : "aborted by recovery");
-    } finally {
-      this.#change(() => this.movingKeys.delete(shipmentKey));
-    }
-  }
-
-  /** Asks the demo to kill a running server, or to start a dead one. */
-  async toggleServer(server: Server): Promise<void> {
-    await fetch(`demo/servers/${server.id}/${server.running ? "kill" : "start"}`, { method: "POST" });
-    await this.#pollServers();
-  }
-
-  #change(edit: () => void): void {
-    edit();
+  setSearchText(text: string): void {
+    this.search?.close();
+    this.search = text.trim() ? new LiveView(buildSearchQuery(text.trim()), this.#notify) : undefined;
+    this.#runView(this.search);
     this.onChange();
   }
 
-  async #pollServers(): Promise<void> {
-    try {
-      this.servers = await (await fetch("demo/servers")).json();
-    } catch {
-      this.servers = this.servers.map((server) => ({ ...server, running: false })); // the demo has ended
-    }
+  /** During a drag the board keeps its content, so that no truck shifts under the pointer. */
+  select(shipment: GraphObject | undefined, { isDragged = false } = {}): void {
+    this.selected = shipment;
+    for (const view of [this.fleet, this.due]) view.setPaused(isDragged);
     this.onChange();
   }
 
-  /** Plays another dispatcher, who takes a load from a full truck to an empty one. */
-  #moveRandomShipment(): void {
-    const trucks = this.listTargets(fleetKey, "depot")
-      .flatMap((depot) => this.listTargets(depot.key, "truck"))
-      .map((truck) => ({ truck, score: truck.json<Carrier>().loadKg / truck.json<Carrier>().capacityKg + Math.random() / 2 }))
-      .sort((first, second) => first.score - second.score);
-    const shipmentKey = trucks.at(-1)?.truck.listRefs("shipment")[0];
-    if (shipmentKey && this.isLive && !this.movingKeys.has(shipmentKey)) void this.move(shipmentKey, trucks[0]!.truck.key);
+  /** Takes "" to unassign the shipment. */
+  canMoveSelected(truckKey: string): boolean {
+    return this.selected !== undefined && getTruckKey(this.selected) !== truckKey;
+  }
+
+  moveSelected(truckKey: string): void {
+    if (this.selected && this.canMoveSelected(truckKey)) {
+      const move = { shipment: this.selected.key, from: getTruckKey(this.selected), to: truckKey };
+      this.moves.dismissNotice();
+      void this.moves.moveShipment(this.#client!, move, this.selected.json<Shipment>());
+    }
+    this.select(undefined);
+  }
+
+  #simulateMove(client: Client): void {
+    const move = isSimulating() && this.connection === "live" && !this.selected && chooseSimulatedMove(this.fleet);
+    if (move && !this.moves.isMoving(move.shipment)) callMove(client, move).catch(() => {}); // nobody waits for its outcome
+  }
+
+  #handleChange(): void {
+    if (this.#isCurrent) {
+      clearTimeout(this.#freezeTimer);
+      [this.#freezeTimer, this.#isStalled] = [undefined, false];
+    } else if (this.fleet.isLoaded && this.due.isLoaded) {
+      this.#freezeTimer ??= setTimeout(() => {
+        this.#isStalled = true;
+        this.onChange();
+      }, freezeDelayMs);
+    }
+    this.onChange();
   }
 }

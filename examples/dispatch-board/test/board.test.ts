@@ -1,43 +1,20 @@
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
-import type { Browser, Page } from "playwright-core";
-import { TestCluster } from "../../../clients/typescript/test/cluster.js";
-import { launchBrowser, openWindow } from "./browser.js";
-
-let cluster: TestCluster;
-let browser: Browser;
-let boardUrl: string;
-
-before(async () => {
-  cluster = await TestCluster.start("demo", "--rate", "20");
-  boardUrl = /dispatch board (\S+)/.exec(cluster.output)![1]!;
-  browser = await launchBrowser("--host-resolver-rules=MAP rebound.test 127.0.0.1");
-});
-
-after(async () => {
-  await browser?.close();
-  await cluster.stop();
-});
-
-const selectShipment = (shipment: number) => `[data-key="board/shipment/${shipment}"]`;
-const selectTruck = (truck: number) => `[data-key="board/truck/${truck}"]`;
-
-async function dragShipment(page: Page, shipment: number, truck: number, viewers: Page[]): Promise<void> {
-  await page.dragAndDrop(selectShipment(shipment), `${selectTruck(truck)} h3`);
-  for (const viewer of viewers) await viewer.waitForSelector(`${selectTruck(truck)} ${selectShipment(shipment)}`);
-}
+import { test } from "node:test";
+import { TestCluster, waitUntil } from "../../../clients/typescript/test/cluster.js";
+import { openWindow } from "./browser.js";
+import { demo, dragShipment, openBoard, saveScreenshot, selectShipment, selectTruck } from "./demo.js";
 
 test("a dragged load moves in both windows, also after both windows' servers are killed", async () => {
-  const windows = await Promise.all([1, 2].map(() => openWindow(browser, `${boardUrl}?simulate=off`, { deviceScaleFactor: process.env.SCREENSHOT ? 1.5 : 1 })));
-  const [first, second] = windows as [Page, Page];
+  const windows = await Promise.all([openBoard({ deviceScaleFactor: 1.5, viewport: { width: 1360, height: 1000 } }), openBoard()]);
+  const [first, second] = windows;
   await dragShipment(first, 1, 202, windows);
   await dragShipment(second, 1, 101, windows);
   await dragShipment(first, 10, 303, windows);
 
   for (const page of windows) {
-    const home = (await page.locator(".server:not(.down):has(.home)").getAttribute("data-server"))!;
-    await page.click(`[data-server="${home}"] button`);
-    for (const viewer of windows) await viewer.waitForSelector(`[data-server="${home}"].down`);
+    const sessionServer = (await page.locator(".server:not(.down):has(.home)").getAttribute("data-server"))!;
+    await page.click(`[data-server="${sessionServer}"] button`);
+    for (const viewer of windows) await viewer.waitForSelector(`[data-server="${sessionServer}"].down`);
   }
   assert.equal(await first.locator(".server.down").count(), 2);
   await dragShipment(first, 4, 301, windows);
@@ -51,10 +28,13 @@ test("a dragged load moves in both windows, also after both windows' servers are
   await first.dragAndDrop(selectShipment(15), `${selectTruck(303)} h3`);
   await first.waitForSelector(".activity.refused >> text=/Truck 303 has .* free/");
   await first.waitForFunction(() => document.getAnimations().length === 0 && !document.querySelector("[aria-busy=true]"));
-  assert.equal(await first.innerText("main"), await second.innerText("main"));
-  if (process.env.SCREENSHOT) await first.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
+  await waitUntil(async () => (await first.innerText("main")) === (await second.innerText("main")));
+  await first.click(".notice button");
+  await first.fill("[type=search]", "truck 102");
+  await first.waitForSelector(".result >> text=DF-4113");
+  await saveScreenshot(first, "board", { fullPage: true });
 
-  const status = await openWindow(browser, (await first.getAttribute("aside a", "href"))!);
+  const status = await openWindow(demo.browser, (await first.getAttribute("aside a", "href"))!);
   await status.waitForSelector("#summary >> text=5 of 7");
   await status.fill("#key", "board/shipment/13");
   await status.press("#key", "Enter");
@@ -63,8 +43,8 @@ test("a dragged load moves in both windows, also after both windows' servers are
 });
 
 test("a page of another origin cannot use the local API", async () => {
-  const [allowedUrl, targetUrl] = await Promise.all(cluster.listUrls().map((url) => fetch(`${url}/healthz`).then(() => [url], () => []))).then((urls) => urls.flat());
-  const page = await openWindow(browser, `${allowedUrl}/healthz`); // another port is another origin
+  const [allowedUrl, targetUrl] = await demo.cluster.listRunningUrls();
+  const page = await openWindow(demo.browser, `${allowedUrl}/healthz`); // another port is another origin
   const commit = JSON.stringify({ operations: [{ put: { key: "forged" } }] });
   const socketEvent = await page.evaluate(
     async ([url, boardUrl, body]) => {
@@ -73,11 +53,11 @@ test("a page of another origin cannot use the local API", async () => {
       const socket = new WebSocket(`${url!.replace("http", "ws")}/v1/session`);
       return (await new Promise<Event>((resolve) => (socket.onopen = socket.onerror = resolve))).type;
     },
-    [targetUrl, boardUrl, commit],
+    [targetUrl, demo.boardUrl, commit],
   );
   assert.equal(socketEvent, "error");
 
-  const rebound = await openWindow(browser, `${targetUrl!.replace("127.0.0.1", "rebound.test")}/`);
+  const rebound = await openWindow(demo.browser, `${targetUrl!.replace("127.0.0.1", "rebound.test")}/`);
   assert.equal(await rebound.evaluate(async (body) => (await fetch("/v1/commit", { method: "POST", body })).status, commit), 403);
   const { objects } = await (await fetch(`${targetUrl}/v1/get`, { method: "POST", body: '{"keys": ["forged"]}' })).json();
   assert.equal(objects[0].exists, false);
@@ -86,7 +66,7 @@ test("a page of another origin cannot use the local API", async () => {
 test("the status page of a cluster with TLS shows only what a token allows", async (context) => {
   const secured = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0", "--tls");
   context.after(() => secured.stop());
-  const page = await openWindow(browser, `${secured.listUrls("https")[0]}/#key=note`, { ignoreHTTPSErrors: true });
+  const page = await openWindow(demo.browser, `${secured.listUrls("https")[0]}/#key=note`, { ignoreHTTPSErrors: true });
   const signIn = async (...rights: string[]) => {
     await page.fill("#token", secured.runCerts("token", "viewer", ...rights));
     await Promise.all([page.waitForEvent("load"), page.press("#token", "Enter")]);

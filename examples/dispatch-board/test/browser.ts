@@ -9,7 +9,7 @@ export function launchBrowser(...flags: string[]): Promise<Browser> {
 
 /** Opens url in a window of its own. An uncaught exception of the page fails the test. */
 export async function openWindow(browser: Browser, url: string, options: Parameters<Browser["newPage"]>[0] = {}): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width: 1360, height: 850 }, ...options });
+  const page = await browser.newPage({ viewport: { width: 1360, height: 1200 }, ...options });
   page.on("pageerror", (error) => void Promise.reject(error));
   await page.goto(url);
   return page;

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
@@ -17,6 +19,9 @@ const shutdownTimeout = time.Second
 
 // ErrCloseTimeout reports that a failed store may still use its directory.
 var ErrCloseTimeout = errors.New("the failed store did not close")
+
+// ErrAbsent reports that a directory that was opened with Options.IsReadOnly has no store.
+var ErrAbsent = pebble.ErrDBDoesNotExist
 
 // failure holds a store's first error (S14). By default, Pebble retries a failed flush forever while
 // writers wait, and exits the process on corruption or a failed manifest write.
@@ -93,6 +98,16 @@ func (f *failure) runShutdown(shutdown func() error) error {
 	case <-time.After(shutdownTimeout):
 		return ErrCloseTimeout
 	}
+}
+
+// checkFormat refuses files of a newer Pebble, which classifyOpenError would take for corruption.
+func checkFormat(options Options) error {
+	// pebble.Open reports a marker that is unreadable or malformed.
+	marker, _ := atomicfs.ReadMarker(options.FS, options.Directory, "format-version")
+	if version, err := strconv.ParseUint(marker, 10, 64); err == nil && version > uint64(pebble.FormatNewest) {
+		return fmt.Errorf("its files have Pebble format %d, and this binary reads up to format %d", version, uint64(pebble.FormatNewest))
+	}
+	return nil
 }
 
 // classifyOpenError marks as corruption whatever the operating system did not cause. Pebble leaves

@@ -9,9 +9,9 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -25,11 +25,19 @@ type Options struct {
 	FS        vfs.FS
 	Directory string // created if absent
 	// MemoryBytes is the server's memory limit, of which the caches take an eighth.
-	MemoryBytes int
-	Logger      *slog.Logger // nil discards
+	MemoryBytes  int
+	Logger       *slog.Logger // nil discards
+	MaxOpenFiles int          // zero means Pebble's default
+	// IsReadOnly opens the store without changing or deleting any file. If the store does not exist,
+	// the error wraps ErrAbsent.
+	IsReadOnly bool
+	// PreserveTables, unless nil, receives the paths of the tables that are about to lose keys because
+	// of a damaged block.
+	PreserveTables func(paths []string) error
 }
 
 // Store is a storage.Store. Its first failure, in the foreground or background, is permanent (S14).
+// A damaged block of a table is no such failure.
 type Store struct {
 	db            *pebble.DB
 	options       Options
@@ -38,8 +46,12 @@ type Store struct {
 
 	writeMutex sync.Mutex // guards the ingest directory
 
-	mutex     sync.Mutex
-	snapshots map[*snapshot]struct{}
+	mutex      sync.Mutex // guards snapshots, and changes of unreadable
+	snapshots  map[*snapshot]struct{}
+	unreadable atomic.Pointer[storage.RangeSet]
+
+	suspectedPaths                                chan string // of tables in which Pebble has found damage
+	isolationCount, scrubbedBytes, scrubPassCount atomic.Uint64
 }
 
 var _ storage.Store = (*Store)(nil)
@@ -48,10 +60,17 @@ var _ storage.Store = (*Store)(nil)
 func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	store := &Store{options: options, failure: newFailure(options), snapshots: map[*snapshot]struct{}{}}
-	store.pebbleOptions = newPebbleOptions(options, store.failure)
+	store.suspectedPaths = make(chan string, 1)
+	store.pebbleOptions = store.newPebbleOptions()
 	err := store.failure.runOperation(func() (err error) {
+		if err := checkFormat(options); err != nil {
+			return err
+		}
 		if store.db, err = pebble.Open(options.Directory, store.pebbleOptions); err != nil {
 			return classifyOpenError(err)
+		}
+		if err := store.loadUnreadableRanges(); err != nil || options.IsReadOnly {
+			return err
 		}
 		return store.resetIngestDirectory()
 	})
@@ -61,26 +80,31 @@ func Open(options Options) (*Store, error) {
 	return store, nil
 }
 
-func newPebbleOptions(options Options, failure *failure) *pebble.Options {
+// ComputeCacheBytes returns the size of the block cache for an Options.MemoryBytes of memoryBytes.
+func ComputeCacheBytes(memoryBytes int) int { return memoryBytes / 8 }
+
+func (s *Store) newPebbleOptions() *pebble.Options {
+	options := s.options
 	result := &pebble.Options{
-		FS:                 checksumFS{options.FS},
+		FS:                 checksumFS{manifestCopyFS{options.FS}},
+		ReadOnly:           options.IsReadOnly,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          int64(options.MemoryBytes / 8),
+		CacheSize:          int64(ComputeCacheBytes(options.MemoryBytes)),
 		// A stalled write delays a checkpoint, so allow more sublevels than Pebble's default of 12.
 		L0StopWritesThreshold: 24,
 		LBaseMaxBytes:         256 << 20,
 		// The second compaction starts only when the first falls behind.
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		MaxOpenFiles:               4096,
-		Logger:                     failure,
+		MaxOpenFiles:               options.MaxOpenFiles,
+		Logger:                     s.failure,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = failure.record(err) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = failure.record(fmt.Errorf("%w: %s: %w", storage.ErrCorrupt, info.Path, info.Details))
-			},
+			BackgroundError: func(err error) { _ = s.classifyReadError(err) },
+			// The default ends the process. The operation's own error has the same information.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 	}
+	result.Experimental.SpanPolicyFunc = splitAtPrefixes
 	result.TargetFileSizes[0] = targetFileBytes
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
@@ -91,18 +115,19 @@ func newPebbleOptions(options Options, failure *failure) *pebble.Options {
 // Get implements storage.Store.
 func (s *Store) Get(key []byte) ([]byte, error) {
 	value, closer, err := s.db.Get(key)
+	if err == nil {
+		value = bytes.Clone(value)
+		err = closer.Close()
+	}
+	// This check follows the read, because the key may have been excised during it.
+	if s.GetUnreadableRanges().Contains(key) {
+		return nil, storage.ErrUnreadable
+	}
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	}
-	if err != nil {
-		return nil, s.failure.record(err)
-	}
-	value = bytes.Clone(value)
-	return value, s.failure.record(closer.Close())
+	return value, s.classifyReadError(err)
 }
-
-// Failed returns a channel that is closed when the store has failed.
-func (s *Store) Failed() <-chan struct{} { return s.failure.failed }
 
 // Err returns the store's first failure, or nil.
 func (s *Store) Err() error { return s.failure.getError() }
@@ -124,33 +149,56 @@ func (s *Store) Close() error {
 
 // OpenSnapshot implements storage.Store.
 func (s *Store) OpenSnapshot() storage.Snapshot {
-	result := &snapshot{store: s, view: s.db.NewSnapshot()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	result := &snapshot{store: s, view: s.db.NewSnapshot()}
+	result.unreadable.Store(s.unreadable.Load())
 	s.snapshots[result] = struct{}{}
 	return result
 }
 
 type snapshot struct {
-	store *Store
-	view  *pebble.Snapshot
+	store      *Store
+	view       *pebble.Snapshot
+	unreadable atomic.Pointer[storage.RangeSet]
 }
 
 func (s *snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return s.scanRange(start, end, false, visit)
+}
+
+func (s *snapshot) ScanReverse(start, end []byte, visit func(key, value []byte) bool) error {
+	return s.scanRange(start, end, true, visit)
+}
+
+func (s *snapshot) scanRange(start, end []byte, isReverse bool, visit func(key, value []byte) bool) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
 	iterator, err := s.view.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
-		return s.store.failure.record(err)
+		return s.store.classifyReadError(err)
 	}
-	for valid := iterator.First(); valid; valid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
-			break
+	// The iterator is not affected by later excisions, and unreadable has all earlier ones.
+	readable, isTruncated := s.unreadable.Load().TruncateRange(storage.KeyRange{Start: start, End: end})
+	seekFirst, seekNext := iterator.First, iterator.Next
+	if isReverse {
+		seekFirst, seekNext = iterator.Last, iterator.Prev
+	}
+	if !readable.IsEmpty() && (!isReverse || !isTruncated) {
+		iterator.SetBounds(readable.Start, readable.End)
+		for valid := seekFirst(); valid; valid = seekNext() {
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+				isTruncated = false
+				break
+			}
 		}
 	}
-	return s.store.failure.record(cmp.Or(err, iterator.Close()))
+	if err = cmp.Or(err, iterator.Close()); err == nil && isTruncated {
+		return storage.ErrUnreadable
+	}
+	return s.store.classifyReadError(err)
 }
 
 func (s *snapshot) Close() error {
@@ -160,8 +208,11 @@ func (s *snapshot) Close() error {
 	return s.view.Close()
 }
 
-// EstimateBytes returns about how much disk space the keys take.
+// EstimateBytes returns about how much disk space the keys take, or 0 if a damaged table prevents that.
 func (s *Store) EstimateBytes(keys storage.KeyRange) (uint64, error) {
 	size, err := s.db.EstimateDiskUsage(keys.Start, keys.End)
-	return size, s.failure.record(err)
+	if err = s.classifyReadError(err); errors.Is(err, storage.ErrUnreadable) {
+		return 0, nil
+	}
+	return size, err
 }

@@ -157,11 +157,9 @@ func TestFlippedBitIsNeverServed(t *testing.T) {
 				content, err = readAll(store.OpenSnapshot())
 				requireSuccess(t, store.Close())
 			}
-			// Pebble takes a damaged manifest record for a torn tail, and opens the state before it.
-			isRolledBack := strings.HasPrefix(name, "MANIFEST") && len(content) == 0
-			if errors.Is(err, storage.ErrCorrupt) {
+			if errors.Is(err, storage.ErrCorrupt) && strings.HasSuffix(name, tableSuffix) {
 				detectedCount++
-			} else if err != nil || !maps.Equal(content, expected) && !isRolledBack {
+			} else if err != nil || !maps.Equal(content, expected) {
 				t.Fatalf("flip at offset %d of %s: read %d keys; error %v", offset, name, len(content), err)
 			}
 		}

@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"sort"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,29 +26,36 @@ const (
 
 // Write implements storage.Store.
 func (s *Store) Write(batch *storage.Batch) error {
-	mutations := slices.Clone(batch.Mutations)
-	slices.SortFunc(mutations, func(a, b storage.Mutation) int { return bytes.Compare(a.Key, b.Key) })
-	ranges := mergeRanges(batch.DeletedRanges)
+	batch.SortMutations()
+	ranges := storage.RangeSet(nil).Add(batch.DeletedRanges...)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.failure.runOperation(func() error { return s.ingest(ranges, mutations) })
+	err := s.failure.runOperation(func() error { return s.ingestDespiteDamage(ranges, batch.Mutations) })
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.unreadable.Store(new(s.GetUnreadableRanges().Subtract(ranges...)))
+	}
+	return err
 }
 
-// mergeRanges returns the union of ranges as ascending, disjoint and non-empty ranges.
-func mergeRanges(ranges []storage.KeyRange) []storage.KeyRange {
-	ranges = slices.Clone(ranges)
-	slices.SortFunc(ranges, func(a, b storage.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
-	var merged []storage.KeyRange
-	for _, next := range ranges {
-		switch last := len(merged) - 1; {
-		case bytes.Compare(next.Start, next.End) >= 0:
-		case last < 0 || bytes.Compare(merged[last].End, next.Start) < 0:
-			merged = append(merged, next)
-		case bytes.Compare(merged[last].End, next.End) < 0:
-			merged[last].End = next.End
+// ingestDespiteDamage isolates the damaged blocks that Pebble reads when it looks for overlapping keys.
+func (s *Store) ingestDespiteDamage(ranges []storage.KeyRange, mutations []storage.Mutation) (err error) {
+	for range maxDamageRetries {
+		err = s.ingest(ranges, mutations)
+		info := pebble.ExtractDataCorruptionInfo(err)
+		if info == nil {
+			break
+		}
+		if err := s.isolateDamageLocked(info.Path); err != nil {
+			return err
 		}
 	}
-	return merged
+	return err
+}
+
+func (s *Store) getIngestPath(index int) string {
+	return s.options.FS.PathJoin(s.options.Directory, ingestDirectoryName, fmt.Sprintf("%06d%s", index, tableSuffix))
 }
 
 // ingest writes a batch as tables and adds them in one manifest edit. The keys of a table share one
@@ -55,9 +63,12 @@ func mergeRanges(ranges []storage.KeyRange) []storage.KeyRange {
 func (s *Store) ingest(ranges []storage.KeyRange, mutations []storage.Mutation) error {
 	var paths []string
 	for len(ranges) > 0 || len(mutations) > 0 {
-		path := s.options.FS.PathJoin(s.options.Directory, ingestDirectoryName, fmt.Sprintf("%06d.sst", len(paths)))
+		path := s.getIngestPath(len(paths))
 		rangeCount, mutationCount := splitTable(ranges, mutations)
-		if err := s.writeTable(path, ranges[:rangeCount], mutations[:mutationCount]); err != nil {
+		err := s.writeTable(path, func(writer *sstable.Writer) error {
+			return s.writeChanges(writer, ranges[:rangeCount], mutations[:mutationCount])
+		})
+		if err != nil {
 			return err
 		}
 		paths, ranges, mutations = append(paths, path), ranges[rangeCount:], mutations[mutationCount:]
@@ -68,9 +79,27 @@ func (s *Store) ingest(ranges []storage.KeyRange, mutations []storage.Mutation) 
 	return s.db.Ingest(context.Background(), paths) // which also removes the paths
 }
 
+func isCopyKey(key []byte) bool { return len(key) > 0 && key[0] >= storage.CopyKeyPrefix }
+
+// splitAtPrefixes is a pebble.SpanPolicyFunc that ends a compaction's output table after storage.ChangeKeyPrefix, and
+// at storage.CopyKeyPrefix.
+func splitAtPrefixes(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if len(startKey) == 0 || startKey[0] <= storage.ChangeKeyPrefix {
+		endKey = []byte{storage.ChangeKeyPrefix + 1}
+	} else if !isCopyKey(startKey) {
+		endKey = []byte{storage.CopyKeyPrefix}
+	}
+	return pebble.SpanPolicy{}, endKey, nil
+}
+
 // splitTable returns how many ranges and mutations go into the next table. The tables of one
 // ingestion must not overlap, so a table never ends inside a range.
 func splitTable(ranges []storage.KeyRange, mutations []storage.Mutation) (rangeCount, mutationCount int) {
+	firstCopyRange := sort.Search(len(ranges), func(i int) bool { return isCopyKey(ranges[i].Start) })
+	firstCopy := sort.Search(len(mutations), func(i int) bool { return isCopyKey(mutations[i].Key) })
+	if firstCopyRange+firstCopy > 0 {
+		ranges, mutations = ranges[:firstCopyRange], mutations[:firstCopy]
+	}
 	tableBytes := 0
 	for index, mutation := range mutations {
 		for rangeCount < len(ranges) && bytes.Compare(ranges[rangeCount].Start, mutation.Key) < 0 {
@@ -85,16 +114,22 @@ func splitTable(ranges []storage.KeyRange, mutations []storage.Mutation) (rangeC
 	return len(ranges), len(mutations)
 }
 
-func (s *Store) writeTable(path string, ranges []storage.KeyRange, mutations []storage.Mutation) (err error) {
+func (s *Store) writeTable(path string, fill func(*sstable.Writer) error) error {
 	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat()))
-	defer func() { err = errors.Join(err, writer.Close()) }() // which syncs the file
+	return errors.Join(fill(writer), writer.Close()) // which syncs the file
+}
+
+func (s *Store) writeChanges(writer *sstable.Writer, ranges []storage.KeyRange, mutations []storage.Mutation) (err error) {
 	for _, deleted := range ranges {
-		if err := writer.DeleteRange(deleted.Start, deleted.End); err != nil {
+		if err = writer.DeleteRange(deleted.Start, deleted.End); err == nil && s.GetUnreadableRanges().Overlaps(deleted) {
+			err = writer.RangeKeyDelete(deleted.Start, deleted.End)
+		}
+		if err != nil {
 			return err
 		}
 	}

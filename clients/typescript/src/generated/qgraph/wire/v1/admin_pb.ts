@@ -2,9 +2,11 @@
 // @generated from file qgraph/wire/v1/admin.proto (package qgraph.wire.v1, syntax proto3)
 /* eslint-disable */
 
-import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
-import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Layout, NodeStatus, ServerInfo } from "./layout_pb.js";
+import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
+import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { FunctionRequest, FunctionResponse } from "./function_pb.js";
+import { file_qgraph_wire_v1_function } from "./function_pb.js";
+import type { Ballot, ChangeRetention, Layout, NodeStatus, Role, ServerInfo } from "./layout_pb.js";
 import { file_qgraph_wire_v1_layout } from "./layout_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/admin.proto.
  */
 export const file_qgraph_wire_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEi5gIKDEFkbWluUmVxdWVzdBIkCgRpbml0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EhIKCmdldF9sYXlvdXQYAiABKAgSEgoKZ2V0X3N0YXR1cxgDIAEoCBIYChB3aXRoX3NoYXJkX2J5dGVzGBQgASgIEigKBGpvaW4YFSABKAsyGi5xZ3JhcGgud2lyZS52MS5TZXJ2ZXJJbmZvEg0KBWRyYWluGBYgAygJEg8KB3VuZHJhaW4YFyADKAkSDgoGZm9yZ2V0GBggASgJEiwKDG1lcmdlX2xheW91dBgZIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIzCgxzdGFydF9kaWdlc3QYGiABKAsyHS5xZ3JhcGgud2lyZS52MS5EaWdlc3RSZXF1ZXN0EjEKCmdldF9kaWdlc3QYGyABKAsyHS5xZ3JhcGgud2lyZS52MS5EaWdlc3RSZXF1ZXN0IvMCCg1BZG1pblJlc3BvbnNlEiYKBmxheW91dBgBIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIqCgZzdGF0dXMYAiABKAsyGi5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzEhMKC3NlcnZlcl9uYW1lGAMgASgJEgwKBHpvbmUYBCABKAkSFAoMaHR0cF9hZGRyZXNzGAUgASgJEjYKC3JlYmFsYW5jaW5nGBQgASgLMiEucWdyYXBoLndpcmUudjEuUmViYWxhbmNpbmdTdGF0dXMSQgoLc2hhcmRfYnl0ZXMYFSADKAsyLS5xZ3JhcGgud2lyZS52MS5BZG1pblJlc3BvbnNlLlNoYXJkQnl0ZXNFbnRyeRImCgZkaWdlc3QYFiABKAsyFi5xZ3JhcGgud2lyZS52MS5EaWdlc3QaMQoPU2hhcmRCeXRlc0VudHJ5EgsKA2tleRgBIAEoDRINCgV2YWx1ZRgCIAEoBDoCOAEi3gEKEVJlYmFsYW5jaW5nU3RhdHVzEh8KF3JlbWFpbmluZ19yZXBsaWNhX2NvdW50GAEgASgNEhcKD3JlbWFpbmluZ19ieXRlcxgCIAEoBBIaChJtb3Zpbmdfc2hhcmRfY291bnQYAyABKA0SIAoYcmVtYWluaW5nX2hhbmRvdmVyX2NvdW50GAQgASgNEhQKDGRvd25fc2VydmVycxgFIAMoDRIUCgxsb3N0X3NlcnZlcnMYBiADKA0SEAoIb2JzdGFjbGUYByABKAkSEwoLaXNfYmFsYW5jZWQYCCABKAgiQgoNRGlnZXN0UmVxdWVzdBINCgVzaGFyZBgBIAEoDRIKCgJpZBgCIAEoBhIWCg5saXN0ZWRfYnVja2V0cxgDIAMoDSK/AQoGRGlnZXN0EgoKAmlkGAEgASgGEg0KBWluZGV4GAIgASgEEhMKC2lzX2NvbXBsZXRlGAMgASgIEhIKCnN0YXRlX2hhc2gYBCABKAYSFQoNYnVja2V0X2hhc2hlcxgFIAMoBhISCgppdGVtX2NvdW50GAYgASgEEikKBWl0ZW1zGAcgAygLMhoucWdyYXBoLndpcmUudjEuSXRlbURpZ2VzdBIbChNhcmVfaXRlbXNfdHJ1bmNhdGVkGAggASgIIjYKCkl0ZW1EaWdlc3QSDQoFc3BhY2UYASABKA0SCwoDa2V5GAIgASgMEgwKBGhhc2gYAyABKAZCMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_layout]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEitwYKDEFkbWluUmVxdWVzdBIkCgRpbml0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EjkKFGV4Y2hhbmdlX3Jldm9jYXRpb25zGDwgASgLMhsucWdyYXBoLndpcmUudjEuUmV2b2NhdGlvbnMSOwoRY2hhbmdlX3Jldm9jYXRpb24YPSABKAsyIC5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9uQ2hhbmdlEjMKCWZ1bmN0aW9ucxiCASABKAsyHy5xZ3JhcGgud2lyZS52MS5GdW5jdGlvblJlcXVlc3QSMAoLY2hhbmdlX3JvbGUYtAEgASgLMhoucWdyYXBoLndpcmUudjEuUm9sZUNoYW5nZRISCgpnZXRfbGF5b3V0GAIgASgIEhIKCmdldF9zdGF0dXMYAyABKAgSFQoNZ2V0X3dhbGxfdGltZRgyIAEoCBIYChB3aXRoX3NoYXJkX2J5dGVzGBQgASgIEigKBGpvaW4YFSABKAsyGi5xZ3JhcGgud2lyZS52MS5TZXJ2ZXJJbmZvEhYKDmJpbmFyeV92ZXJzaW9uGCogASgNEg0KBWRyYWluGBYgAygJEjcKD2ZvcmdldF9wcm9wb3NhbBhGIAEoCzIeLnFncmFwaC53aXJlLnYxLkZvcmdldFByb3Bvc2FsEg8KB3VuZHJhaW4YFyADKAkSDgoGZm9yZ2V0GBggASgJEiwKDG1lcmdlX2xheW91dBgZIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIXCg9wcmVwYXJlX3ZlcnNpb24YKCABKA0SLwoHcmVzdG9yZRgpIAEoCzIeLnFncmFwaC53aXJlLnYxLlJlc3RvcmVSZXF1ZXN0Ej4KFHNldF9jaGFuZ2VfcmV0ZW50aW9uGKoBIAEoCzIfLnFncmFwaC53aXJlLnYxLkNoYW5nZVJldGVudGlvbhIzCgxzdGFydF9kaWdlc3QYGiABKAsyHS5xZ3JhcGgud2lyZS52MS5EaWdlc3RSZXF1ZXN0EjEKCmdldF9kaWdlc3QYGyABKAsyHS5xZ3JhcGgud2lyZS52MS5EaWdlc3RSZXF1ZXN0IvAECg1BZG1pblJlc3BvbnNlEiYKBmxheW91dBgBIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIwCgtyZXZvY2F0aW9ucxg8IAEoCzIbLnFncmFwaC53aXJlLnYxLlJldm9jYXRpb25zEhsKE3VuY29uZmlybWVkX3NlcnZlcnMYPSADKAkSNAoJZnVuY3Rpb25zGIIBIAEoCzIgLnFncmFwaC53aXJlLnYxLkZ1bmN0aW9uUmVzcG9uc2USKgoGc3RhdHVzGAIgASgLMhoucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cxIUCgx3YWxsX3RpbWVfbXMYMiABKAMSEwoLc2VydmVyX25hbWUYAyABKAkSDAoEem9uZRgEIAEoCRIUCgxodHRwX2FkZHJlc3MYBSABKAkSLQoKaW5pdF9zdGF0ZRgoIAEoCzIZLnFncmFwaC53aXJlLnYxLkluaXRTdGF0ZRI2CgtyZWJhbGFuY2luZxgUIAEoCzIhLnFncmFwaC53aXJlLnYxLlJlYmFsYW5jaW5nU3RhdHVzEkIKC3NoYXJkX2J5dGVzGBUgAygLMi0ucWdyYXBoLndpcmUudjEuQWRtaW5SZXNwb25zZS5TaGFyZEJ5dGVzRW50cnkSMQoMZm9yZ2V0X3N0YXRlGEYgASgLMhsucWdyYXBoLndpcmUudjEuRm9yZ2V0U3RhdGUSJgoGZGlnZXN0GBYgASgLMhYucWdyYXBoLndpcmUudjEuRGlnZXN0GjEKD1NoYXJkQnl0ZXNFbnRyeRILCgNrZXkYASABKA0SDQoFdmFsdWUYAiABKAQ6AjgBIoICChFSZWJhbGFuY2luZ1N0YXR1cxIfChdyZW1haW5pbmdfcmVwbGljYV9jb3VudBgBIAEoDRIXCg9yZW1haW5pbmdfYnl0ZXMYAiABKAQSGgoSbW92aW5nX3NoYXJkX2NvdW50GAMgASgNEisKI3JlbWFpbmluZ19sZWFkZXJzaGlwX3RyYW5zZmVyX2NvdW50GAQgASgNEhQKDGRvd25fc2VydmVycxgFIAMoDRIUCgxsb3N0X3NlcnZlcnMYBiADKA0SFwoPc3RhbGxlZF9zZWNvbmRzGEYgASgNEhAKCG9ic3RhY2xlGAcgASgJEhMKC2lzX2JhbGFuY2VkGAggASgIIlgKCUluaXRTdGF0ZRIWCg5iaW5hcnlfdmVyc2lvbhgBIAEoDRIbChNwcmVwYXJlZF9jbHVzdGVyX2lkGAIgASgGEhYKDmpvaW5fYWRkcmVzc2VzGAMgAygJImUKDlJlc3RvcmVSZXF1ZXN0EikKBHN0ZXAYASABKA4yGy5xZ3JhcGgud2lyZS52MS5SZXN0b3JlU3RlcBIKCgJpZBgCIAEoBhIcChRhbmNlc3Rvcl9jbHVzdGVyX2lkcxgDIAMoBiKoAQoLUmV2b2NhdGlvbnMSEgoKY2x1c3Rlcl9pZBgBIAEoBhIOCgZkaWdlc3QYAiABKAwSQQoLZ2VuZXJhdGlvbnMYAyADKAsyLC5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9ucy5HZW5lcmF0aW9uc0VudHJ5GjIKEEdlbmVyYXRpb25zRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJECgpSb2xlQ2hhbmdlEiIKBHJvbGUYASABKAsyFC5xZ3JhcGgud2lyZS52MS5Sb2xlEhIKCmlzX2RlbGV0ZWQYAiABKAgiNAoQUmV2b2NhdGlvbkNoYW5nZRIMCgRuYW1lGAEgASgJEhIKCmlzX3Jldm9rZWQYAiABKAgiQgoNRGlnZXN0UmVxdWVzdBINCgVzaGFyZBgBIAEoDRIKCgJpZBgCIAEoBhIWCg5saXN0ZWRfYnVja2V0cxgDIAMoDSLTAQoGRGlnZXN0EgoKAmlkGAEgASgGEg0KBWluZGV4GAIgASgEEhIKCmlzX2RhbWFnZWQYCSABKAgSEwoLaXNfY29tcGxldGUYAyABKAgSEgoKc3RhdGVfaGFzaBgEIAEoBhIVCg1idWNrZXRfaGFzaGVzGAUgAygGEhIKCml0ZW1fY291bnQYBiABKAQSKQoFaXRlbXMYByADKAsyGi5xZ3JhcGgud2lyZS52MS5JdGVtRGlnZXN0EhsKE2FyZV9pdGVtc190cnVuY2F0ZWQYCCABKAgiPgoKSXRlbURpZ2VzdBIVCg1jb2x1bW5fZmFtaWx5GAEgASgNEgsKA2tleRgCIAEoDBIMCgRoYXNoGAMgASgGInAKDkZvcmdldFByb3Bvc2FsEiYKBmJhbGxvdBgBIAEoCzIWLnFncmFwaC53aXJlLnYxLkJhbGxvdBIRCglmb3Jnb3R0ZW4YAiADKA0SDgoGc2VydmVyGAMgASgNEhMKC2lzX2RlZmVycmVkGAQgASgIIo4BCgtGb3JnZXRTdGF0ZRInCgdwcm9taXNlGAEgASgLMhYucWdyYXBoLndpcmUudjEuQmFsbG90EjAKCGFjY2VwdGVkGAIgASgLMh4ucWdyYXBoLndpcmUudjEuRm9yZ2V0UHJvcG9zYWwSEAoIZGVmZXJyZWQYBCADKA0SEgoKY2x1c3Rlcl9pZBgFIAEoBip1CgtSZXN0b3JlU3RlcBIcChhSRVNUT1JFX1NURVBfVU5TUEVDSUZJRUQQABIWChJSRVNUT1JFX1NURVBfQkVHSU4QARIXChNSRVNUT1JFX1NURVBfRklOSVNIEAISFwoTUkVTVE9SRV9TVEVQX0NBTkNFTBADQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_function, file_qgraph_wire_v1_layout]);
 
 /**
  * AdminRequest is answered by package server, outside the protocol state machine. One field is set.
@@ -28,6 +30,30 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
   init?: Layout | undefined;
 
   /**
+   * between servers; the response has the receiver's
+   *
+   * @generated from field: qgraph.wire.v1.Revocations exchange_revocations = 60;
+   */
+  exchangeRevocations?: Revocations | undefined;
+
+  /**
+   * @generated from field: qgraph.wire.v1.RevocationChange change_revocation = 61;
+   */
+  changeRevocation?: RevocationChange | undefined;
+
+  /**
+   * @generated from field: qgraph.wire.v1.FunctionRequest functions = 130;
+   */
+  functions?: FunctionRequest | undefined;
+
+  /**
+   * the response has the layout
+   *
+   * @generated from field: qgraph.wire.v1.RoleChange change_role = 180;
+   */
+  changeRole?: RoleChange | undefined;
+
+  /**
    * @generated from field: bool get_layout = 2;
    */
   getLayout: boolean;
@@ -36,6 +62,11 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
    * @generated from field: bool get_status = 3;
    */
   getStatus: boolean;
+
+  /**
+   * @generated from field: bool get_wall_time = 50;
+   */
+  getWallTime: boolean;
 
   /**
    * modifies get_status
@@ -52,11 +83,25 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
   join?: ServerInfo | undefined;
 
   /**
+   * modifies join: that of the joining server; see NodeStatus
+   *
+   * @generated from field: uint32 binary_version = 42;
+   */
+  binaryVersion: number;
+
+  /**
    * server names
    *
    * @generated from field: repeated string drain = 22;
    */
   drain: string[];
+
+  /**
+   * between servers
+   *
+   * @generated from field: qgraph.wire.v1.ForgetProposal forget_proposal = 70;
+   */
+  forgetProposal?: ForgetProposal | undefined;
 
   /**
    * @generated from field: repeated string undrain = 23;
@@ -74,6 +119,27 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
    * @generated from field: qgraph.wire.v1.Layout merge_layout = 25;
    */
   mergeLayout?: Layout | undefined;
+
+  /**
+   * durably rule out binaries below this cluster version for the data directory
+   *
+   * @generated from field: uint32 prepare_version = 40;
+   */
+  prepareVersion: number;
+
+  /**
+   * the response has the layout
+   *
+   * @generated from field: qgraph.wire.v1.RestoreRequest restore = 41;
+   */
+  restore?: RestoreRequest | undefined;
+
+  /**
+   * an empty one ends the retention; the response has the layout
+   *
+   * @generated from field: qgraph.wire.v1.ChangeRetention set_change_retention = 170;
+   */
+  setChangeRetention?: ChangeRetention | undefined;
 
   /**
    * sent to the shard's leader
@@ -107,9 +173,35 @@ export type AdminResponse = Message<"qgraph.wire.v1.AdminResponse"> & {
   layout?: Layout | undefined;
 
   /**
+   * without entries if its digest equals the request's
+   *
+   * @generated from field: qgraph.wire.v1.Revocations revocations = 60;
+   */
+  revocations?: Revocations | undefined;
+
+  /**
+   * for change_revocation: a server's name and the cause
+   *
+   * @generated from field: repeated string unconfirmed_servers = 61;
+   */
+  unconfirmedServers: string[];
+
+  /**
+   * @generated from field: qgraph.wire.v1.FunctionResponse functions = 130;
+   */
+  functions?: FunctionResponse | undefined;
+
+  /**
    * @generated from field: qgraph.wire.v1.NodeStatus status = 2;
    */
   status?: NodeStatus | undefined;
+
+  /**
+   * Unix time
+   *
+   * @generated from field: int64 wall_time_ms = 50;
+   */
+  wallTimeMs: bigint;
 
   /**
    * also set by a server that has no cluster yet
@@ -129,6 +221,13 @@ export type AdminResponse = Message<"qgraph.wire.v1.AdminResponse"> & {
   httpAddress: string;
 
   /**
+   * with get_layout, from a server that has no cluster yet
+   *
+   * @generated from field: qgraph.wire.v1.InitState init_state = 40;
+   */
+  initState?: InitState | undefined;
+
+  /**
    * with get_status, from the server that runs the controller
    *
    * @generated from field: qgraph.wire.v1.RebalancingStatus rebalancing = 20;
@@ -141,6 +240,13 @@ export type AdminResponse = Message<"qgraph.wire.v1.AdminResponse"> & {
    * @generated from field: map<uint32, uint64> shard_bytes = 21;
    */
   shardBytes: { [key: number]: bigint };
+
+  /**
+   * with get_status, and with the layout after forget_proposal
+   *
+   * @generated from field: qgraph.wire.v1.ForgetState forget_state = 70;
+   */
+  forgetState?: ForgetState | undefined;
 
   /**
    * unset unless the replica's last digest entry has the requested id
@@ -185,9 +291,9 @@ export type RebalancingStatus = Message<"qgraph.wire.v1.RebalancingStatus"> & {
   /**
    * shards whose preferred leader is still to change
    *
-   * @generated from field: uint32 remaining_handover_count = 4;
+   * @generated from field: uint32 remaining_leadership_transfer_count = 4;
    */
-  remainingHandoverCount: number;
+  remainingLeadershipTransferCount: number;
 
   /**
    * @generated from field: repeated uint32 down_servers = 5;
@@ -200,6 +306,13 @@ export type RebalancingStatus = Message<"qgraph.wire.v1.RebalancingStatus"> & {
    * @generated from field: repeated uint32 lost_servers = 6;
    */
   lostServers: number[];
+
+  /**
+   * the time since remaining_replica_count last changed, unless that is 0
+   *
+   * @generated from field: uint32 stalled_seconds = 70;
+   */
+  stalledSeconds: number;
 
   /**
    * why some work cannot proceed; empty if all can
@@ -222,6 +335,147 @@ export type RebalancingStatus = Message<"qgraph.wire.v1.RebalancingStatus"> & {
  */
 export const RebalancingStatusSchema: GenMessage<RebalancingStatus> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_admin, 2);
+
+/**
+ * InitState is what `qgraph init` needs to know of a server that has no cluster.
+ *
+ * @generated from message qgraph.wire.v1.InitState
+ */
+export type InitState = Message<"qgraph.wire.v1.InitState"> & {
+  /**
+   * @generated from field: uint32 binary_version = 1;
+   */
+  binaryVersion: number;
+
+  /**
+   * of the last AdminRequest.init; the server refuses a lower one
+   *
+   * @generated from field: fixed64 prepared_cluster_id = 2;
+   */
+  preparedClusterId: bigint;
+
+  /**
+   * @generated from field: repeated string join_addresses = 3;
+   */
+  joinAddresses: string[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.InitState.
+ * Use `create(InitStateSchema)` to create a new message.
+ */
+export const InitStateSchema: GenMessage<InitState> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 3);
+
+/**
+ * RestoreRequest changes Layout.restore.
+ *
+ * @generated from message qgraph.wire.v1.RestoreRequest
+ */
+export type RestoreRequest = Message<"qgraph.wire.v1.RestoreRequest"> & {
+  /**
+   * @generated from field: qgraph.wire.v1.RestoreStep step = 1;
+   */
+  step: RestoreStep;
+
+  /**
+   * @generated from field: fixed64 id = 2;
+   */
+  id: bigint;
+
+  /**
+   * with RESTORE_STEP_FINISH
+   *
+   * @generated from field: repeated fixed64 ancestor_cluster_ids = 3;
+   */
+  ancestorClusterIds: bigint[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.RestoreRequest.
+ * Use `create(RestoreRequestSchema)` to create a new message.
+ */
+export const RestoreRequestSchema: GenMessage<RestoreRequest> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 4);
+
+/**
+ * Revocations is a server's copy of the cluster's revocation list.
+ *
+ * @generated from message qgraph.wire.v1.Revocations
+ */
+export type Revocations = Message<"qgraph.wire.v1.Revocations"> & {
+  /**
+   * @generated from field: fixed64 cluster_id = 1;
+   */
+  clusterId: bigint;
+
+  /**
+   * of all the sender's generations, even if they are omitted
+   *
+   * @generated from field: bytes digest = 2;
+   */
+  digest: Uint8Array;
+
+  /**
+   * By credential name: the count of its changes, which is odd while it is revoked. The higher one wins.
+   *
+   * @generated from field: map<string, uint64> generations = 3;
+   */
+  generations: { [key: string]: bigint };
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Revocations.
+ * Use `create(RevocationsSchema)` to create a new message.
+ */
+export const RevocationsSchema: GenMessage<Revocations> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 5);
+
+/**
+ * @generated from message qgraph.wire.v1.RoleChange
+ */
+export type RoleChange = Message<"qgraph.wire.v1.RoleChange"> & {
+  /**
+   * replaces the role with its name
+   *
+   * @generated from field: qgraph.wire.v1.Role role = 1;
+   */
+  role?: Role | undefined;
+
+  /**
+   * @generated from field: bool is_deleted = 2;
+   */
+  isDeleted: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.RoleChange.
+ * Use `create(RoleChangeSchema)` to create a new message.
+ */
+export const RoleChangeSchema: GenMessage<RoleChange> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 6);
+
+/**
+ * @generated from message qgraph.wire.v1.RevocationChange
+ */
+export type RevocationChange = Message<"qgraph.wire.v1.RevocationChange"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: bool is_revoked = 2;
+   */
+  isRevoked: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.RevocationChange.
+ * Use `create(RevocationChangeSchema)` to create a new message.
+ */
+export const RevocationChangeSchema: GenMessage<RevocationChange> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 7);
 
 /**
  * DigestRequest is also the log entry that makes each replica of a shard digest its state.
@@ -252,7 +506,7 @@ export type DigestRequest = Message<"qgraph.wire.v1.DigestRequest"> & {
  * Use `create(DigestRequestSchema)` to create a new message.
  */
 export const DigestRequestSchema: GenMessage<DigestRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 3);
+  messageDesc(file_qgraph_wire_v1_admin, 8);
 
 /**
  * Digest summarizes a replica's state at one log index.
@@ -271,6 +525,13 @@ export type Digest = Message<"qgraph.wire.v1.Digest"> & {
   index: bigint;
 
   /**
+   * an item is unreadable, so the digest never completes
+   *
+   * @generated from field: bool is_damaged = 9;
+   */
+  isDamaged: boolean;
+
+  /**
    * the fields below are set
    *
    * @generated from field: bool is_complete = 3;
@@ -278,7 +539,7 @@ export type Digest = Message<"qgraph.wire.v1.Digest"> & {
   isComplete: boolean;
 
   /**
-   * of the undecided votes, outcome records in memory and floors
+   * of the undecided votes, outcome records in memory and low watermarks
    *
    * @generated from field: fixed64 state_hash = 4;
    */
@@ -314,7 +575,7 @@ export type Digest = Message<"qgraph.wire.v1.Digest"> & {
  * Use `create(DigestSchema)` to create a new message.
  */
 export const DigestSchema: GenMessage<Digest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 4);
+  messageDesc(file_qgraph_wire_v1_admin, 9);
 
 /**
  * @generated from message qgraph.wire.v1.ItemDigest
@@ -323,9 +584,9 @@ export type ItemDigest = Message<"qgraph.wire.v1.ItemDigest"> & {
   /**
    * see package storage
    *
-   * @generated from field: uint32 space = 1;
+   * @generated from field: uint32 column_family = 1;
    */
-  space: number;
+  columnFamily: number;
 
   /**
    * @generated from field: bytes key = 2;
@@ -343,5 +604,110 @@ export type ItemDigest = Message<"qgraph.wire.v1.ItemDigest"> & {
  * Use `create(ItemDigestSchema)` to create a new message.
  */
 export const ItemDigestSchema: GenMessage<ItemDigest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_admin, 5);
+  messageDesc(file_qgraph_wire_v1_admin, 10);
+
+/**
+ * ForgetProposal is phase 1a of the agreement on the next addition to Layout.forgotten or, with a server, phase 2a.
+ *
+ * @generated from message qgraph.wire.v1.ForgetProposal
+ */
+export type ForgetProposal = Message<"qgraph.wire.v1.ForgetProposal"> & {
+  /**
+   * @generated from field: qgraph.wire.v1.Ballot ballot = 1;
+   */
+  ballot?: Ballot | undefined;
+
+  /**
+   * the servers that were chosen earlier
+   *
+   * @generated from field: repeated uint32 forgotten = 2;
+   */
+  forgotten: number[];
+
+  /**
+   * @generated from field: uint32 server = 3;
+   */
+  server: number;
+
+  /**
+   * no majority answers: the acceptor stores the server, and proposes it once one does
+   *
+   * @generated from field: bool is_deferred = 4;
+   */
+  isDeferred: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ForgetProposal.
+ * Use `create(ForgetProposalSchema)` to create a new message.
+ */
+export const ForgetProposalSchema: GenMessage<ForgetProposal> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 11);
+
+/**
+ * ForgetState is a server's durable state as an acceptor of ForgetProposal.
+ *
+ * @generated from message qgraph.wire.v1.ForgetState
+ */
+export type ForgetState = Message<"qgraph.wire.v1.ForgetState"> & {
+  /**
+   * @generated from field: qgraph.wire.v1.Ballot promise = 1;
+   */
+  promise?: Ballot | undefined;
+
+  /**
+   * @generated from field: qgraph.wire.v1.ForgetProposal accepted = 2;
+   */
+  accepted?: ForgetProposal | undefined;
+
+  /**
+   * @generated from field: repeated uint32 deferred = 4;
+   */
+  deferred: number[];
+
+  /**
+   * @generated from field: fixed64 cluster_id = 5;
+   */
+  clusterId: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ForgetState.
+ * Use `create(ForgetStateSchema)` to create a new message.
+ */
+export const ForgetStateSchema: GenMessage<ForgetState> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_admin, 12);
+
+/**
+ * @generated from enum qgraph.wire.v1.RestoreStep
+ */
+export enum RestoreStep {
+  /**
+   * @generated from enum value: RESTORE_STEP_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: RESTORE_STEP_BEGIN = 1;
+   */
+  BEGIN = 1,
+
+  /**
+   * @generated from enum value: RESTORE_STEP_FINISH = 2;
+   */
+  FINISH = 2,
+
+  /**
+   * the restore has written no object
+   *
+   * @generated from enum value: RESTORE_STEP_CANCEL = 3;
+   */
+  CANCEL = 3,
+}
+
+/**
+ * Describes the enum qgraph.wire.v1.RestoreStep.
+ */
+export const RestoreStepSchema: GenEnum<RestoreStep> = /*@__PURE__*/
+  enumDesc(file_qgraph_wire_v1_admin, 0);
 

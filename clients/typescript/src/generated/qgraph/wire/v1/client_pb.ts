@@ -4,12 +4,24 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Commit, Failure, Item, Part, RangeRead } from "./transaction_pb.js";
+import type { Commit, Failure, Item, Part, RangeRead, Redirect, ScanRequest } from "./transaction_pb.js";
 import { file_qgraph_wire_v1_transaction } from "./transaction_pb.js";
 import type { AdminRequest, AdminResponse } from "./admin_pb.js";
 import { file_qgraph_wire_v1_admin } from "./admin_pb.js";
+import type { CallRequest, CallResult } from "./call_pb.js";
+import { file_qgraph_wire_v1_call } from "./call_pb.js";
+import type { IndexCatalog, IndexedPrefixes, IndexRequest, IndexResponse } from "./index_pb.js";
+import { file_qgraph_wire_v1_index } from "./index_pb.js";
+import type { FeedRequest, FeedResponse } from "./feed_pb.js";
+import { file_qgraph_wire_v1_feed } from "./feed_pb.js";
+import type { LockGrant, LockRequest, ScannedPage } from "./lock_pb.js";
+import { file_qgraph_wire_v1_lock } from "./lock_pb.js";
+import type { QueryRequest, QueryResult } from "./query_pb.js";
+import { file_qgraph_wire_v1_query } from "./query_pb.js";
 import type { SnapshotRequest, SnapshotResponse } from "./snapshot_pb.js";
 import { file_qgraph_wire_v1_snapshot } from "./snapshot_pb.js";
+import type { Marker, RefreshOptions, RefreshResult } from "./view_pb.js";
+import { file_qgraph_wire_v1_view } from "./view_pb.js";
 import type { WatchFrame, WatchRequest } from "./watch_pb.js";
 import { file_qgraph_wire_v1_watch } from "./watch_pb.js";
 import type { Message } from "@bufbuild/protobuf";
@@ -18,7 +30,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/client.proto.
  */
 export const file_qgraph_wire_v1_client: GenFile = /*@__PURE__*/
-  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9jbGllbnQucHJvdG8SDnFncmFwaC53aXJlLnYxIlkKBUhlbGxvEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SDQoFdG9rZW4YAiABKAkSJwoEcGVlchgDIAEoCzIZLnFncmFwaC53aXJlLnYxLlBlZXJIZWxsbyJsCglQZWVySGVsbG8SEgoKY2x1c3Rlcl9pZBgBIAEoBhIOCgZzZXJ2ZXIYAiABKA0SEwoLaW5jYXJuYXRpb24YAyABKAYSDwoHYWRkcmVzcxgEIAEoCRIVCg10YXJnZXRfc2VydmVyGAUgASgNIvYBCgdXZWxjb21lEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SKAoHZmFpbHVyZRgCIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSEgoKY2x1c3Rlcl9pZBgDIAEoBhITCgtzaGFyZF9jb3VudBgEIAEoDRIMCgR0aW1lGAUgASgEEhEKCWFkZHJlc3NlcxgGIAMoCRIZChFpc191bmhlYWx0aHlfaG9tZRgMIAEoCBIWCg5odHRwX2FkZHJlc3NlcxgHIAMoCRIOCgZzZXJ2ZXIYWiABKA0SGgoSaWRlbXBvdGVuY3lfcHJlZml4GAggASgJIqkBCgxSZXF1ZXN0QmF0Y2gSKQoIcmVxdWVzdHMYASADKAsyFy5xZ3JhcGgud2lyZS52MS5SZXF1ZXN0EjUKEGFja25vd2xlZGdlbWVudHMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5BY2tub3dsZWRnZRIpCghyZWxlYXNlcxgDIAMoCzIXLnFncmFwaC53aXJlLnYxLlJlbGVhc2USDAoEcGluZxgEIAEoCCLvAQoNUmVzcG9uc2VCYXRjaBIrCglyZXNwb25zZXMYASADKAsyGC5xZ3JhcGgud2lyZS52MS5SZXNwb25zZRIaChJpbnZhbGlkYXRlZF9oYXNoZXMYAiADKAYSHAoUaW52YWxpZGF0ZWRfdmVyc2lvbnMYAyADKAQSDAoEdGltZRgEIAEoBBIZChFpc191bmhlYWx0aHlfaG9tZRgMIAEoCBIwCgx3YXRjaF9mcmFtZXMYDyADKAsyGi5xZ3JhcGgud2lyZS52MS5XYXRjaEZyYW1lEhwKFHVucmVzcG9uc2l2ZV9zZXJ2ZXJzGFogAygNIscDCgdSZXF1ZXN0EgoKAmlkGAEgASgEEikKBHJlYWQYAiABKAsyGy5xZ3JhcGgud2lyZS52MS5SZWFkUmVxdWVzdBImCgZjb21taXQYAyABKAsyFi5xZ3JhcGgud2lyZS52MS5Db21taXQSMQoIdmFsaWRhdGUYBCABKAsyHy5xZ3JhcGgud2lyZS52MS5WYWxpZGF0ZVJlcXVlc3QSLwoHcmVzb2x2ZRgFIAEoCzIeLnFncmFwaC53aXJlLnYxLlJlc29sdmVSZXF1ZXN0EikKBHNjYW4YBiABKAsyGy5xZ3JhcGgud2lyZS52MS5TY2FuUmVxdWVzdBIxCgh0cmF2ZXJzZRgHIAEoCzIfLnFncmFwaC53aXJlLnYxLlRyYXZlcnNlUmVxdWVzdBIrCgVhZG1pbhgIIAEoCzIcLnFncmFwaC53aXJlLnYxLkFkbWluUmVxdWVzdBIOCgZyb3V0ZXMYHiABKAgSKwoFd2F0Y2gYDyABKAsyHC5xZ3JhcGgud2lyZS52MS5XYXRjaFJlcXVlc3QSMQoIc25hcHNob3QYECABKAsyHy5xZ3JhcGgud2lyZS52MS5TbmFwc2hvdFJlcXVlc3Qi9wIKCFJlc3BvbnNlEgoKAmlkGAEgASgEEigKB2ZhaWx1cmUYAiABKAsyFy5xZ3JhcGgud2lyZS52MS5GYWlsdXJlEiMKBWl0ZW1zGAMgAygLMhQucWdyYXBoLndpcmUudjEuSXRlbRIUCgx2b3RlX2luZGV4ZXMYBCADKAQSDQoFY2xvY2sYBSABKAwSEQoJY29tbWl0dGVkGAYgASgIEigKBXJhbmdlGAcgASgLMhkucWdyYXBoLndpcmUudjEuUmFuZ2VSZWFkEhEKCXRydW5jYXRlZBgIIAEoCBIsCgVhZG1pbhgJIAEoCzIdLnFncmFwaC53aXJlLnYxLkFkbWluUmVzcG9uc2USMgoIc25hcHNob3QYECABKAsyIC5xZ3JhcGgud2lyZS52MS5TbmFwc2hvdFJlc3BvbnNlEiYKBnJvdXRlcxgeIAEoCzIWLnFncmFwaC53aXJlLnYxLlJvdXRlcxIRCglpc19hdG9taWMYCiABKAgiYwoGUm91dGVzEhEKCWFkZHJlc3NlcxgBIAMoCRIMCgRzZWxmGAIgASgNEg8KB2xlYWRlcnMYAyADKA0SEAoIcmVwbGljYXMYBCADKA0SFQoNcmVwbGljYV9jb3VudBgFIAEoDSLrAQoLUmVhZFJlcXVlc3QSDAoEa2V5cxgBIAMoCRIQCghjb3VudGVycxgCIAMoCRImCgRtb2RlGAMgASgOMhgucWdyYXBoLndpcmUudjEuUmVhZE1vZGUSEwoLdHJhbnNhY3Rpb24YBCABKAYSEAoIcHJpb3JpdHkYBSABKAQSDwoHaG9sZF9tcxgGIAEoDRIdChVoYXNfb3RoZXJfcmVzZXJ2YXRpb24YDyABKAgSEgoKdGltZW91dF9tcxgOIAEoDRIUCgx0aHJvdWdoX2hvbWUYDSABKAgSEwoLc2tpcHNfY2FjaGUYCyABKAgiSwoPVmFsaWRhdGVSZXF1ZXN0EiMKBXBhcnRzGAEgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBITCgt0cmFuc2FjdGlvbhgCIAEoBiJTCg5SZXNvbHZlUmVxdWVzdBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhIUCgxwYXJ0aWNpcGFudHMYAyADKA0iRwoLU2NhblJlcXVlc3QSDQoFc2hhcmQYASABKA0SDQoFc3RhcnQYAiABKAkSCwoDZW5kGAMgASgJEg0KBWxpbWl0GAQgASgNImUKD1RyYXZlcnNlUmVxdWVzdBIMCgRrZXlzGAEgAygJEg4KBmxhYmVscxgCIAMoCRINCgVkZXB0aBgDIAEoDRINCgVsaW1pdBgEIAEoDRIWCg5wcmVmZXJzX2F0b21pYxgFIAEoCCJJCgtBY2tub3dsZWRnZRIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhINCgVzaGFyZBgDIAEoDSI7CgdSZWxlYXNlEhMKC3RyYW5zYWN0aW9uGAEgASgGEgwKBGtleXMYAiADKAkSDQoFd2F0Y2gYDyABKAYqSgoIUmVhZE1vZGUSEwoPUkVBRF9NT0RFX1BMQUlOEAASFQoRUkVBRF9NT0RFX1JFU0VSVkUQARISCg5SRUFEX01PREVfSE9MRBACQjFaL2dpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_transaction, file_qgraph_wire_v1_admin, file_qgraph_wire_v1_snapshot, file_qgraph_wire_v1_watch]);
+  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9jbGllbnQucHJvdG8SDnFncmFwaC53aXJlLnYxInEKBUhlbGxvEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SDQoFdG9rZW4YAiABKAkSJwoEcGVlchgDIAEoCzIZLnFncmFwaC53aXJlLnYxLlBlZXJIZWxsbxIWCg5pc19tYWludGVuYW5jZRgoIAEoCCKhAQoJUGVlckhlbGxvEhIKCmNsdXN0ZXJfaWQYASABKAYSDgoGc2VydmVyGAIgASgNEhMKC2luY2FybmF0aW9uGAMgASgGEg8KB2FkZHJlc3MYBCABKAkSFQoNdGFyZ2V0X3NlcnZlchgFIAEoDRIWCg5iaW5hcnlfdmVyc2lvbhgoIAEoDRIbChNpc19hZGRyZXNzX2RlY2xhcmVkGCkgASgIIu0DCgdXZWxjb21lEhgKEHByb3RvY29sX3ZlcnNpb24YASABKA0SKAoHZmFpbHVyZRgCIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSEgoKY2x1c3Rlcl9pZBgDIAEoBhITCgtzaGFyZF9jb3VudBgEIAEoDRIMCgR0aW1lGAUgASgEEhEKCWFkZHJlc3NlcxgGIAMoCRIWCg5iaW5hcnlfdmVyc2lvbhgoIAEoDRIcChRhbmNlc3Rvcl9jbHVzdGVyX2lkcxgpIAMoBhIUCgxpc19yZXN0b3JpbmcYKiABKAgSRgoQc2VydmVyX2FkZHJlc3NlcxgrIAMoCzIsLnFncmFwaC53aXJlLnYxLldlbGNvbWUuU2VydmVyQWRkcmVzc2VzRW50cnkSIwobaXNfdW5oZWFsdGh5X3Nlc3Npb25fc2VydmVyGAwgASgIEhYKDmh0dHBfYWRkcmVzc2VzGAcgAygJEg4KBnNlcnZlchhaIAEoDRIaChJpZGVtcG90ZW5jeV9wcmVmaXgYCCABKAkSHwoWY3JlZGVudGlhbF9saWZldGltZV9tcxi0ASABKAQaNgoUU2VydmVyQWRkcmVzc2VzRW50cnkSCwoDa2V5GAEgASgNEg0KBXZhbHVlGAIgASgJOgI4ASKpAQoMUmVxdWVzdEJhdGNoEikKCHJlcXVlc3RzGAEgAygLMhcucWdyYXBoLndpcmUudjEuUmVxdWVzdBI1ChBhY2tub3dsZWRnZW1lbnRzGAIgAygLMhsucWdyYXBoLndpcmUudjEuQWNrbm93bGVkZ2USKQoIcmVsZWFzZXMYAyADKAsyFy5xZ3JhcGgud2lyZS52MS5SZWxlYXNlEgwKBHBpbmcYBCABKAgiIwoPUmVxdWVzdEVudmVsb3BlEhAKCHJlcXVlc3RzGAEgAygMIhsKDVJlcXVlc3RIZWFkZXISCgoCaWQYASABKAQijwIKDVJlc3BvbnNlQmF0Y2gSFAoLd29rZW5fd2FpdHMYggEgAygGEisKCXJlc3BvbnNlcxgBIAMoCzIYLnFncmFwaC53aXJlLnYxLlJlc3BvbnNlEhoKEmludmFsaWRhdGVkX2hhc2hlcxgCIAMoBhIcChRpbnZhbGlkYXRlZF92ZXJzaW9ucxgDIAMoBBIMCgR0aW1lGAQgASgEEiMKG2lzX3VuaGVhbHRoeV9zZXNzaW9uX3NlcnZlchgMIAEoCBIwCgx3YXRjaF9mcmFtZXMYDyADKAsyGi5xZ3JhcGgud2lyZS52MS5XYXRjaEZyYW1lEhwKFHVucmVzcG9uc2l2ZV9zZXJ2ZXJzGFogAygNIooHCgdSZXF1ZXN0EgoKAmlkGAEgASgEEhMKC2NsaWVudF90aW1lGA4gASgEEhUKDXJ1bm5pbmdfY291bnQYCSABKA0SEAoIc2VxdWVuY2UYCiABKA0SFQoNaXNfYmFja2dyb3VuZBgLIAEoCBISCgp0aW1lb3V0X21zGAwgASgNEisKBHJlYWQYAiABKAsyGy5xZ3JhcGgud2lyZS52MS5SZWFkUmVxdWVzdEgAEigKBmNvbW1pdBgDIAEoCzIWLnFncmFwaC53aXJlLnYxLkNvbW1pdEgAEjMKCHZhbGlkYXRlGAQgASgLMh8ucWdyYXBoLndpcmUudjEuVmFsaWRhdGVSZXF1ZXN0SAASMQoHcmVzb2x2ZRgFIAEoCzIeLnFncmFwaC53aXJlLnYxLlJlc29sdmVSZXF1ZXN0SAASKwoEc2NhbhgGIAEoCzIbLnFncmFwaC53aXJlLnYxLlNjYW5SZXF1ZXN0SAASMwoIdHJhdmVyc2UYByABKAsyHy5xZ3JhcGgud2lyZS52MS5UcmF2ZXJzZVJlcXVlc3RIABItCgVxdWVyeRgVIAEoCzIcLnFncmFwaC53aXJlLnYxLlF1ZXJ5UmVxdWVzdEgAEi0KBWFkbWluGAggASgLMhwucWdyYXBoLndpcmUudjEuQWRtaW5SZXF1ZXN0SAASNwoPaW5zdGFsbF9jYXRhbG9nGDIgASgLMhwucWdyYXBoLndpcmUudjEuSW5kZXhDYXRhbG9nSAASLwoHaW5kZXhlcxgzIAEoCzIcLnFncmFwaC53aXJlLnYxLkluZGV4UmVxdWVzdEgAEhAKBnJvdXRlcxgeIAEoCEgAEhYKC3JlbmV3X3Rva2VuGLQBIAEoCUgAEi0KBXdhdGNoGA8gASgLMhwucWdyYXBoLndpcmUudjEuV2F0Y2hSZXF1ZXN0SAASMwoIc25hcHNob3QYECABKAsyHy5xZ3JhcGgud2lyZS52MS5TbmFwc2hvdFJlcXVlc3RIABIsCgRmZWVkGKoBIAEoCzIbLnFncmFwaC53aXJlLnYxLkZlZWRSZXF1ZXN0SAASKwoEY2FsbBgNIAEoCzIbLnFncmFwaC53aXJlLnYxLkNhbGxSZXF1ZXN0SAASKwoEbG9jaxhuIAEoCzIbLnFncmFwaC53aXJlLnYxLkxvY2tSZXF1ZXN0SABCCwoJb3BlcmF0aW9uItsHCghSZXNwb25zZRIKCgJpZBgBIAEoBBIoCgdmYWlsdXJlGAIgASgLMhcucWdyYXBoLndpcmUudjEuRmFpbHVyZRIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SEAoIdmVyc2lvbnMYBCADKAQSJwoJcmVmZXJlbnRzGB8gAygLMhQucWdyYXBoLndpcmUudjEuSXRlbRIrCglyZWRpcmVjdHMYFCADKAsyGC5xZ3JhcGgud2lyZS52MS5SZWRpcmVjdBINCgVjbG9jaxgFIAEoDBIRCgljb21taXR0ZWQYBiABKAgSLgoHaW5kZXhlcxgzIAEoCzIdLnFncmFwaC53aXJlLnYxLkluZGV4UmVzcG9uc2USOQoQaW5kZXhlZF9wcmVmaXhlcxgyIAEoCzIfLnFncmFwaC53aXJlLnYxLkluZGV4ZWRQcmVmaXhlcxIZChF0cmFuc2FjdGlvbl9saW1pdBgLIAEoDRIUCgxpc19zYXR1cmF0ZWQYDCABKAgSKAoFcmFuZ2UYByABKAsyGS5xZ3JhcGgud2lyZS52MS5SYW5nZVJlYWQSKgoFcXVlcnkYFSABKAsyGy5xZ3JhcGgud2lyZS52MS5RdWVyeVJlc3VsdBIRCgl0cnVuY2F0ZWQYCCABKAgSLAoFYWRtaW4YCSABKAsyHS5xZ3JhcGgud2lyZS52MS5BZG1pblJlc3BvbnNlEigKBGNhbGwYDSABKAsyGi5xZ3JhcGgud2lyZS52MS5DYWxsUmVzdWx0EjIKCHNuYXBzaG90GBAgASgLMiAucWdyYXBoLndpcmUudjEuU25hcHNob3RSZXNwb25zZRIrCgRmZWVkGKoBIAEoCzIcLnFncmFwaC53aXJlLnYxLkZlZWRSZXNwb25zZRIYCg9yZXRhaW5zX2NoYW5nZXMYqwEgASgIEiYKBnJvdXRlcxgeIAEoCzIWLnFncmFwaC53aXJlLnYxLlJvdXRlcxIfChZjcmVkZW50aWFsX2xpZmV0aW1lX21zGLQBIAEoBBIoCgVncmFudBhuIAEoCzIZLnFncmFwaC53aXJlLnYxLkxvY2tHcmFudBIrCgVwYWdlcxiDASADKAsyGy5xZ3JhcGgud2lyZS52MS5TY2FubmVkUGFnZRIRCghoYXNfd2FpdBiEASABKAgSEQoJaXNfYXRvbWljGAogASgIEi8KB3JlZnJlc2gYggEgASgLMh0ucWdyYXBoLndpcmUudjEuUmVmcmVzaFJlc3VsdBIbChNoaWdoZXN0X2NvbW1pdF90aW1lGA4gASgEImMKBlJvdXRlcxIRCglhZGRyZXNzZXMYASADKAkSDAoEc2VsZhgCIAEoDRIPCgdsZWFkZXJzGAMgAygNEhAKCHJlcGxpY2FzGAQgAygNEhUKDXJlcGxpY2FfY291bnQYBSABKA0i1AIKC1JlYWRSZXF1ZXN0EgwKBGtleXMYASADKAkSEAoIY291bnRlcnMYAiADKAkSJgoEbW9kZRgDIAEoDjIYLnFncmFwaC53aXJlLnYxLlJlYWRNb2RlEhMKC3RyYW5zYWN0aW9uGAQgASgGEhAKCHByaW9yaXR5GAUgASgEEg8KB2hvbGRfbXMYBiABKA0SEgoKdGltZW91dF9tcxgOIAEoDRIeChZ0aHJvdWdoX3Nlc3Npb25fc2VydmVyGA0gASgIEhMKC3NraXBzX2NhY2hlGAsgASgIEhEKCWxvY2F0aW9ucxgHIAMoDRIXCg9uZWFyYnlfbG9jYXRpb24YCCABKA0SFQoNaXNfZm9yX3VwZGF0ZRhuIAEoCBIXCg9yZWZlcmVudF9sYWJlbHMYHiADKAkSGgoScmVmZXJlbnRfcG9zaXRpb25zGB8gAygNSgQIDxAQIrsBCg9WYWxpZGF0ZVJlcXVlc3QSIwoFcGFydHMYASADKAsyFC5xZ3JhcGgud2lyZS52MS5QYXJ0EhMKC3RyYW5zYWN0aW9uGAIgASgGEi8KB3JlZnJlc2gYAyABKAsyHi5xZ3JhcGgud2lyZS52MS5SZWZyZXNoT3B0aW9ucxIvCg91bmNoYW5nZWRfc2luY2UYBCABKAsyFi5xZ3JhcGgud2lyZS52MS5NYXJrZXISDAoEd2FpdBgFIAEoBiJTCg5SZXNvbHZlUmVxdWVzdBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhIUCgxwYXJ0aWNpcGFudHMYAyADKA0iogEKD1RyYXZlcnNlUmVxdWVzdBIMCgRrZXlzGAEgAygJEg4KBmxhYmVscxgCIAMoCRINCgVkZXB0aBgDIAEoDRINCgVsaW1pdBgEIAEoDRIWCg5wcmVmZXJzX2F0b21pYxgFIAEoCBIRCglsb2NhdGlvbnMYBiADKA0SEwoLdHJhbnNhY3Rpb24YByABKAYSEwoLc2tpcHNfY2FjaGUYCCABKAgiSQoLQWNrbm93bGVkZ2USFAoMYXR0ZW1wdF90aW1lGAEgASgEEhUKDWF0dGVtcHRfbm9uY2UYAiABKAYSDQoFc2hhcmQYAyABKA0iSwoHUmVsZWFzZRITCgt0cmFuc2FjdGlvbhgBIAEoBhIMCgRrZXlzGAIgAygJEg4KBnNoYXJkcxhuIAMoDRINCgV3YXRjaBgPIAEoBio5CghSZWFkTW9kZRITCg9SRUFEX01PREVfUExBSU4QABISCg5SRUFEX01PREVfSE9MRBACIgQIARABQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction, file_qgraph_wire_v1_admin, file_qgraph_wire_v1_call, file_qgraph_wire_v1_index, file_qgraph_wire_v1_feed, file_qgraph_wire_v1_lock, file_qgraph_wire_v1_query, file_qgraph_wire_v1_snapshot, file_qgraph_wire_v1_view, file_qgraph_wire_v1_watch]);
 
 /**
  * @generated from message qgraph.wire.v1.Hello
@@ -40,6 +52,13 @@ export type Hello = Message<"qgraph.wire.v1.Hello"> & {
    * @generated from field: qgraph.wire.v1.PeerHello peer = 3;
    */
   peer?: PeerHello | undefined;
+
+  /**
+   * The session is that of `qgraph restore` or of a server, and is served during a restore. It needs the admin right.
+   *
+   * @generated from field: bool is_maintenance = 40;
+   */
+  isMaintenance: boolean;
 };
 
 /**
@@ -74,9 +93,25 @@ export type PeerHello = Message<"qgraph.wire.v1.PeerHello"> & {
   address: string;
 
   /**
+   * 0: any server of the cluster answers with Welcome.server_addresses, and closes
+   *
    * @generated from field: uint32 target_server = 5;
    */
   targetServer: number;
+
+  /**
+   * see NodeStatus
+   *
+   * @generated from field: uint32 binary_version = 40;
+   */
+  binaryVersion: number;
+
+  /**
+   * address comes from --advertise or --join, and replaces the one in the layout
+   *
+   * @generated from field: bool is_address_declared = 41;
+   */
+  isAddressDeclared: boolean;
 };
 
 /**
@@ -125,11 +160,39 @@ export type Welcome = Message<"qgraph.wire.v1.Welcome"> & {
   addresses: string[];
 
   /**
+   * to a server; see NodeStatus
+   *
+   * @generated from field: uint32 binary_version = 40;
+   */
+  binaryVersion: number;
+
+  /**
+   * see Layout; a client of one of these may move to this cluster
+   *
+   * @generated from field: repeated fixed64 ancestor_cluster_ids = 41;
+   */
+  ancestorClusterIds: bigint[];
+
+  /**
+   * a restore is unfinished, so this session gets answers only to AdminRequest
+   *
+   * @generated from field: bool is_restoring = 42;
+   */
+  isRestoring: boolean;
+
+  /**
+   * For PeerHello.target_server 0: the latest known addresses, by server ID. The sender's own is set only if declared.
+   *
+   * @generated from field: map<uint32, string> server_addresses = 43;
+   */
+  serverAddresses: { [key: number]: string };
+
+  /**
    * see ResponseBatch
    *
-   * @generated from field: bool is_unhealthy_home = 12;
+   * @generated from field: bool is_unhealthy_session_server = 12;
    */
-  isUnhealthyHome: boolean;
+  isUnhealthySessionServer: boolean;
 
   /**
    * the same, for a client that connects by WebSocket
@@ -151,6 +214,13 @@ export type Welcome = Message<"qgraph.wire.v1.Welcome"> & {
    * @generated from field: string idempotency_prefix = 8;
    */
   idempotencyPrefix: string;
+
+  /**
+   * until the server closes the connection, unless it gets renew_token; 0: unlimited
+   *
+   * @generated from field: uint64 credential_lifetime_ms = 180;
+   */
+  credentialLifetimeMs: bigint;
 };
 
 /**
@@ -195,9 +265,52 @@ export const RequestBatchSchema: GenMessage<RequestBatch> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_client, 3);
 
 /**
+ * RequestEnvelope and RequestHeader decode a RequestBatch and a Request in part, to refuse oversized requests.
+ *
+ * @generated from message qgraph.wire.v1.RequestEnvelope
+ */
+export type RequestEnvelope = Message<"qgraph.wire.v1.RequestEnvelope"> & {
+  /**
+   * @generated from field: repeated bytes requests = 1;
+   */
+  requests: Uint8Array[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.RequestEnvelope.
+ * Use `create(RequestEnvelopeSchema)` to create a new message.
+ */
+export const RequestEnvelopeSchema: GenMessage<RequestEnvelope> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_client, 4);
+
+/**
+ * @generated from message qgraph.wire.v1.RequestHeader
+ */
+export type RequestHeader = Message<"qgraph.wire.v1.RequestHeader"> & {
+  /**
+   * @generated from field: uint64 id = 1;
+   */
+  id: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.RequestHeader.
+ * Use `create(RequestHeaderSchema)` to create a new message.
+ */
+export const RequestHeaderSchema: GenMessage<RequestHeader> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_client, 5);
+
+/**
  * @generated from message qgraph.wire.v1.ResponseBatch
  */
 export type ResponseBatch = Message<"qgraph.wire.v1.ResponseBatch"> & {
+  /**
+   * see ValidateRequest.wait
+   *
+   * @generated from field: repeated fixed64 woken_waits = 130;
+   */
+  wokenWaits: bigint[];
+
   /**
    * @generated from field: repeated qgraph.wire.v1.Response responses = 1;
    */
@@ -224,9 +337,9 @@ export type ResponseBatch = Message<"qgraph.wire.v1.ResponseBatch"> & {
   /**
    * The server is cut off, distant or stopping. The client should move to one that is not.
    *
-   * @generated from field: bool is_unhealthy_home = 12;
+   * @generated from field: bool is_unhealthy_session_server = 12;
    */
-  isUnhealthyHome: boolean;
+  isUnhealthySessionServer: boolean;
 
   /**
    * @generated from field: repeated qgraph.wire.v1.WatchFrame watch_frames = 15;
@@ -246,11 +359,9 @@ export type ResponseBatch = Message<"qgraph.wire.v1.ResponseBatch"> & {
  * Use `create(ResponseBatchSchema)` to create a new message.
  */
 export const ResponseBatchSchema: GenMessage<ResponseBatch> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 4);
+  messageDesc(file_qgraph_wire_v1_client, 6);
 
 /**
- * Request has an id and one other field.
- *
  * @generated from message qgraph.wire.v1.Request
  */
 export type Request = Message<"qgraph.wire.v1.Request"> & {
@@ -260,54 +371,154 @@ export type Request = Message<"qgraph.wire.v1.Request"> & {
   id: bigint;
 
   /**
-   * @generated from field: qgraph.wire.v1.ReadRequest read = 2;
+   * the highest Response.highest_commit_time that the client has from this cluster (H3)
+   *
+   * @generated from field: uint64 client_time = 14;
    */
-  read?: ReadRequest | undefined;
+  clientTime: bigint;
 
   /**
-   * @generated from field: qgraph.wire.v1.Commit commit = 3;
+   * A server computes Response.transaction_limit from these two. Both are 0 if the client obeys no limit.
+   *
+   * the client's running transactions
+   *
+   * @generated from field: uint32 running_count = 9;
    */
-  commit?: Commit | undefined;
+  runningCount: number;
 
   /**
-   * @generated from field: qgraph.wire.v1.ValidateRequest validate = 4;
+   * counts its requests with a running_count, to all servers, modulo 2^14
+   *
+   * @generated from field: uint32 sequence = 10;
    */
-  validate?: ValidateRequest | undefined;
+  sequence: number;
 
   /**
-   * @generated from field: qgraph.wire.v1.ResolveRequest resolve = 5;
+   * the request may wait for spare capacity
+   *
+   * @generated from field: bool is_background = 11;
    */
-  resolve?: ResolveRequest | undefined;
+  isBackground: boolean;
 
   /**
-   * @generated from field: qgraph.wire.v1.ScanRequest scan = 6;
+   * of a large or background request: the time left until the deadline; 0: none
+   *
+   * @generated from field: uint32 timeout_ms = 12;
    */
-  scan?: ScanRequest | undefined;
+  timeoutMs: number;
 
   /**
-   * @generated from field: qgraph.wire.v1.TraverseRequest traverse = 7;
+   * @generated from oneof qgraph.wire.v1.Request.operation
    */
-  traverse?: TraverseRequest | undefined;
-
-  /**
-   * @generated from field: qgraph.wire.v1.AdminRequest admin = 8;
-   */
-  admin?: AdminRequest | undefined;
-
-  /**
-   * @generated from field: bool routes = 30;
-   */
-  routes: boolean;
-
-  /**
-   * @generated from field: qgraph.wire.v1.WatchRequest watch = 15;
-   */
-  watch?: WatchRequest | undefined;
-
-  /**
-   * @generated from field: qgraph.wire.v1.SnapshotRequest snapshot = 16;
-   */
-  snapshot?: SnapshotRequest | undefined;
+  operation: {
+    /**
+     * @generated from field: qgraph.wire.v1.ReadRequest read = 2;
+     */
+    value: ReadRequest;
+    case: "read";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.Commit commit = 3;
+     */
+    value: Commit;
+    case: "commit";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.ValidateRequest validate = 4;
+     */
+    value: ValidateRequest;
+    case: "validate";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.ResolveRequest resolve = 5;
+     */
+    value: ResolveRequest;
+    case: "resolve";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.ScanRequest scan = 6;
+     */
+    value: ScanRequest;
+    case: "scan";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.TraverseRequest traverse = 7;
+     */
+    value: TraverseRequest;
+    case: "traverse";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.QueryRequest query = 21;
+     */
+    value: QueryRequest;
+    case: "query";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.AdminRequest admin = 8;
+     */
+    value: AdminRequest;
+    case: "admin";
+  } | {
+    /**
+     * answered once every shard has logged it (H9)
+     *
+     * @generated from field: qgraph.wire.v1.IndexCatalog install_catalog = 50;
+     */
+    value: IndexCatalog;
+    case: "installCatalog";
+  } | {
+    /**
+     * answered by package server, as admin is
+     *
+     * @generated from field: qgraph.wire.v1.IndexRequest indexes = 51;
+     */
+    value: IndexRequest;
+    case: "indexes";
+  } | {
+    /**
+     * @generated from field: bool routes = 30;
+     */
+    value: boolean;
+    case: "routes";
+  } | {
+    /**
+     * a token with the name and the rights of the connection's credential, which it replaces
+     *
+     * @generated from field: string renew_token = 180;
+     */
+    value: string;
+    case: "renewToken";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.WatchRequest watch = 15;
+     */
+    value: WatchRequest;
+    case: "watch";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.SnapshotRequest snapshot = 16;
+     */
+    value: SnapshotRequest;
+    case: "snapshot";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.FeedRequest feed = 170;
+     */
+    value: FeedRequest;
+    case: "feed";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.CallRequest call = 13;
+     */
+    value: CallRequest;
+    case: "call";
+  } | {
+    /**
+     * @generated from field: qgraph.wire.v1.LockRequest lock = 110;
+     */
+    value: LockRequest;
+    case: "lock";
+  } | { case: undefined; value?: undefined };
 };
 
 /**
@@ -315,7 +526,7 @@ export type Request = Message<"qgraph.wire.v1.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 5);
+  messageDesc(file_qgraph_wire_v1_client, 7);
 
 /**
  * Response reports success if failure is unset.
@@ -335,18 +546,32 @@ export type Response = Message<"qgraph.wire.v1.Response"> & {
 
   /**
    * For read: in any order; keys past the response size limit are omitted and must be asked again.
-   * For scan: in key order. For traverse: in breadth-first order, absent objects included.
+   * For scan: in key order. For traverse: in any order, absent objects included. For validate: see refresh.
    *
    * @generated from field: repeated qgraph.wire.v1.Item items = 3;
    */
   items: Item[];
 
   /**
-   * For commit: the vote index of each part, which is the version of that part's writes.
+   * For commit: the version of each part's writes. Empty if the front end has changed the parts, or after a failover.
    *
-   * @generated from field: repeated uint64 vote_indexes = 4;
+   * @generated from field: repeated uint64 versions = 4;
    */
-  voteIndexes: bigint[];
+  versions: bigint[];
+
+  /**
+   * for read; they have no subscription, and must not be cached
+   *
+   * @generated from field: repeated qgraph.wire.v1.Item referents = 31;
+   */
+  referents: Item[];
+
+  /**
+   * for commit: some objects that are not on the shards of their parts
+   *
+   * @generated from field: repeated qgraph.wire.v1.Redirect redirects = 20;
+   */
+  redirects: Redirect[];
 
   /**
    * for commit: the clock that is stored with the writes
@@ -363,11 +588,44 @@ export type Response = Message<"qgraph.wire.v1.Response"> & {
   committed: boolean;
 
   /**
+   * @generated from field: qgraph.wire.v1.IndexResponse indexes = 51;
+   */
+  indexes?: IndexResponse | undefined;
+
+  /**
+   * for a commit with another catalog_version
+   *
+   * @generated from field: qgraph.wire.v1.IndexedPrefixes indexed_prefixes = 50;
+   */
+  indexedPrefixes?: IndexedPrefixes | undefined;
+
+  /**
+   * how many transactions the client may run at once; 0: not stated
+   *
+   * @generated from field: uint32 transaction_limit = 11;
+   */
+  transactionLimit: number;
+
+  /**
+   * the limit is low because the servers are saturated
+   *
+   * @generated from field: bool is_saturated = 12;
+   */
+  isSaturated: boolean;
+
+  /**
    * for scan: the range that items cover
    *
    * @generated from field: qgraph.wire.v1.RangeRead range = 7;
    */
   range?: RangeRead | undefined;
+
+  /**
+   * items has its objects, in any order, up to the response size limit
+   *
+   * @generated from field: qgraph.wire.v1.QueryResult query = 21;
+   */
+  query?: QueryResult | undefined;
 
   /**
    * for scan and traverse: a limit ended the result early
@@ -382,9 +640,28 @@ export type Response = Message<"qgraph.wire.v1.Response"> & {
   admin?: AdminResponse | undefined;
 
   /**
+   * for call; for resolve, only the value of a committed call
+   *
+   * @generated from field: qgraph.wire.v1.CallResult call = 13;
+   */
+  call?: CallResult | undefined;
+
+  /**
    * @generated from field: qgraph.wire.v1.SnapshotResponse snapshot = 16;
    */
   snapshot?: SnapshotResponse | undefined;
+
+  /**
+   * @generated from field: qgraph.wire.v1.FeedResponse feed = 170;
+   */
+  feed?: FeedResponse | undefined;
+
+  /**
+   * valid with highest_commit_time; see Commit.members
+   *
+   * @generated from field: bool retains_changes = 171;
+   */
+  retainsChanges: boolean;
 
   /**
    * @generated from field: qgraph.wire.v1.Routes routes = 30;
@@ -392,12 +669,52 @@ export type Response = Message<"qgraph.wire.v1.Response"> & {
   routes?: Routes | undefined;
 
   /**
-   * For a traverse with prefers_atomic: all items were current at one instant between the
-   * request and this response, so they need no validation (S8).
+   * for renew_token; see Welcome
+   *
+   * @generated from field: uint64 credential_lifetime_ms = 180;
+   */
+  credentialLifetimeMs: bigint;
+
+  /**
+   * @generated from field: qgraph.wire.v1.LockGrant grant = 110;
+   */
+  grant?: LockGrant | undefined;
+
+  /**
+   * with grant
+   *
+   * @generated from field: repeated qgraph.wire.v1.ScannedPage pages = 131;
+   */
+  pages: ScannedPage[];
+
+  /**
+   * for validate: the server has accepted its wait
+   *
+   * @generated from field: bool has_wait = 132;
+   */
+  hasWait: boolean;
+
+  /**
+   * For a traverse or query with prefers_atomic: all items were current at one instant between the
+   * request and this response, so they need no validation (V2).
    *
    * @generated from field: bool is_atomic = 10;
    */
   isAtomic: boolean;
+
+  /**
+   * for validate: unset if the read set was current
+   *
+   * @generated from field: qgraph.wire.v1.RefreshResult refresh = 130;
+   */
+  refresh?: RefreshResult | undefined;
+
+  /**
+   * at least the time of every commit that the response reflects (H3)
+   *
+   * @generated from field: uint64 highest_commit_time = 14;
+   */
+  highestCommitTime: bigint;
 };
 
 /**
@@ -405,10 +722,10 @@ export type Response = Message<"qgraph.wire.v1.Response"> & {
  * Use `create(ResponseSchema)` to create a new message.
  */
 export const ResponseSchema: GenMessage<Response> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 6);
+  messageDesc(file_qgraph_wire_v1_client, 8);
 
 /**
- * Routes lets a client bypass its home server. A server is its position in addresses, from 1, or 0
+ * Routes lets a client bypass its session server. A server is its position in addresses, from 1, or 0
  * if it is unknown or unfit.
  *
  * @generated from message qgraph.wire.v1.Routes
@@ -441,6 +758,8 @@ export type Routes = Message<"qgraph.wire.v1.Routes"> & {
   replicas: number[];
 
   /**
+   * 0 if every server has every shard
+   *
    * @generated from field: uint32 replica_count = 5;
    */
   replicaCount: number;
@@ -451,7 +770,7 @@ export type Routes = Message<"qgraph.wire.v1.Routes"> & {
  * Use `create(RoutesSchema)` to create a new message.
  */
 export const RoutesSchema: GenMessage<Routes> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 7);
+  messageDesc(file_qgraph_wire_v1_client, 9);
 
 /**
  * @generated from message qgraph.wire.v1.ReadRequest
@@ -490,28 +809,19 @@ export type ReadRequest = Message<"qgraph.wire.v1.ReadRequest"> & {
   holdMs: number;
 
   /**
-   * The transaction has, or is asking for, another reservation. Waiting for a younger one could
-   * deadlock, so it takes that one's reservation (wound-wait).
-   *
-   * @generated from field: bool has_other_reservation = 15;
-   */
-  hasOtherReservation: boolean;
-
-  /**
-   * The time left until the transaction's deadline; 0: none. A read whose turn in a reservation
-   * queue would come too late is refused with CODE_OVERLOADED.
+   * The time left until the transaction's deadline; 0: none.
    *
    * @generated from field: uint32 timeout_ms = 14;
    */
   timeoutMs: number;
 
   /**
-   * The read is never validated, so a client must send it to its home server. A watch's load is
-   * right only if it takes the same routes as the home server's subscriptions.
+   * The read is never validated, so a client must send it to its session server. A watch's load is
+   * right only if it takes the same routes as the session server's subscriptions.
    *
-   * @generated from field: bool through_home = 13;
+   * @generated from field: bool through_session_server = 13;
    */
-  throughHome: boolean;
+  throughSessionServer: boolean;
 
   /**
    * The client will not cache the items, so it needs no invalidations for them.
@@ -519,6 +829,40 @@ export type ReadRequest = Message<"qgraph.wire.v1.ReadRequest"> & {
    * @generated from field: bool skips_cache = 11;
    */
   skipsCache: boolean;
+
+  /**
+   * Hints, encoded as Item.location: empty or one per key, and that of the transaction's previous read.
+   *
+   * @generated from field: repeated uint32 locations = 7;
+   */
+  locations: number[];
+
+  /**
+   * @generated from field: uint32 nearby_location = 8;
+   */
+  nearbyLocation: number;
+
+  /**
+   * The read belongs to a read-write transaction, and does not wait for the undecided writes of a hot object.
+   * If transaction names an advisory lock, it renews that lock and returns prepared writes.
+   *
+   * @generated from field: bool is_for_update = 110;
+   */
+  isForUpdate: boolean;
+
+  /**
+   * The leaders may add the objects on their shards that references with these labels lead to.
+   *
+   * @generated from field: repeated string referent_labels = 30;
+   */
+  referentLabels: string[];
+
+  /**
+   * Empty, or parallel to referent_labels: bit i selects each object's reference number i among those with that label.
+   *
+   * @generated from field: repeated uint32 referent_positions = 31;
+   */
+  referentPositions: number[];
 };
 
 /**
@@ -526,7 +870,7 @@ export type ReadRequest = Message<"qgraph.wire.v1.ReadRequest"> & {
  * Use `create(ReadRequestSchema)` to create a new message.
  */
 export const ReadRequestSchema: GenMessage<ReadRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 8);
+  messageDesc(file_qgraph_wire_v1_client, 10);
 
 /**
  * ValidateRequest checks a read set (S8). Its parts have reads and ranges only.
@@ -542,11 +886,30 @@ export type ValidateRequest = Message<"qgraph.wire.v1.ValidateRequest"> & {
   parts: Part[];
 
   /**
-   * if set, the transaction's reservations on these keys end
+   * if set, the transaction's advisory locks on these shards end
    *
    * @generated from field: fixed64 transaction = 2;
    */
   transaction: bigint;
+
+  /**
+   * @generated from field: qgraph.wire.v1.RefreshOptions refresh = 3;
+   */
+  refresh?: RefreshOptions | undefined;
+
+  /**
+   * Instead of refresh: a read is also stale if its object may have changed since this marker. parts has no range.
+   *
+   * @generated from field: qgraph.wire.v1.Marker unchanged_since = 4;
+   */
+  unchangedSince?: Marker | undefined;
+
+  /**
+   * unless 0, asks for this ID in ResponseBatch.woken_waits once the reads may have changed
+   *
+   * @generated from field: fixed64 wait = 5;
+   */
+  wait: bigint;
 };
 
 /**
@@ -554,7 +917,7 @@ export type ValidateRequest = Message<"qgraph.wire.v1.ValidateRequest"> & {
  * Use `create(ValidateRequestSchema)` to create a new message.
  */
 export const ValidateRequestSchema: GenMessage<ValidateRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 9);
+  messageDesc(file_qgraph_wire_v1_client, 11);
 
 /**
  * ResolveRequest asks for the outcome of an attempt that was never acknowledged. The server
@@ -574,7 +937,7 @@ export type ResolveRequest = Message<"qgraph.wire.v1.ResolveRequest"> & {
   attemptNonce: bigint;
 
   /**
-   * ascending
+   * the retaining shard, and then the others in ascending order
    *
    * @generated from field: repeated uint32 participants = 3;
    */
@@ -586,44 +949,7 @@ export type ResolveRequest = Message<"qgraph.wire.v1.ResolveRequest"> & {
  * Use `create(ResolveRequestSchema)` to create a new message.
  */
 export const ResolveRequestSchema: GenMessage<ResolveRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 10);
-
-/**
- * ScanRequest reads bodies with keys in [start, end) on one shard. Only keys with a {tag} can be
- * validated as a range.
- *
- * @generated from message qgraph.wire.v1.ScanRequest
- */
-export type ScanRequest = Message<"qgraph.wire.v1.ScanRequest"> & {
-  /**
-   * @generated from field: uint32 shard = 1;
-   */
-  shard: number;
-
-  /**
-   * @generated from field: string start = 2;
-   */
-  start: string;
-
-  /**
-   * empty: no upper bound
-   *
-   * @generated from field: string end = 3;
-   */
-  end: string;
-
-  /**
-   * @generated from field: uint32 limit = 4;
-   */
-  limit: number;
-};
-
-/**
- * Describes the message qgraph.wire.v1.ScanRequest.
- * Use `create(ScanRequestSchema)` to create a new message.
- */
-export const ScanRequestSchema: GenMessage<ScanRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 11);
+  messageDesc(file_qgraph_wire_v1_client, 12);
 
 /**
  * @generated from message qgraph.wire.v1.TraverseRequest
@@ -657,6 +983,27 @@ export type TraverseRequest = Message<"qgraph.wire.v1.TraverseRequest"> & {
    * @generated from field: bool prefers_atomic = 5;
    */
   prefersAtomic: boolean;
+
+  /**
+   * as in ReadRequest
+   *
+   * @generated from field: repeated uint32 locations = 6;
+   */
+  locations: number[];
+
+  /**
+   * as in ScanRequest
+   *
+   * @generated from field: fixed64 transaction = 7;
+   */
+  transaction: bigint;
+
+  /**
+   * as in ReadRequest
+   *
+   * @generated from field: bool skips_cache = 8;
+   */
+  skipsCache: boolean;
 };
 
 /**
@@ -664,10 +1011,10 @@ export type TraverseRequest = Message<"qgraph.wire.v1.TraverseRequest"> & {
  * Use `create(TraverseRequestSchema)` to create a new message.
  */
 export const TraverseRequestSchema: GenMessage<TraverseRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 12);
+  messageDesc(file_qgraph_wire_v1_client, 13);
 
 /**
- * Acknowledge tells the attempt's first participant that the application has seen the commit, so
+ * Acknowledge tells the attempt's retaining shard that the application has seen the commit, so
  * the outcome need not be retained. After sending it, nobody may ask for the attempt's outcome.
  *
  * @generated from message qgraph.wire.v1.Acknowledge
@@ -694,10 +1041,10 @@ export type Acknowledge = Message<"qgraph.wire.v1.Acknowledge"> & {
  * Use `create(AcknowledgeSchema)` to create a new message.
  */
 export const AcknowledgeSchema: GenMessage<Acknowledge> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 13);
+  messageDesc(file_qgraph_wire_v1_client, 14);
 
 /**
- * Release ends the reservations of a transaction that stops without a commit or validation.
+ * Release ends the advisory locks of a transaction that stops without a commit or validation.
  *
  * @generated from message qgraph.wire.v1.Release
  */
@@ -713,6 +1060,13 @@ export type Release = Message<"qgraph.wire.v1.Release"> & {
   keys: string[];
 
   /**
+   * in addition to those of keys
+   *
+   * @generated from field: repeated uint32 shards = 110;
+   */
+  shards: number[];
+
+  /**
    * instead: the id of a watch to close
    *
    * @generated from field: fixed64 watch = 15;
@@ -725,7 +1079,7 @@ export type Release = Message<"qgraph.wire.v1.Release"> & {
  * Use `create(ReleaseSchema)` to create a new message.
  */
 export const ReleaseSchema: GenMessage<Release> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_client, 14);
+  messageDesc(file_qgraph_wire_v1_client, 15);
 
 /**
  * @generated from enum qgraph.wire.v1.ReadMode
@@ -737,15 +1091,8 @@ export enum ReadMode {
   PLAIN = 0,
 
   /**
-   * For read-write transactions: a hot object's read joins its reservation queue.
-   *
-   * @generated from enum value: READ_MODE_RESERVE = 1;
-   */
-  RESERVE = 1,
-
-  /**
-   * For a transaction that keeps failing: younger writers of these keys are refused until the
-   * transaction validates, prepares or releases, or hold_ms passes.
+   * Takes a shared advisory lock: writers of these keys wait until the transaction validates, prepares
+   * or releases, or hold_ms passes.
    *
    * @generated from enum value: READ_MODE_HOLD = 2;
    */

@@ -4,13 +4,15 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Consumer } from "./feed_pb.js";
+import { file_qgraph_wire_v1_feed } from "./feed_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file qgraph/wire/v1/layout.proto.
  */
 export const file_qgraph_wire_v1_layout: GenFile = /*@__PURE__*/
-  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9sYXlvdXQucHJvdG8SDnFncmFwaC53aXJlLnYxIt8BCgZMYXlvdXQSEgoKY2x1c3Rlcl9pZBgBIAEoBhIPCgd2ZXJzaW9uGAIgASgEEhcKD2ZhdWx0X3RvbGVyYW5jZRgDIAEoDRIrCgdzZXJ2ZXJzGAQgAygLMhoucWdyYXBoLndpcmUudjEuU2VydmVySW5mbxIqCgZzaGFyZHMYBSADKAsyGi5xZ3JhcGgud2lyZS52MS5SZXBsaWNhU2V0EhEKCWZvcmdvdHRlbhgGIAMoDRIWCg5sYXN0X3NlcnZlcl9pZBgHIAEoDRITCgtyZWJhbGFuY2luZxgIIAEoCCJ7CgpTZXJ2ZXJJbmZvEgoKAmlkGAEgASgNEgwKBG5hbWUYAiABKAkSDwoHYWRkcmVzcxgDIAEoCRIMCgR6b25lGAQgASgJEhAKCGRyYWluaW5nGAUgASgIEhQKDGh0dHBfYWRkcmVzcxgGIAEoCRIMCgRsb3N0GAcgASgIIh0KClJlcGxpY2FTZXQSDwoHc2VydmVycxgBIAMoDSIsCgVWb3RlchIOCgZzZXJ2ZXIYASABKA0SEwoLaW5jYXJuYXRpb24YAiABKAYiXwoNQ29uZmlndXJhdGlvbhIlCgZ2b3RlcnMYASADKAsyFS5xZ3JhcGgud2lyZS52MS5Wb3RlchInCghvdXRnb2luZxgCIAMoCzIVLnFncmFwaC53aXJlLnYxLlZvdGVyIiwKBkJhbGxvdBINCgVyb3VuZBgBIAEoBBITCgtpbmNhcm5hdGlvbhgCIAEoBiLXBAoKTm9kZVN0YXR1cxIOCgZzZXJ2ZXIYASABKA0SEwoLaW5jYXJuYXRpb24YAiABKAYSDQoFcmVhZHkYAyABKAgSEAoIZGVncmFkZWQYBCABKAgSFgoObGF5b3V0X3ZlcnNpb24YBSABKAQSLwoIcmVwbGljYXMYBiADKAsyHS5xZ3JhcGgud2lyZS52MS5SZXBsaWNhU3RhdHVzEhkKEXN1c3BlY3RlZF9zZXJ2ZXJzGAcgAygNEjgKEHBlbmRpbmdfYXR0ZW1wdHMYCCADKAsyHi5xZ3JhcGgud2lyZS52MS5QZW5kaW5nQXR0ZW1wdBIdChVwZW5kaW5nX2F0dGVtcHRfY291bnQYCSABKAQSIwobcGVuZGluZ19sb2NrZWRfb2JqZWN0X2NvdW50GAogASgEEhAKCGhvdF9rZXlzGAsgAygJEjoKCGNvdW50ZXJzGAwgAygLMigucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cy5Db3VudGVyc0VudHJ5EjYKBmdhdWdlcxgNIAMoCzImLnFncmFwaC53aXJlLnYxLk5vZGVTdGF0dXMuR2F1Z2VzRW50cnkSHAoUcm91dGFibGVfc2hhcmRfY291bnQYDiABKA0SHQoVY29tbWl0X2xhdGVuY3lfY291bnRzGCggAygEGi8KDUNvdW50ZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ARotCgtHYXVnZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBIpQCCg1SZXBsaWNhU3RhdHVzEg0KBXNoYXJkGAEgASgNEhEKCWlzX2xlYWRlchgCIAEoCBIQCghpc192b3RlchgDIAEoCBIOCgZsZWFkZXIYBCABKA0SNAoNY29uZmlndXJhdGlvbhgFIAEoCzIdLnFncmFwaC53aXJlLnYxLkNvbmZpZ3VyYXRpb24SHAoUY29uZmlndXJhdGlvbl9jaG9zZW4YBiABKAgSEgoKbGFzdF9pbmRleBgHIAEoBBIVCg1hcHBsaWVkX2luZGV4GAggASgEEhMKC3dhaXRpbmdfZm9yGAkgAygNEhAKCGxlYXJuZXJzGAogAygNEhkKEXRyYW5zZmVycmVkX2J5dGVzGAsgASgEIo8BCg5QZW5kaW5nQXR0ZW1wdBIUCgxhdHRlbXB0X3RpbWUYASABKAQSFQoNYXR0ZW1wdF9ub25jZRgCIAEoBhINCgVzaGFyZBgDIAEoDRIUCgxwYXJ0aWNpcGFudHMYBCADKA0SDgoGYWdlX21zGAUgASgEEhsKE2xvY2tlZF9vYmplY3RfY291bnQYBiABKA1CMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw");
+  fileDesc("ChtxZ3JhcGgvd2lyZS92MS9sYXlvdXQucHJvdG8SDnFncmFwaC53aXJlLnYxIqQECgZMYXlvdXQSEgoKY2x1c3Rlcl9pZBgBIAEoBhIPCgd2ZXJzaW9uGAIgASgEEigKB3Jlc3RvcmUYKCABKAsyFy5xZ3JhcGgud2lyZS52MS5SZXN0b3JlEhwKFGFuY2VzdG9yX2NsdXN0ZXJfaWRzGCkgAygGEhcKD2ZhdWx0X3RvbGVyYW5jZRgDIAEoDRIrCgdzZXJ2ZXJzGAQgAygLMhoucWdyYXBoLndpcmUudjEuU2VydmVySW5mbxIqCgZzaGFyZHMYBSADKAsyGi5xZ3JhcGgud2lyZS52MS5SZXBsaWNhU2V0EhEKCWZvcmdvdHRlbhgGIAMoDRIWCg5sYXN0X3NlcnZlcl9pZBgHIAEoDRITCgtyZWJhbGFuY2luZxgIIAEoCBIeChZmaW5pc2hlZF9pbnB1dHNfZGlnZXN0GHggASgGEiIKBHBsYW4YRiABKAsyFC5xZ3JhcGgud2lyZS52MS5QbGFuEicKB291dGFnZXMYRyADKAsyFi5xZ3JhcGgud2lyZS52MS5PdXRhZ2USEwoLbmV3X3NlcnZlcnMYSCADKA0SFwoPY2x1c3Rlcl92ZXJzaW9uGAkgASgNEiQKBXJvbGVzGLQBIAMoCzIULnFncmFwaC53aXJlLnYxLlJvbGUSOgoQY2hhbmdlX3JldGVudGlvbhiqASABKAsyHy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VSZXRlbnRpb24ibwoEUm9sZRIMCgRuYW1lGAEgASgJEg4KBmdyb3VwcxgCIAMoCRIMCgRyZWFkGAMgAygJEg0KBXdyaXRlGAQgAygJEgwKBGNhbGwYBSADKAkSDwoHbW9uaXRvchgGIAEoCBINCgVhZG1pbhgHIAEoCCI4Cg9DaGFuZ2VSZXRlbnRpb24SEgoKbWF4X2FnZV9tcxgBIAEoBBIRCgltYXhfYnl0ZXMYAiABKAQiewoKU2VydmVySW5mbxIKCgJpZBgBIAEoDRIMCgRuYW1lGAIgASgJEg8KB2FkZHJlc3MYAyABKAkSDAoEem9uZRgEIAEoCRIQCghkcmFpbmluZxgFIAEoCBIUCgxodHRwX2FkZHJlc3MYBiABKAkSDAoEbG9zdBgHIAEoCCIqCgdSZXN0b3JlEgoKAmlkGAEgASgGEhMKC2lzX2ZpbmlzaGVkGAIgASgIIh0KClJlcGxpY2FTZXQSDwoHc2VydmVycxgBIAMoDSJJCgRQbGFuEhUKDWlucHV0c19kaWdlc3QYASABKAYSKgoGc2hhcmRzGAIgAygLMhoucWdyYXBoLndpcmUudjEuUmVwbGljYVNldCJKCgZPdXRhZ2USDgoGc2VydmVyGAEgASgNEhIKCnN0YXJ0X3RpbWUYAiABKAQSHAoUdm90aW5nX3JlcGxpY2FfY291bnQYAyABKA0iLAoFVm90ZXISDgoGc2VydmVyGAEgASgNEhMKC2luY2FybmF0aW9uGAIgASgGIl8KDUNvbmZpZ3VyYXRpb24SJQoGdm90ZXJzGAEgAygLMhUucWdyYXBoLndpcmUudjEuVm90ZXISJwoIb3V0Z29pbmcYAiADKAsyFS5xZ3JhcGgud2lyZS52MS5Wb3RlciIsCgZCYWxsb3QSDQoFcm91bmQYASABKAQSEwoLaW5jYXJuYXRpb24YAiABKAYisAYKCk5vZGVTdGF0dXMSDgoGc2VydmVyGAEgASgNEhYKDmJpbmFyeV92ZXJzaW9uGDIgASgNEg8KB3JlbGVhc2UYMyABKAkSEwoLaW5jYXJuYXRpb24YAiABKAYSDQoFcmVhZHkYAyABKAgSEAoIZGVncmFkZWQYBCABKAgSFgoObGF5b3V0X3ZlcnNpb24YBSABKAQSLwoIcmVwbGljYXMYBiADKAsyHS5xZ3JhcGgud2lyZS52MS5SZXBsaWNhU3RhdHVzEhkKEXN1c3BlY3RlZF9zZXJ2ZXJzGAcgAygNEhcKD3JlbGF5ZWRfc2VydmVycxhGIAMoDRI4ChBwZW5kaW5nX2F0dGVtcHRzGAggAygLMh4ucWdyYXBoLndpcmUudjEuUGVuZGluZ0F0dGVtcHQSHQoVcGVuZGluZ19hdHRlbXB0X2NvdW50GAkgASgEEiMKG3BlbmRpbmdfbG9ja2VkX29iamVjdF9jb3VudBgKIAEoBBIQCghob3Rfa2V5cxgLIAMoCRI6Cghjb3VudGVycxgMIAMoCzIoLnFncmFwaC53aXJlLnYxLk5vZGVTdGF0dXMuQ291bnRlcnNFbnRyeRI2CgZnYXVnZXMYDSADKAsyJi5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzLkdhdWdlc0VudHJ5EhwKFHJvdXRhYmxlX3NoYXJkX2NvdW50GA4gASgNEh0KFWNvbW1pdF9sYXRlbmN5X2NvdW50cxgoIAMoBBI2Cg9wcmluY2lwYWxfbG9hZHMYeCADKAsyHS5xZ3JhcGgud2lyZS52MS5QcmluY2lwYWxMb2FkEiwKCWNvbnN1bWVycxiqASADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchIvCgljb25mbGljdHMYtAEgAygLMhsucWdyYXBoLndpcmUudjEuS2V5Q29uZmxpY3QaLwoNQ291bnRlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGi0KC0dhdWdlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEifAoLS2V5Q29uZmxpY3QSCwoDa2V5GAEgASgJEg4KBnJlYXNvbhgCIAEoCRISCgpwZXJfc2Vjb25kGAMgASgBEhIKCndhaXRfY291bnQYBCABKAQSEwoLd2FpdF9zdW1fdXMYBSABKAQSEwoLbWF4X3dhaXRfdXMYBiABKAQilgEKDVByaW5jaXBhbExvYWQSEQoJcHJpbmNpcGFsGAEgASgJEhsKE3JlcXVlc3RzX3Blcl9zZWNvbmQYAiABKAESDQoFY29yZXMYAyABKAESGAoQYmFja2dyb3VuZF9jb3JlcxgEIAEoARISCgp0b3BfY2xpZW50GAUgASgJEhgKEHRvcF9jbGllbnRfY29yZXMYBiABKAEi1gIKDVJlcGxpY2FTdGF0dXMSDQoFc2hhcmQYASABKA0SEQoJaXNfbGVhZGVyGAIgASgIEhAKCGlzX3ZvdGVyGAMgASgIEhIKCmlzX2RhbWFnZWQYFCABKAgSDgoGbGVhZGVyGAQgASgNEjQKDWNvbmZpZ3VyYXRpb24YBSABKAsyHS5xZ3JhcGgud2lyZS52MS5Db25maWd1cmF0aW9uEhwKFGNvbmZpZ3VyYXRpb25fY2hvc2VuGAYgASgIEhIKCmxhc3RfaW5kZXgYByABKAQSFQoNYXBwbGllZF9pbmRleBgIIAEoBBITCgt3YWl0aW5nX2ZvchgJIAMoDRIUCgxhY2Nlc3NfY291bnQYeCABKAQSEAoIbGVhcm5lcnMYCiADKA0SFgoObGFnZ2luZ192b3RlcnMYRiADKA0SGQoRdHJhbnNmZXJyZWRfYnl0ZXMYCyABKAQijwEKDlBlbmRpbmdBdHRlbXB0EhQKDGF0dGVtcHRfdGltZRgBIAEoBBIVCg1hdHRlbXB0X25vbmNlGAIgASgGEg0KBXNoYXJkGAMgASgNEhQKDHBhcnRpY2lwYW50cxgEIAMoDRIOCgZhZ2VfbXMYBSABKAQSGwoTbG9ja2VkX29iamVjdF9jb3VudBgGIAEoDUI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_feed]);
 
 /**
  * Layout is the server directory and the desired placement. Servers pass it to each other; the
@@ -30,6 +32,20 @@ export type Layout = Message<"qgraph.wire.v1.Layout"> & {
    * @generated from field: uint64 version = 2;
    */
   version: bigint;
+
+  /**
+   * the last restore into this cluster, if any
+   *
+   * @generated from field: qgraph.wire.v1.Restore restore = 40;
+   */
+  restore?: Restore | undefined;
+
+  /**
+   * the cluster whose backup was restored, and then its ancestors
+   *
+   * @generated from field: repeated fixed64 ancestor_cluster_ids = 41;
+   */
+  ancestorClusterIds: bigint[];
 
   /**
    * F: a replica set has 2F+1 servers
@@ -70,6 +86,55 @@ export type Layout = Message<"qgraph.wire.v1.Layout"> & {
    * @generated from field: bool rebalancing = 8;
    */
   rebalancing: boolean;
+
+  /**
+   * Plan.inputs_digest of the last plan that was finished. While it is current, only load moves leaders.
+   *
+   * @generated from field: fixed64 finished_inputs_digest = 120;
+   */
+  finishedInputsDigest: bigint;
+
+  /**
+   * unset if no move is left to start
+   *
+   * @generated from field: qgraph.wire.v1.Plan plan = 70;
+   */
+  plan?: Plan | undefined;
+
+  /**
+   * ascending by server
+   *
+   * @generated from field: repeated qgraph.wire.v1.Outage outages = 71;
+   */
+  outages: Outage[];
+
+  /**
+   * ascending; they have joined, but are not yet acceptors of ForgetProposal
+   *
+   * @generated from field: repeated uint32 new_servers = 72;
+   */
+  newServers: number[];
+
+  /**
+   * The highest release that every server has run; 0 stands for 1. It gates new messages and log entries.
+   *
+   * @generated from field: uint32 cluster_version = 9;
+   */
+  clusterVersion: number;
+
+  /**
+   * ascending by name
+   *
+   * @generated from field: repeated qgraph.wire.v1.Role roles = 180;
+   */
+  roles: Role[];
+
+  /**
+   * unset: changes are not retained
+   *
+   * @generated from field: qgraph.wire.v1.ChangeRetention change_retention = 170;
+   */
+  changeRetention?: ChangeRetention | undefined;
 };
 
 /**
@@ -78,6 +143,81 @@ export type Layout = Message<"qgraph.wire.v1.Layout"> & {
  */
 export const LayoutSchema: GenMessage<Layout> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_layout, 0);
+
+/**
+ * Role gives rights to groups of an OpenID Connect provider. Package auth describes the rights.
+ *
+ * @generated from message qgraph.wire.v1.Role
+ */
+export type Role = Message<"qgraph.wire.v1.Role"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: repeated string groups = 2;
+   */
+  groups: string[];
+
+  /**
+   * @generated from field: repeated string read = 3;
+   */
+  read: string[];
+
+  /**
+   * @generated from field: repeated string write = 4;
+   */
+  write: string[];
+
+  /**
+   * @generated from field: repeated string call = 5;
+   */
+  call: string[];
+
+  /**
+   * @generated from field: bool monitor = 6;
+   */
+  monitor: boolean;
+
+  /**
+   * @generated from field: bool admin = 7;
+   */
+  admin: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Role.
+ * Use `create(RoleSchema)` to create a new message.
+ */
+export const RoleSchema: GenMessage<Role> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_layout, 1);
+
+/**
+ * ChangeRetention limits each server's change log (H7). A change is dropped at the first limit that it reaches.
+ *
+ * @generated from message qgraph.wire.v1.ChangeRetention
+ */
+export type ChangeRetention = Message<"qgraph.wire.v1.ChangeRetention"> & {
+  /**
+   * in cluster time
+   *
+   * @generated from field: uint64 max_age_ms = 1;
+   */
+  maxAgeMs: bigint;
+
+  /**
+   * @generated from field: uint64 max_bytes = 2;
+   */
+  maxBytes: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ChangeRetention.
+ * Use `create(ChangeRetentionSchema)` to create a new message.
+ */
+export const ChangeRetentionSchema: GenMessage<ChangeRetention> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_layout, 2);
 
 /**
  * @generated from message qgraph.wire.v1.ServerInfo
@@ -128,7 +268,31 @@ export type ServerInfo = Message<"qgraph.wire.v1.ServerInfo"> & {
  * Use `create(ServerInfoSchema)` to create a new message.
  */
 export const ServerInfoSchema: GenMessage<ServerInfo> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 1);
+  messageDesc(file_qgraph_wire_v1_layout, 3);
+
+/**
+ * Restore is a restore of a backup. Until it is finished, servers refuse applications.
+ *
+ * @generated from message qgraph.wire.v1.Restore
+ */
+export type Restore = Message<"qgraph.wire.v1.Restore"> & {
+  /**
+   * @generated from field: fixed64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: bool is_finished = 2;
+   */
+  isFinished: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Restore.
+ * Use `create(RestoreSchema)` to create a new message.
+ */
+export const RestoreSchema: GenMessage<Restore> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_layout, 4);
 
 /**
  * @generated from message qgraph.wire.v1.ReplicaSet
@@ -147,7 +311,68 @@ export type ReplicaSet = Message<"qgraph.wire.v1.ReplicaSet"> & {
  * Use `create(ReplicaSetSchema)` to create a new message.
  */
 export const ReplicaSetSchema: GenMessage<ReplicaSet> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 2);
+  messageDesc(file_qgraph_wire_v1_layout, 5);
+
+/**
+ * Plan is the placement that the controller moves towards. Its successor continues it.
+ *
+ * @generated from message qgraph.wire.v1.Plan
+ */
+export type Plan = Message<"qgraph.wire.v1.Plan"> & {
+  /**
+   * of the servers and their health; the plan is void once they differ
+   *
+   * @generated from field: fixed64 inputs_digest = 1;
+   */
+  inputsDigest: bigint;
+
+  /**
+   * a set is empty if it equals that of Layout.shards
+   *
+   * @generated from field: repeated qgraph.wire.v1.ReplicaSet shards = 2;
+   */
+  shards: ReplicaSet[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Plan.
+ * Use `create(PlanSchema)` to create a new message.
+ */
+export const PlanSchema: GenMessage<Plan> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_layout, 6);
+
+/**
+ * Outage is a server that is down, partitioned or not voting in its shards. It survives a change of controller.
+ *
+ * @generated from message qgraph.wire.v1.Outage
+ */
+export type Outage = Message<"qgraph.wire.v1.Outage"> & {
+  /**
+   * @generated from field: uint32 server = 1;
+   */
+  server: number;
+
+  /**
+   * the cluster time of the failure, or of the last increase of voting_replica_count
+   *
+   * @generated from field: uint64 start_time = 2;
+   */
+  startTime: bigint;
+
+  /**
+   * the highest since the failure
+   *
+   * @generated from field: uint32 voting_replica_count = 3;
+   */
+  votingReplicaCount: number;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Outage.
+ * Use `create(OutageSchema)` to create a new message.
+ */
+export const OutageSchema: GenMessage<Outage> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_layout, 7);
 
 /**
  * @generated from message qgraph.wire.v1.Voter
@@ -169,7 +394,7 @@ export type Voter = Message<"qgraph.wire.v1.Voter"> & {
  * Use `create(VoterSchema)` to create a new message.
  */
 export const VoterSchema: GenMessage<Voter> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 3);
+  messageDesc(file_qgraph_wire_v1_layout, 8);
 
 /**
  * Configuration names a shard's voters. It is joint if outgoing is not empty.
@@ -193,7 +418,7 @@ export type Configuration = Message<"qgraph.wire.v1.Configuration"> & {
  * Use `create(ConfigurationSchema)` to create a new message.
  */
 export const ConfigurationSchema: GenMessage<Configuration> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 4);
+  messageDesc(file_qgraph_wire_v1_layout, 9);
 
 /**
  * @generated from message qgraph.wire.v1.Ballot
@@ -215,7 +440,7 @@ export type Ballot = Message<"qgraph.wire.v1.Ballot"> & {
  * Use `create(BallotSchema)` to create a new message.
  */
 export const BallotSchema: GenMessage<Ballot> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 5);
+  messageDesc(file_qgraph_wire_v1_layout, 10);
 
 /**
  * NodeStatus is one server's view of itself.
@@ -227,6 +452,20 @@ export type NodeStatus = Message<"qgraph.wire.v1.NodeStatus"> & {
    * @generated from field: uint32 server = 1;
    */
   server: number;
+
+  /**
+   * the highest cluster version that the server understands; 0 stands for 1
+   *
+   * @generated from field: uint32 binary_version = 50;
+   */
+  binaryVersion: number;
+
+  /**
+   * as `qgraph version` prints it
+   *
+   * @generated from field: string release = 51;
+   */
+  release: string;
 
   /**
    * @generated from field: fixed64 incarnation = 2;
@@ -261,6 +500,13 @@ export type NodeStatus = Message<"qgraph.wire.v1.NodeStatus"> & {
    * @generated from field: repeated uint32 suspected_servers = 7;
    */
   suspectedServers: number[];
+
+  /**
+   * reachable only through other servers
+   *
+   * @generated from field: repeated uint32 relayed_servers = 70;
+   */
+  relayedServers: number[];
 
   /**
    * undecided for over a second; a sample
@@ -309,6 +555,27 @@ export type NodeStatus = Message<"qgraph.wire.v1.NodeStatus"> & {
    * @generated from field: repeated uint64 commit_latency_counts = 40;
    */
   commitLatencyCounts: bigint[];
+
+  /**
+   * the highest of this server's clients
+   *
+   * @generated from field: repeated qgraph.wire.v1.PrincipalLoad principal_loads = 120;
+   */
+  principalLoads: PrincipalLoad[];
+
+  /**
+   * of the change feed, if this server leads their shard
+   *
+   * @generated from field: repeated qgraph.wire.v1.Consumer consumers = 170;
+   */
+  consumers: Consumer[];
+
+  /**
+   * the worst of this server's clients
+   *
+   * @generated from field: repeated qgraph.wire.v1.KeyConflict conflicts = 180;
+   */
+  conflicts: KeyConflict[];
 };
 
 /**
@@ -316,7 +583,105 @@ export type NodeStatus = Message<"qgraph.wire.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 6);
+  messageDesc(file_qgraph_wire_v1_layout, 11);
+
+/**
+ * KeyConflict counts the recent reruns or waits that a key has caused for one reason.
+ *
+ * @generated from message qgraph.wire.v1.KeyConflict
+ */
+export type KeyConflict = Message<"qgraph.wire.v1.KeyConflict"> & {
+  /**
+   * @generated from field: string key = 1;
+   */
+  key: string;
+
+  /**
+   * see qgraph.Conflict
+   *
+   * @generated from field: string reason = 2;
+   */
+  reason: string;
+
+  /**
+   * @generated from field: double per_second = 3;
+   */
+  perSecond: number;
+
+  /**
+   * For the reason "queued": the waits of the oldest transaction of each batch.
+   *
+   * @generated from field: uint64 wait_count = 4;
+   */
+  waitCount: bigint;
+
+  /**
+   * @generated from field: uint64 wait_sum_us = 5;
+   */
+  waitSumUs: bigint;
+
+  /**
+   * @generated from field: uint64 max_wait_us = 6;
+   */
+  maxWaitUs: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.KeyConflict.
+ * Use `create(KeyConflictSchema)` to create a new message.
+ */
+export const KeyConflictSchema: GenMessage<KeyConflict> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_layout, 12);
+
+/**
+ * PrincipalLoad covers the last few seconds. A cost is an estimate of CPU time on all servers together.
+ *
+ * @generated from message qgraph.wire.v1.PrincipalLoad
+ */
+export type PrincipalLoad = Message<"qgraph.wire.v1.PrincipalLoad"> & {
+  /**
+   * @generated from field: string principal = 1;
+   */
+  principal: string;
+
+  /**
+   * @generated from field: double requests_per_second = 2;
+   */
+  requestsPerSecond: number;
+
+  /**
+   * cost per time
+   *
+   * @generated from field: double cores = 3;
+   */
+  cores: number;
+
+  /**
+   * the part of cores that is large or background requests
+   *
+   * @generated from field: double background_cores = 4;
+   */
+  backgroundCores: number;
+
+  /**
+   * the address of the principal's connection with the highest cost
+   *
+   * @generated from field: string top_client = 5;
+   */
+  topClient: string;
+
+  /**
+   * @generated from field: double top_client_cores = 6;
+   */
+  topClientCores: number;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.PrincipalLoad.
+ * Use `create(PrincipalLoadSchema)` to create a new message.
+ */
+export const PrincipalLoadSchema: GenMessage<PrincipalLoad> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_layout, 13);
 
 /**
  * @generated from message qgraph.wire.v1.ReplicaStatus
@@ -340,6 +705,13 @@ export type ReplicaStatus = Message<"qgraph.wire.v1.ReplicaStatus"> & {
    * @generated from field: bool is_voter = 3;
    */
   isVoter: boolean;
+
+  /**
+   * some stored items are unreadable; the replica still votes
+   *
+   * @generated from field: bool is_damaged = 20;
+   */
+  isDamaged: boolean;
 
   /**
    * 0 if unknown
@@ -376,11 +748,25 @@ export type ReplicaStatus = Message<"qgraph.wire.v1.ReplicaStatus"> & {
   waitingFor: number[];
 
   /**
+   * at the leader: objects read or written since its election
+   *
+   * @generated from field: uint64 access_count = 120;
+   */
+  accessCount: bigint;
+
+  /**
    * at the leader: servers that are catching up
    *
    * @generated from field: repeated uint32 learners = 10;
    */
   learners: number[];
+
+  /**
+   * at the leader: voters that accept no entry until they have a checkpoint
+   *
+   * @generated from field: repeated uint32 lagging_voters = 70;
+   */
+  laggingVoters: number[];
 
   /**
    * at the leader: progress of current checkpoint transfers
@@ -395,7 +781,7 @@ export type ReplicaStatus = Message<"qgraph.wire.v1.ReplicaStatus"> & {
  * Use `create(ReplicaStatusSchema)` to create a new message.
  */
 export const ReplicaStatusSchema: GenMessage<ReplicaStatus> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 7);
+  messageDesc(file_qgraph_wire_v1_layout, 14);
 
 /**
  * @generated from message qgraph.wire.v1.PendingAttempt
@@ -437,5 +823,5 @@ export type PendingAttempt = Message<"qgraph.wire.v1.PendingAttempt"> & {
  * Use `create(PendingAttemptSchema)` to create a new message.
  */
 export const PendingAttemptSchema: GenMessage<PendingAttempt> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_layout, 8);
+  messageDesc(file_qgraph_wire_v1_layout, 15);
 

@@ -4,13 +4,19 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { FunctionDeployment } from "./function_pb.js";
+import { file_qgraph_wire_v1_function } from "./function_pb.js";
+import type { CatalogIndex } from "./index_pb.js";
+import { file_qgraph_wire_v1_index } from "./index_pb.js";
+import type { Placement } from "./transaction_pb.js";
+import { file_qgraph_wire_v1_transaction } from "./transaction_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file qgraph/wire/v1/snapshot.proto.
  */
 export const file_qgraph_wire_v1_snapshot: GenFile = /*@__PURE__*/
-  fileDesc("Ch1xZ3JhcGgvd2lyZS92MS9zbmFwc2hvdC5wcm90bxIOcWdyYXBoLndpcmUudjEiuQEKD1NuYXBzaG90UmVxdWVzdBIQCghzbmFwc2hvdBgBIAEoBhINCgVzdGFydBgCIAEoCRILCgNlbmQYAyABKAkSKgoEc3RlcBgEIAEoDjIcLnFncmFwaC53aXJlLnYxLlNuYXBzaG90U3RlcBINCgVzaGFyZBgFIAEoDRIOCgZzZXJ2ZXIYBiABKA0SCwoDcGluGAcgASgGEhAKCHBvc2l0aW9uGAggASgEEg4KBm1hcmtlchgJIAEoBCKgAQoQU25hcHNob3RSZXNwb25zZRIOCgZzZXJ2ZXIYASABKA0SCwoDcGluGAIgASgGEg4KBm1hcmtlchgDIAEoBBIvCgdjb21taXRzGAQgAygLMh4ucWdyYXBoLndpcmUudjEuU25hcHNob3RDb21taXQSDAoEa2V5cxgFIAMoCRIOCgZ2YWx1ZXMYBiADKAwSEAoIaGFzX21vcmUYByABKAgidAoOU25hcHNob3RDb21taXQSEgoKdm90ZV9pbmRleBgBIAEoBBIUCgxjb21taXRfaW5kZXgYAiABKAQSEQoJb3duX2Nsb2NrGAMgASgMEhQKDGRlcGVuZGVuY2llcxgEIAMoBBIPCgdjaGFuZ2VzGAUgASgMIlgKGEZvcndhcmRlZFNuYXBzaG90UmVxdWVzdBIKCgJpZBgBIAEoBhIwCgdyZXF1ZXN0GAIgASgLMh8ucWdyYXBoLndpcmUudjEuU25hcHNob3RSZXF1ZXN0Im4KC0JhY2t1cEJsb2NrEi8KB29iamVjdHMYASADKAsyHi5xZ3JhcGgud2lyZS52MS5TbmFwc2hvdE9iamVjdBIuCgdzdW1tYXJ5GAIgASgLMh0ucWdyYXBoLndpcmUudjEuQmFja3VwU3VtbWFyeSJhCg5TbmFwc2hvdE9iamVjdBILCgNrZXkYASABKAkSDwoHY29udGVudBgCIAEoDBIxCghjb3VudGVycxgDIAMoCzIfLnFncmFwaC53aXJlLnYxLlNuYXBzaG90Q291bnRlciIuCg9TbmFwc2hvdENvdW50ZXISDAoEbmFtZRgBIAEoCRINCgV2YWx1ZRgCIAEoEiJfCg1CYWNrdXBTdW1tYXJ5EhAKCHNuYXBzaG90GAEgASgGEhIKCmNsdXN0ZXJfaWQYAiABKAYSEgoKc3RhcnRlZF9hdBgDIAEoAxIUCgxvYmplY3RfY291bnQYBCABKAQq8QEKDFNuYXBzaG90U3RlcBIVChFTTkFQU0hPVF9TVEVQX1BJThAAEhYKElNOQVBTSE9UX1NURVBfTUFSSxABEh4KGlNOQVBTSE9UX1NURVBfTElTVF9DT01NSVRTEAISHgoaU05BUFNIT1RfU1RFUF9SRUFEX0NPTU1JVFMQAxIdChlTTkFQU0hPVF9TVEVQX1JFQURfQk9ESUVTEAQSHwobU05BUFNIT1RfU1RFUF9SRUFEX0NPVU5URVJTEAUSGQoVU05BUFNIT1RfU1RFUF9SRUxFQVNFEAYSFwoTU05BUFNIT1RfU1RFUF9SRU5FVxAHQjFaL2dpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC93aXJlYgZwcm90bzM");
+  fileDesc("Ch1xZ3JhcGgvd2lyZS92MS9zbmFwc2hvdC5wcm90bxIOcWdyYXBoLndpcmUudjEi1QEKD1NuYXBzaG90UmVxdWVzdBIQCghzbmFwc2hvdBgBIAEoBhINCgVzdGFydBgCIAEoCRILCgNlbmQYAyABKAkSKgoEc3RlcBgEIAEoDjIcLnFncmFwaC53aXJlLnYxLlNuYXBzaG90U3RlcBINCgVzaGFyZBgFIAEoDRIOCgZzZXJ2ZXIYBiABKA0SCwoDcGluGAcgASgGEhAKCHBvc2l0aW9uGAggASgEEgsKA2N1dBgKIAEoBBIXCg9saXN0c19sb2NhdGlvbnMYCyABKAhKBAgJEAoi+AEKEFNuYXBzaG90UmVzcG9uc2USDgoGc2VydmVyGAEgASgNEgsKA3BpbhgCIAEoBhIMCgRrZXlzGAUgAygJEg4KBnZhbHVlcxgGIAMoDBIQCghoYXNfbW9yZRgHIAEoCBIMCgR0aW1lGAggASgEEg0KBWluZGV4GAkgASgEEiwKB2NoYW5nZXMYCiADKAsyGy5xZ3JhcGgud2lyZS52MS5TaGFyZENoYW5nZRIWCg5hd2FpdHNfdXBncmFkZRgLIAEoCBISCgpwbGFjZW1lbnRzGAwgAygMEhQKDGZvcndhcmRlZF90bxgNIAMoDUoECAMQBEoECAQQBSI/CgtTaGFyZENoYW5nZRINCgVpbmRleBgBIAEoBBITCgtjb21taXRfdGltZRgCIAEoBBIMCgRwYXJ0GAMgASgMIngKDkJhcnJpZXJSZXF1ZXN0EgoKAmlkGAEgASgGEikKBHN0ZXAYAiABKA4yGy5xZ3JhcGgud2lyZS52MS5CYXJyaWVyU3RlcBIOCgZzaGFyZHMYAyADKA0SEgoKdGltZW91dF9tcxgEIAEoDRILCgNjdXQYBSABKAQifwoMQmFycmllclJlcGx5EgoKAmlkGAEgASgGEikKBHN0ZXAYAiABKA4yGy5xZ3JhcGgud2lyZS52MS5CYXJyaWVyU3RlcBIMCgR0aW1lGAMgASgEEhMKC2xvc3Rfc2hhcmRzGAQgAygNEhUKDWhhc190aW1lZF9vdXQYBSABKAgiWAoYRm9yd2FyZGVkU25hcHNob3RSZXF1ZXN0EgoKAmlkGAEgASgGEjAKB3JlcXVlc3QYAiABKAsyHy5xZ3JhcGgud2lyZS52MS5TbmFwc2hvdFJlcXVlc3QipwEKC0JhY2t1cEJsb2NrEi8KB29iamVjdHMYASADKAsyHi5xZ3JhcGgud2lyZS52MS5TbmFwc2hvdE9iamVjdBIuCgdzdW1tYXJ5GAIgASgLMh0ucWdyYXBoLndpcmUudjEuQmFja3VwU3VtbWFyeRI3CgpkZXBsb3ltZW50GIIBIAEoCzIiLnFncmFwaC53aXJlLnYxLkZ1bmN0aW9uRGVwbG95bWVudCKlAQoOU25hcHNob3RPYmplY3QSCwoDa2V5GAEgASgJEg8KB2NvbnRlbnQYAiABKAwSMQoIY291bnRlcnMYAyADKAsyHy5xZ3JhcGgud2lyZS52MS5TbmFwc2hvdENvdW50ZXISLAoJcGxhY2VtZW50GAQgASgLMhkucWdyYXBoLndpcmUudjEuUGxhY2VtZW50EhQKDGZvcndhcmRlZF90bxgFIAEoDSIuCg9TbmFwc2hvdENvdW50ZXISDAoEbmFtZRgBIAEoCRINCgV2YWx1ZRgCIAEoEiKsAQoNQmFja3VwU3VtbWFyeRIQCghzbmFwc2hvdBgBIAEoBhISCgpjbHVzdGVyX2lkGAIgASgGEhIKCnN0YXJ0ZWRfYXQYAyABKAMSFAoMb2JqZWN0X2NvdW50GAQgASgEEhwKFGFuY2VzdG9yX2NsdXN0ZXJfaWRzGCggAygGEi0KB2luZGV4ZXMYMiADKAsyHC5xZ3JhcGgud2lyZS52MS5DYXRhbG9nSW5kZXgqlgIKDFNuYXBzaG90U3RlcBIVChFTTkFQU0hPVF9TVEVQX1BJThAAEhkKFVNOQVBTSE9UX1NURVBfQkFSUklFUhAIEhkKFVNOQVBTSE9UX1NURVBfUkVTT0xWRRAJEh8KG1NOQVBTSE9UX1NURVBfRU5EX1JFVEVOVElPThAKEh4KGlNOQVBTSE9UX1NURVBfUkVBRF9DSEFOR0VTEAsSHQoZU05BUFNIT1RfU1RFUF9SRUFEX0JPRElFUxAEEh8KG1NOQVBTSE9UX1NURVBfUkVBRF9DT1VOVEVSUxAFEhkKFVNOQVBTSE9UX1NURVBfUkVMRUFTRRAGEhcKE1NOQVBTSE9UX1NURVBfUkVORVcQByIECAEQAypuCgtCYXJyaWVyU3RlcBIWChJCQVJSSUVSX1NURVBfQ0hFQ0sQABIWChJCQVJSSUVSX1NURVBfUEFVU0UQARIWChJCQVJSSUVSX1NURVBfQ0xPU0UQAhIXChNCQVJSSUVSX1NURVBfQ0FOQ0VMEANCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_function, file_qgraph_wire_v1_index, file_qgraph_wire_v1_transaction]);
 
 /**
  * @generated from message qgraph.wire.v1.SnapshotRequest
@@ -48,7 +54,7 @@ export type SnapshotRequest = Message<"qgraph.wire.v1.SnapshotRequest"> & {
   shard: number;
 
   /**
-   * that has the pin; PIN and MARK go to the leader instead
+   * that has the pin; PIN, BARRIER and RESOLVE go to the leader instead
    *
    * @generated from field: uint32 server = 6;
    */
@@ -60,18 +66,26 @@ export type SnapshotRequest = Message<"qgraph.wire.v1.SnapshotRequest"> & {
   pin: bigint;
 
   /**
-   * the count of commits or pages already received
+   * For END_RETENTION: the index from RESOLVE. For READ_CHANGES: the index of the last change already
+   * received. Otherwise the count of pages already received.
    *
    * @generated from field: uint64 position = 8;
    */
   position: bigint;
 
   /**
-   * for LIST_COMMITS
+   * for RESOLVE
    *
-   * @generated from field: uint64 marker = 9;
+   * @generated from field: uint64 cut = 10;
    */
-  marker: bigint;
+  cut: bigint;
+
+  /**
+   * for READ_BODIES: only forwarding records and placed bodies, without content
+   *
+   * @generated from field: bool lists_locations = 11;
+   */
+  listsLocations: boolean;
 };
 
 /**
@@ -96,18 +110,6 @@ export type SnapshotResponse = Message<"qgraph.wire.v1.SnapshotResponse"> & {
   pin: bigint;
 
   /**
-   * @generated from field: uint64 marker = 3;
-   */
-  marker: bigint;
-
-  /**
-   * in the order of their commit entries
-   *
-   * @generated from field: repeated qgraph.wire.v1.SnapshotCommit commits = 4;
-   */
-  commits: SnapshotCommit[];
-
-  /**
    * ascending
    *
    * @generated from field: repeated string keys = 5;
@@ -122,9 +124,55 @@ export type SnapshotResponse = Message<"qgraph.wire.v1.SnapshotResponse"> & {
   values: Uint8Array[];
 
   /**
+   * for END_RETENTION: the pin has changes
+   *
    * @generated from field: bool has_more = 7;
    */
   hasMore: boolean;
+
+  /**
+   * for PIN: the highest commit time in the pinned items; for BARRIER: the cut
+   *
+   * @generated from field: uint64 time = 8;
+   */
+  time: bigint;
+
+  /**
+   * for RESOLVE
+   *
+   * @generated from field: uint64 index = 9;
+   */
+  index: bigint;
+
+  /**
+   * by ascending index
+   *
+   * @generated from field: repeated qgraph.wire.v1.ShardChange changes = 10;
+   */
+  changes: ShardChange[];
+
+  /**
+   * with a failure: the step can succeed once the cluster has version 2
+   *
+   * @generated from field: bool awaits_upgrade = 11;
+   */
+  awaitsUpgrade: boolean;
+
+  /**
+   * For READ_BODIES, these are parallel to keys.
+   *
+   * each an encoded Placement
+   *
+   * @generated from field: repeated bytes placements = 12;
+   */
+  placements: Uint8Array[];
+
+  /**
+   * only with lists_locations; see SnapshotObject
+   *
+   * @generated from field: repeated uint32 forwarded_to = 13;
+   */
+  forwardedTo: number[];
 };
 
 /**
@@ -135,47 +183,119 @@ export const SnapshotResponseSchema: GenMessage<SnapshotResponse> = /*@__PURE__*
   messageDesc(file_qgraph_wire_v1_snapshot, 1);
 
 /**
- * SnapshotCommit is a commit that a shard applied after its pin.
+ * ShardChange is a commit that a shard has applied.
  *
- * @generated from message qgraph.wire.v1.SnapshotCommit
+ * @generated from message qgraph.wire.v1.ShardChange
  */
-export type SnapshotCommit = Message<"qgraph.wire.v1.SnapshotCommit"> & {
+export type ShardChange = Message<"qgraph.wire.v1.ShardChange"> & {
   /**
-   * @generated from field: uint64 vote_index = 1;
-   */
-  voteIndex: bigint;
-
-  /**
-   * @generated from field: uint64 commit_index = 2;
-   */
-  commitIndex: bigint;
-
-  /**
-   * @generated from field: bytes own_clock = 3;
-   */
-  ownClock: Uint8Array;
-
-  /**
-   * see Vote
+   * of the log entry that applied it
    *
-   * @generated from field: repeated uint64 dependencies = 4;
+   * @generated from field: uint64 index = 1;
    */
-  dependencies: bigint[];
+  index: bigint;
 
   /**
-   * an encoded Part, with the writes and adds within the snapshot's range
-   *
-   * @generated from field: bytes changes = 5;
+   * @generated from field: uint64 commit_time = 2;
    */
-  changes: Uint8Array;
+  commitTime: bigint;
+
+  /**
+   * an encoded Part, with the writes and adds within the requested range
+   *
+   * @generated from field: bytes part = 3;
+   */
+  part: Uint8Array;
 };
 
 /**
- * Describes the message qgraph.wire.v1.SnapshotCommit.
- * Use `create(SnapshotCommitSchema)` to create a new message.
+ * Describes the message qgraph.wire.v1.ShardChange.
+ * Use `create(ShardChangeSchema)` to create a new message.
  */
-export const SnapshotCommitSchema: GenMessage<SnapshotCommit> = /*@__PURE__*/
+export const ShardChangeSchema: GenMessage<ShardChange> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_snapshot, 2);
+
+/**
+ * @generated from message qgraph.wire.v1.BarrierRequest
+ */
+export type BarrierRequest = Message<"qgraph.wire.v1.BarrierRequest"> & {
+  /**
+   * @generated from field: fixed64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: qgraph.wire.v1.BarrierStep step = 2;
+   */
+  step: BarrierStep;
+
+  /**
+   * that the receiver must lead
+   *
+   * @generated from field: repeated uint32 shards = 3;
+   */
+  shards: number[];
+
+  /**
+   * @generated from field: uint32 timeout_ms = 4;
+   */
+  timeoutMs: number;
+
+  /**
+   * for CLOSE
+   *
+   * @generated from field: uint64 cut = 5;
+   */
+  cut: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.BarrierRequest.
+ * Use `create(BarrierRequestSchema)` to create a new message.
+ */
+export const BarrierRequestSchema: GenMessage<BarrierRequest> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_snapshot, 3);
+
+/**
+ * BarrierReply voids the barrier if it has lost_shards or has_timed_out.
+ *
+ * @generated from message qgraph.wire.v1.BarrierReply
+ */
+export type BarrierReply = Message<"qgraph.wire.v1.BarrierReply"> & {
+  /**
+   * @generated from field: fixed64 id = 1;
+   */
+  id: bigint;
+
+  /**
+   * @generated from field: qgraph.wire.v1.BarrierStep step = 2;
+   */
+  step: BarrierStep;
+
+  /**
+   * for PAUSE
+   *
+   * @generated from field: uint64 time = 3;
+   */
+  time: bigint;
+
+  /**
+   * @generated from field: repeated uint32 lost_shards = 4;
+   */
+  lostShards: number[];
+
+  /**
+   * @generated from field: bool has_timed_out = 5;
+   */
+  hasTimedOut: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.BarrierReply.
+ * Use `create(BarrierReplySchema)` to create a new message.
+ */
+export const BarrierReplySchema: GenMessage<BarrierReply> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_snapshot, 4);
 
 /**
  * @generated from message qgraph.wire.v1.ForwardedSnapshotRequest
@@ -199,7 +319,7 @@ export type ForwardedSnapshotRequest = Message<"qgraph.wire.v1.ForwardedSnapshot
  * Use `create(ForwardedSnapshotRequestSchema)` to create a new message.
  */
 export const ForwardedSnapshotRequestSchema: GenMessage<ForwardedSnapshotRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_snapshot, 3);
+  messageDesc(file_qgraph_wire_v1_snapshot, 5);
 
 /**
  * BackupBlock is a block of a backup file, and has either objects or a summary.
@@ -218,6 +338,11 @@ export type BackupBlock = Message<"qgraph.wire.v1.BackupBlock"> & {
    * @generated from field: qgraph.wire.v1.BackupSummary summary = 2;
    */
   summary?: BackupSummary | undefined;
+
+  /**
+   * @generated from field: qgraph.wire.v1.FunctionDeployment deployment = 130;
+   */
+  deployment?: FunctionDeployment | undefined;
 };
 
 /**
@@ -225,7 +350,7 @@ export type BackupBlock = Message<"qgraph.wire.v1.BackupBlock"> & {
  * Use `create(BackupBlockSchema)` to create a new message.
  */
 export const BackupBlockSchema: GenMessage<BackupBlock> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_snapshot, 4);
+  messageDesc(file_qgraph_wire_v1_snapshot, 6);
 
 /**
  * @generated from message qgraph.wire.v1.SnapshotObject
@@ -249,6 +374,20 @@ export type SnapshotObject = Message<"qgraph.wire.v1.SnapshotObject"> & {
    * @generated from field: repeated qgraph.wire.v1.SnapshotCounter counters = 3;
    */
   counters: SnapshotCounter[];
+
+  /**
+   * unset if the object has no group
+   *
+   * @generated from field: qgraph.wire.v1.Placement placement = 4;
+   */
+  placement?: Placement | undefined;
+
+  /**
+   * never in a backup: 1 plus the shard that this forwarding record names
+   *
+   * @generated from field: uint32 forwarded_to = 5;
+   */
+  forwardedTo: number;
 };
 
 /**
@@ -256,7 +395,7 @@ export type SnapshotObject = Message<"qgraph.wire.v1.SnapshotObject"> & {
  * Use `create(SnapshotObjectSchema)` to create a new message.
  */
 export const SnapshotObjectSchema: GenMessage<SnapshotObject> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_snapshot, 5);
+  messageDesc(file_qgraph_wire_v1_snapshot, 7);
 
 /**
  * @generated from message qgraph.wire.v1.SnapshotCounter
@@ -278,7 +417,7 @@ export type SnapshotCounter = Message<"qgraph.wire.v1.SnapshotCounter"> & {
  * Use `create(SnapshotCounterSchema)` to create a new message.
  */
 export const SnapshotCounterSchema: GenMessage<SnapshotCounter> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_snapshot, 6);
+  messageDesc(file_qgraph_wire_v1_snapshot, 8);
 
 /**
  * @generated from message qgraph.wire.v1.BackupSummary
@@ -305,6 +444,20 @@ export type BackupSummary = Message<"qgraph.wire.v1.BackupSummary"> & {
    * @generated from field: uint64 object_count = 4;
    */
   objectCount: bigint;
+
+  /**
+   * see Layout
+   *
+   * @generated from field: repeated fixed64 ancestor_cluster_ids = 40;
+   */
+  ancestorClusterIds: bigint[];
+
+  /**
+   * a restore builds their entries again
+   *
+   * @generated from field: repeated qgraph.wire.v1.CatalogIndex indexes = 50;
+   */
+  indexes: CatalogIndex[];
 };
 
 /**
@@ -312,42 +465,47 @@ export type BackupSummary = Message<"qgraph.wire.v1.BackupSummary"> & {
  * Use `create(BackupSummarySchema)` to create a new message.
  */
 export const BackupSummarySchema: GenMessage<BackupSummary> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_snapshot, 7);
+  messageDesc(file_qgraph_wire_v1_snapshot, 9);
 
 /**
- * The steps of a snapshot (S9) on one shard. Each may be repeated. CODE_NOT_FOUND means that the pin
+ * The steps of a snapshot (H8) on one shard. Each may be repeated. CODE_NOT_FOUND means that the pin
  * is lost, so the snapshot must start again.
  *
  * @generated from enum qgraph.wire.v1.SnapshotStep
  */
 export enum SnapshotStep {
   /**
-   * keep the stored items as they are, and record the commits that follow
+   * keep the stored items as they are, and retain the changes that follow
    *
    * @generated from enum value: SNAPSHOT_STEP_PIN = 0;
    */
   PIN = 0,
 
   /**
-   * once every shard is pinned: get a marker from the current leader
+   * once every shard is pinned, on shard 0 only: get the time of a barrier's cut (H6)
    *
-   * @generated from enum value: SNAPSHOT_STEP_MARK = 1;
+   * @generated from enum value: SNAPSHOT_STEP_BARRIER = 8;
    */
-  MARK = 1,
+  BARRIER = 8,
 
   /**
-   * CODE_RETRY until each vote up to the marker is decided
+   * get an index through which the shard has applied the whole cut (H5)
    *
-   * @generated from enum value: SNAPSHOT_STEP_LIST_COMMITS = 2;
+   * @generated from enum value: SNAPSHOT_STEP_RESOLVE = 9;
    */
-  LIST_COMMITS = 2,
+  RESOLVE = 9,
 
   /**
-   * the same list, with the changes
+   * CODE_RETRY until the pin has the changes through that index
    *
-   * @generated from enum value: SNAPSHOT_STEP_READ_COMMITS = 3;
+   * @generated from enum value: SNAPSHOT_STEP_END_RETENTION = 10;
    */
-  READ_COMMITS = 3,
+  END_RETENTION = 10,
+
+  /**
+   * @generated from enum value: SNAPSHOT_STEP_READ_CHANGES = 11;
+   */
+  READ_CHANGES = 11,
 
   /**
    * @generated from enum value: SNAPSHOT_STEP_READ_BODIES = 4;
@@ -377,4 +535,45 @@ export enum SnapshotStep {
  */
 export const SnapshotStepSchema: GenEnum<SnapshotStep> = /*@__PURE__*/
   enumDesc(file_qgraph_wire_v1_snapshot, 0);
+
+/**
+ * The rounds of a barrier (H6); see package barrier.
+ *
+ * @generated from enum qgraph.wire.v1.BarrierStep
+ */
+export enum BarrierStep {
+  /**
+   * only answer
+   *
+   * @generated from enum value: BARRIER_STEP_CHECK = 0;
+   */
+  CHECK = 0,
+
+  /**
+   * pause new votes, and answer with the time
+   *
+   * @generated from enum value: BARRIER_STEP_PAUSE = 1;
+   */
+  PAUSE = 1,
+
+  /**
+   * resume, and answer once cut is closed
+   *
+   * @generated from enum value: BARRIER_STEP_CLOSE = 2;
+   */
+  CLOSE = 2,
+
+  /**
+   * resume
+   *
+   * @generated from enum value: BARRIER_STEP_CANCEL = 3;
+   */
+  CANCEL = 3,
+}
+
+/**
+ * Describes the enum qgraph.wire.v1.BarrierStep.
+ */
+export const BarrierStepSchema: GenEnum<BarrierStep> = /*@__PURE__*/
+  enumDesc(file_qgraph_wire_v1_snapshot, 1);
 

@@ -4,13 +4,17 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { CallRecord } from "./call_pb.js";
+import { file_qgraph_wire_v1_call } from "./call_pb.js";
+import type { CatalogMismatch, UniqueViolation, WriteIndexing } from "./index_pb.js";
+import { file_qgraph_wire_v1_index } from "./index_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file qgraph/wire/v1/transaction.proto.
  */
 export const file_qgraph_wire_v1_transaction: GenFile = /*@__PURE__*/
-  fileDesc("CiBxZ3JhcGgvd2lyZS92MS90cmFuc2FjdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEiOwoHQ29udGVudBINCgV2YWx1ZRgBIAEoDBIhCgRyZWZzGAIgAygLMhMucWdyYXBoLndpcmUudjEuUmVmIiEKA1JlZhINCgVsYWJlbBgBIAEoCRILCgNrZXkYAiABKAki0QEKBEl0ZW0SCwoDa2V5GAEgASgJEg8KB2NvdW50ZXIYAiABKAkSDwoHdmVyc2lvbhgDIAEoBBIOCgZhYnNlbnQYBCABKAgSDwoHY29udGVudBgFIAEoDBIVCg1jb3VudGVyX3ZhbHVlGAYgASgSEg0KBWNsb2NrGAcgASgMEhIKCnJlYWRfaW5kZXgYCCABKAQSCwoDaG90GAkgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgKIAEoBhIWCg5sZWFkZXJfYWRkcmVzcxgLIAEoCSJhCgRSZWFkEgsKA2tleRgBIAEoCRIPCgdjb3VudGVyGAIgASgJEg8KB3ZlcnNpb24YAyABKAQSDgoGYWJzZW50GAQgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgFIAEoBiJTCglSYW5nZVJlYWQSDQoFc3RhcnQYASABKAkSCwoDZW5kGAIgASgJEhQKDGxlYWRlcl9pbmRleBgDIAEoBBIUCgxjaGFuZ2VfY291bnQYBCABKAQieQoFV3JpdGUSCwoDa2V5GAEgASgJEg8KB2NvbnRlbnQYAiABKAwSDgoGZGVsZXRlGAMgASgIEhYKDmNsZWFyX2NvdW50ZXJzGAQgASgIEioKCXJlZl9lZGl0cxgFIAMoCzIXLnFncmFwaC53aXJlLnYxLlJlZkVkaXQiOwoHUmVmRWRpdBIgCgNyZWYYASABKAsyEy5xZ3JhcGgud2lyZS52MS5SZWYSDgoGcmVtb3ZlGAIgASgIImYKA0FkZBILCgNrZXkYASABKAkSDwoHY291bnRlchgCIAEoCRINCgVkZWx0YRgDIAEoEhIQCgNtaW4YBCABKBJIAIgBARIQCgNtYXgYBSABKBJIAYgBAUIGCgRfbWluQgYKBF9tYXgirwEKBFBhcnQSDQoFc2hhcmQYASABKA0SIwoFcmVhZHMYAiADKAsyFC5xZ3JhcGgud2lyZS52MS5SZWFkEiUKBndyaXRlcxgDIAMoCzIVLnFncmFwaC53aXJlLnYxLldyaXRlEiEKBGFkZHMYBCADKAsyEy5xZ3JhcGgud2lyZS52MS5BZGQSKQoGcmFuZ2VzGAUgAygLMhkucWdyYXBoLndpcmUudjEuUmFuZ2VSZWFkIr4BCgZDb21taXQSFAoMYXR0ZW1wdF90aW1lGAEgASgEEhUKDWF0dGVtcHRfbm9uY2UYAiABKAYSEwoLdHJhbnNhY3Rpb24YAyABKAYSEAoIcHJpb3JpdHkYBCABKAQSEwoLcmV0cnlfY291bnQYBSABKA0SIwoFcGFydHMYBiADKAsyFC5xZ3JhcGgud2lyZS52MS5QYXJ0EhEKCWlzX2RpcmVjdBgHIAEoCBITCgtza2lwc19jYWNoZRgIIAEoCCKkAQoHRmFpbHVyZRIiCgRjb2RlGAEgASgOMhQucWdyYXBoLndpcmUudjEuQ29kZRIPCgdtZXNzYWdlGAIgASgJEiMKBWl0ZW1zGAMgAygLMhQucWdyYXBoLndpcmUudjEuSXRlbRISCgpzdGFsZV9rZXlzGAQgAygJEhQKDGlzX3NhdHVyYXRlZBgPIAEoCBIVCg1pc19xdWV1ZV9mdWxsGBAgASgIKrcCCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIOCgpDT0RFX1NUQUxFEAESDwoLQ09ERV9MT0NLRUQQAhIOCgpDT0RFX1JFVFJZEAMSFQoRQ09ERV9BVFRFTVBUX1RJTUUQBBIOCgpDT0RFX0JPVU5EEAUSEgoOQ09ERV9OT1RfRk9VTkQQBhIUChBDT0RFX1VOQVZBSUxBQkxFEAcSEwoPQ09ERV9PVkVSTE9BREVEEAgSEgoOQ09ERV9UT09fTEFSR0UQCRIQCgxDT0RFX0lOVkFMSUQQChIaChZDT0RFX1BFUk1JU1NJT05fREVOSUVEEAsSEQoNQ09ERV9JTl9ET1VCVBAMEhgKFENPREVfT1VUQ09NRV9FWFBJUkVEEA0SEwoPQ09ERV9OT1RfTEVBREVSEA5CMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw");
+  fileDesc("CiBxZ3JhcGgvd2lyZS92MS90cmFuc2FjdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEiOwoHQ29udGVudBINCgV2YWx1ZRgBIAEoDBIhCgRyZWZzGAIgAygLMhMucWdyYXBoLndpcmUudjEuUmVmIiEKA1JlZhINCgVsYWJlbBgBIAEoCRILCgNrZXkYAiABKAki0QEKBEl0ZW0SCwoDa2V5GAEgASgJEg8KB2NvdW50ZXIYAiABKAkSDwoHdmVyc2lvbhgDIAEoBBIOCgZhYnNlbnQYBCABKAgSDwoHY29udGVudBgFIAEoDBIVCg1jb3VudGVyX3ZhbHVlGAYgASgSEg0KBWNsb2NrGAcgASgMEhIKCnJlYWRfaW5kZXgYCCABKAQSCwoDaG90GAkgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgKIAEoBhIQCghsb2NhdGlvbhgMIAEoDUoECAsQDCJhCgRSZWFkEgsKA2tleRgBIAEoCRIPCgdjb3VudGVyGAIgASgJEg8KB3ZlcnNpb24YAyABKAQSDgoGYWJzZW50GAQgASgIEhoKEnNwZWN1bGF0aXZlX2JhbGxvdBgFIAEoBiJlCglSYW5nZVJlYWQSDQoFc3RhcnQYASABKAkSCwoDZW5kGAIgASgJEhQKDGxlYWRlcl9pbmRleBgDIAEoBBIUCgxjaGFuZ2VfY291bnQYBCABKAQSEAoIaXNfcXVlcnkYFCABKAgi6wEKC1NjYW5SZXF1ZXN0Eg0KBXNoYXJkGAEgASgNEg0KBXN0YXJ0GAIgASgJEgsKA2VuZBgDIAEoCRIXCg9jYXRhbG9nX3ZlcnNpb24YMiABKAQSDQoFbGltaXQYBCABKA0SEgoKdGltZW91dF9tcxgFIAEoDRITCgt0cmFuc2FjdGlvbhgGIAEoBhIeChZ0aHJvdWdoX3Nlc3Npb25fc2VydmVyGAcgASgIEhIKCmlzX3JldmVyc2UYFCABKAgSFwoPbGlzdHNfZGlyZWN0b3J5GBUgASgIEhMKC2NvdW50c19vbmx5GBYgASgIIu0BCgVXcml0ZRILCgNrZXkYASABKAkSDwoHY29udGVudBgCIAEoDBIOCgZkZWxldGUYAyABKAgSFgoOY2xlYXJfY291bnRlcnMYBCABKAgSKgoJcmVmX2VkaXRzGAUgAygLMhcucWdyYXBoLndpcmUudjEuUmVmRWRpdBIvCghpbmRleGluZxgyIAEoCzIdLnFncmFwaC53aXJlLnYxLldyaXRlSW5kZXhpbmcSEQoJcGxhY2VtZW50GAYgASgMEi4KCnJlbG9jYXRpb24YByABKAsyGi5xZ3JhcGgud2lyZS52MS5SZWxvY2F0aW9uIn4KClJlbG9jYXRpb24SEwoGdGFyZ2V0GAEgASgNSACIAQESDwoHdmVyc2lvbhgCIAEoBBIpCghjb3VudGVycxgDIAMoCzIXLnFncmFwaC53aXJlLnYxLkNvdW50ZXISFAoMaXNfcmVjcmVhdGVkGAQgASgIQgkKB190YXJnZXQiNwoHQ291bnRlchIMCgRuYW1lGAEgASgJEg0KBXZhbHVlGAIgASgSEg8KB3ZlcnNpb24YAyABKAQiXwoJUGxhY2VtZW50Eg0KBWdyb3VwGAEgASgGEhMKC2lzX2RlY2xhcmVkGAIgASgIEhYKDnByZXZpb3VzX2dyb3VwGAMgASgHEhYKDnJldmVyc2FsX2NvdW50GAQgASgNIj4KC0dyb3VwQ2hhbmdlEgsKA2tleRgBIAEoCRINCgVncm91cBgCIAEoBhITCgtpc19kZWNsYXJlZBgDIAEoCCKJAQoMU3RvcmVkT2JqZWN0Eg8KB3ZlcnNpb24YASABKAQSDwoHY29udGVudBgCIAEoDBIpCghjb3VudGVycxgDIAMoCzIXLnFncmFwaC53aXJlLnYxLkNvdW50ZXISLAoJcGxhY2VtZW50GAQgASgLMhkucWdyYXBoLndpcmUudjEuUGxhY2VtZW50Ij0KCFJlZGlyZWN0EiIKBHJlYWQYASABKAsyFC5xZ3JhcGgud2lyZS52MS5SZWFkEg0KBXNoYXJkGAIgASgNIjsKB1JlZkVkaXQSIAoDcmVmGAEgASgLMhMucWdyYXBoLndpcmUudjEuUmVmEg4KBnJlbW92ZRgCIAEoCCJmCgNBZGQSCwoDa2V5GAEgASgJEg8KB2NvdW50ZXIYAiABKAkSDQoFZGVsdGEYAyABKBISEAoDbWluGAQgASgSSACIAQESEAoDbWF4GAUgASgSSAGIAQFCBgoEX21pbkIGCgRfbWF4IpoCCgRQYXJ0Eg0KBXNoYXJkGAEgASgNEiMKBXJlYWRzGAIgAygLMhQucWdyYXBoLndpcmUudjEuUmVhZBIlCgZ3cml0ZXMYAyADKAsyFS5xZ3JhcGgud2lyZS52MS5Xcml0ZRIhCgRhZGRzGAQgAygLMhMucWdyYXBoLndpcmUudjEuQWRkEikKBnJhbmdlcxgFIAMoCzIZLnFncmFwaC53aXJlLnYxLlJhbmdlUmVhZBIpCgVjYWxscxgOIAMoCzIaLnFncmFwaC53aXJlLnYxLkNhbGxSZWNvcmQSGwoObWVhc3VyZWRfYnl0ZXMYBiABKARIAIgBARIOCgZvcmlnaW4YDSABKAxCEQoPX21lYXN1cmVkX2J5dGVzImUKDENoYW5nZU9yaWdpbhIUCgx3YWxsX3RpbWVfdXMYASABKAMSEQoJcHJpbmNpcGFsGAIgASgJEiwKB21lbWJlcnMYAyADKAsyGy5xZ3JhcGgud2lyZS52MS5CYXRjaE1lbWJlciJqCgtCYXRjaE1lbWJlchIRCglwcmluY2lwYWwYASABKAkSJQoGd3JpdGVzGAIgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSIQoEYWRkcxgDIAMoCzITLnFncmFwaC53aXJlLnYxLkFkZCLDBAoGQ29tbWl0EhQKDGF0dGVtcHRfdGltZRgBIAEoBBIVCg1hdHRlbXB0X25vbmNlGAIgASgGEhMKC3RyYW5zYWN0aW9uGAMgASgGEhAKCHByaW9yaXR5GAQgASgEEhMKC3JldHJ5X2NvdW50GAUgASgNEiMKBXBhcnRzGAYgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBIaChJiYWNrZ3JvdW5kX2Nvc3RfdXMYeCABKA0SFgoOaXNfbWFpbnRlbmFuY2UYKCABKAgSEQoJaXNfZGlyZWN0GAcgASgIEhkKEWhhc19hZHZpc29yeV9sb2NrGG4gASgIEhUKDWxvY2tfcHJpb3JpdHkYbyABKAQSEwoLc2tpcHNfY2FjaGUYCCABKAgSMgoNZ3JvdXBfY2hhbmdlcxgJIAMoCzIbLnFncmFwaC53aXJlLnYxLkdyb3VwQ2hhbmdlEhcKD2NhdGFsb2dfdmVyc2lvbhgyIAEoBBIQCghpc19iYXRjaBgzIAEoCBIcCg9yZXRhaW5pbmdfc2hhcmQYCiABKA1IAIgBARItCgdtZW1iZXJzGKoBIAMoCzIbLnFncmFwaC53aXJlLnYxLkJhdGNoTWVtYmVyEhYKDW9taXRzX21lbWJlcnMYqwEgASgIEhIKCXByaW5jaXBhbBisASABKAkSGQoQcmV0dXJuc192ZXJzaW9ucxiNASABKAgSFgoNY29udGVuZGVkX2tleRiOASABKAlCEgoQX3JldGFpbmluZ19zaGFyZCKWBAoHRmFpbHVyZRIiCgRjb2RlGAEgASgOMhQucWdyYXBoLndpcmUudjEuQ29kZRIPCgdtZXNzYWdlGAIgASgJEiMKBWl0ZW1zGAMgAygLMhQucWdyYXBoLndpcmUudjEuSXRlbRISCgpzdGFsZV9rZXlzGAQgAygJEgsKA2tleRhQIAEoCRIPCgdjb3VudGVyGFEgASgJEhEKCXF1ZXVlX2tleRhvIAEoCRISCgpuZWVkc19sb2NrGG4gASgIEisKCXJlZGlyZWN0cxgFIAMoCzIYLnFncmFwaC53aXJlLnYxLlJlZGlyZWN0EhkKEWhhc193cm9uZ19lbnRyaWVzGDIgASgIEjkKEGNhdGFsb2dfbWlzbWF0Y2gYMyABKAsyHy5xZ3JhcGgud2lyZS52MS5DYXRhbG9nTWlzbWF0Y2gSOQoQdW5pcXVlX3Zpb2xhdGlvbhg0IAEoCzIfLnFncmFwaC53aXJlLnYxLlVuaXF1ZVZpb2xhdGlvbhI2ChR1bnJlYWNoYWJsZV9yZXBsaWNhcxgGIAMoCzIYLnFncmFwaC53aXJlLnYxLkVuZHBvaW50EhcKD2lzX3RvdGFsX291dGFnZRgRIAEoCBIcChNyZWZ1c2VkX2NhbGxfbm9uY2VzGIwBIAMoBhIUCgxpc19zYXR1cmF0ZWQYDyABKAgSFQoNaXNfcXVldWVfZnVsbBgQIAEoCCIxCghFbmRwb2ludBIPCgdhZGRyZXNzGAEgASgJEhQKDGh0dHBfYWRkcmVzcxgCIAEoCSqMAwoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASDgoKQ09ERV9TVEFMRRABEg8KC0NPREVfTE9DS0VEEAISDgoKQ09ERV9SRVRSWRADEhUKEUNPREVfQVRURU1QVF9USU1FEAQSDgoKQ09ERV9CT1VORBAFEhIKDkNPREVfTk9UX0ZPVU5EEAYSFAoQQ09ERV9VTkFWQUlMQUJMRRAHEhMKD0NPREVfT1ZFUkxPQURFRBAIEhIKDkNPREVfVE9PX0xBUkdFEAkSEAoMQ09ERV9JTlZBTElEEAoSGgoWQ09ERV9QRVJNSVNTSU9OX0RFTklFRBALEhEKDUNPREVfSU5fRE9VQlQQDBIYChRDT0RFX09VVENPTUVfRVhQSVJFRBANEhMKD0NPREVfTk9UX0xFQURFUhAOEh8KG0NPREVfSURFTVBPVEVOQ1lfS0VZX1JFVVNFRBAPEhkKFUNPREVfVU5JUVVFX1ZJT0xBVElPThAyEhcKE0NPREVfQ1VSU09SX0VYUElSRUQQFEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_call, file_qgraph_wire_v1_index]);
 
 /**
  * Content is an object's body. Servers store and forward it in encoded form.
@@ -75,7 +79,7 @@ export type Item = Message<"qgraph.wire.v1.Item"> & {
   counter: string;
 
   /**
-   * The log index of the vote that wrote the body. For a counter, an opaque value that changes with
+   * Grows with each write of the body: the microsecond of its vote, or at cluster version 1 the log index. For a counter, an opaque value that changes with
    * each add; for an absent item, one that changes when the object is deleted.
    *
    * @generated from field: uint64 version = 3;
@@ -112,7 +116,7 @@ export type Item = Message<"qgraph.wire.v1.Item"> & {
   readIndex: bigint;
 
   /**
-   * The object is contended: read-write transactions should not read it from a cache.
+   * The object is contended: its writers should request an advisory lock.
    *
    * @generated from field: bool hot = 9;
    */
@@ -126,12 +130,11 @@ export type Item = Message<"qgraph.wire.v1.Item"> & {
   speculativeBallot: bigint;
 
   /**
-   * Set if transactions queue for this reserved object: the client should read it, and commit, through
-   * this server, which leads its shard.
+   * 1 plus the shard that answered, if the object has a group. Otherwise 0: the shard is the key's directory.
    *
-   * @generated from field: string leader_address = 11;
+   * @generated from field: uint32 location = 12;
    */
-  leaderAddress: string;
+  location: number;
 };
 
 /**
@@ -209,6 +212,13 @@ export type RangeRead = Message<"qgraph.wire.v1.RangeRead"> & {
    * @generated from field: uint64 change_count = 4;
    */
   changeCount: bigint;
+
+  /**
+   * it belongs to a QueryResult, so the client does not have its items
+   *
+   * @generated from field: bool is_query = 20;
+   */
+  isQuery: boolean;
 };
 
 /**
@@ -217,6 +227,96 @@ export type RangeRead = Message<"qgraph.wire.v1.RangeRead"> & {
  */
 export const RangeReadSchema: GenMessage<RangeRead> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_transaction, 4);
+
+/**
+ * ScanRequest reads bodies with keys in [start, end) on one shard. Its range validates the bodies of keys with a {tag}
+ * and, with lists_directory, the existence of the others.
+ *
+ * @generated from message qgraph.wire.v1.ScanRequest
+ */
+export type ScanRequest = Message<"qgraph.wire.v1.ScanRequest"> & {
+  /**
+   * @generated from field: uint32 shard = 1;
+   */
+  shard: number;
+
+  /**
+   * @generated from field: string start = 2;
+   */
+  start: string;
+
+  /**
+   * empty: no upper bound
+   *
+   * @generated from field: string end = 3;
+   */
+  end: string;
+
+  /**
+   * set by the builder of indexes: the shard must have this version, or a later one (H10)
+   *
+   * @generated from field: uint64 catalog_version = 50;
+   */
+  catalogVersion: bigint;
+
+  /**
+   * A truncated page may have fewer items, or none. The next one starts at the end of its range.
+   *
+   * @generated from field: uint32 limit = 4;
+   */
+  limit: number;
+
+  /**
+   * the time left until the transaction's deadline; 0: none
+   *
+   * @generated from field: uint32 timeout_ms = 5;
+   */
+  timeoutMs: number;
+
+  /**
+   * the advisory lock that the scan renews; 0: none
+   *
+   * @generated from field: fixed64 transaction = 6;
+   */
+  transaction: bigint;
+
+  /**
+   * see ReadRequest
+   *
+   * @generated from field: bool through_session_server = 7;
+   */
+  throughSessionServer: boolean;
+
+  /**
+   * These need cluster version 2.
+   *
+   * the page has the last keys, in descending order, and the next one ends at its start
+   *
+   * @generated from field: bool is_reverse = 20;
+   */
+  isReverse: boolean;
+
+  /**
+   * the items are the keys whose directory this shard is (P1), with the location of a moved object
+   *
+   * @generated from field: bool lists_directory = 21;
+   */
+  listsDirectory: boolean;
+
+  /**
+   * between servers: asks for ShardResponse.item_count instead of items
+   *
+   * @generated from field: bool counts_only = 22;
+   */
+  countsOnly: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ScanRequest.
+ * Use `create(ScanRequestSchema)` to create a new message.
+ */
+export const ScanRequestSchema: GenMessage<ScanRequest> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 5);
 
 /**
  * Write replaces, edits or deletes an object's body. A transaction has one Write per key.
@@ -254,6 +354,25 @@ export type Write = Message<"qgraph.wire.v1.Write"> & {
    * @generated from field: repeated qgraph.wire.v1.RefEdit ref_edits = 5;
    */
   refEdits: RefEdit[];
+
+  /**
+   * @generated from field: qgraph.wire.v1.WriteIndexing indexing = 50;
+   */
+  indexing?: WriteIndexing | undefined;
+
+  /**
+   * Only servers set these.
+   *
+   * an encoded Placement
+   *
+   * @generated from field: bytes placement = 6;
+   */
+  placement: Uint8Array;
+
+  /**
+   * @generated from field: qgraph.wire.v1.Relocation relocation = 7;
+   */
+  relocation?: Relocation | undefined;
 };
 
 /**
@@ -261,7 +380,212 @@ export type Write = Message<"qgraph.wire.v1.Write"> & {
  * Use `create(WriteSchema)` to create a new message.
  */
 export const WriteSchema: GenMessage<Write> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 5);
+  messageDesc(file_qgraph_wire_v1_transaction, 6);
+
+/**
+ * Relocation marks a write that moves an object, or changes its forwarding record (P1). With delete it
+ * removes what the shard has of the key. Otherwise it installs the object.
+ *
+ * @generated from message qgraph.wire.v1.Relocation
+ */
+export type Relocation = Message<"qgraph.wire.v1.Relocation"> & {
+  /**
+   * with delete: the object's new shard, which its directory records
+   *
+   * @generated from field: optional uint32 target = 1;
+   */
+  target?: number | undefined;
+
+  /**
+   * that the installed body keeps; 0: that of the vote
+   *
+   * @generated from field: uint64 version = 2;
+   */
+  version: bigint;
+
+  /**
+   * installed before the part's adds apply
+   *
+   * @generated from field: repeated qgraph.wire.v1.Counter counters = 3;
+   */
+  counters: Counter[];
+
+  /**
+   * the transaction's own write has clear_counters
+   *
+   * @generated from field: bool is_recreated = 4;
+   */
+  isRecreated: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Relocation.
+ * Use `create(RelocationSchema)` to create a new message.
+ */
+export const RelocationSchema: GenMessage<Relocation> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 7);
+
+/**
+ * @generated from message qgraph.wire.v1.Counter
+ */
+export type Counter = Message<"qgraph.wire.v1.Counter"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: sint64 value = 2;
+   */
+  value: bigint;
+
+  /**
+   * @generated from field: uint64 version = 3;
+   */
+  version: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Counter.
+ * Use `create(CounterSchema)` to create a new message.
+ */
+export const CounterSchema: GenMessage<Counter> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 8);
+
+/**
+ * Placement is stored with the body of an object that has a group.
+ *
+ * @generated from message qgraph.wire.v1.Placement
+ */
+export type Placement = Message<"qgraph.wire.v1.Placement"> & {
+  /**
+   * a hash; the object is on the shard that it selects
+   *
+   * @generated from field: fixed64 group = 1;
+   */
+  group: bigint;
+
+  /**
+   * by the application, so automatic placement leaves it
+   *
+   * @generated from field: bool is_declared = 2;
+   */
+  isDeclared: boolean;
+
+  /**
+   * the low bits of the group that it last left automatically
+   *
+   * @generated from field: fixed32 previous_group = 3;
+   */
+  previousGroup: number;
+
+  /**
+   * its automatic moves back to previous_group
+   *
+   * @generated from field: uint32 reversal_count = 4;
+   */
+  reversalCount: number;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Placement.
+ * Use `create(PlacementSchema)` to create a new message.
+ */
+export const PlacementSchema: GenMessage<Placement> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 9);
+
+/**
+ * GroupChange moves an object, after the transaction's write of it.
+ *
+ * @generated from message qgraph.wire.v1.GroupChange
+ */
+export type GroupChange = Message<"qgraph.wire.v1.GroupChange"> & {
+  /**
+   * @generated from field: string key = 1;
+   */
+  key: string;
+
+  /**
+   * 0: the object stays, and returns to automatic placement
+   *
+   * @generated from field: fixed64 group = 2;
+   */
+  group: bigint;
+
+  /**
+   * otherwise the change does not apply to an object with a declared group
+   *
+   * @generated from field: bool is_declared = 3;
+   */
+  isDeclared: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.GroupChange.
+ * Use `create(GroupChangeSchema)` to create a new message.
+ */
+export const GroupChangeSchema: GenMessage<GroupChange> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 10);
+
+/**
+ * StoredObject is all that a move carries.
+ *
+ * @generated from message qgraph.wire.v1.StoredObject
+ */
+export type StoredObject = Message<"qgraph.wire.v1.StoredObject"> & {
+  /**
+   * @generated from field: uint64 version = 1;
+   */
+  version: bigint;
+
+  /**
+   * @generated from field: bytes content = 2;
+   */
+  content: Uint8Array;
+
+  /**
+   * @generated from field: repeated qgraph.wire.v1.Counter counters = 3;
+   */
+  counters: Counter[];
+
+  /**
+   * @generated from field: qgraph.wire.v1.Placement placement = 4;
+   */
+  placement?: Placement | undefined;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.StoredObject.
+ * Use `create(StoredObjectSchema)` to create a new message.
+ */
+export const StoredObjectSchema: GenMessage<StoredObject> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 11);
+
+/**
+ * Redirect names the shard to ask for an object: that of its forwarding record, or its directory.
+ *
+ * @generated from message qgraph.wire.v1.Redirect
+ */
+export type Redirect = Message<"qgraph.wire.v1.Redirect"> & {
+  /**
+   * the key, with the counter of a read, or the whole element of a validation
+   *
+   * @generated from field: qgraph.wire.v1.Read read = 1;
+   */
+  read?: Read | undefined;
+
+  /**
+   * @generated from field: uint32 shard = 2;
+   */
+  shard: number;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Redirect.
+ * Use `create(RedirectSchema)` to create a new message.
+ */
+export const RedirectSchema: GenMessage<Redirect> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 12);
 
 /**
  * @generated from message qgraph.wire.v1.RefEdit
@@ -283,7 +607,7 @@ export type RefEdit = Message<"qgraph.wire.v1.RefEdit"> & {
  * Use `create(RefEditSchema)` to create a new message.
  */
 export const RefEditSchema: GenMessage<RefEdit> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 6);
+  messageDesc(file_qgraph_wire_v1_transaction, 13);
 
 /**
  * Add changes a counter if the result lies in [min, max]. A transaction has one Add per counter,
@@ -323,7 +647,7 @@ export type Add = Message<"qgraph.wire.v1.Add"> & {
  * Use `create(AddSchema)` to create a new message.
  */
 export const AddSchema: GenMessage<Add> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 7);
+  messageDesc(file_qgraph_wire_v1_transaction, 14);
 
 /**
  * Part is what a transaction does on one shard.
@@ -355,6 +679,27 @@ export type Part = Message<"qgraph.wire.v1.Part"> & {
    * @generated from field: repeated qgraph.wire.v1.RangeRead ranges = 5;
    */
   ranges: RangeRead[];
+
+  /**
+   * that this shard retains (C1); only servers set it
+   *
+   * @generated from field: repeated qgraph.wire.v1.CallRecord calls = 14;
+   */
+  calls: CallRecord[];
+
+  /**
+   * Set by the front end if it has measured the stored bytes that the part's reference edits and adds rewrite.
+   *
+   * @generated from field: optional uint64 measured_bytes = 6;
+   */
+  measuredBytes?: bigint | undefined;
+
+  /**
+   * an encoded ChangeOrigin; the front end sets it while changes are retained (H7)
+   *
+   * @generated from field: bytes origin = 13;
+   */
+  origin: Uint8Array;
 };
 
 /**
@@ -362,7 +707,73 @@ export type Part = Message<"qgraph.wire.v1.Part"> & {
  * Use `create(PartSchema)` to create a new message.
  */
 export const PartSchema: GenMessage<Part> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 8);
+  messageDesc(file_qgraph_wire_v1_transaction, 15);
+
+/**
+ * ChangeOrigin tells when and for whom an attempt ran. Only one part of the attempt has more than the time.
+ *
+ * @generated from message qgraph.wire.v1.ChangeOrigin
+ */
+export type ChangeOrigin = Message<"qgraph.wire.v1.ChangeOrigin"> & {
+  /**
+   * Unix time at the front end; nonzero
+   *
+   * @generated from field: int64 wall_time_us = 1;
+   */
+  wallTimeUs: bigint;
+
+  /**
+   * @generated from field: string principal = 2;
+   */
+  principal: string;
+
+  /**
+   * @generated from field: repeated qgraph.wire.v1.BatchMember members = 3;
+   */
+  members: BatchMember[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ChangeOrigin.
+ * Use `create(ChangeOriginSchema)` to create a new message.
+ */
+export const ChangeOriginSchema: GenMessage<ChangeOrigin> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 16);
+
+/**
+ * BatchMember is what one of the transactions of an attempt changes.
+ *
+ * @generated from message qgraph.wire.v1.BatchMember
+ */
+export type BatchMember = Message<"qgraph.wire.v1.BatchMember"> & {
+  /**
+   * of a call; only servers set it
+   *
+   * @generated from field: string principal = 1;
+   */
+  principal: string;
+
+  /**
+   * The attempt's last write of a key is in its part, and has no content or ref_edits here. An earlier one has no ref_edits.
+   *
+   * @generated from field: repeated qgraph.wire.v1.Write writes = 2;
+   */
+  writes: Write[];
+
+  /**
+   * without bounds
+   *
+   * @generated from field: repeated qgraph.wire.v1.Add adds = 3;
+   */
+  adds: Add[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.BatchMember.
+ * Use `create(BatchMemberSchema)` to create a new message.
+ */
+export const BatchMemberSchema: GenMessage<BatchMember> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 17);
 
 /**
  * Commit is one attempt to commit a transaction.
@@ -409,6 +820,20 @@ export type Commit = Message<"qgraph.wire.v1.Commit"> & {
   parts: Part[];
 
   /**
+   * set by the front end: the coordinator may spread its messages over this cost
+   *
+   * @generated from field: uint32 background_cost_us = 120;
+   */
+  backgroundCostUs: number;
+
+  /**
+   * set by the session server, from the session's Hello: it may commit during a restore
+   *
+   * @generated from field: bool is_maintenance = 40;
+   */
+  isMaintenance: boolean;
+
+  /**
    * the receiver is expected to lead a hot object of the attempt
    *
    * @generated from field: bool is_direct = 7;
@@ -416,11 +841,90 @@ export type Commit = Message<"qgraph.wire.v1.Commit"> & {
   isDirect: boolean;
 
   /**
+   * set by the front end that has granted it
+   *
+   * @generated from field: bool has_advisory_lock = 110;
+   */
+  hasAdvisoryLock: boolean;
+
+  /**
+   * of that lock; the front end replaces it
+   *
+   * @generated from field: uint64 lock_priority = 111;
+   */
+  lockPriority: bigint;
+
+  /**
    * the client will not cache the writes, so it needs no invalidations for them
    *
    * @generated from field: bool skips_cache = 8;
    */
   skipsCache: boolean;
+
+  /**
+   * at most one per key
+   *
+   * @generated from field: repeated qgraph.wire.v1.GroupChange group_changes = 9;
+   */
+  groupChanges: GroupChange[];
+
+  /**
+   * of the client's IndexedPrefixes; the front end replaces it by its own (H9)
+   *
+   * @generated from field: uint64 catalog_version = 50;
+   */
+  catalogVersion: bigint;
+
+  /**
+   * has the writes of several transactions
+   *
+   * @generated from field: bool is_batch = 51;
+   */
+  isBatch: boolean;
+
+  /**
+   * one of the client's parts (M3); by default its first (P7)
+   *
+   * @generated from field: optional uint32 retaining_shard = 10;
+   */
+  retainingShard?: number | undefined;
+
+  /**
+   * An attempt that carries several transactions has one of these. It needs members if Response.retains_changes.
+   *
+   * in serial order
+   *
+   * @generated from field: repeated qgraph.wire.v1.BatchMember members = 170;
+   */
+  members: BatchMember[];
+
+  /**
+   * @generated from field: bool omits_members = 171;
+   */
+  omitsMembers: boolean;
+
+  /**
+   * Only a server's call worker sets these.
+   *
+   * the caller, if the attempt has one transaction
+   *
+   * @generated from field: string principal = 172;
+   */
+  principal: string;
+
+  /**
+   * if the front end changes the parts, Response.items has each put's version and location
+   *
+   * @generated from field: bool returns_versions = 141;
+   */
+  returnsVersions: boolean;
+
+  /**
+   * of a batch that has waited for an earlier one
+   *
+   * @generated from field: string contended_key = 142;
+   */
+  contendedKey: string;
 };
 
 /**
@@ -428,7 +932,7 @@ export type Commit = Message<"qgraph.wire.v1.Commit"> & {
  * Use `create(CommitSchema)` to create a new message.
  */
 export const CommitSchema: GenMessage<Commit> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 9);
+  messageDesc(file_qgraph_wire_v1_transaction, 18);
 
 /**
  * @generated from message qgraph.wire.v1.Failure
@@ -459,6 +963,82 @@ export type Failure = Message<"qgraph.wire.v1.Failure"> & {
   staleKeys: string[];
 
   /**
+   * With CODE_BOUND: the counter that would leave its bounds. With CODE_STALE: one that has changed, if any.
+   *
+   * @generated from field: string key = 80;
+   */
+  key: string;
+
+  /**
+   * @generated from field: string counter = 81;
+   */
+  counter: string;
+
+  /**
+   * with CODE_LOCKED: see ShardLock.redirect_threshold
+   *
+   * @generated from field: string queue_key = 111;
+   */
+  queueKey: string;
+
+  /**
+   * with CODE_LOCKED: one of stale_keys is hot or has an advisory lock
+   *
+   * @generated from field: bool needs_lock = 110;
+   */
+  needsLock: boolean;
+
+  /**
+   * With CODE_STALE for a commit: no read was found stale, but these objects are on other shards. A new
+   * attempt with the same reads and writes may succeed.
+   *
+   * @generated from field: repeated qgraph.wire.v1.Redirect redirects = 5;
+   */
+  redirects: Redirect[];
+
+  /**
+   * With CODE_RETRY for a commit: its index entries were wrong. A new attempt with the same reads and writes and a
+   * retry_count may succeed.
+   *
+   * @generated from field: bool has_wrong_entries = 50;
+   */
+  hasWrongEntries: boolean;
+
+  /**
+   * between servers only
+   *
+   * @generated from field: qgraph.wire.v1.CatalogMismatch catalog_mismatch = 51;
+   */
+  catalogMismatch?: CatalogMismatch | undefined;
+
+  /**
+   * @generated from field: qgraph.wire.v1.UniqueViolation unique_violation = 52;
+   */
+  uniqueViolation?: UniqueViolation | undefined;
+
+  /**
+   * With CODE_UNAVAILABLE or CODE_IN_DOUBT: a majority of one shard's replicas, which this server cannot reach.
+   * If the servers are split, the client may reach them.
+   *
+   * @generated from field: repeated qgraph.wire.v1.Endpoint unreachable_replicas = 6;
+   */
+  unreachableReplicas: Endpoint[];
+
+  /**
+   * with CODE_UNAVAILABLE: this server reaches no leader of any shard
+   *
+   * @generated from field: bool is_total_outage = 17;
+   */
+  isTotalOutage: boolean;
+
+  /**
+   * with CODE_RETRY: these calls of a Prepare can never get a vote
+   *
+   * @generated from field: repeated fixed64 refused_call_nonces = 140;
+   */
+  refusedCallNonces: bigint[];
+
+  /**
    * with CODE_OVERLOADED: the overload has lasted, so clients should start less work
    *
    * @generated from field: bool is_saturated = 15;
@@ -478,7 +1058,31 @@ export type Failure = Message<"qgraph.wire.v1.Failure"> & {
  * Use `create(FailureSchema)` to create a new message.
  */
 export const FailureSchema: GenMessage<Failure> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_transaction, 10);
+  messageDesc(file_qgraph_wire_v1_transaction, 19);
+
+/**
+ * Endpoint has the addresses at which a server accepts clients.
+ *
+ * @generated from message qgraph.wire.v1.Endpoint
+ */
+export type Endpoint = Message<"qgraph.wire.v1.Endpoint"> & {
+  /**
+   * @generated from field: string address = 1;
+   */
+  address: string;
+
+  /**
+   * @generated from field: string http_address = 2;
+   */
+  httpAddress: string;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.Endpoint.
+ * Use `create(EndpointSchema)` to create a new message.
+ */
+export const EndpointSchema: GenMessage<Endpoint> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_transaction, 20);
 
 /**
  * @generated from enum qgraph.wire.v1.Code
@@ -497,7 +1101,7 @@ export enum Code {
   STALE = 1,
 
   /**
-   * An older transaction holds a lock or reservation. Rerun after a short backoff.
+   * Another transaction holds a lock. Rerun with an advisory lock, or after a short backoff.
    *
    * @generated from enum value: CODE_LOCKED = 2;
    */
@@ -511,7 +1115,7 @@ export enum Code {
   RETRY = 3,
 
   /**
-   * The attempt's time is at or below a floor, or too far ahead. Rerun with a later time.
+   * The attempt's time is at or below a low watermark, or too far ahead. Rerun with a later time.
    *
    * @generated from enum value: CODE_ATTEMPT_TIME = 4;
    */
@@ -577,6 +1181,27 @@ export enum Code {
    * @generated from enum value: CODE_NOT_LEADER = 14;
    */
   NOT_LEADER = 14,
+
+  /**
+   * The idempotency key of a call has committed with another request.
+   *
+   * @generated from enum value: CODE_IDEMPOTENCY_KEY_REUSED = 15;
+   */
+  IDEMPOTENCY_KEY_REUSED = 15,
+
+  /**
+   * See Failure.unique_violation. It is a read, as CODE_BOUND is.
+   *
+   * @generated from enum value: CODE_UNIQUE_VIOLATION = 50;
+   */
+  UNIQUE_VIOLATION = 50,
+
+  /**
+   * Some changes after a cursor of the change feed are not retained.
+   *
+   * @generated from enum value: CODE_CURSOR_EXPIRED = 20;
+   */
+  CURSOR_EXPIRED = 20,
 }
 
 /**

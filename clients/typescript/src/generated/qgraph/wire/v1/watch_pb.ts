@@ -4,7 +4,9 @@
 
 import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Item } from "./transaction_pb.js";
+import type { Query } from "./query_pb.js";
+import { file_qgraph_wire_v1_query } from "./query_pb.js";
+import type { Counter, Failure, Item } from "./transaction_pb.js";
 import { file_qgraph_wire_v1_transaction } from "./transaction_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,10 +14,10 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/watch.proto.
  */
 export const file_qgraph_wire_v1_watch: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS93YXRjaC5wcm90bxIOcWdyYXBoLndpcmUudjEiegoMV2F0Y2hSZXF1ZXN0EgoKAmlkGAEgASgGEgwKBGtleXMYAiADKAkSEAoIcHJlZml4ZXMYAyADKAkSEwoLaW50ZXJ2YWxfbXMYBCABKA0SEAoIcG9zaXRpb24YBSABKAQSFwoPbG9hZGVkX3Bvc2l0aW9uGAYgASgEInoKCldhdGNoRnJhbWUSCgoCaWQYASABKAYSEAoIcG9zaXRpb24YAiABKAQSIwoFaXRlbXMYAyADKAsyFC5xZ3JhcGgud2lyZS52MS5JdGVtEhIKCmNvbnNpc3RlbnQYBCABKAgSFQoNcmVsb2FkX3NoYXJkcxgFIAMoDSKhAQoRV2F0Y2hTdWJzY3JpcHRpb24SDgoGc3RyZWFtGAEgASgGEhQKDG9wZW5zX3N0cmVhbRgCIAEoCBIVCg1jbG9zZXNfc3RyZWFtGAMgASgIEhAKCHNlcXVlbmNlGAQgASgEEg0KBXNoYXJkGAUgASgNEgwKBGtleXMYBiADKAkSEAoIcHJlZml4ZXMYByADKAkSDgoGcmVtb3ZlGAggASgIItoBCglXYXRjaFB1c2gSDgoGc3RyZWFtGAEgASgGEiwKB2NoYW5nZXMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5XYXRjaENoYW5nZRIUCgxlbmRlZF9zaGFyZHMYAyADKA0SEAoIc2VxdWVuY2UYBCABKAQSDgoGc2hhcmRzGAUgAygNEhYKDnJlc29sdmVkX3RpbWVzGAYgAygEEigKBWxvY2tzGAcgAygLMhkucWdyYXBoLndpcmUudjEuV2F0Y2hMb2NrEhUKDWNsb3Nlc19zdHJlYW0YCCABKAgiVAoLV2F0Y2hDaGFuZ2USIgoEaXRlbRgBIAEoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SDAoEdGltZRgCIAEoBBITCgtsYXRlc3RfdGltZRgDIAEoBCImCglXYXRjaExvY2sSCwoDa2V5GAEgASgJEgwKBHRpbWUYAiABKARCMVovZ2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS93YXRjaC5wcm90bxIOcWdyYXBoLndpcmUudjEipAEKDFdhdGNoUmVxdWVzdBIKCgJpZBgBIAEoBhIMCgRrZXlzGAIgAygJEhAKCHByZWZpeGVzGAMgAygJEhMKC2ludGVydmFsX21zGAQgASgNEhAKCHBvc2l0aW9uGAUgASgEEhcKD2xvYWRlZF9wb3NpdGlvbhgGIAEoBBIoCgVxdWVyeRgHIAEoCzIZLnFncmFwaC53aXJlLnYxLkxpdmVRdWVyeSKSAQoJTGl2ZVF1ZXJ5Eg0KBXJvb3RzGAEgAygJEg4KBmxhYmVscxgCIAMoCRINCgVkZXB0aBgDIAEoDRINCgVsaW1pdBgEIAEoDRIQCghwcmVmaXhlcxgFIAMoCRIQCghjb3VudGVycxgGIAMoCRIkCgVyYW5nZRgHIAEoCzIVLnFncmFwaC53aXJlLnYxLlF1ZXJ5ItEBCgpXYXRjaEZyYW1lEgoKAmlkGAEgASgGEhAKCHBvc2l0aW9uGAIgASgEEiMKBWl0ZW1zGAMgAygLMhQucWdyYXBoLndpcmUudjEuSXRlbRISCgpjb25zaXN0ZW50GAQgASgIEhUKDXJlbG9hZF9zaGFyZHMYBSADKA0SKwoHbWVtYmVycxgGIAEoCzIaLnFncmFwaC53aXJlLnYxLk1lbWJlckVkaXQSKAoHZmFpbHVyZRgHIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUiNQoKTWVtYmVyRWRpdBInCgRydW5zGAEgAygLMhkucWdyYXBoLndpcmUudjEuTWVtYmVyUnVuIkcKCU1lbWJlclJ1bhISCgprZXB0X3N0YXJ0GAEgASgNEhIKCmtlcHRfY291bnQYAiABKA0SEgoKYWRkZWRfa2V5cxgDIAMoCSKHAgoRV2F0Y2hTdWJzY3JpcHRpb24SDgoGc3RyZWFtGAEgASgGEhQKDG9wZW5zX3N0cmVhbRgCIAEoCBIVCg1jbG9zZXNfc3RyZWFtGAMgASgIEhAKCHNlcXVlbmNlGAQgASgEEg0KBXNoYXJkGAUgASgNEgwKBGtleXMYBiADKAkSEAoIcHJlZml4ZXMYByADKAkSDgoGcmVtb3ZlGAggASgIEhYKDmFza3NfbG9jYXRpb25zGAkgASgIEhIKCm1vdmVkX2tleXMYCiADKAkSEAoIcGFnZV9rZXkYCyABKAkSFAoMaGFzX2NvdW50ZXJzGAwgASgIEhAKCHBhZ2VfY3V0GA0gASgEItoBCglXYXRjaFB1c2gSDgoGc3RyZWFtGAEgASgGEiwKB2NoYW5nZXMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5XYXRjaENoYW5nZRIUCgxlbmRlZF9zaGFyZHMYAyADKA0SEAoIc2VxdWVuY2UYBCABKAQSDgoGc2hhcmRzGAUgAygNEhYKDnJlc29sdmVkX3RpbWVzGAYgAygEEigKBWxvY2tzGAcgAygLMhkucWdyYXBoLndpcmUudjEuV2F0Y2hMb2NrEhUKDWNsb3Nlc19zdHJlYW0YCCABKAgihgIKC1dhdGNoQ2hhbmdlEiIKBGl0ZW0YASABKAsyFC5xZ3JhcGgud2lyZS52MS5JdGVtEgwKBHRpbWUYAiABKAQSEwoLbGF0ZXN0X3RpbWUYAyABKAQSGQoRYW5zd2VyZWRfc2VxdWVuY2UYBCABKAQSFwoKbmV4dF9zaGFyZBgFIAEoDUgAiAEBEhkKEXJlcGxhY2VzX2NvdW50ZXJzGAYgASgIEikKCGNvdW50ZXJzGAggAygLMhcucWdyYXBoLndpcmUudjEuQ291bnRlchInCgRwYWdlGAcgASgLMhkucWdyYXBoLndpcmUudjEuV2F0Y2hQYWdlQg0KC19uZXh0X3NoYXJkIlUKCVdhdGNoUGFnZRIUCgxoYXNfY291bnRlcnMYASABKAgSMgoNbGF0ZXJfY2hhbmdlcxgCIAMoCzIbLnFncmFwaC53aXJlLnYxLldhdGNoQ2hhbmdlIjYKCVdhdGNoTG9jaxILCgNrZXkYASABKAkSDAoEdGltZRgCIAEoBBIOCgZpc19hZGQYAyABKAhCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_query, file_qgraph_wire_v1_transaction]);
 
 /**
- * WatchRequest opens a watch if it has keys or prefixes. Otherwise it reports the progress of an
+ * WatchRequest opens a watch if it has keys, prefixes or a query. Otherwise it reports the progress of an
  * open one, and fails with CODE_NOT_FOUND if this connection has none with that id, or with
  * CODE_UNAVAILABLE (after taking effect) while the watch is stalled.
  *
@@ -59,6 +61,13 @@ export type WatchRequest = Message<"qgraph.wire.v1.WatchRequest"> & {
    * @generated from field: uint64 loaded_position = 6;
    */
   loadedPosition: bigint;
+
+  /**
+   * instead of keys and prefixes; needs cluster version 2
+   *
+   * @generated from field: qgraph.wire.v1.LiveQuery query = 7;
+   */
+  query?: LiveQuery | undefined;
 };
 
 /**
@@ -67,6 +76,66 @@ export type WatchRequest = Message<"qgraph.wire.v1.WatchRequest"> & {
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_watch, 0);
+
+/**
+ * LiveQuery is a watch whose objects the session server selects and loads. Its members are the keys of the
+ * traversal in breadth-first order, and then the objects under each prefix; or else those of the range. Each key is listed once.
+ *
+ * @generated from message qgraph.wire.v1.LiveQuery
+ */
+export type LiveQuery = Message<"qgraph.wire.v1.LiveQuery"> & {
+  /**
+   * @generated from field: repeated string roots = 1;
+   */
+  roots: string[];
+
+  /**
+   * of the references to follow; empty: all
+   *
+   * @generated from field: repeated string labels = 2;
+   */
+  labels: string[];
+
+  /**
+   * @generated from field: uint32 depth = 3;
+   */
+  depth: number;
+
+  /**
+   * the most members; 0: more than MaxWatchTargets is a failure
+   *
+   * @generated from field: uint32 limit = 4;
+   */
+  limit: number;
+
+  /**
+   * each contains a whole {tag}
+   *
+   * @generated from field: repeated string prefixes = 5;
+   */
+  prefixes: string[];
+
+  /**
+   * the counters to watch on every member
+   *
+   * @generated from field: repeated string counters = 6;
+   */
+  counters: string[];
+
+  /**
+   * of an index or a tag; instead of roots, prefixes and limit
+   *
+   * @generated from field: qgraph.wire.v1.Query range = 7;
+   */
+  range?: Query | undefined;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.LiveQuery.
+ * Use `create(LiveQuerySchema)` to create a new message.
+ */
+export const LiveQuerySchema: GenMessage<LiveQuery> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_watch, 1);
 
 /**
  * WatchFrame has the latest changes of watched keys. They override what the client has read.
@@ -99,12 +168,28 @@ export type WatchFrame = Message<"qgraph.wire.v1.WatchFrame"> & {
   consistent: boolean;
 
   /**
-   * Changes on these shards were missed. The client discards the items that it has for them and
-   * reads their keys again. The first frame of a watch names all its shards.
+   * Changes of the keys with these directory shards were missed. The client discards the items that it has
+   * for those keys and reads them again. The first frame of a watch names all its shards.
    *
    * @generated from field: repeated uint32 reload_shards = 5;
    */
   reloadShards: number[];
+
+  /**
+   * Only for a live query:
+   *
+   * set in the first consistent frame, and in each one whose members differ from the last
+   *
+   * @generated from field: qgraph.wire.v1.MemberEdit members = 6;
+   */
+  members?: MemberEdit | undefined;
+
+  /**
+   * the watch has ended
+   *
+   * @generated from field: qgraph.wire.v1.Failure failure = 7;
+   */
+  failure?: Failure | undefined;
 };
 
 /**
@@ -112,10 +197,58 @@ export type WatchFrame = Message<"qgraph.wire.v1.WatchFrame"> & {
  * Use `create(WatchFrameSchema)` to create a new message.
  */
 export const WatchFrameSchema: GenMessage<WatchFrame> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 1);
+  messageDesc(file_qgraph_wire_v1_watch, 2);
 
 /**
- * WatchSubscription changes what a leader pushes to a home server.
+ * MemberEdit builds a live query's list of members from the previous list.
+ *
+ * @generated from message qgraph.wire.v1.MemberEdit
+ */
+export type MemberEdit = Message<"qgraph.wire.v1.MemberEdit"> & {
+  /**
+   * @generated from field: repeated qgraph.wire.v1.MemberRun runs = 1;
+   */
+  runs: MemberRun[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.MemberEdit.
+ * Use `create(MemberEditSchema)` to create a new message.
+ */
+export const MemberEditSchema: GenMessage<MemberEdit> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_watch, 3);
+
+/**
+ * MemberRun appends kept_count members from the index kept_start of the previous list, and then added_keys.
+ *
+ * @generated from message qgraph.wire.v1.MemberRun
+ */
+export type MemberRun = Message<"qgraph.wire.v1.MemberRun"> & {
+  /**
+   * @generated from field: uint32 kept_start = 1;
+   */
+  keptStart: number;
+
+  /**
+   * @generated from field: uint32 kept_count = 2;
+   */
+  keptCount: number;
+
+  /**
+   * @generated from field: repeated string added_keys = 3;
+   */
+  addedKeys: string[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.MemberRun.
+ * Use `create(MemberRunSchema)` to create a new message.
+ */
+export const MemberRunSchema: GenMessage<MemberRun> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_watch, 4);
+
+/**
+ * WatchSubscription changes what a leader pushes to a session server.
  *
  * @generated from message qgraph.wire.v1.WatchSubscription
  */
@@ -163,6 +296,41 @@ export type WatchSubscription = Message<"qgraph.wire.v1.WatchSubscription"> & {
    * @generated from field: bool remove = 8;
    */
   remove: boolean;
+
+  /**
+   * the leader answers each movable key with a WatchChange that has answered_sequence (P5)
+   *
+   * @generated from field: bool asks_locations = 9;
+   */
+  asksLocations: boolean;
+
+  /**
+   * more keys, whose answers also have their bodies
+   *
+   * @generated from field: repeated string moved_keys = 10;
+   */
+  movedKeys: string[];
+
+  /**
+   * If set, the message only asks for a WatchPage of this key, which is already subscribed.
+   *
+   * @generated from field: string page_key = 11;
+   */
+  pageKey: string;
+
+  /**
+   * the page has counters, and the leader pushes adds while page_key stays subscribed
+   *
+   * @generated from field: bool has_counters = 12;
+   */
+  hasCounters: boolean;
+
+  /**
+   * if set, the page should have only the changes below this microsecond
+   *
+   * @generated from field: uint64 page_cut = 13;
+   */
+  pageCut: bigint;
 };
 
 /**
@@ -170,10 +338,10 @@ export type WatchSubscription = Message<"qgraph.wire.v1.WatchSubscription"> & {
  * Use `create(WatchSubscriptionSchema)` to create a new message.
  */
 export const WatchSubscriptionSchema: GenMessage<WatchSubscription> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 2);
+  messageDesc(file_qgraph_wire_v1_watch, 5);
 
 /**
- * WatchPush is what a leader sends a home server periodically. Its fields apply in order.
+ * WatchPush is what a leader sends a session server periodically. Its fields apply in order.
  *
  * @generated from message qgraph.wire.v1.WatchPush
  */
@@ -231,30 +399,65 @@ export type WatchPush = Message<"qgraph.wire.v1.WatchPush"> & {
  * Use `create(WatchPushSchema)` to create a new message.
  */
 export const WatchPushSchema: GenMessage<WatchPush> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 3);
+  messageDesc(file_qgraph_wire_v1_watch, 6);
 
 /**
  * @generated from message qgraph.wire.v1.WatchChange
  */
 export type WatchChange = Message<"qgraph.wire.v1.WatchChange"> & {
   /**
+   * with a counter, it is an add, and counter_value is the delta
+   *
    * @generated from field: qgraph.wire.v1.Item item = 1;
    */
   item?: Item | undefined;
 
   /**
-   * the commit time, or its lower bound
+   * the microsecond of the commit time, or its lower bound
    *
    * @generated from field: uint64 time = 2;
    */
   time: bigint;
 
   /**
-   * the upper bound, if recovery decided and the commit time is unknown
+   * the upper bound: of an answer, or at cluster version 1 if recovery decided
    *
    * @generated from field: uint64 latest_time = 3;
    */
   latestTime: bigint;
+
+  /**
+   * if set, this is no commit but the key's state at that subscription
+   *
+   * @generated from field: uint64 answered_sequence = 4;
+   */
+  answeredSequence: bigint;
+
+  /**
+   * If set, the shard to subscribe to instead. item then has only the key and the version that a move has kept.
+   *
+   * @generated from field: optional uint32 next_shard = 5;
+   */
+  nextShard?: number | undefined;
+
+  /**
+   * @generated from field: bool replaces_counters = 6;
+   */
+  replacesCounters: boolean;
+
+  /**
+   * with replaces_counters
+   *
+   * @generated from field: repeated qgraph.wire.v1.Counter counters = 8;
+   */
+  counters: Counter[];
+
+  /**
+   * set in the answer to page_key
+   *
+   * @generated from field: qgraph.wire.v1.WatchPage page = 7;
+   */
+  page?: WatchPage | undefined;
 };
 
 /**
@@ -262,7 +465,34 @@ export type WatchChange = Message<"qgraph.wire.v1.WatchChange"> & {
  * Use `create(WatchChangeSchema)` to create a new message.
  */
 export const WatchChangeSchema: GenMessage<WatchChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 4);
+  messageDesc(file_qgraph_wire_v1_watch, 7);
+
+/**
+ * WatchPage marks a key's state at its position among the stream's changes. WatchChange.latest_time is at least
+ * the commit time of every change that the state includes (H8).
+ *
+ * @generated from message qgraph.wire.v1.WatchPage
+ */
+export type WatchPage = Message<"qgraph.wire.v1.WatchPage"> & {
+  /**
+   * @generated from field: bool has_counters = 1;
+   */
+  hasCounters: boolean;
+
+  /**
+   * with page_cut: they follow the state, and lead to that position
+   *
+   * @generated from field: repeated qgraph.wire.v1.WatchChange later_changes = 2;
+   */
+  laterChanges: WatchChange[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.WatchPage.
+ * Use `create(WatchPageSchema)` to create a new message.
+ */
+export const WatchPageSchema: GenMessage<WatchPage> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_watch, 8);
 
 /**
  * WatchLock is an undecided write, whose commit time will be at least time.
@@ -279,6 +509,13 @@ export type WatchLock = Message<"qgraph.wire.v1.WatchLock"> & {
    * @generated from field: uint64 time = 2;
    */
   time: bigint;
+
+  /**
+   * concerns only those who watch the key's counters
+   *
+   * @generated from field: bool is_add = 3;
+   */
+  isAdd: boolean;
 };
 
 /**
@@ -286,5 +523,5 @@ export type WatchLock = Message<"qgraph.wire.v1.WatchLock"> & {
  * Use `create(WatchLockSchema)` to create a new message.
  */
 export const WatchLockSchema: GenMessage<WatchLock> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 5);
+  messageDesc(file_qgraph_wire_v1_watch, 9);
 

@@ -1,0 +1,114 @@
+//go:build !wasip1
+
+package qgraph
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// pollWait is how long one request of Changes or Consume waits for a transaction.
+const pollWait = 10 * time.Second
+
+// EnableChanges starts the change feed, or changes its retention. It needs the admin right.
+func (c *Client) EnableChanges(ctx context.Context, retention ChangeRetention) error {
+	if retention.MaxAge < 0 || retention.MaxBytes < 0 {
+		return fmt.Errorf("%w: MaxAge is %v and MaxBytes is %d, but neither may be negative", ErrInvalid, retention.MaxAge, retention.MaxBytes)
+	}
+	_, err := c.session.CallAdmin(ctx, &wire.AdminRequest{SetChangeRetention: &wire.ChangeRetention{
+		MaxAgeMs: uint64(cmp.Or(retention.MaxAge, wire.DefaultRetentionAge).Milliseconds()),
+		MaxBytes: uint64(cmp.Or(retention.MaxBytes, wire.DefaultRetentionBytes)),
+	}})
+	return err
+}
+
+// DisableChanges ends the change feed and drops the retained changes, so every cursor expires. It needs the admin right.
+func (c *Client) DisableChanges(ctx context.Context) error {
+	_, err := c.session.CallAdmin(ctx, &wire.AdminRequest{SetChangeRetention: &wire.ChangeRetention{}})
+	return err
+}
+
+func (c *Client) getFeed() changefeed.Client { return changefeed.Client{Runtime: c.session} }
+
+// ReadChanges returns the transactions after options.After: whole, and each after all that it depends on. It fails with
+// ErrCursorExpired if some are no longer retained, and with ErrUnavailable while any shard is.
+func (c *Client) ReadChanges(ctx context.Context, options ChangesOptions) (ChangePage, error) {
+	limit, err := convertLimit(options.Limit)
+	if err != nil {
+		return ChangePage{}, err
+	}
+	page, err := c.getFeed().ReadPage(ctx, &wire.ReadFeedRequest{
+		After: options.After, Prefixes: options.Prefixes, Limit: limit, WaitMs: changefeed.ConvertDuration(options.Wait),
+	})
+	if err != nil {
+		return ChangePage{}, err
+	}
+	transactions, err := exportTransactions(page)
+	return ChangePage{Transactions: transactions, Cursor: strings.Clone(page.Cursor), HasMore: page.HasMore}, err
+}
+
+// GetLatestCursor returns the cursor that CursorLatest stands for.
+func (c *Client) GetLatestCursor(ctx context.Context) (string, error) {
+	page, err := c.ReadChanges(ctx, ChangesOptions{After: CursorLatest})
+	return page.Cursor, err
+}
+
+// Changes iterates over the transactions after options.After, and then over new ones. It waits while servers are
+// unavailable. Its last element has an error, such as that of ctx.
+func (c *Client) Changes(ctx context.Context, options ChangesOptions) iter.Seq2[CommittedTransaction, error] {
+	return func(yield func(CommittedTransaction, error) bool) {
+		// The first read does not wait, so that a repetition of it cannot move CursorLatest far.
+		for next := (ChangesOptions{After: options.After, Prefixes: options.Prefixes, Limit: options.Limit}); ; next.Wait = pollWait {
+			var page ChangePage
+			err := c.getFeed().OutlastOutages(ctx, func() (err error) {
+				page, err = c.ReadChanges(ctx, next)
+				return err
+			})
+			if err != nil {
+				yield(CommittedTransaction{}, err)
+				return
+			}
+			for _, transaction := range page.Transactions {
+				if !yield(transaction, nil) {
+					return
+				}
+			}
+			next.After = page.Cursor
+		}
+	}
+}
+
+func convertLimit(limit int) (uint32, error) {
+	if limit < 0 {
+		return 0, fmt.Errorf("%w: Limit is %d, but must not be negative", ErrInvalid, limit)
+	}
+	return uint32(min(limit, math.MaxInt32)), nil
+}
+
+// exportTransactions copies every string, so that none keeps the whole page alive.
+func exportTransactions(page *wire.FeedPage) ([]CommittedTransaction, error) {
+	transactions := make([]CommittedTransaction, len(page.Transactions))
+	for i, t := range page.Transactions {
+		changes := make([]Change, len(t.Changes))
+		for j, change := range t.Changes {
+			object, err := changefeed.DecodeObject(change)
+			if err != nil {
+				return nil, err
+			}
+			changes[j] = Change{Key: strings.Clone(change.Key), Deleted: change.IsDeleted, Object: txn.Reinterpret[*Object](object), Adds: changefeed.DecodeAdds(change)}
+		}
+		transactions[i] = CommittedTransaction{
+			Cursor: strings.Clone(t.Cursor), Time: time.UnixMicro(t.WallTimeUs), Principal: strings.Clone(t.Principal), Changes: changes,
+		}
+	}
+	return transactions, nil
+}

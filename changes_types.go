@@ -1,0 +1,104 @@
+package qgraph
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+)
+
+// These stand for a cursor of the change feed.
+const (
+	// CursorEarliest precedes the oldest transaction that is retained.
+	CursorEarliest = feedcursor.Earliest
+	// CursorLatest follows every transaction that committed before the call, and precedes those that begin after it.
+	CursorLatest = feedcursor.Latest
+)
+
+// CommittedTransaction is one transaction of the change feed.
+type CommittedTransaction struct {
+	// Cursor is the position just after the transaction. The cursors of one cluster sort as strings.
+	Cursor string
+	// Time is when a server received the commit, on that server's clock.
+	Time time.Time
+	// Principal names the credential that committed, or that called the function. It is "-" without TLS.
+	Principal string
+	// Changes has one element per object, in key order.
+	Changes []Change
+}
+
+// Change is what one transaction has done to one object, in the order of the fields.
+type Change struct {
+	Key string
+	// Deleted reports that the object was deleted, with its counters.
+	Deleted bool
+	// Object has the new value and references, and is nil if they were not written. Its Version is 0 if a
+	// transaction that committed together with this one has replaced them.
+	Object *Object
+	// Adds has the amount that was added to each counter.
+	Adds map[string]int64
+}
+
+// ChangesOptions selects transactions of the change feed.
+type ChangesOptions struct {
+	// After is a cursor, CursorEarliest or CursorLatest. The last gives an empty page, unless Wait is set.
+	After string
+	// Prefixes selects the changes whose keys start with one, and omits the transactions without such a change.
+	// Empty means every key that the client may read.
+	Prefixes []string
+	// Limit is the most transactions in a page. Zero means about 1 MiB of them.
+	Limit int
+	// Wait is how long ReadChanges waits for a first transaction, at most 20 s.
+	Wait time.Duration
+}
+
+// ChangePage is the result of ReadChanges.
+type ChangePage struct {
+	Transactions []CommittedTransaction
+	// Cursor is where the next read starts. It advances past other keys' transactions too.
+	Cursor string
+	// HasMore is false only if Cursor follows every transaction that had committed before the call.
+	HasMore bool
+}
+
+// ChangeRetention limits each server's change log. A change is dropped at the first limit that it reaches.
+type ChangeRetention struct {
+	// MaxAge is at most 31 days. Zero means 72 hours.
+	MaxAge time.Duration
+	// MaxBytes is the size before compression. Zero means 16 GiB.
+	MaxBytes int64
+}
+
+// ConsumerOptions configures a consumer: a name under which the cluster stores a cursor of the change feed.
+type ConsumerOptions struct {
+	// After is a cursor, CursorEarliest or CursorLatest. Empty means CursorLatest.
+	After string
+	// Prefixes is as in ChangesOptions, but empty means every key. Whoever uses the consumer must be able to read them.
+	Prefixes []string
+	// Shared lets several calls of Consume hold batches at once. Order is then kept only between transactions that
+	// change the same key. Otherwise they take turns.
+	Shared bool
+	// Owner is the principal that may use the consumer, beside administrators. Empty means the client's own. Only an
+	// administrator may name another.
+	Owner string
+}
+
+// Consumer describes a consumer of the change feed.
+type Consumer struct {
+	Name, Owner string
+	Prefixes    []string
+	Shared      bool
+	// Cursor follows only acknowledged transactions.
+	Cursor string
+	// Lag is the time from Cursor to the cluster's last commit.
+	Lag time.Duration
+	// Expired reports that changes after Cursor are no longer retained.
+	Expired bool
+}
+
+// ConsumeOptions configures Consume.
+type ConsumeOptions struct {
+	// Limit is the most transactions in a batch. Zero means 100.
+	Limit int
+	// StopWhenIdle makes Consume return nil once no transaction is available, instead of waiting for one.
+	StopWhenIdle bool
+}

@@ -1,0 +1,229 @@
+import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import { type CallOptions, Deadline } from "./deadline.js";
+import { hasCode } from "./errors.js";
+import { checkCount, checkText, limits } from "./keyspace.js";
+import { decodeObject, type GraphObject } from "./object.js";
+import { drawRandom } from "./random.js";
+import { Requester, type RetryBudget } from "./requester.js";
+import type { Router } from "./router.js";
+import * as wire from "./wire.js";
+
+/** What one transaction has done to one object, in the order of the fields. */
+export interface Change {
+  readonly key: string;
+  /** The object was deleted, with its counters. */
+  readonly deleted: boolean;
+  /** The new value and references, if they were written. */
+  readonly object?: GraphObject;
+  /** The amount added to each counter. */
+  readonly adds: ReadonlyMap<string, bigint>;
+}
+
+/** One transaction of the change feed. */
+export interface CommittedTransaction {
+  /** The position just after it. Cursors of one cluster sort as strings. */
+  readonly cursor: string;
+  /** On the clock of the server that received the commit. */
+  readonly time: Date;
+  readonly principal: string;
+  /** In key order. */
+  readonly changes: Change[];
+}
+
+export interface ChangesOptions extends CallOptions {
+  /** A cursor, "earliest" or "latest". */
+  after: string;
+  /** Default: every key that the client may read. */
+  prefixes?: string[];
+  /** The most transactions in a page. Default: about 1 MiB of them. */
+  limit?: number;
+  /** How long to wait for a first transaction, at most 20 s. Default: 0. */
+  waitMs?: number;
+}
+
+export interface ChangePage {
+  readonly transactions: CommittedTransaction[];
+  /** Where the next read starts. */
+  readonly cursor: string;
+  /** If false, `cursor` follows every transaction that had committed before the read. */
+  readonly hasMore: boolean;
+}
+
+export interface ConsumerOptions extends CallOptions {
+  /** A cursor, "earliest" or "latest", which is the default. */
+  after?: string;
+  /** Default: every key. */
+  prefixes?: string[];
+  /** Lets several workers hold batches at once. Order is then kept only between transactions that change the same key. */
+  shared?: boolean;
+  /** The principal that may use the consumer. Only an administrator may name another than itself. */
+  owner?: string;
+}
+
+export interface Consumer {
+  readonly name: string;
+  readonly owner: string;
+  readonly prefixes: string[];
+  readonly shared: boolean;
+  /** Every transaction through it is acknowledged. */
+  readonly cursor: string;
+  /** The time from `cursor` to the cluster's last commit. */
+  readonly lagMs: number;
+  /** Changes after `cursor` are no longer retained. */
+  readonly expired: boolean;
+}
+
+export interface ConsumeOptions {
+  /** The most transactions in a batch. Default: 100. */
+  limit?: number;
+  /** Ends `consume` with the error "aborted". */
+  signal?: AbortSignal;
+}
+
+type FeedOperation = Omit<Extract<MessageInitShape<typeof wire.FeedRequestSchema>, { $typeName?: undefined }>, "caller">;
+
+const pollWaitMs = 10_000;
+const maxWaitMs = 20_000;
+const leaseMs = 10_000;
+const outageDelayMs = 250;
+
+function decodeChange({ key, isDeleted, isWritten, content, version, adds }: wire.FeedChange): Change {
+  const object = isWritten ? decodeObject(key, content, version) : undefined;
+  return { key, deleted: isDeleted, object, adds: new Map(adds.map(({ counter, delta }) => [counter, delta])) };
+}
+
+function decodeTransactions(page: wire.FeedPage): CommittedTransaction[] {
+  return page.transactions.map(({ cursor, wallTimeUs, principal, changes }) => ({
+    cursor,
+    time: new Date(Number(wallTimeUs / 1000n)),
+    principal,
+    changes: changes.map(decodeChange),
+  }));
+}
+
+function decodeConsumer({ name, owner, prefixes, isShared, cursor, lagMs, isExpired }: wire.Consumer): Consumer {
+  return { name, owner, prefixes, shared: isShared, cursor, lagMs: Number(lagMs), expired: isExpired };
+}
+
+function checkPrefixes(prefixes: string[] = []): string[] {
+  for (const prefix of prefixes) checkText("prefix", prefix, limits.keyBytes);
+  return prefixes;
+}
+
+function convertLimit(limit = 0): number {
+  checkCount("limit", limit);
+  return Math.min(limit, 2 ** 32 - 1);
+}
+
+/** Every committed transaction, whole, in an order that respects dependencies. An administrator has to enable it first. */
+export class ChangeFeed {
+  readonly #router: Router;
+  readonly #budget: RetryBudget;
+  readonly #timeoutMs: number;
+
+  /** @internal */
+  constructor(router: Router, budget: RetryBudget, timeoutMs: number) {
+    this.#router = router;
+    this.#budget = budget;
+    this.#timeoutMs = timeoutMs;
+  }
+
+  /** Returns the transactions after a cursor. It fails with "cursor_expired" if some are no longer retained. */
+  async read(options: ChangesOptions): Promise<ChangePage> {
+    checkText("after", options.after, limits.keyBytes);
+    checkCount("waitMs", options.waitMs ?? 0);
+    const waitMs = Math.min(options.waitMs ?? 0, maxWaitMs);
+    const read = { after: options.after, prefixes: checkPrefixes(options.prefixes), limit: convertLimit(options.limit), waitMs };
+    const page = fromBinary(wire.FeedPageSchema, (await this.#send({ read }, options, waitMs)).page);
+    return { transactions: decodeTransactions(page), cursor: page.cursor, hasMore: page.hasMore };
+  }
+
+  /** Yields the transactions after a cursor, and then new ones. It waits while servers are unavailable. */
+  async *follow({ after, prefixes, signal }: Pick<ChangesOptions, "after" | "prefixes" | "signal">): AsyncGenerator<CommittedTransaction> {
+    for (let waitMs = 0; ; waitMs = pollWaitMs) {
+      const page = await this.#outlastOutages(signal, () => this.read({ after, prefixes, signal, waitMs }));
+      yield* page.transactions;
+      after = page.cursor;
+    }
+  }
+
+  /** Creates a consumer. If it exists with the same prefixes and `shared`, it keeps its cursor. */
+  createConsumer(name: string, options: ConsumerOptions = {}): Promise<Consumer> {
+    return this.#putConsumer(name, options, false);
+  }
+
+  /** Creates a consumer, or replaces it and its cursor. */
+  resetConsumer(name: string, options: ConsumerOptions = {}): Promise<Consumer> {
+    return this.#putConsumer(name, options, true);
+  }
+
+  async deleteConsumer(name: string, options: CallOptions = {}): Promise<void> {
+    await this.#send({ deleteConsumer: name }, options);
+  }
+
+  /** Returns the consumers that the client may use, by name. */
+  async listConsumers(options: CallOptions = {}): Promise<Consumer[]> {
+    return (await this.#send({ listConsumers: true }, options)).consumers.map(decodeConsumer);
+  }
+
+  /**
+   * Passes the consumer's transactions to handle, one batch after another, and acknowledges a batch when handle has
+   * returned. Delivery is at least once. It waits while servers are unavailable, and ends only by throwing, for
+   * example the error of handle, whose batch is then delivered again.
+   */
+  async consume(name: string, handle: (batch: CommittedTransaction[]) => void | Promise<void>, options: ConsumeOptions = {}): Promise<never> {
+    const { signal } = options;
+    for (;;) {
+      const receipt = drawRandom() | 1n;
+      const receive = { consumer: name, limit: convertLimit(options.limit), waitMs: pollWaitMs, leaseMs, receipt };
+      let renewal: ReturnType<typeof setInterval> | undefined;
+      try {
+        const page = fromBinary(wire.FeedPageSchema, (await this.#outlastOutages(signal, () => this.#send({ receive }, { signal }, pollWaitMs))).page);
+        if (page.transactions.length === 0) continue;
+        const settleLease = (settlement: wire.Settlement) => this.#send({ settle: { consumer: name, lease: page.lease, settlement } }, {});
+        renewal = setInterval(() => void settleLease(wire.Settlement.RENEW).catch(() => {}), leaseMs / 4);
+        await handle(decodeTransactions(page));
+        await this.#outlastOutages(signal, () => settleLease(wire.Settlement.ACKNOWLEDGE));
+      } catch (error) {
+        // If the release fails, the lease expires.
+        await this.#send({ settle: { consumer: name, receipt, settlement: wire.Settlement.RELEASE } }, { timeoutMs: 1000 }).catch(() => {});
+        throw error;
+      } finally {
+        clearInterval(renewal);
+      }
+    }
+  }
+
+  async #putConsumer(name: string, options: ConsumerOptions, replaces: boolean): Promise<Consumer> {
+    const consumer = { name, owner: options.owner, prefixes: checkPrefixes(options.prefixes), isShared: options.shared, cursor: options.after };
+    return decodeConsumer((await this.#send({ putConsumer: { consumer, replaces } }, options)).consumers[0]!);
+  }
+
+  async #outlastOutages<T>(signal: AbortSignal | undefined, call: () => Promise<T>): Promise<T> {
+    for (;;) {
+      try {
+        return await call();
+      } catch (error) {
+        if (!hasCode(error, "unavailable", "overloaded", "timeout")) throw error;
+        await this.#runWithDeadline(Infinity, signal, (deadline) => deadline.sleep(outageDelayMs));
+      }
+    }
+  }
+
+  #send(operation: FeedOperation, options: CallOptions, waitMs = 0): Promise<wire.FeedResponse> {
+    return this.#runWithDeadline(options.timeoutMs ?? this.#timeoutMs + waitMs, options.signal, async (deadline) => {
+      const response = await new Requester(this.#router, deadline, this.#budget).call({ case: "feed", value: operation });
+      return response.feed ?? create(wire.FeedResponseSchema);
+    });
+  }
+
+  async #runWithDeadline<T>(timeoutMs: number, signal: AbortSignal | undefined, call: (deadline: Deadline) => Promise<T>): Promise<T> {
+    const deadline = new Deadline(timeoutMs, signal);
+    try {
+      deadline.throwIfEnded();
+      return await call(deadline);
+    } finally {
+      deadline.dispose();
+    }
+  }
+}

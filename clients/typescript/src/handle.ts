@@ -1,0 +1,270 @@
+import { create } from "@bufbuild/protobuf";
+import { BoundError, hasCode, leftBatchSignal, QGraphError, waitSignal } from "./errors.js";
+import { encodeJson, modifyJsonText } from "./json.js";
+import { checkCount, checkKey, checkName, checkPrefix, checkText, compareKeys, encodeText, findPrefixEnd, findShard, isSystemKey, limits, quote } from "./keyspace.js";
+import { decodeItem, encodeContent, GraphObject, newNotFoundError, type Ref } from "./object.js";
+import { encodeQuery, type Page, type Query } from "./query.js";
+import type { ReadSet } from "./reads.js";
+import type { Run } from "./run.js";
+import type { Scope } from "./scope.js";
+import type { ScanOptions, Transaction, TraverseOptions } from "./transaction.js";
+import * as wire from "./wire.js";
+import { applyChange, type Bounds, type Change, hidesOperation, replacesBody, withAdd, withContent, withGroup, withRefEdit } from "./writes.js";
+import type { WriteSet } from "./writeset.js";
+
+/** The Transaction that the function of a scope receives. */
+export class TransactionHandle implements Transaction {
+  readonly #run: Run;
+  readonly #reads: ReadSet;
+  readonly #scope: Scope;
+
+  constructor(run: Run, scope: Scope) {
+    this.#run = run;
+    this.#reads = run.reads;
+    this.#scope = scope;
+  }
+
+  async get(key: string): Promise<GraphObject> {
+    checkKey(key);
+    return this.#trackRead((scope) => this.#loadExisting(scope, key));
+  }
+
+  async getJson<T>(key: string): Promise<T> {
+    checkKey(key);
+    return this.#trackRead(async (scope) => (await this.#loadExisting(scope, key)).json<T>());
+  }
+
+  async getMany<const Keys extends readonly string[]>(keys: Keys) {
+    if (!Array.isArray(keys)) throw new QGraphError("invalid", `keys is of type ${typeof keys}, expected an array`);
+    keys.forEach(checkKey);
+    const objects = await this.#read(keys.length, (writes) => this.#loadObjects(writes, keys));
+    return objects as { -readonly [Index in keyof Keys]: GraphObject };
+  }
+
+  async getCounter(key: string, counter: string): Promise<bigint> {
+    checkKey(key);
+    checkName("counter name", counter, limits.counterNameBytes);
+    return this.#trackRead(async ({ writes }) => {
+      const change = writes.getChange(key);
+      const loadValue = async () => (change?.clearsCounters ? 0n : (await this.#reads.loadOne({ key, counter })).counterValue);
+      const value = (await this.#run.read(1, loadValue)) + (change?.adds?.get(counter)?.delta ?? 0n);
+      if (value === BigInt.asIntN(64, value)) return value;
+      throw new BoundError(key, counter, `counter ${quote(counter)} of ${quote(key)} overflows int64`);
+    });
+  }
+
+  async scan(prefix: string, { after = "", limit = Infinity }: ScanOptions = {}): Promise<GraphObject[]> {
+    checkPrefix(prefix);
+    checkText("after", after, limits.keyBytes);
+    checkCount("limit", limit);
+    return this.#read(1, async (writes) => {
+      let objects: GraphObject[] = [];
+      const end = findPrefixEnd(prefix);
+      const first = compareKeys(after, prefix) >= 0 ? `${after}\0` : prefix;
+      let start = first;
+      while (compareKeys(start, end) < 0 && objects.length < limit) {
+        const deletedKeys = writes.listKeysBetween(start, end).filter((key) => writes.getChange(key)?.isDelete);
+        const page = await this.#reads.scanPage(prefix, start, end, limit - objects.length + deletedKeys.length);
+        const keys = this.#mergeOwnPuts(writes, page.keys, start, page.end);
+        objects = objects.concat(keys.map((key) => this.#buildObject(writes, key)).filter((object) => object.exists));
+        start = page.end;
+      }
+      this.#reads.viewRun?.recordLimitedScan(findShard(prefix, this.#reads.sessionServer.welcome.shardCount), first, start, end);
+      return objects.slice(0, limit);
+    });
+  }
+
+  async query(query: Query): Promise<Page> {
+    const { limit = Infinity, keysOnly } = query;
+    let encoded = encodeQuery(query);
+    return this.#trackRead(async ({ writes }) => {
+      const page: Page = { keys: [], objects: [], cursor: "" };
+      while (page.keys.length < limit) {
+        const { keys, cursor } = await this.#readQuery(writes, encoded);
+        [page.keys, page.cursor] = [page.keys.concat(keys), cursor];
+        if (page.keys.length > limits.readObjects) {
+          throw new QGraphError("too_large", `the query has over ${limits.readObjects} results; set limit, and read each page in a transaction of its own`);
+        }
+        if (cursor === "") break;
+        encoded = { ...encoded, cursor, limit: encoded.limit && encoded.limit - BigInt(keys.length) };
+      }
+      if (!keysOnly && page.keys.length > 0) page.objects = await this.#run.read(page.keys.length, () => this.#loadObjects(writes, page.keys));
+      return page;
+    });
+  }
+
+  async count(query: Query): Promise<number> {
+    const encoded = { ...encodeQuery(query), countsOnly: true };
+    return this.#trackRead(async ({ writes }) => (query.limit === 0 ? 0 : Number((await this.#readQuery(writes, encoded)).count)));
+  }
+
+  async traverse(roots: readonly string[], { labels = [], depth = 1, limit = Infinity }: TraverseOptions = {}): Promise<GraphObject[]> {
+    roots.forEach(checkKey);
+    checkCount("depth", depth);
+    checkCount("limit", limit);
+    // The walk runs here, so that it respects own writes. One request prefetches what is not local, or
+    // as the first read of a view the whole walk, which then needs no validation.
+    return this.#read(1, async (writes) => {
+      let objects: GraphObject[] = [];
+      const visited = new Set<string>();
+      const visit = (key: string) => !visited.has(key) && visited.size < limit && !isSystemKey(key) && visited.add(key);
+      let hasPrefetched = false;
+      for (let level = roots.filter(visit), remainingDepth = depth; level.length > 0 && remainingDepth >= 0; remainingDepth--) {
+        const isMissing = () => remainingDepth > 0 && !level.every((key) => this.#isLocal(writes, key));
+        if (!hasPrefetched && (this.#reads.isStartOfView() || isMissing())) {
+          hasPrefetched = true;
+          await this.#reads.prefetchTraversal(level, labels, remainingDepth, limit - objects.length);
+        }
+        const levelObjects = await this.#loadObjects(writes, level);
+        objects = objects.concat(levelObjects);
+        if (remainingDepth > 0) this.#reads.viewRun?.recordFollowedKeys(level, labels, remainingDepth);
+        const refs = levelObjects.flatMap((object) => object.refs).filter((ref) => labels.length === 0 || labels.includes(ref.label));
+        level = refs.map((ref) => ref.key).filter(visit);
+      }
+      return objects;
+    });
+  }
+
+  wait(): never {
+    this.#scope.findCaller("read");
+    const message = "wait in a transaction that has read nothing would never return";
+    throw (this.#run.runError = this.#reads.isEmpty() ? new QGraphError("invalid", message) : waitSignal);
+  }
+
+  put(key: string, value: string | Uint8Array, refs: readonly Ref[] = []): void {
+    this.#modify(key, (change) => {
+      if (typeof value !== "string") return withContent(key, change, value, refs);
+      checkText("value", value, Infinity);
+      return withContent(key, change, encodeText(value), refs);
+    });
+  }
+
+  putJson(key: string, value: unknown, refs: readonly Ref[] = []): void {
+    this.#modify(key, (change) => withContent(key, change, encodeText(encodeJson(value)), refs));
+  }
+
+  async modifyJson<T>(key: string, modify: (value: T) => T | void): Promise<void> {
+    checkKey(key);
+    return this.#trackRead(async (scope) => {
+      await this.#run.read(1, () => this.#loadObjects(scope.writes, [key]));
+      scope.checkRunning();
+      // No await follows, so concurrent modifications of one key each see the previous one's result.
+      const value = encodeText(modifyJsonText(this.#buildObject(scope.writes, key).text(), modify));
+      const { refs } = this.#buildObject(scope.writes, key); // modify may have called addRef or removeRef
+      this.#modify(key, (change) => withContent(key, change, value, refs), scope);
+    });
+  }
+
+  delete(key: string): void {
+    this.#modify(key, () => ({ isDelete: true, clearsCounters: {} }));
+  }
+
+  add(key: string, counter: string, delta: number | bigint, bounds: Bounds = {}): void {
+    this.#modify(key, (change) => withAdd(key, change, counter, delta, bounds));
+  }
+
+  addRef(key: string, ref: Ref): void {
+    this.#modify(key, (change) => withRefEdit(key, change, ref, false));
+  }
+
+  removeRef(key: string, ref: Ref): void {
+    this.#modify(key, (change) => withRefEdit(key, change, ref, true));
+  }
+
+  setGroup(key: string, group: string): void {
+    this.#modify(key, (change) => withGroup(key, change, group));
+  }
+
+  async nest<T>(body: (transaction: Transaction) => T | Promise<T>): Promise<T> {
+    return this.#scope.findCaller("nest").nest((scope) => body(new TransactionHandle(this.#run, scope)), body.length > 0);
+  }
+
+  #trackRead<T>(read: (scope: Scope) => Promise<T>): Promise<T> {
+    const scope = this.#scope.findCaller("read");
+    return scope.trackRead(() => read(scope));
+  }
+
+  #read<T>(itemCount: number, load: (writes: WriteSet) => Promise<T>): Promise<T> {
+    return this.#trackRead(({ writes }) => this.#run.read(itemCount, () => load(writes)));
+  }
+
+  /** As any invalid argument, an invalid query does not end the run. */
+  async #readQuery(writes: WriteSet, query: wire.Query): Promise<wire.QueryResult> {
+    const outcome = await this.#run.read(1, async () => {
+      const queryWrites = writes.byteCount === 0 ? [] : await this.#listQueryWrites(writes, query);
+      return this.#reads.readQuery(query, queryWrites).catch((error: unknown) => {
+        if (hasCode(error, "invalid")) return error as QGraphError;
+        throw error;
+      });
+    });
+    if (outcome instanceof QGraphError) throw outcome;
+    return outcome;
+  }
+
+  /** Returns the writes that may change the result of query (H10). An index needs the whole content of an edited object. */
+  async #listQueryWrites(writes: WriteSet, query: wire.Query): Promise<wire.Write[]> {
+    const needsIndex = query.index !== "" || query.refersTo !== "";
+    const changes = [...new Set(writes.listKeys())].filter((key) => !isSystemKey(key)).map((key) => ({ key, ...writes.getChange(key) }));
+    const replaced = changes.filter((change) => replacesBody(change) && (needsIndex || change.key.startsWith(query.prefix)));
+    const editedKeys = changes.filter((change) => needsIndex && change.lastEdit && !replacesBody(change)).map((change) => change.key);
+    const edited = await this.#loadObjects(writes, editedKeys);
+    return [
+      ...replaced.map(({ key, content, isDelete }) => create(wire.WriteSchema, { key, delete: isDelete, content: needsIndex ? content : undefined })),
+      ...edited.map(({ key, exists, value, refs }) => create(wire.WriteSchema, { key, delete: !exists, content: encodeContent(value, refs) })),
+    ];
+  }
+
+  #isLocal(writes: WriteSet, key: string): boolean {
+    return this.#reads.items.has(key) || replacesBody(writes.getChange(key)) || this.#reads.findLocalItem({ key, counter: "" }) !== undefined;
+  }
+
+  async #loadExisting({ writes }: Scope, key: string): Promise<GraphObject> {
+    const [object] = await this.#run.read(1, () => this.#loadObjects(writes, [key]));
+    if (!object?.exists) throw newNotFoundError(key);
+    return object;
+  }
+
+  /** The result reflects the writes made before the call, even if others follow while it waits. */
+  async #loadObjects(writes: WriteSet, keys: readonly string[]): Promise<GraphObject[]> {
+    const changes = keys.map((key) => writes.getChange(key));
+    const storedKeys = keys.filter((_, index) => !replacesBody(changes[index]) || changes[index]!.isInherited);
+    await this.#reads.load(storedKeys.map((key) => ({ key, counter: "" })));
+    return keys.map((key, index) => this.#applyChange(key, changes[index]));
+  }
+
+  #buildObject(writes: WriteSet, key: string): GraphObject {
+    return this.#applyChange(key, writes.getChange(key));
+  }
+
+  #applyChange(key: string, change: Change | undefined): GraphObject {
+    const stored = this.#reads.items.get(key);
+    const object = applyChange(key, change, () => decodeItem(stored!));
+    if (!change?.isInherited || !object.exists) return object;
+    return new GraphObject(key, true, object.value, object.refs, this.#reads.batch!.getVersion(key, stored));
+  }
+
+  #mergeOwnPuts(writes: WriteSet, keys: string[], start: string, end: string): string[] {
+    const putKeys = writes.listKeysBetween(start, end).filter((key) => writes.getChange(key)?.content);
+    return putKeys.length === 0 ? keys : [...new Set([...keys, ...putKeys])].sort(compareKeys);
+  }
+
+  #modify(key: string, update: (change: Change) => Change, scope = this.#scope.findCaller("write")): void {
+    try {
+      if (this.#run.isReadOnly) throw new QGraphError("read_only", `write of key ${quote(String(key))} in a read-only transaction`);
+      checkKey(key);
+      scope.writes.updateChange(key, update);
+      const earlier = this.#reads.batch?.writes.getChange(key);
+      const isStored = this.#reads.items.get(key)?.absent === false;
+      const next = scope.writes.getChange(key)!;
+      if (earlier && (hidesOperation(earlier, next, isStored) || this.#reads.batch!.memberChanges.hidesWrite(earlier, next))) throw leftBatchSignal;
+    } catch (error) {
+      if (this.#reads.batch) {
+        // The earlier members' writes may be the cause.
+        this.#reads.state.locker.runsAlone ||= error !== leftBatchSignal;
+        throw (this.#run.runError ??= leftBatchSignal);
+      }
+      scope.writeError ??= error;
+      throw error;
+    }
+  }
+}

@@ -1,0 +1,102 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { drawDelayMs } from "./deadline.js";
+import { hasCode, QGraphError, UniqueViolationError } from "./errors.js";
+import { checkText, limits } from "./keyspace.js";
+import type { Requester } from "./requester.js";
+import * as wire from "./wire.js";
+
+/** An index on the objects whose keys start with `prefix`. Every writer maintains it, in the transaction that changes the object. */
+export interface Index {
+  /** 1 to 64 letters, digits and the characters . _ - */
+  name: string;
+  /** The default is all objects. */
+  prefix?: string;
+  /**
+   * 1 to 4 values by which the objects are ordered. "a.b" is a member of the object's JSON value, and "a.b:time" one that
+   * has an RFC 3339 time. "label:ref" is the key of each reference with that label, and "*:ref" that of each reference.
+   * A value that is missing or does not fit counts as null.
+   */
+  fields: readonly string[];
+  /** Restricts the index to the objects that meet all conditions, such as "status = open" or "truck:ref = null". */
+  where?: readonly string[];
+  /** Refuses a transaction that would give two objects the same values, unless one of those is null. */
+  unique?: boolean;
+  /** The number of parts, from 2 to 256, in which the index is spread over shards. The default is 16. */
+  partitions?: number;
+  /** Makes the servers delete each object of the index this long after the time in its first field, which has the form "a.b:time". */
+  expireAfterSeconds?: number | undefined;
+}
+
+export interface IndexStatus extends Required<Omit<Index, "expireAfterSeconds">> {
+  expireAfterSeconds: number | undefined;
+  /** Only a ready index can be read. */
+  state: "building" | "ready" | "dropping" | "failed";
+  /** The finished part of the build, from 0 to 1. */
+  progress: number;
+  /** The objects that the build has read. */
+  objectCount: number;
+  /** The cause of the state "failed". */
+  error: string;
+}
+
+const pollBackoff = { firstMs: 10, limitMs: 250 };
+
+async function sendRequest(requester: Requester, value: MessageInitShape<typeof wire.IndexRequestSchema>): Promise<wire.IndexResponse> {
+  return (await requester.call({ case: "indexes", value })).indexes!;
+}
+
+/** Returns the first status of the index of response that is not in `state`, or undefined once the index is gone. */
+async function pollIndex(requester: Requester, { id, indexes }: wire.IndexResponse, state: wire.IndexState): Promise<wire.IndexStatus | undefined> {
+  for (let pollCount = 0; ; pollCount++) {
+    const status = indexes.find((listed) => listed.id === id);
+    if (status?.state !== state) return status;
+    await requester.deadline.sleep(drawDelayMs(pollBackoff, pollCount >> 2));
+    try {
+      indexes = (await sendRequest(requester, {})).indexes;
+    } catch (error) {
+      if (!hasCode(error, "unavailable", "overloaded")) throw error;
+    }
+  }
+}
+
+function checkTexts(name: string, texts: readonly string[]): string[] {
+  if (!Array.isArray(texts)) throw new QGraphError("invalid", `${name} of the index is not an array`);
+  for (const text of texts) checkText(`an element of ${name}`, text, limits.keyBytes);
+  return [...texts];
+}
+
+function checkCount(name: string, count: number | undefined): number | undefined {
+  if (count === undefined || count >>> 0 === count) return count;
+  throw new QGraphError("invalid", `${name} is ${count}, expected an unsigned 32-bit integer`);
+}
+
+export async function createIndex(requester: Requester, index: Index): Promise<void> {
+  const { name, prefix = "", fields, where = [], unique, partitions, expireAfterSeconds } = index;
+  checkText("index name", name, limits.keyBytes);
+  checkText("prefix", prefix, limits.keyBytes);
+  const texts = { fields: checkTexts("fields", fields), conditions: checkTexts("where", where) };
+  const counts = { partitionCount: checkCount("partitions", partitions), expireAfterSeconds: checkCount("expireAfterSeconds", expireAfterSeconds) };
+  const response = await sendRequest(requester, { create: { name, prefix, ...texts, ...counts, isUnique: Boolean(unique) } });
+  const status = await pollIndex(requester, response, wire.IndexState.BUILDING);
+  if (status?.violation) throw new UniqueViolationError(status.violation, status.error);
+  if (status?.error) throw new QGraphError("too_large", `too large: ${status.error}`);
+  if (status?.state !== wire.IndexState.READY) throw new QGraphError("not_found", `index "${name}" was dropped while it was being built`);
+}
+
+export async function listIndexes(requester: Requester): Promise<IndexStatus[]> {
+  return (await sendRequest(requester, {})).indexes.map(({ definition, state, progress, objectCount, error }) => {
+    const { name, prefix, fields, conditions: where, isUnique: unique, partitionCount: partitions, expireAfterSeconds } = definition!;
+    const stateName = wire.IndexState[state].toLowerCase() as IndexStatus["state"];
+    return { name, prefix, fields, where, unique, partitions, expireAfterSeconds, state: stateName, progress, objectCount: Number(objectCount), error };
+  });
+}
+
+export async function dropIndex(requester: Requester, name: string): Promise<void> {
+  checkText("index name", name, limits.keyBytes);
+  try {
+    await pollIndex(requester, await sendRequest(requester, { drop: name }), wire.IndexState.DROPPING);
+  } catch (error) {
+    // An earlier copy of the request may have dropped the index.
+    if (!hasCode(error, "not_found") || requester.failoverCount === 0) throw error;
+  }
+}

@@ -1,0 +1,142 @@
+import { drainMicrotasks, getContext, hasAsyncContext, runWithContext } from "#async";
+import { QGraphError } from "./errors.js";
+import { WriteSet } from "./writeset.js";
+
+/** What the scopes of one run share. */
+interface RunStatus {
+  readonly isReadOnly: boolean;
+  runError: unknown;
+}
+
+const missingAwaitMessage = "a transaction function returned before its work had finished; is an await missing?";
+
+/** A transaction function, or a function passed to `nest`, with its writes and its unfinished calls. */
+export class Scope {
+  readonly writes: WriteSet;
+  /** The first refused write. It fails the scope even if the function catches it. */
+  writeError: unknown;
+  readonly #run: RunStatus;
+  readonly #parent: Scope | undefined;
+  #state: "running" | "returned" | "failed" = "running";
+  readonly #pendingReads = new Set<Promise<unknown>>();
+  #hasAsyncCall = false;
+  /** Nested scopes run one at a time. This settles when the last queued one ends, and is undefined if there is none. */
+  #lastNest: Promise<unknown> | undefined;
+  #child: Scope | undefined;
+
+  // Without an asynchronous context, these attribute a call on an outer scope to this one.
+  #mayHaveResumed = false;
+  #hasGuessedCall = false;
+  #declaresArgument = false;
+
+  constructor(run: RunStatus, parent?: Scope, earlierWrites = parent?.writes) {
+    this.#run = run;
+    this.#parent = parent;
+    this.writes = new WriteSet(earlierWrites);
+  }
+
+  /** Returns the scope that the calling code belongs to: a nested function may use an outer transaction object. */
+  findCaller(call: "read" | "write" | "nest"): Scope {
+    const context = getContext();
+    const isContextKnown = context instanceof Scope && context.#isWithin(this);
+    let scope = isContextKnown ? context : this;
+    if (!isContextKnown && !hasAsyncContext) {
+      for (let child = scope.#child; child && child.#mayHaveResumed; child = child.#child) {
+        // A function that declares the argument is expected to nest through it.
+        if (call === "nest" && child.#declaresArgument) break;
+        child.#hasGuessedCall = true;
+        scope = child;
+      }
+    }
+    scope.checkRunning();
+    return scope;
+  }
+
+  #isWithin(ancestor: Scope): boolean {
+    return this === ancestor || (this.#parent !== undefined && this.#parent.#isWithin(ancestor));
+  }
+
+  /** A call after the function has returned also fails the run, whose writes would be incomplete. */
+  checkRunning(): void {
+    if (this.#run.runError) throw this.#run.runError;
+    this.#parent?.checkRunning();
+    if (this.#state === "running") return;
+    const error = new QGraphError("transaction_done", missingAwaitMessage);
+    if (this.#state === "returned" && !this.#run.isReadOnly) this.#run.runError = error;
+    throw error;
+  }
+
+  /**
+   * Runs read, which must end before the function does. A failure is reported once the other reads in
+   * progress have ended, so that a function may catch the error of a `Promise.all` and return.
+   */
+  async trackRead<T>(read: () => Promise<T>): Promise<T> {
+    if (this.#run.isReadOnly) return read();
+    const result = read();
+    this.#hasAsyncCall = true;
+    this.#pendingReads.add(result);
+    try {
+      return await result.finally(() => this.#pendingReads.delete(result));
+    } catch (error) {
+      while (!this.#run.runError) {
+        await drainMicrotasks();
+        if (this.#pendingReads.size === 0) break;
+        await Promise.allSettled(this.#pendingReads);
+      }
+      throw error;
+    }
+  }
+
+  /** Runs the scope's function, and throws unless all its work has succeeded. */
+  async execute<T>(body: () => T | Promise<T>): Promise<T> {
+    try {
+      const result = await body();
+      this.#state = "returned";
+      const hasPendingCall = this.#pendingReads.size > 0 || this.#lastNest !== undefined;
+      if (hasPendingCall) this.#run.runError ??= new QGraphError("transaction_done", missingAwaitMessage);
+      // Code that was not awaited may be about to continue after a call that has just ended.
+      if (this.#parent ? this.#hasAsyncCall : !this.#run.isReadOnly) await drainMicrotasks();
+      if (this.#run.runError || this.writeError) throw this.#run.runError ?? this.writeError;
+      return result;
+    } catch (error) {
+      this.#state = "failed";
+      throw error;
+    }
+  }
+
+  /** Runs body in a nested scope, after the earlier nested scopes of this one have ended. */
+  async nest<T>(body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean): Promise<T> {
+    this.#hasAsyncCall = true;
+    const previous = this.#lastNest;
+    let startNext = () => {};
+    const ended = (this.#lastNest = new Promise<void>((resolve) => (startNext = resolve)));
+    try {
+      if (previous) await previous;
+      return await this.#runChild(body, declaresArgument);
+    } finally {
+      if (this.#lastNest === ended) this.#lastNest = undefined;
+      startNext();
+    }
+  }
+
+  async #runChild<T>(body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean): Promise<T> {
+    this.checkRunning();
+    const child = (this.#child = new Scope(this.#run, this));
+    child.#declaresArgument = declaresArgument;
+    queueMicrotask(() => (child.#mayHaveResumed = true));
+    try {
+      const result = await child.execute(() => runWithContext(child, () => body(child)));
+      child.writes.mergeIntoParent();
+      return result;
+    } catch (error) {
+      child.writes.discard();
+      if (child.#hasGuessedCall) {
+        const message = "the outer transaction was used during a nest that failed; in a browser, use the argument of the nested function";
+        this.#run.runError ??= new QGraphError("invalid", message, { cause: error });
+      }
+      throw error;
+    } finally {
+      this.#child = undefined;
+    }
+  }
+}

@@ -1,0 +1,85 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Client, type CommittedTransaction } from "@dalmoor-freight/qgraph";
+import { TestCluster } from "./cluster.js";
+
+let cluster: TestCluster;
+let client: Client;
+
+before(async () => {
+  cluster = await TestCluster.start("dev", "--servers", "3", "--fault-tolerance", "1");
+  cluster.runCommand("changes", "enable");
+  client = await Client.connect({ urls: cluster.listUrls() });
+});
+
+after(async () => {
+  client?.close();
+  await cluster.stop();
+});
+
+const getLatestCursor = async () => (await client.changes.read({ after: "latest" })).cursor;
+
+async function readAll(after: string): Promise<CommittedTransaction[]> {
+  const page = await client.changes.read({ after });
+  return page.hasMore ? [...page.transactions, ...(await readAll(page.cursor))] : page.transactions;
+}
+
+test("the members of a batch are separate transactions, with their own values, deletions and deltas", async () => {
+  await client.update((tx) => tx.put("hot", "0"));
+  const cursor = await getLatestCursor();
+  const increment = () =>
+    client.update(async (tx) => {
+      const count = (await tx.get("hot")).json<number>() + 1;
+      tx.put("hot", String(count));
+      if (count % 7 === 0) tx.delete("other");
+      if (count % 7 <= 1) tx.put("other", "");
+      if (count % 7 === 3) tx.addRef("other", { label: "", key: String(count) });
+      tx.add("hot", "sum", count);
+    });
+  await Promise.all(Array.from({ length: 20 }, async () => { for (let index = 0; index < 10; index++) await increment(); }));
+  const transactions = await readAll(cursor);
+  assert.equal(transactions.length, 200);
+  transactions.forEach(({ changes: [hot, other] }, index) => {
+    const count = index + 1;
+    assert.deepEqual([hot!.object!.json(), hot!.adds], [count, new Map([["sum", BigInt(count)]])]);
+    assert.equal(other?.deleted, [0, 1, 3].includes(count % 7) ? count % 7 === 0 : undefined);
+    if (count % 7 === 3) assert.deepEqual(other!.object!.listRefs(""), [String(count)]);
+  });
+  assert.ok(transactions.some(({ changes }) => changes[0]!.object!.version === 0n), "no attempt carried several transactions");
+});
+
+test("follow yields new transactions under its prefixes, until its signal is aborted", async () => {
+  const controller = new AbortController();
+  const feed = client.changes.follow({ after: await getLatestCursor(), prefixes: ["a/"], signal: controller.signal });
+  const next = feed.next();
+  await client.update((tx) => tx.put("b/1", ""));
+  await client.update((tx) => (tx.put("a/1", "x"), tx.put("b/2", "")));
+  const { changes, principal, time } = (await next).value as CommittedTransaction;
+  assert.deepEqual([principal, changes.map(({ key }) => key)], ["-", ["a/1"]]);
+  assert.ok(Math.abs(time.getTime() - Date.now()) < 600_000);
+  const last = feed.next();
+  controller.abort();
+  await assert.rejects(last, { code: "aborted" });
+});
+
+test("a consumer gets a batch again after its handler has failed, and not after it has returned", async () => {
+  await client.changes.createConsumer("jobs", { prefixes: ["job/"] });
+  for (const key of ["job/1", "job/2"]) await client.update((tx) => tx.put(key, ""));
+  const keys: string[] = [];
+  const failure = new Error("the handler has failed");
+  const failAtSecondJob = ([transaction]: CommittedTransaction[]) => {
+    if (keys.push(transaction!.changes[0]!.key) > 1) throw failure;
+  };
+  for (let count = 0; count < 2; count++) await assert.rejects(client.changes.consume("jobs", failAtSecondJob, { limit: 1 }), failure);
+  assert.deepEqual(keys, ["job/1", "job/2", "job/2"]);
+  assert.deepEqual((await client.changes.listConsumers()).map(({ name, expired }) => [name, expired]), [["jobs", false]]);
+  await client.changes.deleteConsumer("jobs");
+  await assert.rejects(client.changes.consume("jobs", () => {}), { code: "not_found" });
+});
+
+test("bad input is refused", async () => {
+  for (const options of [{ after: "now" }, { after: "latest", limit: -1 }, { after: "latest", prefixes: ["\0"] }]) {
+    await assert.rejects(client.changes.read(options), { code: "invalid" });
+  }
+  await assert.rejects(client.changes.read({ after: "0".repeat(55) }), { code: "cursor_expired" });
+});

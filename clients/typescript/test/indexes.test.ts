@@ -1,0 +1,54 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Client, hasCode } from "@dalmoor-freight/qgraph";
+import { TestCluster, waitUntil } from "./cluster.js";
+
+let cluster: TestCluster;
+let client: Client;
+
+before(async () => {
+  cluster = await TestCluster.start("dev", "--servers", "3", "--fault-tolerance", "1");
+  client = await Client.connect({ urls: cluster.listUrls() });
+});
+
+after(async () => {
+  client?.close();
+  await cluster.stop();
+});
+
+const putEmail = (key: string, email: string) => client.update((tx) => tx.putJson(key, { email }));
+
+test("a unique index is built, refuses a duplicate by name, and is dropped", async () => {
+  const index = { name: "email", prefix: "user/", fields: ["email"], unique: true };
+  await Promise.all([putEmail("user/1", "a"), putEmail("user/2", "a")]);
+  await assert.rejects(client.createIndex(index), { code: "unique_violation", index: "email" });
+  assert.equal((await client.listIndexes())[0]!.state, "failed");
+  await putEmail("user/2", "b");
+  await client.createIndex(index);
+  assert.deepEqual(await client.listIndexes(), [{ ...index, where: [], partitions: 16, expireAfterSeconds: undefined, state: "ready", progress: 1, objectCount: 2, error: "" }]);
+  await assert.rejects(putEmail("user/3", "b"), { name: "UniqueViolationError", index: "email", key: "user/3", existingKey: "user/2" });
+  await client.dropIndex("email");
+  await putEmail("user/3", "b");
+  await assert.rejects(client.dropIndex("email"), { code: "not_found" });
+  await assert.rejects(client.createIndex({ name: "email", fields: "email" as never }), { code: "invalid" });
+  await assert.rejects(client.createIndex({ name: "email", fields: ["a..b"] }), { code: "invalid" });
+});
+
+test("a batch hides no member's violation", async () => {
+  await client.createIndex({ name: "slot", prefix: "seat/", fields: ["slot"], unique: true });
+  await client.update((tx) => [tx.putJson("seat/taken", { slot: 0 }), tx.putJson("seat/hot", { slot: 1, count: 0 })]);
+  const moveSeat = (slot: number) =>
+    client.update(async (tx) => tx.putJson("seat/hot", { slot, count: (await tx.getJson<{ count: number }>("seat/hot")).count + 1 }));
+  const slots = Array.from({ length: 400 }, (_, index) => (index % 40 === 20 ? 0 : 1));
+  const results = await Promise.all(slots.map((slot) => moveSeat(slot).catch((error: unknown) => error)));
+  assert.deepEqual(results.map((result) => (hasCode(result, "unique_violation") ? 0 : (result ?? 1))), slots);
+  assert.deepEqual(await client.view((tx) => tx.getJson("seat/hot")), { slot: 1, count: 390 });
+  cluster.runCommand("verify");
+});
+
+test("an object expires", async () => {
+  await client.createIndex({ name: "sessions", prefix: "session/", fields: ["ends:time"], expireAfterSeconds: 0 });
+  await client.update((tx) => [tx.putJson("session/1", { ends: new Date() }), tx.putJson("session/2", { ends: new Date(Date.now() + 3_600_000) })]);
+  await waitUntil(async () => (await client.view((tx) => tx.count({ index: "sessions" }))) === 1);
+  await client.view((tx) => tx.get("session/2"));
+});

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/archive"
+	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+)
+
+const archiveHelp = "ARCHIVE is a directory, or s3://BUCKET/PREFIX with the optional parameters endpoint and\n" +
+	"region. S3 takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."
+
+// continuousFlags are those of `backup --continuous`.
+type continuousFlags struct {
+	isEnabled     bool
+	recipientKeys []string
+	writer        archive.Writer
+}
+
+func addContinuousFlags(command *cobra.Command) *continuousFlags {
+	c, flags := &continuousFlags{}, command.Flags()
+	flags.BoolVar(&c.isEnabled, "continuous", false, "keep the archive that the argument names up to date, until interrupted")
+	flags.StringArrayVar(&c.recipientKeys, "encrypt-to", nil, "encrypt the archive to this public `KEY` from age-keygen; repeat it for several")
+	flags.DurationVar(&c.writer.FullInterval, "full-interval", archive.DefaultFullInterval, "time between the archive's full backups")
+	flags.DurationVar(&c.writer.Retention, "keep", archive.DefaultRetention, "how far back the archive can restore; older files are deleted; 0 keeps all")
+	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
+		switch {
+		case !c.isEnabled && objectstore.IsURL(arguments[0]):
+			return errors.New("a backup to a URL needs --continuous")
+		case !c.isEnabled:
+			return refuseFlags(flags, "without --continuous", "encrypt-to", "full-interval", "keep")
+		case arguments[0] == "-":
+			return errors.New("a continuous backup needs a directory or a URL, and cannot go to standard output")
+		case c.writer.FullInterval < time.Second:
+			return fmt.Errorf("--full-interval is %v, expected at least 1s", c.writer.FullInterval)
+		}
+		return c.openArchive(arguments[0])
+	}
+	return c
+}
+
+func (c *continuousFlags) openArchive(location string) error {
+	store, err := objectstore.Open(location)
+	if c.writer.Archive = (&archive.Archive{Store: store}); err != nil || len(c.recipientKeys) == 0 {
+		return err
+	}
+	if c.writer.Archive.Recipients, err = age.ParseRecipients(strings.NewReader(strings.Join(c.recipientKeys, "\n"))); err != nil {
+		return errors.New("--encrypt-to is not a public key of age, which starts with age1") // the value may be a private key
+	}
+	return nil
+}
+
+func (c *continuousFlags) runWriter(ctx context.Context, connected *session.Session, location string, progress *progressPrinter) (string, error) {
+	c.writer.Session, c.writer.Report = connected, progress.Report
+	c.writer.ConsumerName = fmt.Sprintf("backup-%08x", uint32(keyspace.HashKey(location)))
+	progress.Report(fmt.Sprintf("backing up to %s; `qgraph status` shows the lag as that of consumer %s", location, c.writer.ConsumerName))
+	return "archived every commit so far, and stopped", c.writer.Run(ctx)
+}
+
+// asOfFlags select a state of an archive.
+type asOfFlags struct{ timeText, identityPath string }
+
+func addAsOfFlags(command *cobra.Command) *asOfFlags {
+	source := &asOfFlags{}
+	command.Flags().StringVar(&source.timeText, "as-of", "", "the `TIME` to read from a continuous backup, such as 2027-03-01T14:03:20Z, or latest")
+	command.Flags().StringVar(&source.identityPath, "identity", "", "`FILE` with the private key of an encrypted archive")
+	return source
+}
+
+// parseTime returns the zero time for "latest". A time must name its zone, because a wrong guess would restore another hour.
+func (s *asOfFlags) parseTime() (time.Time, error) {
+	if s.timeText == "latest" {
+		return time.Time{}, nil
+	}
+	parsed, err := time.Parse(time.RFC3339Nano, strings.Replace(s.timeText, " ", "T", 1))
+	if err != nil || parsed.IsZero() {
+		return parsed, fmt.Errorf("--as-of is %q, expected latest, or a time with its zone, such as 2027-03-01T14:03:20Z or 2027-03-01T15:03:20+01:00", s.timeText)
+	}
+	return parsed, nil
+}
+
+func (s *asOfFlags) loadIdentities() ([]age.Identity, error) {
+	if s.identityPath == "" {
+		return nil, nil
+	}
+	file, err := os.Open(s.identityPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	identities, err := age.ParseIdentities(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s has no private key of age: %w", s.identityPath, err)
+	}
+	return identities, nil
+}
+
+func (s *asOfFlags) openReplay(ctx context.Context, location string, progress *progressPrinter) (*archive.Replay, error) {
+	asOf, timeErr := s.parseTime()
+	identities, identityErr := s.loadIdentities()
+	store, storeErr := objectstore.Open(location)
+	if err := errors.Join(timeErr, identityErr, storeErr); err != nil {
+		return nil, err
+	}
+	point, err := (&archive.Archive{Store: store, Identities: identities}).FindPoint(ctx, asOf)
+	if err != nil {
+		return nil, err
+	}
+	progress.Report(fmt.Sprintf("%s (--as-of %s selects it again)", point.Describe(), changefeed.FormatTime(point.GetTime())))
+	return &archive.Replay{Point: point, MemoryBytes: archive.DefaultMemoryBytes, Progress: progress}, nil
+}
+
+// openBackup returns the backup file at location or, with --as-of, a temporary one with that state of the archive.
+func (s *asOfFlags) openBackup(command *cobra.Command, location string) (*os.File, error) {
+	if !command.Flags().Changed("as-of") {
+		if info, err := os.Stat(location); objectstore.IsURL(location) || err == nil && info.IsDir() {
+			return nil, fmt.Errorf("%s is not a file; to restore a continuous backup, give --as-of TIME or --as-of latest", location)
+		} else if err := refuseFlags(command.Flags(), "without --as-of", "identity"); err != nil {
+			return nil, err
+		}
+		return os.Open(location)
+	}
+	progress := newProgressPrinter(command.ErrOrStderr())
+	defer progress.finish()
+	replay, err := s.openReplay(command.Context(), location, progress)
+	if err != nil {
+		return nil, err
+	}
+	return replay.WriteTemporaryBackup(command.Context())
+}

@@ -1,0 +1,111 @@
+//go:build !wasip1
+
+package qgraph
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+)
+
+// consumeLease is how long the batch of a process that has stopped renewing it stays leased.
+const consumeLease = 10 * time.Second
+
+// CreateConsumer creates a consumer. If that exists with the same Prefixes and Shared, it keeps its cursor, so a program
+// may call CreateConsumer at every start.
+func (c *Client) CreateConsumer(ctx context.Context, name string, options ConsumerOptions) (Consumer, error) {
+	return c.putConsumer(ctx, name, options, false)
+}
+
+// ResetConsumer creates a consumer, or replaces it and its cursor.
+func (c *Client) ResetConsumer(ctx context.Context, name string, options ConsumerOptions) (Consumer, error) {
+	return c.putConsumer(ctx, name, options, true)
+}
+
+func (c *Client) putConsumer(ctx context.Context, name string, options ConsumerOptions, replaces bool) (Consumer, error) {
+	stored, err := c.getFeed().PutConsumer(ctx, &wire.PutConsumerRequest{Replaces: replaces, Consumer: &wire.Consumer{
+		Name: name, Owner: options.Owner, Prefixes: options.Prefixes, IsShared: options.Shared, Cursor: options.After,
+	}})
+	if err != nil {
+		return Consumer{}, err
+	}
+	return exportConsumer(stored), nil
+}
+
+// DeleteConsumer removes a consumer, or fails with ErrNotFound.
+func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
+	return c.getFeed().DeleteConsumer(ctx, name)
+}
+
+// ListConsumers returns the consumers that the client may use, by name.
+func (c *Client) ListConsumers(ctx context.Context) (consumers []Consumer, err error) {
+	stored, err := c.getFeed().ListConsumers(ctx)
+	for _, consumer := range stored {
+		consumers = append(consumers, exportConsumer(consumer))
+	}
+	return consumers, err
+}
+
+func exportConsumer(c *wire.Consumer) Consumer {
+	return Consumer{
+		Name: c.Name, Owner: c.Owner, Prefixes: c.Prefixes, Shared: c.IsShared,
+		Cursor: c.Cursor, Lag: time.Duration(c.LagMs) * time.Millisecond, Expired: c.IsExpired,
+	}
+}
+
+// Consume passes the consumer's transactions to handle, one batch after another, and acknowledges a batch when handle
+// returns nil. It waits while servers are unavailable, and returns the error of ctx or of handle, or ErrCursorExpired.
+//
+// Delivery is at least once: a batch comes again after an error, a crash or a failover.
+func (c *Client) Consume(ctx context.Context, name string, options ConsumeOptions, handle func([]CommittedTransaction) error) error {
+	limit, err := convertLimit(options.Limit)
+	feed, request := c.getFeed(), &wire.ReceiveRequest{Consumer: name, Limit: limit, LeaseMs: changefeed.ConvertDuration(consumeLease)}
+	if !options.StopWhenIdle {
+		request.WaitMs = changefeed.ConvertDuration(pollWait)
+	}
+	for err == nil {
+		var page *wire.FeedPage
+		err = feed.OutlastOutages(ctx, func() (err error) {
+			page, err = feed.ReceiveBatch(ctx, request)
+			return err
+		})
+		if len(page.GetTransactions()) > 0 {
+			err = consumeBatch(ctx, feed, name, page, handle)
+		} else if options.StopWhenIdle {
+			break
+		}
+	}
+	return err
+}
+
+// consumeBatch renews the lease of page while handle runs, and then settles it.
+func consumeBatch(ctx context.Context, feed changefeed.Client, name string, page *wire.FeedPage, handle func([]CommittedTransaction) error) error {
+	settleLease := func(ctx context.Context, settlement wire.Settlement) error {
+		return feed.SettleBatch(ctx, &wire.SettleRequest{Consumer: name, Lease: page.Lease, Settlement: settlement})
+	}
+	// An acknowledgement outlasts ctx briefly, so that a program that is told to stop does not get its last batch again.
+	leaseCtx, endLease := context.WithCancel(context.WithoutCancel(ctx))
+	defer endLease()
+	go func() {
+		for feed.Runtime.Sleep(leaseCtx, consumeLease/4, nil) == nil {
+			_ = settleLease(leaseCtx, wire.Settlement_SETTLEMENT_RENEW) // if the lease is lost, its batch comes again
+		}
+	}()
+	transactions, err := exportTransactions(page)
+	if err == nil {
+		err = handle(transactions)
+	}
+	if err != nil {
+		feed.ReleaseBatch(ctx, &wire.SettleRequest{Consumer: name, Lease: page.Lease})
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, endLease) })()
+	err = feed.OutlastOutages(leaseCtx, func() error { return settleLease(leaseCtx, wire.Settlement_SETTLEMENT_ACKNOWLEDGE) })
+	if ctx.Err() != nil || errors.Is(err, changefeed.ErrLeaseLost) {
+		return ctx.Err()
+	}
+	return err
+}

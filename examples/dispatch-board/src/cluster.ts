@@ -1,0 +1,41 @@
+export interface Server {
+  id: string;
+  url: string;
+  running: boolean;
+}
+
+/** The server processes of `qgraph demo`, as ../board.go reports them. */
+export class DemoCluster {
+  servers: Server[] = [];
+  faultTolerance = 0;
+  hasEnded = false;
+  /** Resolves once `servers` is known. */
+  readonly loaded: Promise<void>;
+
+  constructor(onChange: () => void) {
+    const socket = new WebSocket(new URL("demo/servers", location.href.replace(/^http/, "ws")));
+    socket.onmessage = (event) => {
+      ({ servers: this.servers, faultTolerance: this.faultTolerance } = JSON.parse(event.data));
+      onChange();
+    };
+    socket.onclose = () => {
+      this.hasEnded = true;
+      this.servers = this.servers.map((server) => ({ ...server, running: false }));
+      onChange();
+    };
+    this.loaded = new Promise((resolve) => socket.addEventListener("message", () => resolve()));
+  }
+
+  get downCount(): number {
+    return this.servers.filter((server) => !server.running).length;
+  }
+
+  get isBeyondTolerance(): boolean {
+    return this.downCount > this.faultTolerance;
+  }
+
+  /** Kills a running server, or starts a dead one. */
+  async toggleServer(server: Server): Promise<void> {
+    await fetch(`demo/servers/${server.id}/${server.running ? "kill" : "start"}`, { method: "POST" }).catch(() => {}); // the socket reports the end of the demo
+  }
+}

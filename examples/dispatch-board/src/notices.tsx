@@ -1,0 +1,34 @@
+import { ActivityRow } from "./sidebar.js";
+import type { Store } from "./store.js";
+
+export function OutageBanner({ store }: { store: Store }) {
+  if (store.connection !== "frozen") return null;
+  return (
+    <div class="banner" role="alert">
+      <b>{store.fleet.isLoaded ? "The board is frozen and may be out of date." : "The board cannot be loaded."}</b> <OutageCause store={store} />
+    </div>
+  );
+}
+
+function OutageCause({ store: { cluster, failure } }: { store: Store }) {
+  if (cluster.hasEnded) return <>The demo has ended. Start it again, and reload this page.</>;
+  if (failure) return <>Reload to try again. ({failure.message})</>;
+  if (!cluster.isBeyondTolerance) return <>It is waiting for the servers, and will resume by itself.</>;
+  return (
+    <>
+      {cluster.downCount} of {cluster.servers.length} servers are down, and the cluster tolerates {cluster.faultTolerance}. No confirmed move is lost.{" "}
+      <a href="#cluster">Start a server</a> to resume.
+    </>
+  );
+}
+
+/** Stays in view at every width and scroll position. */
+export function MoveNotice({ store: { moves } }: { store: Store }) {
+  if (!moves.notice) return null;
+  return (
+    <div class="notice" role="alert">
+      <ActivityRow activity={moves.notice} />
+      <button onClick={() => moves.dismissNotice()}>Dismiss</button>
+    </div>
+  );
+}

@@ -1,0 +1,170 @@
+// Package archive is continuous backup. It writes full backups of a cluster and the change feed that follows them to an
+// object store, and reads the cluster's state as of a time from there.
+//
+// Files are immutable, and their names say what they have, so the writer needs no other state and no key to decrypt.
+// Files may overlap, which makes a repeated upload or a second writer harmless.
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+)
+
+// The directories of an archive. Full backups and sets of functions have the format of a backup file.
+const (
+	fullDirectory      = "full"
+	changesDirectory   = "changes"
+	functionsDirectory = "functions"
+)
+
+const (
+	nameTimeLayout  = "20060102T150405.000000Z"
+	formatSuffix    = "v1"
+	encryptedSuffix = ".age"
+)
+
+// Archive is the continuous backup of one cluster.
+type Archive struct {
+	Store objectstore.Store
+	// Recipients, unless it is empty, encrypts the files that are written. Identities decrypts those that are read.
+	Recipients []age.Recipient
+	Identities []age.Identity
+}
+
+// cut is a cursor of the change feed. It follows every commit that was acknowledged before startedAt, and none that
+// began after finishedAt, on the writer's clock. Both are zero if the cursor is just where a file became too large.
+type cut struct {
+	cursor                string
+	startedAt, finishedAt time.Time
+}
+
+// file is the name of a file. A full backup has the state at its cut, and a file of changes the transactions between
+// after and its cut. The functions are those that were deployed at the cut's times.
+type file struct {
+	directory string
+	cut
+	after       string
+	isEncrypted bool
+}
+
+func formatNameTime(t time.Time) string { return t.UTC().Format(nameTimeLayout) }
+
+// getName sorts the files of a directory by their cuts.
+func (f file) getName() string {
+	fields := []string{f.cursor, formatNameTime(f.startedAt), formatNameTime(f.finishedAt), cmp.Or(f.after, f.cursor), formatSuffix}
+	name := f.directory + "/" + strings.Join(fields, "_")
+	if f.isEncrypted {
+		name += encryptedSuffix
+	}
+	return name
+}
+
+func parseFile(directory, name string) (file, error) {
+	f := file{directory: directory, isEncrypted: strings.HasSuffix(name, encryptedSuffix)}
+	if fields := strings.Split(name, "_"); len(fields) == 5 {
+		f.cursor, f.after = fields[0], fields[3]
+		f.startedAt, _ = time.Parse(nameTimeLayout, fields[1]) // an error changes getName
+		f.finishedAt, _ = time.Parse(nameTimeLayout, fields[2])
+	}
+	if _, _, err := feedcursor.Parse(f.cursor); err != nil || f.getName() != directory+"/"+name {
+		return f, fmt.Errorf("the archive has the file %s/%s, which this release has not written", directory, name)
+	}
+	return f, nil
+}
+
+func getClusterID(cursor string) uint64 {
+	_, clusterID, _ := feedcursor.Parse(cursor) // parseFile or a server has checked it
+	return clusterID
+}
+
+// listFiles returns the files of directory whose cuts are at or after cursor, which may be empty.
+func (a *Archive) listFiles(ctx context.Context, directory, cursor string) (files []file, _ error) {
+	names, err := a.Store.List(ctx, directory, cursor)
+	if err != nil {
+		return nil, fmt.Errorf("list the archive: %w", err)
+	}
+	for _, name := range names {
+		f, err := parseFile(directory, name)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, f)
+	}
+	return files, nil
+}
+
+// encrypt calls write with a writer that encrypts to output, if a has recipients.
+func (a *Archive) encrypt(output io.Writer, write func(io.Writer) error) error {
+	if len(a.Recipients) == 0 {
+		return write(output)
+	}
+	encrypted, err := age.Encrypt(output, a.Recipients...)
+	if err == nil {
+		err = write(encrypted)
+	}
+	if err != nil {
+		return err
+	}
+	return encrypted.Close()
+}
+
+// putBuffered stores a file that fits in memory.
+func (a *Archive) putBuffered(ctx context.Context, f file, write func(io.Writer) error) error {
+	var content bytes.Buffer
+	if err := a.encrypt(&content, write); err != nil {
+		return err
+	}
+	f.isEncrypted = len(a.Recipients) > 0
+	return a.Store.Put(ctx, f.getName(), bytes.NewReader(content.Bytes()), int64(content.Len()))
+}
+
+// putStreamed stores a file while write produces it.
+func (a *Archive) putStreamed(ctx context.Context, f file, write func(io.Writer) error) error {
+	reader, writer := io.Pipe()
+	written := make(chan error, 1)
+	go func() {
+		err := a.encrypt(writer, write)
+		if written <- err; err != nil {
+			err = errors.New(err.Error()) // a store would take io.ErrUnexpectedEOF for the end of the content
+		}
+		writer.CloseWithError(err)
+	}()
+	f.isEncrypted = len(a.Recipients) > 0
+	err := a.Store.Put(ctx, f.getName(), reader, objectstore.UnknownSize)
+	reader.CloseWithError(err)
+	return cmp.Or(<-written, err)
+}
+
+// readFile calls read with the decrypted content of f.
+func (a *Archive) readFile(ctx context.Context, f file, read func(io.Reader) error) error {
+	if f.isEncrypted && len(a.Identities) == 0 {
+		return errors.New("the archive is encrypted; give the private key with --identity")
+	}
+	stored, err := a.Store.Open(ctx, f.getName())
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	var content io.Reader = stored
+	if f.isEncrypted {
+		content, err = age.Decrypt(stored, a.Identities...)
+	}
+	if err == nil {
+		err = read(content)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.getName(), err)
+	}
+	return nil
+}

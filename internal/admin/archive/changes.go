@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// A file of changes is a wire.FeedPage whose cursor is the file's, compressed with Zstandard, which adds a checksum.
+const (
+	// changeFileBytes is the size, before compression, from which a file ends without a cut.
+	changeFileBytes = 16 << 20
+	// maxChangeFileBytes leaves room for a last transaction of any size.
+	maxChangeFileBytes  = 256 << 20
+	prefetchedFileCount = 8
+)
+
+var (
+	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
+		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	})
+	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxChangeFileBytes))
+	})
+)
+
+func (a *Archive) putChanges(ctx context.Context, f file, transactions []*wire.FeedTransaction) error {
+	return a.putBuffered(ctx, f, func(output io.Writer) error {
+		encoder, err := getEncoder()
+		if err == nil {
+			_, err = output.Write(encoder.EncodeAll(wire.Encode(&wire.FeedPage{Transactions: transactions, Cursor: f.cursor}), nil))
+		}
+		return err
+	})
+}
+
+func (a *Archive) readChanges(ctx context.Context, f file) ([]*wire.FeedTransaction, error) {
+	var page wire.FeedPage
+	err := a.readFile(ctx, f, func(content io.Reader) error {
+		data, err := io.ReadAll(io.LimitReader(content, maxChangeFileBytes))
+		decoder, decoderErr := getDecoder()
+		if err = errors.Join(err, decoderErr); err != nil {
+			return err
+		}
+		if data, err = decoder.DecodeAll(data, nil); err == nil {
+			err = page.UnmarshalVTUnsafe(data)
+		}
+		if err == nil && page.Cursor != f.cursor {
+			err = errors.New("it does not end at the cursor in its name")
+		}
+		if err != nil {
+			return fmt.Errorf("the file is damaged: %w", err)
+		}
+		return nil
+	})
+	return page.Transactions, err
+}
+
+// visitChanges passes the transactions of each of files to visit, in order, and reads the next files meanwhile.
+func (a *Archive) visitChanges(ctx context.Context, files []file, visit func([]*wire.FeedTransaction) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(prefetchedFileCount)
+	previous := make(chan struct{})
+	close(previous)
+	for _, f := range files {
+		turn, visited := previous, make(chan struct{})
+		previous = visited
+		group.Go(func() error {
+			transactions, err := a.readChanges(ctx, f)
+			if err != nil {
+				return err
+			}
+			select {
+			case <-turn:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if err = visit(transactions); err == nil {
+				close(visited)
+			}
+			return err
+		})
+		if ctx.Err() != nil {
+			return cmp.Or(group.Wait(), context.Canceled)
+		}
+	}
+	return group.Wait()
+}

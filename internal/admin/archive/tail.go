@@ -1,0 +1,147 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sort"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+const (
+	cutInterval = time.Second
+	// idleCutInterval is the time between two files without transactions.
+	idleCutInterval = 3 * time.Second
+	// maxQueuedCutCount covers a day in which the archive is unreachable.
+	maxQueuedCutCount = 100_000
+	uploadTimeout     = 2 * time.Minute
+)
+
+// tail copies the change feed to the archive, in one file per cut.
+type tail struct {
+	*Writer
+	cuts chan queuedCut
+	// The archive ends at position. pending has the transactions after that, through readPosition.
+	position, readPosition string
+	pending                []*wire.FeedTransaction
+	pendingBytes           int
+	lastCutAt              time.Time // of the last file
+	gapEnd                 string    // the cursor to which the tail has last skipped
+}
+
+type queuedCut struct {
+	cut
+	isLast bool
+}
+
+// takeCuts goes on while the archive is unreachable, so that those times can be restored later. It takes a last cut
+// after stop is closed.
+func (t *tail) takeCuts(ctx context.Context, stop <-chan struct{}) {
+	defer close(t.cuts)
+	ticker := time.NewTicker(cutInterval)
+	defer ticker.Stop()
+	for isLast := false; !isLast; {
+		select {
+		case <-ticker.C:
+		case <-stop:
+			isLast = true
+		}
+		next := queuedCut{isLast: isLast}
+		hasCut := t.repeatUntilSuccess(ctx, "reach the end of the change feed", maxRetryDelay, func() (err error) {
+			next.cut, err = t.takeCut(ctx)
+			return err
+		})
+		if hasCut && len(t.cuts) < cap(t.cuts) {
+			t.cuts <- next
+		}
+	}
+}
+
+// writeChanges returns after the last cut, or once ctx has ended.
+func (t *tail) writeChanges(ctx context.Context) {
+	positions := make(chan string, 1)
+	published := make(chan struct{})
+	go func() {
+		defer close(published)
+		t.publishPositions(ctx, positions)
+	}()
+	positions <- t.position
+	for next := range t.cuts {
+		if !t.repeatUntilSuccess(ctx, "archive changes", maxRetryDelay, func() error { return t.writeThrough(ctx, next) }) {
+			break
+		}
+		select {
+		case <-positions:
+		default:
+		}
+		positions <- t.position
+	}
+	close(positions)
+	<-published
+}
+
+// publishPositions moves the consumer's cursor. A failure only makes the lag look longer, until the next position.
+func (t *tail) publishPositions(ctx context.Context, positions <-chan string) {
+	for position := range positions {
+		_, _ = t.feed.PutConsumer(ctx, &wire.PutConsumerRequest{Replaces: true, Consumer: &wire.Consumer{Name: t.ConsumerName, Cursor: position}})
+	}
+}
+
+// writeThrough archives the transactions through next. After a failure, it may be called again.
+func (t *tail) writeThrough(ctx context.Context, next queuedCut) error {
+	for t.readPosition < next.cursor {
+		if t.pendingBytes >= changeFileBytes {
+			if err := t.writeFile(ctx, cut{cursor: t.readPosition}); err != nil {
+				return err
+			}
+		}
+		page, err := t.feed.ReadPage(ctx, &wire.ReadFeedRequest{After: t.readPosition, IsComplete: true})
+		if errors.Is(err, txn.ErrCursorExpired) {
+			return t.skipToPresent(ctx)
+		} else if err != nil {
+			return err
+		}
+		for _, transaction := range page.Transactions {
+			t.pendingBytes += transaction.SizeVT()
+		}
+		t.pending, t.readPosition = append(t.pending, page.Transactions...), page.Cursor
+	}
+	isIdle := len(t.pending) == 0 || t.pending[0].Cursor > next.cursor
+	if next.cursor < t.position || isIdle && !next.isLast && next.startedAt.Sub(t.lastCutAt) < idleCutInterval {
+		return nil
+	}
+	return t.writeFile(ctx, next.cut)
+}
+
+func (t *tail) writeFile(ctx context.Context, end cut) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	count := sort.Search(len(t.pending), func(i int) bool { return t.pending[i].Cursor > end.cursor })
+	if err := t.Archive.putChanges(ctx, file{directory: changesDirectory, cut: end, after: t.position}, t.pending[:count]); err != nil {
+		return err
+	}
+	for _, transaction := range t.pending[:count] {
+		t.pendingBytes -= transaction.SizeVT()
+	}
+	clear(t.pending[:count])
+	t.pending, t.position, t.lastCutAt = t.pending[count:], end.cursor, end.startedAt
+	return nil
+}
+
+// skipToPresent leaves a gap in the archive, which a new full backup ends.
+func (t *tail) skipToPresent(ctx context.Context) error {
+	present, err := t.takeCut(ctx)
+	if err != nil {
+		return err
+	}
+	t.Report("the cluster has dropped changes that were not archived, so the times since then cannot be restored; starting a full backup")
+	t.position, t.readPosition, t.pending, t.pendingBytes = present.cursor, present.cursor, nil, 0
+	t.gapEnd = present.cursor
+	select {
+	case t.fullRequests <- struct{}{}:
+	default:
+	}
+	return nil
+}

@@ -1,0 +1,267 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+)
+
+// Defaults of Writer.
+const (
+	DefaultFullInterval = 24 * time.Hour
+	DefaultRetention    = 7 * 24 * time.Hour
+)
+
+const (
+	// functionsInterval is how soon a deployment is archived.
+	functionsInterval = 5 * time.Second
+	minRetryDelay     = 200 * time.Millisecond
+	// A full backup that has failed is repeated after a delay that doubles up to maxFullRetryDelay.
+	maxFullRetryDelay = time.Minute
+	maxRetryDelay     = 2 * time.Second
+	// stopTimeout bounds the last upload of a Writer that is told to stop.
+	stopTimeout = 10 * time.Second
+)
+
+// Writer keeps an archive up to date. It is a client of the cluster, so an archive that is slow or unreachable delays
+// nothing else. Its position is the cursor of a consumer, which shows its lag.
+type Writer struct {
+	Archive *Archive
+	// Session needs the admin right.
+	Session      *session.Session
+	ConsumerName string
+	// FullInterval is the time between two full backups.
+	FullInterval time.Duration
+	// Retention is how far back the archive can restore. Files that only earlier times need are deleted. Zero keeps all.
+	Retention time.Duration
+	// Report gets the events that an operator should know of. It is called concurrently.
+	Report func(message string)
+
+	feed      changefeed.Client
+	clusterID uint64
+	// fullRequests asks for a full backup at once.
+	fullRequests chan struct{}
+}
+
+// Run returns nil once ctx has ended and the commits until then are archived. After its start, it repeats what fails.
+func (w *Writer) Run(ctx context.Context) error {
+	w.feed, w.fullRequests = changefeed.Client{Runtime: w.Session}, make(chan struct{}, 1)
+	tail, lastFull, err := w.findStart(ctx)
+	if err != nil {
+		return err
+	}
+	tailCtx, stopTail := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopTail()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, stopTail) })()
+	var tasks sync.WaitGroup
+	tasks.Go(func() { lastFull = w.writeFullBackups(ctx, lastFull) })
+	tasks.Go(func() { w.writeFunctions(ctx) })
+	tasks.Go(func() { tail.takeCuts(tailCtx, ctx.Done()) })
+	tail.writeChanges(tailCtx)
+	if tasks.Wait(); tailCtx.Err() != nil {
+		return fmt.Errorf("the last commits were not archived within %v; the next run continues with them", stopTimeout)
+	}
+	if lastFull.cursor == "" || lastFull.cursor < tail.gapEnd {
+		return errors.New("interrupted before a full backup was complete, so the archive cannot restore the latest state; run the command again")
+	}
+	return nil
+}
+
+// findStart checks that the archive suits the cluster, starts the cluster's change feed if necessary, and finds where the
+// archive ends. lastFull is zero if it has no full backup.
+func (w *Writer) findStart(ctx context.Context) (_ *tail, lastFull file, _ error) {
+	response, err := w.Session.CallAdmin(ctx, &wire.AdminRequest{GetLayout: true})
+	if err != nil {
+		return nil, lastFull, err
+	}
+	files, err := w.Archive.listFiles(ctx, fullDirectory, "")
+	if err != nil {
+		return nil, lastFull, err
+	} else if len(files) > 0 {
+		lastFull = files[len(files)-1]
+	}
+	changes, err := w.Archive.listFiles(ctx, changesDirectory, lastFull.cursor)
+	if err != nil {
+		return nil, lastFull, err
+	}
+	w.clusterID = response.Layout.GetClusterId()
+	for _, f := range slices.Concat(files, changes) {
+		if err := checkSameCluster(getClusterID(f.cursor), w.clusterID); err != nil {
+			return nil, lastFull, err
+		} else if f.isEncrypted && len(w.Archive.Recipients) == 0 {
+			return nil, lastFull, errors.New("the archive is encrypted; give its public key with --encrypt-to")
+		}
+	}
+	if !response.Layout.RetainsChanges() {
+		retention := &wire.ChangeRetention{MaxAgeMs: uint64(wire.DefaultRetentionAge.Milliseconds()), MaxBytes: wire.DefaultRetentionBytes}
+		if _, err := w.Session.CallAdmin(ctx, &wire.AdminRequest{SetChangeRetention: retention}); err != nil {
+			return nil, lastFull, err
+		}
+		w.Report("enabled the change feed, which each server keeps on its disk; `qgraph changes enable` sets its limits")
+	}
+	t := &tail{Writer: w, cuts: make(chan queuedCut, maxQueuedCutCount), position: findEnd(lastFull.cursor, changes)}
+	if lastFull.cursor == "" {
+		first, err := w.takeCut(ctx)
+		if t.position = first.cursor; err != nil {
+			return nil, lastFull, err
+		}
+	}
+	t.readPosition = t.position
+	return t, lastFull, nil
+}
+
+// checkSameCluster precedes every file, because a session follows its cluster to a restored copy.
+func checkSameCluster(archived, connected uint64) error {
+	if archived != connected {
+		return fmt.Errorf("the archive belongs to cluster %016x, and this is cluster %016x; choose another directory or prefix", archived, connected)
+	}
+	return nil
+}
+
+// findEnd returns the cursor that files reach from position without a gap.
+func findEnd(position string, files []file) string {
+	for _, f := range files {
+		if f.after <= position {
+			position = f.cursor
+		}
+	}
+	return position
+}
+
+// takeCut is a barrier without the pause of commits (H6).
+func (w *Writer) takeCut(ctx context.Context) (cut, error) {
+	startedAt := time.Now()
+	page, err := w.feed.ReadPage(ctx, &wire.ReadFeedRequest{After: feedcursor.Latest})
+	if err == nil {
+		err = checkSameCluster(w.clusterID, getClusterID(page.Cursor))
+	}
+	return cut{page.GetCursor(), startedAt, time.Now().Add(time.Microsecond)}, err // a name's times are rounded down
+}
+
+// repeatUntilSuccess reports the failures of step once a minute, and their end. It returns false if ctx has ended.
+func (w *Writer) repeatUntilSuccess(ctx context.Context, action string, maxDelay time.Duration, step func() error) bool {
+	const reportInterval = time.Minute
+	var reportedAt time.Time
+	for delay := minRetryDelay; ; delay = min(2*delay, maxDelay) {
+		err := step()
+		switch {
+		case err == nil && !reportedAt.IsZero():
+			w.Report("can " + action + " again")
+			return true
+		case err == nil:
+			return true
+		case ctx.Err() == nil && time.Since(reportedAt) > reportInterval:
+			reportedAt = time.Now()
+			w.Report(fmt.Sprintf("cannot %s; retrying: %v", action, err))
+		}
+		if w.Session.Sleep(ctx, delay, nil) != nil {
+			return false
+		}
+	}
+}
+
+// writeFullBackups returns the last complete one when ctx ends.
+func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
+	for {
+		select {
+		case <-ctx.Done():
+			return last
+		case <-w.fullRequests:
+		case <-time.After(time.Until(last.finishedAt.Add(w.FullInterval))):
+		}
+		writeFull := func() error {
+			written, err := w.writeFullBackup(ctx)
+			if err == nil {
+				last = written
+			}
+			return err
+		}
+		if w.repeatUntilSuccess(ctx, "write a full backup", maxFullRetryDelay, writeFull) && w.Retention > 0 {
+			if err := w.Archive.deleteExpiredFiles(ctx, time.Now().Add(-w.Retention)); err != nil && ctx.Err() == nil {
+				w.Report(fmt.Sprintf("cannot delete expired files until the next full backup: %v", err))
+			}
+		}
+	}
+}
+
+func (w *Writer) writeFullBackup(ctx context.Context) (full file, err error) {
+	err = backup.WithCapture(ctx, w.Session, func(captured *backup.Capture) error {
+		if err := checkSameCluster(w.clusterID, captured.ClusterID); err != nil {
+			return err
+		}
+		cursor := feedcursor.NewAfter(captured.GetCut()).Format(captured.ClusterID)
+		full = file{directory: fullDirectory, cut: cut{cursor, captured.StartedAt, captured.FinishedAt.Add(time.Microsecond)}}
+		var summary *wire.BackupSummary
+		err := w.Archive.putStreamed(ctx, full, func(output io.Writer) (err error) {
+			summary, err = captured.WriteBackup(ctx, output, backup.SilentProgress{})
+			return err
+		})
+		if err == nil {
+			w.Report(fmt.Sprintf("wrote a full backup of %d objects as of %s in %v",
+				summary.ObjectCount, changefeed.FormatTime(full.finishedAt), time.Since(full.startedAt).Round(time.Millisecond)))
+		}
+		return err
+	})
+	return full, err
+}
+
+// writeFunctions archives the deployed functions whenever they have changed. They are not in the change feed.
+func (w *Writer) writeFunctions(ctx context.Context) {
+	var archived *wire.FunctionCatalog
+	writeIfChanged := func() error {
+		catalog, err := backup.FetchFunctionCatalog(ctx, w.Session)
+		if err != nil || archived != nil && catalog.EqualVT(archived) {
+			return err
+		}
+		current, err := w.takeCut(ctx)
+		if err != nil {
+			return err
+		}
+		err = w.Archive.putBuffered(ctx, file{directory: functionsDirectory, cut: current}, func(output io.Writer) error {
+			functions := backup.NewFileWriter(output)
+			if err := backup.WriteFunctions(ctx, w.Session, functions); err != nil {
+				return err
+			}
+			return functions.WriteSummary(&wire.BackupSummary{StartedAt: current.startedAt.Unix()})
+		})
+		if err == nil {
+			archived = cmp.Or(catalog, &wire.FunctionCatalog{})
+		}
+		return err
+	}
+	for w.repeatUntilSuccess(ctx, "archive the functions", functionsInterval, writeIfChanged) && w.Session.Sleep(ctx, functionsInterval, nil) == nil {
+	}
+}
+
+// deleteExpiredFiles deletes what precedes the last full backup before oldest. The full backups go first, so that
+// an interruption leaves none without its changes.
+func (a *Archive) deleteExpiredFiles(ctx context.Context, oldest time.Time) error {
+	fulls, err := a.listFiles(ctx, fullDirectory, "")
+	fulls = slices.DeleteFunc(fulls, func(f file) bool { return f.finishedAt.After(oldest) })
+	if err != nil || len(fulls) == 0 {
+		return err
+	}
+	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory} {
+		files, err := a.listFiles(ctx, directory, "")
+		for i := 0; err == nil && i < len(files) && files[i].cursor <= fulls[len(fulls)-1].cursor; i++ {
+			if files[i].finishedAt.Before(fulls[len(fulls)-1].finishedAt) {
+				err = a.Store.Delete(ctx, files[i].getName())
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

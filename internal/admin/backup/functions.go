@@ -1,0 +1,77 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+)
+
+// WriteFunctions writes one block for each module that has deployed functions.
+func WriteFunctions(ctx context.Context, connected *session.Session, file *FileWriter) error {
+	var deployments []*wire.FunctionDeployment
+	err := bulk.Retry(func() (err error) {
+		deployments, err = fetchDeployments(ctx, connected)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("back up the deployed functions: %w", err)
+	}
+	for _, deployment := range deployments {
+		if err := file.WriteBlock(&wire.BackupBlock{Deployment: deployment}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FetchFunctionCatalog returns the list of the deployed functions.
+func FetchFunctionCatalog(ctx context.Context, connected *session.Session) (*wire.FunctionCatalog, error) {
+	request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_List{List: true}}
+	response, err := connected.CallAdmin(ctx, &wire.AdminRequest{Functions: request})
+	return response.GetFunctions().GetCatalog(), err
+}
+
+// fetchDeployments returns the deployments that recreate the cluster's functions, the oldest first.
+func fetchDeployments(ctx context.Context, connected *session.Session) (deployments []*wire.FunctionDeployment, err error) {
+	response, err := connected.CallAdmin(ctx, &wire.AdminRequest{GetLayout: true})
+	if err != nil || !response.GetLayout().HasVersion(wire.Version2) {
+		return nil, err
+	}
+	catalog, err := FetchFunctionCatalog(ctx, connected)
+	if err != nil {
+		return nil, err
+	}
+	entries := slices.DeleteFunc(catalog.GetEntries(), func(entry *wire.FunctionEntry) bool { return entry.ModuleDigest == "" })
+	slices.SortFunc(entries, func(a, b *wire.FunctionEntry) int { return cmp.Compare(a.Version, b.Version) })
+	byDigest := map[string]*wire.FunctionDeployment{}
+	for _, entry := range entries {
+		deployment := byDigest[entry.ModuleDigest]
+		if deployment == nil {
+			request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_FindModule{FindModule: entry.ModuleDigest}}
+			if response, err = connected.CallAdmin(ctx, &wire.AdminRequest{Functions: request}); err != nil {
+				return nil, err
+			}
+			deployment = &wire.FunctionDeployment{ImportPath: entry.ImportPath, Module: response.GetFunctions().GetModule()}
+			byDigest[entry.ModuleDigest], deployments = deployment, append(deployments, deployment)
+		}
+		deployment.Names, deployment.MinVersion = append(deployment.Names, entry.Name), entry.Version
+	}
+	return deployments, nil
+}
+
+// restoreFunctions repeats deployment, unless that is nil.
+func (r *restorer) restoreFunctions(ctx context.Context, deployment *wire.FunctionDeployment) error {
+	if deployment == nil {
+		return nil
+	}
+	request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_Deploy{Deploy: deployment}}
+	if _, err := r.callAdmin(ctx, &wire.AdminRequest{Functions: request}); err != nil {
+		return fmt.Errorf("restore the functions of %s: %w", deployment.ImportPath, err)
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// FindIndexRegistry decodes the registry of indexes if it is among objects.
+func FindIndexRegistry(objects []*wire.SnapshotObject) (registry index.Registry, found bool, err error) {
+	for _, object := range objects {
+		if object.Key == index.RegistryKey {
+			decoded, err := decodeObject(object)
+			if err == nil {
+				registry, err = index.DecodeRegistry(decoded.Value)
+			}
+			return registry, err == nil, err
+		}
+	}
+	return registry, false, nil
+}
+
+// checkNoIndexes keeps an index of the new cluster from refusing the backup's objects, or the name of one of its indexes.
+func (r *restorer) checkNoIndexes(ctx context.Context) error {
+	return bulk.Retry(func() error {
+		statuses, err := r.session.Engine.ListIndexes(ctx)
+		if len(statuses) > 0 {
+			return fmt.Errorf("%w: it has the index %q; drop that, or restore into a new cluster", errNotEmpty, statuses[0].Definition.Name)
+		}
+		return err
+	})
+}
+
+// restoreIndexes builds indexes from the restored objects. One that was not ready in the backup may fail.
+func (r *restorer) restoreIndexes(ctx context.Context, indexes []*wire.CatalogIndex) error {
+	for _, listed := range indexes {
+		err := bulk.Retry(func() error {
+			_, err := CreateIndex(ctx, r.session.Engine, listed.Definition, r.progress)
+			return err
+		})
+		isImpossible := errors.Is(err, txn.ErrUniqueViolation) || errors.Is(err, txn.ErrTooLarge)
+		if isImpossible && listed.State != wire.IndexState_INDEX_STATE_READY {
+			r.progress.Report(fmt.Sprintf("index %q cannot be built: %v", listed.Definition.Name, err))
+		} else if err != nil {
+			return fmt.Errorf("restore index %q: %w", listed.Definition.Name, err)
+		}
+	}
+	return nil
+}
+
+// CreateIndex is txn.Engine.CreateIndex with progress in percent.
+func CreateIndex(ctx context.Context, engine *txn.Engine, definition *wire.IndexDefinition, progress Progress) (*wire.IndexStatus, error) {
+	progress.Start(fmt.Sprintf("building index %q (percent)", definition.Name), 100)
+	shownPercent := 0
+	return engine.CreateIndex(ctx, definition, func(status *wire.IndexStatus) bool {
+		percent := max(int(100*status.Progress), shownPercent)
+		progress.Advance(percent - shownPercent)
+		shownPercent = percent
+		return true
+	})
+}

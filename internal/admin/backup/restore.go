@@ -1,0 +1,256 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/snapshot"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// A restore takes these steps, and another run continues after an interruption at any of them:
+//
+//  1. Check that the cluster is empty, so that a restore into the wrong cluster disturbs no client.
+//  2. Store a restoreState, or take over the stored one.
+//  3. Set Layout.Restore, which makes servers refuse applications, and leaders their commits.
+//  4. Check again that the cluster is empty. If it is not, undo steps 3 and 2. Every leader knows of step 3
+//     when it answers this snapshot's barrier, so no application's transaction can commit after the snapshot.
+//  5. Write the objects. A transaction does so only if this run owns the state. Then build the indexes.
+//  6. Mark the state complete, mark Layout.Restore finished, and delete the state.
+
+// checkpointBytes is the most that a resumed restore processes again.
+const checkpointBytes = 256 << 20
+
+var (
+	errRestoreUnfinished = errors.New(wire.UnfinishedRestoreMessage)
+	errNotEmpty          = errors.New("the cluster is not empty")
+)
+
+func newNotEmptyError(key string) error {
+	return fmt.Errorf("%w: it has the key %q; restore into a new cluster", errNotEmpty, key)
+}
+
+// Check reads a whole backup, and returns its summary if it is intact.
+func Check(input io.Reader, progress Progress) (*wire.BackupSummary, error) {
+	progress.Start("checking objects", -1)
+	return readFile(input, func(objects []*wire.SnapshotObject) error {
+		progress.Advance(len(objects))
+		return nil
+	})
+}
+
+// Restore checks a backup, and then writes it into an empty cluster, or continues an interrupted restore
+// of the same backup. It needs the admin right, and a session with Config.IsMaintenance.
+func Restore(
+	ctx context.Context, connected *session.Session, input io.ReadSeeker, progress Progress,
+) (*wire.BackupSummary, error) {
+	summary, err := Check(input, progress)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := input.Seek(0, io.SeekStart); err != nil {
+		return nil, fmt.Errorf("a backup is read twice, so it must be a file: %w", err)
+	}
+	return summary, newRestorer(connected, summary, progress).run(ctx, input)
+}
+
+// restorer is one run of a restore.
+type restorer struct {
+	session         *session.Session
+	summary         *wire.BackupSummary
+	states          restoreStateStore
+	progress        Progress
+	checkpointBytes int
+}
+
+func newRestorer(connected *session.Session, summary *wire.BackupSummary, progress Progress) *restorer {
+	return &restorer{
+		session: connected, summary: summary, progress: progress, checkpointBytes: checkpointBytes,
+		states: restoreStateStore{engine: connected.Engine, snapshot: summary.Snapshot, owner: connected.DrawRandom()},
+	}
+}
+
+func (r *restorer) run(ctx context.Context, input io.Reader) error {
+	state, err := r.begin(ctx)
+	if err != nil {
+		return err
+	}
+	if !state.IsComplete {
+		r.progress.Start("restoring objects", int64(r.summary.ObjectCount-state.RestoredCount))
+		err = r.writeObjects(ctx, input, state.RestoredCount)
+	}
+	if err == nil {
+		err = r.restoreIndexes(ctx, r.summary.Indexes)
+	}
+	if err == nil {
+		err = r.finish(ctx, state.ID)
+	}
+	if err == nil || errors.Is(err, errRestoreTakenOver) {
+		return err
+	}
+	return fmt.Errorf("%w; run the same command again to continue", err)
+}
+
+// begin takes steps 1 to 4, and returns the state from which to continue.
+func (r *restorer) begin(ctx context.Context) (restoreState, error) {
+	isResumed, err := r.states.hasState(ctx)
+	if err == nil && !isResumed {
+		err = r.checkNewTarget(ctx)
+	}
+	if err != nil {
+		return restoreState{}, err
+	}
+	state, err := r.states.claimState(ctx)
+	if err != nil {
+		return state, err
+	}
+	if isResumed {
+		r.progress.Report(fmt.Sprintf("continuing an interrupted restore after %d objects", state.RestoredCount))
+	}
+	if err := r.sendStep(ctx, wire.RestoreStep_RESTORE_STEP_BEGIN, state.ID); err != nil || !state.IsUnchecked {
+		return state, err
+	}
+	switch err := r.checkEmpty(ctx); {
+	case errors.Is(err, errNotEmpty):
+		return state, errors.Join(err, r.cancel(ctx, state.ID))
+	case err != nil:
+		return state, err
+	}
+	return state, r.states.editState(ctx, func(stored *restoreState) { stored.IsUnchecked = false })
+}
+
+// cancel undoes steps 3 and 2, unless another run has taken over: the objects may then be that run's.
+func (r *restorer) cancel(ctx context.Context, id uint64) error {
+	if err := r.states.editState(ctx, func(*restoreState) {}); err != nil {
+		return err
+	}
+	if err := r.sendStep(ctx, wire.RestoreStep_RESTORE_STEP_CANCEL, id); err != nil {
+		return err
+	}
+	return r.states.deleteState(ctx)
+}
+
+// finish takes step 6.
+func (r *restorer) finish(ctx context.Context, id uint64) error {
+	if err := r.states.editState(ctx, func(stored *restoreState) { stored.IsComplete = true }); err != nil {
+		return err
+	}
+	if err := r.sendStep(ctx, wire.RestoreStep_RESTORE_STEP_FINISH, id); err != nil {
+		return err
+	}
+	return r.states.deleteState(ctx)
+}
+
+func (r *restorer) sendStep(ctx context.Context, step wire.RestoreStep, id uint64) error {
+	ancestors := append([]uint64{r.summary.ClusterId}, r.summary.AncestorClusterIds...)
+	request := &wire.RestoreRequest{Step: step, Id: id, AncestorClusterIds: ancestors}
+	_, err := r.callAdmin(ctx, &wire.AdminRequest{Restore: request})
+	return err
+}
+
+func (r *restorer) callAdmin(ctx context.Context, request *wire.AdminRequest) (response *wire.AdminResponse, err error) {
+	err = bulk.Retry(func() (err error) {
+		response, err = r.session.CallAdmin(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// checkNewTarget returns an error unless the cluster is empty, and its servers can refuse applications.
+func (r *restorer) checkNewTarget(ctx context.Context) error {
+	response, err := r.callAdmin(ctx, &wire.AdminRequest{GetLayout: true})
+	if err != nil {
+		return err
+	}
+	if !response.GetLayout().HasVersion(wire.Version2) {
+		return fmt.Errorf("a restore needs cluster version %d; upgrade every server first", wire.Version2)
+	}
+	if err := r.checkEmpty(ctx); err != nil {
+		return err
+	}
+	return r.checkNoIndexes(ctx)
+}
+
+func (r *restorer) checkEmpty(ctx context.Context) error {
+	return bulk.Retry(func() error {
+		err := readSnapshot(ctx, r.session, "", "", SilentProgress{}, func(objects []*wire.SnapshotObject) error {
+			for _, object := range objects {
+				if !IsClusterKey(object.Key) {
+					return newNotEmptyError(object.Key)
+				}
+			}
+			return nil
+		})
+		if errors.Is(err, snapshot.ErrInterrupted) {
+			return fmt.Errorf("%w: %w", txn.ErrUnavailable, err)
+		}
+		return err
+	})
+}
+
+// SilentProgress is a Progress that shows nothing.
+type SilentProgress struct{}
+
+func (SilentProgress) Start(string, int64) {}
+func (SilentProgress) Advance(int)         {}
+func (SilentProgress) Report(string)       {}
+
+func (r *restorer) writeObjects(ctx context.Context, input io.Reader, skippedCount uint64) error {
+	loader, err := bulk.NewLoader(ctx, r.session, systemOptions, r.progress.Advance)
+	if err != nil {
+		return err
+	}
+	defer loader.Close()
+	loader.CheckBatch = func(tx *txn.Tx) error {
+		_, err := r.states.readOwnState(tx)
+		return err
+	}
+	readCount, unsavedBytes := uint64(0), 0
+	summary, err := ReadBlocks(input, func(block *wire.BackupBlock) error {
+		if err := r.restoreFunctions(ctx, block.Deployment); err != nil {
+			return err
+		}
+		for _, object := range block.Objects {
+			if readCount++; readCount <= skippedCount {
+				continue
+			}
+			if err := r.addObject(loader, object); err != nil {
+				return err
+			}
+			unsavedBytes += object.SizeVT()
+		}
+		if unsavedBytes < r.checkpointBytes {
+			return nil
+		}
+		if err := loader.Flush(); err != nil {
+			return err
+		}
+		unsavedBytes = 0
+		return r.states.editState(ctx, func(stored *restoreState) { stored.RestoredCount = readCount })
+	})
+	if err != nil {
+		return err
+	}
+	if summary.Snapshot != r.summary.Snapshot {
+		return errors.New("the backup file changed while it was read")
+	}
+	return loader.Flush()
+}
+
+func (r *restorer) addObject(loader *bulk.Loader, object *wire.SnapshotObject) error {
+	// An idempotency record starts with its cluster time, and each cluster has a time of its own.
+	if strings.HasPrefix(object.Key, txn.IdempotencyPrefix) {
+		if record, err := decodeObject(object); err == nil && len(record.Value) >= 8 {
+			binary.BigEndian.PutUint64(record.Value, r.session.GetClusterTime())
+			object.Content = txn.EncodeContent(record.Value, record.Refs)
+		}
+	}
+	return loader.AddEncoded(object, len(object.Counters) > 0)
+}

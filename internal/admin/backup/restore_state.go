@@ -1,0 +1,119 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// restoreKey holds a restoreState while a restore is unfinished.
+const restoreKey = keyspace.SystemPrefix + "restore"
+
+var (
+	systemOptions       = txn.Options{AllowSystemKeys: true}
+	errRestoreTakenOver = errors.New("another `qgraph restore` of the same backup has taken over")
+)
+
+// restoreState is the progress of a restore.
+type restoreState struct {
+	Snapshot      uint64 `json:"snapshot"`
+	ID            uint64 `json:"id"`             // as in wire.Restore; the same in all runs
+	Owner         uint64 `json:"owner"`          // the latest run, and the only one that may write
+	IsUnchecked   bool   `json:"is_unchecked"`   // the cluster may have objects of applications
+	RestoredCount uint64 `json:"restored_count"` // the objects at the start of the file that are committed
+	IsComplete    bool   `json:"is_complete"`    // all objects are committed
+}
+
+// restoreStateStore is one run's access to the restoreState.
+type restoreStateStore struct {
+	engine   *txn.Engine
+	snapshot uint64 // of the backup
+	owner    uint64 // a random ID of this run
+}
+
+func (s restoreStateStore) runTransaction(ctx context.Context, function func(*txn.Tx) error) error {
+	return bulk.Retry(func() error { return s.engine.Run(ctx, systemOptions, function) })
+}
+
+// readState returns nil if there is no state, and an error if it is that of another backup.
+func (s restoreStateStore) readState(tx *txn.Tx) (*restoreState, error) {
+	object, err := tx.Get(restoreKey)
+	if errors.Is(err, txn.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	state := new(restoreState)
+	if err := json.Unmarshal(object.Value, state); err != nil || state.Snapshot != s.snapshot {
+		return nil, errors.New("the cluster has an unfinished restore of another backup; " +
+			"finish that, or create a new cluster")
+	}
+	return state, nil
+}
+
+// readOwnState fails unless this run owns the state.
+func (s restoreStateStore) readOwnState(tx *txn.Tx) (*restoreState, error) {
+	state, err := s.readState(tx)
+	if err == nil && (state == nil || state.Owner != s.owner) {
+		return nil, errRestoreTakenOver
+	}
+	return state, err
+}
+
+func writeState(tx *txn.Tx, state *restoreState) error {
+	value, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	return tx.Put(restoreKey, value)
+}
+
+func (s restoreStateStore) hasState(ctx context.Context) (exists bool, err error) {
+	err = s.runTransaction(ctx, func(tx *txn.Tx) error {
+		state, err := s.readState(tx)
+		exists = state != nil
+		return err
+	})
+	return exists, err
+}
+
+// claimState makes this run the owner of the state, which it creates if there is none.
+func (s restoreStateStore) claimState(ctx context.Context) (claimed restoreState, err error) {
+	err = s.runTransaction(ctx, func(tx *txn.Tx) error {
+		stored, err := s.readState(tx)
+		if err != nil {
+			return err
+		}
+		claimed = restoreState{Snapshot: s.snapshot, ID: s.owner, IsUnchecked: true}
+		if stored != nil {
+			claimed = *stored
+		}
+		claimed.Owner = s.owner
+		return writeState(tx, &claimed)
+	})
+	return claimed, err
+}
+
+func (s restoreStateStore) editState(ctx context.Context, edit func(*restoreState)) error {
+	return s.runTransaction(ctx, func(tx *txn.Tx) error {
+		state, err := s.readOwnState(tx)
+		if err != nil {
+			return err
+		}
+		edit(state)
+		return writeState(tx, state)
+	})
+}
+
+func (s restoreStateStore) deleteState(ctx context.Context) error {
+	return s.runTransaction(ctx, func(tx *txn.Tx) error {
+		if _, err := s.readOwnState(tx); err != nil {
+			return err
+		}
+		return tx.Delete(restoreKey)
+	})
+}

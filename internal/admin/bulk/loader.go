@@ -1,0 +1,166 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+const (
+	maxUnfinishedBatches = 96
+	objectOverheadBytes  = 64
+)
+
+// Object is what a Loader writes. Writing it twice has the same result as writing it once.
+type Object struct {
+	Key   string
+	Value []byte
+	Refs  []txn.Ref
+	// If ReplacesCounters is set, Counters are all the object's counters. Otherwise it keeps those it has.
+	ReplacesCounters bool
+	Counters         []*wire.SnapshotCounter
+	// Group is declared for the object. If it is empty, an existing object keeps its group.
+	Group string
+	// IsDeleted deletes the object and its counters. Only Key applies.
+	IsDeleted bool
+}
+
+// queuedObject has one buffer for an object, so that it keeps none of its input alive.
+type queuedObject struct {
+	encoded          []byte // a wire.SnapshotObject
+	replacesCounters bool
+	isDeleted        bool
+}
+
+func (o queuedObject) write(tx *txn.Tx) error {
+	var object wire.SnapshotObject
+	err := object.UnmarshalVTUnsafe(o.encoded)
+	if o.isDeleted {
+		return cmp.Or(err, tx.Delete(object.Key))
+	}
+	if o.replacesCounters {
+		err = cmp.Or(err, tx.Delete(object.Key))
+	}
+	err = cmp.Or(err, tx.PutEncoded(object.Key, object.Content))
+	for _, counter := range object.Counters {
+		err = cmp.Or(err, tx.Add(object.Key, counter.Name, counter.Value))
+	}
+	if placement := object.Placement; placement.GetGroup() != 0 {
+		err = cmp.Or(err, tx.ChangeGroup(&wire.GroupChange{Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared}))
+	}
+	return err
+}
+
+// Loader writes objects concurrently. Of two objects with the same key the later one wins.
+// A Loader is not safe for concurrent use.
+type Loader struct {
+	// CheckBatch may be set before the first object is added. It runs first in the transaction of each batch.
+	CheckBatch func(*txn.Tx) error
+
+	ctx        context.Context
+	fail       context.CancelCauseFunc
+	batcher    *Batcher[queuedObject]
+	unfinished errgroup.Group // a goroutine per batch
+}
+
+// NewLoader returns a Loader, which the caller closes. reportProgress is called concurrently, with the
+// size of each committed batch.
+func NewLoader(ctx context.Context, connected *session.Session, options txn.Options, reportProgress func(objectCount int)) (*Loader, error) {
+	sessionServer, err := connected.GetSessionServer(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l := &Loader{}
+	options.IsBackground = true
+	l.ctx, l.fail = context.WithCancelCause(ctx)
+	l.unfinished.SetLimit(maxUnfinishedBatches)
+	var lastEmitted [BlockCount]*sync.WaitGroup // the batches that each block has emitted last
+	l.batcher = NewBatcher(sessionServer.ShardCount, func(blockIndex int, batches [][]queuedObject) bool {
+		previous, emitted := lastEmitted[blockIndex], new(sync.WaitGroup)
+		lastEmitted[blockIndex] = emitted
+		emitted.Add(len(batches))
+		for _, objects := range batches {
+			l.unfinished.Go(func() error {
+				defer emitted.Done()
+				if previous != nil {
+					previous.Wait()
+				}
+				if err := l.writeBatch(connected.Engine, options, objects); err != nil {
+					l.fail(err)
+				} else {
+					reportProgress(len(objects))
+				}
+				return nil
+			})
+		}
+		return l.ctx.Err() == nil
+	})
+	return l, nil
+}
+
+func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []queuedObject) error {
+	ctx, cancel := context.WithTimeout(l.ctx, retryTimeout)
+	defer cancel()
+	err := Retry(func() error {
+		return engine.Run(ctx, options, func(tx *txn.Tx) error {
+			if l.CheckBatch != nil {
+				if err := l.CheckBatch(tx); err != nil {
+					return err
+				}
+			}
+			for i := range objects {
+				if err := objects[i].write(tx); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("write a batch of %d objects: %w", len(objects), err)
+	}
+	return nil
+}
+
+// Add queues a copy of object. It returns the error of any earlier batch.
+func (l *Loader) Add(object Object) error {
+	encoded := &wire.SnapshotObject{Key: object.Key, Content: txn.EncodeContent(object.Value, object.Refs), Counters: object.Counters}
+	if object.Group != "" {
+		encoded.Placement = &wire.Placement{Group: keyspace.HashGroup(object.Group), IsDeclared: true}
+	}
+	return l.queueObject(encoded, object.ReplacesCounters, object.IsDeleted)
+}
+
+// AddEncoded is Add for an object with encoded content.
+func (l *Loader) AddEncoded(object *wire.SnapshotObject, replacesCounters bool) error {
+	return l.queueObject(object, replacesCounters, false)
+}
+
+func (l *Loader) queueObject(object *wire.SnapshotObject, replacesCounters, isDeleted bool) error {
+	encoded := wire.Encode(object)
+	// A transaction's size counts the key once per counter.
+	size := objectOverheadBytes + len(encoded) + len(object.Counters)*len(object.Key)
+	l.batcher.Add(object.Key, object.Placement.GetGroup(), queuedObject{encoded, replacesCounters, isDeleted}, size)
+	return context.Cause(l.ctx)
+}
+
+// Flush returns nil once every object so far is committed.
+func (l *Loader) Flush() error {
+	l.batcher.Flush()
+	_ = l.unfinished.Wait() // failures go to l.fail
+	return context.Cause(l.ctx)
+}
+
+// Close discards the objects that are not committed.
+func (l *Loader) Close() {
+	l.fail(nil)
+	_ = l.unfinished.Wait() // failures go to l.fail
+}

@@ -1,0 +1,53 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/atomicfile"
+)
+
+// directoryStore is the path of a directory. Its files are readable only by their owner.
+type directoryStore string
+
+func (d directoryStore) getPath(name string) string {
+	return filepath.Join(string(d), filepath.FromSlash(name))
+}
+
+func (d directoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) error {
+	path := d.getPath(name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.Write(path, 0o600, func(output io.Writer) error {
+		_, err := io.Copy(output, content)
+		return err
+	})
+}
+
+func (d directoryStore) Open(_ context.Context, name string) (io.ReadCloser, error) {
+	return os.Open(d.getPath(name))
+}
+
+// List omits the temporary files of Put, whose names start with a dot.
+func (d directoryStore) List(_ context.Context, directory, startAfter string) (names []string, _ error) {
+	entries, err := os.ReadDir(d.getPath(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if entry.Name() > startAfter && !strings.HasPrefix(entry.Name(), ".") {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (d directoryStore) Delete(_ context.Context, name string) error {
+	return os.Remove(d.getPath(name))
+}

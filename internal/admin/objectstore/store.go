@@ -1,0 +1,43 @@
+// Package objectstore stores named, immutable files in a directory or in S3-compatible storage.
+package objectstore
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+)
+
+// UnknownSize is the size of content that is still being produced.
+const UnknownSize = -1
+
+// Store is safe for concurrent use. A name has the form DIRECTORY/FILE.
+type Store interface {
+	// Put stores content under name, atomically and durably. If content fails, it stores nothing.
+	Put(ctx context.Context, name string, content io.Reader, size int64) error
+	Open(ctx context.Context, name string) (io.ReadCloser, error)
+	// List returns the files in directory that sort after the file startAfter, ascending and without the directory.
+	List(ctx context.Context, directory, startAfter string) ([]string, error)
+	Delete(ctx context.Context, name string) error
+}
+
+// IsURL reports whether location is not a plain path.
+func IsURL(location string) bool { return strings.Contains(location, "://") }
+
+// Open returns the store at location: a directory's path, file:///PATH or s3://BUCKET/PREFIX. It contacts nothing.
+func Open(location string) (Store, error) {
+	if location != "" && !IsURL(location) {
+		return directoryStore(location), nil
+	}
+	parsed, err := url.Parse(location)
+	switch {
+	case err == nil && parsed.User != nil:
+		return nil, fmt.Errorf("the URL has a user name; %s", credentialsHint)
+	case err == nil && parsed.Scheme == "s3":
+		return openS3(parsed)
+	case err == nil && parsed.Scheme == "file" && parsed.Host == "" && parsed.Path != "" && parsed.RawQuery+parsed.Fragment == "":
+		return directoryStore(parsed.Path), nil
+	}
+	return nil, fmt.Errorf("the archive is %q, expected a directory, file:///PATH or s3://BUCKET/PREFIX", location)
+}

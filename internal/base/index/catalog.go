@@ -1,0 +1,111 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// Catalog is a compiled wire.IndexCatalog. It is immutable, and nil is the empty catalog of version 0.
+type Catalog struct {
+	source   *wire.IndexCatalog
+	indexes  []*Index
+	prefixes *wire.IndexedPrefixes
+}
+
+// CompileCatalog copies source.
+func CompileCatalog(source *wire.IndexCatalog) (*Catalog, error) {
+	c := &Catalog{source: new(wire.IndexCatalog), prefixes: &wire.IndexedPrefixes{CatalogVersion: source.GetVersion()}}
+	wire.MustDecode(wire.Encode(source), c.source) // CloneVT would share the strings
+	for _, listed := range c.source.Indexes {
+		x, err := Compile(listed)
+		if err != nil {
+			return nil, err
+		}
+		c.indexes, c.prefixes.Prefixes = append(c.indexes, x), append(c.prefixes.Prefixes, x.Definition.Prefix)
+		if x.Definition.IsUnique {
+			c.prefixes.UniquePrefixes = append(c.prefixes.UniquePrefixes, x.Definition.Prefix)
+		}
+	}
+	return c, nil
+}
+
+// MustCompileCatalog is CompileCatalog for a catalog that a server has published.
+func MustCompileCatalog(source *wire.IndexCatalog) *Catalog {
+	if source == nil {
+		return nil
+	}
+	catalog, err := CompileCatalog(source)
+	if err != nil {
+		panic("a published catalog is invalid: " + err.Error())
+	}
+	return catalog
+}
+
+// GetSource returns the catalog as a message, which the caller must not change.
+func (c *Catalog) GetSource() *wire.IndexCatalog {
+	if c == nil {
+		return nil
+	}
+	return c.source
+}
+
+// GetVersion returns the catalog's version.
+func (c *Catalog) GetVersion() uint64 { return c.GetSource().GetVersion() }
+
+// GetPrefixes returns what clients know of the catalog. The caller must not change the result.
+func (c *Catalog) GetPrefixes() *wire.IndexedPrefixes {
+	if c == nil {
+		return new(wire.IndexedPrefixes)
+	}
+	return c.prefixes
+}
+
+// ListIndexes returns the indexes in every state. The caller must not change the result.
+func (c *Catalog) ListIndexes() []*Index {
+	if c == nil {
+		return nil
+	}
+	return c.indexes
+}
+
+func (c *Catalog) findIndex(isMatch func(*Index) bool) *Index {
+	if position := slices.IndexFunc(c.ListIndexes(), isMatch); position >= 0 {
+		return c.indexes[position]
+	}
+	return nil
+}
+
+// FindByName returns nil if no index has name.
+func (c *Catalog) FindByName(name string) *Index {
+	return c.findIndex(func(x *Index) bool { return x.Definition.Name == name })
+}
+
+// FindByEntryKey returns the index that key, which starts with a partition's prefix, belongs to, or nil.
+func (c *Catalog) FindByEntryKey(key string) *Index {
+	id, _, ok := ParseEntryKey(key)
+	return c.findIndex(func(x *Index) bool { return ok && x.ID == id })
+}
+
+// CoversKey reports whether the object with key may have entries in any index.
+func (c *Catalog) CoversKey(key string) bool {
+	return c != nil && c.prefixes.CoversKey(key)
+}
+
+// DeriveChanges returns the effect on all indexes of replacing previous by next. It fails only if next is
+// past MaxEntryBytesPerObject.
+func (c *Catalog) DeriveChanges(key string, previous, next wire.Body) (changes Changes, err error) {
+	var before, after *document
+	if previous.Exists {
+		before = &document{content: previous.Content}
+	}
+	if next.Exists {
+		after = &document{content: next.Content}
+	}
+	for _, x := range c.ListIndexes() {
+		if err == nil && x.CoversKey(key) {
+			err = x.addChanges(&changes, key, before, after)
+		}
+	}
+	return changes, err
+}

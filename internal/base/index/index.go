@@ -1,0 +1,148 @@
+// Package index derives the entries of declared indexes from objects.
+//
+// An entry is a system object whose value is the key of the indexed object. Its own key is
+//
+//	"\x00index/{#" partition "}" index ID "/" sort key
+//
+// so each partition of an index is one range of one shard. A sort key is the encoded values of the fields,
+// and then the encoded object key, or uniqueSuffix if no other object may have those values. Sort keys
+// are valid UTF-8, and their byte order is the order of the index, also across partitions.
+package index
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// The limits of definitions.
+const (
+	MaxIndexCount         = 64
+	MaxFieldCount         = 4
+	MaxConditionCount     = 8
+	DefaultPartitionCount = 16
+	MinPartitionCount     = 2
+	MaxPartitionCount     = 256
+	maxExpressionBytes    = 512
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// Index is a compiled wire.CatalogIndex. It is immutable.
+type Index struct {
+	ID         uint64
+	State      wire.IndexState
+	Definition *wire.IndexDefinition
+
+	fields            []field
+	conditions        []condition
+	partitionPrefixes []string
+}
+
+// Compile returns an error that is meant for the definition's author if source is invalid.
+func Compile(source *wire.CatalogIndex) (*Index, error) {
+	definition := source.GetDefinition()
+	if err := checkLimits(definition); err != nil {
+		return nil, err
+	}
+	x := &Index{ID: source.Id, State: source.State, Definition: definition}
+	referenceCount := 0
+	for _, text := range definition.Fields {
+		parsed, err := parseField(text)
+		if err != nil {
+			return nil, err
+		}
+		if x.fields = append(x.fields, parsed); parsed.kind == referenceField {
+			referenceCount++
+		}
+	}
+	if referenceCount > 1 {
+		return nil, fmt.Errorf("index %q has %d reference fields, expected at most 1", definition.Name, referenceCount)
+	}
+	if definition.ExpireAfterSeconds != nil && x.fields[0].kind != timeField {
+		return nil, fmt.Errorf("index %q expires objects, but its first field is %q, expected PATH:time", definition.Name, definition.Fields[0])
+	}
+	for _, text := range definition.Conditions {
+		parsed, err := parseCondition(text)
+		if err != nil {
+			return nil, err
+		}
+		x.conditions = append(x.conditions, parsed)
+	}
+	for partition := range definition.PartitionCount {
+		x.partitionPrefixes = append(x.partitionPrefixes, formatPartitionPrefix(x.ID, partition))
+	}
+	return x, nil
+}
+
+func checkLimits(d *wire.IndexDefinition) error {
+	switch {
+	case !namePattern.MatchString(d.GetName()):
+		return fmt.Errorf("index name %.100q is invalid: expected 1 to 64 letters, digits and the characters . _ -, starting with a letter or digit",
+			d.GetName())
+	case len(d.Prefix) > keyspace.MaxKeyBytes || !utf8.ValidString(d.Prefix) || strings.HasPrefix(d.Prefix, keyspace.SystemPrefix):
+		return fmt.Errorf("prefix %.100q of index %q is not the start of a valid key", d.Prefix, d.Name)
+	case len(d.Fields) == 0 || len(d.Fields) > MaxFieldCount:
+		return fmt.Errorf("index %q has %d fields, expected 1 to %d", d.Name, len(d.Fields), MaxFieldCount)
+	case len(d.Conditions) > MaxConditionCount:
+		return fmt.Errorf("index %q has %d conditions, expected at most %d", d.Name, len(d.Conditions), MaxConditionCount)
+	case d.PartitionCount < MinPartitionCount || d.PartitionCount > MaxPartitionCount:
+		return fmt.Errorf("index %q has %d partitions, expected %d to %d", d.Name, d.PartitionCount, MinPartitionCount, MaxPartitionCount)
+	}
+	return nil
+}
+
+// IsReadable reports whether the index is complete, and not being dropped (H10).
+func (x *Index) IsReadable() bool { return x.State == wire.IndexState_INDEX_STATE_READY }
+
+// CoversKey reports whether the object with key may have entries.
+func (x *Index) CoversKey(key string) bool {
+	return strings.HasPrefix(key, x.Definition.Prefix) && !strings.HasPrefix(key, keyspace.SystemPrefix)
+}
+
+// DependsOnLabel reports whether a reference with label can affect the entries of its object.
+func (x *Index) DependsOnLabel(label string) bool {
+	return slices.ContainsFunc(x.fields, func(f field) bool { return f.selectsLabel(label) }) ||
+		slices.ContainsFunc(x.conditions, func(c condition) bool { return c.field.selectsLabel(label) })
+}
+
+// EncodeValues returns the start of the sort keys whose first fields have values, each of which is a JSON scalar.
+// All those sort keys are below the result plus PrefixEnd.
+func (x *Index) EncodeValues(values ...string) (string, error) {
+	if len(values) > len(x.fields) {
+		return "", fmt.Errorf("the query has %d values, but index %q has %d fields", len(values), x.Definition.Name, len(x.fields))
+	}
+	var sortKey strings.Builder
+	for i, value := range values {
+		encoded, err := x.fields[i].encodeLiteral(value)
+		if err != nil {
+			return "", fmt.Errorf("index %q: %w", x.Definition.Name, err)
+		}
+		sortKey.WriteString(encoded)
+	}
+	return sortKey.String(), nil
+}
+
+// ListPartitionPrefixes returns the key prefixes of the partitions that may have entries whose first fields
+// have values, as for EncodeValues. The caller must not change the result.
+func (x *Index) ListPartitionPrefixes(values ...string) []string {
+	sortKey, err := x.EncodeValues(values...)
+	isUnique := err == nil && x.Definition.IsUnique && len(values) == len(x.fields)
+	for _, value := range values {
+		isUnique = isUnique && strings.TrimSpace(value) != "null"
+	}
+	if isUnique {
+		return []string{x.findPartitionPrefix(sortKey)}
+	}
+	return x.partitionPrefixes
+}
+
+func (x *Index) findPartitionPrefix(hashed string) string {
+	// The low bits select an object's directory shard.
+	return x.partitionPrefixes[(keyspace.HashKey(hashed)>>32)%uint64(len(x.partitionPrefixes))]
+}

@@ -1,0 +1,107 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// orderSets returns the replica sets in order of preference for leadership. The first choices are
+// leaders. The later choices of one server's shards
+// are spread, so that its failure adds little to each of its peers.
+func (a *assignment) orderSets(leaders []int) []*wire.ReplicaSet {
+	type choice struct{ predecessor, predecessorCount, server int }
+	choiceCounts := map[choice]int{}
+	sets := make([]*wire.ReplicaSet, len(a.sets))
+	for shard, leader := range leaders {
+		order := slices.Clone(a.sets[shard])
+		for position := range order {
+			next := leader
+			if position > 0 {
+				next = slices.MinFunc(order[position:], func(x, y int) int {
+					return choiceCounts[choice{leader, position, x}] - choiceCounts[choice{leader, position, y}]
+				})
+				choiceCounts[choice{leader, position, next}]++
+			}
+			index := slices.Index(order, next)
+			order = slices.Insert(slices.Delete(order, index, index+1), position, next)
+		}
+		sets[shard] = &wire.ReplicaSet{}
+		for _, member := range order {
+			sets[shard].Servers = append(sets[shard].Servers, a.servers[member].id)
+		}
+	}
+	return sets
+}
+
+// chooseLeaders returns the first choice of each shard: where possible that of current, which may be nil.
+// With evensCounts, each server leads about as many shards.
+func (a *assignment) chooseLeaders(current []*wire.ReplicaSet, evensCounts bool) []int {
+	leaders := make([]int, len(a.sets))
+	ledShards := make([][]int, len(a.servers))
+	isLeaderless := make([]bool, len(a.sets))
+	for shard, members := range a.sets {
+		index := slices.IndexFunc(members, func(member int) bool {
+			return current != nil && a.servers[member].id == current[shard].Servers[0]
+		})
+		if index < 0 {
+			isLeaderless[shard] = true
+			continue
+		}
+		ledShards[members[index]] = append(ledShards[members[index]], shard)
+	}
+	// The members of a group take turns, so that a server leads some shards in each of its groups.
+	for _, group := range a.groupShards() {
+		turns := map[int]int{}
+		for _, shard := range group.shards {
+			if isLeaderless[shard] {
+				leader := slices.MinFunc(group.members, func(x, y int) int {
+					return cmp.Or(turns[x]-turns[y], len(ledShards[x])-len(ledShards[y]))
+				})
+				ledShards[leader] = append(ledShards[leader], shard)
+				turns[leader]++
+			}
+		}
+	}
+	for hasMoved := evensCounts; hasMoved; {
+		hasMoved = false
+		for server := range a.servers {
+			hasMoved = a.shedLeadership(ledShards, server) || hasMoved
+		}
+	}
+	for server, shards := range ledShards {
+		for _, shard := range shards {
+			leaders[shard] = server
+		}
+	}
+	return leaders
+}
+
+// shedLeadership looks for the shortest chain of leadership transfers from source to a server that leads at
+// least two shards fewer, and applies it.
+func (a *assignment) shedLeadership(ledShards [][]int, source int) bool {
+	type leadershipTransfer struct{ from, shard int }
+	reachedBy := map[int]leadershipTransfer{source: {}}
+	for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
+		server := queue[0]
+		if len(ledShards[server])+2 <= len(ledShards[source]) {
+			for ; server != source; server = reachedBy[server].from {
+				step := reachedBy[server]
+				index := slices.Index(ledShards[step.from], step.shard)
+				ledShards[step.from] = slices.Delete(ledShards[step.from], index, index+1)
+				ledShards[server] = append(ledShards[server], step.shard)
+			}
+			return true
+		}
+		for _, shard := range ledShards[server] {
+			for _, member := range a.sets[shard] {
+				if _, isReached := reachedBy[member]; !isReached && !a.servers[member].isLeaving {
+					reachedBy[member] = leadershipTransfer{from: server, shard: shard}
+					queue = append(queue, member)
+				}
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"fmt"
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// RetainsChanges reports whether the cluster keeps a change log (H7).
+func (l *Layout) RetainsChanges() bool { return l.GetChangeRetention() != nil }
+
+// UpdateRetainsChanges stores r.RetainsChanges in known, if r has a valid one.
+func (r *Response) UpdateRetainsChanges(known *atomic.Bool) {
+	if r != nil && (r.RetainsChanges || r.HighestCommitTime != 0) && known.Load() != r.RetainsChanges {
+		known.Store(r.RetainsChanges)
+	}
+}
+
+// SplitChanges iterates over a ChangeBlock.Changes that a server has encoded. It yields each change's commit time, and
+// its encoding with the length prefix.
+func SplitChanges(changes []byte) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		for remaining := changes; len(remaining) > 0; {
+			encoded, rest, ok := CutLengthPrefixed(remaining)
+			if !ok {
+				panic("a list of changes is truncated")
+			}
+			if !yield(PeekFixed64(encoded, 1), remaining[:len(remaining)-len(rest)]) {
+				return
+			}
+			remaining = rest
+		}
+	}
+}
+
+// DecodeChange decodes a result of SplitChanges into change, which shares its memory.
+func DecodeChange(prefixed []byte, change *LoggedChange) {
+	encoded, _, _ := CutLengthPrefixed(prefixed)
+	MustDecode(encoded, change)
+}
+
+// PeekChangeAttempt returns the attempt of a result of SplitChanges.
+func PeekChangeAttempt(prefixed []byte) AttemptID {
+	encoded, _, _ := CutLengthPrefixed(prefixed)
+	attemptTime, _ := protowire.ConsumeVarint(findField(encoded, 3))
+	return AttemptID{Time: attemptTime, Nonce: PeekFixed64(encoded, 4)}
+}
+
+// OmitLastWrites removes the content of each key's last write from members, as BatchMember.Writes requires.
+func OmitLastWrites(members []*BatchMember) {
+	lastWrites := map[string]*Write{}
+	for _, member := range members {
+		for _, write := range member.Writes {
+			lastWrites[write.Key] = write
+		}
+	}
+	for _, write := range lastWrites {
+		write.Content, write.RefEdits = nil, nil
+	}
+}
+
+// ChangeGapsGauge names the gauge of the replicas whose server has not saved all their retained changes yet.
+const ChangeGapsGauge = "change_log_gaps"
+
+// GetMaxAge returns MaxAgeMs as a duration.
+func (r *ChangeRetention) GetMaxAge() time.Duration {
+	return time.Duration(r.GetMaxAgeMs()) * time.Millisecond
+}
+
+// CheckLimits returns an error unless both limits of r are in their ranges.
+func (r *ChangeRetention) CheckLimits() error {
+	if r.MaxAgeMs < uint64(MinRetentionAge.Milliseconds()) || r.MaxAgeMs > uint64(MaxRetentionAge.Milliseconds()) {
+		return fmt.Errorf("the maximum age of changes is %v, expected %v to %v", r.GetMaxAge(), MinRetentionAge, MaxRetentionAge)
+	}
+	if r.MaxBytes < MinRetentionBytes {
+		return fmt.Errorf("the maximum size of a change log is %d bytes, expected at least %d", r.MaxBytes, MinRetentionBytes)
+	}
+	return nil
+}

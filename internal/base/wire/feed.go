@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"cmp"
+	"regexp"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+)
+
+// Limits of the change feed.
+const (
+	MaxFeedPrefixes  = 64
+	MaxFeedWait      = 20 * time.Second
+	MaxLease         = time.Hour
+	MaxConsumerCount = 256
+
+	DefaultLease          = 30 * time.Second
+	DefaultReceiveLimit   = 100
+	DefaultRetentionAge   = 72 * time.Hour
+	DefaultRetentionBytes = 16 << 30
+
+	MaxRetentionAge   = 31 * 24 * time.Hour
+	MinRetentionAge   = time.Second
+	MinRetentionBytes = 1 << 20
+)
+
+// AnonymousPrincipal is the name of every client of a cluster that runs without TLS.
+const AnonymousPrincipal = "-"
+
+var consumerNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// GetConsumerName returns the name of the consumer that r uses or changes, or "".
+func (r *FeedRequest) GetConsumerName() string {
+	return cmp.Or(r.Receive.GetConsumer(), r.Settle.GetConsumer(), r.PutConsumer.GetConsumer().GetName(), r.DeleteConsumer)
+}
+
+// GetWait returns how long r may wait for a transaction.
+func (r *FeedRequest) GetWait() time.Duration {
+	return min(time.Duration(max(r.Read.GetWaitMs(), r.Receive.GetWaitMs()))*time.Millisecond, MaxFeedWait)
+}
+
+func (c *checker) checkFeed(request *FeedRequest) {
+	operationCount := 0
+	for _, isSet := range []bool{
+		request.GetRead() != nil, request.GetReceive() != nil, request.GetSettle() != nil, request.GetPutConsumer() != nil,
+		request.GetDeleteConsumer() != "", request.GetListConsumers(),
+	} {
+		if isSet {
+			operationCount++
+		}
+	}
+	if c.require(operationCount == 1, "feed request must have exactly one operation, with its consumer's name"); c.failure != nil {
+		return
+	}
+	c.require(request.Read != nil || request.ListConsumers || consumerNamePattern.MatchString(request.GetConsumerName()),
+		"consumer name must have 1 to 64 letters, digits and the characters . _ -, and start with a letter or digit")
+	c.require(request.Receive == nil || request.Receive.Receipt != 0, "receive request has no receipt")
+	if settle := request.Settle; settle != nil {
+		c.require(settle.Settlement != 0 && Settlement_name[int32(settle.Settlement)] != "", "settle request has no known settlement")
+		c.require(settle.Lease != 0 || settle.Settlement == Settlement_SETTLEMENT_RELEASE, "settle request names no lease")
+	}
+	c.checkLimit("lease in milliseconds", int(request.Receive.GetLeaseMs()), int(MaxLease.Milliseconds()))
+	consumer := request.PutConsumer.GetConsumer()
+	c.require(len(consumer.GetOwner()) <= 64 && utf8.ValidString(consumer.GetOwner()), "owner is not the name of a principal")
+	for _, prefixes := range [][]string{request.Read.GetPrefixes(), consumer.GetPrefixes()} {
+		c.checkLimit("count of prefixes", len(prefixes), MaxFeedPrefixes)
+		for _, prefix := range prefixes {
+			c.checkLimit("prefix size in bytes", len(prefix), keyspace.MaxKeyBytes)
+			c.require(utf8.ValidString(prefix) && !strings.HasPrefix(prefix, keyspace.SystemPrefix), "prefix is not valid UTF-8, or starts with a zero byte")
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package wire
+
+import "fmt"
+
+// ClusterVersion numbers the sets of messages and log entries that a binary understands. A server sends
+// and logs those of a version only once its layout has that version.
+type ClusterVersion = uint32
+
+const (
+	// Version1 is the version of a layout that names none.
+	Version1 ClusterVersion = 1
+	// Version2 is described in docs/formats.md.
+	Version2 ClusterVersion = 2
+
+	// BinaryVersion is the highest version that this binary understands.
+	BinaryVersion = Version2
+)
+
+// HasVersion reports whether every server of the cluster understands version.
+func (l *Layout) HasVersion(version ClusterVersion) bool {
+	return max(l.GetClusterVersion(), Version1) >= version
+}
+
+// CheckBinaryVersion returns an error if a server whose binary has binaryVersion cannot be part of the cluster.
+func (l *Layout) CheckBinaryVersion(binaryVersion ClusterVersion) error {
+	binaryVersion = max(binaryVersion, Version1)
+	if l.GetClusterVersion() <= binaryVersion {
+		return nil
+	}
+	return fmt.Errorf("the server's binary has version %d, but the cluster has version %d; upgrade that server",
+		binaryVersion, l.GetClusterVersion())
+}

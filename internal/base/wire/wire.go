@@ -1,0 +1,81 @@
+// Package wire holds the messages that servers and clients exchange and store, generated from
+// proto/qgraph/wire, and the checks that every message from a client must pass.
+//
+// A message is immutable once it has been handed to another component, and may be shared.
+package wire
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+)
+
+// ProtocolVersion is the version of the network protocol, exchanged in Hello and Welcome.
+const ProtocolVersion = 1
+
+// AttemptID identifies one attempt to commit a transaction.
+type AttemptID struct {
+	Time  uint64 // microseconds of cluster time
+	Nonce uint64
+}
+
+func (id AttemptID) String() string { return fmt.Sprintf("%x-%016x", id.Time, id.Nonce) }
+
+// MaxTimestampOffset is how far an attempt's time may be ahead of the cluster time.
+const MaxTimestampOffset = 2 * time.Minute
+
+// SnapshotExpiry is how long a server keeps the pins of a snapshot that gets no request.
+const SnapshotExpiry = 30 * time.Second
+
+// BarrierShard is the shard whose leader coordinates all barriers.
+const BarrierShard = 0
+
+// NeedsLeader reports whether the step goes to the shard's leader, instead of the server with the pin.
+func (s SnapshotStep) NeedsLeader() bool {
+	return s == SnapshotStep_SNAPSHOT_STEP_PIN || s == SnapshotStep_SNAPSHOT_STEP_BARRIER ||
+		s == SnapshotStep_SNAPSHOT_STEP_RESOLVE
+}
+
+// NewFailure returns a Failure with a formatted message.
+func NewFailure(code Code, format string, arguments ...any) *Failure {
+	return &Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewRewriteFailure refuses a transaction that would rewrite at least byteCount stored bytes.
+func NewRewriteFailure(byteCount uint64) *Failure {
+	return NewFailure(Code_CODE_TOO_LARGE,
+		"the transaction's reference edits, adds and moves rewrite at least %d bytes of stored objects and counters; the limit is %d",
+		byteCount, keyspace.MaxRewrittenBytes)
+}
+
+// IsConflict reports whether f, which may be nil, is due to another transaction's write or lock.
+func (f *Failure) IsConflict() bool {
+	return f.GetCode() == Code_CODE_STALE || f.GetCode() == Code_CODE_LOCKED
+}
+
+// CopyOptions returns a request like r without its keys.
+func (r *ReadRequest) CopyOptions() *ReadRequest {
+	part := new(ReadRequest)
+	part.SetOptions(r)
+	return part
+}
+
+// SetOptions copies everything but the keys and counters from other.
+func (r *ReadRequest) SetOptions(other *ReadRequest) {
+	r.Mode, r.Transaction, r.Priority, r.HoldMs, r.IsForUpdate = other.Mode, other.Transaction, other.Priority, other.HoldMs, other.IsForUpdate
+	r.TimeoutMs, r.SkipsCache = other.TimeoutMs, other.SkipsCache
+	r.ReferentLabels, r.ReferentPositions = other.ReferentLabels, other.ReferentPositions
+}
+
+// MustDecode decodes data that a server has encoded or checked. message shares its memory.
+func MustDecode(data []byte, message interface{ UnmarshalVTUnsafe(data []byte) error }) {
+	if err := message.UnmarshalVTUnsafe(data); err != nil {
+		panic(fmt.Sprintf("stored %T is malformed: %v", message, err))
+	}
+}
+
+// NewEditedSizeFailure refuses reference edits that make the object with key too large.
+func NewEditedSizeFailure(key string) *Failure {
+	return NewFailure(Code_CODE_TOO_LARGE, "the references of %q exceed the limit of %d bytes per object", key, keyspace.MaxObjectBytes)
+}

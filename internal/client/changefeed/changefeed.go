@@ -1,0 +1,153 @@
+// Package changefeed is the client of the change feed. It repeats requests that a failover has interrupted; all other
+// logic is in the servers.
+//
+// The package starts no goroutine and blocks only inside a txn.Runtime, so the simulator runs it.
+package changefeed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+const (
+	// A request is repeated until it has failed for retryTimeout.
+	retryTimeout  = 2500 * time.Millisecond
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+	// releaseTimeout bounds the release of a lease whose caller has given up.
+	releaseTimeout = time.Second
+)
+
+// ErrLeaseLost reports that a batch's transactions have been, or will be, delivered again.
+var ErrLeaseLost = errors.New("qgraph: the lease of the batch has ended, so its transactions are delivered again")
+
+// Client sends requests of the change feed.
+type Client struct{ Runtime txn.Runtime }
+
+// ConvertDuration returns duration in the milliseconds of a request.
+func ConvertDuration(duration time.Duration) uint32 {
+	return uint32(min(max(duration+time.Millisecond-1, duration, 0).Milliseconds(), math.MaxUint32))
+}
+
+// ReadPage returns the transactions after request.After.
+func (c Client) ReadPage(ctx context.Context, request *wire.ReadFeedRequest) (*wire.FeedPage, error) {
+	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{Read: request})
+	return decodePage(response, err)
+}
+
+// ReceiveBatch leases a consumer's next transactions, if there are any. It sets request.Receipt.
+func (c Client) ReceiveBatch(ctx context.Context, request *wire.ReceiveRequest) (*wire.FeedPage, error) {
+	request.Receipt = c.Runtime.DrawRandom() | 1
+	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{Receive: request})
+	if err != nil && ctx.Err() != nil {
+		c.ReleaseBatch(ctx, &wire.SettleRequest{Consumer: request.Consumer, Receipt: request.Receipt})
+	}
+	return decodePage(response, err)
+}
+
+// ReleaseBatch tries to end a lease without an acknowledgement, even if ctx has ended. Otherwise the lease expires.
+func (c Client) ReleaseBatch(ctx context.Context, request *wire.SettleRequest) {
+	request.Settlement = wire.Settlement_SETTLEMENT_RELEASE
+	ctx, cancel := c.Runtime.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+	defer cancel()
+	_ = c.SettleBatch(ctx, request)
+}
+
+// SettleBatch ends or renews a lease.
+func (c Client) SettleBatch(ctx context.Context, request *wire.SettleRequest) error {
+	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{Settle: request})
+	if response.GetIsLeaseLost() && request.Settlement != wire.Settlement_SETTLEMENT_RELEASE {
+		return ErrLeaseLost
+	}
+	return err
+}
+
+// PutConsumer creates or replaces a consumer, and returns its state.
+func (c Client) PutConsumer(ctx context.Context, request *wire.PutConsumerRequest) (*wire.Consumer, error) {
+	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{PutConsumer: request})
+	if err != nil {
+		return nil, err
+	}
+	return response.Consumers[0], nil
+}
+
+// DeleteConsumer removes a consumer.
+func (c Client) DeleteConsumer(ctx context.Context, name string) error {
+	_, isRepeated, err := c.sendRequest(ctx, &wire.FeedRequest{DeleteConsumer: name})
+	if isRepeated && errors.Is(err, txn.ErrNotFound) {
+		return nil // the first request has deleted it
+	}
+	return err
+}
+
+// ListConsumers returns the consumers that the client may use, by name.
+func (c Client) ListConsumers(ctx context.Context) ([]*wire.Consumer, error) {
+	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{ListConsumers: true})
+	return response.GetConsumers(), err
+}
+
+func decodePage(response *wire.FeedResponse, err error) (*wire.FeedPage, error) {
+	if err != nil {
+		return nil, err
+	}
+	page := new(wire.FeedPage)
+	if err := page.UnmarshalVTUnsafe(response.GetPage()); err != nil {
+		return nil, fmt.Errorf("qgraph: decoding a page of the change feed: %w", err)
+	}
+	return page, nil
+}
+
+// OutlastOutages repeats call while it fails because the cluster is unavailable or overloaded.
+func (c Client) OutlastOutages(ctx context.Context, call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, txn.ErrUnavailable) && !errors.Is(err, txn.ErrOverloaded) {
+			return err
+		}
+		if err := c.Runtime.Sleep(ctx, maxRetryDelay, nil); err != nil {
+			return err
+		}
+	}
+}
+
+func (c Client) sendRequest(ctx context.Context, feed *wire.FeedRequest) (_ *wire.FeedResponse, isRepeated bool, _ error) {
+	request := &wire.Request{Operation: &wire.Request_Feed{Feed: feed}}
+	if failure := wire.CheckRequest(request, 1); failure != nil {
+		return nil, false, txn.ConvertFailure(failure)
+	}
+	var firstFailureAt time.Duration
+	for delay := minRetryDelay; ; delay, isRepeated = min(2*delay, maxRetryDelay), true {
+		sessionServer, err := c.Runtime.GetSessionServer(ctx)
+		if err != nil {
+			return nil, isRepeated, err
+		}
+		sentAt := c.Runtime.GetMonotonicTime()
+		response, _, err := c.Runtime.Call(ctx, request, txn.CallOptions{ClusterID: sessionServer.ClusterID})
+		failure := response.GetFailure()
+		switch {
+		case errors.Is(err, txn.ErrConnectionLost):
+			failure = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the connection to the server was lost"}
+		case err != nil:
+			return nil, isRepeated, err
+		case failure == nil:
+			return response.Feed, isRepeated, nil
+		case failure.Code == wire.Code_CODE_UNAVAILABLE:
+			c.Runtime.ChangeSessionServer(ctx, sentAt) // it may be the session server that is cut off
+		case failure.Code != wire.Code_CODE_RETRY:
+			return nil, isRepeated, txn.ConvertFailure(failure)
+		}
+		if now := c.Runtime.GetMonotonicTime(); !isRepeated {
+			firstFailureAt = now
+		} else if now-firstFailureAt > retryTimeout {
+			return nil, true, fmt.Errorf("%w: %s", txn.ErrUnavailable, failure.Message)
+		}
+		if err := c.Runtime.Sleep(ctx, delay, nil); err != nil {
+			return nil, isRepeated, err
+		}
+	}
+}

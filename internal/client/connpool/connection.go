@@ -1,0 +1,137 @@
+package connpool
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/accrual"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+type connectionState uint8
+
+const (
+	stateDialing connectionState = iota
+	stateOpen
+	stateClosed
+)
+
+// Connection multiplexes the calls of many goroutines over one Stream to a server.
+type Connection struct {
+	pool    *Pool
+	stream  Stream
+	address string
+	target  dialTarget
+
+	// HandleWelcome sets these.
+	sessionServer      txn.SessionServer
+	server             uint32 // its ID, or 0 if the server does not tell
+	ancestorClusterIDs []uint64
+
+	// Guarded by pool.mutex, which is locked before mutex.
+	state     connectionState
+	dialedAt  time.Duration
+	expiresAt time.Duration // of an entry of Pool.directConnections
+	detector  *accrual.Detector
+	level     accrual.Level // as of the last tick, report or answer to a ping
+
+	// Written under pool.mutex.
+	isResponsive             atomic.Bool // it is a good choice for a request that any server can serve
+	isProbed                 atomic.Bool // a ping is unanswered
+	isUnhealthySessionServer atomic.Bool // as of the last batch
+
+	receiveState
+	batchState
+}
+
+// dialLocked returns a connection whose handshake has started.
+func (p *Pool) dialLocked(address string, target dialTarget) *Connection {
+	c := &Connection{
+		pool: p, address: address, target: target,
+		dialedAt: p.environment.GetMonotonicTime(), detector: p.monitor.NewDetector(),
+	}
+	c.pending = map[uint64]*call{}
+	c.stream = p.environment.Dial(c)
+	p.connections = append(p.connections, c)
+	return c
+}
+
+// GetAddress returns the address that is dialed.
+func (c *Connection) GetAddress() string { return c.address }
+
+// GetStream returns the result of Environment.Dial.
+func (c *Connection) GetStream() Stream { return c.stream }
+
+// IsDirect reports whether c is only an alternative to the session server connection.
+func (c *Connection) IsDirect() bool { return c.target.isDirect }
+
+// HandleWelcome reports a successful handshake, which has taken duration.
+func (c *Connection) HandleWelcome(welcome *wire.Welcome, duration time.Duration) {
+	p := c.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c.state != stateDialing {
+		return
+	}
+	c.state, c.server, c.ancestorClusterIDs = stateOpen, welcome.Server, welcome.AncestorClusterIds
+	cacheBytes := p.config.CacheBytes
+	if c.IsDirect() {
+		cacheBytes = 0
+	}
+	c.sessionServer = txn.SessionServer{
+		ClusterID: welcome.ClusterId, ShardCount: welcome.ShardCount,
+		IdempotencyPrefix: strings.Clone(welcome.IdempotencyPrefix), Cache: txn.NewCache(cacheBytes),
+	}
+	c.detector.SetPath(duration/2, unreportedTimeout) // the TCP handshake and the Hello take a round trip each
+	c.setLevelLocked(accrual.Responsive)
+	if !c.IsDirect() {
+		p.handleSearchResultLocked(c, welcome)
+	}
+	p.signalChangeLocked()
+}
+
+// HandleClose reports that the stream or its handshake has ended with cause.
+func (c *Connection) HandleClose(cause error) {
+	p := c.pool
+	p.mutex.Lock()
+	wasDialing := c.state == stateDialing
+	p.closeLocked(c)
+	if wasDialing && !c.IsDirect() {
+		p.handleDialFailureLocked(cause)
+	}
+	p.mutex.Unlock()
+	if !wasDialing && !c.IsDirect() {
+		p.environment.WakeWatchers()
+	}
+}
+
+// closeLocked closes c and fails its calls. If c is the session server connection, only the next call reconnects, so that idle
+// clients do not add to the load after a failure.
+func (p *Pool) closeLocked(c *Connection) {
+	switch c.state {
+	case stateClosed:
+		return
+	case stateOpen:
+		c.expiresAt = 0
+	case stateDialing:
+		c.expiresAt = p.environment.GetMonotonicTime() + idleTimeout
+		p.signalChangeLocked()
+	}
+	c.state = stateClosed
+	c.setLevelLocked(accrual.Failed)
+	c.stream.Close()
+	p.connections = slices.DeleteFunc(p.connections, func(other *Connection) bool { return other == c })
+	p.sessionServer.CompareAndSwap(c, nil)
+	if p.standby == c {
+		p.standby = nil
+	}
+	c.failCalls()
+}
+
+func (c *Connection) setLevelLocked(level accrual.Level) {
+	c.level = level
+	c.isResponsive.Store(level == accrual.Responsive && !c.isUnhealthySessionServer.Load())
+}

@@ -1,0 +1,168 @@
+package connpool
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/accrual"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+)
+
+// A connection whose calls have had no response for a whole tick is pinged, and package accrual judges the ping. A
+// client cannot tell a failed server from a lost packet. Other servers can, and list the unresponsive ones in each
+// batch. So a client whose ping is late pings another server, and gives up a connection as soon as the two agree.
+const (
+	tickInterval = 25 * time.Millisecond
+	// unreportedTimeout is the least timeout of a server that no other reports. It outlasts one TCP retransmission.
+	unreportedTimeout = 240 * time.Millisecond
+	// uploadBytesPerTick postpones the ping, which would queue behind large requests.
+	uploadBytesPerTick = 128 << 10
+)
+
+// detectorState is the part of a Pool that detects failed servers. It ticks only while a response is due.
+type detectorState struct {
+	monitor   accrual.Monitor
+	tickTimer Timer
+	isTicking atomic.Bool // written under Pool.mutex
+}
+
+func (p *Pool) startTicks() {
+	if !p.isTicking.Load() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.startTicksLocked()
+	}
+}
+
+func (p *Pool) startTicksLocked() {
+	if !p.isTicking.Swap(true) {
+		p.scheduleTickLocked()
+	}
+}
+
+func (p *Pool) scheduleTickLocked() {
+	p.monitor.Tick(p.environment.GetMonotonicTime(), tickInterval)
+	if p.tickTimer == nil {
+		p.tickTimer = p.startTimer(tickInterval, p.handleTickLocked)
+	} else {
+		p.tickTimer.Reset(tickInterval)
+	}
+}
+
+func (p *Pool) handleTickLocked() {
+	p.monitor.Tick(p.environment.GetMonotonicTime(), 0)
+	for _, c := range slices.Clone(p.connections) {
+		if c.state == stateOpen {
+			p.tickConnectionLocked(c)
+		}
+	}
+	p.isTicking.Store(false) // before the check, so that a concurrent call is seen there or restarts the ticks itself
+	if slices.ContainsFunc(p.connections, (*Connection).needsTicks) {
+		p.startTicksLocked()
+	}
+}
+
+func (p *Pool) tickConnectionLocked(c *Connection) {
+	isSilent, isDrained := c.countTick()
+	if isDrained {
+		p.closeLocked(c)
+		return
+	}
+	if isSilent {
+		p.probeLocked(c)
+	}
+	p.judgeLocked(c)
+	if c.level == accrual.Late {
+		p.requestReportLocked(c)
+	}
+}
+
+// probeLocked pings the server of c, unless a ping is unanswered.
+func (p *Pool) probeLocked(c *Connection) {
+	if !c.isProbed.Swap(true) {
+		c.detector.RecordProbe(p.environment.GetMonotonicTime())
+		c.sendPing()
+		p.startTicksLocked()
+	}
+}
+
+// judgeLocked updates the level of c, and gives c up if its server has failed. A session server connection without a successor
+// stays open for timeouts.Outage.
+func (p *Pool) judgeLocked(c *Connection) {
+	if c.state != stateOpen || !c.isProbed.Load() {
+		return
+	}
+	now := p.environment.GetMonotonicTime()
+	c.setLevelLocked(c.detector.GetLevel(now))
+	switch {
+	case c.level != accrual.Failed:
+	case c == p.sessionServer.Load() && c.detector.GetSilence(now) < timeouts.Outage:
+		p.updateSessionServerLocked()
+	default:
+		p.closeLocked(c)
+	}
+}
+
+// requestReportLocked pings a server other than that of late. If late is the only connection, it seeks a standby.
+func (p *Pool) requestReportLocked(late *Connection) {
+	others := slices.DeleteFunc(slices.Clone(p.connections), func(c *Connection) bool {
+		return !c.isResponsive.Load()
+	})
+	if len(others) > 0 {
+		p.probeLocked(others[p.random.IntN(len(others))])
+	} else if late == p.sessionServer.Load() {
+		p.seekSuccessorLocked(late)
+	}
+}
+
+// handleHealth takes a batch of c that answers a ping, or that has news about any server. newlyListed has the
+// unresponsive servers that the previous batch did not list. A report counts only once, because a server that
+// answers although it is reported may be in another part of a split cluster.
+func (p *Pool) handleHealth(c *Connection, isUnhealthySessionServer bool, newlyListed []uint32) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c.state != stateOpen {
+		return
+	}
+	now := p.environment.GetMonotonicTime()
+	if c.isProbed.Swap(false) {
+		roundTrip := c.detector.GetSilence(now)
+		c.detector.RecordMessage(now)
+		c.detector.RecordRoundTrip(roundTrip)
+	}
+	c.isUnhealthySessionServer.Store(isUnhealthySessionServer)
+	c.setLevelLocked(accrual.Responsive)
+	switch {
+	case !isUnhealthySessionServer:
+		p.recordReportsLocked(c, newlyListed)
+	case c != p.sessionServer.Load():
+		p.closeLocked(c) // its calls would wait for leaders that the server cannot reach
+	}
+	p.updateSessionServerLocked()
+}
+
+// recordReportsLocked shortens the timeout of each connection to one of servers.
+func (p *Pool) recordReportsLocked(reporter *Connection, servers []uint32) {
+	now := p.environment.GetMonotonicTime()
+	for _, c := range p.connections {
+		isListed := c.state == stateOpen && slices.Contains(servers, c.server)
+		if !isListed || c.sessionServer.ClusterID != reporter.sessionServer.ClusterID || c.detector.IsReported() || c.isUploading() {
+			continue
+		}
+		if c == p.sessionServer.Load() {
+			p.reporterAddress = reporter.address
+		}
+		p.probeLocked(c)
+		c.detector.RecordReport()
+		c.setLevelLocked(max(c.level, accrual.Late))
+		remaining := c.detector.GetTimeout(now, accrual.Failed) - c.detector.GetSilence(now)
+		p.startTimer(remaining+time.Nanosecond, func() { p.judgeLocked(c) })
+	}
+}
+
+// estimateHandshakeTimeLocked returns the time within which a server as distant as that of c should accept a client.
+func (c *Connection) estimateHandshakeTimeLocked() time.Duration {
+	const handshakeRoundTrips = 4 // TCP, TLS and the Hello, with one to spare
+	return tickInterval + handshakeRoundTrips*c.detector.GetRoundTrip()
+}

@@ -1,0 +1,76 @@
+package connpool
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// maxSplitKeys bounds the reads that a client divides among leaders.
+const maxSplitKeys = 8
+
+// routeTable is the routes of one cluster. A server is its position in Addresses, from 1.
+type routeTable struct {
+	*wire.Routes
+	clusterID uint64
+	// servers is parallel to Addresses. An element is nil until a request needs that server.
+	servers []atomic.Pointer[Connection]
+}
+
+// newRouteTable returns nil unless routes, which may be nil, covers shardCount shards.
+func newRouteTable(routes *wire.Routes, clusterID uint64, shardCount uint32) *routeTable {
+	if len(routes.GetLeaders()) != int(shardCount) || len(routes.GetReplicas()) != int(shardCount)*int(routes.GetReplicaCount()) {
+		return nil
+	}
+	return &routeTable{routes, clusterID, make([]atomic.Pointer[Connection], len(routes.GetAddresses()))}
+}
+
+// chooseServer returns the server that need not pass request on, or 0 if it knows none. isSplit is set for a read
+// that needs several leaders.
+func (r *routeTable) chooseServer(request *wire.Request) (server uint32, isSplit bool) {
+	shardCount := uint32(len(r.Leaders))
+	if shard, found := request.FindOnlyShard(shardCount); found {
+		return r.Leaders[shard], false
+	}
+	if commit := request.GetCommit(); commit != nil {
+		return r.chooseCoordinator(commit), false
+	}
+	switch read := request.GetRead(); {
+	case read == nil || read.ThroughSessionServer || len(read.Keys) > maxSplitKeys:
+		return 0, false
+	case read.LacksLocations():
+		// That server has the key's forwarding record, and has cached the locations of the keys that are read with it.
+		return r.Leaders[read.FindShard(0, shardCount)], false
+	}
+	return 0, true
+}
+
+// chooseCoordinator returns a server outside the replica sets of commit, or 0. It prefers the session server.
+func (r *routeTable) chooseCoordinator(commit *wire.Commit) uint32 {
+	serverCount := uint32(len(r.Addresses))
+	if r.ReplicaCount == 0 || serverCount == 0 || len(commit.Parts) > maxSplitKeys {
+		return 0
+	}
+	isReplica := func(server uint32) bool {
+		return slices.ContainsFunc(commit.Parts, func(part *wire.Part) bool {
+			return slices.Contains(r.Replicas[part.Shard*r.ReplicaCount:][:r.ReplicaCount], server)
+		})
+	}
+	if r.Self != 0 && !isReplica(r.Self) {
+		return r.Self
+	}
+	start := uint32(commit.AttemptNonce % uint64(serverCount))
+	for offset := range serverCount {
+		if server := (start+offset)%serverCount + 1; !isReplica(server) {
+			return server
+		}
+	}
+	return 0
+}
+
+// isScattered reports whether request shows no sign of locality.
+func isScattered(request *wire.Request) bool {
+	read := request.GetRead()
+	return read != nil && read.IsScattered() || len(request.GetCommit().GetParts()) > 1
+}

@@ -1,0 +1,189 @@
+package connpool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+)
+
+// maxMoveCandidates is how many other servers a search tries while the session server still answers.
+const maxMoveCandidates = 5
+
+var errNoAnswer = fmt.Errorf("none has answered for %v", timeouts.Outage)
+
+// search dials addresses in order until a server accepts. A dial starts when another has failed, or after stagger,
+// because a paused server accepts connections and then stays silent.
+type search struct {
+	leaving   *Connection // the open connection to replace, or nil
+	addresses []string
+	target    dialTarget
+
+	startedAt, endedAt time.Duration
+	repeatsUntil       time.Duration // a pass over addresses that fails earlier is followed by another
+	overdueAt          time.Duration // calls stop waiting then, and the search goes on without them
+
+	passStartedAt time.Duration
+	dialCount     int // of this pass
+	stagger       time.Duration
+	stepNumber    int // timers of earlier steps are ignored
+
+	err error // the most informative so far; after the end, the result
+}
+
+// startSearchLocked starts a search for a session server. leaving is the open connection to replace, or nil.
+func (p *Pool) startSearchLocked(leaving *Connection) {
+	now := p.environment.GetMonotonicTime()
+	s := &search{
+		leaving: leaving, addresses: p.listAddressesLocked(leaving), target: p.newDialTargetLocked(leaving),
+		startedAt: now, overdueAt: math.MaxInt64 / 2,
+	}
+	if s.target.rejectsUnhealthySessionServer {
+		s.addresses = s.addresses[:min(len(s.addresses), maxMoveCandidates)]
+	}
+	if last := p.sessionServerSearch; last != nil {
+		if leaving == nil && p.failedSearch == nil { // only then does a client wait for servers to return
+			s.repeatsUntil = now + timeouts.Outage
+		}
+		s.overdueAt = now + timeouts.Outage + transport.MaxStagger
+		if now-last.endedAt < timeouts.Outage { // the same calls may have waited for that search too
+			s.overdueAt -= min(last.endedAt-last.startedAt, timeouts.Outage)
+		}
+	}
+	p.search = s
+	p.startPassLocked()
+}
+
+// widenSearchLocked follows the failure of the server that the search in progress is leaving: any other is better now.
+// The dials in progress continue.
+func (p *Pool) widenSearchLocked() {
+	s := p.search
+	s.addresses, s.target.rejectsUnhealthySessionServer = p.listAddressesLocked(s.leaving), false
+	p.startPassLocked()
+}
+
+// listAddressesLocked returns the addresses in random order, with reporterAddress first, and the last session server
+// server last. If that is still connected, its address is repeated, because it may be a load balancer's.
+func (p *Pool) listAddressesLocked(leaving *Connection) []string {
+	addresses := slices.Concat(p.config.Addresses, p.discovered)
+	slices.Sort(addresses)
+	addresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == p.lastAddress })
+	p.random.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	if index := slices.Index(addresses, p.reporterAddress); index >= 0 {
+		addresses[0], addresses[index] = addresses[index], addresses[0]
+	}
+	mayBeBalancer := slices.Contains(p.config.Addresses, p.lastAddress) && !slices.Contains(p.discovered, p.lastAddress)
+	if mayBeBalancer && leaving != nil && leaving.server != 0 {
+		return append(addresses, slices.Repeat([]string{p.lastAddress}, maxMoveCandidates)...)
+	}
+	if leaving == nil && p.lastAddress != "" {
+		addresses = append(addresses, p.lastAddress)
+	}
+	return addresses
+}
+
+func (p *Pool) startPassLocked() {
+	s := p.search
+	s.passStartedAt, s.dialCount, s.stagger = p.environment.GetMonotonicTime(), 0, transport.DefaultStagger
+	s.err = errNoAnswer
+	if s.leaving != nil {
+		s.stagger = min(s.stagger, s.leaving.estimateHandshakeTimeLocked())
+	}
+	p.advanceSearchLocked()
+}
+
+// scheduleStepLocked replaces the next step of the search in progress.
+func (p *Pool) scheduleStepLocked(delay time.Duration, step func()) {
+	s := p.search
+	s.stepNumber++
+	stepNumber := s.stepNumber
+	p.startTimer(delay, func() {
+		if p.search == s && s.stepNumber == stepNumber {
+			step()
+		}
+	})
+}
+
+// advanceSearchLocked dials the next address, or ends the pass if all have failed.
+func (p *Pool) advanceSearchLocked() {
+	s := p.search
+	if s.dialCount == len(s.addresses) {
+		if !slices.ContainsFunc(p.connections, (*Connection).isSearchDialLocked) {
+			p.failPassLocked()
+		}
+		return
+	}
+	p.dialLocked(s.addresses[s.dialCount], s.target)
+	s.dialCount++
+	if s.dialCount < len(s.addresses) {
+		p.scheduleStepLocked(s.stagger, func() {
+			s.stagger = min(2*s.stagger, transport.MaxStagger)
+			p.advanceSearchLocked()
+		})
+	} else if p.environment.GetMonotonicTime()-s.passStartedAt > transport.HandshakeTimeout {
+		// A long pass ends soon after its last dial has begun, so that the next one finds a server that has returned.
+		p.scheduleStepLocked(transport.MaxStagger, p.failPassLocked)
+	}
+}
+
+func (c *Connection) isSearchDialLocked() bool { return c.state == stateDialing && !c.IsDirect() }
+
+func (p *Pool) cancelSearchDialsLocked() {
+	for _, c := range slices.Clone(p.connections) {
+		if c.isSearchDialLocked() {
+			p.closeLocked(c)
+		}
+	}
+}
+
+func (p *Pool) handleDialFailureLocked(cause error) {
+	if s := p.search; !isDenied(s.err) && !errors.Is(s.err, errRestoring) {
+		s.err = cause
+	}
+	p.advanceSearchLocked()
+}
+
+func (p *Pool) failPassLocked() {
+	s := p.search
+	p.cancelSearchDialsLocked()
+	switch {
+	case p.environment.GetMonotonicTime() < s.repeatsUntil:
+		p.scheduleStepLocked(p.drawDelay(timeouts.Stall), p.startPassLocked)
+	case s.leaving == nil:
+		p.failedSearch = s
+		p.endSearchLocked(convertDialError(s.err))
+	default:
+		// If the connection has broken meanwhile, its address was not tried, so the waiters start a full search.
+		p.isSessionServerRejected = false
+		p.endSearchLocked(nil)
+	}
+}
+
+// endSearchLocked ends the search in progress, if any. Its waiters get err.
+func (p *Pool) endSearchLocked(err error) {
+	if s := p.search; s != nil {
+		p.search, s.err, s.endedAt = nil, err, p.environment.GetMonotonicTime()
+		p.cancelSearchDialsLocked()
+		p.signalChangeLocked()
+	}
+}
+
+// waitForSearchLocked returns the result of the search in progress, or an error at deadline.
+func (p *Pool) waitForSearchLocked(ctx context.Context, deadline time.Duration) error {
+	s := p.search
+	for p.search == s {
+		remaining := deadline - p.environment.GetMonotonicTime()
+		if remaining <= 0 {
+			return convertDialError(errNoAnswer)
+		}
+		if err := p.waitForChangeLocked(ctx, remaining); err != nil {
+			return err
+		}
+	}
+	return s.err
+}

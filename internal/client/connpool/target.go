@@ -1,0 +1,87 @@
+package connpool
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/accrual"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+)
+
+var errRestoring = errors.New(wire.UnfinishedRestoreMessage)
+
+// dialTarget says which servers a dial accepts.
+type dialTarget struct {
+	clusterID uint64 // 0 accepts any cluster, provided that the configured addresses lead to no other
+	// successorAddresses are the addresses at which a cluster that was restored from clusterID is accepted too.
+	successorAddresses            []string
+	rejectsUnhealthySessionServer bool
+	excludedServer                uint32 // the ID of the server that the client is leaving, or 0
+	isDirect                      bool   // see Connection.IsDirect
+}
+
+// newDialTargetLocked returns the target of a search for a session server. leaving is the open connection to
+// replace, or nil.
+func (p *Pool) newDialTargetLocked(leaving *Connection) dialTarget {
+	target := dialTarget{clusterID: p.clusterID}
+	if p.config.ClusterID != 0 {
+		target.clusterID = p.config.ClusterID
+	} else if p.failedSearch != nil { // a whole search has found no server of the client's own cluster
+		target.successorAddresses = p.config.Addresses
+	}
+	if leaving != nil {
+		target.rejectsUnhealthySessionServer = leaving.level != accrual.Failed // a session server that answers is left only for a healthy one
+		target.excludedServer = leaving.server
+	}
+	return target
+}
+
+// CheckWelcome returns an error if c cannot use the server that has sent welcome.
+func (c *Connection) CheckWelcome(welcome *wire.Welcome) error {
+	return c.target.checkWelcome(c.address, welcome)
+}
+
+// CheckSameCluster is CheckWelcome for another handshake with the address of c, which must be or have been open.
+func (c *Connection) CheckSameCluster(welcome *wire.Welcome) error {
+	return dialTarget{clusterID: c.sessionServer.ClusterID}.checkWelcome(c.address, welcome)
+}
+
+func (t dialTarget) checkWelcome(address string, welcome *wire.Welcome) error {
+	isSuccessor := slices.Contains(t.successorAddresses, address) && slices.Contains(welcome.AncestorClusterIds, t.clusterID)
+	switch {
+	case welcome.ClusterId == 0 || welcome.ShardCount == 0:
+		return fmt.Errorf("server %s has no cluster yet; run qgraph init", address)
+	case t.clusterID != 0 && welcome.ClusterId != t.clusterID && !isSuccessor:
+		return transport.NewWrongClusterError(address, welcome.ClusterId, t.clusterID)
+	case welcome.Server != 0 && welcome.Server == t.excludedServer:
+		return fmt.Errorf("%s leads to the server that the client is leaving", address)
+	case welcome.IsRestoring:
+		return errRestoring
+	case welcome.IsUnhealthySessionServer && t.rejectsUnhealthySessionServer:
+		return fmt.Errorf("server %s is isolated, has a high latency or is stopping", address)
+	}
+	return nil
+}
+
+// isDenied reports whether a dial failed because one side does not accept the other's credentials.
+func isDenied(err error) bool {
+	refused, isRefused := errors.AsType[*transport.RefusedError](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUntrusted || isRefused && refused.Failure.Code == wire.Code_CODE_PERMISSION_DENIED
+}
+
+// convertDialError returns the error that callers get for a failed search.
+func convertDialError(err error) error {
+	switch {
+	case isDenied(err):
+		return fmt.Errorf("%w: %w", txn.ErrPermissionDenied, err)
+	case errors.Is(err, errRestoring):
+		return fmt.Errorf("%w: %w", txn.ErrUnavailable, errRestoring)
+	}
+	// The cause is not wrapped: a handshake's timeout must not match the error of a caller's context.
+	return fmt.Errorf("%w: no server is reachable: %s", txn.ErrUnavailable, err.Error())
+}

@@ -1,0 +1,73 @@
+package guest
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
+)
+
+// Package qgraph documents these types.
+type (
+	Query struct {
+		Index        string
+		RefersTo     string
+		Equal        []any
+		Prefix       string
+		Start, End   any
+		ExcludeStart bool
+		IncludeEnd   bool
+		Reverse      bool
+		Limit        int
+		Cursor       string
+		KeysOnly     bool
+	}
+	Page struct {
+		Keys    []string
+		Objects []Object
+		Cursor  string
+	}
+)
+
+func sendQuery(operation funcabi.Operation, query *Query) (funcabi.Decoder, error) {
+	var values []string
+	for _, value := range append([]any{query.Start, query.End}, query.Equal...) {
+		text, err := json.Marshal(value)
+		if err != nil {
+			return funcabi.Decoder{}, fmt.Errorf("%w: encode a value of the query as JSON: %w", ErrInvalid, err)
+		}
+		values = append(values, string(text))
+	}
+	beginRequest(operation, query.Index, query.RefersTo, query.Prefix, query.Cursor)
+	request.WriteInt64(int64(query.Limit))
+	for _, flag := range [...]bool{query.ExcludeStart, query.IncludeEnd, query.Reverse, query.KeysOnly, query.Start != nil, query.End != nil} {
+		request.WriteBool(flag)
+	}
+	request.WriteStrings(values)
+	return sendRequest()
+}
+
+func (tx *Tx) Query(query Query) (page Page, err error) {
+	response, err := sendQuery(funcabi.OperationQuery, &query)
+	if err != nil {
+		return Page{}, err
+	}
+	page.Cursor = response.ReadString()
+	if keys := response.ReadStrings(); len(keys) > 0 {
+		if page.Keys = keys; !query.KeysOnly {
+			page.Objects, err = tx.GetMany(keys...)
+		}
+	}
+	if err != nil {
+		return Page{}, err
+	}
+	return page, nil
+}
+
+func (*Tx) Count(query Query) (int, error) {
+	response, err := sendQuery(funcabi.OperationCount, &query)
+	if err != nil {
+		return 0, err
+	}
+	return int(response.ReadInt64()), nil
+}

@@ -1,0 +1,202 @@
+package jsonedit
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const noSource = -1
+
+// matching tells which element of a baseline array each element of the modified array came from. A Go
+// struct value has no identity, so this is inferred from the encodings.
+type matching struct {
+	// sourceIndexes has a baseline index for each modified element, or noSource for a new element.
+	sourceIndexes []int
+	// ambiguousIndexes are the baseline elements for which another matching is as likely.
+	ambiguousIndexes []int
+}
+
+// matchElements matches by index if no element has moved or been removed, unless the elements have the
+// member "id". Otherwise it matches by the merge key or, without one, by equality.
+func matchElements(baseline, modified [][]byte) matching {
+	baselineObjects, modifiedObjects := parseObjects(baseline), parseObjects(modified)
+	key := findMergeKey(baselineObjects, modifiedObjects)
+	before, after := listIdentities(baseline, baselineObjects, key), listIdentities(modified, modifiedObjects, key)
+	isPrimaryKey := strings.EqualFold(key, "id") // an element with another ID is another element
+	if !isPrimaryKey && len(after) >= len(before) && !hasMovedElement(before, after) {
+		return matchByIndex(baselineObjects, modifiedObjects, key)
+	}
+	sourceIndexes, removedIndexes := matchByIdentity(before, after)
+	var ambiguousIndexes []int
+	switch {
+	case isPrimaryKey:
+		// A new element that differs only in its ID from the removed one at its index may be that one.
+		ambiguousIndexes = slices.DeleteFunc(removedIndexes, func(index int) bool {
+			return index >= len(after) || sourceIndexes[index] != noSource ||
+				countChangedMembers(baselineObjects[index], modifiedObjects[index]) > 1
+		})
+	case key != "":
+		ambiguousIndexes = findReplacedElements(sourceIndexes, removedIndexes)
+	case len(before) == len(after) && len(baselineObjects[0].members) <= 1:
+		// Moving elements that have one member looks the same as assigning to that member.
+		for index := range before {
+			if before[index] != after[index] {
+				ambiguousIndexes = append(ambiguousIndexes, index)
+			}
+		}
+	default:
+		// An element that seems removed may have become a new one, or an equal element was removed instead.
+		hasNewElement, isInModified := slices.Contains(sourceIndexes, noSource), newStringSet(after)
+		ambiguousIndexes = slices.DeleteFunc(removedIndexes, func(index int) bool {
+			return !hasNewElement && !isInModified[before[index]]
+		})
+	}
+	return matching{sourceIndexes, ambiguousIndexes}
+}
+
+var identifierName = regexp.MustCompile(`(^|_)(?i:id|key)$|[a-z](ID|Id|Key)$`)
+
+// findMergeKey returns the name of the member that identifies the elements of baseline, or "". Its values
+// are distinct, and it is a string or is named like an identifier. Of several such members it prefers
+// "id", then the one with the most values that are still in modified, then the first.
+func findMergeKey(baseline, modified []object) (key string) {
+	if len(baseline) == 0 {
+		return ""
+	}
+	bestKeptCount := -1
+	for _, candidate := range baseline[0].members {
+		if !isString(candidate.value) && !identifierName.MatchString(candidate.name) {
+			continue
+		}
+		values, areDistinct := collectDistinctValues(baseline, candidate.name)
+		if !areDistinct {
+			continue
+		}
+		if strings.EqualFold(candidate.name, "id") {
+			return candidate.name
+		}
+		for _, element := range modified {
+			delete(values, string(element.values[candidate.name]))
+		}
+		if keptCount := len(baseline) - len(values); keptCount > bestKeptCount {
+			key, bestKeptCount = candidate.name, keptCount
+		}
+	}
+	return key
+}
+
+// collectDistinctValues returns false if an element lacks the member name or repeats another's value.
+func collectDistinctValues(elements []object, name string) (values map[string]bool, areDistinct bool) {
+	values = map[string]bool{}
+	for _, element := range elements {
+		value := string(element.values[name])
+		if value == "" || values[value] {
+			return nil, false
+		}
+		values[value] = true
+	}
+	return values, true
+}
+
+// listIdentities returns each element's member key, or its whole text if key is "".
+func listIdentities(texts [][]byte, objects []object, key string) []string {
+	identities := make([]string, len(texts))
+	for index, text := range texts {
+		if key != "" {
+			text = objects[index].values[key]
+		}
+		identities[index] = string(text)
+	}
+	return identities
+}
+
+// hasMovedElement reports whether an identity has left one index and appeared at another. after must
+// be at least as long as before.
+func hasMovedElement(before, after []string) bool {
+	hasLeftIndex := map[string]bool{}
+	for index, identity := range before {
+		if after[index] != identity {
+			hasLeftIndex[identity] = true
+		}
+	}
+	for index, identity := range after {
+		if hasLeftIndex[identity] && (index >= len(before) || before[index] != identity) {
+			return true
+		}
+	}
+	return false
+}
+
+// matchByIndex regards an element as new if its merge key and all its other members have changed.
+func matchByIndex(baseline, modified []object, key string) matching {
+	sourceIndexes := slices.Repeat([]int{noSource}, len(modified))
+	for index, element := range baseline {
+		memberCount := len(element.members)
+		if key == "" || memberCount == 1 || countChangedMembers(element, modified[index]) < memberCount {
+			sourceIndexes[index] = index
+		}
+	}
+	return matching{sourceIndexes: sourceIndexes}
+}
+
+func countChangedMembers(baseline, modified object) (count int) {
+	for _, encoded := range baseline.members {
+		if !bytes.Equal(encoded.value, modified.values[encoded.name]) {
+			count++
+		}
+	}
+	return count
+}
+
+// matchByIdentity matches equal identities in order. removedIndexes are the unmatched indexes of before.
+func matchByIdentity(before, after []string) (sourceIndexes, removedIndexes []int) {
+	unmatchedIndexes := map[string][]int{}
+	for index, identity := range after {
+		unmatchedIndexes[identity] = append(unmatchedIndexes[identity], index)
+	}
+	sourceIndexes = slices.Repeat([]int{noSource}, len(after))
+	for source, identity := range before {
+		if indexes := unmatchedIndexes[identity]; len(indexes) > 0 {
+			sourceIndexes[indexes[0]], unmatchedIndexes[identity] = source, indexes[1:]
+		} else {
+			removedIndexes = append(removedIndexes, source)
+		}
+	}
+	return sourceIndexes, removedIndexes
+}
+
+// findReplacedElements returns those of the ascending removedIndexes that have the same matched
+// predecessor as a new element. That element may be one of them with a changed merge key.
+func findReplacedElements(sourceIndexes, removedIndexes []int) (replacedIndexes []int) {
+	nextSource := 0
+	for _, source := range sourceIndexes {
+		if source != noSource {
+			nextSource = source + 1
+			continue
+		}
+		position, _ := slices.BinarySearch(removedIndexes, nextSource)
+		for ; position < len(removedIndexes) && removedIndexes[position] == nextSource; position++ {
+			replacedIndexes = append(replacedIndexes, nextSource)
+			nextSource++
+		}
+	}
+	return replacedIndexes
+}
+
+func parseObjects(texts [][]byte) []object {
+	objects := make([]object, len(texts))
+	for index, text := range texts {
+		objects[index] = parseObject(text)
+	}
+	return objects
+}
+
+func newStringSet(values []string) map[string]bool {
+	set := make(map[string]bool, len(values))
+	for _, value := range values {
+		set[value] = true
+	}
+	return set
+}

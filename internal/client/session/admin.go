@@ -1,0 +1,41 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+)
+
+// adminTimeout exceeds the time that a server allows for a change of the layout.
+const adminTimeout = 12 * time.Second
+
+// CallAdmin sends request to the session server once. It uses a separate connection, because a server answers no ping
+// on a connection while it handles such a request. After txn.ErrUnavailable, the request may have had its effect.
+func (s *Session) CallAdmin(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+	sessionServer, err := s.GetSessionServerConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
+	callCtx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	handshake, err := s.dialAddress(callCtx, sessionServer.GetAddress(), sessionServer.CheckSameCluster)
+	var response *wire.Response
+	if err == nil {
+		defer handshake.Close()
+		operation := &wire.Request_Admin{Admin: request}
+		response, err = handshake.Conn.Call(callCtx, sessionServer.GetAddress(), &wire.Request{Id: 1, Operation: operation})
+	}
+	if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused {
+		return nil, txn.ConvertFailure(refused.Failure)
+	} else if err != nil {
+		sessionServer.GetStream().Close() // the next call uses another server
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %s", txn.ErrUnavailable, err.Error()))
+	}
+	return response.Admin, nil
+}

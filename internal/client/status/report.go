@@ -1,0 +1,236 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// ServerState is the condition of one server.
+type ServerState string
+
+// The server states.
+const (
+	ServerReady       ServerState = "ready"       // votes in all its shards, and each has a leader
+	ServerWaiting     ServerState = "waiting"     // is healthy, but some of its shards have no leader
+	ServerRecovering  ServerState = "recovering"  // answers, but does not vote in all its shards
+	ServerPartitioned ServerState = "partitioned" // answers, but the leaders of its shards cannot reach it
+	ServerUnreachable ServerState = "unreachable" // does not answer
+	ServerForgotten   ServerState = "forgotten"   // declared lost for good
+)
+
+// Report is the state of a cluster. It is the output of `qgraph status --json`.
+type Report struct {
+	ClusterID      string          `json:"cluster_id"`
+	LayoutVersion  uint64          `json:"layout_version"`
+	ClusterVersion uint32          `json:"cluster_version"`
+	Restoring      bool            `json:"restoring"` // a restore is unfinished, so applications are refused
+	FaultTolerance uint32          `json:"fault_tolerance"`
+	Ready          bool            `json:"ready"` // every shard has a leader and every server is ready
+	Summary        Summary         `json:"summary"`
+	Servers        []Server        `json:"servers"`
+	Shards         Shards          `json:"shards"`
+	Tolerance      Tolerance       `json:"tolerance"`
+	Pending        Pending         `json:"pending"`
+	Rebalancing    Rebalancing     `json:"rebalancing"`
+	Placement      Placement       `json:"placement"`
+	Loads          []PrincipalLoad `json:"load_by_principal"`
+	Changes        *Changes        `json:"changes"` // nil unless the change feed is enabled
+	HotKeys        []string        `json:"hot_keys"`
+	Conflicts      []Conflict      `json:"conflicts"`
+	Refusals       Refusals        `json:"refusals"`
+	// LatencyBoundsMs holds the upper bound of each histogram bucket.
+	LatencyBoundsMs []float64 `json:"latency_bounds_ms"`
+
+	layout      *wire.Layout
+	shards      []shardview.Shard
+	partitioned map[uint32]bool // by server ID
+}
+
+// Server is one server's row of a Report.
+type Server struct {
+	ID               string            `json:"id"` // the name, which commands take
+	Number           uint32            `json:"number"`
+	Address          string            `json:"address"`
+	HTTPAddress      string            `json:"http_address"`
+	Zone             string            `json:"zone"`
+	Version          uint32            `json:"version,omitempty"` // the highest cluster version that its binary understands
+	Release          string            `json:"release,omitempty"`
+	State            ServerState       `json:"state"`
+	Error            string            `json:"error,omitempty"`
+	Draining         bool              `json:"draining"`
+	Degraded         bool              `json:"degraded"` // slow, stopping or loading functions: takes no leadership
+	ReplicaCount     int               `json:"replica_count"`
+	LeaderCount      int               `json:"leader_count"`
+	Suspects         []string          `json:"suspects,omitempty"`           // servers that this one cannot reach
+	Relayed          []string          `json:"relayed,omitempty"`            // servers that it reaches only through others
+	IsForgetDeferred bool              `json:"is_forget_deferred,omitempty"` // it is forgotten once most servers run
+	Counters         map[string]uint64 `json:"counters,omitempty"`
+	Gauges           map[string]uint64 `json:"gauges,omitempty"`
+	// CommitLatencyCounts counts commits by bucket of Report.LatencyBoundsMs, and then the slower ones.
+	CommitLatencyCounts []uint64 `json:"commit_latency_counts,omitempty"`
+}
+
+// Pending summarizes the attempts that have been undecided for over a second.
+type Pending struct {
+	// AttemptCount is the sum over the servers, so an attempt counts once per participant that reports it.
+	AttemptCount      uint64           `json:"attempt_count"`
+	LockedObjectCount uint64           `json:"locked_object_count"`
+	Attempts          []PendingAttempt `json:"attempts"` // a sample, oldest first
+}
+
+// PendingAttempt is an attempt whose outcome is unknown.
+type PendingAttempt struct {
+	ID           string   `json:"id"`
+	AgeMs        uint64   `json:"age_ms"`
+	Participants []uint32 `json:"participants"`
+	BlockedBy    []uint32 `json:"blocked_by"` // the participants that have no leader
+}
+
+const maxPendingSample = 100
+
+// Aggregate builds a Report from the answers of layout's servers, keyed by server ID.
+func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
+	report := &Report{
+		ClusterID:      fmt.Sprintf("%016x", layout.ClusterId),
+		LayoutVersion:  layout.Version,
+		ClusterVersion: max(layout.ClusterVersion, wire.Version1),
+		Restoring:      layout.IsRestoring(),
+		FaultTolerance: layout.FaultTolerance,
+		HotKeys:        []string{},
+	}
+	for _, bound := range wire.LatencyBounds {
+		report.LatencyBoundsMs = append(report.LatencyBoundsMs, float64(bound.Microseconds())/1000)
+	}
+	statuses := shardview.Statuses{}
+	var deferred []uint32
+	for id, answer := range answers {
+		statuses[id] = answer.Status
+		deferred = append(deferred, answer.DeferredForgets...)
+	}
+	report.layout, report.shards = layout, shardview.Collect(layout, statuses)
+	report.partitioned = shardview.FindPartitionedServers(report.shards)
+	for _, info := range layout.Servers {
+		server := describeServer(layout, info, answers[info.Id], report.partitioned[info.Id])
+		if server.State == ServerRecovering && report.isWaiting(answers[info.Id].Status) {
+			server.State = ServerWaiting
+		}
+		server.IsForgetDeferred = server.State == ServerUnreachable && slices.Contains(deferred, info.Id)
+		report.Servers = append(report.Servers, server)
+		report.HotKeys = append(report.HotKeys, answers[info.Id].Status.GetHotKeys()...)
+	}
+	slices.Sort(report.HotKeys)
+	report.HotKeys = slices.Compact(report.HotKeys)
+	report.Shards = report.summarizeShards(answers)
+	report.Rebalancing = report.summarizeRebalancing(answers)
+	report.Tolerance = computeTolerance(layout, report.shards)
+	report.Pending = summarizePending(answers, report.shards)
+	report.Placement = summarizePlacement(report.Servers)
+	report.Loads = summarizeLoads(answers)
+	report.Conflicts, report.Refusals = summarizeConflicts(answers), countRefusals(report.Servers)
+	report.Changes = summarizeChanges(layout, answers)
+	report.Ready = report.CheckReady() == nil
+	report.Summary = report.buildSummary()
+	return report
+}
+
+// isWaiting reports whether a server votes in all its shards, and some of them have no leader.
+func (r *Report) isWaiting(status *wire.NodeStatus) (hasLeaderlessShard bool) {
+	for _, replica := range status.Replicas {
+		if !replica.IsVoter {
+			return false
+		}
+		hasLeaderlessShard = hasLeaderlessShard || int(replica.Shard) < len(r.shards) && r.shards[replica.Shard].Leader == 0
+	}
+	return hasLeaderlessShard
+}
+
+// CheckReady returns nil if every shard has a leader and every server that is not forgotten is
+// ready, and otherwise an error that says what is missing.
+func (r *Report) CheckReady() error {
+	var missing []string
+	for _, server := range r.Servers {
+		if server.State != ServerReady && server.State != ServerForgotten {
+			missing = append(missing, fmt.Sprintf("%s is %s", server.ID, server.State))
+		}
+	}
+	if r.Shards.Unavailable > 0 {
+		missing = append(missing, fmt.Sprintf("%d of %d shards have no leader", r.Shards.Unavailable, r.Shards.Total))
+	}
+	if len(missing) > 0 {
+		return fmt.Errorf("the cluster is not ready: %s", strings.Join(missing, ", "))
+	}
+	return nil
+}
+
+func describeServer(layout *wire.Layout, info *wire.ServerInfo, answer Answer, isPartitioned bool) Server {
+	status := answer.Status
+	server := Server{
+		ID: info.Name, Number: info.Id, Address: info.Address, HTTPAddress: info.HttpAddress, Zone: info.Zone,
+		Draining: info.Draining, Degraded: status.GetDegraded(), ReplicaCount: len(status.GetReplicas()),
+		Suspects: getServerNames(layout, status.GetSuspectedServers()),
+		Relayed:  getServerNames(layout, status.GetRelayedServers()),
+		Counters: status.GetCounters(), Gauges: status.GetGauges(), CommitLatencyCounts: status.GetCommitLatencyCounts(),
+	}
+	switch {
+	case layout.IsForgotten(info.Id):
+		server.State = ServerForgotten
+	case status == nil:
+		server.State = ServerUnreachable
+	case isPartitioned:
+		server.State = ServerPartitioned
+	case status.Ready:
+		server.State = ServerReady
+	default:
+		server.State = ServerRecovering
+	}
+	if status != nil {
+		server.Version, server.Release = max(status.BinaryVersion, wire.Version1), status.Release
+	}
+	if answer.Err != nil {
+		server.Error = answer.Err.Error()
+	}
+	for _, replica := range status.GetReplicas() {
+		if replica.IsLeader {
+			server.LeaderCount++
+		}
+	}
+	return server
+}
+
+func getServerNames(layout *wire.Layout, ids []uint32) []string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = cmp.Or(layout.FindServer(id).GetName(), fmt.Sprintf("#%d", id))
+	}
+	return names
+}
+
+func summarizePending(answers map[uint32]Answer, shards []shardview.Shard) Pending {
+	pending := Pending{Attempts: []PendingAttempt{}}
+	oldest := map[wire.AttemptID]*wire.PendingAttempt{}
+	for _, answer := range answers {
+		pending.AttemptCount += answer.Status.GetPendingAttemptCount()
+		pending.LockedObjectCount += answer.Status.GetPendingLockedObjectCount()
+		for _, attempt := range answer.Status.GetPendingAttempts() {
+			if id := (wire.AttemptID{Time: attempt.AttemptTime, Nonce: attempt.AttemptNonce}); attempt.AgeMs >= oldest[id].GetAgeMs() {
+				oldest[id] = attempt
+			}
+		}
+	}
+	for id, attempt := range oldest {
+		blockedBy := slices.DeleteFunc(append([]uint32{}, attempt.Participants...), func(shard uint32) bool {
+			return int(shard) >= len(shards) || shards[shard].Leader != 0
+		})
+		pending.Attempts = append(pending.Attempts, PendingAttempt{id.String(), attempt.AgeMs, attempt.Participants, blockedBy})
+	}
+	slices.SortFunc(pending.Attempts, func(a, b PendingAttempt) int {
+		return cmp.Or(cmp.Compare(b.AgeMs, a.AgeMs), cmp.Compare(a.ID, b.ID))
+	})
+	pending.Attempts = pending.Attempts[:min(len(pending.Attempts), maxPendingSample)]
+	return pending
+}

@@ -1,0 +1,143 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+)
+
+// Severity rates the state of a cluster.
+type Severity string
+
+// The severities.
+const (
+	SeverityOK       Severity = "ok"
+	SeverityWarning  Severity = "warning"  // every shard serves, but with less redundancy than it should have
+	SeverityCritical Severity = "critical" // some transactions are refused
+)
+
+// maxNamedServers keeps the summary of a large outage short.
+const maxNamedServers = 6
+
+// Summary answers an operator's first four questions, each in whole sentences.
+type Summary struct {
+	Severity  Severity `json:"severity"`
+	State     string   `json:"state"`     // what is down
+	Safety    string   `json:"safety"`    // whether committed data is safe
+	Tolerance string   `json:"tolerance"` // how many more failures the cluster can take
+	Action    string   `json:"action"`    // what to do; empty if nothing
+	// LastResort describes `qgraph cluster forget`, while a server is down.
+	LastResort string `json:"last_resort,omitempty"`
+}
+
+// FormatLine returns all but the last resort.
+func (s Summary) FormatLine() string {
+	return strings.TrimSpace(strings.Join([]string{s.State, s.Safety, s.Tolerance, s.Action}, " "))
+}
+
+func (r *Report) buildSummary() Summary {
+	summary := Summary{Severity: SeverityWarning, State: r.describeState(), Safety: r.describeSafety(), Tolerance: r.describeTolerance(), Action: r.describeAction()}
+	if r.Shards.Unavailable > 0 || r.Restoring || r.hasUnreadableShard() {
+		summary.Severity = SeverityCritical
+	} else if summary.Action == "" {
+		summary.Severity = SeverityOK
+	}
+	if len(r.listServerNames(ServerUnreachable)) > 0 {
+		summary.LastResort = "Only if a server can never be started again, even with an empty data directory, run `qgraph cluster forget ID`. " +
+			"That is final: the server can never return with its data."
+	}
+	return summary
+}
+
+func (r *Report) listServerNames(states ...ServerState) (names []string) {
+	for _, server := range r.Servers {
+		if slices.Contains(states, server.State) {
+			names = append(names, server.ID)
+		}
+	}
+	return names
+}
+
+func formatNames(names []string) string {
+	if len(names) > maxNamedServers {
+		names = append(slices.Clone(names[:maxNamedServers-1]), fmt.Sprintf("%d more", len(names)-maxNamedServers+1))
+	}
+	return english.WordSeries(names, "and")
+}
+
+func (r *Report) describeState() string {
+	memberCount := len(r.Servers) - len(r.listServerNames(ServerForgotten))
+	var clauses []string
+	addClause := func(state ServerState, description string) {
+		if names := r.listServerNames(state); len(names) > 0 {
+			clauses = append(clauses, fmt.Sprintf("%d of %d servers %s %s (%s)",
+				len(names), memberCount, english.PluralWord(len(names), "is", "are"), description, formatNames(names)))
+		}
+	}
+	addClause(ServerUnreachable, "down")
+	addClause(ServerPartitioned, "cut off")
+	addClause(ServerRecovering, "catching up")
+	if len(clauses) == 0 {
+		clauses = append(clauses, fmt.Sprintf("%d of %d servers %s up", memberCount, memberCount, english.PluralWord(memberCount, "is", "are")))
+	}
+	switch servers := strings.Join(clauses, ", "); {
+	case r.Shards.Unavailable > 0:
+		return fmt.Sprintf("%s, and %d of %d shards refuse transactions.", servers, r.Shards.Unavailable, r.Shards.Total)
+	case r.Restoring:
+		return servers + ", but applications are refused until the restore has finished."
+	default:
+		return servers + ", and every shard serves."
+	}
+}
+
+func (r *Report) hasUnreadableShard() bool {
+	return slices.ContainsFunc(r.Shards.Problems, func(problem Problem) bool { return problem.isUnreadable })
+}
+
+// describeSafety relies on every commit being on the disks of F+1 of its shard's replicas.
+func (r *Report) describeSafety() string {
+	switch {
+	case r.hasUnreadableShard():
+		return "Some committed data is damaged in every copy."
+	case r.Shards.Unavailable == 0:
+		return "Committed data is safe."
+	case r.FaultTolerance == 0:
+		return "Committed data is safe unless a server has lost its disk."
+	default:
+		return fmt.Sprintf("Committed data is safe unless %d or more servers have lost their disks.", r.FaultTolerance+1)
+	}
+}
+
+func (r *Report) describeTolerance() string {
+	if r.Tolerance.ServerCount == 0 {
+		return "The cluster can take no further failure."
+	}
+	text := "The cluster can take " + english.Plural(r.Tolerance.ServerCount, "more server failure", "")
+	if r.Tolerance.ZoneCount > 0 {
+		text += ", or the loss of " + english.Plural(r.Tolerance.ZoneCount, "zone", "")
+	}
+	return text + "."
+}
+
+func (r *Report) describeAction() string {
+	down, partitioned := r.listServerNames(ServerUnreachable), r.listServerNames(ServerPartitioned)
+	switch {
+	case len(down) > 0:
+		return fmt.Sprintf("Start or reconnect %s.", formatNames(down))
+	case len(partitioned) > 0:
+		return fmt.Sprintf("Repair the network to %s.", formatNames(partitioned))
+	case r.Restoring:
+		return "If `qgraph restore` was interrupted, run it again."
+	case len(r.Shards.Problems) > 0:
+		return r.Shards.Problems[0].Remedy
+	case !r.Ready:
+		return fmt.Sprintf("Wait for %s.", formatNames(r.listServerNames(ServerRecovering, ServerWaiting)))
+	case len(r.Tolerance.CriticalZones) > 0:
+		return fmt.Sprintf("Add servers in other zones: the failure of zone %s would stop shards.", r.Tolerance.CriticalZones[0].Name)
+	case r.Rebalancing.Obstacle != "":
+		return fmt.Sprintf("Rebalancing is blocked: %s.", strings.TrimSuffix(r.Rebalancing.Obstacle, "."))
+	}
+	return ""
+}

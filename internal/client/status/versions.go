@@ -1,0 +1,38 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+)
+
+func (s Server) formatVersion() string {
+	switch {
+	case s.Version == 0:
+		return "-"
+	case s.Release == "":
+		return fmt.Sprint(s.Version)
+	}
+	return fmt.Sprintf("%d (%s)", s.Version, strings.Trim(s.Release, "()"))
+}
+
+// formatClusterVersion also names the servers that an upgrade waits for.
+func (r *Report) formatClusterVersion() string {
+	highestVersion := r.ClusterVersion
+	for _, server := range r.Servers {
+		highestVersion = max(highestVersion, server.Version)
+	}
+	if highestVersion == r.ClusterVersion {
+		return fmt.Sprint(r.ClusterVersion)
+	}
+	var awaited []string
+	for _, server := range r.Servers {
+		if server.State != ServerForgotten && (server.Version < highestVersion || server.State != ServerReady) {
+			awaited = append(awaited, server.ID)
+		}
+	}
+	if len(awaited) == 0 {
+		return fmt.Sprintf("%d, rising to %d", r.ClusterVersion, highestVersion)
+	}
+	return fmt.Sprintf("%d; it rises to %d once these servers are ready with that version, or forgotten: %s",
+		r.ClusterVersion, highestVersion, strings.Join(awaited, ", "))
+}

@@ -1,0 +1,95 @@
+package txn
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
+)
+
+// admissionRuntime tells the servers' schedulers about the client's transactions, and passes their limits to
+// an admission.
+type admissionRuntime struct {
+	Runtime
+	admission *admission
+	sequence  atomic.Uint32
+}
+
+// Call implements Runtime.
+func (r *admissionRuntime) Call(
+	ctx context.Context, request *wire.Request, options CallOptions,
+) (response *wire.Response, sent bool, err error) {
+	switch request.Operation.(type) {
+	case *wire.Request_Resolve, *wire.Request_Watch, *wire.Request_Lock, *wire.Request_Call:
+		return r.Runtime.Call(ctx, request, options)
+	}
+	if request.IsBackground {
+		return r.Runtime.Call(ctx, request, options)
+	}
+	request.RunningCount = uint32(max(r.admission.countRunning(), 1))
+	request.Sequence = r.sequence.Add(1) % workcost.SequenceModulus
+	response, sent, err = r.Runtime.Call(ctx, request, options)
+	if response.GetFailure().GetIsSaturated() && request.TimeoutMs == 0 {
+		r.admission.startRefusing(r.GetMonotonicTime())
+	}
+	if limit := response.GetTransactionLimit(); limit != 0 {
+		r.admission.obeyLimit(r.GetMonotonicTime(), int64(limit), response.IsSaturated)
+	}
+	if err == nil && response.Failure == nil {
+		r.admission.breaker.close()
+	}
+	return response, sent, err
+}
+
+// callServer is Runtime.Call. A large or background request may wait in its server, so it holds no foreground slot.
+func (t *Tx) callServer(request *wire.Request, options CallOptions) (response *wire.Response, sent bool, err error) {
+	runtime := t.engine.runtime
+	request.IsBackground = t.options.IsBackground
+	if !request.IsBackground && !workcost.IsLarge(request, workcost.EstimateRequestCost(request), workcost.LargeCost) {
+		return runtime.Call(t.ctx, request, options)
+	}
+	if !request.IsBackground && t.slot.Load() != nil {
+		t.releaseSlot()
+		defer t.resumeSlot()
+	}
+	request.TimeoutMs = t.getTimeoutMs()
+	sentAt := runtime.GetMonotonicTime()
+	if response, sent, err = runtime.Call(t.ctx, request, options); err == nil {
+		latency := min(runtime.GetMonotonicTime()-sentAt, wire.MaxTimestampOffset/8)
+		t.engine.backgroundLatency.Store(max(int64(latency), t.engine.backgroundLatency.Load()/8*7))
+	}
+	return response, sent, err
+}
+
+// releaseSlot lets another transaction start while t waits, until resumeSlot.
+func (t *Tx) releaseSlot() { t.engine.getAdmission(&t.options).release(t.slot.Swap(nil)) }
+
+// resumeSlot takes a slot without waiting.
+func (t *Tx) resumeSlot() {
+	a := t.engine.getAdmission(&t.options)
+	slot := a.current.Load()
+	slot.Add(1)
+	a.release(t.slot.Swap(slot))
+}
+
+// getAdmission returns the admission of a transaction. Background transactions have one of their own, so that they
+// never delay the client's others.
+func (e *Engine) getAdmission(options *Options) *admission {
+	if options.IsBackground {
+		return e.backgroundAdmission
+	}
+	return e.admission
+}
+
+func (t *Tx) leaveAdmission() {
+	if t.options.Slot != nil {
+		t.options.Slot.cohort = t.slot.Swap(nil)
+		return
+	}
+	a := t.engine.getAdmission(&t.options)
+	if a.completionCount.Add(1); t.options.IsBackground { // servers regulate its rate, and grant it no limit
+		a.obeyLimit(t.engine.runtime.GetMonotonicTime(), workcost.InitialLimit, false)
+	}
+	t.releaseSlot()
+}

@@ -1,0 +1,64 @@
+package txn
+
+import (
+	"sync/atomic"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// A copy costs the client and two servers a subscription and an invalidation, and causes a conflict
+// while it is stale. That is wasted if other clients overwrite most copies before they are used. Then
+// only a sample of the read-write transactions and traversals adds copies, which still admits the popular objects
+// soon. See journal/client-cache.md.
+const (
+	// invalidationsPerHit is the number of invalidations that one hit pays for.
+	invalidationsPerHit = 4
+	// Sampling starts at a waste of samplingScore invalidations, which is half of the most that is counted.
+	samplingScore = 1024
+	// While sampling, one in samplingInterval transactions adds copies.
+	samplingInterval = 64
+)
+
+// invalidationScore counts the recent invalidations that hits have not paid for.
+type invalidationScore struct{ count atomic.Int64 }
+
+// add may lose concurrent updates.
+func (w *invalidationScore) add(delta int) {
+	previous := w.count.Load()
+	if next := min(max(previous+int64(delta), 0), 2*samplingScore); next != previous {
+		w.count.Store(next)
+	}
+}
+
+func (c *Cache) recordHits(count int) { c.waste.add(-invalidationsPerHit * count) }
+
+// shouldAdmit reports whether the transaction with a random ID should add copies.
+func (c *Cache) shouldAdmit(transactionID uint64) bool {
+	return c.stripeCapacity > 0 && (c.waste.count.Load() < samplingScore || (transactionID>>1)%samplingInterval == 0)
+}
+
+// storeHotMark drops any copy of hash, and records whether the object is hot.
+func (c *Cache) storeHotMark(hash uint64, isHot bool) {
+	s := c.lockStripe(hash)
+	if known := s.find(hash); known != nil {
+		s.clearLocked(known)
+		known.hot = isHot
+	} else if isHot {
+		s.insert(hash).hot = true
+	}
+	c.evictAndUnlock(s)
+}
+
+// keepBodiesForRerun lets the next run use the bodies that this one has fetched, except those of staleKeys.
+func (t *Tx) keepBodiesForRerun(staleKeys []string) {
+	items := make([]*wire.Item, 0, len(t.entries))
+	for i := range t.entries {
+		if e := &t.entries[i]; e.source == sourceServer && !e.body.hot && e.body.speculativeBallot == 0 {
+			items = append(items, e.buildItem())
+		}
+	}
+	t.refreshed.addAll(items)
+	for _, key := range staleKeys {
+		delete(t.refreshed, itemName{key: key})
+	}
+}

@@ -1,0 +1,138 @@
+package txn
+
+import (
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// A read-write transaction overwrites most of what it reads, so it caches a body only when its run
+// has ended without doing so. An invalidation that arrives before that leaves a tombstone.
+
+// updateCache stores what response tells about the objects of request.
+func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
+	cache, failure := t.sessionServer.Cache, response.Failure
+	defer t.applyRedirects(response.Redirects)
+	defer t.applyRedirects(failure.GetRedirects())
+	if read := request.GetRead(); read != nil && !read.ThroughSessionServer {
+		t.learnLocations(response.Items, read.NearbyLocation)
+	}
+	switch {
+	case failure != nil:
+		t.storeDeferredBodies() // first, so that the stale ones are dropped
+		for _, key := range failure.StaleKeys {
+			cache.drop(keyspace.HashKey(key))
+		}
+		if request.GetCommit().GetSkipsCache() {
+			t.storeHotMarks(failure.Items)
+			if failure.Code == wire.Code_CODE_STALE {
+				t.keepBodiesForRerun(failure.StaleKeys)
+			}
+		} else {
+			cache.storeItems(failure.Items)
+		}
+	case request.GetRead().GetSkipsCache(), request.GetLock() != nil:
+		t.storeHotMarks(response.Items)
+	case request.GetCommit().GetSkipsCache():
+		t.dropWrites()
+	case request.GetCommit() != nil:
+		t.storeWrites(request.GetCommit(), response)
+	case request.GetScan() != nil:
+		// A scan subscribes to nothing, so its items only displace older copies.
+		for _, item := range response.Items {
+			cache.displaceOlderCopy(keyspace.HashKey(item.Key), item.Version)
+		}
+	case request.GetTraverse().GetSkipsCache(), request.GetQuery() != nil:
+		for _, item := range response.Items {
+			hash := keyspace.HashKey(item.Key)
+			cache.displaceOlderCopy(hash, item.Version)
+			if item.Hot {
+				cache.storeHotMark(hash, true)
+			}
+		}
+	case request.GetRead().GetIsForUpdate():
+		for i, item := range response.Items {
+			if !t.deferStore(item) {
+				cache.storeItems(response.Items[i : i+1])
+			}
+		}
+	default:
+		cache.storeItems(response.Items)
+	}
+}
+
+// storeHotMarks is all that a transaction with skipsCache does with the items that it receives.
+func (t *Tx) storeHotMarks(items []*wire.Item) {
+	for _, item := range items {
+		if index, found := t.findEntry(item.Key); found && item.Counter == "" {
+			e := &t.entries[index]
+			if item.Hot || e.body.hot || e.source == sourceCache {
+				t.sessionServer.Cache.storeHotMark(e.hash, item.Hot)
+			}
+		}
+	}
+}
+
+// deferStore returns false if item replaces a copy or changes a hot mark, which other transactions
+// must see at once.
+func (t *Tx) deferStore(item *wire.Item) bool {
+	index, found := t.findEntry(item.Key)
+	if !found {
+		return false
+	}
+	e := &t.entries[index]
+	e.isStoreDeferred = e.source == sourceRequested && !e.body.hot && !item.Hot && item.SpeculativeBallot == 0
+	return e.isStoreDeferred
+}
+
+func (t *Tx) storeDeferredBodies() {
+	for i := range t.entries {
+		if e := &t.entries[i]; e.isStoreDeferred {
+			e.isStoreDeferred = false
+			t.sessionServer.Cache.store(e.key, e.body, false)
+		}
+	}
+}
+
+func (t *Tx) storeWrites(commit *wire.Commit, response *wire.Response) {
+	if len(response.Versions) != len(commit.Parts) {
+		t.dropWrites()
+		return
+	}
+	cache := t.sessionServer.Cache
+	for i := range t.entries {
+		e := &t.entries[i]
+		if e.change.kind == changeNone {
+			continue
+		}
+		e.isStoreDeferred = false
+		partIndex, _ := wire.FindPart(commit.Parts, e.getShard())
+		if version := response.Versions[partIndex]; e.change.kind == changePut {
+			written := body{content: e.change.content, clock: response.Clock, version: version, location: e.location}
+			written.readIndex = vclock.Clock(response.Clock).FindIndex(e.getShard())
+			cache.store(e.key, written, true)
+		} else {
+			cache.invalidateHash(e.hash, version)
+		}
+	}
+}
+
+// setCopiesHidden hides or shows the cached copies that the run overwrites. While its commit is in flight, another
+// transaction that used one would fail, whereas the leader answers a read with the new version.
+func (t *Tx) setCopiesHidden(isHidden bool) {
+	for i := range t.entries {
+		if e := &t.entries[i]; e.change.kind != changeNone && e.source == sourceCache {
+			t.sessionServer.Cache.setBeingOverwritten(e.hash, e.body.version, isHidden)
+		}
+	}
+}
+
+// dropWrites drops the copies that the run's commit makes stale, if it does not store its writes.
+func (t *Tx) dropWrites() {
+	for i := range t.entries {
+		if e := &t.entries[i]; e.change.kind != changeNone && (e.source != sourceServer || !t.skipsCache) {
+			e.isStoreDeferred = false
+			t.sessionServer.Cache.drop(e.hash)
+		}
+	}
+}

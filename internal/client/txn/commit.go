@@ -1,0 +1,193 @@
+package txn
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
+)
+
+// validate returns errConflict if the read set is stale (S8). With a nonzero transactionID it also
+// ends the advisory locks.
+func (t *Tx) validate(transactionID uint64) error {
+	// The writer of a speculative read may not have voted on the other shards yet, so their
+	// validation would miss its writes. A first round waits until it has committed.
+	if t.hasSpeculativeRead() {
+		if err := t.sendValidation(0); err != nil {
+			return err
+		}
+		for i := range t.entries {
+			t.entries[i].body.speculativeBallot = 0
+		}
+	}
+	return t.sendValidation(transactionID)
+}
+
+func (t *Tx) hasSpeculativeRead() bool {
+	for i := range t.entries {
+		if t.entries[i].body.speculativeBallot != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Tx) sendValidation(transactionID uint64) error {
+	parts := t.buildParts(false)
+	if len(parts) == 0 {
+		return nil
+	}
+	if t.lock == nil {
+		transactionID = 0
+	}
+	_, err := t.call(&wire.Request{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: parts, Transaction: transactionID}}})
+	if transactionID != 0 && (err == nil || errors.Is(err, errConflict)) {
+		t.lock = nil
+	}
+	return err
+}
+
+// getTimestampOffset returns how far ahead to date an attempt, so that it reaches its leaders before
+// their floors pass it (S6). A large one is allowed about a second per MiB, and twice the time that recent ones
+// have waited for a scheduler.
+func (t *Tx) getTimestampOffset(commit *wire.Commit) time.Duration {
+	const bytesPerRead, largeCommitBytes = 64, 64 << 10
+	lead := t.retries.timestampOffset
+	if size := t.writtenBytes + bytesPerRead*t.readObjects; size > largeCommitBytes {
+		lead += time.Duration(size) * time.Microsecond
+	}
+	if t.options.IsBackground || workcost.EstimateCommitCost(commit) >= workcost.LargeCost/2 {
+		lead += 2 * time.Duration(t.engine.backgroundLatency.Load())
+	}
+	return lead
+}
+
+// commit makes one attempt, and sends it once (S3). It returns errConflict only if the attempt is
+// known not to have committed.
+func (t *Tx) commit() error {
+	defer t.trace.setPhase(t.trace.enterPhase(phaseCommit))
+	if err := t.ctx.Err(); err != nil {
+		return err
+	}
+	if _, err := t.waitForSessionServer(); err != nil {
+		return err
+	}
+	runtime := t.engine.runtime
+	commit := &t.memory.commit
+	*commit = wire.Commit{
+		AttemptNonce: runtime.DrawRandom(),
+		RetryCount:   uint32(max(t.retries.failoverCount, min(t.retries.wrongEntryCount, 1))),
+		Parts:        t.buildParts(true),
+		GroupChanges: t.listGroupChanges(),
+		SkipsCache:   t.skipsCache || t.sequence.hasReads,
+		IsDirect:     t.lockLocation != 0,
+	}
+	commit.AttemptTime = runtime.GetClusterTime() + uint64(t.getTimestampOffset(commit).Microseconds())
+	commit.Transaction, commit.Priority = t.getLockOwner()
+	t.describeIndexedWrites(commit)
+	commit.Principal = t.options.Caller
+	if b := t.committedBatch; b != nil {
+		b.describeMembers(commit)
+		if _, found := wire.FindPart(commit.Parts, b.lock.Shards[0]); found { // unless the object has moved
+			commit.RetainingShard = &b.lock.Shards[0] // M3
+		}
+		if !t.engine.beginAttempt(b, newAttempt(t.sessionServer.ClusterID, commit)) {
+			return errConflict
+		}
+	}
+	t.memory.commitOperation.Commit = commit
+	t.memory.request = wire.Request{Operation: &t.memory.commitOperation, ClientTime: committime.FromMicroseconds(t.lastVersion)}
+	sentAt := runtime.GetMonotonicTime()
+	t.setCopiesHidden(true)
+	response, sent, err := t.send(&t.memory.request, commit.IsDirect)
+	if err != nil || response.Failure != nil {
+		t.setCopiesHidden(false)
+	}
+	t.engine.RecordIndexedPrefixes(response)
+	if sent {
+		t.lock = nil // each Prepare ends it
+	}
+	isInDoubt := err != nil && sent || response.GetFailure().GetCode() == wire.Code_CODE_IN_DOUBT
+	mayAcknowledge, failoverCount := true, t.retries.failoverCount
+	if isInDoubt {
+		t.dropWrites()
+	} else {
+		t.recordResult(response, err, sentAt)
+	}
+	if b := t.committedBatch; b != nil {
+		if isInDoubt {
+			return errBatchInDoubt
+		}
+		mayAcknowledge = t.engine.recordAttempt(b, err == nil && response.Failure == nil, response.GetClock())
+	}
+	switch {
+	case isInDoubt:
+		err = t.resolveAttempt(newAttempt(t.sessionServer.ClusterID, commit), sentAt)
+	case errors.Is(err, ErrConnectionLost):
+		err = cmp.Or(t.backOffAfterFailover(), errConflict)
+	case err != nil:
+	case len(response.Failure.GetRedirects()) > 0 && t.retries.redirectCount < maxRedirectedAttempts:
+		t.retries.redirectCount++
+		return t.commit()
+	case response.Failure.GetHasWrongEntries() && t.retries.wrongEntryCount < maxWrongEntryAttempts:
+		t.retries.wrongEntryCount++
+		return t.commit()
+	case dependsOnState(response.Failure) && t.hasSpeculativeRead():
+		// The refusal may describe the state before a write that the function has already read.
+		if err = t.validate(0); err == nil {
+			return t.commit()
+		}
+	case response.Failure != nil:
+		err = t.handleRefusal(response.Failure, sentAt)
+	case t.options.Stats != nil && t.committedBatch == nil: // takeOutcome sets a member's clock
+		t.stats.Clock = decodeClock(response.Clock)
+	}
+	if t.retries.failoverCount > failoverCount && t.committedBatch == nil && !t.sequence.hasReads {
+		t.keepBodiesForRerun(nil) // a failover changes no object, and may have ended the cache
+	}
+	if err == nil && mayAcknowledge {
+		t.memory.acknowledgement = wire.Acknowledge{AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Shard: commit.FindRetainingShard()}
+		runtime.PostAcknowledgement(&t.memory.acknowledgement)
+	}
+	return err
+}
+
+// handleRefusal never returns nil.
+func (t *Tx) handleRefusal(failure *wire.Failure, sentAt time.Duration) error {
+	if dependsOnState(failure) || failure.Code == wire.Code_CODE_PERMISSION_DENIED {
+		// The function may have chosen the refused operation because of a stale read.
+		return t.validateResult(ConvertFailure(t.hideUnreadableKey(failure)))
+	}
+	return cmp.Or(t.handleFailure(failure, sentAt), errConflict)
+}
+
+// dependsOnState reports whether failure, which may be nil, is a final refusal because of the objects' state.
+func dependsOnState(failure *wire.Failure) bool {
+	code := failure.GetCode()
+	return code == wire.Code_CODE_BOUND || code == wire.Code_CODE_NOT_FOUND || code == wire.Code_CODE_TOO_LARGE ||
+		code == wire.Code_CODE_UNIQUE_VIOLATION
+}
+
+// resolveAttempt learns the outcome of an attempt whose response was lost or in doubt.
+func (t *Tx) resolveAttempt(attempt Attempt, sentAt time.Duration) error {
+	_, err := t.waitForOutcome(attempt, sentAt)
+	return err
+}
+
+// waitForOutcome is resolveAttempt, and also returns the response that reports a commit.
+func (t *Tx) waitForOutcome(attempt Attempt, sentAt time.Duration) (response *wire.Response, err error) {
+	if err = t.ctx.Err(); err == nil {
+		response, err = t.engine.fetchOutcome(t.ctx, attempt)
+	}
+	switch {
+	case err != nil:
+		return nil, &PendingError{Attempt: attempt, Cause: err}
+	case response.Committed:
+		return response, nil
+	}
+	t.recordPendingTime(sentAt)
+	return nil, cmp.Or(t.backOffAfterFailover(), errConflict)
+}

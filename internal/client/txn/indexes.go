@@ -1,0 +1,102 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+var indexPollBackoff = backoff{10 * time.Millisecond, 250 * time.Millisecond}
+
+// SendRequest sends a request that may be repeated, with the retries of a read. It adds nothing to the read set.
+func SendRequest(t *Tx, request *wire.Request) (*wire.Response, error) {
+	response, err := t.call(request)
+	if err != nil {
+		return nil, t.endRunOnError(err)
+	}
+	copied := new(wire.Response) // the next request reuses the memory of response
+	wire.MustDecode(wire.Encode(response), copied)
+	return copied, nil
+}
+
+// ExpectShard makes the next read ask shard first for the objects whose locations are not known.
+func ExpectShard(t *Tx, shard uint32) { t.nearbyLocation = wire.EncodeLocation(shard) }
+
+// sendIndexRequest also reports whether an earlier copy of request may have had its effect.
+func (e *Engine) sendIndexRequest(ctx context.Context, request *wire.IndexRequest) (result *wire.IndexResponse, isRepeated bool, err error) {
+	err = e.Run(ctx, Options{ReadOnly: true}, func(t *Tx) error {
+		response, err := SendRequest(t, &wire.Request{Operation: &wire.Request_Indexes{Indexes: request}})
+		result, isRepeated = response.GetIndexes(), t.retries.failoverCount > 0 || t.retries.changedSessionServer
+		return err
+	})
+	return result, isRepeated, err
+}
+
+// ListIndexes returns the indexes whose prefixes the client may read, in order of creation.
+func (e *Engine) ListIndexes(ctx context.Context) ([]*wire.IndexStatus, error) {
+	response, _, err := e.sendIndexRequest(ctx, new(wire.IndexRequest))
+	return response.GetIndexes(), err
+}
+
+// CreateIndex declares an index, unless an equal one exists, and waits until it is ready. keepWaiting may be nil.
+// Otherwise it gets each status until then, and may end the wait.
+func (e *Engine) CreateIndex(
+	ctx context.Context, definition *wire.IndexDefinition, keepWaiting func(*wire.IndexStatus) bool,
+) (*wire.IndexStatus, error) {
+	response, _, err := e.sendIndexRequest(ctx, &wire.IndexRequest{Create: definition})
+	if err != nil {
+		return nil, err
+	}
+	status, err := e.pollIndex(ctx, response, func(status *wire.IndexStatus) bool {
+		return status.State == wire.IndexState_INDEX_STATE_BUILDING && (keepWaiting == nil || keepWaiting(status))
+	})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("index %q is still being built: %w", definition.Name, err)
+	case status == nil || status.State == wire.IndexState_INDEX_STATE_DROPPING:
+		return nil, fmt.Errorf("%w: index %q was dropped while it was being built", ErrNotFound, definition.Name)
+	case status.Violation != nil:
+		return nil, newUniqueViolationError(status.Violation)
+	case status.Error != "":
+		return nil, fmt.Errorf("%w: %s", ErrTooLarge, status.Error)
+	}
+	return status, nil
+}
+
+// DropIndex removes an index, and waits until no writer maintains it. Its entries are deleted afterwards.
+func (e *Engine) DropIndex(ctx context.Context, name string) error {
+	response, isRepeated, err := e.sendIndexRequest(ctx, &wire.IndexRequest{Drop: &name})
+	if isRepeated && errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if _, err = e.pollIndex(ctx, response, func(*wire.IndexStatus) bool { return true }); err != nil {
+		return fmt.Errorf("index %q is still being dropped: %w", name, err)
+	}
+	return nil
+}
+
+// pollIndex returns the first status of the index of response that keepWaiting rejects, or nil once the index is gone.
+func (e *Engine) pollIndex(ctx context.Context, response *wire.IndexResponse, keepWaiting func(*wire.IndexStatus) bool) (*wire.IndexStatus, error) {
+	for statuses, pollCount := response.Indexes, 0; ; pollCount++ {
+		position := slices.IndexFunc(statuses, func(status *wire.IndexStatus) bool { return status.Id == response.Id })
+		if position < 0 {
+			return nil, nil
+		} else if !keepWaiting(statuses[position]) {
+			return statuses[position], nil
+		}
+		if err := e.backOff(ctx, indexPollBackoff, pollCount/4); err != nil {
+			return nil, err
+		}
+		if listed, err := e.ListIndexes(ctx); err == nil {
+			statuses = listed
+		} else if !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded) {
+			return nil, err
+		}
+	}
+}

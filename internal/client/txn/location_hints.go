@@ -1,0 +1,238 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/recentmap"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// A read expects each key on the shard of its stored hint. It guesses that the other keys are with the object that
+// refers to them, with the previous read, or with a hinted key of the same read. A client therefore stores hints only
+// for the keys at which its transactions start, and for those that the guess has missed (journal/client-routing.md).
+
+const (
+	// hintCapacity to twice as many hints take 8 to 16 MiB.
+	hintCapacity = 400_000
+	// maxInferredHints bounds the hints that one object's references add.
+	maxInferredHints = 64
+)
+
+// locationHint has a location as in wire.Item, except that it may name the key's directory. Zero means none.
+type locationHint struct {
+	location uint16
+	// isInferred is set if the key is expected wherever the last object was found that refers to it.
+	isInferred bool
+	// refsDigest is a hash of the object's references when their hints were last inferred, or 0.
+	refsDigest uint8
+}
+
+// hintTable has the location hints of an Engine. Unlike the cache, it outlives a connection.
+type hintTable struct {
+	isUsed atomic.Bool // false until the first hint, so that a workload without groups takes no lock
+	// expectsGroups is set if the last object that was read without a hint or a guess had a group.
+	expectsGroups atomic.Bool
+	mutex         sync.Mutex
+	// byHash stores no key. A collision costs a redirect.
+	byHash recentmap.Map[struct{}, locationHint]
+}
+
+func (h *hintTable) findHint(keyHash uint64, shardCount uint32) locationHint {
+	if !h.isUsed.Load() {
+		return locationHint{}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	hint, _ := h.byHash.Get(keyHash, struct{}{})
+	if uint32(hint.location) > shardCount { // the client has moved to a restored cluster
+		return locationHint{}
+	}
+	return hint
+}
+
+// storeHint adds or replaces an observed hint.
+func (h *hintTable) storeHint(keyHash uint64, hint locationHint) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.storeHintLocked(keyHash, hint, true)
+}
+
+// storeHintLocked adds or replaces a hint. Unless isObserved, it replaces only an inferred one.
+func (h *hintTable) storeHintLocked(keyHash uint64, hint locationHint, isObserved bool) {
+	if !h.isUsed.Load() {
+		h.byHash.Capacity = hintCapacity
+		h.isUsed.Store(true)
+	}
+	if old, found := h.byHash.Get(keyHash, struct{}{}); !found || old.isInferred || isObserved {
+		h.byHash.Set(keyHash, struct{}{}, hint)
+	}
+}
+
+// recordShard remembers that the key with keyHash is on shard, and corrects its cached copy.
+func (t *Tx) recordShard(keyHash uint64, shard, directory uint32) (location uint32) {
+	t.engine.hints.storeHint(keyHash, locationHint{location: uint16(wire.EncodeLocation(shard))})
+	if shard != directory {
+		location = wire.EncodeLocation(shard)
+	}
+	t.sessionServer.Cache.updateLocation(keyHash, location)
+	return location
+}
+
+// findStoredLocation returns the location of a key that the run has not read, or 0 if the client has never found it.
+func (t *Tx) findStoredLocation(key string) uint32 {
+	if !keyspace.IsMovable(key) { // a server would refuse the hint of another key with the same hash
+		return 0
+	}
+	keyHash := keyspace.HashKey(key)
+	if hint := t.engine.hints.findHint(keyHash, t.sessionServer.ShardCount); hint.location != 0 && !hint.isInferred {
+		return uint32(hint.location)
+	}
+	return t.sessionServer.Cache.findLocation(keyHash)
+}
+
+// findHint returns what the run, the stored hints or the cache know about key, in that order.
+func (t *Tx) findHint(key string) locationHint {
+	if !keyspace.IsMovable(key) {
+		return locationHint{}
+	}
+	var keyHash uint64
+	var cachedLocation uint32
+	if index, found := t.findEntry(key); !found {
+		keyHash = keyspace.HashKey(key)
+		cachedLocation = t.sessionServer.Cache.findLocation(keyHash)
+	} else if e := &t.entries[index]; e.hasBody() || len(e.counters) > 0 {
+		if e.location == 0 && t.nearbyLocation == 0 {
+			return locationHint{}
+		}
+		return locationHint{location: uint16(wire.EncodeLocation(e.getShard()))}
+	} else {
+		keyHash, cachedLocation = e.hash, e.location
+	}
+	hint := t.engine.hints.findHint(keyHash, t.sessionServer.ShardCount)
+	if cachedLocation != 0 && (hint.location == 0 || hint.isInferred) {
+		return locationHint{location: uint16(cachedLocation)}
+	}
+	return hint
+}
+
+// setHints sets read.Locations and read.NearbyLocation.
+func (t *Tx) setHints(read *wire.ReadRequest) {
+	var siblingLocation uint32
+	var unhintedKey string
+	for i, key := range read.Keys {
+		hint := t.findHint(key)
+		if !t.trustsHint(hint) {
+			unhintedKey = key
+			continue
+		}
+		if read.Locations == nil {
+			read.Locations = make([]uint32, len(read.Keys))
+		}
+		siblingLocation = uint32(hint.location)
+		read.Locations[i] = siblingLocation
+	}
+	switch {
+	case unhintedKey == "":
+	case t.nearbyLocation != 0:
+		read.NearbyLocation = cmp.Or(t.findReferrerLocation(unhintedKey), t.nearbyLocation)
+	case siblingLocation == 0:
+		if t.engine.hints.expectsGroups.Load() {
+			read.Locations = make([]uint32, len(read.Keys)) // see wire.ReadRequest.LacksLocations
+		}
+	case len(read.Keys) <= maxLinearEntries: // the keys of a wider first read are unlikely to be related
+		read.NearbyLocation = siblingLocation
+	}
+}
+
+// findReferrerLocation returns the location of a recently read object that refers to key and is not at
+// t.nearbyLocation, or 0.
+func (t *Tx) findReferrerLocation(key string) uint32 {
+	for i := max(len(t.entries)-maxLinearEntries, 0); i < len(t.entries); i++ {
+		if e := &t.entries[i]; e.location != 0 && e.location != t.nearbyLocation && hasRefTo(e.body.content, key) {
+			return e.location
+		}
+	}
+	return 0
+}
+
+func hasRefTo(content []byte, key string) bool {
+	for _, referent := range wire.AllRefs(content) {
+		if referent == key {
+			return true
+		}
+	}
+	return false
+}
+
+// hasParent reports whether one of items is on the shard of item and refers to it, and item does not refer back.
+func hasParent(item *wire.Item, items []*wire.Item) bool {
+	return slices.ContainsFunc(items, func(other *wire.Item) bool {
+		return other.Location == item.Location && hasRefTo(other.Content, item.Key) && !hasRefTo(item.Content, other.Key)
+	})
+}
+
+// learnLocations stores the hints that would have led a read to items. guessedLocation is its NearbyLocation.
+// The run must not have taken the items yet.
+func (t *Tx) learnLocations(items []*wire.Item, guessedLocation uint32) {
+	hints, isFirstRead := &t.engine.hints, t.nearbyLocation == 0
+	for _, item := range items {
+		if item.Location == 0 && guessedLocation == 0 && !hints.isUsed.Load() || !keyspace.IsMovable(item.Key) {
+			continue
+		}
+		hint, expectedLocation := t.findHint(item.Key), guessedLocation
+		if t.trustsHint(hint) {
+			expectedLocation = uint32(hint.location)
+		}
+		if hasGroup := item.Location != 0; expectedLocation == 0 && hasGroup != hints.expectsGroups.Load() {
+			hints.expectsGroups.Store(hasGroup)
+		}
+		directory := keyspace.FindShard(item.Key, t.sessionServer.ShardCount)
+		shard := wire.DecodeLocation(item.Location, directory)
+		if shard != wire.DecodeLocation(expectedLocation, directory) && (!item.Absent || hint.location != 0) {
+			t.recordShard(keyspace.HashKey(item.Key), shard, directory)
+			hint = locationHint{}
+		}
+		if isFirstRead && item.Location != 0 && !hint.isInferred && len(items) <= maxLinearEntries {
+			hints.recordFirstRead(item, items, hint)
+		}
+	}
+}
+
+// trustsHint reports whether a read should prefer hint to a guess.
+func (t *Tx) trustsHint(hint locationHint) bool {
+	return hint.location != 0 && (!hint.isInferred || t.nearbyLocation == 0)
+}
+
+// recordFirstRead takes one of the items at which a transaction has started, and its previous hint. If the item's
+// references have changed, it expects the objects that they lead to on its shard, in case a transaction starts there.
+func (h *hintTable) recordFirstRead(item *wire.Item, items []*wire.Item, previous locationHint) {
+	refHashes, hashSum := make([]uint64, 0, maxInferredHints), uint64(0)
+	for _, key := range wire.AllRefs(item.Content) {
+		if len(refHashes) == maxInferredHints {
+			break
+		}
+		refHashes = append(refHashes, keyspace.HashKey(key))
+		hashSum += refHashes[len(refHashes)-1]
+	}
+	hint := locationHint{location: uint16(item.Location), refsDigest: uint8(hashSum)}
+	if hint == previous {
+		return
+	}
+	inferred := locationHint{location: hint.location, isInferred: true}
+	if hasParent(item, items) {
+		hint, refHashes = inferred, nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, refHash := range refHashes {
+		h.byHash.Prefetch(refHash)
+	}
+	h.storeHintLocked(keyspace.HashKey(item.Key), hint, true)
+	for _, refHash := range refHashes {
+		h.storeHintLocked(refHash, inferred, false)
+	}
+}

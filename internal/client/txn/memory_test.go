@@ -1,0 +1,84 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+func TestNothingPointsIntoReusedMemory(t *testing.T) {
+	engine, runtime := newScriptedEngine(t)
+	var objects []Object
+	var ended *Tx
+	for i := range 50 {
+		read, written := fmt.Sprint("read", i), fmt.Sprint("written", i)
+		runtime.setObject(read, read, 1)
+		err := engine.Run(t.Context(), Options{}, func(tx *Tx) (err error) {
+			if ended != nil && !errors.Is(ended.Put(read, nil), ErrTxDone) {
+				t.Error("a transaction that has ended accepts a write")
+			}
+			err = tx.Put(written, []byte(written))
+			found, readErr := tx.GetMany(read, written)
+			objects, ended = append(objects, found...), tx
+			return errors.Join(err, readErr)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, object := range objects {
+		cached, _ := runtime.sessionServer.Cache.lookUp(object.Key, keyspace.HashKey(object.Key))
+		if string(object.Value) != object.Key || string(cached.content) != string(encodeContent(object.Value, nil)) {
+			t.Fatalf("object %q has the value %q, and the cached content %q", object.Key, object.Value, cached.content)
+		}
+	}
+}
+
+func TestDeferredStoreKeepsNoStaleCopy(t *testing.T) {
+	for _, isInvalidated := range []bool{false, true} {
+		engine, runtime := newScriptedEngine(t)
+		runtime.setObject("a", "stale", 1)
+		runtime.intercept = func(request *wire.Request) (*wire.Response, error) {
+			if request.GetCommit() == nil {
+				return nil, nil
+			}
+			runtime.intercept = nil
+			if runtime.setObject("a", "current", 2); isInvalidated {
+				runtime.sessionServer.Cache.invalidateHash(keyspace.HashKey("a"), 2)
+				return newFailureResponse(wire.Code_CODE_LOCKED), nil
+			}
+			return &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_STALE, StaleKeys: []string{"a"}}}, nil
+		}
+		var object Object
+		err := engine.Run(t.Context(), Options{}, func(tx *Tx) (err error) {
+			object, err = tx.Get("a")
+			return errors.Join(err, tx.Put("b", nil))
+		})
+		if err != nil || string(object.Value) != "current" {
+			t.Fatalf("the rerun read %q with error %v (invalidated: %t)", object.Value, err, isInvalidated)
+		}
+	}
+}
+
+func TestCopyIsNotUsedWhileItsClientOverwritesIt(t *testing.T) {
+	engine, runtime := newScriptedEngine(t)
+	cache := runtime.sessionServer.Cache
+	cache.storeItems([]*wire.Item{runtime.setObject("a", "", 1)})
+	commitCount := 0
+	runtime.intercept = func(request *wire.Request) (*wire.Response, error) {
+		if _, isCached := cache.lookUp("a", keyspace.HashKey("a")); isCached || request.GetCommit() == nil {
+			t.Errorf("got the request %v with a usable copy: %t; expected a commit without one", request, isCached)
+		}
+		commitCount++
+		if commitCount == 1 { // the rerun may use the copy again
+			return newFailureResponse(wire.Code_CODE_RETRY), nil
+		}
+		return nil, nil
+	}
+	if err := engine.Run(t.Context(), Options{}, rewriteKeys("a")); err != nil || commitCount != 2 {
+		t.Fatalf("got error %v after %d commits, expected success after 2", err, commitCount)
+	}
+}

@@ -1,0 +1,182 @@
+package txn
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// Object is a copy of an object's body. The caller owns Value and Refs.
+type Object struct {
+	Key    string
+	Exists bool
+	Value  []byte
+	Refs   []Ref
+
+	version uint64
+	clock   vclock.Clock
+}
+
+// Ref is a labelled reference to another object.
+type Ref struct{ Label, Key string }
+
+// Clock is a vector clock: a log index for each of some shards, newest first.
+type Clock []vclock.Entry
+
+// Version returns a number that grows with each committed write of the key. It is 0 for an absent
+// object, and for one that the reading transaction has written.
+func (o Object) Version() uint64 { return o.version }
+
+// Clock returns the vector clock of the transaction that wrote this version.
+func (o Object) Clock() Clock { return decodeClock(o.clock) }
+
+func decodeClock(encoded vclock.Clock) Clock {
+	entries := make(Clock, 0, vclock.MaxStoredEntries) // on the stack
+	for entry := range encoded.All() {
+		entries = append(entries, entry)
+	}
+	return append(Clock(nil), entries...)
+}
+
+// Field numbers of wire.Content and wire.Ref. This file encodes and decodes them directly, because
+// the generated code allocates once per reference.
+const (
+	contentValueField = 1
+	contentRefField   = 2
+	refLabelField     = 1
+	refKeyField       = 2
+)
+
+func getFieldSize(length int) int {
+	if length == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeBytes(length)
+}
+
+func getRefSize(ref Ref) int { return getFieldSize(len(ref.Label)) + getFieldSize(len(ref.Key)) }
+
+func getContentSize(value []byte, refs []Ref) int {
+	size := getFieldSize(len(value))
+	for _, ref := range refs {
+		size += getFieldSize(getRefSize(ref))
+	}
+	return size
+}
+
+func appendField[T string | []byte](buffer []byte, field protowire.Number, data T) []byte {
+	if len(data) == 0 {
+		return buffer
+	}
+	return append(appendFieldHeader(buffer, field, len(data)), data...)
+}
+
+func appendFieldHeader(buffer []byte, field protowire.Number, length int) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(length))
+}
+
+func encodeContent(value []byte, refs []Ref) []byte {
+	return appendContent(make([]byte, 0, getContentSize(value, refs)), value, refs)
+}
+
+func appendContent(content, value []byte, refs []Ref) []byte {
+	content = appendField(content, contentValueField, value)
+	for _, ref := range refs {
+		content = appendFieldHeader(content, contentRefField, getRefSize(ref))
+		content = appendField(appendField(content, refLabelField, ref.Label), refKeyField, ref.Key)
+	}
+	return content
+}
+
+// decodeObject copies content and clock into one new buffer. The strings of Refs point into parts
+// of that buffer that Value does not cover, so nothing can modify them.
+func decodeObject(key string, content, clock []byte, version uint64) (Object, error) {
+	buffer := slices.Concat(content, clock)
+	content = buffer[:len(content)]
+	object := Object{Key: key, Exists: true, version: version, clock: buffer[len(content):]}
+	refCount := 0
+	valid := wire.VisitFields(content, func(field protowire.Number, data []byte) {
+		switch field {
+		case contentValueField:
+			object.Value = data
+		case contentRefField:
+			refCount++
+		}
+	})
+	if refCount > 0 {
+		object.Refs = make([]Ref, 0, refCount)
+		wire.VisitFields(content, func(field protowire.Number, data []byte) {
+			if field == contentRefField {
+				ref, refValid := decodeRef(data)
+				object.Refs, valid = append(object.Refs, ref), valid && refValid
+			}
+		})
+	}
+	if !valid {
+		return Object{}, fmt.Errorf("qgraph: content of object %q is malformed", key)
+	}
+	return object, nil
+}
+
+func decodeRef(message []byte) (ref Ref, valid bool) {
+	valid = wire.VisitFields(message, func(field protowire.Number, data []byte) {
+		text := unsafe.String(unsafe.SliceData(data), len(data))
+		switch field {
+		case refLabelField:
+			ref.Label = text
+		case refKeyField:
+			ref.Key = text
+		}
+	})
+	return ref, valid
+}
+
+// DecodeItem returns a copy of the body in item.
+func DecodeItem(item *wire.Item) (Object, error) {
+	if item.Absent {
+		return Object{Key: strings.Clone(item.Key)}, nil
+	}
+	return decodeObject(strings.Clone(item.Key), item.Content, item.Clock, item.Version)
+}
+
+// decodeEdited returns the object that a leader makes of content and edits.
+func decodeEdited(key string, content []byte, edits ...*wire.RefEdit) (Object, error) {
+	var decoded wire.Content
+	if err := decoded.UnmarshalVT(content); err != nil {
+		return Object{}, fmt.Errorf("qgraph: content of object %q is malformed: %w", key, err)
+	}
+	object := Object{Key: key, Exists: true, Value: decoded.Value}
+	for _, ref := range wire.ApplyRefEdits(decoded.Refs, edits) {
+		object.Refs = append(object.Refs, Ref{ref.Label, ref.Key})
+	}
+	return object, nil
+}
+
+func checkText(name, text string, maxBytes int) error {
+	if len(text) > maxBytes {
+		return fmt.Errorf("%w: %s %.40q has %d bytes; the limit is %d", ErrTooLarge, name, text, len(text), maxBytes)
+	}
+	if !utf8.ValidString(text) {
+		return fmt.Errorf("%w: %s %q is not valid UTF-8", ErrInvalid, name, text)
+	}
+	return nil
+}
+
+// CheckKey returns an error unless an application may name key.
+func CheckKey(key string, allowSystemKeys bool) error {
+	if key == "" {
+		return fmt.Errorf("%w: key is empty", ErrInvalid)
+	}
+	if !allowSystemKeys && strings.HasPrefix(key, keyspace.SystemPrefix) {
+		return fmt.Errorf("%w: key %.40q starts with the reserved prefix %q", ErrInvalid, key, keyspace.SystemPrefix)
+	}
+	return checkText("key", key, keyspace.MaxKeyBytes)
+}

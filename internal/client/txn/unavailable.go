@@ -1,0 +1,45 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// If the servers are split, a shard that is unavailable to the session server may be healthy in another part. The
+// transaction then sends its requests to a server of that part: a detour. One that needs shards of several parts
+// alternates between them, and fails after maxDetourCount detours.
+const maxDetourCount = 3
+
+// handleUnavailable is handleFailure for CODE_UNAVAILABLE.
+func (t *Tx) handleUnavailable(failure *wire.Failure, sentAt time.Duration) error {
+	runtime, retries := t.engine.runtime, &t.retries
+	retries.detour = ""
+	if len(failure.UnreachableReplicas) > 0 && !retries.forbidsDetour && retries.detourCount < maxDetourCount {
+		retries.detour = runtime.FindDetour(t.ctx, failure.UnreachableReplicas, sentAt)
+	}
+	if retries.detour != "" {
+		retries.detourCount++
+	}
+	isFirstDetour := retries.detour != "" && retries.detourCount == 1
+	switch {
+	case !isFirstDetour && t.forgetLocations():
+		return errConflict
+	case retries.detour != "":
+		return nil
+	case retries.detourCount == 0 && !retries.changedSessionServer:
+		// The session server may be cut off, in a cluster that the client reaches only through proxies.
+		_ = t.limitWait(func() error { // at the limit, failure is the better explanation
+			retries.changedSessionServer = runtime.ChangeSessionServer(t.ctx, sentAt)
+			return nil
+		})
+		if retries.changedSessionServer {
+			return nil
+		}
+	}
+	err := ConvertFailure(failure)
+	if failure.IsTotalOutage && retries.detourCount == 0 {
+		t.engine.admission.breaker.open(runtime.GetMonotonicTime(), err)
+	}
+	return err
+}

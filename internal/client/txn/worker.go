@@ -1,0 +1,91 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// This file has what a server needs to run its clients' calls as transactions of one Engine.
+
+// Rights restricts a transaction to fewer keys than its Engine may use.
+type Rights interface {
+	CanRead(key string) bool
+	CanWrite(key string) bool
+	CanReadRange(start, end string) bool
+}
+
+func (t *Tx) checkReadRight(key string) error {
+	if rights := t.options.Rights; rights != nil && !rights.CanRead(key) {
+		return fmt.Errorf("%w: the caller may not read key %q", ErrPermissionDenied, key)
+	}
+	return nil
+}
+
+func (t *Tx) checkWriteRight(key string) error {
+	if rights := t.options.Rights; rights != nil && !rights.CanWrite(key) {
+		return fmt.Errorf("%w: the caller may not write key %q", ErrPermissionDenied, key)
+	}
+	return nil
+}
+
+func (t *Tx) checkScanRight(start, end string) error {
+	if rights := t.options.Rights; rights != nil && !rights.CanReadRange(start, end) {
+		return fmt.Errorf("%w: the caller may not scan keys from %q to %q", ErrPermissionDenied, start, end)
+	}
+	return nil
+}
+
+// HoldsLock reports whether the current run of t has an advisory lock.
+func HoldsLock(t *Tx) bool { return t.lock != nil }
+
+// ExcludeFromRunTime discounts a wait that a run under an advisory lock would not have. A slow run joins no batch.
+func ExcludeFromRunTime(t *Tx, wait time.Duration) { t.callTime += wait }
+
+// ReleaseAdmission lets another transaction start in place of t, until ResumeAdmission. Any goroutine may call them.
+func ReleaseAdmission(t *Tx) { t.releaseSlot() }
+
+// ResumeAdmission undoes ReleaseAdmission.
+func ResumeAdmission(t *Tx) { t.resumeSlot() }
+
+// LocateKey returns the shard that holds key, and asks expectedShard first. The result is a hint: key does not
+// join the read set, but a later read of it in this run needs no request.
+func LocateKey(t *Tx, key string, expectedShard uint32) (shard uint32, err error) {
+	directory := keyspace.FindShard(key, t.sessionServer.ShardCount)
+	if !keyspace.IsMovable(key) {
+		return directory, nil
+	}
+	if expectedShard != directory {
+		t.nearbyLocation = wire.EncodeLocation(expectedShard)
+	}
+	local, origin := t.findLocalBody(key, keyspace.HashKey(key))
+	if origin != sourceNone && wire.DecodeLocation(local.location, directory) == expectedShard {
+		return expectedShard, nil
+	}
+	err = t.fetchItems([]itemName{{key: key}}, readOptions{isTransient: true, isForUpdate: true}, func(item *wire.Item) {
+		shard = wire.DecodeLocation(item.Location, directory)
+		t.prefetched.addAll([]*wire.Item{item.CloneVT()})
+	})
+	return shard, t.endRunOnError(err)
+}
+
+// ConvertError reverses ConvertFailure. It returns nil if err wraps no error that has a wire.Code.
+func ConvertError(err error) *wire.Failure {
+	if bound, found := errors.AsType[*BoundError](err); found {
+		return &wire.Failure{Code: wire.Code_CODE_BOUND, Key: bound.Key, Counter: bound.Counter, Message: bound.Message}
+	}
+	if violation, found := errors.AsType[*UniqueViolationError](err); found {
+		return violation.buildFailure()
+	}
+	for code := range wire.Code(len(wire.Code_name)) {
+		if sentinel, found := errorsByCode[code]; found && errors.Is(err, sentinel) {
+			message := strings.TrimPrefix(err.Error(), sentinel.Error()+": ")
+			return &wire.Failure{Code: code, Message: strings.ToValidUTF8(message, "\uFFFD")}
+		}
+	}
+	return nil
+}

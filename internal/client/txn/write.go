@@ -1,0 +1,201 @@
+package txn
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+type changeKind uint8
+
+const (
+	changeNone changeKind = iota
+	changePut
+	changeDelete
+	changeEdit
+)
+
+// change is what a run does to one key. The elements of its slices are never modified, so that the
+// undo log can share them.
+type change struct {
+	content        []byte
+	edits          []*wire.RefEdit
+	adds           []*wire.Add
+	groupChange    *wire.GroupChange
+	operationBytes int32 // the size of edits and adds
+	kind           changeKind
+	clearsCounters bool
+	isInherited    bool // an earlier member of the batch was the last to change the body
+}
+
+func (c *change) replacesBody() bool { return c.kind == changePut || c.kind == changeDelete }
+func (c *change) isEmpty() bool {
+	return c.kind == changeNone && len(c.adds) == 0 && c.groupChange == nil
+}
+
+// measure returns what c counts towards the write limits.
+func (c *change) measure(key string) (objects, bytes int) {
+	if c.isEmpty() {
+		return 0, 0
+	}
+	return 1, len(key) + len(c.content) + int(c.operationBytes)
+}
+
+type undoRecord struct {
+	index    int
+	previous change
+}
+
+func (t *Tx) swapChange(index int, next change) (previous change) {
+	e := &t.entries[index]
+	previous, e.change = e.change, next
+	previousObjects, previousBytes := previous.measure(e.key)
+	objects, bytes := next.measure(e.key)
+	t.writtenObjects += objects - previousObjects
+	t.writtenBytes += bytes - previousBytes
+	return previous
+}
+
+// setChange replaces the change of an entry, unless that exceeds a limit.
+func (t *Tx) setChange(index int, next change) (err error) {
+	previous := t.swapChange(index, next)
+	switch {
+	case t.writtenObjects > keyspace.MaxWrittenObjects:
+		err = fmt.Errorf("%w: the transaction writes %d objects; the limit is %d", ErrTooLarge, t.writtenObjects, keyspace.MaxWrittenObjects)
+	case t.writtenBytes > keyspace.MaxWrittenBytes:
+		err = fmt.Errorf("%w: the transaction writes %d bytes; the limit is %d (16 MiB)", ErrTooLarge, t.writtenBytes, keyspace.MaxWrittenBytes)
+	}
+	if err != nil {
+		t.swapChange(index, previous)
+	} else if t.nestingDepth > 0 || t.member != nil {
+		t.undoLog = append(t.undoLog, undoRecord{index, previous})
+	}
+	return err
+}
+
+func (t *Tx) undoChanges(undoLength int) {
+	for _, record := range slices.Backward(t.undoLog[undoLength:]) {
+		t.swapChange(record.index, record.previous)
+	}
+	t.undoLog = t.undoLog[:undoLength]
+}
+
+// modify applies update to the change of key. An error prevents the commit, even if the function
+// ignores it.
+func (t *Tx) modify(key string, update func(change) (change, error)) error {
+	if err := t.beginCall(); err != nil {
+		return err
+	}
+	defer t.endCall()
+	err := cmp.Or(t.checkKey(key), t.checkWriteRight(key))
+	if t.options.ReadOnly {
+		err = fmt.Errorf("%w: key %.40q", ErrReadOnly, key)
+	}
+	if err == nil {
+		index := t.findOrAddEntry(key)
+		if e := &t.entries[index]; e.source == sourceNone && e.location == 0 {
+			e.location = t.findStoredLocation(key)
+		}
+		var next change
+		if next, err = update(t.entries[index].change); err == nil {
+			if e := &t.entries[index]; e.hidesInheritedOperation(&next) || t.hidesListedWrite(e, &next) {
+				return t.leaveBatch(false)
+			}
+			err = t.setChange(index, next)
+		}
+		if err != nil && t.member != nil { // the earlier members' writes may be the cause
+			return t.leaveBatch(true)
+		}
+	}
+	if t.writeError == nil {
+		t.writeError = err
+	}
+	return err
+}
+
+// RefuseWrite records that a write of key failed with cause, which prevents the commit, and returns the error.
+func (t *Tx) RefuseWrite(key string, cause error) error {
+	return t.modify(key, func(c change) (change, error) { return c, cause })
+}
+
+func (t *Tx) checkRef(ref Ref) error {
+	if err := t.checkKey(ref.Key); err != nil {
+		return fmt.Errorf("%w, in the reference labelled %.40q", err, ref.Label)
+	}
+	return checkText("reference label", ref.Label, keyspace.MaxKeyBytes)
+}
+
+func checkContentSize(key string, value []byte, refs []Ref) error {
+	if size := getContentSize(value, refs); size > keyspace.MaxObjectBytes {
+		return fmt.Errorf("%w: object %q has %d bytes; the limit is %d (1 MiB)", ErrTooLarge, key, size, keyspace.MaxObjectBytes)
+	}
+	return nil
+}
+
+func (c change) withContent(memory *arena, key string, value []byte, refs []Ref) (change, error) {
+	if err := checkContentSize(key, value, refs); err != nil {
+		return c, err
+	}
+	return c.withEncodedContent(appendContent(memory.allocate(getContentSize(value, refs)), value, refs)), nil
+}
+
+func (c change) withEncodedContent(content []byte) change {
+	for _, edit := range c.edits {
+		c.operationBytes -= int32(edit.SizeVT())
+	}
+	c.kind, c.content, c.edits, c.isInherited = changePut, content, nil, false
+	return c
+}
+
+// Put replaces the value and references of an object, or creates it.
+func (t *Tx) Put(key string, value []byte, refs ...Ref) error {
+	return t.modify(key, func(c change) (change, error) {
+		for _, ref := range refs {
+			if err := t.checkRef(ref); err != nil {
+				return c, err
+			}
+		}
+		return c.withContent(&t.memory.arena, key, value, refs)
+	})
+}
+
+// Delete removes an object and its counters.
+func (t *Tx) Delete(key string) error {
+	return t.modify(key, func(change) (change, error) { return change{kind: changeDelete, clearsCounters: true}, nil })
+}
+
+// AddRef adds ref to an object unless it is there, without reading the object.
+func (t *Tx) AddRef(key string, ref Ref) error { return t.editRefs(key, ref, false) }
+
+// RemoveRef removes ref from an object, without reading the object.
+func (t *Tx) RemoveRef(key string, ref Ref) error { return t.editRefs(key, ref, true) }
+
+func newDeletedError(key string) error {
+	return fmt.Errorf("%w: the transaction has deleted key %q", ErrNotFound, key)
+}
+
+func (t *Tx) editRefs(key string, ref Ref, remove bool) error {
+	return t.modify(key, func(c change) (change, error) {
+		if err := t.checkRef(ref); err != nil {
+			return c, err
+		}
+		edit := &wire.RefEdit{Ref: &wire.Ref{Label: ref.Label, Key: ref.Key}, Remove: remove}
+		switch c.kind {
+		case changeDelete:
+			return c, newDeletedError(key)
+		case changePut:
+			object, err := decodeEdited(key, c.content, edit)
+			if err != nil {
+				return c, err
+			}
+			return c.withContent(&t.memory.arena, key, object.Value, object.Refs)
+		default:
+			c.kind, c.edits, c.isInherited = changeEdit, append(c.edits, edit), false
+			c.operationBytes += int32(edit.SizeVT())
+			return c, nil
+		}
+	})
+}

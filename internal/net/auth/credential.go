@@ -1,0 +1,99 @@
+package auth
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// A certificate names its principal in a URI subject alternative name:
+// qgraph://server/NAME, or qgraph://client/NAME?read=PREFIX&write=PREFIX&call=FUNCTION&monitor=true&admin=true.
+const (
+	uriScheme  = "qgraph"
+	serverRole = "server"
+	clientRole = "client"
+)
+
+const tokenAudience = "qgraph"
+
+// notBeforeLeeway accepts a new token from an issuer whose clock is ahead.
+const notBeforeLeeway = time.Minute
+
+// tokenClaims is the payload of a token, which is a JSON Web Token signed with ES256.
+type tokenClaims struct {
+	jwt.RegisteredClaims
+	Rights
+}
+
+func formatURI(role, name string, rights Rights) *url.URL {
+	query := url.Values{"read": rights.Read, "write": rights.Write, "call": rights.Call}
+	if rights.Monitor {
+		query.Set("monitor", "true")
+	}
+	if rights.Admin {
+		query.Set("admin", "true")
+	}
+	return &url.URL{Scheme: uriScheme, Host: role, Path: "/" + name, RawQuery: query.Encode()}
+}
+
+// parseCertificate returns the principal of a certificate whose chain has been verified.
+func parseCertificate(certificate *x509.Certificate) (*Principal, error) {
+	for _, uri := range certificate.URIs {
+		if uri.Scheme != uriScheme {
+			continue
+		}
+		principal := &Principal{Name: strings.TrimPrefix(uri.Path, "/"), Expiry: certificate.NotAfter}
+		query := uri.Query()
+		switch uri.Host {
+		case serverRole:
+			principal.IsServer, principal.Admin = true, true
+		case clientRole:
+			principal.Rights = Rights{
+				Read: query["read"], Write: query["write"], Call: query["call"],
+				Monitor: query.Get("monitor") == "true", Admin: query.Get("admin") == "true",
+			}
+		default:
+			return nil, fmt.Errorf("certificate has the unknown role %q", uri.Host)
+		}
+		return principal, CheckName(principal.Name)
+	}
+	return nil, errors.New("certificate has no qgraph:// subject alternative name; issue one with `qgraph certs`")
+}
+
+// parseToken verifies a token against keys and returns its principal.
+func parseToken(token string, keys jwt.VerificationKeySet) (*Principal, error) {
+	var claims tokenClaims
+	expiry, err := verifyClaims(token, &claims, func(*jwt.Token) (any, error) { return keys, nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodES256.Alg()}), jwt.WithAudience(tokenAudience))
+	if err != nil {
+		return nil, err
+	}
+	return &Principal{Name: claims.Subject, Rights: claims.Rights, Expiry: expiry}, CheckName(claims.Subject)
+}
+
+// verifyClaims decodes a token into claims. Only its "nbf" has a leeway, because CheckValidity enforces the exact expiry.
+func verifyClaims(token string, claims jwt.Claims, findKey jwt.Keyfunc, options ...jwt.ParserOption) (expiry time.Time, err error) {
+	options = append(options, jwt.WithExpirationRequired(), jwt.WithLeeway(notBeforeLeeway))
+	if _, err := jwt.ParseWithClaims(token, claims, findKey, options...); err != nil {
+		return expiry, err
+	}
+	expiresAt, err := claims.GetExpirationTime()
+	if err != nil {
+		return expiry, err
+	}
+	return expiresAt.Time, nil
+}
+
+// parseUnverifiedClaims returns empty claims if token is malformed.
+func parseUnverifiedClaims(token string) (claims jwt.RegisteredClaims) {
+	_, _, _ = jwt.NewParser().ParseUnverified(token, &claims)
+	return claims
+}
+
+// FindClaimedSubject returns the "sub" of a token without verifying it, or "".
+func FindClaimedSubject(token string) string { return parseUnverifiedClaims(token).Subject }

@@ -1,0 +1,143 @@
+package auth
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// CheckHello returns a failure if the principal may not open the connection that hello describes.
+func (p *Principal) CheckHello(hello *wire.Hello) *wire.Failure {
+	if hello.Peer != nil && !p.IsServer {
+		return p.deny("send server messages: that needs a server certificate")
+	}
+	return nil
+}
+
+// CheckRequest returns a failure unless the principal's rights cover every key and range that
+// request names. A response, refusals included, holds only such objects, except for those that
+// references lead to, which the node checks with CanRead.
+func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
+	if p.Admin {
+		return nil
+	}
+	switch operation := request.Operation.(type) {
+	case *wire.Request_Read:
+		return p.checkReadKeys(operation.Read.Keys...)
+	case *wire.Request_Commit:
+		for _, change := range operation.Commit.GroupChanges {
+			if !p.CanWrite(change.Key) {
+				return p.deny("write key %q", change.Key)
+			}
+		}
+		return p.checkParts(operation.Commit.Parts)
+	case *wire.Request_Validate:
+		for _, scan := range operation.Validate.GetRefresh().GetLimitedScans() {
+			if failure := p.checkRange(scan.GetScannedEnd(), scan.GetEnd()); failure != nil {
+				return failure
+			}
+		}
+		return p.checkParts(operation.Validate.Parts)
+	case *wire.Request_Lock:
+		for _, scan := range operation.Lock.Scans {
+			if failure := p.checkRange(scan.GetStart(), scan.GetEnd()); failure != nil {
+				return failure
+			}
+		}
+		return p.checkParts(operation.Lock.Parts)
+	case *wire.Request_Scan:
+		return p.checkRange(operation.Scan.Start, operation.Scan.End)
+	case *wire.Request_Snapshot:
+		return p.checkRange(operation.Snapshot.Start, operation.Snapshot.End)
+	case *wire.Request_Traverse:
+		return p.checkReadKeys(operation.Traverse.Keys...)
+	case *wire.Request_Watch:
+		return p.checkWatch(operation.Watch)
+	case *wire.Request_Call:
+		return p.checkCall(operation.Call.Name)
+	case *wire.Request_Resolve:
+		if len(p.Write)+len(p.Call) == 0 {
+			return p.deny("resolve attempts: that needs a write right or a call right")
+		}
+		return nil
+	case *wire.Request_Indexes: // the list has only the indexes with readable prefixes
+		if operation.Indexes.Create != nil || operation.Indexes.Drop != nil {
+			return p.deny("create or drop indexes: that needs the admin right")
+		}
+		return nil
+	case *wire.Request_Query:
+		return p.checkAnyReadRight() // the front end knows the prefix of an index
+	case *wire.Request_Feed:
+		return p.checkAnyReadRight() // the feed knows the prefixes of a consumer
+	case *wire.Request_Routes, *wire.Request_RenewToken:
+		return nil
+	default: // also every kind of request that is added later
+		return p.deny("send administrative requests: that needs the admin right")
+	}
+}
+
+func (p *Principal) checkWatch(watch *wire.WatchRequest) *wire.Failure {
+	for _, prefix := range slices.Concat(watch.Prefixes, watch.Query.GetPrefixes()) {
+		if !p.CanRead(prefix) { // then every key that starts with it is readable too
+			return p.deny("watch prefix %q", prefix)
+		}
+	}
+	return p.checkReadKeys(slices.Concat(watch.Keys, watch.Query.GetRoots())...)
+}
+
+func (p *Principal) checkParts(parts []*wire.Part) *wire.Failure {
+	for _, part := range parts {
+		for _, read := range part.GetReads() {
+			if failure := p.checkReadKeys(read.GetKey()); failure != nil {
+				return failure
+			}
+		}
+		for _, scanned := range part.GetRanges() {
+			if index.IsEntryKey(scanned.GetStart()) { // the front end checks it, as for a query
+				continue
+			}
+			if failure := p.checkRange(scanned.GetStart(), scanned.GetEnd()); failure != nil {
+				return failure
+			}
+		}
+		for _, write := range part.GetWrites() {
+			if !p.CanWrite(write.GetKey()) {
+				return p.deny("write key %q", write.GetKey())
+			}
+		}
+		for _, add := range part.GetAdds() {
+			if !p.CanWrite(add.GetKey()) {
+				return p.deny("write key %q", add.GetKey())
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Principal) checkAnyReadRight() *wire.Failure {
+	if len(p.Read)+len(p.Write) == 0 {
+		return p.deny("run queries: that needs a read right")
+	}
+	return nil
+}
+
+func (p *Principal) checkReadKeys(keys ...string) *wire.Failure {
+	for _, key := range keys {
+		if !p.CanRead(key) {
+			return p.deny("read key %q", key)
+		}
+	}
+	return nil
+}
+
+func (p *Principal) checkRange(start, end string) *wire.Failure {
+	if !p.CanReadRange(start, end) {
+		return p.deny("scan keys from %q to %q: no single readable prefix covers them", start, end)
+	}
+	return nil
+}
+
+func (p *Principal) deny(action string, arguments ...any) *wire.Failure {
+	return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%q may not "+action, append([]any{p.Name}, arguments...)...)
+}

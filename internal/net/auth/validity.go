@@ -1,0 +1,82 @@
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// SetRevocationList adds the cluster's revocations to those of the CA file.
+func (a *Authenticator) SetRevocationList(isRevoked func(name string) bool) {
+	a.isRevokedInCluster.Store(&isRevoked)
+}
+
+// ListFileRevocations returns the names that the CA file revokes, in any order.
+func (a *Authenticator) ListFileRevocations() []string {
+	return slices.Collect(maps.Keys(a.state.Load().revokedNames))
+}
+
+// CheckValidity returns an error if the principal's credential has expired or is revoked, or its roles have changed.
+func (a *Authenticator) CheckValidity(principal *Principal) error {
+	if a == nil {
+		return nil
+	}
+	if !principal.Expiry.IsZero() && time.Now().After(principal.Expiry) {
+		return fmt.Errorf("credential of %q expired at %s", principal.Name, principal.Expiry.UTC().Format(time.RFC3339))
+	}
+	isRevoked := a.isRevokedInCluster.Load()
+	if a.state.Load().revokedNames[principal.Name] || isRevoked != nil && (*isRevoked)(principal.Name) {
+		return newRevokedError(principal)
+	}
+	if len(principal.Groups) > 0 && !principal.Equal(a.findRights(principal.Groups)) {
+		return fmt.Errorf("the roles of %q have changed; connect again", principal.Name)
+	}
+	return nil
+}
+
+func newRevokedError(principal *Principal) error {
+	return fmt.Errorf("credential of %q is revoked", principal.Name)
+}
+
+// WatchValidity calls onInvalid, on another goroutine, if the principal's credential expires or is
+// revoked before stop is called.
+func (a *Authenticator) WatchValidity(principal *Principal, onInvalid func(error)) (stop func()) {
+	if a == nil {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go a.pollValidity(principal, ctx.Done(), onInvalid)
+	return cancel
+}
+
+// WatchRevocation calls onRevoked, on another goroutine, if the certificate of the other side of an
+// authenticated connection is revoked before done is closed. It ignores expiry, so that a connection
+// between servers outlasts the renewal of their certificates.
+func (a *Authenticator) WatchRevocation(connection *tls.ConnectionState, done <-chan struct{}, onRevoked func()) {
+	if a == nil {
+		return
+	}
+	principal, err := parseCertificate(connection.PeerCertificates[0])
+	if err != nil {
+		go onRevoked()
+		return
+	}
+	go a.pollValidity(&Principal{Name: principal.Name}, done, func(error) { onRevoked() })
+}
+
+func (a *Authenticator) pollValidity(principal *Principal, done <-chan struct{}, onInvalid func(error)) {
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(RecheckInterval):
+		}
+		if err := a.CheckValidity(principal); err != nil {
+			onInvalid(err)
+			return
+		}
+	}
+}

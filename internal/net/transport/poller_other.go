@@ -1,0 +1,47 @@
+//go:build !linux
+
+package transport
+
+import "time"
+
+// Poller is only the event loop's timer on this platform: each connection keeps its own goroutines.
+type Poller struct{ wakeup chan struct{} }
+
+// polledConn is never created on this platform.
+type polledConn struct{}
+
+func (*polledConn) send(Message) error               { return nil }
+func (*polledConn) receiveDeclined() ([]byte, error) { return nil, nil }
+func (*polledConn) closeAfterOutput()                {}
+func (*polledConn) forget()                          {}
+
+// NewPoller returns a Poller.
+func NewPoller() (*Poller, error) { return &Poller{wakeup: make(chan struct{}, 1)}, nil }
+
+// Attach does nothing, so Receive returns every frame.
+func (*Conn) Attach(*Poller, func(payload []byte) (isHandled bool)) {}
+
+// Wake ends the current or else the next Wait.
+func (p *Poller) Wake() { signal(p.wakeup) }
+
+// GetWakeupDescriptor returns -1, because this platform has no eventfd.
+func (*Poller) GetWakeupDescriptor() int { return -1 }
+
+// Wait returns after Wake or timeout, but not before pause.
+func (p *Poller) Wait(pause, timeout time.Duration) {
+	expired := time.After(timeout)
+	time.Sleep(min(pause, timeout))
+	select {
+	case <-p.wakeup:
+	case <-expired:
+	}
+}
+
+// SetIdle does nothing.
+func (*Poller) SetIdle(bool) {}
+
+// Deliver does nothing.
+func (*Poller) Deliver() {}
+
+// Close does nothing.
+func (*Poller) Close() {}

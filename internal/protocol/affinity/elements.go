@@ -1,0 +1,67 @@
+package affinity
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// findContainers sets the container of each member that parts, from which s was made, link to one on another shard.
+// Such a member refers to no other object of the transaction.
+func (s *Sample) findContainers(parts []*wire.Part) {
+	writes := map[string]*wire.Write{}
+	for _, part := range parts {
+		for _, write := range part.Writes {
+			writes[write.Key] = write
+		}
+	}
+	members := map[string]*member{}
+	for _, part := range s.parts {
+		for index := range part.members {
+			members[part.members[index].key] = &part.members[index]
+		}
+	}
+	for key, m := range members { // each iteration is independent of the others
+		referent := findOnlyReferent(writes[key].GetContent(), members)
+		if referent != nil && addsElement(writes[referent.key], key) {
+			m.container = referent
+		}
+	}
+}
+
+// findOnlyReferent returns the one of members that content refers to. It returns nil if there are none or several,
+// or if content is that of a container.
+func findOnlyReferent(content []byte, members map[string]*member) (found *member) {
+	refCount := 0
+	for _, key := range wire.AllRefs(content) {
+		refCount++
+		referent := members[key]
+		if refCount >= minContainerReferences || referent != nil && found != nil {
+			return nil
+		}
+		if referent != nil {
+			found = referent
+		}
+	}
+	return found
+}
+
+// addsElement reports whether write, which may be nil, leaves a container with a reference to key.
+func addsElement(write *wire.Write, key string) bool {
+	refCount, hasRef := 0, false
+	for _, referent := range wire.AllRefs(write.GetContent()) {
+		refCount++
+		hasRef = hasRef || referent == key
+	}
+	isAddition := func(edit *wire.RefEdit) bool { return !edit.Remove && edit.Ref.GetKey() == key }
+	return hasRef && refCount >= minContainerReferences || slices.ContainsFunc(write.GetRefEdits(), isAddition)
+}
+
+// followsContainer reports whether m should join its new container at once, before a transaction finds it on
+// another shard. Both must be in established groups, so that nothing moves without locality.
+func (m *member) followsContainer() bool {
+	container := m.container
+	return container != nil && container.usage.GetGroup() != 0 && container.group != m.group &&
+		m.group.memberCount >= maxGain && m.usage.ReversalCount == 0 && !m.usage.IsContended &&
+		!container.group.isSharedFor(m.group) && !container.group.isOverloadedFor(m)
+}

@@ -1,0 +1,161 @@
+package feed
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
+)
+
+const (
+	maxCopyCount = 8 // in flight
+	// sweepInterval is the pause after all servers have been asked for a gap in vain.
+	sweepInterval = 250 * time.Millisecond
+	// A gap is abandoned after these many sweeps in which every server has said that it lacks the changes. In one
+	// sweep, they could pass from a server that is asked later to one that has been asked.
+	conclusiveSweepCount = 2
+)
+
+// backfill enforces the retention, and fills the gaps in this server's change log from other servers. A replica that
+// a transfer has installed votes at once, and its changes follow, the newest first.
+type backfill struct {
+	*environment
+	searches  map[uint32]*search // by shard
+	copyCount int
+}
+
+// search asks one server after another for a shard's gap.
+type search struct {
+	servers         []uint32 // that the sweep has yet to ask
+	isRequesting    bool
+	isInconclusive  bool // a server of this sweep may have the changes
+	emptySweepCount int
+	resumesAt       time.Duration
+	endCount        uint64 // of the gap
+}
+
+func (b *backfill) countGaps() int {
+	gapCount := len(b.Log.ListGaps())
+	if b.Log.HasUnsavedCopies() {
+		return max(gapCount, 1)
+	}
+	return gapCount
+}
+
+// getOldestTime returns the time below which changes have expired.
+func (b *backfill) getOldestTime() committime.Time {
+	if !b.Process.Layout.RetainsChanges() {
+		return math.MaxUint64
+	}
+	now, maxAge := b.Process.GetClusterTime(), uint64(b.Process.Layout.ChangeRetention.GetMaxAge().Microseconds())
+	return committime.FromMicroseconds(now - min(now, maxAge))
+}
+
+func (b *backfill) advance() {
+	oldestTime := b.getOldestTime()
+	b.Log.EnforceRetention(oldestTime, b.Process.Layout.ChangeRetention.GetMaxBytes())
+	gaps := b.Log.ListGaps()
+	if len(gaps)+b.copyCount == 0 {
+		clear(b.searches)
+	}
+	for _, gap := range gaps {
+		if gap.End.HighestTime < oldestTime {
+			b.Log.ExpireThrough(gap.End.HighestTime)
+		} else if b.copyCount < maxCopyCount && b.Log.HasRoomForCopies() {
+			b.continueSearch(gap)
+		}
+	}
+	b.Log.StartWrites()
+}
+
+func (b *backfill) continueSearch(gap *wire.ChangeRange) {
+	s := b.searches[gap.Shard]
+	if s == nil {
+		s = &search{}
+		b.searches[gap.Shard] = s
+	}
+	if s.isRequesting || b.Process.Now < s.resumesAt {
+		return
+	}
+	if s.endCount != gap.End.Count {
+		s.endCount, s.emptySweepCount, s.isInconclusive = gap.End.Count, 0, true
+	}
+	if len(s.servers) == 0 {
+		s.servers, s.isInconclusive = b.listServers(gap.Shard), false
+	}
+	for len(s.servers) > 0 && b.Links.IsSuspected(s.servers[0]) {
+		b.Links.Ping(s.servers[0]) // its answer would end the suspicion
+		s.servers, s.isInconclusive = s.servers[1:], true
+	}
+	if len(s.servers) == 0 {
+		b.finishSweep(s, gap)
+		return
+	}
+	s.isRequesting, b.copyCount = true, b.copyCount+1
+	b.SendRequest(s.servers[0], &wire.PeerFeedRequest{Copy: gap}, 0, b.deferReply(func(response *wire.Response) {
+		b.RunExclusively(func() { b.handleCopy(s, gap, response) })
+	}))
+}
+
+// listServers returns the other servers, with the shard's replicas first. A former replica keeps its changes too.
+func (b *backfill) listServers(shard uint32) (servers []uint32) {
+	layout, replicaCount := b.Process.Layout, 0
+	for _, server := range layout.Servers {
+		switch {
+		case server.Id == b.Process.Server || layout.IsForgotten(server.Id):
+		case slices.Contains(layout.Shards[shard].Servers, server.Id):
+			replicaCount++
+			servers = slices.Insert(servers, int(shard)%replicaCount, server.Id)
+		default:
+			servers = append(servers, server.Id)
+		}
+	}
+	return servers
+}
+
+func (b *backfill) handleCopy(s *search, gap *wire.ChangeRange, response *wire.Response) {
+	s.isRequesting, b.copyCount = false, b.copyCount-1
+	copied := response.Feed.GetCopy()
+	if addedBytes := b.Log.GetShard(gap.Shard).AddCopies(gap, copied.GetBlocks()); addedBytes > 0 {
+		b.Process.Counters.CopiedChangeBytes += uint64(addedBytes)
+		s.emptySweepCount, s.isInconclusive = 0, true
+	} else {
+		s.isInconclusive = s.isInconclusive || response.Failure != nil || copied.GetIsUnapplied() || len(copied.GetBlocks()) > 0
+		if s.servers = s.servers[1:]; len(s.servers) == 0 {
+			b.finishSweep(s, gap)
+		}
+	}
+	b.advance()
+}
+
+func (b *backfill) finishSweep(s *search, gap *wire.ChangeRange) {
+	s.resumesAt = b.Process.Now + sweepInterval
+	if s.emptySweepCount++; s.isInconclusive {
+		s.emptySweepCount = 0
+	}
+	if s.emptySweepCount >= conclusiveSweepCount {
+		b.Process.Counters.AbandonedChangeGaps++
+		b.Log.ExpireThrough(gap.End.HighestTime)
+	}
+}
+
+// serveCopy answers another server's request for a gap.
+func (b *backfill) serveCopy(gap *wire.ChangeRange, reply replyFunc) {
+	b.Process.Scheduler.Repair.SubmitCopy(func(finish scheduler.FinishCopy) {
+		b.RunExclusively(func() {
+			changes := b.Log.GetShard(gap.Shard)
+			isUnapplied := !changes.HasApplied(gap.End) && slices.Contains(b.Process.Layout.Shards[gap.Shard].Servers, b.Process.Server)
+			b.Log.ReadRange(gap, b.PageBytes, func(blocks []*wire.ChangeBlock, err error) {
+				copied := &wire.ChangeCopyResponse{Blocks: blocks, IsUnapplied: isUnapplied}
+				if finish(len(blocks), copied.SizeVT()); err != nil {
+					reply(newRefusal(wire.Code_CODE_RETRY, "server %d is repairing its change log", b.Process.Server))
+				} else {
+					reply(&wire.Response{Feed: &wire.FeedResponse{Copy: copied}})
+				}
+			})
+		})
+	})
+}

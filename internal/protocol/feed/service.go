@@ -1,0 +1,288 @@
+// Package feed is the change feed (H7), as a deterministic state machine. Every server has all four roles:
+//
+//   - As a leader, it is the source of its shards' changes and resolved times (source.go).
+//   - As a replica, it copies the changes that a transfer has skipped (backfill.go).
+//   - As a session server, it fetches all shards' changes (fetch.go), joins them into transactions (merge.go), and
+//     selects pages of those (read.go).
+//   - As the leader of the consumer table's shard, it stores the consumers' cursors (table.go), and leases their
+//     transactions (consumer.go).
+package feed
+
+import (
+	"strings"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/storage/changelog"
+)
+
+// A server has at most these many of its clients' requests in progress.
+const (
+	maxRequestCount          = 1024
+	maxPrincipalRequestCount = maxRequestCount / 2
+)
+
+// Leaders is the shards that a server leads.
+type Leaders interface {
+	// ResolveChanges confirms the shard's ballot, closes up to proposed, and passes the resolved time to done (H5).
+	// The replica has then applied every commit through that time.
+	ResolveChanges(shard uint32, proposed committime.Time, done func(resolved committime.Time, failure *wire.Failure))
+}
+
+// Session runs transactions with all rights.
+type Session interface {
+	Submit(request *wire.Request, reply func(*wire.Response))
+	Acknowledge(acknowledgement *wire.Acknowledge)
+}
+
+// Config connects a Service to its server.
+type Config struct {
+	Process *nodestate.State
+	Links   *link.Table
+	Routes  *route.Table
+	Log     *changelog.Log
+	Leaders Leaders
+	Session Session
+	// SendRequest calls reply once. That takes at most a few seconds more than wait.
+	SendRequest func(server uint32, request *wire.PeerFeedRequest, wait time.Duration, reply func(*wire.Response))
+	RunAsync    storage.RunAsync
+	// RunExclusively calls function once no replica runs concurrently. Log and Leaders need that.
+	RunExclusively func(function func())
+	// PageBytes is the size at which a page is full.
+	PageBytes int
+	// CacheBytes bounds each of: the transactions kept for further reads, and those of all consumers.
+	CacheBytes int
+}
+
+// environment is what the roles share.
+type environment struct {
+	Config
+	continuations []func()
+}
+
+type replyFunc = func(*wire.Response)
+
+// Service is one server's part of the change feed.
+type Service struct {
+	*environment
+	source   source
+	backfill backfill
+	// completeFetcher serves the reads of backups.
+	fetcher, completeFetcher fetcher
+	table                    consumerTable
+
+	requestCount  int
+	requestCounts map[string]int // by principal
+}
+
+// NewService returns a Service without requests.
+func NewService(config Config) *Service {
+	e := &environment{Config: config}
+	s := &Service{environment: e, requestCounts: map[string]int{}}
+	s.source, s.fetcher = source{environment: e}, fetcher{environment: e}
+	s.completeFetcher = fetcher{environment: e, isComplete: true}
+	s.backfill = backfill{environment: e, searches: map[uint32]*search{}}
+	s.table = consumerTable{environment: e, fetcher: &s.fetcher}
+	return s
+}
+
+// deferReply returns a replyFunc that leaves the call of reply to RunContinuations. reply may then start requests.
+func (e *environment) deferReply(reply replyFunc) replyFunc {
+	return func(response *wire.Response) { e.continuations = append(e.continuations, func() { reply(response) }) }
+}
+
+// HasContinuations reports whether RunContinuations has work.
+func (s *Service) HasContinuations() bool { return len(s.continuations) > 0 }
+
+// RunContinuations handles the responses that have arrived. It must not be called from within the front end.
+func (s *Service) RunContinuations() {
+	for len(s.continuations) > 0 {
+		taken := s.continuations
+		s.continuations = nil
+		for _, continuation := range taken {
+			continuation()
+		}
+	}
+}
+
+// HasWork reports whether a timer needs frequent ticks.
+func (s *Service) HasWork() bool {
+	return len(s.source.waiting)+len(s.fetcher.fetches)+len(s.completeFetcher.fetches) > 0
+}
+
+// Tick runs the timers. It needs exclusive access.
+func (s *Service) Tick() {
+	s.source.startRoundIfDue()
+	s.backfill.advance()
+	for _, f := range [...]*fetcher{&s.fetcher, &s.completeFetcher} {
+		f.startDueFetches()
+		f.dropOldChunks()
+	}
+	s.table.advance()
+}
+
+// AddStatus adds the gauges and the consumers to status. It needs exclusive access.
+func (s *Service) AddStatus(status *wire.NodeStatus) {
+	status.Gauges["change_log_bytes"] = s.Log.GetStoredBytes() + uint64(s.Log.GetBufferedBytes())
+	status.Gauges[wire.ChangeGapsGauge] = uint64(s.backfill.countGaps())
+	status.Gauges["feed_requests"] = uint64(s.requestCount)
+	status.Consumers = s.table.listConsumers(&wire.FeedCaller{IsAdmin: true})
+	var maxLagMs uint64
+	for _, described := range status.Consumers {
+		maxLagMs = max(maxLagMs, described.LagMs)
+	}
+	status.Gauges["consumer_lag_microseconds"] = 1000 * maxLagMs
+}
+
+// HandleBatch processes the feed requests in batch.
+func (s *Service) HandleBatch(from uint32, batch *wire.PeerBatch) {
+	for _, request := range batch.FeedRequests {
+		reply := func(response *wire.Response) {
+			response.Id = request.Id
+			outgoing := s.Links.Send(from)
+			outgoing.ForwardedResponses = append(outgoing.ForwardedResponses, response)
+		}
+		s.RunExclusively(func() {
+			switch {
+			case request.ShardChanges != nil:
+				s.source.handleRequest(request.ShardChanges, reply)
+			case request.Copy != nil:
+				s.backfill.serveCopy(request.Copy, reply)
+			default:
+				s.table.handleRequest(request.Consumer.CloneVT(), reply)
+			}
+		})
+	}
+}
+
+// HandleRequest starts a client's request, which has passed wire.CheckRequest, and later calls reply once.
+func (s *Service) HandleRequest(request *wire.FeedRequest, isAbandoned func() bool, reply func(*wire.Response)) {
+	principal := request.Caller.GetName()
+	if s.requestCount >= maxRequestCount || s.requestCounts[principal] >= maxPrincipalRequestCount {
+		reply(newRefusal(wire.Code_CODE_OVERLOADED, "the server has %d requests of the change feed in progress", s.requestCount))
+		return
+	}
+	s.requestCount++
+	s.requestCounts[principal]++
+	finish := func(response *wire.Response) {
+		s.requestCount--
+		if s.requestCounts[principal]--; s.requestCounts[principal] == 0 {
+			delete(s.requestCounts, principal)
+		}
+		reply(response)
+	}
+	if request.Read != nil {
+		s.serveRead(request, isAbandoned, finish)
+		return
+	}
+	s.forwardToTable(request, func(response *wire.Response) {
+		if receive := request.Receive; receive != nil && len(response.Feed.GetPage()) > 0 && isAbandoned() {
+			release := &wire.SettleRequest{Consumer: receive.Consumer, Settlement: wire.Settlement_SETTLEMENT_RELEASE, Receipt: receive.Receipt}
+			s.forwardToTable(&wire.FeedRequest{Settle: release, Caller: request.Caller}, func(*wire.Response) {})
+		}
+		finish(response)
+	})
+}
+
+func (s *Service) serveRead(request *wire.FeedRequest, isAbandoned func() bool, reply replyFunc) {
+	f := &s.fetcher
+	prefixes, failure := selectPrefixes(request.Caller, request.Read.Prefixes)
+	if request.Read.IsComplete {
+		if f = &s.completeFetcher; !request.Caller.GetIsAdmin() {
+			failure = wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%q may not back up changes: that needs the admin right", request.Caller.GetName())
+		}
+	}
+	if failure != nil {
+		reply(&wire.Response{Failure: failure})
+		return
+	}
+	if request.Read.After == feedcursor.Latest && request.GetWait() == 0 {
+		prefixes = nil // the caller only asks for that cursor
+	}
+	f.startRead(request.Read.After, &read{
+		prefixes: prefixes, limit: int(request.Read.Limit), wait: request.GetWait(), isPolling: request.GetWait() > 0, isAbandoned: isAbandoned,
+		done: func(r *read, failure *wire.Failure) {
+			if failure != nil {
+				reply(&wire.Response{Failure: failure})
+				return
+			}
+			s.Process.Counters.FeedTransactions += uint64(r.transactionCount)
+			page := append(r.page, wire.Encode(&wire.FeedPage{Cursor: s.formatCursor(r.position), HasMore: r.hasMore})...)
+			reply(&wire.Response{Feed: &wire.FeedResponse{Page: page}})
+		},
+	})
+}
+
+// forwardToTable passes request to the server that has the consumers. The client repeats one that gets no answer.
+func (s *Service) forwardToTable(request *wire.FeedRequest, reply replyFunc) {
+	shard := s.table.getShard()
+	server := s.Routes.FindLeader(shard)
+	if server == 0 {
+		reply(newRefusal(wire.Code_CODE_UNAVAILABLE, "shard %d, which stores the consumers, has no reachable leader", shard))
+		return
+	}
+	s.SendRequest(server, &wire.PeerFeedRequest{Consumer: request}, request.GetWait()+stallTimeout, s.deferReply(func(response *wire.Response) {
+		switch response.Failure.GetCode() {
+		case wire.Code_CODE_NOT_LEADER:
+			s.Routes.HandleNotLeader(server, shard)
+			fallthrough
+		case wire.Code_CODE_IN_DOUBT:
+			response = newRefusal(wire.Code_CODE_RETRY, "server %d no longer serves the consumers", server)
+		}
+		reply(response)
+	}))
+}
+
+func newRefusal(code wire.Code, format string, arguments ...any) *wire.Response {
+	return &wire.Response{Failure: wire.NewFailure(code, format, arguments...)}
+}
+
+func (e *environment) formatCursor(cursor feedcursor.Cursor) string {
+	return cursor.Format(e.Process.Layout.ClusterId)
+}
+
+func (e *environment) parseCursor(text string) (feedcursor.Cursor, *wire.Failure) {
+	cursor, clusterID, err := feedcursor.Parse(text)
+	if err != nil {
+		return cursor, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	if expected := e.Process.Layout.ClusterId; clusterID != expected {
+		return cursor, wire.NewFailure(wire.Code_CODE_CURSOR_EXPIRED, "the cursor belongs to cluster %016x, and this is cluster %016x", clusterID, expected)
+	}
+	return cursor, nil
+}
+
+// selectPrefixes returns the prefixes that caller reads if it asks for requested: by default, all that it may.
+func selectPrefixes(caller *wire.FeedCaller, requested []string) ([]string, *wire.Failure) {
+	if len(requested) > 0 {
+		return requested, checkPrefixes(caller, requested)
+	}
+	if caller.GetIsAdmin() {
+		return []string{""}, nil
+	}
+	return caller.ReadablePrefixes, nil
+}
+
+func checkPrefixes(caller *wire.FeedCaller, prefixes []string) *wire.Failure {
+	for _, prefix := range prefixes {
+		if !caller.GetIsAdmin() && !hasAnyPrefix(prefix, caller.GetReadablePrefixes()) {
+			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%q may not read the changes of prefix %q", caller.GetName(), prefix)
+		}
+	}
+	return nil
+}
+
+func hasAnyPrefix(key string, prefixes []string) bool {
+	for _, prefix := range prefixes {
+		if strings.HasPrefix(key, prefix) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,221 @@
+package feed
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+const (
+	// A cursor that has only passed other keys' transactions is stored after saveInterval, or a quarter of the retention.
+	saveInterval      = 10 * time.Second
+	loadRetryInterval = time.Second
+
+	maxTableBytes         = 256 << 10
+	maxOwnedConsumerCount = wire.MaxConsumerCount / 4 // by a principal that is no administrator
+	maxQueuedEditCount    = 4096
+)
+
+var notTableLeader = &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: "the server does not lead the consumers' shard"}
+
+// consumerTable has the consumers while this server leads the shard of keyspace.ConsumerTableKey. One transaction at a
+// time reads that object, and stores the cursors and the queued edits. So a deposed leader cannot undo a change.
+type consumerTable struct {
+	*environment
+	fetcher   *fetcher
+	consumers []*consumer // ascending by name
+	isLoaded  bool
+
+	queued          []edit
+	isSynchronizing bool
+	synchronizedAt  time.Duration
+}
+
+// edit is a request that needs a transaction.
+type edit struct {
+	// apply changes stored unless it fails. It may be nil.
+	apply func(stored *wire.ConsumerTable) *wire.Failure
+	// finish gets nil once the transaction has succeeded, and consumers reflects it.
+	finish func(*wire.Failure)
+}
+
+func (t *consumerTable) getShard() uint32 {
+	return keyspace.FindShard(keyspace.ConsumerTableKey, uint32(len(t.Process.Layout.Shards)))
+}
+
+func (t *consumerTable) isLeader() bool { return t.Routes.FindLeader(t.getShard()) == t.Process.Server }
+
+func (t *consumerTable) findConsumer(name string) *consumer {
+	index, found := slices.BinarySearchFunc(t.consumers, name, func(c *consumer, name string) int { return strings.Compare(c.stored.Name, name) })
+	if !found {
+		return nil
+	}
+	return t.consumers[index]
+}
+
+func (t *consumerTable) sumWindowBytes() (byteCount int) {
+	for _, c := range t.consumers {
+		byteCount += c.windowBytes
+	}
+	return byteCount
+}
+
+// advance runs the timers.
+func (t *consumerTable) advance() {
+	if !t.isLoaded && !t.Process.Layout.RetainsChanges() {
+		return
+	}
+	if !t.isLeader() {
+		t.replaceConsumers(nil)
+		t.isLoaded = false
+		return
+	}
+	elapsed := t.Process.Now - t.synchronizedAt
+	isDue := !t.isLoaded && elapsed > loadRetryInterval
+	for _, c := range t.consumers {
+		c.advance()
+		isDue = isDue || c.hasUnsavedCursor() && elapsed > min(saveInterval, max(t.Process.Layout.ChangeRetention.GetMaxAge(), time.Second)/4)
+	}
+	if isDue && !t.isSynchronizing {
+		t.synchronize()
+	}
+}
+
+func (c *consumer) hasUnsavedCursor() bool { return c.failure == nil && c.cursor != c.storedCursor }
+
+func (t *consumerTable) queueEdit(apply func(*wire.ConsumerTable) *wire.Failure, finish func(*wire.Failure)) {
+	if len(t.queued) >= maxQueuedEditCount {
+		finish(wire.NewFailure(wire.Code_CODE_OVERLOADED, "%d requests wait for the table of consumers", len(t.queued)))
+		return
+	}
+	if t.queued = append(t.queued, edit{apply, finish}); !t.isSynchronizing {
+		t.synchronize()
+	}
+}
+
+// synchronize runs one transaction for the queued edits.
+func (t *consumerTable) synchronize() {
+	edits := t.queued
+	t.queued, t.isSynchronizing, t.synchronizedAt = nil, true, t.Process.Now
+	failures, stored := make([]*wire.Failure, len(edits)), &wire.ConsumerTable{}
+	finish := func(failure *wire.Failure) {
+		if failure == nil {
+			t.replaceConsumers(stored.Consumers)
+			t.isLoaded = true
+		} else {
+			failure = wire.NewFailure(wire.Code_CODE_RETRY, "the table of consumers cannot be stored now: %s", failure.Message)
+		}
+		for i, e := range edits {
+			e.finish(cmp.Or(failure, failures[i]))
+		}
+		if t.isSynchronizing = false; len(t.queued) > 0 {
+			t.synchronize()
+		}
+	}
+	readRequest := &wire.ReadRequest{Keys: []string{keyspace.ConsumerTableKey}, SkipsCache: true}
+	t.Session.Submit(&wire.Request{Operation: &wire.Request_Read{Read: readRequest}}, t.deferReply(func(response *wire.Response) {
+		if response.Failure != nil {
+			finish(response.Failure)
+			return
+		}
+		item := response.Items[0]
+		t.decodeTable(item, stored)
+		for i, e := range edits {
+			if e.apply != nil {
+				failures[i] = e.apply(stored)
+			}
+		}
+		t.storeTable(item, stored, finish)
+	}))
+}
+
+// decodeTable sets stored to the value of item, with the cursors that have advanced. A value that an administrator has
+// overwritten with something else counts as empty.
+func (t *consumerTable) decodeTable(item *wire.Item, stored *wire.ConsumerTable) {
+	var content wire.Content
+	if content.UnmarshalVT(item.Content) != nil || stored.UnmarshalVT(content.Value) != nil {
+		stored.Consumers = nil
+	}
+	for _, saved := range stored.Consumers {
+		if c := t.findConsumer(saved.Name); c != nil && c.isAtOrAfter(saved) {
+			saved.Cursor = t.formatCursor(c.cursor)
+		}
+	}
+}
+
+// isAtOrAfter reports whether c is the consumer that saved describes, and has at least its cursor.
+func (c *consumer) isAtOrAfter(saved *wire.Consumer) bool {
+	return c.stored.Id == saved.Id && c.failure == nil && c.table.formatCursor(c.cursor) >= saved.Cursor
+}
+
+// storeTable commits stored in place of item or, if they are equal, validates item.
+func (t *consumerTable) storeTable(item *wire.Item, stored *wire.ConsumerTable, done func(*wire.Failure)) {
+	shard, content := t.getShard(), wire.Encode(&wire.Content{Value: wire.Encode(stored)})
+	parts := []*wire.Part{{Shard: shard, Reads: []*wire.Read{wire.NewRead(item)}}}
+	if bytes.Equal(content, item.Content) {
+		request := &wire.Request{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: parts}}}
+		t.Session.Submit(request, t.deferReply(func(response *wire.Response) { done(response.Failure) }))
+		return
+	}
+	parts[0].Writes = []*wire.Write{{Key: keyspace.ConsumerTableKey, Content: content}}
+	now, nonce := t.Process.GetClusterTime(), t.Process.DrawID()
+	commit := &wire.Commit{AttemptTime: now, AttemptNonce: nonce, Transaction: t.Process.DrawID(), Priority: now, Parts: parts, SkipsCache: true}
+	t.Session.Submit(&wire.Request{Operation: &wire.Request_Commit{Commit: commit}}, t.deferReply(func(response *wire.Response) {
+		if response.Failure == nil {
+			t.Session.Acknowledge(&wire.Acknowledge{AttemptTime: now, AttemptNonce: nonce, Shard: shard})
+		}
+		done(response.Failure)
+	}))
+}
+
+// replaceConsumers keeps the window and the leases of each consumer that stored has not replaced or overtaken.
+func (t *consumerTable) replaceConsumers(stored []*wire.Consumer) {
+	var next []*consumer
+	for _, saved := range stored {
+		c := t.findConsumer(saved.Name)
+		if c == nil || !c.isAtOrAfter(saved) {
+			c = newConsumer(t, saved)
+		}
+		c.storedCursor, _ = t.parseCursor(saved.Cursor)
+		next = append(next, c)
+	}
+	previous := t.consumers
+	t.consumers = next
+	for _, c := range previous {
+		if t.findConsumer(c.stored.Name) != c {
+			c.close(wire.NewFailure(wire.Code_CODE_RETRY, "consumer %q has changed, or has moved to another server", c.stored.Name))
+		}
+	}
+}
+
+// listConsumers describes the consumers that caller may use.
+func (t *consumerTable) listConsumers(caller *wire.FeedCaller) (described []*wire.Consumer) {
+	for _, c := range t.consumers {
+		if caller.GetIsAdmin() || c.stored.Owner == caller.GetName() {
+			described = append(described, c.describe())
+		}
+	}
+	return described
+}
+
+func (c *consumer) describe() *wire.Consumer {
+	described := c.stored.CloneVT()
+	if described.IsExpired = c.failure != nil; !described.IsExpired {
+		highest := max(c.table.Process.CommitClock.GetHighestCommitTime(), c.cursor.Time)
+		described.Cursor, described.LagMs = c.table.formatCursor(c.cursor), committime.ToMicroseconds(highest-c.cursor.Time)/1000
+		described.IsExpired = c.cursor.GetCompleteTime() < c.table.Log.GetExpiredTime() // other servers may have dropped more
+	}
+	return described
+}
+
+// findCursor passes the cursor that text stands for to done.
+func (t *consumerTable) findCursor(text string, done func(feedcursor.Cursor, *wire.Failure)) {
+	t.fetcher.startRead(text, &read{done: func(r *read, failure *wire.Failure) { done(r.position, failure) }})
+}

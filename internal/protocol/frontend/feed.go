@@ -1,0 +1,49 @@
+package frontend
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// WorkerPrincipal is the Identity.Principal of the session that runs a server's function calls.
+const WorkerPrincipal = "(functions)"
+
+// FeedServer starts a request of the change feed, and later calls reply once.
+type FeedServer func(request *wire.FeedRequest, isAbandoned func() bool, reply func(*wire.Response))
+
+var membersMissing = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "changes are retained, so a batch must list its members"}
+
+// serveFeed does not admit request, because that may wait for long. The FeedServer has limits of its own.
+func (h *Frontend) serveFeed(s *session, request *wire.Request) {
+	id, feed := request.Id, new(wire.FeedRequest)
+	wire.MustDecode(wire.Encode(request.GetFeed()), feed) // a clone would share its strings with the whole frame
+	feed.Caller = &wire.FeedCaller{Name: s.principal, IsAdmin: s.canRead == nil, ReadablePrefixes: s.readablePrefixes}
+	h.ServeFeed(feed, func() bool { return s.isClosed }, func(response *wire.Response) { h.sendResponse(s, id, response) })
+}
+
+// attachOrigin marks every part of commit as retained (H7). The first part with a change also gets the principal and the members.
+func (h *Frontend) attachOrigin(s *session, commit *wire.Commit) {
+	origin := wire.ChangeOrigin{WallTimeUs: h.process.GetWallTime()}
+	timeBytes := origin.SizeVT()
+	origin.Members, origin.Principal = commit.Members, cmp.Or(commit.Principal, s.principal)
+	if origin.Principal == WorkerPrincipal {
+		origin.Principal = wire.AnonymousPrincipal // only a call without a credential names no caller
+	}
+	encoded := wire.Encode(&origin)
+	for _, part := range commit.Parts {
+		if part.Origin = encoded[:timeBytes:timeBytes]; len(part.Writes)+len(part.Adds) > 0 {
+			part.Origin, encoded = encoded, part.Origin
+		}
+	}
+}
+
+// SendFeedRequest sends request to server, which may be this one. reply gets CODE_IN_DOUBT if the response may be lost,
+// or takes several seconds longer than wait.
+func (h *Frontend) SendFeedRequest(server uint32, request *wire.PeerFeedRequest, wait time.Duration, reply func(*wire.Response)) {
+	request.Id = h.startForward(server, 0, reply)
+	h.forwards[request.Id].deadline += wait
+	batch := h.links.SendRequest(server)
+	batch.FeedRequests = append(batch.FeedRequests, request)
+}

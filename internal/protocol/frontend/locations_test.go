@@ -1,0 +1,34 @@
+package frontend
+
+import (
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
+)
+
+func TestBoundRefusalOfAMoveWaitsForTheValidationOfItsCounters(t *testing.T) {
+	const server, client = 1, 1
+	for expected, validationFailure := range map[wire.Code]*wire.Failure{
+		wire.Code_CODE_BOUND: nil, wire.Code_CODE_STALE: {Code: wire.Code_CODE_STALE},
+	} {
+		state := nodestate.NewState(server, 1, &wire.Layout{Shards: []*wire.ReplicaSet{{}}})
+		links := link.NewTable(state, nil)
+		h := New(state, links, route.NewTable(state, links), nil, Limits{})
+		h.routes.HandleRoute(server, &wire.Route{Leader: server, Round: 1})
+		h.OpenSession(client, Identity{})
+		s, reads := h.sessions[client], []*wire.Part{{Reads: []*wire.Read{{Key: "a", Counter: wire.WholeObject}}}}
+		pending := &pendingCommit{operation: operation{session: s}, plan: relocation.Result{MoveReads: reads}}
+		h.finishCommit(pending, &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_BOUND}})
+		if s.outgoing != nil {
+			t.Fatalf("the client got %v before the validation", s.outgoing)
+		}
+		h.finishCall(h.activeCalls[0], &wire.ShardResponse{Failure: validationFailure})
+		if actual := s.outgoing.Responses[0].Failure.GetCode(); actual != expected {
+			t.Errorf("the client got %v, expected %v", actual, expected)
+		}
+	}
+}

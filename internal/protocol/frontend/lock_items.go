@@ -1,0 +1,189 @@
+package frontend
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/advisory"
+)
+
+// A grant has the objects that the members' reruns may reach by references. Each member would otherwise spend a round
+// trip on them, one after the other.
+const (
+	maxReferents     = 256
+	maxReferentBytes = 8 << 10 // of the object whose references are followed
+	// No grant waits for a copy that has been pending for longer, because the lock would expire.
+	maxPendingTime = advisory.AcquisitionTimeout * 4 / 5
+)
+
+// grantItems is what a grant adds to the items from the leaders that it has locked.
+type grantItems struct {
+	copies     []*wire.Item
+	unreadKeys []string // of referents, to read before the grant
+	// missingKeys are of objects that the members may read, and of which no current copy is known.
+	missingKeys []string
+	pending     []*remoteCopy // of missingKeys
+}
+
+// allBodyReads iterates over the reads of r that are not of counters.
+func (r *lockRequest) allBodyReads(yield func(*wire.Part, *wire.Read) bool) {
+	for _, part := range r.Parts {
+		for _, read := range part.Reads {
+			if read.Counter == "" && !yield(part, read) {
+				return
+			}
+		}
+	}
+}
+
+// addCopy returns the item of c, which may be nil. If there is none, it records that key is missing.
+func (g *grantItems) addCopy(key string, c *remoteCopy) *wire.Item {
+	item := c.getItem()
+	if item != nil {
+		g.copies = append(g.copies, item)
+		return item
+	}
+	if g.missingKeys = append(g.missingKeys, key); c != nil && c.isPending() {
+		g.pending = append(g.pending, c)
+	}
+	return nil
+}
+
+// collectItems follows the last lock step of lock.
+func (h *Frontend) collectItems(lock *advisoryLock) (result grantItems) {
+	known, sources := indexItems(lock.items), lock.items
+	if lock.usesCopies {
+		sources = slices.Concat(sources, h.compareCopies(lock, known, &result))
+	}
+	if len(known) == 0 && len(lock.members) == 1 {
+		return result // an empty grant needs no rerun
+	}
+	for _, key := range h.listLateReads(lock, false) {
+		if _, isKnown := known[key]; !isKnown {
+			if known[key] = result.addCopy(key, h.copies.openCopy(key, 0, h.process.Now)); known[key] != nil {
+				sources = append(sources, known[key])
+			}
+		}
+	}
+	for _, key := range listReferents(lock.queue.session, sources, listFollowedLabels(lock.members)) {
+		switch _, isKnown := known[key]; {
+		case isKnown:
+		case !lock.usesCopies || h.leadsShard(h.chooseShard(key, 0, 0)):
+			result.unreadKeys = append(result.unreadKeys, key)
+		default:
+			result.addCopy(key, h.copies.openCopy(key, 0, h.process.Now))
+		}
+	}
+	return result
+}
+
+// compareCopies adds to known and to result the members' reads on other servers that are stale. It returns the current
+// items of those reads, changed or not.
+func (h *Frontend) compareCopies(lock *advisoryLock, known map[string]*wire.Item, result *grantItems) (items []*wire.Item) {
+	for _, member := range lock.members {
+		for part, read := range member.allBodyReads {
+			c := h.copies.findCopy(read.Key)
+			if _, isKnown := known[read.Key]; isKnown || c == nil {
+				continue
+			}
+			c.usedAt = h.process.Now
+			item, shard := c.getItem(), h.chooseShard(read.Key, 0, wire.EncodeLocation(part.Shard))
+			isStale := c.writer != nil || c.version > read.Version || read.SpeculativeBallot != 0
+			if item != nil {
+				items = append(items, item)
+				isStale = item.Absent != read.Absent || item.Version > read.Version || shard != part.Shard ||
+					item.Version < read.Version && read.SpeculativeBallot != 0
+			}
+			if isStale && !slices.Contains(lock.shards, shard) {
+				known[read.Key] = result.addCopy(read.Key, c)
+			}
+		}
+	}
+	return items
+}
+
+// awaitCopies reports whether lock should wait for the pending copies of items. If so, it calls resume afterwards.
+func (h *Frontend) awaitCopies(lock *advisoryLock, items grantItems, resume func()) bool {
+	isLikelyUsed := lock.queue.statistics.isLikelyUsed(len(lock.missingKeys))
+	isAwaited := func(c *remoteCopy) bool {
+		isExpected := c.isFrequentlyWritten() || c.writer == nil && isLikelyUsed
+		return c.isPending() && isExpected && h.process.Now < c.pendingSince+maxPendingTime
+	}
+	isReady := func() bool { return lock.isEnded || !slices.ContainsFunc(items.pending, isAwaited) }
+	if isReady() {
+		return false
+	}
+	h.copyWaiters = append(h.copyWaiters, copyWaiter{isReady, resume})
+	return true
+}
+
+// planLockedReads returns the reads of keys, which show prepared writes. It gives no nearby location: the cache soon has
+// those of a hot object's referents, and a wrong guess would cost a round trip in every grant.
+func (h *Frontend) planLockedReads(lock *advisoryLock, keys []string) []call {
+	if len(keys) == 0 {
+		return nil
+	}
+	return h.splitRead(&wire.ReadRequest{Keys: keys, IsForUpdate: true, Transaction: lock.id, SkipsCache: true})
+}
+
+// recordLateReads takes a read, which may be nil, under lock.
+func (h *Frontend) recordLateReads(lock *advisoryLock, read *wire.ReadRequest) {
+	if read != nil && len(read.Keys) <= maxLateReads && len(read.Counters) == 0 {
+		for _, key := range read.Keys {
+			if !slices.Contains(lock.staleKeys, key) {
+				lock.queue.statistics.recordLateRead(key, h.process.Now)
+			}
+		}
+	}
+}
+
+// listLateReads returns the keys of the recent late reads that the grant of lock should include, by whether this server
+// leads their shards.
+func (h *Frontend) listLateReads(lock *advisoryLock, isLocal bool) []string {
+	if !lock.usesCopies {
+		return nil
+	}
+	canRead := lock.queue.session.canRead
+	return slices.DeleteFunc(lock.queue.statistics.listLateReads(h.process.Now), func(key string) bool {
+		return canRead != nil && !canRead(key) || h.leadsShard(h.chooseShard(key, 0, 0)) != isLocal
+	})
+}
+
+func indexItems(items []*wire.Item) map[string]*wire.Item {
+	byKey := make(map[string]*wire.Item, len(items))
+	for _, item := range items {
+		byKey[item.Key] = item
+	}
+	return byKey
+}
+
+func listFollowedLabels(requests []*lockRequest) (labels []string) {
+	for _, r := range requests {
+		for _, followed := range r.FollowedRefs {
+			if !slices.Contains(labels, followed.Label) {
+				labels = append(labels, followed.Label)
+			}
+		}
+	}
+	return labels
+}
+
+// listReferents returns the distinct keys that sources refer to with one of labels, and that s may read.
+func listReferents(s *session, sources []*wire.Item, labels []string) (keys []string) {
+	if len(labels) == 0 {
+		return nil
+	}
+	isListed := map[string]bool{}
+	for _, item := range sources {
+		if len(item.Content) > maxReferentBytes {
+			continue
+		}
+		for label, key := range wire.AllRefs(item.Content) {
+			isReadable := s.canRead == nil || s.canRead(key)
+			if len(keys) < maxReferents && !isListed[key] && slices.Contains(labels, label) && isReadable {
+				isListed[key], keys = true, append(keys, key)
+			}
+		}
+	}
+	return keys
+}

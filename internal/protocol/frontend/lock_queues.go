@@ -1,0 +1,163 @@
+package frontend
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// The constants come from journal/advisory-locks.md.
+const (
+	maxBatchMembers = 64
+	// A transaction with more items, run time or failed grants would delay or fail the others, so it runs alone.
+	maxMemberItems   = 256
+	maxMemberRunTime = 20 * time.Millisecond
+	maxMemberGrants  = 6
+)
+
+// lockQueueTable has the requests for advisory locks. They have a budget of their own, so that a hot object cannot
+// use up that of the other requests.
+type lockQueueTable struct {
+	lockQueues                         map[lockQueueName]*lockQueue // those that further requests may join
+	lockRequestCount, lockRequestBytes int
+	lockStatistics                     lockStatistics
+}
+
+type lockQueueName struct {
+	session *session
+	key     string // "": the request has no contended key
+}
+
+// lockQueue has one session's requests for one contended object. Only the oldest waits at the leader, and its grant
+// covers the others too.
+type lockQueue struct {
+	lockQueueName
+	statistics *keyStatistics
+	requests   []*lockRequest // oldest first
+	pending    *advisoryLock  // that is being acquired
+	// grantInterval is the smoothed time between two grants.
+	grantInterval, lastGrantAt time.Duration
+}
+
+type lockRequest struct {
+	*wire.LockRequest
+	requestID uint64
+	bytes     int
+	itemCount int
+	arrivedAt time.Duration
+}
+
+// getRemainingMs returns what is left of r.TimeoutMs, which stays 0 for no timeout.
+func (r *lockRequest) getRemainingMs(now time.Duration) uint32 {
+	if r.TimeoutMs == 0 {
+		return 0
+	}
+	return uint32(max(int64(r.TimeoutMs)-(now-r.arrivedAt).Milliseconds(), 1))
+}
+
+func (r *lockRequest) canShareLock() bool {
+	return !r.RunsAlone && r.itemCount <= maxMemberItems && r.GrantCount < maxMemberGrants &&
+		time.Duration(r.RunUs)*time.Microsecond <= maxMemberRunTime
+}
+
+func (h *Frontend) requestLock(s *session, request *wire.Request) {
+	r := &lockRequest{
+		LockRequest: request.GetLock(), requestID: request.Id, bytes: request.SizeVT(), arrivedAt: h.process.Now,
+	}
+	h.addRangeKey(r)
+	for _, part := range r.Parts {
+		r.itemCount += len(part.Reads) + len(part.Writes)
+	}
+	key, statistics := h.lockStatistics.chooseQueueKey(r)
+	name := lockQueueName{s, key}
+	q, isShared := h.lockQueues[name], name.key != "" && r.canShareLock()
+	if q == nil || !isShared {
+		q = &lockQueue{lockQueueName: name, statistics: statistics, lastGrantAt: h.process.Now}
+	}
+	if failure := h.admitLockRequest(q, r); failure != nil {
+		h.sendResponse(s, request.Id, &wire.Response{Failure: failure})
+		return
+	}
+	if isShared {
+		h.lockQueues[name] = q
+	}
+	q.statistics.addWaitingRequest(h.process.Now)
+	h.lockRequestCount++
+	h.lockRequestBytes += r.bytes
+	index := q.findIndex(r)
+	q.requests = slices.Insert(q.requests, index, r)
+	if shard, _ := r.findShard(key); isShared && q.statistics.hasBacklog(h.process.Now) && h.leadsShard(shard) {
+		h.prefetchReads(r, shard)
+	}
+	// The members of a failed batch keep their age at the leader.
+	if q.pending == nil || index == 0 && r.GrantCount > 0 && q.pending.members == nil {
+		h.startLock(q, 0)
+	}
+}
+
+// isClientSilent reports whether the client has sent nothing since a recent grant, whose lease has thus expired. If it
+// has stopped, each of its further batches would cost the others a lease too.
+func (q *lockQueue) isClientSilent(now time.Duration) bool {
+	return q.grantInterval != 0 && q.session.requestedAt <= q.lastGrantAt && now < q.lastGrantAt+maxPendingTime
+}
+
+func (q *lockQueue) findIndex(r *lockRequest) int {
+	return sort.Search(len(q.requests), func(i int) bool { return q.requests[i].Priority > r.Priority })
+}
+
+func (h *Frontend) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure {
+	if !h.process.Layout.HasVersion(wire.Version2) {
+		return wire.NewFailure(wire.Code_CODE_INVALID, "there are no advisory locks until every server has been upgraded")
+	}
+	for _, part := range r.Parts { // a transaction that cannot commit must not hold a lock
+		if h.routes.FindLeader(part.Shard) == 0 {
+			return wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", part.Shard)
+		}
+	}
+	// The leader estimates the time of the clients ahead, and knows nothing of their members.
+	wait := time.Duration(q.findIndex(r)/maxBatchMembers+1) * q.grantInterval
+	if r.GrantCount == 0 {
+		// The other clients' batches grow to twice their present mean size before their grants.
+		wait = max(wait, time.Duration(2*q.statistics.waitingCount-len(q.requests))*q.statistics.memberTime)
+	}
+	isTooLate := wire.ExceedsTimeout(wait, r.TimeoutMs)
+	isFull := h.lockRequestCount >= h.limits.Requests ||
+		h.lockRequestCount > 0 && h.lockRequestBytes+r.bytes > h.limits.RequestBytes
+	if isTooLate || isFull {
+		h.process.Counters.OverloadRefusals++
+		return wire.NewLockQueueFailure(q.key, q.statistics.waitingCount, !isTooLate)
+	}
+	return nil
+}
+
+// answerLockRequest removes r from q.
+func (h *Frontend) answerLockRequest(q *lockQueue, r *lockRequest, response *wire.Response) {
+	q.statistics.waitingCount--
+	h.lockRequestCount--
+	h.lockRequestBytes -= r.bytes
+	q.requests = fifo.RemoveAt(q.requests, slices.Index(q.requests, r))
+	if len(q.requests) == 0 && h.lockQueues[q.lockQueueName] == q {
+		delete(h.lockQueues, q.lockQueueName)
+	}
+	h.sendResponse(q.session, r.requestID, response)
+}
+
+// refuseLateRequests removes the requests of q that have no time left to commit, or no client.
+func (h *Frontend) refuseLateRequests(q *lockQueue) {
+	const roundTripsPerCommit = 3
+	for index := 0; index < min(len(q.requests), maxBatchMembers); {
+		r := q.requests[index]
+		batchTime := time.Duration(min(len(q.requests), maxBatchMembers)) * q.statistics.memberTime
+		commitTime := batchTime + roundTripsPerCommit*time.Duration(r.RoundTripUs)*time.Microsecond
+		// Only a grant corrects these estimates. After a stall, they must not refuse every request for good.
+		commitTime = max(min(commitTime, time.Duration(r.TimeoutMs)*time.Millisecond/2), time.Millisecond)
+		if q.session.isClosed || wire.ExceedsTimeout(commitTime, r.getRemainingMs(h.process.Now)) {
+			h.answerLockRequest(q, r, &wire.Response{Failure: wire.NewLockQueueFailure(q.key, q.statistics.waitingCount, false)})
+		} else {
+			index++
+		}
+	}
+}

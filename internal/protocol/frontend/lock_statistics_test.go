@@ -1,0 +1,26 @@
+package frontend
+
+import (
+	"testing"
+	"time"
+)
+
+func TestBacklogOutlastsQueueByBacklogWindow(t *testing.T) {
+	const start = time.Hour
+	var statistics keyStatistics
+	requireBacklog := func(now time.Duration, expected bool) {
+		t.Helper()
+		if actual := statistics.hasBacklog(now); actual != expected {
+			t.Fatalf("hasBacklog is %v with %d requests after %v, expected %v",
+				actual, statistics.waitingCount, now-start, expected)
+		}
+	}
+	for range minBacklogRequests {
+		requireBacklog(start, false)
+		statistics.addWaitingRequest(start)
+	}
+	requireBacklog(start+2*backlogWindow, true)
+	statistics.waitingCount = 0
+	requireBacklog(start+backlogWindow-1, true)
+	requireBacklog(start+backlogWindow, false)
+}

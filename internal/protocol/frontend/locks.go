@@ -1,0 +1,373 @@
+package frontend
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/advisory"
+)
+
+// The front end acquires an advisory lock in up to three steps: the oldest request's part on the contended object's
+// shard, then all members' parts in parallel, and then the objects that changed references lead to.
+
+// The constants come from journal/advisory-locks.md.
+const (
+	// A lease is leaseRoundTrips of the client, plus leaseRunTimes of the members' last runs, plus allowances.
+	leaseRoundTrips       = 2
+	leaseRunTimes         = 3
+	leasePerItem          = 20 * time.Microsecond
+	leaseTimeoutExtension = 2 * time.Millisecond // for scheduling delays
+	defaultRoundTrip      = 5 * time.Millisecond
+	// While this server works on a request of the lock's owner, the lease is longer by up to this factor.
+	requestLeaseFactor = 4
+	// A client cannot renew a lock for longer, so that the requests behind it get their turn.
+	maxRenewalPeriod = 2 * advisory.MaxLease
+	// After this many restarts in a row, a lock waits for the next tick.
+	maxImmediateRestarts = 3
+)
+
+// lockTable has the advisory locks that this server acquires or has granted.
+type lockTable struct {
+	locks       map[uint64]*advisoryLock
+	activeLocks []*advisoryLock // may include ended locks
+
+	copies        copyTable
+	copyWaiters   []copyWaiter
+	incomingMoves []*incomingMoves
+}
+
+// advisoryLock is the locks of one batch on all its shards.
+type advisoryLock struct {
+	id, priority uint64
+	queue        *lockQueue
+	members      []*lockRequest // nil until the first shard has granted its part
+	shards       []uint32       // that have been asked
+	items        []*wire.Item
+	pages        []*wire.ScannedPage
+	missingKeys  []string          // of the first grantItems
+	staleKeys    []string          // see wire.LockGrant
+	movedKeys    map[string]uint32 // the shards that redirects have named
+	restartCount int
+	memberCount  int
+	requestBytes int // of the members, from the grant
+
+	lease, roundTrip, grantedAt, expiresAt time.Duration // 0 until the grant
+	isEnded, needsRestart                  bool
+	// usesCopies is set if the contended object has a backlog, and this front end leads it and so sees its commits.
+	usesCopies bool
+}
+
+// startLock starts to acquire a lock for the requests of q, in place of any that is being acquired.
+func (h *Frontend) startLock(q *lockQueue, restartCount int) {
+	lock := &advisoryLock{id: h.process.DrawID(), queue: q, restartCount: restartCount}
+	if q.pending != nil {
+		lock.movedKeys = q.pending.movedKeys
+		h.endLock(q.pending, nil)
+		q.pending = nil
+	}
+	h.refuseLateRequests(q)
+	if len(q.requests) == 0 {
+		return
+	}
+	oldest := q.requests[0]
+	lock.priority, q.pending, h.locks[lock.id] = h.chooseLockPriority(oldest), lock, lock
+	h.activeLocks = append(h.activeLocks, lock)
+	if q.key == "" {
+		lock.members = []*lockRequest{oldest}
+		h.lockAllParts(lock)
+		return
+	}
+	calls := h.planFirstLock(lock, oldest)
+	h.startLockStep(lock, calls, func(response *wire.Response) {
+		switch code := response.Failure.GetCode(); {
+		case len(response.Redirects) > 0 || code == wire.Code_CODE_LOCKED:
+			h.restartLock(lock, response.Failure)
+		case response.Failure != nil:
+			h.answerLockRequest(q, oldest, &wire.Response{Failure: response.Failure})
+			h.startLock(q, 0)
+		default:
+			lock.items = response.Items
+			lock.usesCopies = q.statistics.hasBacklog(h.process.Now) && h.leadsShard(lock.shards[0])
+			h.waitUntil(func() bool { return !h.isPausedByMoves(lock) }, func() { h.chooseMembers(lock, oldest) })
+		}
+	})
+}
+
+// startLockStep sends calls, and calls done with their response unless lock has ended by then.
+func (h *Frontend) startLockStep(lock *advisoryLock, calls []call, done func(*wire.Response)) {
+	for i := range calls {
+		if part := calls[i].request.Lock; part != nil {
+			lock.queue.requests[0].setYielding(part, h.process.Now)
+		}
+		if request := &calls[i].request; request.Lock != nil && !slices.Contains(lock.shards, request.Shard) {
+			lock.shards = append(lock.shards, request.Shard)
+		}
+	}
+	if len(calls) == 0 {
+		done(&wire.Response{})
+		return
+	}
+	h.startCalls(lock.queue.session, calls, false, func(response *wire.Response) {
+		if lock.isEnded {
+			return
+		}
+		for _, redirect := range response.Redirects {
+			if lock.movedKeys == nil {
+				lock.movedKeys = map[string]uint32{}
+			}
+			lock.movedKeys[redirect.Read.Key] = redirect.Shard
+		}
+		done(response)
+	})
+}
+
+// restartLock follows a refusal of lock, or a redirect to another shard, for which failure is nil.
+func (h *Frontend) restartLock(lock *advisoryLock, failure *wire.Failure) {
+	if key := failure.GetQueueKey(); key != "" {
+		h.redirectRequests(lock.queue, key)
+	}
+	h.process.Counters.LockRestarts++
+	if lock.restartCount < maxImmediateRestarts {
+		h.startLock(lock.queue, lock.restartCount+1)
+	} else {
+		h.endLock(lock, nil)
+		lock.needsRestart = true
+	}
+}
+
+// chooseMembers follows the grant of the part of oldest on the first shard.
+func (h *Frontend) chooseMembers(lock *advisoryLock, oldest *lockRequest) {
+	if lock.isEnded {
+		return
+	}
+	q := lock.queue
+	if q.isClientSilent(h.process.Now) {
+		h.endLock(lock, nil)
+		lock.needsRestart = true
+		return
+	}
+	h.refuseLateRequests(q)
+	lock.members = slices.Clone(q.requests[:min(len(q.requests), maxBatchMembers)])
+	switch isAlone := len(lock.members) == 1 && lock.members[0] == oldest; {
+	case len(lock.members) == 0:
+		h.startLock(q, 0)
+	case isAlone && len(oldest.Parts) == 1 && len(h.listLateReads(lock, true)) == 0:
+		h.fetchReferents(lock, 0)
+	default:
+		h.lockAllParts(lock)
+	}
+}
+
+func (h *Frontend) lockAllParts(lock *advisoryLock) {
+	h.startLockStep(lock, h.planAllLocks(lock), func(response *wire.Response) {
+		lock.items = append(lock.items, response.Items...)
+		switch {
+		case response.Failure.GetCode() == wire.Code_CODE_LOCKED:
+			h.restartLock(lock, response.Failure)
+		case response.Failure == nil && len(response.Redirects) > 0 && lock.restartCount < maxRedirects:
+			lock.restartCount++
+			h.lockAllParts(lock)
+		default: // the commit reports any other failure
+			h.fetchReferents(lock, 0)
+		}
+	})
+}
+
+// fetchReferents completes the items of lock and grants it. It has waited for pending copies waitCount times.
+func (h *Frontend) fetchReferents(lock *advisoryLock, waitCount int) {
+	const maxWaitCount = 2 // for the members' reads, and for their referents
+	if lock.isEnded {
+		return
+	}
+	items := h.collectItems(lock)
+	defer h.advanceCopies()
+	if waitCount == 0 {
+		lock.missingKeys = items.missingKeys
+	}
+	if waitCount < maxWaitCount && h.awaitCopies(lock, items, func() { h.fetchReferents(lock, waitCount+1) }) {
+		return
+	}
+	lock.items, lock.staleKeys = append(lock.items, items.copies...), items.missingKeys
+	calls := append(h.planLockedReads(lock, items.unreadKeys), planScans(lock.members)...)
+	h.startLockStep(lock, calls, func(response *wire.Response) {
+		lock.items, lock.pages = append(lock.items, response.Items...), response.Pages
+		h.grantLock(lock)
+	})
+}
+
+// omitPreparedWrites makes a transaction that has failed to use many grants read those objects again. Two
+// transactions can otherwise keep running on each other's attempts, of which each aborts for that reason.
+func (l *advisoryLock) omitPreparedWrites() {
+	if l.members[0].GrantCount < 2*maxMemberGrants {
+		return
+	}
+	l.items = slices.DeleteFunc(l.items, func(item *wire.Item) bool {
+		if item.SpeculativeBallot != 0 {
+			l.staleKeys = append(l.staleKeys, item.Key)
+		}
+		return item.SpeculativeBallot != 0
+	})
+}
+
+func (h *Frontend) grantLock(lock *advisoryLock) {
+	lock.omitPreparedWrites()
+	q, now := lock.queue, h.process.Now
+	h.process.Counters.LockGrants++
+	h.process.Counters.BatchMembers += uint64(len(lock.members))
+	lock.lease, lock.grantedAt, lock.memberCount = computeLease(lock.members), now, len(lock.members)
+	lock.roundTrip = time.Duration(lock.members[0].RoundTripUs) * time.Microsecond
+	h.renewLock(lock, lock.lease)
+	brief := &wire.LockGrant{Lock: lock.id, LeaseUs: uint32(lock.lease.Microseconds())}
+	grant := &wire.LockGrant{
+		Lock: lock.id, LeaseUs: brief.LeaseUs, Shards: lock.shards, Key: q.key, StaleKeys: lock.staleKeys,
+		WaitUs: uint32((now - lock.members[0].arrivedAt).Microseconds()),
+	}
+	if q.key != "" {
+		grant.LeaderHttpAddress = h.getLeaderAddress(lock.shards[0])
+	}
+	for _, member := range lock.members {
+		grant.Members = append(grant.Members, member.Member)
+		lock.requestBytes += member.bytes
+	}
+	// The leaders keep the members' keys for as long as the client renews the lease, so the lock counts as a request.
+	h.lockRequestCount++
+	h.lockRequestBytes += lock.requestBytes
+	h.answerLockRequest(q, lock.members[0], &wire.Response{Grant: grant, Items: lock.items, Pages: lock.pages})
+	for _, member := range lock.members[1:] {
+		h.answerLockRequest(q, member, &wire.Response{Grant: brief})
+	}
+	const smoothing = 8
+	q.grantInterval += (now - q.lastGrantAt - q.grantInterval) / smoothing
+	q.lastGrantAt, q.pending = now, nil
+	lock.members, lock.items, lock.pages = nil, nil, nil
+	h.startLock(q, 0)
+}
+
+// computeLease doubles the lease for each grant that a member has failed to use.
+func computeLease(members []*lockRequest) time.Duration {
+	lease, roundTrip, grantCount := leaseTimeoutExtension, time.Duration(0), uint32(0)
+	for _, member := range members {
+		lease += leaseRunTimes*time.Duration(member.RunUs)*time.Microsecond + time.Duration(member.itemCount)*leasePerItem
+		roundTrip = max(roundTrip, time.Duration(member.RoundTripUs)*time.Microsecond)
+		grantCount = max(grantCount, member.GrantCount)
+	}
+	lease = min(lease+leaseRoundTrips*cmp.Or(roundTrip, defaultRoundTrip), advisory.MaxLease)
+	const maxDoublings = 12
+	return min(lease<<min(grantCount, maxDoublings), advisory.MaxLease)
+}
+
+// renewLock makes lock expire after lease, unless that changes little.
+func (h *Frontend) renewLock(lock *advisoryLock, lease time.Duration) {
+	const minChangedFraction = 8
+	now := h.process.Now
+	if lock.isEnded || (now+lease-lock.expiresAt).Abs() < lock.lease/minChangedFraction || now-lock.grantedAt > maxRenewalPeriod {
+		return
+	}
+	lock.expiresAt = now + lease
+	for _, shard := range lock.shards {
+		h.sendRelease(shard, lock.id, lease)
+	}
+}
+
+// endLock releases lock, which may be nil, except on the shards of parts: their Prepares or validations do that.
+func (h *Frontend) endLock(lock *advisoryLock, parts []*wire.Part) {
+	if lock == nil || lock.isEnded {
+		return
+	}
+	lock.isEnded = true
+	delete(h.locks, lock.id)
+	if lock.lease != 0 {
+		h.lockRequestCount--
+		h.lockRequestBytes -= lock.requestBytes
+	}
+	if len(parts) > 0 {
+		lock.queue.statistics.recordRunTime(h.process.Now-lock.grantedAt-lock.roundTrip, lock.memberCount)
+		lock.queue.statistics.recordMissingKeys(lock.missingKeys, parts)
+	}
+	for _, shard := range lock.shards {
+		if _, found := wire.FindPart(parts, shard); !found {
+			h.sendRelease(shard, lock.id, 0)
+		}
+	}
+}
+
+// findRequestLock returns the granted lock that request is made under, or nil.
+func (h *Frontend) findRequestLock(request *wire.Request) *advisoryLock {
+	if len(h.locks) == 0 {
+		return nil
+	}
+	return h.findGrantedLock(cmp.Or(request.GetCommit().GetTransaction(), request.GetRead().GetTransaction(),
+		request.GetScan().GetTransaction(), request.GetTraverse().GetTransaction(), request.GetQuery().GetTransaction(),
+		request.GetValidate().GetTransaction()))
+}
+
+// extendLock precedes a read for the owner of lock. A lease limits the client's time, and not this server's: that would
+// waste the lock of every run whose read has to wait for an undecided write.
+func (h *Frontend) extendLock(lock *advisoryLock) {
+	h.renewLock(lock, max(lock.lease, min(requestLeaseFactor*lock.lease, advisory.AcquisitionTimeout)))
+}
+
+// beginLockedRequest takes a request under lock.
+func (h *Frontend) beginLockedRequest(lock *advisoryLock, request *wire.Request) {
+	switch commit := request.GetCommit(); {
+	case request.GetValidate() != nil:
+		h.endLock(lock, request.GetValidate().Parts)
+	case commit == nil || len(commit.GroupChanges) > 0: // the front end first reads the objects that move
+		h.extendLock(lock)
+		h.recordLateReads(lock, request.GetRead())
+	}
+}
+
+// endCommittedLock ends and returns the lock that commit is made under, or returns nil.
+func (h *Frontend) endCommittedLock(commit *wire.Commit) *advisoryLock {
+	lock := h.findGrantedLock(commit.Transaction)
+	if commit.HasAdvisoryLock, commit.LockPriority = lock != nil, 0; lock != nil {
+		commit.LockPriority = lock.priority
+	}
+	if lock != nil || commit.ContendedKey != "" {
+		commit.Priority = wire.NewQueuePriority(h.process.GetClusterTime())
+	}
+	if lock != nil && !lock.queue.statistics.hasBacklog(h.process.Now) {
+		commit.IsDirect = false // so that this server and the coordinator keep pacing their flushes
+	}
+	h.endLock(lock, commit.Parts)
+	return lock
+}
+
+// findGrantedLock returns nil unless id names a lock that this server has granted.
+func (h *Frontend) findGrantedLock(id uint64) *advisoryLock {
+	if lock := h.locks[id]; lock != nil && lock.lease != 0 {
+		return lock
+	}
+	return nil
+}
+
+// sendRelease makes the advisory locks of transaction on shard end after lease, which may be 0.
+func (h *Frontend) sendRelease(shard uint32, transaction uint64, lease time.Duration) {
+	if leader := h.routes.FindLeader(shard); leader != 0 {
+		outgoing := h.links.Send(leader)
+		outgoing.Releases = append(outgoing.Releases, &wire.ShardRelease{
+			Shard: shard, Release: &wire.Release{Transaction: transaction}, LeaseUs: uint32(lease.Microseconds()),
+		})
+	}
+}
+
+// advanceLocks restarts the locks that wait for a tick, and ends those that have expired or lost their session.
+func (h *Frontend) advanceLocks() {
+	for _, lock := range h.activeLocks { // startLock appends locks that need no visit
+		switch q := lock.queue; {
+		case q.pending == lock && (lock.needsRestart || q.session.isClosed):
+			h.startLock(q, lock.restartCount)
+		case lock.lease != 0 && (q.session.isClosed || h.process.Now > lock.expiresAt+lock.lease):
+			h.endLock(lock, nil)
+		}
+	}
+	h.activeLocks = slices.DeleteFunc(h.activeLocks, func(lock *advisoryLock) bool {
+		return lock.isEnded && lock.queue.pending != lock
+	})
+	h.copies.removeExpired(h.process.Now)
+	h.advanceCopies()
+	h.lockStatistics.decayCounts(h.process.Now)
+}

@@ -1,0 +1,48 @@
+package frontend
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
+)
+
+// needsMeasurement reports whether the stored bytes that commit rewrites could exceed their limit although
+// each leader's part is within it.
+func (h *Frontend) needsMeasurement(commit *wire.Commit) bool {
+	maxBytes := 0
+	for _, part := range commit.Parts {
+		maxBytes += len(part.Adds) * keyspace.MaxCounterSetBytes
+		for _, write := range part.Writes {
+			if len(write.RefEdits) > 0 {
+				maxBytes += keyspace.MaxObjectBytes
+			}
+		}
+	}
+	return maxBytes > keyspace.MaxRewrittenBytes && len(commit.Parts) > 1 && h.process.Layout.HasVersion(wire.Version2)
+}
+
+// measureAndCommit asks the leaders how many stored bytes commit rewrites, and refuses or starts it.
+func (h *Frontend) measureAndCommit(op operation, commit *wire.Commit, plan relocation.Result) {
+	calls := make([]call, len(commit.Parts))
+	for i, part := range commit.Parts {
+		edits := slices.DeleteFunc(slices.Clone(part.Writes), func(write *wire.Write) bool { return len(write.RefEdits) == 0 })
+		calls[i].request.Shard, calls[i].request.Measure = part.Shard, &wire.Part{Writes: edits, Adds: part.Adds}
+	}
+	h.startCalls(op.session, calls, false, func(response *wire.Response) {
+		var byteCount uint64
+		for i, part := range commit.Parts {
+			part.MeasuredBytes = &calls[i].measuredBytes
+			byteCount += calls[i].measuredBytes
+		}
+		switch {
+		case response.Failure != nil:
+			h.finish(op, response)
+		case byteCount > keyspace.MaxRewrittenBytes:
+			h.finish(op, &wire.Response{Failure: wire.NewRewriteFailure(byteCount)})
+		default:
+			h.indexAndCommit(op, commit, plan)
+		}
+	})
+}

@@ -1,0 +1,34 @@
+package frontend
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// moveLocks lists the shards on which the reads for a commit's group changes have taken shared locks.
+type moveLocks struct {
+	transaction uint64
+	shards      []uint32 // ascending
+}
+
+func (l *moveLocks) addShard(shard uint32) {
+	if index, found := slices.BinarySearch(l.shards, shard); !found {
+		l.shards = slices.Insert(l.shards, index, shard)
+	}
+}
+
+// releaseMoveLocks releases locks, which may be nil, except on the shards of parts: their Prepares do that.
+// The writers of an object that does not move after all would otherwise wait until they expire.
+func (h *Frontend) releaseMoveLocks(locks *moveLocks, parts []*wire.Part) {
+	if locks == nil {
+		return
+	}
+	locks.shards = slices.DeleteFunc(locks.shards, func(shard uint32) bool {
+		_, isParticipant := wire.FindPart(parts, shard)
+		if !isParticipant {
+			h.sendRelease(shard, locks.transaction, 0)
+		}
+		return !isParticipant
+	})
+}

@@ -1,0 +1,243 @@
+package frontend
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
+)
+
+// operation is an admitted request.
+type operation struct {
+	session                *session
+	requestID              uint64
+	bytes                  int
+	startedAt              time.Duration
+	cost                   time.Duration // as estimated before it runs
+	priority               priority
+	isCommit, isValidation bool
+	isUpdate               bool // a commit, or a read before one
+	isSearch               bool // a scan, a traversal or a query, whose cost is known only afterwards
+	isBulkWrite            bool // a foreground commit whose latency does not limit background work
+	contention             affinity.Contention
+	lock                   *advisoryLock // that the request is made under, or nil
+	// moves is set for a commit of automatic placement, which has no client and has not been admitted.
+	moves *affinity.Batch
+	// moveLocks is set for a commit with group changes, until it succeeds.
+	moveLocks *moveLocks
+	// knownCatalogVersion is that of the wire.IndexedPrefixes with which the client has built its commit.
+	knownCatalogVersion uint64
+}
+
+// HandleRequests processes a client's batch, whose requests have passed wire.CheckRequest. The
+// caller must not use the requests afterwards.
+func (h *Frontend) HandleRequests(client uint32, batch *wire.RequestBatch) {
+	s := h.sessions[client]
+	if s == nil {
+		return
+	}
+	if batch.Ping {
+		h.openBatch(s)
+	}
+	for _, acknowledgement := range batch.Acknowledgements {
+		if int(acknowledgement.Shard) >= len(h.process.Layout.Shards) {
+			continue
+		}
+		if leader := h.routes.FindLeader(acknowledgement.Shard); leader != 0 {
+			h.links.SendAcknowledge(leader, acknowledgement)
+		}
+	}
+	for _, release := range batch.Releases {
+		h.Watches.CloseWatch(client, release.Watch)
+		h.forwardRelease(release)
+	}
+	for _, request := range batch.Requests {
+		h.process.Counters.Requests++
+		h.handleRequest(s, request)
+	}
+}
+
+func (h *Frontend) forwardRelease(release *wire.Release) {
+	shards := release.Shards
+	for _, key := range release.Keys {
+		shards = append(shards, h.chooseShard(key, 0, 0))
+	}
+	slices.Sort(shards)
+	for _, shard := range slices.Compact(shards) {
+		if int(shard) < len(h.process.Layout.Shards) {
+			h.sendRelease(shard, release.Transaction, 0)
+		}
+	}
+}
+
+func (h *Frontend) handleRequest(s *session, request *wire.Request) {
+	if request.GetResolve() != nil {
+		h.resolve(s, request)
+		return
+	}
+	if failure := h.observeClientTime(request.ClientTime); failure != nil {
+		h.sendResponse(s, request.Id, &wire.Response{Failure: failure})
+		return
+	}
+	if request.GetWatch() != nil && h.answerWatch(s, request) {
+		return
+	}
+	if request.GetFeed() != nil {
+		h.serveFeed(s, request)
+		return
+	}
+	if s.canRead != nil && !h.checkEntryRights(s, request) {
+		return
+	}
+	s.requestedAt = h.process.Now
+	if request.GetLock() != nil {
+		h.requestLock(s, request)
+		return
+	}
+	op := operation{
+		session: s, requestID: request.Id, bytes: request.SizeVT(), cost: workcost.EstimateRequestCost(request),
+		isCommit: request.GetCommit() != nil, isValidation: request.GetValidate() != nil,
+		isUpdate: request.GetCommit() != nil || request.GetRead().GetIsForUpdate(),
+		isSearch: request.GetScan() != nil || request.GetTraverse() != nil || request.GetQuery() != nil,
+	}
+	if op.priority = h.choosePriority(&op, request); op.priority == foreground {
+		op.isBulkWrite = s.detectBulkWrite(request.GetCommit(), h.process.Now)
+		s.schedule.RecordRequest(request, s.requestCount)
+	}
+	switch failure := h.admit(&op, request); {
+	case failure != nil:
+		h.process.Counters.OverloadRefusals++
+		response := &wire.Response{Failure: failure}
+		s.schedule.WriteLimit(response)
+		h.sendResponse(s, request.Id, response)
+	case op.priority == background:
+		h.submitRequest(op, request)
+	case h.process.Scheduler.TryStart() || h.isUnderLock(request):
+		h.startRequest(op, request)
+	default:
+		h.enqueueRequest(op, request)
+	}
+}
+
+func (h *Frontend) enqueueRequest(op operation, request *wire.Request) {
+	if !h.process.Scheduler.Enqueue(op.isCommit || op.isValidation, func() { h.startRequest(op, request) }) {
+		h.process.Counters.OverloadRefusals++
+		h.finish(op, &wire.Response{Failure: saturatedFailure})
+	}
+}
+
+func (h *Frontend) startRequest(op operation, request *wire.Request) {
+	op.startedAt = h.process.Now
+	op.contention = h.findContention(request.GetCommit().GetTransaction())
+	if op.lock = h.findRequestLock(request); op.lock != nil {
+		h.beginLockedRequest(op.lock, request)
+	}
+	switch {
+	case request.GetRead() != nil:
+		h.read(op, request.GetRead())
+	case request.GetCommit() != nil:
+		h.commit(op, request.GetCommit())
+	case request.GetValidate() != nil:
+		h.validate(op, request.GetValidate())
+	case request.GetCall() != nil:
+		h.callFunction(op, request.GetCall())
+	case request.GetScan() != nil:
+		h.scan(op, request.GetScan())
+	case request.GetInstallCatalog() != nil:
+		h.installCatalog(op, request.GetInstallCatalog())
+	case request.GetWatch() != nil:
+		h.fetchWatchedIndex(op, request.GetWatch().Query.Range)
+	case request.GetRoutes():
+		h.finish(op, &wire.Response{Routes: h.buildRoutes()})
+	case request.GetSnapshot() != nil:
+		h.forwardSnapshotRequest(op, request.GetSnapshot())
+	case request.GetTraverse() != nil:
+		h.traverse(op, request.GetTraverse())
+	case request.GetQuery() != nil:
+		h.runQuery(op, request.GetQuery())
+	default:
+		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID, "request has no operation that this server knows")})
+	}
+}
+
+var saturatedFailure = &wire.Failure{
+	Code: wire.Code_CODE_OVERLOADED, IsSaturated: true,
+	Message: "the server receives more requests than the cluster completes",
+}
+
+// requestBudget counts requests in progress.
+type requestBudget struct{ count, bytes int }
+
+func (h *Frontend) getBudget(op *operation) *requestBudget {
+	if op.priority == background {
+		return &h.background
+	}
+	return &h.foreground
+}
+
+func (h *Frontend) admit(op *operation, request *wire.Request) *wire.Failure {
+	s, budget := op.session, h.getBudget(op)
+	startedCount := budget.count - min(h.process.Scheduler.CountQueuedRequests(), h.limits.Requests)
+	switch {
+	case s.requestCount >= h.limits.RequestsPerClient:
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the client has %d requests in progress", s.requestCount)
+	case startedCount >= h.limits.Requests || budget.count > 0 && budget.bytes+op.bytes > h.limits.RequestBytes:
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED,
+			"the server has %d requests of %d bytes in progress", budget.count, budget.bytes)
+	}
+	if s.requestCount++; op.isLargeUpdate() {
+		s.largeUpdateCount++
+	}
+	budget.count++
+	budget.bytes += op.bytes
+	return nil
+}
+
+func (h *Frontend) finish(op operation, response *wire.Response) {
+	if h.releaseMoveLocks(op.moveLocks, nil); op.lock != nil {
+		h.renewLock(op.lock, op.lock.lease)
+	}
+	if op.moves != nil {
+		h.finishMoves(op.moves, response.Failure)
+		return
+	}
+	op.session.requestCount--
+	budget := h.getBudget(&op)
+	budget.count--
+	budget.bytes -= op.bytes
+	h.reportToScheduler(&op, response)
+	if op.isCommit && op.knownCatalogVersion != h.catalog.GetVersion() {
+		response.IndexedPrefixes = h.catalog.GetPrefixes()
+	}
+	h.sendResponse(op.session, op.requestID, response)
+}
+
+func (h *Frontend) sendResponse(s *session, requestID uint64, response *wire.Response) {
+	if s.isClosed {
+		return
+	}
+	response.Id = requestID
+	response.HighestCommitTime = h.process.CommitClock.GetHighestCommitTime()
+	response.RetainsChanges = h.process.Layout.RetainsChanges()
+	if s.internal != nil {
+		s.internal.deliver(response)
+		return
+	}
+	batch := h.openBatch(s)
+	batch.Responses = append(batch.Responses, response)
+	h.subscribe(s, response.Failure.GetItems())
+}
+
+func (h *Frontend) resolve(s *session, request *wire.Request) {
+	if h.resolveCount >= h.limits.Requests {
+		h.sendResponse(s, request.Id, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_IN_DOUBT, "the server is resolving %d attempts", h.resolveCount)})
+		return
+	}
+	h.resolveCount++
+	h.commits.Resolve(request.GetResolve(), func(response *wire.Response) {
+		h.resolveCount--
+		h.sendResponse(s, request.Id, response)
+	})
+}

@@ -1,0 +1,45 @@
+package frontend
+
+import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+
+var upgradeUnfinished = &wire.Failure{
+	Code: wire.Code_CODE_INVALID,
+	Message: "exports and backups need cluster version 2, which starts once every server runs this release; " +
+		"`qgraph status` shows the servers' versions",
+}
+
+// forwardSnapshotRequest passes one step of a snapshot to the server that has the pin, or to the
+// shard's leader if the step needs that. The client repeats a step that gets no answer.
+func (h *Frontend) forwardSnapshotRequest(op operation, request *wire.SnapshotRequest) {
+	if !h.process.CommitClock.IsStarted() {
+		h.finish(op, &wire.Response{Failure: upgradeUnfinished, Snapshot: &wire.SnapshotResponse{AwaitsUpgrade: true}})
+		return
+	}
+	server := request.Server
+	if request.Step.NeedsLeader() {
+		if server = h.routes.FindLeader(request.Shard); server == 0 {
+			h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", request.Shard)})
+			return
+		}
+	} else if h.process.Layout.FindServer(server) == nil {
+		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_NOT_FOUND, "the cluster has no server %d", server)})
+		return
+	}
+	if h.links.IsSuspected(server) {
+		h.links.Ping(server) // its answer would end the suspicion
+		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %d is unreachable", server)})
+		return
+	}
+	id := h.startForward(server, 0, func(response *wire.Response) {
+		switch response.Failure.GetCode() {
+		case wire.Code_CODE_NOT_LEADER:
+			h.routes.HandleNotLeader(server, request.Shard)
+			response.Failure = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: response.Failure.Message}
+		case wire.Code_CODE_IN_DOUBT:
+			response.Failure = wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %d did not answer", server)
+		}
+		h.finish(op, response)
+	})
+	batch := h.links.SendRequest(server)
+	batch.SnapshotRequests = append(batch.SnapshotRequests, &wire.ForwardedSnapshotRequest{Id: id, Request: request})
+}

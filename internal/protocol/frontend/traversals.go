@@ -1,0 +1,91 @@
+package frontend
+
+import (
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/view"
+)
+
+// traversal is an admitted wire.TraverseRequest.
+type traversal struct {
+	operation
+	*view.Traversal
+	request       *wire.TraverseRequest
+	checkedCount  int // the reached keys that the client may read
+	responseCount int // the leaders' responses that had items
+	isCopied      bool
+}
+
+func (h *Frontend) traverse(op operation, request *wire.TraverseRequest) {
+	h.continueTraversal(&traversal{operation: op, Traversal: view.NewTraversal(request, maxResponseBytes), request: request})
+}
+
+// continueTraversal starts the next round of t, or ends it.
+func (h *Frontend) continueTraversal(t *traversal) {
+	if failure := t.checkRights(); failure != nil {
+		h.finish(t.operation, &wire.Response{Failure: failure})
+		return
+	}
+	keys, search := t.PlanRound()
+	if len(keys) == 0 {
+		h.finishTraversal(t)
+		return
+	}
+	read := &wire.ReadRequest{Keys: keys, SkipsCache: t.request.SkipsCache}
+	if t.responseCount == 0 && len(keys) == len(t.request.Locations) {
+		read.Locations = t.request.Locations
+	}
+	calls := h.splitRead(read)
+	if t.request.PrefersAtomic && t.responseCount == 0 && len(calls) == 1 {
+		search.Id, search.Priority = h.process.DrawID(), h.process.GetClusterTime()
+		search.Step, search.LockUs = wire.ViewStep_VIEW_STEP_COPY, uint32(view.MinLockTimeout.Microseconds())
+	}
+	if search.Depth > 0 || search.Step == wire.ViewStep_VIEW_STEP_COPY {
+		for i := range calls {
+			calls[i].request.View = search
+		}
+	}
+	done := func(response *wire.Response) {
+		if response.Failure != nil {
+			h.finish(t.operation, response)
+		} else {
+			h.continueTraversal(t)
+		}
+	}
+	h.startGroup(&callGroup{session: t.session, subscribes: !read.SkipsCache, takeResponse: t.takeResponse, done: done}, calls)
+}
+
+func (t *traversal) checkRights() *wire.Failure {
+	nodes := t.GetNodes()
+	for ; t.session.canRead != nil && t.checkedCount < len(nodes); t.checkedCount++ {
+		if key := nodes[t.checkedCount].Key; !t.session.canRead(key) {
+			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED,
+				"the traversal reaches %q, which the client may not read", key)
+		}
+	}
+	return nil
+}
+
+func (t *traversal) takeResponse(_ *wire.ShardRequest, response *wire.ShardResponse) {
+	if len(response.Items) > 0 {
+		t.responseCount++
+		t.isCopied = t.responseCount == 1 && response.View.GetIsConfirmed()
+		t.AddItems(response.Items)
+	}
+}
+
+// finishTraversal makes the result consistent if the client asks for that, unless one leader has copied it (V3).
+func (h *Frontend) finishTraversal(t *traversal) {
+	response := &wire.Response{Items: t.Items, Truncated: t.IsTruncated(), IsAtomic: t.isCopied}
+	if !t.request.PrefersAtomic || t.isCopied || !t.IsComplete() {
+		h.finish(t.operation, response)
+		return
+	}
+	request := t.BuildValidation(uint32(len(h.process.Layout.Shards)))
+	request.Refresh.RunUs = uint32((h.process.Now - t.startedAt).Microseconds())
+	h.validateReads(t.operation, request, nil, func(validation *wire.Response) {
+		if validation.Failure == nil && countPageItems(validation.Items) == len(validation.Items) {
+			response.Items, response.IsAtomic = t.MergeChanges(validation.Items), true
+		}
+		h.finish(t.operation, response)
+	})
+}

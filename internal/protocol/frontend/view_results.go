@@ -1,0 +1,100 @@
+package frontend
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// continuationTimeout is how long a server keeps the changes that a client has not fetched yet.
+const continuationTimeout = 10 * time.Second
+
+var continuationMissing = &wire.Failure{
+	Code: wire.Code_CODE_STALE, Message: "this server does not have the remaining changes of the read set",
+}
+
+// viewTable has what remains of complete refreshes (V2).
+type viewTable struct {
+	leases        []viewLease
+	continuations []*continuation
+	// refreshBytes is the memory of continuations and of the refreshes in progress.
+	refreshBytes int
+}
+
+// viewLease is the shared locks that a refresh has kept for the rerun.
+type viewLease struct {
+	session   *session
+	result    *wire.RefreshResult
+	expiresAt time.Duration
+}
+
+// continuation is the changes that did not fit in one response.
+type continuation struct {
+	id        uint64
+	session   *session
+	response  *wire.Response
+	byteCount int
+	expiresAt time.Duration
+}
+
+// countPageItems returns how many of items fit in one response.
+func countPageItems(items []*wire.Item) int {
+	byteCount := 0
+	for index, item := range items {
+		if byteCount > maxResponseBytes {
+			return index
+		}
+		byteCount += len(item.Key) + len(item.Content)
+	}
+	return len(items)
+}
+
+// takeFirstPage returns response, or as many of its changes as fit in one, and then keeps the rest.
+func (h *Frontend) takeFirstPage(s *session, response *wire.Response) *wire.Response {
+	count := countPageItems(response.Items)
+	if count == len(response.Items) {
+		return response
+	}
+	page := &wire.Response{
+		Items: slices.Clone(response.Items[:count]), Refresh: &wire.RefreshResult{Continuation: cmp.Or(h.process.DrawID(), 1)},
+	}
+	response.Items = slices.Delete(response.Items, 0, count)
+	rest := &continuation{page.Refresh.Continuation, s, response, response.SizeVT(), h.process.Now + continuationTimeout}
+	h.continuations = append(h.continuations, rest)
+	h.refreshBytes += rest.byteCount
+	return page
+}
+
+func (h *Frontend) takeContinuation(s *session, id uint64) *wire.Response {
+	response := &wire.Response{Failure: continuationMissing}
+	h.removeContinuations(func(c *continuation) bool {
+		if c.id == id && c.session == s {
+			response = c.response
+		}
+		return response == c.response
+	})
+	return response
+}
+
+// advanceViews removes the continuations and leases that have expired or lost their session.
+func (h *Frontend) advanceViews() {
+	h.leases = slices.DeleteFunc(h.leases, func(lease viewLease) bool {
+		if lease.session.isClosed {
+			h.forwardRelease(&wire.Release{Transaction: lease.result.Lock, Shards: slices.Clone(lease.result.LockShards)})
+		}
+		return lease.session.isClosed || h.process.Now > lease.expiresAt
+	})
+	h.removeContinuations(func(c *continuation) bool { return c.session.isClosed || h.process.Now > c.expiresAt })
+}
+
+func (t *viewTable) removeContinuations(matches func(*continuation) bool) {
+	t.continuations = slices.DeleteFunc(t.continuations, func(c *continuation) bool {
+		if !matches(c) {
+			return false
+		}
+		t.refreshBytes -= c.byteCount
+		return true
+	})
+}

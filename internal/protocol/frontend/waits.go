@@ -1,0 +1,27 @@
+package frontend
+
+import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+
+// addWait reports whether the client will be woken once the reads of request may have changed. Otherwise it clears
+// request.Wait, and the client polls.
+func (h *Frontend) addWait(s *session, request *wire.ValidateRequest) bool {
+	canSubscribe := request.Wait != 0 && h.process.Layout.HasVersion(wire.Version2)
+	if !canSubscribe || !h.waits.Add(s.client, request.Wait, request.Parts, h.process.Now) {
+		request.Wait = 0
+	}
+	return request.Wait != 0
+}
+
+func (h *Frontend) sumRouteEpochs() (sum uint64) {
+	for shard := range uint32(len(h.process.Layout.Shards)) {
+		sum += uint64(h.routes.GetEpoch(shard))
+	}
+	return sum
+}
+
+func (h *Frontend) sendWakeUp(client uint32, id uint64) {
+	if s := h.sessions[client]; s != nil {
+		batch := h.openBatch(s)
+		batch.WokenWaits = append(batch.WokenWaits, id)
+	}
+}

@@ -1,0 +1,65 @@
+package frontend
+
+import (
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/query"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/watch"
+)
+
+func (h *Frontend) newWatchHub() *watch.Hub {
+	scanner := &session{} // many clients may share a live query, so its scans belong to none
+	return watch.NewHub(watch.HubConfig{
+		Process: h.process, Links: h.links, Routes: h.routes,
+		TargetBytes: h.limits.WatchBytes, BacklogBytes: h.limits.WatchBytes, QueryBytes: h.limits.LiveQueryBytes,
+		SpareEntries: h.limits.LiveSpareEntries, StarvationTimeout: h.limits.LiveStarvationTimeout,
+		SendFrame: func(client uint32, frame *wire.WatchFrame) {
+			batch := h.openBatch(h.sessions[client])
+			batch.WatchFrames = append(batch.WatchFrames, frame)
+		},
+		CanRead: func(client uint32, key string) bool {
+			canRead := h.sessions[client].canRead
+			return canRead == nil || canRead(key)
+		},
+		IsIndexReadable: func(x *index.Index) bool {
+			current := h.catalog.FindByName(x.Definition.Name)
+			return current != nil && current.ID == x.ID && current.IsReadable()
+		},
+		Scan: func(request *wire.ScanRequest, done func(*wire.Response)) {
+			calls := make([]call, 1)
+			calls[0].request.Shard, calls[0].request.Scan = request.Shard, request
+			h.startCalls(scanner, calls, false, done)
+		},
+	})
+}
+
+// answerWatch answers request at once, within the limits of the watches. It returns false if that needs another catalog.
+func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bool) {
+	answer := func(failure *wire.Failure) { h.sendResponse(s, request.Id, &wire.Response{Failure: failure}) }
+	switch selected := request.GetWatch().Query.GetRange(); {
+	case selected == nil:
+		answer(h.Watches.HandleRequest(s.client, request.GetWatch()))
+	case h.lacksIndex(selected):
+		return false
+	default:
+		detached := new(wire.Query) // the plan must not pin the network buffer
+		wire.MustDecode(wire.Encode(selected), detached)
+		h.compileQuery(s, detached, func(plan *query.Plan, failure *wire.Failure) {
+			if failure == nil {
+				failure = h.Watches.OpenWatch(s.client, request.GetWatch(), plan)
+			}
+			answer(failure)
+		})
+	}
+	return true
+}
+
+// fetchWatchedIndex opens no watch, because the client may release it before the catalog arrives.
+func (h *Frontend) fetchWatchedIndex(op operation, selected *wire.Query) {
+	h.compileQuery(op.session, selected, func(_ *query.Plan, failure *wire.Failure) {
+		if failure == nil {
+			failure = wire.NewFailure(wire.Code_CODE_RETRY, "server %d has just learned of the watched index", h.process.Server)
+		}
+		h.finish(op, &wire.Response{Failure: failure})
+	})
+}

@@ -1,0 +1,69 @@
+// Package health decides whether a server is so much slower than its peers that they should do its work.
+// A slow network, a slow disk and a shortage of CPU all raise one score.
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A server is an outlier while its score exceeds twice that of most peers by outlierMargin. It is slow
+	// once it has been an outlier on slowTickCount more ticks than it has not.
+	outlierMargin = 20 * time.Millisecond
+	slowTickCount = 20
+	// A quorum need not include its leader, so a sync counts only with the weight 1/syncDivisor.
+	syncDivisor = 8
+	// The tick lag is a mean over tickLagMemory.
+	tickLagMemory = 2 * time.Second
+)
+
+// ComputeScore returns the delay that a server adds to the work that it leads or coordinates.
+// nearestRoundTrip is that to its nearest replication peer, and tickLag a result of SmoothTickLag.
+func ComputeScore(nearestRoundTrip, syncLatency, tickLag time.Duration) time.Duration {
+	return nearestRoundTrip + syncLatency/syncDivisor + tickLag
+}
+
+// IsOutlier reports whether delay is far above baselineDelay.
+func IsOutlier(delay, baselineDelay time.Duration) bool { return delay > 2*baselineDelay+outlierMargin }
+
+// SmoothTickLag returns tickLag after a tick that came elapsed after the last one, and was late by lateness.
+// A saturated event loop adds little to it, because it bounds the work of one iteration, and so does a single pause.
+func SmoothTickLag(tickLag, elapsed, lateness time.Duration) time.Duration {
+	sample := max(limitStep(lateness)-outlierMargin, 0)
+	return tickLag + (sample-tickLag)*limitStep(elapsed)/tickLagMemory
+}
+
+// limitStep keeps one tick from making a server slow.
+func limitStep(duration time.Duration) time.Duration {
+	return min(duration, tickLagMemory/slowTickCount)
+}
+
+// Tracker follows the health of the local server.
+type Tracker struct {
+	updatedAt        time.Duration
+	outlierTickCount int // from 0 to slowTickCount
+	isSlow           bool
+	recovery         recoveryPeriod
+}
+
+// Update is called on each tick. It compares the server's score with those of its live replication peers, which it sorts.
+func (t *Tracker) Update(now, score time.Duration, peerScores []time.Duration) {
+	t.updatedAt = now
+	slices.Sort(peerScores)
+	if len(peerScores) > 0 && IsOutlier(score, peerScores[len(peerScores)/2]) {
+		t.outlierTickCount = min(t.outlierTickCount+1, slowTickCount)
+	} else {
+		t.outlierTickCount = max(t.outlierTickCount-1, 0)
+	}
+	t.isSlow = t.outlierTickCount == slowTickCount || t.isSlow && t.outlierTickCount > 0
+	if t.isSlow {
+		t.recovery.recordStall(now)
+	}
+}
+
+// IsSlow reports whether the server is slow now.
+func (t *Tracker) IsSlow() bool { return t.isSlow }
+
+// IsDegraded reports whether the server is slow, or was so too recently to lead again.
+func (t *Tracker) IsDegraded() bool { return t.updatedAt < t.recovery.endsAt }

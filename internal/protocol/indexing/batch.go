@@ -1,0 +1,47 @@
+package indexing
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// Leaders check uniqueness only before and after a whole batch. A member could therefore take a value that a later
+// one releases, or that is taken and that a later one overwrites. Such a batch is refused (M1), and its members
+// run alone (M3).
+var unsafeBatch = &wire.Failure{Code: wire.Code_CODE_INVALID, Message: "the batch may hide a member's violation of a unique index"}
+
+// isTransfer reports whether write passes a unique entry from one object to another.
+func isTransfer(write *wire.Write) bool {
+	return !write.Delete && len(write.Indexing.GetReleasingKeys()) > 0
+}
+
+// batchCheck examines the overwritten bodies of one batch.
+type batchCheck struct {
+	catalog *index.Catalog
+	// isDescribed is set if the client knew which writes need their overwritten bodies.
+	isDescribed bool
+	parsedBytes int
+}
+
+// mayHideViolation reports whether an earlier member may have given the object of write a unique entry that
+// write removes again.
+func (c *batchCheck) mayHideViolation(write *wire.Write, hint *wire.WriteIndexing) bool {
+	isUnique := func(x *index.Index) bool { return x.Definition.IsUnique && x.CoversKey(write.Key) }
+	switch {
+	case !slices.ContainsFunc(c.catalog.ListIndexes(), isUnique), len(write.RefEdits) > 0 && !dependsOnEdits(c.catalog, write, true):
+		return false
+	case !c.isDescribed || hint.GetOmitsOverwritten():
+		return true
+	}
+	last := wire.Body{Content: write.Content, Exists: !write.Delete}
+	return slices.ContainsFunc(hint.GetOverwritten(), func(delta *wire.ContentDelta) bool {
+		if c.parsedBytes += len(write.Content) + len(delta.Middle); c.parsedBytes > keyspace.MaxWrittenBytes {
+			return true
+		}
+		changes, err := c.catalog.DeriveChanges(write.Key, last, delta.BuildBody(write.Content))
+		return err != nil || slices.ContainsFunc(changes.Added, index.IsUniqueEntryKey)
+	})
+}

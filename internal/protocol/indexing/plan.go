@@ -1,0 +1,248 @@
+// Package indexing adds the writes of index entries to a commit (H10, P7).
+//
+// The entries of a write follow from the body that it replaces. The front end takes that from the client's hint or
+// reads it, or else guesses that no entry changes. The object's leader checks the result in each case.
+package indexing
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+const (
+	// maxGuessCount is the most writes of one commit that are guessed. A bulk load changes entries nearly always.
+	maxGuessCount = 16
+	// maxEntryBytes bounds the entries that one commit changes.
+	maxEntryBytes = 32 << 20
+)
+
+// Plan has the entry writes of one commit. A nil Plan has none, and needs no read.
+type Plan struct {
+	catalog    *index.Catalog
+	shardCount uint32
+	// failure is the first reason to refuse the commit.
+	failure *wire.Failure
+
+	// unknownWrites replace bodies that are not known. They are guesses, unless the bodies are read.
+	unknownWrites []unknownWrite
+	// bodyReads has the reads from which entries were derived.
+	bodyReads []*wire.Part
+
+	entryWrites  []*wire.Write
+	entryBytes   int
+	uniqueWrites map[string]*wire.Write // the same messages, by key
+	// addedPartIndexes has the ascending positions of the commit's parts that only entries need.
+	addedPartIndexes []int
+}
+
+type unknownWrite struct {
+	*wire.Write
+	shard     uint32
+	needsRead bool
+}
+
+// NewPlan derives the entries that need no read, and replaces the hints in commit. knownVersion is that of the
+// client's wire.IndexedPrefixes.
+func NewPlan(catalog *index.Catalog, commit *wire.Commit, knownVersion uint64, shardCount uint32) (p *Plan) {
+	commit.CatalogVersion = catalog.GetVersion()
+	batch := batchCheck{catalog: catalog, isDescribed: knownVersion == commit.CatalogVersion}
+	for _, part := range commit.Parts {
+		for _, write := range part.Writes {
+			hint := write.Indexing
+			write.Indexing = nil
+			// Only the write of a move that changes the body has a hint.
+			if !catalog.CoversKey(write.Key) || write.Relocation != nil && hint == nil {
+				continue
+			}
+			if p == nil {
+				p = &Plan{catalog: catalog, shardCount: shardCount}
+			}
+			if commit.IsBatch && batch.mayHideViolation(write, hint) {
+				p.failure = unsafeBatch
+			}
+			if previous := hint.GetPrevious(); previous != nil {
+				p.deriveEntries(write, previous.BuildBody(write.Content))
+			} else {
+				needsRead := commit.RetryCount > 0 || write.Delete || dependsOnEdits(catalog, write, false)
+				p.unknownWrites = append(p.unknownWrites, unknownWrite{write, part.Shard, needsRead})
+			}
+		}
+	}
+	if p != nil && len(p.unknownWrites) > maxGuessCount {
+		p.StopGuessing()
+	}
+	return p
+}
+
+// dependsOnEdits reports whether the reference edits of write can change its entries, or only its unique ones.
+func dependsOnEdits(catalog *index.Catalog, write *wire.Write, isUniqueOnly bool) bool {
+	return slices.ContainsFunc(write.RefEdits, func(edit *wire.RefEdit) bool {
+		return slices.ContainsFunc(catalog.ListIndexes(), func(x *index.Index) bool {
+			return (x.Definition.IsUnique || !isUniqueOnly) && x.CoversKey(write.Key) && x.DependsOnLabel(edit.Ref.Label)
+		})
+	})
+}
+
+// StopGuessing makes BuildRead include every body that is not known.
+func (p *Plan) StopGuessing() {
+	for i := range p.unknownWrites {
+		p.unknownWrites[i].needsRead = true
+	}
+}
+
+// BuildRead returns the request for the bodies that AddBodies still needs, or nil.
+func (p *Plan) BuildRead() (request *wire.ReadRequest) {
+	if p == nil || p.failure != nil {
+		return nil
+	}
+	for _, write := range p.unknownWrites {
+		if write.needsRead {
+			if request == nil {
+				request = &wire.ReadRequest{SkipsCache: true}
+			}
+			request.Keys, request.Locations = append(request.Keys, write.Key), append(request.Locations, wire.EncodeLocation(write.shard))
+		}
+	}
+	return request
+}
+
+// AddBodies derives the entries of the writes that replace items.
+func (p *Plan) AddBodies(items []*wire.Item) {
+	itemsByKey := make(map[string]*wire.Item, len(items))
+	for _, item := range items {
+		itemsByKey[item.Key] = item
+	}
+	p.unknownWrites = slices.DeleteFunc(p.unknownWrites, func(write unknownWrite) bool {
+		item := itemsByKey[write.Key]
+		if item != nil {
+			p.deriveEntries(write.Write, wire.Body{Content: item.Content, Exists: !item.Absent})
+			part := wire.OpenPart(&p.bodyReads, write.shard)
+			part.Reads = append(part.Reads, &wire.Read{Key: write.Key, Version: item.Version, Absent: item.Absent})
+		}
+		return item != nil
+	})
+}
+
+func (p *Plan) deriveEntries(write *wire.Write, previous wire.Body) {
+	if p.failure != nil {
+		return
+	}
+	next := wire.Body{Content: write.Content, Exists: !write.Delete}
+	if len(write.RefEdits) > 0 {
+		if !previous.Exists || new(wire.Content).UnmarshalVTUnsafe(previous.Content) != nil {
+			return // the leader refuses the edits or the hint
+		}
+		next.Content = wire.EditContent(previous.Content, write.RefEdits)
+	}
+	changes, err := p.catalog.DeriveChanges(write.Key, previous, next)
+	if err != nil {
+		p.failure = wire.NewFailure(wire.Code_CODE_TOO_LARGE, "%v", err)
+		return
+	}
+	digest := changes.ComputeDigest()
+	if digest == nil {
+		return
+	}
+	write.Indexing = &wire.WriteIndexing{ChangesDigest: digest}
+	for _, entryKey := range changes.Removed {
+		if entry := p.openEntryWrite(entryKey); entry.Indexing != nil {
+			entry.Indexing.ReleasingKeys = append(entry.Indexing.ReleasingKeys, write.Key)
+			p.entryBytes += len(write.Key)
+		}
+	}
+	content := index.EncodeEntryContent(write.Key)
+	for _, entryKey := range changes.Added {
+		entry := p.openEntryWrite(entryKey)
+		if !entry.Delete {
+			name := p.catalog.FindByEntryKey(entryKey).Definition.Name
+			p.failure = wire.NewUniqueViolation(name, write.Key, index.DecodeEntryContent(entry.Content))
+		}
+		entry.Delete, entry.Content = false, content
+		p.entryBytes += len(content)
+	}
+	if p.entryBytes > maxEntryBytes {
+		p.failure = wire.NewFailure(wire.Code_CODE_TOO_LARGE,
+			"the transaction changes at least %d bytes of index entries; the limit is %d (32 MiB)", p.entryBytes, maxEntryBytes)
+	}
+}
+
+// openEntryWrite returns the write of an entry, which is a deletion at first. Only a unique entry has several objects.
+func (p *Plan) openEntryWrite(key string) *wire.Write {
+	if write := p.uniqueWrites[key]; write != nil {
+		return write
+	}
+	write := &wire.Write{Key: key, Delete: true}
+	p.entryWrites, p.entryBytes = append(p.entryWrites, write), p.entryBytes+len(key)
+	if index.IsUniqueEntryKey(key) {
+		if p.uniqueWrites == nil {
+			p.uniqueWrites = map[string]*wire.Write{}
+		}
+		p.uniqueWrites[key], write.Indexing = write, new(wire.WriteIndexing)
+	}
+	return write
+}
+
+// FindFailure returns the reason why commit must not start, or nil.
+func (p *Plan) FindFailure(commit *wire.Commit) *wire.Failure {
+	switch {
+	case p == nil:
+		return nil
+	case commit.IsBatch && slices.ContainsFunc(p.entryWrites, isTransfer):
+		return unsafeBatch
+	}
+	return p.failure
+}
+
+// HasWrites reports whether any entry changes.
+func (p *Plan) HasWrites() bool { return p != nil && len(p.entryWrites) > 0 }
+
+// AddWrites adds the entry writes to the parts of commit, and returns their number.
+func (p *Plan) AddWrites(commit *wire.Commit) int {
+	if !p.HasWrites() {
+		return 0
+	}
+	named := commit.Parts
+	commit.RetainingShard = cmp.Or(commit.RetainingShard, new(named[0].Shard))
+	commit.Parts = append(make([]*wire.Part, 0, len(named)+2), named...)
+	for _, write := range p.entryWrites {
+		part := wire.OpenPart(&commit.Parts, keyspace.FindShard(write.Key, p.shardCount))
+		part.Writes = append(part.Writes, write)
+	}
+	for i, part := range commit.Parts {
+		if _, isNamed := wire.FindPart(named, part.Shard); !isNamed {
+			p.addedPartIndexes = append(p.addedPartIndexes, i)
+		}
+	}
+	return len(p.entryWrites)
+}
+
+// RemoveAddedVersions makes versions, which has one element per part, parallel to the parts before AddWrites.
+func (p *Plan) RemoveAddedVersions(versions []uint64) []uint64 {
+	if p != nil {
+		for _, i := range slices.Backward(p.addedPartIndexes) {
+			versions = slices.Delete(versions, i, i+1)
+		}
+	}
+	return versions
+}
+
+// AppendViolationReads appends the reads that must be current for violation to be real. isGuessed is set if it
+// may be due to a guess: the commit may release the entry after all.
+func (p *Plan) AppendViolationReads(parts []*wire.Part, violation *wire.UniqueViolation) (_ []*wire.Part, isGuessed bool) {
+	if p == nil {
+		return parts, false
+	}
+	for _, read := range p.bodyReads {
+		for _, body := range read.Reads {
+			if body.Key == violation.Key || body.Key == violation.ExistingKey {
+				part := wire.OpenPart(&parts, read.Shard)
+				part.Reads = append(part.Reads, body)
+			}
+		}
+	}
+	return parts, slices.ContainsFunc(p.unknownWrites, func(write unknownWrite) bool { return write.Key == violation.ExistingKey })
+}

@@ -1,0 +1,225 @@
+package link
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/accrual"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/health"
+)
+
+// TickInterval is the planned time between two calls of Tick.
+const TickInterval = timeouts.Tick
+
+// detector is the failure detector of one link. Only replication peers, servers that owe a reply
+// and suspected servers are pinged.
+type detector struct {
+	isReplicationPeer bool
+	isBroken          bool // the connection broke, and nothing has arrived since
+	isUnreachable     bool // the server reports that it does not hear us
+	isDegraded        bool
+	isCatchingUp      bool
+	healthScore       time.Duration
+
+	// As of the last tick or batch. Failed lasts until the next batch.
+	level                            accrual.Level
+	roundTrip, retransmissionTimeout time.Duration
+
+	heardAt, pingedAt, changedAt time.Duration
+	expectingSince               time.Duration // 0 if no reply is due
+	// When the last batch with messages arrived, and the smoothed time between such batches.
+	trafficAt, trafficInterval time.Duration
+
+	sampleRound     uint64        // the ping being timed, or 0
+	sampleSentAt    time.Duration // in the monitor's running time
+	latestRoundTrip time.Duration
+}
+
+func (d *detector) isSilent() bool { return d.level == accrual.Failed }
+
+func (d *detector) isSuspected() bool { return d.isBroken || d.isSilent() || d.isUnreachable }
+
+func (l *link) isAlive() bool { return l.incarnation != 0 && !l.isSuspected() }
+
+func (d *detector) expectReply(now time.Duration) {
+	if d.expectingSince == 0 {
+		d.expectingSince = now
+	}
+}
+
+// recordPing follows the sending of batch, and adds the parts of this server's health score to it.
+func (t *Table) recordPing(l *link, batch *wire.PeerBatch) {
+	now := t.process.Now
+	l.pingedAt = now
+	l.accrual.RecordProbe(now)
+	if l.sampleRound == 0 {
+		l.sampleRound, l.sampleSentAt = t.round, t.monitor.GetRunningTime(now)
+	}
+	batch.NearestRoundTripUs = uint32(t.nearestRoundTrip.Microseconds())
+	batch.SyncLatencyMs = uint32(t.process.RecentSyncLatency.Milliseconds())
+	batch.TickLagMs = uint32(t.tickLag.Milliseconds())
+}
+
+func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
+	now := t.process.Now
+	isNewConnection := l.isBroken || l.heardAt == 0
+	if isNewConnection { // the silence was no delay
+		l.accrual.Reset()
+	}
+	l.accrual.RecordMessage(now)
+	if isNewConnection || isReset || l.isSilent() { // the timed ping may have been lost
+		l.sampleRound = 0
+	}
+	if l.sampleRound != 0 && l.echoedRound >= l.sampleRound {
+		l.sampleRound, l.latestRoundTrip = 0, t.monitor.GetRunningTime(now)-l.sampleSentAt
+		if health.IsOutlier(l.latestRoundTrip, l.roundTrip) { // the cause may be this server's own network
+			t.resamplesUntil = now + timeouts.Stall
+		}
+		l.accrual.RecordRoundTrip(l.latestRoundTrip)
+		l.roundTrip, l.retransmissionTimeout = l.accrual.GetRoundTrip(), l.accrual.GetRetransmissionTimeout()
+	}
+	if len(batch.Messages) > 0 {
+		l.trafficInterval += (min(now-l.trafficAt, timeouts.Poll) - l.trafficInterval) / 8
+		l.trafficAt = now
+	}
+	l.heardAt, l.expectingSince, l.isBroken, l.level = now, 0, false, accrual.Responsive
+	l.isUnreachable, l.isDegraded, l.isCatchingUp = batch.Unreachable, batch.Degraded, batch.CatchingUp
+	if batch.Ping {
+		l.healthScore = health.ComputeScore(time.Duration(batch.NearestRoundTripUs)*time.Microsecond,
+			time.Duration(batch.SyncLatencyMs)*time.Millisecond, time.Duration(batch.TickLagMs)*time.Millisecond)
+	}
+}
+
+// needsPing pings a monitored server after timeouts.Poll of silence, or after one tick while its batches are less than a
+// tick apart. A replication peer is pinged at least every timeouts.Stall, which measures the round trip and carries the
+// health score. With dense traffic, or after an unusual sample, that is every timeouts.Poll.
+func (t *Table) needsPing(l *link) bool {
+	now := t.process.Now
+	hasDenseTraffic := l.trafficInterval < TickInterval && now-l.trafficAt < timeouts.Poll
+	switch {
+	case l.isReplicationPeer && hasDenseTraffic && now-l.heardAt >= TickInterval && !l.accrual.HasProbe():
+		return true
+	case now-l.pingedAt < timeouts.Poll:
+		return false
+	case t.isIdle && l.isReplicationPeer && !l.isSuspected() && l.expectingSince == 0:
+		return l.needsIdlePing(now)
+	case l.isSuspected(), l.isReplicationPeer && (hasDenseTraffic || now < t.resamplesUntil):
+		return true
+	case l.isReplicationPeer && (now-l.heardAt >= timeouts.Poll || now-l.pingedAt >= timeouts.Stall):
+		return true
+	}
+	return l.expectingSince != 0 && now-l.expectingSince >= timeouts.Poll
+}
+
+// Tick pings and suspects servers.
+func (t *Table) Tick() {
+	now := t.process.Now
+	t.tickLag = health.SmoothTickLag(t.tickLag, now-t.lastTick, t.monitor.Tick(now, TickInterval))
+	t.lastTick = now
+	t.updatePosition()
+	for _, l := range t.links {
+		if l.server == t.process.Server {
+			continue
+		}
+		t.tickPath(l)
+		if l.deferredUntil != 0 && now >= l.deferredUntil {
+			t.openBatch(l)
+		}
+		if t.needsPing(l) {
+			t.probe(l)
+		}
+		if !l.isSilent() {
+			t.updateLevel(l)
+		}
+	}
+	t.updateUnresponsiveServers()
+}
+
+// probe pings the server. One that has left the layout cannot answer, and is suspected in the same time.
+func (t *Table) probe(l *link) {
+	l.accrual.RecordProbe(t.process.Now)
+	if t.process.Layout.FindServer(l.server) != nil {
+		t.Ping(l.server)
+	}
+}
+
+func (t *Table) updateLevel(l *link) {
+	wasAlive := l.isAlive()
+	l.level = l.accrual.GetLevel(t.process.Now)
+	if !l.isSilent() {
+		return
+	}
+	t.process.Counters.Suspicions++
+	if wasAlive && l.isReplicationPeer && !l.accrual.IsReported() {
+		t.shareSuspicion(l.server)
+	}
+	t.reportChange(l, false)
+}
+
+// IsAlive reports whether server has been heard and messages seem to flow both ways.
+func (t *Table) IsAlive(server uint32) bool { return t.get(server).isAlive() }
+
+// IsSuspected reports whether server was expected to answer and has not.
+func (t *Table) IsSuspected(server uint32) bool { return t.get(server).isSuspected() }
+
+// CanTakeWork reports whether server is neither suspected, degraded nor catching up.
+func (t *Table) CanTakeWork(server uint32) bool {
+	l := t.get(server)
+	return !l.isSuspected() && !l.isDegraded && !l.isCatchingUp
+}
+
+// IsCatchingUp reports whether server has returned, and its replicas are not current yet.
+func (t *Table) IsCatchingUp(server uint32) bool { return t.get(server).isCatchingUp }
+
+// SetCatchingUp sets what IsCatchingUp reports for this server, here and on the others.
+func (t *Table) SetCatchingUp(isCatchingUp bool) { t.get(t.process.Server).isCatchingUp = isCatchingUp }
+
+// IsDegraded reports whether server has asked not to be given work.
+func (t *Table) IsDegraded(server uint32) bool { return t.get(server).isDegraded }
+
+// GetStableDuration returns the time since the link to server last changed.
+func (t *Table) GetStableDuration(server uint32) time.Duration {
+	return t.process.Now - t.get(server).changedAt
+}
+
+// GetRoundTrip returns the smoothed round trip to server.
+func (t *Table) GetRoundTrip(server uint32) time.Duration { return t.get(server).roundTrip }
+
+// GetRetransmissionTimeout returns the time within which server nearly always answers a ping.
+func (t *Table) GetRetransmissionTimeout(server uint32) time.Duration {
+	return t.get(server).retransmissionTimeout
+}
+
+// SetDegraded sets what this server tells the others about itself.
+func (t *Table) SetDegraded(isDegraded bool) {
+	if isDegraded != t.isDegraded {
+		self := t.get(t.process.Server)
+		t.isDegraded, self.isDegraded = isDegraded, isDegraded
+		t.reportChange(self, false)
+	}
+}
+
+// SetReplicationPeers names the servers that are monitored even when no work is in flight.
+func (t *Table) SetReplicationPeers(servers []uint32) {
+	for _, l := range t.links {
+		l.isReplicationPeer = false
+	}
+	for _, server := range servers {
+		t.get(server).isReplicationPeer = true
+	}
+}
+
+// IsReplicationPeer reports whether server shares a replica set with this one.
+func (t *Table) IsReplicationPeer(server uint32) bool { return t.get(server).isReplicationPeer }
+
+// ExpectReply reports that a request to server is still unanswered, so that it is pinged, and
+// suspected if it stays silent.
+func (t *Table) ExpectReply(server uint32) { t.get(server).expectReply(t.process.Now) }
+
+// IsResponsive reports whether server is a good choice for work that any server can do.
+func (t *Table) IsResponsive(server uint32) bool {
+	l := t.get(server)
+	return l.incarnation != 0 && l.level == accrual.Responsive && t.CanTakeWork(server) &&
+		(l.expectingSince == 0 || t.process.Now-l.expectingSince < timeouts.Poll)
+}

@@ -1,0 +1,78 @@
+package link
+
+import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+
+// Each method encodes its message at once. They take concrete types, because a message passed as an
+// interface would have to be on the heap.
+
+// SendAccept sends an encoded Accept.
+func (t *Table) SendAccept(server uint32, encoded []byte) {
+	copy(t.Send(server).ReserveMessage(wire.KindAccept, len(encoded)), encoded)
+}
+
+// SendAccepted sends phase 2b.
+func (t *Table) SendAccepted(server uint32, m *wire.Accepted) {
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindAccepted, m.SizeVT())))
+}
+
+// SendPrepare sends a Prepare, and expects a reply.
+func (t *Table) SendPrepare(server uint32, m *wire.Prepare) {
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.SendRequest(server).ReserveMessage(wire.KindPrepare, m.SizeVT())))
+}
+
+// SendVoteReply sends a vote or refusal.
+func (t *Table) SendVoteReply(server uint32, m *wire.VoteReply) {
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindVoteReply, m.SizeVT())))
+}
+
+// SendDecisionRequest sends a Decide, Probe, Seal or Revoke.
+func (t *Table) SendDecisionRequest(server uint32, m *wire.DecisionRequest) {
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindDecisionRequest, m.SizeVT())))
+}
+
+// SendAnswer sends an Answer, deferred if it is to a Decide.
+func (t *Table) SendAnswer(server uint32, m *wire.Answer) {
+	var batch *wire.PeerBatch
+	if m.State == wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED {
+		batch = t.sendDeferred(server, cleanupDeferralTimeout)
+	} else {
+		batch = t.Send(server)
+	}
+	wire.MustEncode(m.MarshalToSizedBufferVT(batch.ReserveMessage(wire.KindAnswer, m.SizeVT())))
+}
+
+// SendShardRequest sends a read, validation or scan, and expects a reply.
+func (t *Table) SendShardRequest(server uint32, m *wire.ShardRequest) {
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.SendRequest(server).ReserveMessage(wire.KindShardRequest, m.SizeVT())))
+}
+
+// SendShardNotification sends a ShardRequest that has no response.
+func (t *Table) SendShardNotification(server uint32, m *wire.ShardRequest) {
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindShardRequest, m.SizeVT())))
+}
+
+// SendShardResponse answers a ShardRequest.
+func (t *Table) SendShardResponse(server uint32, m *wire.ShardResponse) {
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindShardResponse, m.SizeVT())))
+}
+
+// SendEncodedShardResponse is SendShardResponse for an encoded message.
+func (t *Table) SendEncodedShardResponse(server uint32, encoded []byte) {
+	copy(t.Send(server).ReserveMessage(wire.KindShardResponse, len(encoded)), encoded)
+}
+
+// SendInvalidation sends a deferred Invalidation.
+func (t *Table) SendInvalidation(server uint32, m *wire.Invalidation) {
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server, deferralTimeout).ReserveMessage(wire.KindInvalidation, m.SizeVT())))
+}
+
+// SendDeferredWatchPush sends push, which it keeps until then, with the link's next batch.
+func (t *Table) SendDeferredWatchPush(server uint32, push *wire.WatchPush) {
+	batch := t.sendDeferred(server, deferralTimeout)
+	batch.WatchPushes = append(batch.WatchPushes, push)
+}
+
+// SendAcknowledge sends a client's acknowledgement, deferred.
+func (t *Table) SendAcknowledge(server uint32, m *wire.Acknowledge) {
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server, cleanupDeferralTimeout).ReserveMessage(wire.KindAcknowledge, m.SizeVT())))
+}

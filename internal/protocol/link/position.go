@@ -1,0 +1,43 @@
+package link
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/protocol/health"
+)
+
+// updatePosition summarizes the links to the replication peers.
+func (t *Table) updatePosition() {
+	peerCount, confirmedCount := 0, 0
+	t.nearestRoundTrip, t.peerScores = 0, t.peerScores[:0]
+	for _, l := range t.links {
+		if !l.isReplicationPeer || l.server == t.process.Server {
+			continue
+		}
+		peerCount++
+		if !l.isAlive() {
+			continue
+		}
+		if len(t.peerScores) == 0 || l.latestRoundTrip < t.nearestRoundTrip {
+			t.nearestRoundTrip = l.latestRoundTrip
+		}
+		t.peerScores = append(t.peerScores, l.healthScore)
+		if t.isPathConfirmed(l) {
+			confirmedCount++
+		}
+	}
+	reachedCount := len(t.peerScores)
+	if t.isIsolated { // a path trial makes a link seem alive for one timeout, even if no path works both ways
+		reachedCount = confirmedCount
+	}
+	t.isIsolated = reachedCount < min(peerCount, int(t.process.Layout.FaultTolerance))
+}
+
+// IsIsolated reports whether this server reaches too few replication peers to be part of any quorum.
+func (t *Table) IsIsolated() bool { return t.isIsolated }
+
+// GetHealthScores returns the score of this server, whose current sync has taken syncDelay so far, and those
+// of its live replication peers. The caller may reorder peerScores, which is valid until the next tick.
+func (t *Table) GetHealthScores(syncDelay time.Duration) (score time.Duration, peerScores []time.Duration) {
+	return health.ComputeScore(t.nearestRoundTrip, syncDelay, t.tickLag), t.peerScores
+}

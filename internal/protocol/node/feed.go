@@ -1,0 +1,34 @@
+package node
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/protocol/feed"
+	"github.com/dalmoor-freight/qgraph/internal/storage/changelog"
+)
+
+// blocksPerPage sets the size of the change log's blocks. A page reads at least one block of every shard.
+const blocksPerPage = 256
+
+func (n *Node) openChangeLog() (err error) {
+	n.changes, err = changelog.Open(changelog.Config{
+		Store: n.store, RunAsync: n.env.RunAsync, ShardCount: len(n.replicas), HandleFlush: n.writeCheckpointOnceSynced,
+		SegmentBytes: n.limits.ChangeSegmentBytes, BlockBytes: n.limits.FeedPageBytes / blocksPerPage,
+	})
+	return err
+}
+
+func (n *Node) startFeed() {
+	n.feed = feed.NewService(feed.Config{
+		Process: n.process, Links: n.links, Routes: n.routes, Log: n.changes, Leaders: n.shards,
+		SendRequest: n.frontend.SendFeedRequest, Session: n.frontend.OpenInternalSession("(consumers)"),
+		RunAsync: n.env.RunAsync, RunExclusively: n.executors.RunExclusively,
+		PageBytes: n.limits.FeedPageBytes, CacheBytes: n.limits.FeedCacheBytes,
+	})
+	n.frontend.ServeFeed = n.feed.HandleRequest
+}
+
+// SetWallTime tells the time of day at the last SetTime. The change feed labels commits with it.
+func (n *Node) SetWallTime(now time.Time) {
+	n.process.WallTimeOffset = time.Duration(now.UnixNano()) - n.process.Now
+}

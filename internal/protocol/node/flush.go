@@ -1,0 +1,78 @@
+package node
+
+// Flush handles the queued inputs and emits what all inputs since the last call have produced. It may
+// leave the executors running, and then emits their results in a later call. It reports whether another
+// flush is due even if no input arrives.
+func (n *Node) Flush() (hasMoreWork bool) {
+	n.process.Scheduler.Run(n.process.Now, n.process.GetClusterTime())
+	n.handleQueuedInputs()
+	n.appendLog()
+	n.links.Flush(n.sendToServer)
+	n.frontend.Flush(n.sendToClient)
+	if !n.executors.IsForked() {
+		for _, l := range n.paxos.Executors {
+			l.ApplyBacklogs()
+		}
+		n.maintainCache()
+	}
+	n.updateIdleness()
+	return n.hasLocalWork() || n.process.Scheduler.CountQueuedRequests() > 0
+}
+
+// handleQueuedInputs repeats until this server has no message for itself.
+func (n *Node) handleQueuedInputs() {
+	for {
+		if n.executors.IsForked() && n.env.IsParallelWorkDone() {
+			n.joinExecutors()
+		}
+		if batch := n.links.TakeLocalBatch(); batch != nil {
+			n.dispatch(n.process.Server, batch)
+		}
+		if !n.executors.IsForked() && n.isWorthForking() {
+			n.forkExecutors()
+		}
+		n.drainFrontendInbox()
+		n.feed.RunContinuations()
+		if n.routes.TakeChange() {
+			n.commits.Advance(true)
+			n.frontend.Advance()
+		}
+		if !n.executors.IsForked() {
+			n.runExecutorsSerially()
+		}
+		if !n.hasLocalWork() {
+			return
+		}
+	}
+}
+
+func (n *Node) hasLocalWork() bool {
+	return n.links.HasLocalBatch() || n.routes.HasChanged() || n.feed.HasContinuations()
+}
+
+// runExecutorsSerially flushes only after the last local message, so that a shard sends one Accept.
+func (n *Node) runExecutorsSerially() {
+	n.drainExecutorInboxes()
+	if n.hasLocalWork() {
+		return
+	}
+	n.paxos.AdvanceCatchUps()
+	for _, l := range n.paxos.Executors {
+		l.Flush()
+	}
+}
+
+func (n *Node) appendLog() {
+	if n.executors.IsForked() {
+		return
+	}
+	if batch := n.paxos.TakeLogBatch(); batch != nil {
+		n.env.AppendLog(batch)
+	}
+}
+
+// maintainCache follows appendLog.
+func (n *Node) maintainCache() {
+	n.considerCheckpoint()
+	n.cache.Evict()
+}

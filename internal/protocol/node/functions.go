@@ -1,0 +1,40 @@
+package node
+
+import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+
+// FunctionCatalog is the server's list of deployed functions. Every batch carries its generation, so a server that
+// has missed a deployment learns that before it can lead a shard again.
+type FunctionCatalog interface {
+	GetGeneration() uint64
+	ObserveGeneration(server uint32, generation uint64)
+}
+
+// SetFunctionCatalog precedes Start.
+func (n *Node) SetFunctionCatalog(catalog FunctionCatalog) { n.functions = catalog }
+
+func (n *Node) writeCatalogGeneration(batch *wire.PeerBatch) {
+	if n.functions != nil && !batch.PathProbe {
+		batch.CatalogGeneration = n.functions.GetGeneration()
+	}
+}
+
+func (n *Node) readCatalogGeneration(from uint32, batch *wire.PeerBatch) {
+	if batch.CatalogGeneration != 0 && n.functions != nil {
+		n.functions.ObserveGeneration(from, batch.CatalogGeneration)
+	}
+}
+
+// ReadConcurrently implements callworker.Replicas. Unlike most methods, it may be called from any goroutine.
+func (n *Node) ReadConcurrently(shard uint32, key string, keyHash uint64, item *wire.Item) (found bool) {
+	return n.shards.ReadConcurrently(shard, key, keyHash, item)
+}
+
+// FindVotedVersion implements callworker.Replicas. It too may be called from any goroutine.
+func (n *Node) FindVotedVersion(shard uint32, keyHash uint64) uint64 {
+	return n.shards.FindVotedVersion(shard, keyHash)
+}
+
+// InspectCall implements callworker.Replicas. It too may be called from any goroutine.
+func (n *Node) InspectCall(shard uint32, id wire.AttemptID) (isLeader, isRefused bool) {
+	return n.shards.InspectCall(shard, id)
+}

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/health"
+)
+
+// A link that has just returned may be relayed until its direct path is probed. The status omits that.
+const minReportedRelayDuration = 1500 * time.Millisecond
+
+// fitness decides whether the server should lead.
+type fitness struct {
+	isDegradedByRequest bool
+	health              health.Tracker
+}
+
+// SetDegraded makes the server hand over all leadership and take none, or ends that.
+func (n *Node) SetDegraded(isDegraded bool) {
+	n.drainInboxes()
+	n.isDegradedByRequest = isDegraded
+	n.checkHealth()
+}
+
+// CountDegradedPredecessors returns the number of live, degraded servers with a lower ID than this one.
+func (n *Node) CountDegradedPredecessors() (count int) {
+	for _, server := range n.process.Layout.Servers {
+		if server.Id < n.process.Server && n.links.IsAlive(server.Id) && n.links.IsDegraded(server.Id) {
+			count++
+		}
+	}
+	return count
+}
+
+// IsSlow reports whether this server is much slower than most of its replication peers.
+func (n *Node) IsSlow() bool { return n.health.IsSlow() }
+
+// IsCatchingUp reports whether this server has returned, and its replicas are not current yet.
+func (n *Node) IsCatchingUp() bool { return n.links.IsCatchingUp(n.process.Server) }
+
+// IsUnhealthySessionServer reports whether clients are better served by another server.
+func (n *Node) IsUnhealthySessionServer() bool { return n.links.IsIsolated() || n.health.IsSlow() }
+
+func (n *Node) checkHealth() {
+	n.process.RecentSyncLatency = max(n.paxos.EstimateSyncLatency(), n.paxos.GetSyncDelay())
+	score, peerScores := n.links.GetHealthScores(n.paxos.GetSyncDelay())
+	n.health.Update(n.process.Now, score, peerScores)
+
+	// A server that leads has not been away. It is behind only on new replicas, or briefly.
+	isBehind := n.paxos.IsBehind() || len(n.incoming) > 0
+	wasCatchingUp := n.links.IsCatchingUp(n.process.Server)
+	isCatchingUp := isBehind && (wasCatchingUp || n.shards.CountLeaders() == 0)
+	if isCatchingUp != wasCatchingUp {
+		n.links.SetCatchingUp(isCatchingUp)
+		n.pingAllServers()
+	}
+
+	isDegraded := n.isDegradedByRequest || n.health.IsDegraded()
+	if isDegraded != n.links.IsDegraded(n.process.Server) {
+		n.links.SetDegraded(isDegraded)
+		n.pingAllServers()
+	}
+}
+
+// GetRetainedLogBytes returns the size of the applied log entries in memory.
+func (n *Node) GetRetainedLogBytes() int { return n.paxos.GetRetainedLogBytes() }
+
+// GetStatus describes the server.
+func (n *Node) GetStatus() *wire.NodeStatus { return n.CaptureStatus().CloneVT() }
+
+// CaptureStatus is GetStatus, but its result shares immutable messages with the Node.
+func (n *Node) CaptureStatus() *wire.NodeStatus {
+	n.joinExecutors()
+	state := n.process
+	status := &wire.NodeStatus{
+		Server: state.Server, Incarnation: state.Incarnation, Ready: true, Degraded: n.links.IsDegraded(state.Server),
+		LayoutVersion: state.Layout.Version, Counters: n.executors.SumCounters(), RoutableShardCount: uint32(n.routes.CountRoutable()),
+		CommitLatencyCounts: slices.Clone(state.CommitLatency[:]),
+		Gauges: map[string]uint64{
+			"led_shards":                uint64(n.CountLedShards()),
+			"attempts_in_progress":      uint64(n.commits.CountRows()),
+			"cache_bytes":               uint64(n.cache.GetUsedBytes()),
+			"retained_log_bytes":        uint64(n.paxos.GetRetainedLogBytes()),
+			"sync_latency_microseconds": uint64(n.paxos.GetSyncLatency().Microseconds()),
+			"vote_latency_microseconds": uint64(n.commits.GetVoteLatency().Microseconds()),
+			"damaged_replicas":          uint64(len(n.damagedShards)),
+			"incoming_transfer_bytes":   uint64(n.countBufferedBytes()),
+			"outgoing_transfers":        uint64(len(n.outgoing)),
+		},
+	}
+	for number, data := range n.replicas {
+		replica := n.getReplicaStatus(data)
+		if replica != nil {
+			status.Replicas = append(status.Replicas, replica)
+		}
+		if slices.Contains(state.Layout.Shards[number].Servers, state.Server) && (!replica.GetIsVoter() || replica.Leader == 0) {
+			status.Ready = false
+		}
+	}
+	for _, server := range state.Layout.Servers {
+		if n.links.IsSuspected(server.Id) {
+			status.SuspectedServers = append(status.SuspectedServers, server.Id)
+		}
+		if n.links.IsRelayed(server.Id) && n.links.GetStableDuration(server.Id) >= minReportedRelayDuration {
+			status.RelayedServers = append(status.RelayedServers, server.Id)
+		}
+	}
+	n.shards.AddStatus(status)
+	n.frontend.AddStatus(status)
+	n.feed.AddStatus(status)
+	state.Scheduler.AddStatus(status)
+	n.recentPlacement.addGauges(status, state.Now)
+	return status
+}
+
+func (n *Node) getReplicaStatus(data *replicaData) *wire.ReplicaStatus {
+	if data == nil {
+		return nil
+	}
+	status := data.replica.GetStatus()
+	if status != nil {
+		status.AccessCount = data.shard.GetAccessCount()
+	}
+	for _, t := range n.outgoing {
+		if t.data == data && status != nil {
+			status.TransferredBytes += uint64(t.sentBytes)
+		}
+	}
+	return status
+}

@@ -1,0 +1,37 @@
+package advisory
+
+import (
+	"slices"
+	"time"
+)
+
+// A function that is slow in every run must block the writers of its objects, or starve. These rules keep any other
+// transaction from waiting for two such runs in a row (journal/performance-cliffs.md).
+
+// slowLockGap separates two slow locks of one shard. It covers the restart of the requests that the first has refused.
+const slowLockGap = 30 * time.Millisecond
+
+func (l *Lock[W]) conflictsWith(other *Lock[W]) bool {
+	isLockedByOther := func(key string) bool { return slices.Contains(other.queuedKeys, key) }
+	return l.Transaction != other.Transaction &&
+		(slices.ContainsFunc(l.queuedKeys, isLockedByOther) || l.readsKeyOf(other) || other.readsKeyOf(l))
+}
+
+// shouldYield reports whether lock should release its other parts and start again later, instead of waiting.
+func (t *Table[W]) shouldYield(lock *Lock[W], now time.Duration) bool {
+	if !lock.MayYield {
+		return false
+	}
+	if lock.IsSlow && (now < t.nextSlowLockAt || t.overtakesWriter(lock)) {
+		return true
+	}
+	return slices.ContainsFunc(t.granted, func(other *Lock[W]) bool { return other.IsSlow && lock.conflictsWith(other) })
+}
+
+// overtakesWriter reports whether another request waits for a key that lock only reads.
+func (t *Table[W]) overtakesWriter(lock *Lock[W]) bool {
+	return lock.Reads != nil && slices.ContainsFunc(t.readWaiters, func(other *Lock[W]) bool {
+		isOnlyRead := func(key string) bool { return lock.Reads.HasBody(key) && !slices.Contains(lock.Keys, key) }
+		return !other.isGranted && !other.isRemoved && slices.ContainsFunc(other.queuedKeys, isOnlyRead)
+	})
+}

@@ -1,0 +1,102 @@
+package participant
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/outcome"
+)
+
+// A vote lists the calls that this shard retains. Each gets an outcome record, with its result, if the vote
+// commits, and none if it aborts, so that the server can rerun the call (C1). spec/call checks these rules.
+
+// maxRecordBytesForCalls keeps a shard's records well within the frame that transfers them.
+const maxRecordBytesForCalls = 32 << 20
+
+// resultMeter estimates the bytes of the results that an executor's replicas keep in memory until their low watermarks pass them.
+type resultMeter struct {
+	period                      int64 // counts multiples of Config.LowWatermarkLag
+	currentBytes, previousBytes int
+}
+
+// addResultBytes returns the bytes of this period and the previous one.
+func (n *Executor) addResultBytes(byteCount int) (recentBytes int) {
+	m := &n.results
+	if period := int64(n.Process.Now / n.host.LowWatermarkLag); period == m.period+1 {
+		*m = resultMeter{period: period, previousBytes: m.currentBytes}
+	} else if period != m.period {
+		*m = resultMeter{period: period}
+	}
+	m.currentBytes += byteCount
+	return m.currentBytes + m.previousBytes
+}
+
+// hasRoomForResults always accepts results that are about as small as their records.
+func (l *leader) hasRoomForResults(calls []*wire.CallRecord) bool {
+	const smallResultBytes = 128
+	return !slices.ContainsFunc(calls, func(call *wire.CallRecord) bool { return len(call.Result) > smallResultBytes }) ||
+		l.records.CountBytes() <= maxRecordBytesForCalls && l.executor.addResultBytes(0) <= l.host.CallResultBytes/len(l.host.Executors)
+}
+
+// checkCalls refuses r, or makes it wait, unless each of its calls is above the low watermark and has no other outcome.
+func (l *leader) checkCalls(r *request) bool {
+	calls := r.prepare.Part.Calls
+	if !l.hasRoomForResults(calls) {
+		l.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED,
+			"the results of recent calls fill their share of the memory of server %d", l.executor.Process.Server))
+		return false
+	}
+	var refusedNonces []uint64
+	isListed := make(map[wire.AttemptID]bool, len(calls))
+	for _, call := range calls {
+		id := call.GetAttemptID()
+		if earlier := l.callVotes.get(id); earlier != nil && !earlier.isDecideLogged {
+			l.waitFor(r, earlier.lockOwner) // its abort is on the way
+			return false
+		}
+		isRepeated := id == getPrepareID(r.prepare) || isListed[id]
+		isListed[id] = true
+		if isRepeated || id.Time <= l.garbageCollector.loggedLowWatermark || l.hasRecord(id) || l.findCallVote(id) != nil {
+			refusedNonces = append(refusedNonces, id.Nonce)
+		}
+	}
+	if len(refusedNonces) > 0 {
+		l.executor.Process.Counters.CallsRefused += uint64(len(refusedNonces))
+		l.refuse(r, &wire.Failure{
+			Code: wire.Code_CODE_RETRY, Message: "a call is too old or has an outcome", RefusedCallNonces: refusedNonces,
+		})
+	}
+	return len(refusedNonces) == 0
+}
+
+// findCallVote returns the open vote that lists the call id and may commit, or nil.
+func (l *leader) findCallVote(id wire.AttemptID) *vote {
+	if v := l.callVotes.get(id); v != nil && !v.lockOwner.IsAborting {
+		return v
+	}
+	return nil
+}
+
+func (l *leader) openCalls(v *vote) {
+	for _, call := range v.Part.Calls {
+		l.callVotes.set(call.GetAttemptID(), v)
+		l.garbageCollector.awaitAcknowledgement(call.GetAttemptID())
+	}
+}
+
+func (l *leader) closeCalls(v *vote) {
+	for _, call := range v.Part.Calls {
+		if id := call.GetAttemptID(); l.callVotes.get(id) == v {
+			if l.callVotes.delete(id); v.lockOwner.IsAborting {
+				l.garbageCollector.acknowledge(id)
+			}
+		}
+	}
+}
+
+func (s *Shard) addCallRecords(part *wire.Part) {
+	for _, call := range part.Calls {
+		s.executor.addResultBytes(len(call.Result))
+		s.records.Add(outcome.Record{ID: call.GetAttemptID(), IsCommitted: true, IsRetaining: true, CallResult: call.Result})
+	}
+}

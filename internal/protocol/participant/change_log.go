@@ -1,0 +1,56 @@
+package participant
+
+import (
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+var originMissing = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the attempt began before its server knew that changes are retained"}
+
+// logChange adds a commit that is being applied to the change log (H7). Its vote tells whether it is retained, so all
+// replicas agree whatever their layouts are.
+func (s *Shard) logChange(v *wire.Vote, commitTime committime.Time, version uint64) {
+	part := v.Part
+	switch {
+	case len(part.Origin) == 0:
+		s.changes.SkipCommit(commitTime)
+	case len(part.Writes) == 1 && part.Writes[0].Key == keyspace.ConsumerTableKey:
+	case len(part.Writes)+len(part.Adds) > 0:
+		s.changes.Append(&wire.LoggedChange{
+			CommitTime: commitTime, Index: s.replica.GetAppliedIndex(), AttemptTime: v.AttemptTime, AttemptNonce: v.AttemptNonce,
+			Version: version, Writes: part.Writes, Adds: part.Adds, Origin: part.Origin,
+		})
+	}
+}
+
+// ResolveChanges implements feed.Leaders.
+func (h *Host) ResolveChanges(shard uint32, proposed committime.Time, done func(resolved committime.Time, failure *wire.Failure)) {
+	l := h.findLeader(shard)
+	if l == nil {
+		done(0, notLeader)
+		return
+	}
+	h.CloseTime(shard, proposed, false, func(closed committime.Time) {
+		if closed == 0 || h.findLeader(shard) != l {
+			done(0, notLeader)
+		} else {
+			done(l.resolveChanges(closed))
+		}
+	})
+}
+
+// resolveChanges fails while a vote from before the retention is undecided. Its commit would expire every new cursor.
+func (l *leader) resolveChanges(closed committime.Time) (committime.Time, *wire.Failure) {
+	for v := range l.allOpenVotes {
+		if len(v.Part.Origin) == 0 {
+			return 0, originMissing
+		}
+	}
+	resolved := l.findResolvedTime(closed)
+	if resolved < l.closedTime {
+		l.replica.Expedite() // a decision may have been waiting for the next entry since the last call
+	}
+	l.closedTime = closed
+	return resolved, nil
+}

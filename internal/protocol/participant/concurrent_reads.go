@@ -1,0 +1,104 @@
+package participant
+
+import (
+	"sync/atomic"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+// leaderView is the part of a leader that other goroutines may read.
+type leaderView struct {
+	partition          atomic.Pointer[storage.Partition] // nil unless this server leads the shard
+	loggedLowWatermark atomic.Uint64
+}
+
+// votedVersions is a direct-mapped table of the writes of this server's open votes. A slot has a version above
+// versionTagBits of its key's hash. A write that is missing costs a refused attempt, and a wrong one a request.
+type votedVersions struct {
+	isUsed atomic.Bool // false until the first call
+	slots  [1 << 15]atomic.Uint64
+}
+
+const versionTagBits = 12
+
+// findSlot returns the slot of a key on shard, and its value for version. A move writes one key on several shards.
+func (t *votedVersions) findSlot(shard uint32, keyHash, version uint64) (slot *atomic.Uint64, value uint64) {
+	index := (keyHash>>49 + uint64(shard)) % uint64(len(t.slots))
+	return &t.slots[index], version<<versionTagBits | keyHash>>32%(1<<versionTagBits)
+}
+
+func (l *leader) addVotedVersions(v *vote) {
+	if table := l.host.votedVersions; table.isUsed.Load() {
+		_, writes, _ := v.lockOwner.SplitEntries(v.Part)
+		for i, o := range writes {
+			if write := v.Part.Writes[i]; write.Delete || write.Relocation.GetVersion() == 0 { // a move keeps the version
+				slot, value := table.findSlot(l.number, o.KeyHash, v.lockOwner.Version)
+				slot.Store(value)
+			}
+		}
+	}
+}
+
+// removeVotedVersions follows the chosen decision of v, or the end of the leadership.
+func (l *leader) removeVotedVersions(v *vote) {
+	if table := l.host.votedVersions; table.isUsed.Load() {
+		_, writes, _ := v.lockOwner.SplitEntries(v.Part)
+		for _, o := range writes {
+			slot, value := table.findSlot(l.number, o.KeyHash, v.lockOwner.Version)
+			slot.CompareAndSwap(value, 0)
+		}
+	}
+}
+
+func (l *leader) removeAllVotedVersions() {
+	for _, v := range l.votes {
+		l.removeVotedVersions(v)
+	}
+	for _, entry := range l.unchosen {
+		if entry.vote != nil && entry.vote.index == entry.index {
+			l.removeVotedVersions(entry.vote)
+		}
+	}
+}
+
+// FindVotedVersion returns the version of the last write of a key in an open vote of this server, or 0.
+// Any goroutine may call it. The result is a hint.
+func (h *Host) FindVotedVersion(shard uint32, keyHash uint64) uint64 {
+	if !h.votedVersions.isUsed.Load() {
+		h.votedVersions.isUsed.Store(true)
+	}
+	slot, tag := h.votedVersions.findSlot(shard, keyHash, 0)
+	if value := slot.Load(); value%(1<<versionTagBits) == tag {
+		return value >> versionTagBits
+	}
+	return 0
+}
+
+// ReadConcurrently sets item to a committed body of key, if this server leads shard and has the body in memory.
+// Any goroutine may call it. The copy gets no subscription, and like a cached one it must be validated.
+func (h *Host) ReadConcurrently(shard uint32, key string, keyHash uint64, item *wire.Item) (found bool) {
+	partition := h.leaderViews[shard].partition.Load()
+	if partition == nil {
+		return false
+	}
+	body := mustDecodeBody(partition.CopyConcurrently(storage.Bodies, key, keyHash))
+	*item = wire.Item{Key: key, Version: body.Version, Content: body.Content, Clock: body.Clock}
+	if len(body.Placement) > 0 {
+		item.Location = wire.EncodeLocation(shard)
+	}
+	return !body.isAbsent()
+}
+
+// recentAborts is a direct-mapped table of the nonces that this server's leaders have aborted without a vote.
+type recentAborts [1 << 14]atomic.Uint64
+
+func (a *recentAborts) findSlot(nonce uint64) *atomic.Uint64 { return &a[nonce%uint64(len(a))] }
+
+// InspectCall reports whether this server leads shard, and whether that is known to refuse the call id. Any
+// goroutine may call it. The result is a hint, which keeps such a call from failing a whole batch.
+func (h *Host) InspectCall(shard uint32, id wire.AttemptID) (isLeader, isRefused bool) {
+	view := &h.leaderViews[shard]
+	isAborted := h.recentAborts.findSlot(id.Nonce).Load() == id.Nonce
+	return view.partition.Load() != nil, isAborted || id.Time <= view.loggedLowWatermark.Load()
+}

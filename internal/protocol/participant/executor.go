@@ -1,0 +1,156 @@
+package participant
+
+import (
+	"cmp"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/executor"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/intent"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/readset"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/versions"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/subscription"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/watch"
+)
+
+// Executor is the state that the shards of one executor share. Its exported methods may run in parallel with
+// those of the other executors. They change the Host only in the elements of their own shards.
+type Executor struct {
+	*executor.Executor
+	host *Host
+
+	watermarks    []uint64            // a copy of Config.Watermarks; each tick merges them
+	interest      *subscription.Queue // which servers cache an object
+	merger        vclock.Merger
+	usage         *affinity.UsageTable
+	intents       intent.Table
+	leaderCount   int
+	catalog       *index.Catalog // the last that a shard has compiled
+	pendingWrites []pendingWrite // of the shard that is applying entries
+
+	budget        workBudget
+	changeBudget  versions.Budget
+	epochs        versions.Epochs
+	assignEpochs  func() // needs RunExclusively
+	trackerBudget readset.Budget
+	results       resultMeter
+	changeTimes   *watch.ChangeTimes // nil until a live query asks for a page
+
+	// Reused messages:
+	decodedVote                    wire.Vote
+	decodedPart                    wire.Part
+	decodedDecision, builtDecision wire.Decision
+	decodedRequest                 wire.ShardRequest
+	decodedDecisionRequest         wire.DecisionRequest
+	decodedRead                    wire.ReadRequest
+	builtItems                     itemBuffer
+	builtClock                     vclock.Clock
+}
+
+func (h *Host) newExecutor(shared *executor.Executor) *Executor {
+	n := &Executor{Executor: shared, host: h, watermarks: h.Watermarks}
+	n.budget.costLimit = maxCostPerTick / len(h.ExecutorSet.Executors)
+	n.changeBudget.LimitBytes = h.ChangedKeyBytes / len(h.ExecutorSet.Executors)
+	n.usage = affinity.NewUsageTable(h.UsageEntries / len(h.ExecutorSet.Executors))
+	n.assignEpochs = func() { n.epochs.AssignPending(h.ExecutorSet.Links.GetEpoch()) }
+	n.trackerBudget.Limit = maxTrackedItems
+	if len(h.ExecutorSet.Executors) > 1 {
+		n.watermarks = make([]uint64, len(h.Watermarks))
+	}
+	n.interest = subscription.NewQueue(h.SubscriptionEntries/len(h.ExecutorSet.Executors), func(server uint32, hash, version uint64) {
+		if !n.Links.IsSuspected(server) {
+			n.Links.SendInvalidation(server, &wire.Invalidation{KeyHash: hash, Version: version})
+		}
+	})
+	return n
+}
+
+// SendInvalidations follows each series of inputs.
+func (n *Executor) SendInvalidations() { n.interest.Flush() }
+
+// HandleDecisionRequest processes an encoded Decide, Probe, Seal or Revoke.
+func (n *Executor) HandleDecisionRequest(from uint32, encoded []byte) error {
+	decisionRequest := &n.decodedDecisionRequest
+	*decisionRequest = wire.DecisionRequest{}
+	if err := decisionRequest.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	if l := n.host.findLeader(decisionRequest.Shard); l != nil {
+		l.handleDecisionRequest(from, decisionRequest)
+		l.runRequests()
+	} else {
+		n.sendAnswer(from, decisionRequest, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_NOT_LEADER})
+	}
+	return nil
+}
+
+// HandlePrepare processes an encoded Prepare.
+func (n *Executor) HandlePrepare(from uint32, encoded []byte) error {
+	v := new(vote)
+	if err := v.decodePrepare(encoded); err != nil {
+		return err
+	}
+	n.Process.Counters.PreparesHandled++
+	from = cmp.Or(v.prepare.Coordinator, from)
+	if l := n.host.findLeader(v.part.Shard); l != nil {
+		l.handlePrepare(from, v)
+		l.runRequests()
+	} else {
+		n.Links.SendVoteReply(from, &wire.VoteReply{Run: v.prepare.Run, Shard: v.part.Shard, Failure: notLeader})
+	}
+	return nil
+}
+
+// HandleShardRequest processes an encoded read, validation or scan.
+func (n *Executor) HandleShardRequest(from uint32, encoded []byte) error {
+	n.decodedRead = wire.ReadRequest{Keys: n.decodedRead.Keys[:0]}
+	n.decodedRequest = wire.ShardRequest{Read: &n.decodedRead}
+	message := &n.decodedRequest
+	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	l := n.host.findLeader(message.Shard)
+	if l != nil && message.Validate != nil {
+		l.recordUsage(message.Validate, message.IsOnlyPart)
+	} else if l != nil {
+		l.countAccesses(len(message.Read.Keys))
+	}
+	switch {
+	case l == nil:
+		n.sendResponse(from, message, &wire.ShardResponse{Failure: notLeader})
+	case message.Usage != nil:
+		l.handleUsageRequest(from, message)
+	case !l.readUncontended(from, message) && !l.validateUncontended(from, message):
+		kept := &wire.ShardRequest{Id: message.Id, Shard: message.Shard, Validate: message.Validate, Scan: message.Scan, Measure: message.Measure, Transaction: message.Transaction}
+		kept.Lock, kept.View, kept.MayDeferConfirmation = message.Lock, message.View, message.MayDeferConfirmation
+		kept.UnchangedSince, kept.HasWait, kept.Catalog = message.UnchangedSince, message.HasWait, message.Catalog
+		if len(message.Read.Keys) > 0 {
+			kept.Read = message.Read.CloneVT()
+		}
+		l.handleShardRequest(from, kept)
+		l.runRequests()
+	}
+	return nil
+}
+
+// HandleAcknowledge processes a client's encoded acknowledgement.
+func (n *Executor) HandleAcknowledge(encoded []byte) error {
+	var message wire.Acknowledge
+	err := message.UnmarshalVTUnsafe(encoded)
+	if s := n.host.shards[message.Shard]; err == nil && s != nil && s.leader != nil {
+		s.leader.handleAcknowledgement(wire.AttemptID{Time: message.AttemptTime, Nonce: message.AttemptNonce})
+	}
+	return err
+}
+
+func (n *Executor) sendAnswer(server uint32, decisionRequest *wire.DecisionRequest, answer *wire.Answer) {
+	answer.Id, answer.Shard = decisionRequest.Id, decisionRequest.Shard
+	n.Links.SendAnswer(server, answer)
+}
+
+func (n *Executor) sendResponse(server uint32, request *wire.ShardRequest, response *wire.ShardResponse) {
+	response.Id, response.Shard = request.Id, request.Shard
+	n.Links.SendShardResponse(server, response)
+}

@@ -1,0 +1,212 @@
+// Package participant is the resource manager of Paxos Commit: it validates, locks, votes, applies
+// decisions and remembers outcomes (rules S2-S8 and S10). It is a deterministic state machine on
+// top of a paxos.Replica.
+//
+// Every replica has a Shard, which is a function of the chosen log. The leader also has a leader,
+// which reflects the end of its log and holds everything that a failover may lose: queued requests,
+// advisory locks and decisions that are applied but not yet chosen.
+package participant
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/barrier"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/executor"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/watch"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/storage/changelog"
+)
+
+// Config is what the shards of a server use.
+type Config struct {
+	ExecutorSet *executor.Set
+	Routes      *route.Table
+	RunAsync    storage.RunAsync
+	// ChangeLog takes the commits that the shards apply (H7).
+	ChangeLog *changelog.Log
+	// Watermarks has the highest resolved watermark heard for each shard (S5).
+	Watermarks []uint64
+	// Recover finishes the attempt of a vote whose coordinator has not. It returns false if it must be called again.
+	Recover             func(vote UndecidedVote) bool
+	SubscriptionEntries int
+	ChangedKeyBytes     int
+	CallResultBytes     int
+	UsageEntries        int
+	LowWatermarkLag     time.Duration
+	OutcomeRetention    time.Duration
+	BarrierInterval     time.Duration
+}
+
+// UndecidedVote is a chosen vote, as recovery sees it. Its methods may be called while the executors run.
+type UndecidedVote interface {
+	GetVote() *wire.Vote
+	// NeedsDecision reports whether this server still leads the shard and lacks the outcome.
+	NeedsDecision() bool
+	// AbortExpired logs an abort of the vote, after another participant has answered expired (S6).
+	AbortExpired()
+}
+
+// Host has the shards of one server.
+type Host struct {
+	Config
+	process *nodestate.State
+	links   *link.Table
+	// Executors has the part of the state that each executor changes.
+	Executors []*Executor
+	// Watches pushes the writes of the shards that this server leads.
+	Watches *watch.Publisher
+
+	shards        []*Shard
+	leaders       []*leader // by shard; nil where this server does not lead
+	leaderViews   []leaderView
+	recentAborts  *recentAborts
+	votedVersions *votedVersions
+	// tickUntil has, by shard, how long its leader needs every tick. Otherwise it gets one in
+	// slowTickPeriod, which spares the cache misses of visiting it.
+	tickUntil []time.Duration
+	tickCount int
+
+	snapshotTable
+	barrierCoordinator *barrier.Coordinator
+	barrierParticipant *barrier.Participant
+
+	gossip              watermarkGossip
+	neededWatermarks    []bool
+	watermarksQueriedAt time.Duration
+	isTicking           bool // set by the first Tick
+}
+
+// NewHost returns a Host with no shard.
+func NewHost(config Config) *Host {
+	shardCount := len(config.Watermarks)
+	h := &Host{
+		Config: config, process: config.ExecutorSet.Process, links: config.ExecutorSet.Links, shards: make([]*Shard, shardCount), leaders: make([]*leader, shardCount),
+		recentAborts:     new(recentAborts),
+		votedVersions:    new(votedVersions),
+		leaderViews:      make([]leaderView, shardCount),
+		neededWatermarks: make([]bool, shardCount), tickUntil: make([]time.Duration, shardCount),
+	}
+	h.Watches = watch.NewPublisher(h.process, h.links, h)
+	h.barrierCoordinator = barrier.NewCoordinator(h.process, h.links, config.Routes, config.BarrierInterval)
+	h.barrierParticipant = barrier.NewParticipant(h.process, h.links, h)
+	for _, l := range config.ExecutorSet.Executors {
+		h.Executors = append(h.Executors, h.newExecutor(l))
+	}
+	return h
+}
+
+// findLeader returns the leader of shard if it is on this server and takes new work.
+func (h *Host) findLeader(shard uint32) *leader {
+	if l := h.leaders[shard]; l != nil && l.replica.IsServing() {
+		return l
+	}
+	return nil
+}
+
+func (h *Host) allLeaders(yield func(*leader) bool) {
+	for _, l := range h.leaders {
+		if l != nil && !yield(l) {
+			return
+		}
+	}
+}
+
+var notLeader = &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: "the shard's leader has changed"}
+
+// HandleBatch processes the watermarks, watch subscriptions, snapshot requests and barrier messages in batch.
+func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
+	h.handleWatermarks(from, batch)
+	h.Watches.HandleBatch(from, batch)
+	h.handleSnapshotRequests(from, batch)
+	h.barrierParticipant.HandleBatch(from, batch)
+	h.barrierCoordinator.HandleBatch(from, batch)
+}
+
+// HandleLinkChange ends the advisory locks of server if it is gone, and recovers the votes that it coordinated.
+func (h *Host) HandleLinkChange(server uint32) {
+	if h.links.IsAlive(server) {
+		return
+	}
+	for l := range h.allLeaders {
+		for _, v := range l.votes {
+			if v.Coordinator == server {
+				l.recoverAtOnce(v)
+			}
+		}
+		l.releaseLocksOfServer(server)
+	}
+}
+
+const slowTickPeriod = 8
+
+// scheduleTicks follows contention, whose timers are short.
+func (l *leader) scheduleTicks() {
+	const duration = 100 * time.Millisecond
+	l.host.tickUntil[l.number] = l.executor.Process.Now + duration
+}
+
+// Tick runs the leaders' timers.
+func (h *Host) Tick() {
+	h.isTicking = true
+	h.shareWatermarks()
+	h.tickCount++
+	for shard, until := range h.tickUntil {
+		if (shard+h.tickCount)%slowTickPeriod != 0 && h.process.Now > until {
+			continue
+		}
+		if l := h.findLeader(uint32(shard)); l != nil {
+			l.tickVotes()
+			l.tickRequests()
+			l.hotKeys.RemoveExpired(h.process.Now)
+			l.trackers.RemoveExpired(h.process.Now)
+			l.garbageCollector.tick()
+			l.runRequests()
+		}
+	}
+	h.gossipWatermarks()
+	h.queryWatermarks()
+	h.Watches.Tick()
+	h.expireSnapshots()
+	h.barrierParticipant.Tick()
+	h.barrierCoordinator.Tick()
+}
+
+// CountLeaders returns the number of shards that this server leads.
+func (h *Host) CountLeaders() (count int) {
+	for _, l := range h.Executors {
+		count += l.leaderCount
+	}
+	return count
+}
+
+// AddStatus adds the pending attempts and hot keys to status.
+func (h *Host) AddStatus(status *wire.NodeStatus) {
+	const pendingAge, maxSampleCount = time.Second, 100
+	for l := range h.allLeaders {
+		status.Gauges["waiting_requests"] += uint64(l.waitingCount)
+		for _, v := range l.votes {
+			age := h.process.Now - v.votedAt
+			if age < pendingAge {
+				continue
+			}
+			status.PendingAttemptCount++
+			status.PendingLockedObjectCount += uint64(len(v.lockOwner.Entries))
+			if len(status.PendingAttempts) < maxSampleCount {
+				status.PendingAttempts = append(status.PendingAttempts, &wire.PendingAttempt{
+					AttemptTime: v.AttemptTime, AttemptNonce: v.AttemptNonce, Shard: l.number, Participants: v.Participants,
+					AgeMs: uint64(age.Milliseconds()), LockedObjectCount: uint32(len(v.lockOwner.Entries)),
+				})
+			}
+		}
+		status.HotKeys = append(status.HotKeys, l.hotKeys.ListKeys(h.process.Now)...)
+	}
+	slices.Sort(status.HotKeys)
+	status.Gauges["snapshots"] = uint64(len(h.snapshots))
+	status.Gauges["hot_objects"] = uint64(len(status.HotKeys))
+	status.HotKeys = status.HotKeys[:min(len(status.HotKeys), maxSampleCount)]
+}

@@ -1,0 +1,94 @@
+package participant
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// needsEntryCheck reports whether checkEntries needs the body that a write of key replaces.
+func (l *leader) needsEntryCheck(key string) bool {
+	return l.loggedCatalog.CoversKey(key) || index.IsUniqueEntryKey(key) && l.loggedCatalog.FindByEntryKey(key) != nil
+}
+
+// getReplacedBody returns the body of o before the write of a Prepare that has its locks. An undecided write is
+// one that the Prepare depends on.
+func getReplacedBody(o *object) wire.Body {
+	if last, _ := o.FindLastWrite(); last != nil {
+		return wire.Body{Content: last.Write.Content, Exists: true}
+	}
+	return wire.Body{Content: o.Data.body.Content, Exists: !o.Data.body.isAbsent()}
+}
+
+// checkEntries refuses the Prepare r, which has its locks, unless its attempt makes exactly the changes of index
+// entries that its writes cause (H10). It compares values, not versions, so a blind write stays blind.
+func (l *leader) checkEntries(r *request) bool {
+	if l.loggedCatalog == nil {
+		return true
+	}
+	var mismatched []*object
+	_, objects, _ := r.lockOwner.SplitEntries(r.prepare.Part)
+	for i, write := range r.prepare.Part.Writes {
+		if index.IsEntryKey(write.Key) {
+			if failure := l.resolveEntryWrite(write, objects[i]); failure != nil {
+				l.refuseAfterRead(r, failure)
+				return false
+			}
+		} else if write.Relocation == nil && !l.hasExpectedChanges(write, objects[i]) {
+			mismatched = append(mismatched, objects[i])
+		}
+		write.Indexing = nil
+	}
+	if len(mismatched) > 0 {
+		l.refuse(r, l.buildWrongEntriesFailure(r, mismatched))
+	}
+	return len(mismatched) == 0
+}
+
+func (l *leader) hasExpectedChanges(write *wire.Write, o *object) bool {
+	if !l.loggedCatalog.CoversKey(write.Key) {
+		return true
+	}
+	changes, err := l.loggedCatalog.DeriveChanges(write.Key, getReplacedBody(o), wire.Body{Content: write.Content, Exists: !write.Delete})
+	return err == nil && bytes.Equal(changes.ComputeDigest(), write.Indexing.GetChangesDigest())
+}
+
+// buildWrongEntriesFailure includes the current bodies if the front end can use them, for a second run of the attempt.
+func (l *leader) buildWrongEntriesFailure(r *request, mismatched []*object) *wire.Failure {
+	l.executor.Process.Counters.IndexEntryRefusals++
+	failure := wire.NewFailure(wire.Code_CODE_RETRY, "the indexed values of %q have changed", mismatched[0].Key)
+	failure.HasWrongEntries = true
+	budget := maxRefusalBytes
+	for _, o := range mismatched {
+		if budget -= len(o.Key) + o.Data.body.countBytes(); budget >= 0 && len(r.prepare.Participants) == 1 {
+			failure.Items = append(failure.Items, l.buildItem(o, "", 0))
+		}
+	}
+	return failure
+}
+
+// resolveEntryWrite enforces uniqueness. An attempt replaces or deletes only an entry that names one of its
+// releasing keys (H10): until the index is built, an object may have the values of another's entry.
+func (l *leader) resolveEntryWrite(write *wire.Write, o *object) *wire.Failure {
+	x := l.loggedCatalog.FindByEntryKey(write.Key)
+	if x == nil && !write.Delete { // from a builder that is late
+		return wire.NewFailure(wire.Code_CODE_INVALID, "the index of entry %q has been dropped", write.Key)
+	}
+	if x == nil || !index.IsUniqueEntryKey(write.Key) {
+		return nil
+	}
+	stored := getReplacedBody(o)
+	existingKey, key := index.DecodeEntryContent(stored.Content), index.DecodeEntryContent(write.Content)
+	switch {
+	case !stored.Exists || existingKey == key || slices.Contains(write.Indexing.GetReleasingKeys(), existingKey):
+	case write.Delete:
+		write.Delete, write.Content = false, bytes.Clone(stored.Content)
+	default:
+		l.executor.Process.Counters.UniqueViolations++
+		return wire.NewUniqueViolation(x.Definition.Name, key, strings.Clone(existingKey))
+	}
+	return nil
+}

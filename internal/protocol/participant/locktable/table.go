@@ -1,0 +1,215 @@
+// Package locktable has the locks of one shard's leader, and decides who may vote, who waits and who
+// is refused. It does no waiting itself, and knows nothing of objects' values.
+//
+// An owner's locks are queued from its arrival, and granted with its vote. Invariant (S2): if two
+// granted locks on one object conflict, the later owner has read the body that the earlier one wrote,
+// or a successor of it, and so commits only after the earlier one has.
+//
+// The type parameters are the caller's state of an owner (O) and of an object (E). They are embedded,
+// so that a lock costs no allocation.
+package locktable
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
+	"github.com/dalmoor-freight/qgraph/internal/base/hashtable"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/rangeset"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// Owner is a request or a vote.
+type Owner[O, E any] struct {
+	Sequence    uint64 // order of arrival
+	Priority    uint64 // lower is older, as an int64; see wire.NewQueuePriority
+	Transaction uint64
+	// VoteIndex is the log index of the vote that grants the locks. They are queued while it is 0.
+	VoteIndex uint64
+	// Version is the version of the bodies that the vote writes.
+	Version uint64
+	// IsAborting is set once the vote's abort is logged, after which no vote may depend on it.
+	IsAborting bool
+
+	canDepend, canBeDependency bool
+
+	// Entries has one element for each call of Table.Open, so an entry may repeat.
+	Entries []*Entry[O, E]
+	ranges  *rangeset.Set // locked against writes; nil if there is none
+	Data    O
+
+	inlineEntries [2]*Entry[O, E]
+}
+
+// HasVoted reports whether the owner's locks are granted.
+func (o *Owner[O, E]) HasVoted() bool { return o.VoteIndex != 0 }
+
+// IsOlderThan orders transactions for wait-die.
+func (o *Owner[O, E]) IsOlderThan(other *Owner[O, E]) bool {
+	return int64(o.Priority) < int64(other.Priority) || o.Priority == other.Priority && o.Transaction < other.Transaction
+}
+
+// GetFirstEntry returns the first entry that the owner opened, or nil, without reading other memory.
+func (o *Owner[O, E]) GetFirstEntry() *Entry[O, E] { return o.inlineEntries[0] }
+
+// SplitEntries returns the entries that Table.Enqueue opened for the reads, writes and adds of part.
+// Reads may have been removed from part since then.
+func (o *Owner[O, E]) SplitEntries(part *wire.Part) (reads, writes, adds []*Entry[O, E]) {
+	addStart := len(o.Entries) - len(part.Adds)
+	writeStart := addStart - len(part.Writes)
+	return o.Entries[:writeStart], o.Entries[writeStart:addStart], o.Entries[addStart:]
+}
+
+// Table has an entry for each key that an owner has opened. The zero value is an empty table.
+type Table[O, E any] struct {
+	entries      hashtable.Table[string, *Entry[O, E]]
+	rangeOwners  []*Owner[O, E]
+	lastSequence uint64
+}
+
+// Len returns the number of entries.
+func (t *Table[O, E]) Len() int { return t.entries.Len() }
+
+// All iterates over the keys and their entries. The table must not change meanwhile.
+func (t *Table[O, E]) All(yield func(string, *Entry[O, E]) bool) { t.entries.All(yield) }
+
+// Prefetch loads the memory at which a lookup of the key with keyHash starts.
+func (t *Table[O, E]) Prefetch(keyHash uint64) { t.entries.Prefetch(keyHash) }
+
+// Find returns the entry of key, or nil.
+func (t *Table[O, E]) Find(key string) *Entry[O, E] {
+	if t.Len() == 0 {
+		return nil
+	}
+	return t.entries.Get(keyspace.HashKey(key), key)
+}
+
+// NewOwner returns an owner that arrives after all others.
+func (t *Table[O, E]) NewOwner(priority, transaction uint64) *Owner[O, E] {
+	return t.InitializeOwner(new(Owner[O, E]), priority, transaction)
+}
+
+// InitializeOwner is NewOwner in the caller's zeroed memory.
+func (t *Table[O, E]) InitializeOwner(owner *Owner[O, E], priority, transaction uint64) *Owner[O, E] {
+	t.lastSequence++
+	owner.Sequence, owner.Priority, owner.Transaction = t.lastSequence, priority, transaction
+	owner.Entries = owner.inlineEntries[:0]
+	return owner
+}
+
+// Open keeps the entry of key in the table until owner is closed. It takes no lock.
+func (t *Table[O, E]) Open(owner *Owner[O, E], key string) *Entry[O, E] {
+	hash := keyspace.HashKey(key)
+	entry := t.entries.Get(hash, key)
+	if entry == nil {
+		entry = &Entry[O, E]{Key: key, KeyHash: hash}
+		entry.Locks = entry.inlineLocks[:0]
+		t.entries.Set(hash, key, entry)
+	}
+	entry.referenceCount++
+	owner.Entries = append(owner.Entries, entry)
+	return entry
+}
+
+// Close drops the references of owner, which has no locks. Entries without a reference are removed.
+func (t *Table[O, E]) Close(owner *Owner[O, E]) {
+	for _, entry := range owner.Entries {
+		entry.referenceCount--
+		if entry.referenceCount > 0 {
+			continue
+		}
+		if len(entry.Locks) > 0 {
+			panic("locktable: an owner was closed before its locks were released")
+		}
+		t.entries.Delete(entry.KeyHash, entry.Key)
+	}
+	owner.Entries = nil
+}
+
+// Enqueue queues the locks of part for owner, which has opened no entry yet.
+func (t *Table[O, E]) Enqueue(owner *Owner[O, E], part *wire.Part) {
+	owner.canDepend, owner.canBeDependency = classifyPart(part)
+	for _, read := range part.Reads {
+		lock := Lock[O, E]{Owner: owner, Access: NewReadAccess(read.Counter)}
+		if read.Counter == "" && !read.Absent {
+			lock.readVersion = read.Version
+		}
+		entry := t.Open(owner, read.Key)
+		entry.Locks = append(entry.Locks, lock)
+	}
+	for _, write := range part.Writes {
+		entry := t.Open(owner, write.Key)
+		if lock := entry.findBodyLock(owner); lock != nil {
+			lock.Access, lock.Write = NewWriteAccess(write), write
+		} else {
+			entry.Locks = append(entry.Locks, Lock[O, E]{Owner: owner, Access: NewWriteAccess(write), Write: write})
+		}
+	}
+	for _, add := range part.Adds {
+		entry := t.Open(owner, add.Key)
+		entry.Locks = append(entry.Locks, Lock[O, E]{Owner: owner, Access: NewAddAccess(add), Add: add})
+		entry.Adds.Include(add)
+	}
+	if owner.ranges = CollectRanges(part); owner.ranges != nil {
+		t.rangeOwners = append(t.rangeOwners, owner)
+	}
+}
+
+// CollectRanges returns the union of the scanned ranges of part, or nil if it has none.
+func CollectRanges(part *wire.Part) *rangeset.Set {
+	if len(part.Ranges) == 0 {
+		return nil
+	}
+	ranges := rangeset.New()
+	for _, scanned := range part.Ranges {
+		ranges.Add(scanned.Start, scanned.End)
+	}
+	return ranges
+}
+
+// Release drops the locks of owner, and leaves its entries open.
+func (t *Table[O, E]) Release(owner *Owner[O, E]) {
+	for _, entry := range owner.Entries { // owner has at most one lock per reference
+		for index := range entry.Locks {
+			if lock := &entry.Locks[index]; lock.Owner == owner {
+				if lock.Add != nil {
+					entry.Adds.Exclude(lock.Add)
+				}
+				entry.Locks = fifo.RemoveAt(entry.Locks, index)
+				break
+			}
+		}
+	}
+	if owner.ranges != nil {
+		owner.ranges = nil
+		t.rangeOwners = fifo.RemoveAt(t.rangeOwners, slices.Index(t.rangeOwners, owner))
+	}
+}
+
+// visitRangeWriters calls visit with the owner of each lock that writes a body in ranges.
+func (t *Table[O, E]) visitRangeWriters(ranges *rangeset.Set, visit func(*Owner[O, E])) {
+	if ranges == nil {
+		return
+	}
+	for key, entry := range t.All {
+		if len(entry.Locks) == 0 || !ranges.Contains(key) {
+			continue
+		}
+		for index := range entry.Locks {
+			if lock := &entry.Locks[index]; lock.Mode.WritesBody() {
+				visit(lock.Owner)
+			}
+		}
+	}
+}
+
+// FindUndecidedRangeWrite returns the first vote at or before lastIndex that writes a body in ranges,
+// or nil. ranges may be nil. Its time is linear in Len.
+func (t *Table[O, E]) FindUndecidedRangeWrite(ranges *rangeset.Set, lastIndex uint64) (first *Owner[O, E]) {
+	t.visitRangeWriters(ranges, func(writer *Owner[O, E]) {
+		if writer.HasVoted() && writer.VoteIndex <= lastIndex {
+			first, lastIndex = writer, writer.VoteIndex
+		}
+	})
+	return first
+}

@@ -1,0 +1,121 @@
+package participant
+
+import (
+	"bytes"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/locktable"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+// object is a key that a request or vote is using, and lock owner is that request or vote.
+type (
+	object    = locktable.Entry[lockOwnerState, objectState]
+	lockOwner = locktable.Owner[lockOwnerState, objectState]
+	conflict  = locktable.Conflict[lockOwnerState, objectState]
+)
+
+// objectState shows decisions that are applied and not yet chosen, so it takes precedence over the
+// partition for as long as anything refers to its object.
+type objectState struct {
+	body     Body
+	counters []*wire.Counter
+	// loggedCounters also has the adds of unchosen votes that are their own decision. Later entries build on it.
+	loggedCounters   []*wire.Counter
+	isBodyKnown      bool
+	areCountersKnown bool
+}
+
+type lockOwnerState struct {
+	vote        *vote
+	waiters     []*request
+	isContended bool
+}
+
+// load makes o's body or counters known, now or before r runs again.
+func (l *leader) load(r *request, o *object, family storage.ColumnFamily) {
+	if family == storage.Bodies && o.Data.isBodyKnown || family == storage.Counters && o.Data.areCountersKnown {
+		return
+	}
+	if value, isCached := l.partition.Get(family, o.Key); isCached || family == storage.Counters && !l.mayHaveCounters {
+		o.Data.setLoaded(family, value)
+		return
+	}
+	l.executor.Process.Counters.StorageReads++
+	r.loadCount++
+	l.partition.Load(family, o.Key, func(value []byte, err error) {
+		if !l.isCurrent() || r.isFinished {
+			return
+		}
+		if err == nil {
+			o.Data.setLoaded(family, value)
+		} else {
+			l.refuse(r, l.buildDamageFailure())
+		}
+		l.finishLoad(r)
+	})
+}
+
+// finishLoad evaluates r again once it waits for no more work of the storage.
+func (l *leader) finishLoad(r *request) {
+	r.loadCount--
+	if !l.isCurrent() {
+		return
+	}
+	if r.loadCount == 0 {
+		l.wake(r)
+	}
+	l.runRequests()
+}
+
+// storedItem names the body of an object if counter is "". Otherwise all its counters are loaded with it.
+type storedItem struct {
+	object  *object
+	counter string
+}
+
+func (i storedItem) countBytes() (byteCount int) {
+	if i.counter == "" || i.counter == wire.WholeObject {
+		byteCount = len(i.object.Data.body.Content)
+	}
+	if i.counter != "" && i.counter != wire.LocationOnly {
+		for _, counter := range i.object.Data.counters {
+			byteCount += len(counter.Name) + keyspace.CounterOverheadBytes
+		}
+	}
+	return byteCount
+}
+
+// maxParallelLoads bounds the memory that a request uses beyond the size of its response.
+const maxParallelLoads = 128
+
+// loadItems loads r's itemCount items in order until they exceed maxBytes, and counts them in
+// r.loadedCount and r.loadedBytes. It returns false if r has to wait for storage.
+func (l *leader) loadItems(r *request, itemCount, maxBytes int, getItem func(index int) storedItem) bool {
+	for r.loadedCount < itemCount && r.loadedBytes <= maxBytes {
+		end := min(r.loadedCount+maxParallelLoads, itemCount)
+		for index := r.loadedCount; index < end; index++ {
+			item := getItem(index)
+			l.loadItem(r, item.object, item.counter)
+		}
+		if r.loadCount > 0 {
+			return false
+		}
+		for ; r.loadedCount < end && r.loadedBytes <= maxBytes; r.loadedCount++ {
+			r.loadedBytes += getItem(r.loadedCount).countBytes()
+		}
+	}
+	return true
+}
+
+func (s *objectState) setLoaded(family storage.ColumnFamily, value []byte) {
+	switch {
+	case family == storage.Bodies && !s.isBodyKnown:
+		s.body, s.isBodyKnown = mustDecodeBody(value), true
+	case family == storage.Counters && !s.areCountersKnown:
+		var set wire.CounterSet
+		wire.MustDecode(bytes.Clone(value), &set) // the names outlive the cache's copy
+		s.counters, s.loggedCounters, s.areCountersKnown = set.Counters, set.Counters, true
+	}
+}

@@ -1,0 +1,88 @@
+package participant
+
+import (
+	"iter"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// A vote logs the whole content of each object whose references it edits, and its commit entry logs all
+// counters of each object that it adds to. A client does not know these rewritten bytes, so the leader
+// limits them before it votes. The front end limits their sum over the shards (protocol/frontend/measure.go).
+
+// allAddGroups iterates over the runs of part's adds on one object. A commit entry has one set of
+// counters for each.
+func allAddGroups(h *lockOwner, part *wire.Part) iter.Seq2[*object, []*wire.Add] {
+	return func(yield func(*object, []*wire.Add) bool) {
+		_, _, objects := h.SplitEntries(part)
+		for start, end := 0, 1; start < len(objects); end++ {
+			if end < len(objects) && objects[end] == objects[start] {
+				continue
+			}
+			if !yield(objects[start], part.Adds[start:end]) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
+// isWide reports whether other votes could grow the counters of part's objects beyond the limit. Its
+// vote excludes the creation of counters on those objects until it is decided (checkNewCounters).
+func isWide(part *wire.Part) bool {
+	return len(part.Adds)*keyspace.MaxCounterSetBytes > keyspace.MaxRewrittenBytes
+}
+
+// appendRewrittenItems appends the stored items that a commit of part logs again.
+func appendRewrittenItems(items []storedItem, h *lockOwner, part *wire.Part) []storedItem {
+	_, writes, _ := h.SplitEntries(part)
+	for i, o := range writes {
+		if len(part.Writes[i].RefEdits) > 0 {
+			items = append(items, storedItem{o, ""})
+		}
+	}
+	for o, adds := range allAddGroups(h, part) {
+		items = append(items, storedItem{o, adds[0].Counter})
+	}
+	return items
+}
+
+// measurePart returns the rewritten bytes of part, or a lower bound that is above the limit. If isKnown
+// is false, r waits for storage.
+func (l *leader) measurePart(r *request, part *wire.Part) (byteCount int, isKnown bool) {
+	items := appendRewrittenItems(make([]storedItem, 0, 4), r.lockOwner, part)
+	if !l.loadItems(r, len(items), keyspace.MaxRewrittenBytes, func(index int) storedItem { return items[index] }) {
+		return 0, false
+	}
+	if r.loadedCount < len(items) {
+		return r.loadedBytes, true
+	}
+	for _, item := range items { // they may have changed since they were loaded
+		byteCount += item.countBytes()
+	}
+	return byteCount, true
+}
+
+func (l *leader) evaluateMeasurement(r *request) {
+	if byteCount, isKnown := l.measurePart(r, r.message.Measure); isKnown {
+		l.finish(r)
+		l.executor.sendResponse(r.from, r.message, &wire.ShardResponse{MeasuredBytes: uint64(byteCount)})
+	}
+}
+
+// checkRewrittenBytes reports whether the Prepare r is within the limit. Otherwise r waits or is refused.
+func (l *leader) checkRewrittenBytes(r *request) bool {
+	part := r.prepare.Part
+	maxGrowthBytes := keyspace.MaxRewrittenBytes / len(r.prepare.Participants)
+	switch byteCount, isKnown := l.measurePart(r, part); {
+	case !isKnown:
+	case byteCount > keyspace.MaxRewrittenBytes:
+		l.refuseAfterRead(r, wire.NewRewriteFailure(uint64(byteCount)))
+	case part.MeasuredBytes != nil && byteCount > int(*part.MeasuredBytes)+maxGrowthBytes:
+		l.refuse(r, wire.NewFailure(wire.Code_CODE_STALE, "the objects on shard %d have grown since they were measured", l.number))
+	default:
+		return true
+	}
+	return false
+}

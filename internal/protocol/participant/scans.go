@@ -1,0 +1,137 @@
+package participant
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/rangeset"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/versions"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+// evaluateScan reads one page of a range as it is now, off the event loop.
+func (l *leader) evaluateScan(r *request) {
+	scan, budget := r.message.Scan, &l.executor.budget
+	if !l.partition.PreparePage(storage.Bodies, func() { l.finishLoad(r) }) {
+		r.loadCount++
+		return
+	}
+	if !budget.charge(l, r, itemCost+lockEntryCost*l.locks.Len()) {
+		return
+	}
+	scanned := rangeset.New().Add(scan.Start, scan.End)
+	if blocker := l.locks.FindUndecidedRangeWrite(scanned, r.barrier); blocker != nil {
+		l.waitFor(r, blocker)
+		return
+	}
+	l.finish(r)
+	if l.scannedRanges == nil {
+		l.scannedRanges = versions.NewRanges(&l.executor.changeBudget, l.firstIndex)
+	}
+	page := l.buildPage(scan, scanned)
+	start, end := page.Start, page.End
+	cursor := l.partition.OpenPage(&page)
+	response := &wire.ShardResponse{Range: l.scannedRanges.RecordScan(scan)}
+	if page.Start != start {
+		response.Range.Start, response.Truncated = page.Start, true
+	}
+	if page.End != end {
+		response.Range.End, response.Truncated = page.End, true
+	}
+	reader := scanReader{
+		scan: scan, response: response, limit: uint32(page.MaxItems), readIndex: l.replica.GetAppliedIndex(),
+		shard: l.number, shardCount: uint32(len(l.executor.Process.Layout.Shards)),
+	}
+	budget.runningScanCount++
+	l.host.RunAsync.Read(func() error {
+		return errors.Join(reader.readPage(cursor), cursor.Close())
+	}, func(err error) {
+		if err != nil {
+			response = &wire.ShardResponse{Failure: l.buildDamageFailure()}
+		} else {
+			l.scannedRanges.RecordPage(response.Range, reader.firstKey, scan.IsReverse)
+		}
+		l.executor.sendResponse(r.from, r.message, response)
+		budget.runningScanCount--
+		budget.spentCost += max(response.SizeVT(), countedItemCost*int(response.ItemCount))
+		budget.resumeRequests()
+	})
+}
+
+// buildPage includes the commits that the leader shows before they are applied to the partition.
+func (l *leader) buildPage(scan *wire.ScanRequest, scanned *rangeset.Set) storage.Page {
+	page := storage.Page{
+		ColumnFamily: storage.Bodies, IsReverse: scan.IsReverse, MaxBytes: maxResponseBytes,
+		MaxItems:    int(min(cmp.Or(scan.Limit, keyspace.MaxKeysPerRead), keyspace.MaxKeysPerRead)),
+		GetOwnValue: func(key string) []byte { return l.locks.Find(key).Data.body.encode() },
+	}
+	page.Start, page.End = l.scannedRanges.SkipEmptyKeys(scan)
+	for key, o := range l.locks.All {
+		if o.Data.isBodyKnown && scanned.Contains(key) {
+			page.OwnKeys = append(page.OwnKeys, key)
+		}
+	}
+	return page
+}
+
+// scanReader fills the response to a scan.
+type scanReader struct {
+	scan              *wire.ScanRequest
+	response          *wire.ShardResponse
+	limit             uint32
+	readIndex         uint64
+	shard, shardCount uint32
+
+	firstKey  string // empty if the page has no item
+	lastKey   []byte
+	byteCount int
+}
+
+func (p *scanReader) readPage(cursor *storage.Cursor) error {
+	isExhausted, err := cursor.Read(p.addItem)
+	switch response := p.response; {
+	case isExhausted:
+	case p.scan.IsReverse:
+		response.Truncated, response.Range.Start = true, string(p.lastKey)
+	default:
+		response.Truncated, response.Range.End = true, string(p.lastKey)+"\x00"
+	}
+	return err
+}
+
+// addItem returns false if the page is full.
+func (p *scanReader) addItem(_ storage.ColumnFamily, key, value []byte) bool {
+	scan, response := p.scan, p.response
+	if response.ItemCount == p.limit || p.byteCount > maxResponseBytes {
+		return false
+	}
+	if !p.isListed(key, value) {
+		return true
+	}
+	if response.ItemCount++; response.ItemCount == 1 {
+		p.firstKey = string(key)
+	}
+	switch p.lastKey = append(p.lastKey[:0], key...); {
+	case scan.CountsOnly:
+	case scan.ListsDirectory:
+		p.byteCount += len(key)
+		response.Items = append(response.Items, &wire.Item{Key: string(key), Location: mustDecodeBody(value).ForwardedTo})
+	default:
+		body := mustDecodeBody(bytes.Clone(value))
+		p.byteCount += len(key) + len(value)
+		response.Items = append(response.Items,
+			&wire.Item{Key: string(key), Version: body.Version, Content: body.Content, Clock: body.Clock, ReadIndex: p.readIndex})
+	}
+	return true
+}
+
+// isListed tells bodies from forwarding records. A directory has one of the two for each of its objects (P1).
+func (p *scanReader) isListed(key, value []byte) bool {
+	if p.scan.ListsDirectory {
+		return keyspace.FindShard(wire.ViewString(key), p.shardCount) == p.shard
+	}
+	return !mustDecodeBody(value).isAbsent()
+}

@@ -1,0 +1,291 @@
+package participant
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/outcome"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/paxos"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/storage/changelog"
+)
+
+// The kinds of log entries. These numbers are part of the disk format.
+const (
+	voteEntry         = paxos.FirstCommandKind + iota // wire.Vote
+	commitEntry                                       // wire.Decision
+	abortEntry                                        // wire.Decision
+	sealEntry                                         // wire.Decision
+	lowWatermarkEntry                                 // wire.Floor
+	digestEntry                                       // wire.DigestRequest
+	decidedVoteEntry                                  // wire.Vote with decided set
+	catalogEntry                                      // wire.IndexCatalog
+)
+
+// Shard is the state that a shard's chosen log determines.
+type Shard struct {
+	host      *Host
+	executor  *Executor
+	replica   *paxos.Replica
+	partition *storage.Partition
+	changes   *changelog.Shard
+	number    uint32
+
+	undecided []loggedVote // by ascending index
+	records   outcome.List
+	// No attempt at or below low watermark gets a vote (S6).
+	lowWatermark uint64
+	// Records in storage at or below retentionLowWatermark may have been dropped.
+	retentionLowWatermark uint64
+	oldestRetainedTime    uint64 // 0 if storage has no record
+
+	times   loggedTimes
+	catalog *index.Catalog
+	// hasRelocated is set once a relocation has committed. Until then storage has no forwarding record or placement.
+	hasRelocated bool
+	// mayHaveCounters is set once a counter has been stored. Until then a deletion writes nothing to storage.Counters.
+	mayHaveCounters bool
+
+	leader *leader
+	digest *wire.Digest // of the last digest entry
+
+	recordingPins []*pin
+}
+
+// loggedVote is a Vote entry without a chosen decision. It stays encoded until it commits.
+type loggedVote struct {
+	index    uint64
+	encoded  []byte
+	isSealed bool
+}
+
+// OpenShard returns the empty state machine of replica.
+func (h *Host) OpenShard(replica *paxos.Replica, partition *storage.Partition) *Shard {
+	s := &Shard{host: h, executor: h.Executors[h.ExecutorSet.GetIndex(replica.GetShard())], replica: replica, partition: partition, number: replica.GetShard()}
+	h.shards[s.number], s.changes = s, h.ChangeLog.GetShard(s.number)
+	return s
+}
+
+// GetPartition returns the shard's stored items.
+func (s *Shard) GetPartition() *storage.Partition { return s.partition }
+
+// CaptureState returns the state apart from the stored items. Later changes do not affect it.
+func (s *Shard) CaptureState() *wire.ShardState {
+	state := &wire.ShardState{
+		LowWatermark: s.lowWatermark, RetentionLowWatermark: s.retentionLowWatermark, OldestRetainedTime: s.oldestRetainedTime,
+		Records: s.records.Capture(), HighestCommitTime: s.times.highestCommitTime, HasPlacedObjects: s.hasRelocated,
+		HasNoCounters: !s.mayHaveCounters,
+		Catalog:       s.catalog.GetSource(),
+	}
+	s.changes.CaptureState(state)
+	for _, v := range s.undecided {
+		state.Votes = append(state.Votes, &wire.UndecidedVote{
+			Index: v.index, Vote: v.encoded, Sealed: v.isSealed, RaisedTime: s.times.findRaisedTime(v.index),
+		})
+	}
+	return state
+}
+
+// RestoreState replaces the state of a follower. A nil state is empty.
+func (s *Shard) RestoreState(state *wire.ShardState, partition *storage.Partition) {
+	s.partition.Close()
+	*s = Shard{
+		digest: s.digest, changes: s.changes,
+		host: s.host, executor: s.executor, replica: s.replica, number: s.number, partition: partition,
+		records:      outcome.RestoreList(state.GetRecords()),
+		catalog:      s.executor.compileCatalog(state.GetCatalog()),
+		lowWatermark: state.GetLowWatermark(), retentionLowWatermark: state.GetRetentionLowWatermark(), oldestRetainedTime: state.GetOldestRetainedTime(),
+		hasRelocated: state.GetHasPlacedObjects(), mayHaveCounters: state != nil && !state.HasNoCounters,
+	}
+	for _, undecided := range state.GetVotes() {
+		s.undecided = append(s.undecided, loggedVote{undecided.Index, undecided.Vote, undecided.Sealed})
+		s.times.addVote(undecided.Index, undecided.Vote, undecided.RaisedTime)
+	}
+	s.changes.RestoreState(state)
+	s.times.highestCommitTime = state.GetHighestCommitTime()
+	s.executor.Process.CommitClock.ObserveCommit(s.times.highestCommitTime)
+	s.executor.Process.ObserveClusterTime(s.lowWatermark)
+}
+
+// Apply implements paxos.StateMachine.
+func (s *Shard) Apply(index uint64, data []byte) {
+	switch {
+	case data == nil:
+	case s.leader != nil:
+		s.leader.applyOwnEntry(index, data)
+	default:
+		s.execute(index, data)
+	}
+	// The resolved watermark counts chosen decisions only (S5).
+	watermark := index
+	if len(s.undecided) > 0 {
+		watermark = s.undecided[0].index - 1
+	}
+	s.executor.watermarks[s.number] = max(s.executor.watermarks[s.number], watermark)
+}
+
+// decodeVote returns a vote that is valid until the next call.
+func (n *Executor) decodeVote(encoded []byte) *wire.Vote {
+	v, part := &n.decodedVote, &n.decodedPart
+	for _, read := range part.Reads {
+		*read = wire.Read{}
+	}
+	for _, write := range part.Writes {
+		*write = wire.Write{}
+	}
+	for _, add := range part.Adds {
+		*add = wire.Add{}
+	}
+	*part = wire.Part{Reads: part.Reads[:0], Writes: part.Writes[:0], Adds: part.Adds[:0]}
+	*v = wire.Vote{Part: part, Participants: v.Participants[:0]}
+	wire.MustDecode(encoded, v)
+	return v
+}
+
+// execute applies a chosen entry. The leader has checked it against the log before it.
+func (s *Shard) execute(index uint64, data []byte) {
+	switch kind, encoded := data[0], data[1:]; kind {
+	case voteEntry:
+		s.executor.Process.Counters.VotesApplied++
+		s.undecided = append(s.undecided, loggedVote{index: index, encoded: encoded})
+		s.times.addVote(index, encoded, 0)
+	case decidedVoteEntry:
+		s.executor.Process.Counters.VotesApplied++
+		v := s.executor.decodeVote(encoded)
+		s.commit(index, v, s.buildOwnDecision(index, v))
+	case commitEntry, abortEntry, sealEntry:
+		decision := &s.executor.decodedDecision
+		*decision = wire.Decision{CounterSets: decision.CounterSets[:0]}
+		wire.MustDecode(encoded, decision)
+		s.applyDecision(kind, decision)
+	case lowWatermarkEntry:
+		var lowWatermark wire.LowWatermark
+		wire.MustDecode(encoded, &lowWatermark)
+		s.raiseLowWatermark(&lowWatermark)
+	case catalogEntry:
+		s.applyCatalog(encoded)
+	case digestEntry:
+		request := &wire.DigestRequest{}
+		wire.MustDecode(encoded, request)
+		s.FinishBatch()
+		s.computeDigest(index, request)
+	default:
+		panic(fmt.Sprintf("chosen entry %d of shard %d has the unknown kind %d", index, s.number, kind))
+	}
+}
+
+func (s *Shard) applyDecision(kind byte, decision *wire.Decision) {
+	if decision.VoteIndex == 0 {
+		s.records.Add(outcome.Record{ID: wire.AttemptID{Time: decision.AttemptTime, Nonce: decision.AttemptNonce}})
+		return
+	}
+	position, found := s.findUndecided(decision.VoteIndex)
+	if !found {
+		panic(fmt.Sprintf("shard %d has no undecided vote at index %d", s.number, decision.VoteIndex))
+	}
+	if kind == sealEntry {
+		s.undecided[position].isSealed = true
+		return
+	}
+	s.times.removeVote(decision.VoteIndex)
+	v := s.executor.decodeVote(s.undecided[position].encoded)
+	if s.undecided = fifo.RemoveAt(s.undecided, position); kind == commitEntry {
+		s.commit(decision.VoteIndex, v, decision)
+	} else {
+		s.records.Add(outcome.Record{ID: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}})
+	}
+}
+
+func (s *Shard) findUndecided(voteIndex uint64) (position int, found bool) {
+	if len(s.undecided) > 0 && s.undecided[0].index == voteIndex {
+		return 0, true
+	}
+	return slices.BinarySearchFunc(s.undecided, voteIndex, func(v loggedVote, index uint64) int { return cmp.Compare(v.index, index) })
+}
+
+// buildOwnDecision returns the decision that the only participant's vote implies. It is valid until the next entry.
+func (s *Shard) buildOwnDecision(index uint64, v *wire.Vote) *wire.Decision {
+	n := s.executor
+	n.builtClock = n.builtClock[:0].Append(vclock.Entry{Shard: s.number, Index: index})
+	n.decodedDecision = wire.Decision{OwnClock: n.builtClock, Clock: v.Clock, CounterSets: v.CounterSets, CommitTime: v.Time}
+	return &n.decodedDecision
+}
+
+func (s *Shard) commit(index uint64, v *wire.Vote, decision *wire.Decision) {
+	s.times.applyCommit(index, decision.CommitTime)
+	s.executor.Process.CommitClock.ObserveCommit(decision.CommitTime)
+	if len(s.recordingPins) > 0 {
+		s.recordCommit(v.Part, decision.CommitTime)
+	}
+	version := committime.ToVersion(v.Time, index)
+	s.logChange(v, decision.CommitTime, version)
+	for _, write := range v.Part.Writes {
+		s.hasRelocated = s.hasRelocated || write.Relocation != nil
+		s.queueWrite(pendingWrite{family: storage.Bodies, key: write.Key, body: s.buildBody(write, version, decision.Clock)})
+		s.mayHaveCounters = s.mayHaveCounters || len(write.Relocation.GetCounters()) > 0
+		if s.mayHaveCounters && (write.Delete || write.ClearCounters) {
+			installed := wire.Encode(&wire.CounterSet{Counters: write.Relocation.GetCounters()})
+			s.queueWrite(pendingWrite{family: storage.Counters, key: write.Key, counters: installed})
+		}
+	}
+	for _, set := range decision.CounterSets {
+		s.mayHaveCounters = true
+		key, stored := splitCounterSet(set)
+		s.queueWrite(pendingWrite{family: storage.Counters, key: key, counters: stored})
+	}
+	s.records.Add(outcome.Record{
+		ID: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}, Run: v.Run, IsCommitted: true, IsRetaining: v.FindRetainingShard() == s.number, OwnClock: decision.OwnClock,
+		CommitTime: decision.CommitTime,
+	})
+	s.addCallRecords(v.Part)
+}
+
+// pendingWrite is a committed write whose slot in the cache is being prefetched. It deletes the item if
+// it has neither body nor counters.
+type pendingWrite struct {
+	family   storage.ColumnFamily
+	key      string
+	keyHash  uint64
+	body     Body
+	counters []byte
+}
+
+func (s *Shard) queueWrite(write pendingWrite) {
+	write.keyHash = keyspace.HashKey(write.key)
+	s.partition.Prefetch(write.family, write.keyHash)
+	s.executor.pendingWrites = append(s.executor.pendingWrites, write)
+}
+
+// FinishBatch implements paxos.StateMachine. It stores the writes of the commits applied so far.
+func (s *Shard) FinishBatch() {
+	pending := s.executor.pendingWrites
+	for i := range min(len(pending), 64) {
+		s.partition.PrefetchItem(pending[i].family, pending[i].keyHash)
+	}
+	for i := range pending {
+		if p := &pending[i]; p.body.isEmpty() {
+			s.partition.Put(p.family, p.key, p.counters)
+		} else {
+			s.partition.Write(p.family, p.key, p.body.countBytes(), func(destination []byte) { p.body.appendTo(destination[:0]) })
+		}
+	}
+	clear(pending)
+	s.executor.pendingWrites = pending[:0]
+}
+
+// DetachEntries implements paxos.StateMachine.
+func (s *Shard) DetachEntries(after, through uint64) {
+	for i := range s.undecided {
+		if v := &s.undecided[i]; v.index > after && v.index <= through {
+			v.encoded = bytes.Clone(v.encoded)
+		}
+	}
+}

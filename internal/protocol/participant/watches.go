@@ -1,0 +1,189 @@
+package participant
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/watch"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+// IsServing implements watch.Leaders.
+func (h *Host) IsServing(shard uint32) bool { return h.findLeader(shard) != nil }
+
+// ConfirmBallot implements watch.Leaders.
+func (h *Host) ConfirmBallot(shard uint32, done func(isConfirmed bool)) {
+	h.shards[shard].replica.ConfirmBallotDeferred(done)
+}
+
+// VisitLockedKeys implements watch.Leaders. Of several votes that write a key, the first has the lowest time.
+func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64, isAdd bool)) {
+	l := h.findLeader(shard)
+	for v := range l.allOpenVotes {
+		if v.areLocksReleased {
+			continue
+		}
+		earliestTime := committime.ToMicroseconds(v.Time)
+		if !h.process.CommitClock.IsStarted() {
+			earliestTime = l.findEarliestReplyTime(v)
+		}
+		for _, write := range v.Part.Writes {
+			if l.locks.Find(write.Key).FindFirstWriter() == v.lockOwner {
+				visit(write.Key, earliestTime, false)
+			}
+		}
+		for _, add := range v.Part.Adds {
+			visit(add.Key, earliestTime, true)
+		}
+	}
+}
+
+// publishCommit tells watchers of v's writes and adds. highestReplyTime replaces commitTime at cluster version 1.
+func (l *leader) publishCommit(v *vote, clock []byte, commitTime committime.Time, highestReplyTime uint64) {
+	l.recordChangeTimes(v, commitTime)
+	if !l.host.Watches.IsWatched(l.number) {
+		return
+	}
+	earliestTime, latestTime := l.findPublishedTimes(v, commitTime, highestReplyTime)
+	changes := make([]*wire.WatchChange, len(v.Part.Writes))
+	for i, write := range v.Part.Writes { // v may be reused before they are published
+		change := l.buildWatchChange(write.Key, l.buildBody(write, v.lockOwner.Version, clock))
+		if change.Time, change.LatestTime = earliestTime, latestTime; change.NextShard != nil {
+			change.Item.Version = write.Relocation.GetVersion()
+		} else if write.Delete {
+			change.Item.Version = v.lockOwner.Version
+		}
+		if change.ReplacesCounters = write.Delete || write.ClearCounters; write.Relocation != nil { // it may stay on this shard
+			change.Counters = write.Relocation.CloneVT().Counters
+		}
+		change.Item.ReadIndex, changes[i] = v.index, change
+	}
+	if l.host.Watches.AreCountersWatched(l.number) {
+		for _, add := range v.Part.Adds {
+			item := &wire.Item{Key: add.Key, Counter: add.Counter, CounterValue: add.Delta}
+			changes = append(changes, &wire.WatchChange{Item: item, Time: earliestTime})
+		}
+	}
+	l.executor.RunExclusively(func() {
+		for _, change := range changes {
+			l.host.Watches.PublishChange(l.number, change)
+		}
+	})
+}
+
+// buildWatchChange describes the stored body of key as a read would (P2), so a move is never a deletion (P5).
+func (l *leader) buildWatchChange(key string, body Body) *wire.WatchChange {
+	if shard, isElsewhere := l.findOtherShard(key, body); isElsewhere {
+		return &wire.WatchChange{Item: &wire.Item{Key: key}, NextShard: new(shard)}
+	}
+	return &wire.WatchChange{Item: &wire.Item{
+		Key: key, Version: body.Version, Absent: body.isAbsent(), Content: body.Content, Clock: body.Clock,
+		Location: l.getLocation(body),
+	}}
+}
+
+func (l *leader) recordChangeTimes(v *vote, commitTime committime.Time) {
+	if l.executor.changeTimes == nil {
+		return
+	}
+	_, writes, adds := v.lockOwner.SplitEntries(v.Part)
+	for _, objects := range [...][]*object{writes, adds} {
+		for _, o := range objects {
+			l.executor.changeTimes.RecordChange(o.KeyHash, committime.ToMicroseconds(commitTime))
+		}
+	}
+}
+
+// findChangeTime returns an upper bound, in microseconds, of the commit times of the visible changes of key.
+func (l *leader) findChangeTime(key string) uint64 {
+	if l.executor.changeTimes == nil {
+		l.executor.changeTimes = watch.NewChangeTimes(committime.ToMicroseconds(l.host.process.CommitClock.GetHighestTime()))
+	}
+	return max(committime.ToMicroseconds(l.inheritedCommitTime), l.executor.changeTimes.FindTime(keyspace.HashKey(key)))
+}
+
+// GetInheritedTime implements watch.Leaders.
+func (h *Host) GetInheritedTime(shard uint32) uint64 {
+	return committime.ToMicroseconds(h.findLeader(shard).inheritedCommitTime)
+}
+
+// ReadWatchedKey implements watch.Leaders.
+func (h *Host) ReadWatchedKey(shard uint32, key string, detail watch.Detail, loaded func(error)) (*wire.WatchChange, bool) {
+	l := h.findLeader(shard)
+	if detail == watch.LocationOnly && !l.hasPlacedObjects && l.isDirectory(key) {
+		return &wire.WatchChange{Item: &wire.Item{Key: key}}, false
+	}
+	if o := l.locks.Find(key); o != nil && hasUndecidedDeparture(o) {
+		return nil, false
+	}
+	reader := l.locks.NewOwner(0, 0)
+	l.locks.Open(reader, key)
+	if l.loadWatchedObject(reader, detail, loaded) {
+		return nil, true
+	}
+	defer l.locks.Close(reader)
+	return l.buildWatchAnswer(key, reader.Entries[0], detail), false
+}
+
+// loadWatchedObject reports whether it has started storage reads for reader's only object. It then calls loaded,
+// and closes reader afterwards, so that the cache cannot evict the body while the counters are read.
+func (l *leader) loadWatchedObject(reader *lockOwner, detail watch.Detail, loaded func(error)) (isLoading bool) {
+	o, pendingCount := reader.Entries[0], 0
+	var firstErr error
+	load := func(family storage.ColumnFamily) {
+		if value, isCached := l.partition.Get(family, o.Key); isCached || family == storage.Counters && !l.mayHaveCounters {
+			o.Data.setLoaded(family, value)
+			return
+		}
+		pendingCount++
+		l.partition.Load(family, o.Key, func(value []byte, err error) {
+			if firstErr = cmp.Or(firstErr, err); err == nil && l.isCurrent() {
+				o.Data.setLoaded(family, value)
+			}
+			if pendingCount--; pendingCount == 0 && l.isCurrent() {
+				loaded(firstErr)
+				l.locks.Close(reader)
+			}
+		})
+	}
+	if !o.Data.isBodyKnown {
+		load(storage.Bodies)
+	}
+	if detail == watch.PageWithCounters && !o.Data.areCountersKnown {
+		load(storage.Counters)
+	}
+	return pendingCount > 0
+}
+
+func (l *leader) buildWatchAnswer(key string, o *object, detail watch.Detail) *wire.WatchChange {
+	answer := l.buildWatchChange(key, o.Data.body)
+	if detail == watch.LocationOnly {
+		answer.Item = &wire.Item{Key: key}
+		return answer
+	}
+	item := answer.Item
+	item.Content, item.Clock = bytes.Clone(item.Content), bytes.Clone(item.Clock) // storage overwrites its items in place
+	item.ReadIndex = l.replica.GetAppliedIndex()
+	if detail == watch.MovedBody {
+		answer.LatestTime = committime.ToMicroseconds(l.host.process.CommitClock.GetHighestTime())
+		return answer
+	}
+	answer.Page, answer.LatestTime = &wire.WatchPage{}, l.findChangeTime(key)
+	if detail == watch.PageWithCounters {
+		answer.Page.HasCounters, answer.ReplacesCounters, answer.Counters = true, true, o.Data.counters
+	}
+	return answer
+}
+
+// hasUndecidedDeparture reports whether a vote may change the shard that answers for o.
+func hasUndecidedDeparture(o *object) bool {
+	for i := range o.Locks {
+		if lock := &o.Locks[i]; lock.Owner.HasVoted() && (lock.Write.GetDelete() || lock.Write.GetRelocation() != nil) {
+			return true
+		}
+	}
+	return false
+}

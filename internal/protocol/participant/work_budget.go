@@ -1,0 +1,92 @@
+package participant
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// A request's cost is the number of bytes that could be copied in the time of its evaluation. A server
+// spends at most maxCostPerTick on expensive requests per tick, and one more request per executor. More would
+// delay the other requests, and the pings by which its peers know that it lives.
+const (
+	maxCostPerTick = 4 << 20
+	// A read is expensive from largeReadBytes, and any request from largeItemCount items. Every scan is.
+	largeReadBytes = 8 << 10
+	largeItemCount = 256
+
+	itemCost        = 512 // of opening, locking and validating one item
+	lockEntryCost   = 32  // of passing over one entry of the lock table
+	countedItemCost = 8   // of a scan that only counts
+	// maxRunningScans bounds an executor's pages that wait for storage, and so the delay of the reads behind them.
+	maxRunningScans = 32
+)
+
+// workBudget has the expensive requests of an executor that wait for their turn, oldest first.
+type workBudget struct {
+	costLimit        int // per tick
+	spentCost        int // in this tick
+	runningScanCount int
+	deferred         []deferredRequest
+}
+
+type deferredRequest struct {
+	leader  *leader
+	request *request
+}
+
+func (b *workBudget) isExhausted() bool {
+	return b.spentCost >= b.costLimit || b.runningScanCount >= maxRunningScans
+}
+
+// charge reports whether the expensive request r may be evaluated now. Otherwise r waits.
+func (b *workBudget) charge(l *leader, r *request, cost int) bool {
+	if !b.isExhausted() {
+		b.spentCost += cost
+		return true
+	}
+	if !r.isDeferred {
+		r.isDeferred = true
+		b.deferred = append(b.deferred, deferredRequest{l, r})
+	}
+	return false
+}
+
+// resumeRequests evaluates deferred requests while the budget lasts. Those past their deadline have finished.
+func (b *workBudget) resumeRequests() {
+	resumedCount := 0
+	for ; resumedCount < len(b.deferred) && !b.isExhausted(); resumedCount++ {
+		if next := b.deferred[resumedCount]; next.leader.isCurrent() {
+			next.request.isDeferred = false
+			next.leader.wake(next.request)
+			next.leader.runRequests()
+		}
+	}
+	b.deferred = slices.Delete(b.deferred, 0, resumedCount)
+}
+
+// RenewWorkBudgets starts the budget of a tick.
+func (h *Host) RenewWorkBudgets() {
+	for _, n := range h.Executors {
+		n.budget.spentCost = 0
+		n.budget.resumeRequests()
+	}
+}
+
+func countItems(part *wire.Part) int {
+	return len(part.GetReads()) + len(part.GetWrites()) + len(part.GetAdds()) + len(part.GetRanges())
+}
+
+// chargeItems reports whether r may open its objects now. Otherwise it waits.
+func (l *leader) chargeItems(r *request) bool {
+	part := cmp.Or(r.message.GetValidate(), r.message.GetView().GetAdded())
+	if r.prepare != nil {
+		part = r.prepare.Part
+	}
+	cost := itemCost * (countItems(part) + len(r.message.GetRead().GetKeys()))
+	if len(part.GetRanges()) > 0 {
+		cost += lockEntryCost * l.locks.Len()
+	}
+	return cost < itemCost*largeItemCount || l.executor.budget.charge(l, r, cost)
+}

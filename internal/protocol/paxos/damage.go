@@ -1,0 +1,93 @@
+package paxos
+
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+)
+
+// A replica is damaged if some of its stored items are unreadable. Its promise and log are intact, and
+// applying an entry reads no item, so it remains an acceptor and a voter. It leads only while no intact
+// voter can (S14).
+
+// SetDamaged records whether server's replica of this shard is damaged.
+func (r *Replica) SetDamaged(server uint32, isDamaged bool) {
+	if r.IsDamaged(server) == isDamaged {
+		return
+	}
+	if isDamaged {
+		r.damagedServers = append(r.damagedServers, server)
+	} else {
+		r.damagedServers = slices.DeleteFunc(r.damagedServers, func(other uint32) bool { return other == server })
+	}
+	if r.isLeader() {
+		r.proposer.isSettled = false
+		r.activate()
+	}
+}
+
+// IsDamaged returns the last value that SetDamaged has recorded for server.
+func (r *Replica) IsDamaged(server uint32) bool { return slices.Contains(r.damagedServers, server) }
+
+// HasItems reports whether the replica has a state machine with data, unlike an empty one or a tombstone.
+func (r *Replica) HasItems() bool { return r.hasData() }
+
+// HasIntactPeer reports whether another live server of the replica set has a replica that is not damaged.
+func (r *Replica) HasIntactPeer() bool {
+	return slices.ContainsFunc(r.getDesiredServers(), func(server uint32) bool {
+		return server != r.executor.Process.Server && r.executor.Links.IsAlive(server) && !r.IsDamaged(server)
+	})
+}
+
+// CanRepair reports whether this replica is an intact, serving leader that replicates to server.
+func (r *Replica) CanRepair(server uint32) bool {
+	if !r.IsServing() || r.IsDamaged(r.executor.Process.Server) {
+		return false
+	}
+	m, _ := r.proposer.findMember(server)
+	return m != nil
+}
+
+// ReplaceMachineState lets restore set a follower's state machine to its state at the chosen index, and
+// then applies the later chosen entries again. The promise and the log do not change. The log must match
+// the leader's up to index. The result is false, and nothing changes, if the entries after index are no
+// longer in memory.
+func (r *Replica) ReplaceMachineState(index uint64, restore func()) bool {
+	if r.isInstalling || r.isLeader() || !r.hasData() || index < r.log.baseIndex || index > r.log.getLastIndex() {
+		return false
+	}
+	r.chosenIndex = max(r.chosenIndex, index)
+	r.applyChosen(index)
+	restore()
+	for index < r.appliedIndex {
+		index++
+		if data := r.log.getEntry(index).data; data[0] >= FirstCommandKind {
+			r.machine.Apply(index, data)
+		}
+	}
+	r.machine.FinishBatch()
+	return true
+}
+
+// isAwaitingRepair reports whether a follower has to keep its applied entries for ReplaceMachineState.
+func (r *Replica) isAwaitingRepair() bool { return r.IsDamaged(r.executor.Process.Server) }
+
+// YieldToIntactReplica makes a damaged leader resign in favour of an intact replica that has its log. It
+// covers the cases that a leadership transfer does not: the leader cannot serve because its quorum needs a replica to
+// which it cannot send a checkpoint, or the only intact replica is degraded or outside the layout.
+func (r *Replica) YieldToIntactReplica() {
+	p := r.proposer
+	if !r.isLeader() || p.phase == phaseTransferringLeadership || r.executor.Process.Now-p.electedAt < timeouts.Settling {
+		return
+	}
+	if r.IsServing() && r.considerLeadershipTransfer() && p.phase == phaseTransferringLeadership {
+		return
+	}
+	for _, m := range p.members[1:] {
+		if !r.IsDamaged(m.server) && !m.isForgotten && r.isCaughtUp(m) {
+			r.stepDown(m.server)
+			r.postponeCampaign(3)
+			return
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package paxos
+
+import (
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+)
+
+// A returning server takes its shards back gradually, because each leadership transfer interrupts its shard.
+const maxLeadershipTransfersPerTick = 1
+
+// considerLeadershipTransfer starts a leadership transfer if a better leader is ready, and reports whether one exists. Leadership
+// returns to a preferred server once both have been stable for timeouts.Settling.
+func (r *Replica) considerLeadershipTransfer() (hasBetterLeader bool) {
+	p := r.proposer
+	voters := r.log.getLastConfiguration().Voters
+	isUrgent := r.executor.Links.IsDegraded(r.executor.Process.Server) || findVoter(voters, r.executor.Process.Server) == nil && !r.isDesired()
+	isUrgent = isUrgent || r.IsDamaged(r.executor.Process.Server)
+	for _, server := range r.getDesiredServers() {
+		if server == r.executor.Process.Server {
+			if isUrgent {
+				continue
+			}
+			break
+		}
+		m, _ := p.findMember(server) // nil until reconfigure has seen a new layout
+		if m == nil || r.IsDamaged(server) {
+			continue
+		}
+		if !r.executor.Links.IsAlive(server) || r.executor.Links.IsDegraded(server) || findVoter(voters, server).GetIncarnation() != m.incarnation {
+			continue
+		}
+		hasBetterLeader = true
+		isStable := min(r.executor.Links.GetStableDuration(server), r.executor.Process.Now-p.electedAt) >= timeouts.Settling &&
+			!r.executor.Links.IsCatchingUp(server)
+		if r.isCaughtUp(m) && (isUrgent || isStable && r.executor.leadershipTransferBudget > 0) {
+			r.executor.leadershipTransferBudget--
+			r.executor.Process.Counters.LeadershipTransfers++
+			p.phase, p.successor = phaseTransferringLeadership, server
+			p.leadershipTransferDeadline = r.executor.Process.Now + r.getTimeout(replyTimeout)
+			r.Expedite()
+			r.activate()
+			break
+		}
+		if !isUrgent {
+			break
+		}
+	}
+	return hasBetterLeader
+}
+
+// continueLeadershipTransfer resigns once the successor has the whole log and every vote has been reported.
+func (r *Replica) continueLeadershipTransfer() {
+	p, lastIndex := r.proposer, r.log.getLastIndex()
+	successor, _ := p.findMember(p.successor)
+	if (r.appliedIndex < lastIndex || successor.matchIndex < lastIndex) && r.executor.Process.Now < p.leadershipTransferDeadline {
+		return
+	}
+	r.stepDown(p.successor)
+	r.postponeCampaign(3)
+}

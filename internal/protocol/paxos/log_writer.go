@@ -1,0 +1,193 @@
+package paxos
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// logWriter collects the records of all replicas into write-ahead log batches, and holds back
+// every reply until the records that it depends on are synced (S1).
+type logWriter struct {
+	issuedSequence  uint64
+	syncedSequence  uint64
+	issuedTimeLimit committime.Time
+	unsynced        []unsyncedBatch
+	unsyncedBytes   int
+	loggedBytes     int           // since process start, replayed bytes included
+	syncLatency     time.Duration // smoothed
+	lastSyncLatency time.Duration
+
+	replayedStopRecord *wire.StopRecord // of the last batch replayed
+}
+
+// logRecords is one executor's share of the next batch, and what waits for the syncs.
+type logRecords struct {
+	accepts           [][]byte
+	promises          []*wire.Promise
+	acceptBytes       int
+	continuations     []continuation
+	continuedSequence uint64 // the synced sequence at the last RunContinuations
+}
+
+type unsyncedBatch struct {
+	bytes     int
+	issuedAt  time.Duration
+	timeLimit committime.Time
+}
+
+// continuation is a step that waits for a sync: run or, if that is nil, phase 2b.
+type continuation struct {
+	sequence uint64
+	replica  *Replica
+	server   uint32
+	ballot   Ballot
+	index    uint64
+	run      func()
+}
+
+func (l *Executor) logAccept(r *Replica, encoded []byte) {
+	r.logSequence = l.host.issuedSequence + 1
+	l.accepts = append(l.accepts, encoded)
+	l.acceptBytes += len(encoded)
+}
+
+func (l *Executor) logPromise(r *Replica) {
+	r.logSequence = l.host.issuedSequence + 1
+	l.promises = append(l.promises, &wire.Promise{Shard: r.shard, Ballot: r.promise.Encode()})
+}
+
+// continueAfterSync runs c once everything that its replica has logged is synced.
+func (l *Executor) continueAfterSync(c continuation) {
+	if c.sequence = c.replica.logSequence; c.sequence <= l.continuedSequence {
+		c.execute()
+		return
+	}
+	l.continuations = append(l.continuations, c)
+}
+
+// RunContinuations takes the steps that have waited for the batches that are now synced.
+func (l *Executor) RunContinuations() {
+	if l.continuedSequence == l.host.syncedSequence {
+		return
+	}
+	l.continuedSequence = l.host.syncedSequence
+	// A continuation may wait for an earlier batch than the one queued before it, and may queue more.
+	keptCount := 0
+	for i := 0; i < len(l.continuations); i++ {
+		if i%prefetch.Window == 0 {
+			l.prefetchContinuations(l.continuations[i:min(i+prefetch.Window, len(l.continuations))])
+		}
+		if c := l.continuations[i]; c.sequence <= l.continuedSequence {
+			c.execute()
+		} else {
+			l.continuations[keptCount] = c
+			keptCount++
+		}
+	}
+	clear(l.continuations[keptCount:])
+	l.continuations = l.continuations[:keptCount]
+}
+
+func (c *continuation) execute() {
+	if c.run != nil {
+		c.run()
+	} else {
+		c.replica.acknowledge(c.server, c.ballot, c.index)
+	}
+}
+
+// TakeLogBatch returns the records to append to the write-ahead log, or nil.
+func (h *Host) TakeLogBatch() *wire.LogBatch { return h.takeLogBatch(h.isTimeLimitDue()) }
+
+func (h *Host) takeLogBatch(mayBeEmpty bool) *wire.LogBatch {
+	acceptCount, promiseCount, bytes := 0, 0, 0
+	for _, l := range h.Executors {
+		acceptCount, promiseCount, bytes = acceptCount+len(l.accepts), promiseCount+len(l.promises), bytes+l.acceptBytes
+	}
+	if acceptCount+promiseCount == 0 {
+		if !mayBeEmpty {
+			return nil
+		}
+		bytes = timeLimitBytes
+	}
+	h.issuedSequence++
+	batch := &wire.LogBatch{Sequence: h.issuedSequence, Time: h.process.GetClusterTime(), Accepts: make([][]byte, 0, acceptCount)}
+	for _, l := range h.Executors {
+		batch.Accepts, batch.Promises = append(batch.Accepts, l.accepts...), append(batch.Promises, l.promises...)
+		clear(l.accepts)
+		l.accepts, l.promises, l.acceptBytes = l.accepts[:0], nil, 0
+	}
+	batch.TimeLimit = h.raiseTimeLimit()
+	h.unsynced = append(h.unsynced, unsyncedBatch{bytes, h.process.Now, batch.TimeLimit})
+	h.unsyncedBytes += bytes
+	h.loggedBytes += bytes
+	return batch
+}
+
+// HandleLogSynced reports that the batches up to sequence are durable. Executor.RunContinuations follows.
+func (h *Host) HandleLogSynced(sequence uint64) {
+	if sequence <= h.syncedSequence {
+		return
+	}
+	h.lastSyncLatency = min(h.GetSyncDelay(), time.Second)
+	h.syncLatency += (h.lastSyncLatency - h.syncLatency) / 8
+	for _, batch := range h.unsynced[:sequence-h.syncedSequence] {
+		h.unsyncedBytes -= batch.bytes
+		h.links.SetSyncedTimeLimit(batch.timeLimit)
+	}
+	h.unsynced = h.unsynced[sequence-h.syncedSequence:]
+	h.syncedSequence = sequence
+}
+
+// SetLogSequence sets the sequence of the last batch that the restored state covers.
+func (h *Host) SetLogSequence(sequence uint64) {
+	h.issuedSequence, h.syncedSequence = sequence, sequence
+}
+
+// GetLogSequences returns the sequences of the last batch taken and the last batch synced.
+func (h *Host) GetLogSequences() (issued, synced uint64) { return h.issuedSequence, h.syncedSequence }
+
+// GetLoggedBytes returns the size of the batches taken or replayed.
+func (h *Host) GetLoggedBytes() int { return h.loggedBytes }
+
+// GetSyncDelay returns how long the oldest unsynced batch has waited.
+func (h *Host) GetSyncDelay() time.Duration {
+	if len(h.unsynced) == 0 {
+		return 0
+	}
+	return h.process.Now - h.unsynced[0].issuedAt
+}
+
+// GetSyncLatency returns the smoothed time from taking a batch to its sync.
+func (h *Host) GetSyncLatency() time.Duration { return h.syncLatency }
+
+// EstimateSyncLatency is GetSyncLatency, except that it rises at once when the disk slows down.
+func (h *Host) EstimateSyncLatency() time.Duration { return max(h.syncLatency, h.lastSyncLatency) }
+
+func (h *Host) isBacklogged() bool {
+	return h.unsyncedBytes > h.limits.UnsyncedLogBytes || h.owner.IsStorageFull()
+}
+
+// Replay repeats a batch from the write-ahead log.
+func (h *Host) Replay(batch *wire.LogBatch) error {
+	for _, encoded := range batch.Accepts {
+		accept, err := h.Executors[0].decodeAccept(encoded)
+		if err != nil {
+			return err
+		}
+		if r := h.OpenReplica(accept.Shard); batch.Sequence > r.skippedSequence {
+			r.replayAccept(accept)
+		}
+		h.loggedBytes += len(encoded)
+	}
+	for _, promise := range batch.Promises {
+		h.OpenReplica(promise.Shard).replayPromise(DecodeBallot(promise.Ballot))
+	}
+	h.SetLogSequence(batch.Sequence)
+	h.replayedStopRecord = batch.StopRecord
+	h.RestoreTimeLimit(batch.TimeLimit)
+	return nil
+}

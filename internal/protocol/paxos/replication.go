@@ -1,0 +1,293 @@
+package paxos
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+const (
+	maxAcceptBytes = 256 << 10
+	// Unacknowledged entries per server, over all shards. A backlog may use a quarter of it, so
+	// that new entries still flow.
+	maxInflightBytes = 24 << 20
+)
+
+// progress is how far a leader has replicated its log to one acceptor.
+type progress struct {
+	matchIndex uint64 // acknowledged in this ballot
+	sentIndex  uint64
+	// While probing, the leader does not know where the logs diverge, and sends no entries.
+	isProbing  bool
+	needsProbe bool
+	// isEstablished is set if the acceptor has acknowledged this ballot since its link's last reset.
+	isEstablished bool
+	// isAfterTransfer is set from the end of a checkpoint transfer until the acceptor has caught up.
+	isAfterTransfer bool
+	isCatchingUp    bool // it is in its server's queue; see catch_up.go
+	sentChosenIndex uint64
+	waitingSince    time.Duration // for the next acknowledgement
+	sample          latencySample
+
+	inflightBytes       int
+	serverInflightBytes *atomic.Int64
+}
+
+// setInflightBytes rounds down its share of serverInflightBytes, so that the executors rarely write that.
+func (p *progress) setInflightBytes(bytes int) {
+	const unitBytes = 2 << 10
+	if change := bytes/unitBytes - p.inflightBytes/unitBytes; change != 0 {
+		p.serverInflightBytes.Add(int64(change * unitBytes))
+	}
+	p.inflightBytes = bytes
+}
+
+func (r *Replica) startProbing(m *member, index uint64) {
+	m.isProbing, m.needsProbe, m.sentIndex = true, true, index
+	m.sample = latencySample{}
+	m.setInflightBytes(0)
+	r.scheduleFlush()
+	r.activate()
+}
+
+// Probe makes a leader find out again how much of the log server has.
+func (r *Replica) Probe(server uint32) {
+	if m, bit := r.proposer.findMember(server); bit > 1 {
+		r.startProbing(m, r.proposer.publishedIndex)
+	}
+}
+
+// encodedAccept is an Accept as the leader sends it.
+type encodedAccept struct {
+	data                        []byte
+	after, through, chosenIndex uint64
+	bytes                       int // of its entries in the log
+}
+
+// publish writes the new entries to the leader's own write-ahead log, in parallel with phase 2a. It
+// returns them as an Accept, which has no data if there are none.
+func (r *Replica) publish() encodedAccept {
+	p := r.proposer
+	p.mustPublish = false
+	lastIndex := r.log.getLastIndex()
+	if p.publishedIndex == lastIndex {
+		return encodedAccept{}
+	}
+	accept := r.encodeAccept(p.publishedIndex, lastIndex, math.MaxInt, false, allocateBytes)
+	p.publishedIndex = lastIndex
+	p.members[0].sample.start(lastIndex, r.executor.Process.Now)
+	r.executor.logAccept(r, accept.data)
+	r.executor.continueAfterSync(continuation{replica: r, server: r.executor.Process.Server, ballot: r.promise, index: lastIndex})
+	return accept
+}
+
+// reserveScratch returns memory that is valid until the next call.
+func (l *Executor) reserveScratch(size int) []byte {
+	if size > 2*maxAcceptBytes {
+		return make([]byte, size)
+	}
+	l.scratch = slices.Grow(l.scratch[:0], size)
+	return l.scratch[:size]
+}
+
+func allocateBytes(size int) []byte { return make([]byte, size) }
+
+func (r *Replica) encodeAccept(after, through uint64, maxBytes int, isReplyRequested bool, reserveBytes func(size int) []byte) encodedAccept {
+	accept := &r.executor.built
+	r.log.fillAccept(accept, r.shard, r.promise, after, through, maxBytes)
+	accept.ChosenIndex, accept.ReplicatedIndex, accept.ReplyRequested = r.appliedIndex, r.log.baseIndex, isReplyRequested
+	through = after + uint64(len(accept.Entries))
+	data := reserveBytes(accept.SizeVT())
+	wire.MustEncode(accept.MarshalToSizedBufferVT(data))
+	return encodedAccept{data, after, through, min(r.appliedIndex, through), r.log.countBytes(after, through)}
+}
+
+// flush sends phase 2a. Acceptors that are up to date share one message.
+func (r *Replica) flush() {
+	p := r.proposer
+	replicatedIndex := r.appliedIndex
+	for _, m := range p.members {
+		replicatedIndex = min(replicatedIndex, m.matchIndex)
+	}
+	r.log.dropPrefix(replicatedIndex)
+	recipients, timeout := allMembers, time.Duration(0)
+	if !p.mustSendToAll {
+		recipients, timeout = r.chooseRecipients()
+	}
+	var shared, backlog encodedAccept
+	isPublishing := p.mustPublish
+	if isPublishing {
+		shared = r.publish()
+	}
+	if isPublishing && recipients == allMembers {
+		p.mustSendToAll, p.deferredUntil = false, 0
+	} else if shared.data != nil {
+		r.executor.fanOut.partial = append(r.executor.fanOut.partial, partialSend{r, shared.through, r.executor.Process.Now + timeout})
+	}
+	for i, m := range p.members {
+		switch {
+		case i == 0 || !r.executor.Links.IsAlive(m.server):
+		case m.isProbing || m.sentIndex < r.log.baseIndex:
+			r.sendProbe(m)
+		case m.isCatchingUp && r.hasCurrentQuorum():
+		case recipients&(1<<i) == 0 && r.log.countBytes(m.sentIndex, p.publishedIndex) < maxAcceptBytes:
+			if m.sentIndex < p.publishedIndex {
+				r.deferFlush()
+			}
+		case shared.data != nil && m.sentIndex == shared.after && m.serverInflightBytes.Load() < maxInflightBytes:
+			r.sendAccept(m, shared)
+		case m.sentIndex < p.publishedIndex:
+			for m.sentIndex < p.publishedIndex && m.maySendBacklog() {
+				r.sendBacklog(m, &backlog)
+			}
+		case isPublishing && m.sentChosenIndex < r.appliedIndex:
+			r.sendBacklog(m, &backlog)
+		}
+	}
+	r.activatePeriodically()
+}
+
+func (p *progress) maySendBacklog() bool {
+	serverBytes := p.serverInflightBytes.Load()
+	if p.isCatchingUp { // a quorum needs it, but the backlogs of all shards at once would stall the leader
+		return serverBytes < maxInflightBytes/16
+	}
+	return serverBytes < maxInflightBytes/4 || p.inflightBytes == 0 && serverBytes < maxInflightBytes
+}
+
+// sendBacklog sends m the chosen index and its next published entries, if any. It reuses previous, the last such
+// message of this flush, if that starts at the same index.
+func (r *Replica) sendBacklog(m *member, previous *encodedAccept) {
+	if previous.data == nil || previous.after != m.sentIndex {
+		through := max(m.sentIndex, r.proposer.publishedIndex)
+		*previous = r.encodeAccept(m.sentIndex, through, maxAcceptBytes, false, r.executor.reserveScratch)
+	}
+	r.sendAccept(m, *previous)
+}
+
+func (r *Replica) sendProbe(m *member) {
+	if m.isProbing && !m.needsProbe {
+		return
+	}
+	if m.sentIndex < r.log.baseIndex {
+		m.sentIndex = r.proposer.publishedIndex
+	}
+	m.isProbing, m.needsProbe, m.waitingSince = true, false, r.executor.Process.Now
+	m.setInflightBytes(0)
+	r.executor.Links.SendAccept(m.server, r.encodeAccept(m.sentIndex, m.sentIndex, 0, true, allocateBytes).data)
+}
+
+func (r *Replica) sendAccept(m *member, accept encodedAccept) {
+	if m.inflightBytes == 0 {
+		m.waitingSince = r.executor.Process.Now
+	}
+	if accept.through > accept.after {
+		m.sample.start(accept.through, r.executor.Process.Now)
+	}
+	m.sentIndex, m.sentChosenIndex = accept.through, accept.chosenIndex
+	m.setInflightBytes(m.inflightBytes + accept.bytes)
+	r.executor.Links.SendAccept(m.server, accept.data)
+}
+
+// handleAccepted is the leader's side of phase 2b.
+func (r *Replica) handleAccepted(from uint32, accepted *wire.Accepted) {
+	if !r.isLeader() {
+		return
+	}
+	p, promise := r.proposer, Ballot{accepted.Round, accepted.Incarnation}
+	m, _ := p.findMember(from)
+	if m == nil || promise.Less(r.promise) {
+		return
+	}
+	if r.promise.Less(promise) {
+		r.handlePreemption(promise)
+		return
+	}
+	switch {
+	case !accepted.Rejected:
+		r.handleAcknowledgement(m, accepted.Index)
+	case !accepted.NeedsCheckpoint && accepted.Index < r.log.baseIndex && m.sentIndex > r.log.baseIndex:
+		// The hint is only a lower bound, and an acceptor that matches here would refuse a checkpoint.
+		r.startProbing(m, r.log.baseIndex)
+	case accepted.NeedsCheckpoint || accepted.Index < r.log.baseIndex:
+		m.isProbing, m.matchIndex, m.sentIndex = true, 0, p.publishedIndex
+		m.setInflightBytes(0)
+		r.executor.RunExclusively(func() {
+			if r.proposer == p {
+				r.host.owner.SendCheckpoint(r, from)
+			}
+		})
+	case !m.isProbing || accepted.Index < m.sentIndex:
+		r.startProbing(m, min(accepted.Index, p.publishedIndex))
+	}
+}
+
+// handlePreemption steps down for a higher ballot, whose owner may have failed to be elected.
+func (r *Replica) handlePreemption(promise Ballot) {
+	r.raisePromise(promise, 0)
+	r.postponeCampaign(1)
+}
+
+func (r *Replica) handleAcknowledgement(m *member, index uint64) {
+	if m.isProbing {
+		m.isProbing, m.sentIndex = false, max(index, m.matchIndex)
+		m.sentChosenIndex = 0
+		r.deferFlush()
+		r.queueCatchUp(m)
+	}
+	m.isAfterTransfer = m.isAfterTransfer && index < r.appliedIndex
+	m.sentIndex, m.waitingSince = max(m.sentIndex, index), r.executor.Process.Now
+	if index == m.sentIndex {
+		m.setInflightBytes(0)
+	} else {
+		m.setInflightBytes(r.log.countBytes(max(index, m.matchIndex), m.sentIndex))
+	}
+	if m.sentIndex < r.proposer.publishedIndex {
+		r.scheduleFlush()
+	} else if m.sentChosenIndex < r.appliedIndex {
+		r.deferFlush()
+	}
+	r.recordMatch(m, index)
+}
+
+// retransmit probes the acceptors that owe a reply, and reports whether any live one is behind.
+func (r *Replica) retransmit() (isBehind bool) {
+	p := r.proposer
+	for _, m := range p.members[1:] {
+		if !m.isProbing && m.matchIndex >= p.publishedIndex || !r.executor.Links.IsAlive(m.server) {
+			continue
+		}
+		isBehind = true
+		isWaiting := m.isProbing || m.sentIndex > m.matchIndex
+		if isWaiting && r.executor.Process.Now-m.waitingSince > r.getTimeout(replyTimeout) {
+			r.startProbing(m, m.sentIndex)
+		} else if !m.isProbing && m.sentIndex < p.publishedIndex {
+			r.scheduleFlush()
+		}
+	}
+	return isBehind
+}
+
+func (r *Replica) handleMemberChange(server uint32, isReset bool) {
+	p := r.proposer
+	m, bit := p.findMember(server)
+	if m == nil {
+		return
+	}
+	p.isSettled = false
+	r.activate()
+	if bit == 1 {
+		return
+	}
+	if incarnation := r.executor.Links.GetIncarnation(server); incarnation != m.incarnation {
+		m.incarnation, m.matchIndex, m.isEstablished = incarnation, 0, false
+		r.rebuildQuorum()
+	}
+	if isReset {
+		m.isEstablished = false
+	}
+	r.startProbing(m, p.publishedIndex)
+}

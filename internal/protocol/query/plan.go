@@ -1,0 +1,203 @@
+// Package query evaluates ranges of indexes and of keys. A range has one contiguous part on each of some shards.
+// An Evaluator scans those partitions, merges their entries, and keeps its result up to date with reported changes.
+package query
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// firstApplicationKey is above every system key.
+const firstApplicationKey = "\x01"
+
+// Partition is the keys on Shard that start with Prefix. The rest of each is its sort key.
+type Partition struct {
+	Shard  uint32
+	Prefix string
+}
+
+// Plan is a compiled wire.Query. It is immutable.
+type Plan struct {
+	// Index is nil for a range of keys, whose sort keys are the keys themselves.
+	Index      *index.Index
+	Partitions []Partition
+	// The sort keys are in [Start, End). An empty End is no bound.
+	Start, End string
+	// KeyPrefix starts the key of every object that the query may reveal.
+	KeyPrefix string
+	// Limit is the most keys of a page, or the highest count.
+	Limit int
+
+	IsReverse, CountsOnly, OmitsObjects bool
+
+	shardCount uint32
+}
+
+// FindIndex returns the readable index that query needs, or nil if catalog has none or the query needs none.
+// Of several indexes of referrers, that with the longest prefix needs the least rights.
+func FindIndex(query *wire.Query, catalog *index.Catalog) (found *index.Index) {
+	for _, x := range catalog.ListIndexes() {
+		isMatch := x.Definition.Name == query.Index ||
+			query.RefersTo != "" && x.ListsReferrers() && strings.HasPrefix(query.Prefix, x.Definition.Prefix)
+		if isMatch && x.IsReadable() && (found == nil || len(x.Definition.Prefix) > len(found.Definition.Prefix)) {
+			found = x
+		}
+	}
+	return found
+}
+
+// Compile plans a query that has passed wire.CheckRequest. canRead, unless it is nil, has the client's read rights.
+func Compile(query *wire.Query, catalog *index.Catalog, shardCount uint32, canRead func(string) bool) (*Plan, *wire.Failure) {
+	p := &Plan{
+		Index: FindIndex(query, catalog), Limit: keyspace.MaxKeysPerRead, shardCount: shardCount,
+		IsReverse: query.IsReverse, CountsOnly: query.CountsOnly, OmitsObjects: query.OmitsObjects || query.CountsOnly,
+	}
+	if query.CountsOnly {
+		p.Limit = math.MaxInt
+	}
+	if query.Limit != 0 {
+		p.Limit = int(min(query.Limit, uint64(p.Limit)))
+	}
+	var err error
+	switch {
+	case !query.NeedsIndex():
+		err = p.selectKeys(query)
+	case p.Index == nil:
+		err = describeMissingIndex(query, catalog, canRead)
+	case canRead != nil && !canRead(p.Index.Definition.Prefix): // before an error could reveal its fields
+		return nil, wire.NewQueryDenial(p.Index.Definition.Prefix)
+	default:
+		err = p.selectEntries(query)
+	}
+	if err == nil && query.Cursor != "" {
+		err = p.applyCursor(query.Cursor)
+	}
+	if err != nil {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	if canRead != nil && !canRead(p.KeyPrefix) {
+		return nil, wire.NewQueryDenial(p.KeyPrefix)
+	}
+	if p.End != "" && p.Start >= p.End {
+		p.Partitions = nil
+	}
+	return p, nil
+}
+
+func describeMissingIndex(query *wire.Query, catalog *index.Catalog, canRead func(string) bool) error {
+	if query.Index == "" {
+		for _, x := range catalog.ListIndexes() {
+			if x.ListsReferrers() && x.IsReadable() && (canRead == nil || canRead(x.Definition.Prefix)) {
+				return fmt.Errorf("index %q lists only the references of the objects with prefix %q, but the query has the prefix %q",
+					x.Definition.Name, x.Definition.Prefix, query.Prefix)
+			}
+		}
+		return fmt.Errorf("no complete index lists the references of the objects with prefix %q; create one with "+
+			"`qgraph index create referrers --field '*:ref'`", query.Prefix)
+	}
+	if x := catalog.FindByName(query.Index); x != nil && x.State == wire.IndexState_INDEX_STATE_BUILDING {
+		return fmt.Errorf("index %q is still being built; `qgraph index list` shows its progress", query.Index)
+	}
+	return fmt.Errorf("index %.100q does not exist", query.Index)
+}
+
+func (p *Plan) selectEntries(query *wire.Query) (err error) {
+	equal := query.Equal
+	if query.RefersTo != "" {
+		target, _ := json.Marshal(query.RefersTo) // a string has no error
+		equal = []string{string(target)}
+	}
+	p.KeyPrefix = p.Index.Definition.Prefix
+	p.Start, p.End, err = p.Index.EncodeRange(equal, query)
+	for _, prefix := range p.Index.ListPartitionPrefixes(equal...) {
+		p.Partitions = append(p.Partitions, Partition{keyspace.FindShard(prefix, p.shardCount), prefix})
+	}
+	return err
+}
+
+// selectKeys lists the directories (P1), unless a tag puts all keys on one shard.
+func (p *Plan) selectKeys(query *wire.Query) error {
+	start, startErr := decodeKeyBound("start", query.Start, query.ExcludesStart)
+	end, endErr := decodeKeyBound("end", query.End, query.IncludesEnd)
+	p.Start, p.End, p.KeyPrefix = max(firstApplicationKey, query.Prefix, start), keyspace.FindPrefixEnd(query.Prefix), query.Prefix
+	if query.End != "" {
+		p.lowerEnd(max(end, firstApplicationKey))
+	}
+	if common := keyspace.FindCommonPrefix(p.Start, p.End); len(common) > len(p.KeyPrefix) {
+		p.KeyPrefix = strings.ToValidUTF8(common, "") // its last character may be incomplete
+	}
+	if _, isTagged := keyspace.FindTag(p.KeyPrefix); isTagged {
+		p.Partitions = []Partition{{Shard: keyspace.FindShard(p.KeyPrefix, p.shardCount)}}
+	} else {
+		p.Partitions = make([]Partition, p.shardCount)
+		for shard := range p.shardCount {
+			p.Partitions[shard].Shard = shard
+		}
+	}
+	return errors.Join(startErr, endErr)
+}
+
+// decodeKeyBound returns the key in literal or, if isSuccessor, the next possible one.
+func decodeKeyBound(name, literal string, isSuccessor bool) (key string, err error) {
+	if literal == "" {
+		return "", nil
+	}
+	if json.Unmarshal([]byte(literal), &key) != nil || len(key) > keyspace.MaxKeyBytes {
+		return "", fmt.Errorf("%s of a query without an index is %.100s, expected a string of at most %d bytes", name, literal, keyspace.MaxKeyBytes)
+	}
+	if isSuccessor {
+		key += "\x00"
+	}
+	return key, nil
+}
+
+func (p *Plan) lowerEnd(end string) {
+	if p.End == "" || end < p.End {
+		p.End = end
+	}
+}
+
+// containsSortKey reports whether sortKey is in [p.Start, p.End).
+func (p *Plan) containsSortKey(sortKey string) bool { return isInRange(sortKey, p.Start, p.End) }
+
+func isInRange(key, start, end string) bool { return start <= key && (end == "" || key < end) }
+
+// getCursorHeader ties a cursor to its index and direction.
+func (p *Plan) getCursorHeader() string {
+	var header uint64
+	if p.Index != nil {
+		header = 2 * (p.Index.ID + 1)
+	}
+	if p.IsReverse {
+		header++
+	}
+	return string(binary.AppendUvarint(nil, header))
+}
+
+func (p *Plan) encodeCursor(lastSortKey string) string {
+	return base64.RawURLEncoding.EncodeToString([]byte(p.getCursorHeader() + lastSortKey))
+}
+
+func (p *Plan) applyCursor(cursor string) error {
+	decoded, err := base64.RawURLEncoding.DecodeString(cursor)
+	sortKey, hasHeader := strings.CutPrefix(string(decoded), p.getCursorHeader())
+	if err != nil || !hasHeader || sortKey == "" || len(sortKey) > keyspace.MaxKeyBytes || !utf8.ValidString(sortKey) {
+		return fmt.Errorf("cursor %.100q is not that of a page with the same index and direction", cursor)
+	}
+	if p.IsReverse {
+		p.lowerEnd(sortKey)
+	} else {
+		p.Start = max(p.Start, sortKey+"\x00")
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
+)
+
+const (
+	// Congestion is 1 at this delay, or at a commit latency of timeouts.Stall, which covers the bottlenecks other than
+	// the event loops.
+	targetQueueingDelay = 16 * time.Millisecond
+	// Conflicts cost goodput only if their work displaces other work. So their tolerated fraction falls from
+	// idleConflictFraction to busyConflictFraction as the queueing delay reaches busyQueueingDelay.
+	idleConflictFraction = 0.5
+	busyConflictFraction = 0.15
+	busyQueueingDelay    = 700 * time.Microsecond
+
+	// minDemand is the number of transactions per server that is never the cause of congestion.
+	minDemand = 32
+	// minBackgroundLimit is the same for the cost of the background requests in progress.
+	minBackgroundLimit = 100 * time.Millisecond
+)
+
+// limiter grants each client a number of concurrent transactions, so that their sum is near the knee of the
+// cluster's throughput curve. More would only wait, and conflict with each other.
+//
+// A client's demand is its running transactions times the fraction of its requests that this server gets. All
+// clients may have the same demand, which is the share.
+type limiter struct {
+	share          float64
+	saturatedUntil time.Duration
+	isSaturated    bool
+	// queueingDelay is the duration of the event loop's iteration that is in progress at a random time. It is the
+	// lower of the last two windows, so that a single stall does not count.
+	queueingDelay, lastWindowDelay time.Duration
+
+	// backgroundLimit bounds the cost of the background requests in progress. It keeps the queues short while
+	// there is no foreground work, whose latency would limit their rate.
+	backgroundCost, backgroundLimit time.Duration
+
+	inputCount int // since the last iteration
+	window     limiterWindow
+}
+
+type limiterWindow struct {
+	startedAt, endsAt   time.Duration
+	squaredIterationSum float64
+	demand, topDemand   float64
+	commits             latencySum
+	conflictCount       int
+	topBackgroundCost   time.Duration
+}
+
+func newLimiter() limiter {
+	return limiter{share: workcost.InitialLimit, backgroundLimit: minBackgroundLimit}
+}
+
+// CountInput reports that a batch has arrived.
+func (s *Scheduler) CountInput() { s.limiter.inputCount++ }
+
+// recordIteration takes the time since the previous flush. An idle loop wakes up at its first input, so several
+// inputs mean that it has been busy or has waited for a core.
+func (l *limiter) recordIteration(elapsed time.Duration) {
+	const minBusyInputCount = 3
+	if l.inputCount >= minBusyInputCount {
+		l.window.squaredIterationSum += float64(elapsed) * float64(elapsed)
+	}
+	l.inputCount = 0
+}
+
+func (l *limiter) recordCommit(latency time.Duration, isConflict bool) {
+	if l.window.commits.add(min(latency, 4*timeouts.Stall)); isConflict {
+		l.window.conflictCount++
+	}
+}
+
+// clientDemand is a limiter's knowledge of one client.
+type clientDemand struct {
+	highestSequence, runningCount uint32
+	// This server has recently received receivedCount of the client's sentCount requests.
+	sentCount, receivedCount float64
+	windowStartedAt          time.Duration
+	demand                   float64 // that has been added to that window
+}
+
+func (d *clientDemand) getFraction() float64 { return min((d.receivedCount+1)/(d.sentCount+1), 1) }
+
+func (l *limiter) recordDemand(d *clientDemand, request *wire.Request, pendingCount int) {
+	const sufficientSampleCount = 16
+	if d.windowStartedAt != l.window.startedAt {
+		if d.windowStartedAt, d.demand = l.window.startedAt, 0; d.receivedCount > sufficientSampleCount {
+			d.sentCount, d.receivedCount = d.sentCount/2, d.receivedCount/2
+		}
+	}
+	demand := float64(pendingCount)
+	if d.runningCount = min(request.RunningCount, math.MaxUint16); d.runningCount > 0 {
+		step := (request.Sequence - d.highestSequence) % workcost.SequenceModulus
+		if d.receivedCount == 0 {
+			step = 1
+		}
+		if d.receivedCount++; step < workcost.SequenceModulus/2 { // otherwise a later request has overtaken this one
+			d.highestSequence, d.sentCount = request.Sequence, d.sentCount+float64(step)
+		}
+		demand = float64(d.runningCount) * d.getFraction()
+	}
+	l.window.demand += demand - d.demand
+	l.window.topDemand, d.demand = max(l.window.topDemand, demand), demand
+}
+
+func (l *limiter) computeLimit(d *clientDemand) uint32 {
+	limit := uint32(min(max(l.share/d.getFraction()+0.5, workcost.MinLimit), math.MaxUint16))
+	if !l.isSaturated { // its running transactions may all be waiting for something else
+		limit = max(limit, d.runningCount+workcost.MinLimit)
+	}
+	return limit
+}
+
+// adjust changes the share once per mean commit latency. Saturation ends after timeouts.Settling without congestion.
+func (l *limiter) adjust(now, clusterDelay, gateWait, syncLatency time.Duration) {
+	w := l.window
+	if now <= w.endsAt {
+		return
+	}
+	latency := w.commits.getMean()
+	l.window = limiterWindow{startedAt: now, endsAt: now + min(max(latency, timeouts.Poll), timeouts.Stall)}
+	windowDelay := time.Duration(w.squaredIterationSum / float64(now-w.startedAt))
+	l.queueingDelay, l.lastWindowDelay = min(windowDelay, l.lastWindowDelay), windowDelay
+
+	byLatency := divide(latency, timeouts.Stall+4*syncLatency)
+	byDelay := max(divide(max(clusterDelay, (l.queueingDelay+gateWait)/3), targetQueueingDelay), byLatency)
+	utilization := min(byDelay*divide(targetQueueingDelay, busyQueueingDelay), 1)
+	tolerated := idleConflictFraction - (idleConflictFraction-busyConflictFraction)*utilization
+	byConflicts := float64(w.conflictCount) / float64(w.commits.count+minDemand/4) / tolerated
+	// Among few transactions, conflicts are a property of the workload.
+	l.adjustShare(now, w, max(byDelay, min(byConflicts, w.demand/(3*minDemand))))
+	corrected := float64(min(l.backgroundLimit, w.topBackgroundCost)) * min(computeCorrection(byDelay/2), 1.25)
+	l.backgroundLimit = max(time.Duration(corrected), minBackgroundLimit)
+}
+
+// computeCorrection returns the factor that removes a third of the error, because the effect takes several windows.
+func computeCorrection(congestion float64) float64 { return min(max(1/math.Cbrt(congestion), 0.5), 2) }
+
+func (l *limiter) adjustShare(now time.Duration, w limiterWindow, congestion float64) {
+	congestion = min(congestion, w.demand/minDemand)
+	if congestion > 1 {
+		l.saturatedUntil = now + timeouts.Settling
+	}
+	switch l.isSaturated = now < l.saturatedUntil; {
+	case congestion > 1:
+		l.share = max(min(l.share, w.topDemand)*computeCorrection(congestion), min(w.topDemand/workcost.InitialLimit, 1))
+	case l.isSaturated:
+		l.share = min(l.share*computeCorrection(congestion), max(2*w.topDemand, workcost.InitialLimit))
+	default:
+		growth := min(max(divide(targetQueueingDelay, l.lastWindowDelay), 1.1), 2)
+		l.share = max(min(l.share*growth, 2*w.topDemand), workcost.InitialLimit)
+	}
+}

@@ -1,0 +1,117 @@
+package watch
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/query"
+)
+
+const (
+	// cursorBytes is what a live query's watcher counts towards HubConfig.TargetBytes.
+	cursorBytes = 512
+	// maxFrameBytes is the size at which an update continues in another frame.
+	maxFrameBytes = 256 << 10
+	// An update that its client has stopped consuming is dropped after updateTimeout, because it pins old objects.
+	updateTimeout = 10 * time.Second
+)
+
+// queryCursor is what a watcher's client has of a live query's result.
+type queryCursor struct {
+	query    *liveQuery
+	index    int // in query.watchers
+	minCut   uint64
+	revision uint64
+	list     *memberList
+
+	sending   *update // or nil
+	sentCount int     // of sending.items
+	sentAt    time.Duration
+}
+
+func (h *Hub) openCursor(w *watcher, definition *wire.LiveQuery, plan *query.Plan) *wire.Failure {
+	if !h.Process.Layout.HasVersion(wire.Version2) {
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "counters and queries cannot be watched until every server has been upgraded")
+	}
+	q, failure := h.openQuery(definition, plan)
+	if failure != nil {
+		return failure
+	}
+	q.minCut = h.readClock() // which the request's client time has raised (H3)
+	w.cursor = &queryCursor{query: q, index: len(q.watchers), minCut: q.minCut, list: &memberList{}}
+	q.watchers = append(q.watchers, w)
+	return nil
+}
+
+func (h *Hub) closeCursor(w *watcher) {
+	if w.cursor == nil {
+		return
+	}
+	q, lastIndex := w.cursor.query, len(w.cursor.query.watchers)-1
+	last := q.watchers[lastIndex]
+	q.watchers[w.cursor.index], last.cursor.index = last, w.cursor.index
+	q.watchers[lastIndex], w.cursor = nil, nil
+	if q.watchers = q.watchers[:lastIndex]; lastIndex == 0 {
+		q.close(h)
+	}
+}
+
+// serveCursor is serveWatcher for a live query. A query advances only when one of its watchers is served.
+func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
+	c, q := w.cursor, w.cursor.query
+	w.dueAt = h.getRecheckTime()
+	if !w.isBlocked() {
+		q.advance(h)
+	}
+	failure := q.failure
+	if failure == nil && c.sending == nil && !w.isBlocked() && q.result.cut >= c.minCut && q.result.revision > c.revision {
+		c.sending, c.sentCount = q.result.findUpdate(c.revision, c.list, q.definition.Counters), 0
+		failure = h.checkRights(w.client, c.sending.edit)
+	}
+	if failure != nil {
+		h.sendFrame(w, &wire.WatchFrame{Failure: failure}, 0)
+		h.CloseWatch(w.client, w.id)
+		return false
+	}
+	if c.revision == 0 || c.sending != nil {
+		w.dueAt = 0 // each tick can load another level, or send another window
+	}
+	for c.sending != nil && !w.isBlocked() {
+		h.continueUpdate(w)
+	}
+	if h.Process.Now-c.sentAt > updateTimeout {
+		c.sending = nil // the next update starts at the same revision
+	}
+	staysScheduled = c.sending != nil || !w.isBlocked() && (q.hasWork() || q.result.revision > c.revision)
+	q.isAwake = q.isAwake && (staysScheduled || w.isBlocked())
+	return staysScheduled
+}
+
+// checkRights names only the first forbidden member, which a readable object refers to.
+func (h *Hub) checkRights(client uint32, edit *wire.MemberEdit) *wire.Failure {
+	for _, run := range edit.GetRuns() {
+		for _, key := range run.AddedKeys {
+			if !h.CanRead(client, key) {
+				return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "the live query reaches %q, which the client may not read", key)
+			}
+		}
+	}
+	return nil
+}
+
+// continueUpdate sends the next frame of w's update.
+func (h *Hub) continueUpdate(w *watcher) {
+	c, u := w.cursor, w.cursor.sending
+	start, size := c.sentCount, 0
+	for ; c.sentCount < len(u.items) && size < maxFrameBytes; c.sentCount++ {
+		size += u.items[c.sentCount].SizeVT()
+	}
+	frame := &wire.WatchFrame{Items: u.items[start:c.sentCount]}
+	if c.sentAt = h.Process.Now; c.sentCount == len(u.items) {
+		frame.Members, frame.Consistent = u.edit, true
+		size += u.edit.SizeVT()
+		c.revision, c.list, c.sending = u.revision, u.list, nil
+		w.dueAt, w.stalledSince = h.Process.Now+w.interval, 0
+	}
+	h.sendFrame(w, frame, size)
+}

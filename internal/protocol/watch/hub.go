@@ -1,0 +1,234 @@
+package watch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/query"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
+)
+
+const (
+	// A tick serves firstServedCount watchers at once, and spreads the others over servingPeriod.
+	firstServedCount = 2
+	servingPeriod    = 10 * time.Millisecond
+)
+
+// HubConfig is what a Hub uses.
+type HubConfig struct {
+	Process *nodestate.State
+	Links   *link.Table
+	Routes  *route.Table
+	// SendFrame queues frame for a client.
+	SendFrame func(client uint32, frame *wire.WatchFrame)
+	// TargetBytes bounds the keys and prefixes of all watches, and BacklogBytes their unsent changes.
+	TargetBytes, BacklogBytes int
+	// QueryBytes bounds the objects and changes that all live queries hold.
+	QueryBytes int
+	// SpareEntries is how many more entries a range's first page has than its live query is expected to use.
+	SpareEntries int
+	// StarvationTimeout is how long a live query may skip cuts before it asks for pages as of its cut.
+	StarvationTimeout time.Duration
+	// CanRead reports whether a client has the right to read key.
+	CanRead func(client uint32, key string) bool
+	// IsIndexReadable reports whether this server's catalog still allows reads of x.
+	IsIndexReadable func(x *index.Index) bool
+	// Scan sends request to its shard's leader, and calls done with the response, possibly before it returns.
+	Scan func(request *wire.ScanRequest, done func(*wire.Response))
+}
+
+// Hub serves the watches of a session server's clients. It subscribes once to each watched key, however
+// many clients watch it. It stores objects only for live queries: other clients load theirs with ordinary reads.
+type Hub struct {
+	HubConfig
+	clients      map[uint32]map[uint64]*watcher
+	watchers     []*watcher // may include closed ones, until the next tick
+	closedCount  int
+	scheduled    []*watcher // those that may have a frame to send
+	due          []*watcher // taken from scheduled by the last tick
+	servedCount  int        // of due
+	tickedAt     time.Duration
+	targetBytes  int
+	backlogBytes int
+	dueChanges   []*change // reused by takeChanges
+
+	shards       []subscribedShard
+	movableKeys  map[string]*movableKey
+	upstreams    []*upstream
+	lastSequence uint64
+	pushCount    uint64
+	// usesCommitTimes is set once all upstreams were opened with a started commit clock.
+	usesCommitTimes bool
+
+	loadTable
+	queries queryTable
+}
+
+// NewHub returns a Hub with no watches.
+func NewHub(config HubConfig) *Hub {
+	return &Hub{
+		HubConfig: config, clients: map[uint32]map[uint64]*watcher{}, movableKeys: map[string]*movableKey{},
+		shards:  make([]subscribedShard, len(config.Process.Layout.Shards)),
+		queries: queryTable{byName: map[queryName]*liveQuery{}},
+	}
+}
+
+// CountWatches returns the number of open watches.
+func (h *Hub) CountWatches() int { return len(h.watchers) - h.closedCount }
+
+// CountQueryBytes returns the memory of all live queries.
+func (h *Hub) CountQueryBytes() int { return h.queries.usedBytes }
+
+// HandleRequest opens a watch without a range, or records its client's progress, and returns the failure to answer with.
+func (h *Hub) HandleRequest(client uint32, request *wire.WatchRequest) *wire.Failure {
+	if len(request.Keys)+len(request.Prefixes) > 0 || request.Query != nil {
+		return h.OpenWatch(client, request, nil)
+	}
+	w := h.clients[client][request.Id]
+	if w == nil {
+		return wire.NewFailure(wire.Code_CODE_NOT_FOUND, "this connection has no watch %x", request.Id)
+	}
+	w.reportedPosition = min(max(w.reportedPosition, request.Position), w.position)
+	if !w.isLoaded && w.reloadPosition != 0 && request.LoadedPosition == w.reloadPosition {
+		// The client's reads have passed through this server, so its clock is past all that they have seen,
+		// and past every time that their leaders had closed before.
+		w.lowWatermark = max(w.lowWatermark, h.Process.GetClusterTime(), h.readClock())
+		w.isLoaded, w.dueAt = true, 0
+		h.endLoad(w)
+	}
+	h.schedule(w)
+	return h.checkProgress(w)
+}
+
+func measureTargets(request *wire.WatchRequest) int {
+	const overheadBytes = 160
+	size := 0
+	if request.Query != nil {
+		size = cursorBytes
+	}
+	for _, text := range slices.Concat(request.Keys, request.Prefixes) {
+		size += overheadBytes + len(text)
+	}
+	return size
+}
+
+// OpenWatch replaces the client's watch with the same ID. plan is that of request's range, if it has one.
+func (h *Hub) OpenWatch(client uint32, request *wire.WatchRequest, plan *query.Plan) *wire.Failure {
+	h.CloseWatch(client, request.Id)
+	size := measureTargets(request)
+	if h.targetBytes+size > h.TargetBytes {
+		h.Process.Counters.OverloadRefusals++
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the watches of server %d use its limit of %d bytes", h.Process.Server, h.TargetBytes)
+	}
+	w := &watcher{client: client, id: request.Id, targetBytes: size, interval: time.Duration(request.IntervalMs) * time.Millisecond, needsFullReload: true}
+	if request.Query != nil {
+		if failure := h.openCursor(w, request.Query, plan); failure != nil {
+			return failure
+		}
+	}
+	targetsByShard := map[uint32][]target{}
+	isListed := map[target]bool{}
+	for _, t := range listTargets(request.Keys, request.Prefixes) {
+		if shard := h.findShard(t.text); !isListed[t] {
+			targetsByShard[shard], isListed[t] = append(targetsByShard[shard], t), true
+		}
+	}
+	w.parts = make([]part, 0, len(targetsByShard))
+	for _, shard := range slices.Sorted(maps.Keys(targetsByShard)) {
+		targets := targetsByShard[shard]
+		w.parts = append(w.parts, part{shard: shard, targets: targets, sequence: h.addTargets(shard, targets, w)})
+	}
+	if h.clients[client] == nil {
+		h.clients[client] = map[uint64]*watcher{}
+	}
+	h.clients[client][w.id], h.watchers = w, append(h.watchers, w)
+	h.targetBytes += size
+	h.schedule(w)
+	return nil
+}
+
+// CloseWatch ends a watch, if it exists.
+func (h *Hub) CloseWatch(client uint32, id uint64) {
+	w := h.clients[client][id]
+	if w == nil {
+		return
+	}
+	if delete(h.clients[client], id); len(h.clients[client]) == 0 {
+		delete(h.clients, client)
+	}
+	for _, p := range w.parts {
+		h.removeTargets(p.shard, p.targets, w)
+	}
+	h.closeCursor(w)
+	h.dropBacklog(w)
+	h.endLoad(w)
+	w.isClosed = true
+	h.closedCount++
+	h.targetBytes -= w.targetBytes
+}
+
+// CloseClient ends all watches of a client.
+func (h *Hub) CloseClient(client uint32) {
+	for _, id := range slices.Sorted(maps.Keys(h.clients[client])) {
+		h.CloseWatch(client, id)
+	}
+}
+
+// Tick follows the shards' leaders, and selects the watchers that the next flushes serve.
+func (h *Hub) Tick() {
+	h.serveDue(len(h.due))
+	h.expireLoads()
+	h.queries.requestedCount = 0
+	clear(h.due)
+	h.due, h.servedCount, h.tickedAt = h.due[:0], 0, h.Process.Now
+	if len(h.watchers) == 0 {
+		return
+	}
+	if h.closedCount > 0 {
+		h.watchers, h.closedCount = slices.DeleteFunc(h.watchers, func(w *watcher) bool { return w.isClosed }), 0
+	}
+	h.closeVersion1Upstreams()
+	h.followLeaders()
+	h.tickUpstreams()
+	h.limitBacklogs()
+	h.scheduled = slices.DeleteFunc(h.scheduled, func(w *watcher) bool {
+		isDue := h.Process.Now >= w.dueAt || w.isClosed
+		if isDue {
+			h.due = append(h.due, w)
+		}
+		return isDue
+	})
+}
+
+// Flush serves a share of the due watchers that grows with the time since the last tick. Each frame
+// is a system call, and commits would wait behind those of a whole tick.
+func (h *Hub) Flush() {
+	if h.servedCount < len(h.due) {
+		elapsed := min(h.Process.Now-h.tickedAt, servingPeriod)
+		h.serveDue(min(len(h.due), firstServedCount+int(time.Duration(len(h.due))*elapsed/servingPeriod)))
+	}
+}
+
+// serveDue serves the watchers of due up to the index end.
+func (h *Hub) serveDue(end int) {
+	for ; h.servedCount < end; h.servedCount++ {
+		w := h.due[h.servedCount]
+		if w.isScheduled = false; !w.isClosed && h.serveWatcher(w) {
+			h.schedule(w)
+		}
+	}
+}
+
+// HasWatch reports whether client has an open watch.
+func (h *Hub) HasWatch(client uint32) bool { return h.clients[client] != nil }
+
+func (h *Hub) schedule(w *watcher) {
+	if !w.isScheduled {
+		w.isScheduled, h.scheduled = true, append(h.scheduled, w)
+	}
+}

@@ -1,0 +1,146 @@
+package watch
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// keySource keeps one object of a live query current. Its page comes through the leader's stream, because only
+// the page's position there tells which adds it includes.
+type keySource struct {
+	source
+	objectCopy
+	neededAt time.Duration
+
+	// While hasPage is false, the backlog is complete only below gapTime.
+	hasPage      bool
+	gapTime      uint64
+	pageSequence uint64 // of the subscription that asked for a page; 0 if none is expected
+	pagePush     uint64 // the Hub.pushCount of the page
+}
+
+func (h *Hub) openKeySource(q *liveQuery, key string) *keySource {
+	key = strings.Clone(key)
+	s := &keySource{source: source{query: q, target: target{text: key}, shard: h.findShard(key)}}
+	s.item, s.counters = &wire.Item{Key: key, Absent: true}, q.zeroCounters
+	q.addCopyBytes(measureItem(s.item))
+	h.addTargets(s.shard, []target{s.target}, s)
+	h.followLeader(s.shard)
+	return s
+}
+
+func (s *keySource) close(h *Hub) {
+	s.dropBacklog()
+	s.query.addCopyBytes(-measureItem(s.item))
+	h.removeTargets(s.shard, []target{s.target}, s)
+}
+
+// requestPage does nothing unless a page is needed and can be asked for.
+func (s *keySource) requestPage(h *Hub) {
+	if s.hasPage || s.pageSequence != 0 || !h.shards[s.shard].isSubscribed() || !h.queries.tryRequest(1) {
+		return
+	}
+	u := h.shards[s.shard].upstream
+	h.lastSequence++
+	s.pageSequence = h.lastSequence
+	batch := h.Links.Send(u.server)
+	batch.WatchSubscriptions = append(batch.WatchSubscriptions, &wire.WatchSubscription{
+		Stream: u.id, Sequence: s.pageSequence, Shard: s.shard, PageKey: s.target.text, HasCounters: s.query.hasCounters(),
+		PageCut: s.query.choosePageCut(h),
+	})
+}
+
+// distributePage gives an answer to the sources that had asked before it, also if it answers another's request.
+func (h *Hub) distributePage(number uint32, answer *wire.WatchChange) {
+	k := h.movableKeys[answer.Item.Key]
+	// applyChange drops the changes of a key that awaits its location.
+	isUsable := answer.NextShard == nil && (k == nil || !k.awaitsAnswer())
+	page := &change{WatchChange: answer, size: measureChange(answer)}
+	for _, subscribed := range h.shards[number].subscribers[target{text: answer.Item.Key}] {
+		s, isSource := subscribed.(*keySource)
+		if !isSource || s.pageSequence == 0 || s.pageSequence > answer.AnsweredSequence || s.query.hasCounters() && !answer.Page.HasCounters {
+			continue
+		}
+		if s.pageSequence = 0; isUsable && s.query.failure == nil {
+			s.takePage(h, page)
+		}
+	}
+}
+
+func (s *keySource) takePage(h *Hub, page *change) {
+	s.hasPage, s.pagePush = true, h.pushCount
+	if s.gapTime != 0 {
+		s.appendChange(h, page, s.gapTime)
+	} else {
+		s.applyChange(page)
+		s.query.handleGrowth(h)
+	}
+	for _, later := range page.Page.LaterChanges {
+		s.takeChange(h, &change{WatchChange: later, size: measureChange(later)})
+	}
+	if len(page.Page.LaterChanges) > 0 {
+		h.Process.Counters.LiveQueryRewoundPages++
+		s.query.starvesUntil = h.Process.Now + historyTimeout
+	}
+}
+
+func (s *keySource) takeChange(h *Hub, c *change) {
+	if s.hasPage && (c.Item.Counter == "" || s.query.findCounter(c.Item.Counter) >= 0) {
+		s.appendChange(h, c, c.Time)
+	}
+}
+
+func (s *keySource) missChanges(h *Hub, _ target) {
+	s.dropBacklog()
+	s.hasPage, s.gapTime, s.pageSequence = false, 0, 0
+	s.query.wakeWatchers(h)
+}
+
+// followKey keeps the changes before the move, and waits for a page from the new shard (P5).
+func (s *keySource) followKey(h *Hub, k *movableKey, _ uint32) {
+	if s.hasPage {
+		s.hasPage, s.gapTime = false, k.departureTime
+	}
+	s.shard, s.pageSequence = k.shard, 0
+	s.query.wakeWatchers(h)
+}
+
+// findFrontier returns the time below which s has every change.
+func (s *keySource) findFrontier(h *Hub) uint64 {
+	if !s.hasPage || h.shards[s.shard].resolvedPush < s.pagePush { // an earlier push may omit the key's locks
+		return s.gapTime
+	}
+	return s.findResolvedTime(h, h.shards[s.shard].findKeyLocks(s.target.text), func(lock *wire.WatchLock) bool {
+		return !lock.IsAdd || s.query.hasCounters()
+	})
+}
+
+func (s *keySource) applyChange(c *change) {
+	q := s.query
+	if c.Item.Counter != "" {
+		s.addToCounter(c.Item.Counter, c.Item.CounterValue)
+		return
+	}
+	item := c.getDetachedItem()
+	q.addCopyBytes(len(item.Content) - len(s.item.Content))
+	q.needsSelection = q.needsSelection || q.definition.Depth > 0 && !wire.HaveEqualRefs(item.Content, s.item.Content)
+	if s.item = item; c.Page != nil {
+		s.pageTime = c.LatestTime
+	}
+	if c.ReplacesCounters {
+		s.counters = q.zeroCounters
+		for _, counter := range c.Counters {
+			s.addToCounter(counter.Name, counter.Value)
+		}
+	}
+}
+
+func (s *keySource) addToCounter(name string, delta int64) {
+	if index := s.query.findCounter(name); index >= 0 {
+		s.counters = slices.Clone(s.counters)
+		s.counters[index] += delta
+	}
+}

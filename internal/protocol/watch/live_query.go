@@ -1,0 +1,259 @@
+package watch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/query"
+)
+
+const (
+	// maxPagesPerTick keeps the loads of a hub's live queries from delaying other work, as maxLoadingTargets does.
+	maxPagesPerTick = 1024
+	// A cut that is incomplete for holdTimeout is given up, because a later one may not need the missing member.
+	holdTimeout = time.Second
+)
+
+// queryName is equal for the watchers that share a live query.
+type queryName struct {
+	definition string
+	indexID    uint64
+}
+
+// queryTable has the live queries of a hub.
+type queryTable struct {
+	byName         map[queryName]*liveQuery
+	usedBytes      int
+	requestedCount int           // pages since the last tick
+	droppedAt      time.Duration // the tick of the last dropBlockedBacklogs
+}
+
+func (t *queryTable) canRequest() bool { return t.requestedCount < maxPagesPerTick }
+
+func (t *queryTable) tryRequest(pageCount int) bool {
+	isAllowed := t.canRequest()
+	if isAllowed {
+		t.requestedCount += pageCount
+	}
+	return isAllowed
+}
+
+// liveQuery evaluates a wire.LiveQuery at growing cuts.
+//
+// Its sources hold copies of objects, with all known changes below the cut applied. The members are selected from
+// those copies. They are the query's result at the cut once each source that the selection has read is complete below
+// the cut (H5), and has no page from the cut or later (H8). Until then the cut is held, so that a new member's page
+// can arrive. It is raised only if that member has changed again since. If that keeps happening, the query asks for
+// pages as of its cut (see history).
+type liveQuery struct {
+	table        *queryTable
+	name         queryName
+	definition   *wire.LiveQuery
+	plan         *query.Plan // of definition.Range, or nil
+	limit        int
+	zeroCounters []int64
+	watchers     []*watcher
+	// failure ends the query.
+	failure *wire.Failure
+
+	cut uint64
+	// minCut is above the commit times that the latest watcher's client has seen.
+	minCut uint64
+	// heldSince is the cluster time since which no cut has been published, or 0 if the current one has.
+	heldSince     uint64
+	cutChosenAt   time.Duration
+	frontier      uint64 // as of inspectedAt
+	limitingShard uint32
+	inspectedAt   time.Duration
+	nextAdvanceAt time.Duration
+	starvesUntil  time.Duration
+	// isAwake is set while no watcher has been left unscheduled since the last wakeWatchers.
+	isAwake bool
+	// isChanged is set if a source has changed since the last published cut.
+	isChanged bool
+	// lacksPages is set if a source had no page at the last inspectSources.
+	lacksPages bool
+
+	selector
+	queryMemory
+	result result
+}
+
+// openQuery returns the query with definition, whose range has plan. Its first advance starts it.
+func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan) (*liveQuery, *wire.Failure) {
+	encoded := wire.Encode(definition)
+	name, rangeCount := queryName{definition: string(encoded)}, len(definition.Prefixes)
+	if plan != nil && plan.Index != nil {
+		name.indexID, rangeCount = plan.Index.ID, len(plan.Partitions)
+	} else if plan != nil && keyspace.IsMovable(plan.KeyPrefix) {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "a watched range needs an index or a whole {tag}, and its keys share only the prefix %q", plan.KeyPrefix)
+	}
+	if q := h.queries.byName[name]; q != nil {
+		return q, q.failure
+	}
+	size := 3*len(encoded) + copyOverheadBytes*(1+rangeCount)
+	if h.queries.usedBytes+size > h.QueryBytes-h.QueryBytes/8 { // the rest is for the growth of the open queries
+		return nil, h.buildOverloadFailure()
+	}
+	q := &liveQuery{table: &h.queries, name: name, definition: new(wire.LiveQuery), plan: plan}
+	wire.MustDecode(encoded, q.definition) // does not pin the network buffer
+	q.limit = cmp.Or(int(definition.Limit), int(definition.Range.GetLimit()), wire.MaxWatchTargets+1)
+	q.zeroCounters = make([]int64, len(definition.Counters))
+	q.addCopyBytes(size)
+	h.queries.byName[name] = q
+	return q, nil
+}
+
+func (q *liveQuery) close(h *Hub) {
+	q.closeSources(h)
+	q.addCopyBytes(-q.copyBytes)
+	delete(h.queries.byName, q.name)
+}
+
+// readClock returns a microsecond above every commit time that this server has heard of.
+func (h *Hub) readClock() uint64 { return committime.ToMicroseconds(h.Process.AdvanceCommitClock()) }
+
+func (q *liveQuery) hasCounters() bool { return len(q.zeroCounters) > 0 }
+
+func (q *liveQuery) findCounter(name string) int { return slices.Index(q.definition.Counters, name) }
+
+func (q *liveQuery) wakeWatchers(h *Hub) {
+	if q.isChanged = true; !q.isAwake {
+		q.isAwake = true
+		for _, w := range q.watchers {
+			h.schedule(w)
+		}
+	}
+}
+
+// fail makes the next tick end q's watches.
+func (q *liveQuery) fail(h *Hub, failure *wire.Failure) {
+	if q.failure != nil {
+		return
+	}
+	q.failure = failure
+	for _, w := range q.watchers {
+		w.dueAt = 0
+		h.schedule(w)
+	}
+}
+
+// hasWork reports whether advance can lead to another result without a further change.
+func (q *liveQuery) hasWork() bool {
+	return q.isChanged || q.heldSince != 0 || q.backlogBytes > 0 || q.cut < q.minCut || q.lacksPages
+}
+
+// advance publishes the held cut if it is complete, and then tries the highest complete one.
+func (q *liveQuery) advance(h *Hub) {
+	if q.plan != nil && q.plan.Index != nil && !h.IsIndexReadable(q.plan.Index) {
+		q.fail(h, wire.NewFailure(wire.Code_CODE_INVALID, "index %q has been dropped", q.plan.Index.Definition.Name))
+	}
+	if h.Process.Now < q.nextAdvanceAt || q.failure != nil {
+		return
+	}
+	q.nextAdvanceAt = h.Process.Now + servingPeriod/2
+	switch {
+	case q.cut == 0:
+		q.openSources(h)
+		q.raiseCut(h, q.minCut)
+	case q.heldSince != 0 && h.Process.Now-q.cutChosenAt > holdTimeout && !q.tryCut(h):
+		q.raiseCut(h, h.readClock())
+	}
+	if q.heldSince != 0 && !q.tryCut(h) {
+		return
+	}
+	q.inspectSources(h)
+	if q.frontier > q.cut {
+		q.raiseCut(h, q.frontier)
+		q.tryCut(h)
+	}
+}
+
+func (q *liveQuery) raiseCut(h *Hub, cut uint64) {
+	q.cut, q.cutChosenAt = max(q.cut, cut), h.Process.Now
+	q.heldSince = cmp.Or(q.heldSince, h.Process.GetClusterTime())
+}
+
+// tryCut brings the copies to the cut, and reports whether it has published their result.
+func (q *liveQuery) tryCut(h *Hub) bool {
+	for {
+		q.applyChanges()
+		if q.needsSelection {
+			q.selectMembers(h)
+		}
+		pageTime := q.inspectSources(h)
+		if pageTime < q.cut {
+			break
+		}
+		h.Process.Counters.LiveQuerySkippedCuts++
+		if h.Process.GetClusterTime()-q.heldSince >= uint64(h.StarvationTimeout.Microseconds()) {
+			q.starvesUntil = h.Process.Now + historyTimeout
+		}
+		q.raiseCut(h, pageTime+1)
+	}
+	if q.needsSelection || q.frontier < q.cut || !q.checkResultSize(h) {
+		return false
+	}
+	q.result.publish(q.members, q.cut)
+	q.heldSince, q.isChanged = 0, false
+	q.dropSpareCopies(h)
+	return true
+}
+
+// choosePageCut returns 0 unless q starves, because a leader's history costs each of its commits a copy.
+func (q *liveQuery) choosePageCut(h *Hub) uint64 {
+	if h.Process.Now < q.starvesUntil {
+		return q.cut
+	}
+	return 0
+}
+
+func (q *liveQuery) applyChanges() {
+	for _, s := range q.ranges {
+		if s.hasPage {
+			s.takeChanges(q.cut, s.applyChange)
+		}
+	}
+	for i := 0; i < len(q.keySources) && q.backlogBytes > 0; i++ {
+		if s := q.keySources[i]; len(s.backlog) > 0 {
+			s.takeChanges(q.cut, s.applyChange)
+		}
+	}
+}
+
+// inspectSources asks for the pages that the selection lacks. It sets q.frontier to the time below which the
+// selection's sources have every change, and returns the highest time of their pages.
+func (q *liveQuery) inspectSources(h *Hub) (pageTime uint64) {
+	q.frontier, q.lacksPages, q.inspectedAt = math.MaxUint64, false, h.Process.Now
+	if len(q.ranges)+len(q.memberSources) == 0 {
+		q.frontier = h.readClock()
+	}
+	addSource := func(s *source, hasPage bool, frontier uint64) {
+		pageTime, q.lacksPages = max(pageTime, s.pageTime), q.lacksPages || !hasPage
+		if frontier < q.frontier {
+			q.frontier, q.limitingShard = frontier, s.shard
+		}
+	}
+	for _, s := range q.ranges {
+		s.requestPage(h)
+		addSource(&s.source, s.hasPage, s.findFrontier(h))
+	}
+	for _, s := range q.memberSources {
+		s.requestPage(h)
+		addSource(&s.source, s.hasPage, s.findFrontier(h))
+	}
+	return pageTime
+}
+
+// findProgress returns the time up to which q can be shown, and the shard that limits it.
+func (q *liveQuery) findProgress(h *Hub) (time uint64, limitingShard uint32) {
+	if h.Process.Now-q.inspectedAt > pushInterval { // each of many watchers asks once a second
+		q.inspectSources(h)
+	}
+	return cmp.Or(q.heldSince, q.frontier), q.limitingShard
+}

@@ -1,0 +1,72 @@
+package watch
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+func (h *harness) startLiveQuery(client uint32, roots ...string) *wire.Failure {
+	return h.startWatch(client, &wire.WatchRequest{Query: &wire.LiveQuery{Roots: roots}})
+}
+
+func (h *harness) publishVersion(key, value string, version uint64) {
+	item := &wire.Item{Key: key, Content: []byte(value), Version: version}
+	h.publisher.PublishChange(h.findShard(key), &wire.WatchChange{Item: item, Time: h.getTime()})
+}
+
+func TestEqualLiveQueriesShareTheirPages(t *testing.T) {
+	h := newHarness(1 << 20)
+	h.pageValue = "page"
+	h.startLiveQuery(1, "{a}", "{b}")
+	h.expectFrames(t, "1:{a}=page 1:{b}=page 1:consistent")
+	usedBytes := h.CountQueryBytes()
+	h.startLiveQuery(2, "{a}", "{b}")
+	h.expectFrames(t, "2:{a}=page 2:{b}=page 2:consistent")
+	if h.pageCount != 2 || h.CountQueryBytes() != usedBytes {
+		t.Fatalf("two watchers use %d pages and %d bytes, expected 2 and %d", h.pageCount, h.CountQueryBytes(), usedBytes)
+	}
+	h.CloseClient(1)
+	h.publishVersion("{b}", "edit", 2)
+	h.expectFrames(t, "2:{b}=edit 2:consistent")
+}
+
+func TestLiveQueriesBeyondTheServersLimitAreRefused(t *testing.T) {
+	const limitBytes = 1 << 20
+	h := newHarness(limitBytes)
+	h.pageValue = strings.Repeat("x", limitBytes/16)
+	var failure *wire.Failure
+	for client := uint32(1); client < 20 && failure == nil; client++ {
+		if failure = h.startLiveQuery(client, fmt.Sprintf("{%d}", client)); failure == nil {
+			h.expectFrames(t, fmt.Sprintf("%[1]d:{%[1]d}=xxxxxxxx %[1]d:consistent", client))
+		}
+	}
+	if failure.GetCode() != wire.Code_CODE_OVERLOADED || h.CountQueryBytes() > limitBytes {
+		t.Fatalf("the last query has the failure %v at %d bytes, expected an overload within %d", failure, h.CountQueryBytes(), limitBytes)
+	}
+	h.publishVersion("{1}", "edit", 2)
+	h.expectFrames(t, "1:{1}=edit 1:consistent")
+}
+
+func TestLiveQueryOfABlockedClientDropsItsChangesAndLoadsAgain(t *testing.T) {
+	const limitBytes = 1 << 20
+	h := newHarness(limitBytes)
+	h.isSlowClient = true
+	h.startLiveQuery(1, "{a}")
+	for version := range uint64(1000) {
+		h.publishVersion("{a}", strings.Repeat("x", limitBytes/64), 2+version)
+		if h.tick(); h.CountQueryBytes() > limitBytes {
+			t.Fatalf("the query uses %d bytes, expected at most %d", h.CountQueryBytes(), limitBytes)
+		}
+	}
+	position := h.frames[len(h.frames)-1].Position
+	for range limitBytes >> 12 { // the last changes overflow the limit, whatever the backlog was
+		h.publishVersion("{a}", strings.Repeat("x", limitBytes/64), 2000)
+	}
+	h.pageValue = "current"
+	h.expectFrames(t, "")
+	h.HandleRequest(1, &wire.WatchRequest{Id: 1, Position: position})
+	h.expectFrames(t, "1:{a}=current 1:consistent")
+}

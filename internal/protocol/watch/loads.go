@@ -1,0 +1,63 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// After a failover most watchers must read keys again, and those of a dead session server all of theirs.
+// At once, these reads would delay everything else for seconds, so a hub hands out slots
+// (journal/watch-load.md).
+const (
+	// No watcher is told to load while maxLoadingTargets keys and prefixes are being loaded.
+	maxLoadingTargets = 1024
+	// loadTimeout ends the slot of a client that is slow or not consuming frames.
+	loadTimeout = 100 * time.Millisecond
+)
+
+// loadTable has the watchers that were told to load and have not reported it.
+type loadTable struct {
+	loading            []*watcher // may include some whose slot has ended, until the next tick
+	loadingTargetCount int
+}
+
+// loadSlot is a part of a watcher.
+type loadSlot struct {
+	isWaitingToLoad bool
+	loadTargetCount int           // 0 unless it has a slot
+	loadChangedAt   time.Duration // when the wait or the slot began
+}
+
+func (t *loadTable) hasFreeSlot() bool { return t.loadingTargetCount < maxLoadingTargets }
+
+func (h *Hub) startLoad(w *watcher, targetCount int) {
+	h.endLoad(w)
+	w.loadSlot = loadSlot{loadTargetCount: targetCount, loadChangedAt: h.Process.Now}
+	h.loading, h.loadingTargetCount = append(h.loading, w), h.loadingTargetCount+targetCount
+}
+
+func (t *loadTable) endLoad(w *watcher) {
+	t.loadingTargetCount -= w.loadTargetCount
+	w.loadTargetCount = 0
+}
+
+// waitToLoad tells a client that has waited long that its copies are no longer current.
+func (h *Hub) waitToLoad(w *watcher) {
+	if !w.isWaitingToLoad {
+		h.endLoad(w)
+		w.isWaitingToLoad, w.loadChangedAt = true, h.Process.Now
+	} else if w.isConsistent && h.Process.Now-w.loadChangedAt > maxFrontierLag {
+		h.sendFrame(w, &wire.WatchFrame{}, 0)
+	}
+}
+
+func (h *Hub) expireLoads() {
+	h.loading = slices.DeleteFunc(h.loading, func(w *watcher) bool {
+		if h.Process.Now-w.loadChangedAt > loadTimeout {
+			h.endLoad(w)
+		}
+		return w.loadTargetCount == 0
+	})
+}

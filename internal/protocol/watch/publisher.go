@@ -1,0 +1,342 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+)
+
+const (
+	// pushInterval is the time between the resolved times of a leader.
+	pushInterval = 50 * time.Millisecond
+	// A stream's changes are pushed early once they reach pushBytes.
+	pushBytes = 256 << 10
+	// streamPingInterval makes the failure detector notice a paused session server.
+	streamPingInterval = time.Second
+)
+
+// Leaders is what a Publisher needs of the shards that its server leads.
+type Leaders interface {
+	IsServing(shard uint32) bool
+	// ConfirmBallot is paxos.Replica.ConfirmBallot of a serving shard.
+	ConfirmBallot(shard uint32, done func(isConfirmed bool))
+	// CloseTime is paxos.Replica.CloseTime of a serving shard.
+	CloseTime(shard uint32, proposed committime.Time, mayDefer bool, done func(closed committime.Time))
+	// VisitLockedKeys calls visit for each write and add of an undecided vote of a serving shard, with a lower
+	// bound of its commit time in microseconds.
+	VisitLockedKeys(shard uint32, visit func(key string, time uint64, isAdd bool))
+	// GetInheritedTime returns the highest commit time, in microseconds, that earlier leaders of a serving shard have decided.
+	GetInheritedTime(shard uint32) uint64
+	// ReadWatchedKey returns the state of key on a serving shard: the shard to ask instead, or else what detail
+	// selects. It returns nil while an undecided vote may move or delete the object, and
+	// if it has started a storage read, after which it calls loaded.
+	ReadWatchedKey(shard uint32, key string, detail Detail, loaded func(error)) (state *wire.WatchChange, isLoading bool)
+}
+
+// stream is the leader's end of the subscriptions of one session server.
+type stream struct {
+	id        uint64
+	server    uint32
+	sequence  uint64
+	push      *wire.WatchPush // not yet sent, or nil
+	pushBytes int
+	isUrgent  bool
+	lastMatch *wire.WatchChange
+}
+
+// publishedShard has the subscriptions of a shard under one leadership.
+type publishedShard struct {
+	targetTable[*stream]
+	streams   []*stream
+	questions []*question
+	// counters has the subscribed keys whose adds are pushed too.
+	counters     targetTable[*stream]
+	resolvedTime uint64
+	isClosing    bool
+}
+
+// Publisher pushes the writes of the shards that a server leads to subscribed session servers.
+type Publisher struct {
+	process *nodestate.State
+	links   *link.Table
+	leaders Leaders
+
+	shards    []*publishedShard // nil without subscriptions
+	streams   []*stream
+	confirmAt time.Duration
+	isPushDue bool
+	pingAt    time.Duration
+	// answerCost is what the answers since the last tick have cost; see maxAnswerCost.
+	answerCost int
+	// nextAnswerShard is where the next tick continues to answer.
+	nextAnswerShard int
+
+	history       *history // usually nil
+	historyEndsAt time.Duration
+}
+
+// NewPublisher returns a Publisher with no subscriptions.
+func NewPublisher(state *nodestate.State, links *link.Table, leaders Leaders) *Publisher {
+	return &Publisher{process: state, links: links, leaders: leaders, shards: make([]*publishedShard, len(state.Layout.Shards))}
+}
+
+func (p *Publisher) findStream(server uint32) *stream {
+	if position := slices.IndexFunc(p.streams, func(s *stream) bool { return s.server == server }); position >= 0 {
+		return p.streams[position]
+	}
+	return nil
+}
+
+// HandleBatch processes the subscriptions in batch.
+func (p *Publisher) HandleBatch(from uint32, batch *wire.PeerBatch) {
+	for _, subscription := range batch.WatchSubscriptions {
+		s := p.findStream(from)
+		if subscription.OpensStream {
+			p.removeStream(s)
+			s = &stream{id: subscription.Stream, server: from}
+			p.streams = append(p.streams, s)
+		}
+		switch isKnown := s != nil && s.id == subscription.Stream; {
+		case subscription.ClosesStream && isKnown:
+			p.removeStream(s)
+		case isKnown:
+			p.applySubscription(s, subscription)
+		case !subscription.ClosesStream:
+			p.sendPush(from, &wire.WatchPush{Stream: subscription.Stream, ClosesStream: true})
+		}
+	}
+}
+
+func (p *Publisher) applySubscription(s *stream, subscription *wire.WatchSubscription) {
+	s.sequence = subscription.Sequence
+	targets := listTargets(slices.Concat(subscription.MovedKeys, subscription.Keys), subscription.Prefixes)
+	shard := p.shards[subscription.Shard]
+	switch {
+	case subscription.Remove && len(targets) == 0:
+		p.unsubscribeShard(subscription.Shard, s)
+	case subscription.Remove && shard != nil:
+		for _, t := range targets {
+			shard.remove(t, s)
+			shard.counters.remove(t, s)
+		}
+	case subscription.Remove:
+	case subscription.PageKey != "":
+		p.addPageQuestion(s, subscription)
+	case !p.leaders.IsServing(subscription.Shard):
+		s.endShard(subscription.Shard)
+	default:
+		if shard == nil {
+			shard = &publishedShard{}
+			p.shards[subscription.Shard] = shard
+		}
+		if !slices.Contains(shard.streams, s) {
+			shard.streams = append(shard.streams, s)
+		}
+		for _, t := range targets {
+			shard.add(t, s)
+		}
+		if subscription.AsksLocations {
+			p.addLocationQuestions(s, subscription, targets)
+		}
+		s.isUrgent = true
+	}
+}
+
+func (p *Publisher) unsubscribeShard(number uint32, s *stream) {
+	shard := p.shards[number]
+	if shard == nil || !slices.Contains(shard.streams, s) {
+		return
+	}
+	if len(shard.streams) == 1 {
+		p.shards[number] = nil
+		return
+	}
+	shard.streams = slices.DeleteFunc(shard.streams, func(other *stream) bool { return other == s })
+	shard.removeSubscriber(s)
+	shard.counters.removeSubscriber(s)
+	shard.dropQuestions()
+}
+
+func (p *Publisher) removeStream(s *stream) {
+	if s == nil {
+		return
+	}
+	for number := range p.shards {
+		p.unsubscribeShard(uint32(number), s)
+	}
+	p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
+}
+
+// HandleLinkChange ends the stream of server if messages may have been lost.
+func (p *Publisher) HandleLinkChange(server uint32, isReset bool) {
+	if s := p.findStream(server); s != nil && (isReset || !p.links.IsAlive(server)) {
+		p.removeStream(s)
+		p.sendPush(server, &wire.WatchPush{Stream: s.id, ClosesStream: true})
+	}
+}
+
+// HandleStepDown ends the subscriptions of a shard that this server has stopped leading.
+func (p *Publisher) HandleStepDown(number uint32) {
+	if p.history != nil { // it will miss the shard's next changes
+		p.history = p.newHistory()
+	}
+	if shard := p.shards[number]; shard != nil {
+		for _, s := range shard.streams {
+			s.endShard(number)
+		}
+		p.shards[number] = nil
+	}
+}
+
+// EndSubscriptionsIf ends all those of a shard if isVoid returns true for one of their prefixes. The session servers then
+// subscribe and load again.
+func (p *Publisher) EndSubscriptionsIf(number uint32, isVoid func(prefix string) bool) {
+	shard := p.shards[number]
+	if shard != nil && slices.ContainsFunc(shard.listTargets(), func(t target) bool { return t.isPrefix && isVoid(t.text) }) {
+		p.HandleStepDown(number)
+	}
+}
+
+// getTable returns the subscriptions to adds or to writes.
+func (shard *publishedShard) getTable(isAdd bool) *targetTable[*stream] {
+	if isAdd {
+		return &shard.counters
+	}
+	return &shard.targetTable
+}
+
+// PublishChange reports a committed write or add on the shard with number.
+func (p *Publisher) PublishChange(number uint32, change *wire.WatchChange) {
+	if p.history != nil {
+		p.history.recordChange(number, change)
+	}
+	if shard := p.shards[number]; shard != nil {
+		shard.getTable(change.Item.Counter != "").visitMatches(change.Item.Key, func(s *stream) {
+			if s.lastMatch != change {
+				p.appendChange(s, change)
+			}
+		})
+	}
+}
+
+func (p *Publisher) appendChange(s *stream, change *wire.WatchChange) {
+	push := s.openPush()
+	push.Changes, s.lastMatch = append(push.Changes, change), change
+	if s.pushBytes += measureChange(change); s.pushBytes >= pushBytes {
+		p.flushStream(s)
+	}
+}
+
+func measureChange(change *wire.WatchChange) int {
+	const overheadBytes, counterBytes = 256, 128
+	size := overheadBytes + len(change.Item.GetKey()) + len(change.Item.GetContent()) + counterBytes*len(change.Counters)
+	for _, later := range change.Page.GetLaterChanges() {
+		size += measureChange(later)
+	}
+	return size
+}
+
+func (s *stream) openPush() *wire.WatchPush {
+	if s.push == nil {
+		s.push = &wire.WatchPush{Stream: s.id}
+	}
+	return s.push
+}
+
+func (s *stream) endShard(number uint32) {
+	push := s.openPush()
+	push.EndedShards, s.isUrgent = append(push.EndedShards, number), true
+}
+
+func (p *Publisher) sendPush(server uint32, push *wire.WatchPush) {
+	batch := p.links.Send(server)
+	batch.WatchPushes = append(batch.WatchPushes, push)
+}
+
+// flushStream lets a periodic push wait for the link's next batch, except between replication peers.
+// In a large cluster nearly every link carries one, and few carry a batch per flush.
+func (p *Publisher) flushStream(s *stream) {
+	push := s.openPush()
+	push.Sequence = s.sequence
+	if s.isUrgent || s.pushBytes >= pushBytes || p.links.IsReplicationPeer(s.server) {
+		p.sendPush(s.server, push)
+	} else {
+		p.links.SendDeferredWatchPush(s.server, push)
+	}
+	s.push, s.pushBytes, s.isUrgent, s.lastMatch = nil, 0, false, nil
+}
+
+// Tick starts closing a time once per pushInterval, and pushes it on the next tick.
+func (p *Publisher) Tick() {
+	if p.process.Now > p.historyEndsAt {
+		p.history = nil
+	}
+	if len(p.streams) == 0 {
+		return
+	}
+	p.answerQuestions()
+	now, isPushDue := p.process.Now, p.isPushDue
+	if isPushDue {
+		p.addResolvedTimes()
+	}
+	for _, s := range p.streams {
+		if isPushDue || s.isUrgent {
+			p.flushStream(s)
+		}
+		if isPushDue && now >= p.pingAt {
+			p.links.ExpectReply(s.server)
+		}
+	}
+	if isPushDue && now >= p.pingAt {
+		p.pingAt = now + streamPingInterval
+	}
+	if p.isPushDue = now >= p.confirmAt; p.isPushDue {
+		p.confirmAt = max(p.confirmAt+pushInterval, now+pushInterval/2)
+		p.closeTimes()
+	}
+}
+
+// closeTimes closes the current time on every watched shard (H4).
+func (p *Publisher) closeTimes() {
+	proposed := p.process.AdvanceCommitClock()
+	for number, shard := range p.shards {
+		if shard == nil || shard.isClosing || !p.leaders.IsServing(uint32(number)) {
+			continue
+		}
+		shard.isClosing = true
+		if !p.process.CommitClock.IsStarted() {
+			p.confirmClusterTime(uint32(number))
+			continue
+		}
+		p.leaders.CloseTime(uint32(number), proposed, true, func(closed committime.Time) {
+			shard.isClosing = false
+			shard.resolvedTime = max(shard.resolvedTime, committime.ToMicroseconds(closed))
+		})
+	}
+}
+
+// addResolvedTimes lists undecided writes by key instead of lowering the resolved time, so that a
+// pending attempt delays only the watchers of its own keys (H5).
+func (p *Publisher) addResolvedTimes() {
+	for i, shard := range p.shards {
+		number := uint32(i)
+		if shard == nil || !p.leaders.IsServing(number) {
+			continue
+		}
+		for _, s := range shard.streams {
+			push := s.openPush()
+			push.Shards, push.ResolvedTimes = append(push.Shards, number), append(push.ResolvedTimes, shard.resolvedTime)
+		}
+		p.leaders.VisitLockedKeys(number, func(key string, time uint64, isAdd bool) {
+			if time < shard.resolvedTime {
+				shard.getTable(isAdd).visitMatches(key, func(s *stream) {
+					s.push.Locks = append(s.push.Locks, &wire.WatchLock{Key: key, Time: time, IsAdd: isAdd})
+				})
+			}
+		})
+	}
+}

@@ -1,0 +1,134 @@
+// Package watch streams serializable snapshots of watched keys from shard leaders to clients. It is
+// a deterministic state machine, like the other protocol packages.
+//
+// A frame is a cut: all commits below one microsecond of commit time (H1 to H5).
+//
+// A leader's Publisher pushes each committed write to the session servers that subscribe to its key,
+// with a resolved time below which no further write can follow. A session server's Hub sends a watcher
+// the changes below the lowest resolved time of its shards.
+//
+// A client loads its keys with ordinary reads, at the start and after any gap. A frame is marked
+// consistent only above the commit times of all that those reads can have seen (H8).
+//
+// A live query's objects depend on the data, so the Hub itself keeps copies of them, and evaluates the query
+// at each cut (live_query.go).
+package watch
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+)
+
+// target is a key or a prefix.
+type target struct {
+	text     string
+	isPrefix bool
+}
+
+func listTargets(keys, prefixes []string) []target {
+	targets := make([]target, 0, len(keys)+len(prefixes))
+	for i, text := range slices.Concat(keys, prefixes) {
+		targets = append(targets, target{strings.Clone(text), i >= len(keys)}) // does not pin the network buffer
+	}
+	return targets
+}
+
+// targetTable maps the targets of one shard to their subscribers. The zero value is empty.
+type targetTable[S comparable] struct {
+	subscribers map[target][]S
+	// prefixLengths has the distinct lengths of the prefixes, ascending, so that a match costs one
+	// lookup per length however many prefixes there are.
+	prefixLengths []int
+	prefixCounts  map[int]int
+}
+
+func (x *targetTable[S]) isEmpty() bool { return len(x.subscribers) == 0 }
+
+// add reports whether t had no subscriber. The caller adds no pair twice.
+func (x *targetTable[S]) add(t target, subscriber S) (isFirst bool) {
+	if x.subscribers == nil {
+		x.subscribers, x.prefixCounts = map[target][]S{}, map[int]int{}
+	}
+	known := x.subscribers[t]
+	x.subscribers[t] = append(known, subscriber)
+	if len(known) == 0 && t.isPrefix {
+		x.countPrefix(len(t.text), 1)
+	}
+	return len(known) == 0
+}
+
+// remove reports whether subscriber was the last of t.
+func (x *targetTable[S]) remove(t target, subscriber S) (isLast bool) {
+	known := x.subscribers[t]
+	position := slices.Index(known, subscriber)
+	if position < 0 {
+		return false
+	}
+	if len(known) > 1 {
+		x.subscribers[t] = slices.Delete(known, position, position+1)
+		return false
+	}
+	if delete(x.subscribers, t); t.isPrefix {
+		x.countPrefix(len(t.text), -1)
+	}
+	return true
+}
+
+// takeKey removes the subscribers of key, and returns them.
+func (x *targetTable[S]) takeKey(key string) []S {
+	subscribers := x.subscribers[target{text: key}]
+	delete(x.subscribers, target{text: key})
+	return subscribers
+}
+
+func (x *targetTable[S]) removeSubscriber(subscriber S) {
+	for t := range x.subscribers { // the order has no effect
+		x.remove(t, subscriber)
+	}
+}
+
+func (x *targetTable[S]) countPrefix(length, delta int) {
+	if x.prefixCounts[length] += delta; x.prefixCounts[length] == 0 {
+		delete(x.prefixCounts, length)
+	}
+	x.prefixLengths = slices.Sorted(maps.Keys(x.prefixCounts))
+}
+
+// visitMatches calls visit for each subscription that covers key.
+func (x *targetTable[S]) visitMatches(key string, visit func(S)) {
+	for _, subscriber := range x.subscribers[target{text: key}] {
+		visit(subscriber)
+	}
+	if len(x.prefixLengths) == 0 {
+		return
+	}
+	if _, isTagged := keyspace.FindTag(key); !isTagged {
+		return
+	}
+	for _, length := range x.prefixLengths {
+		if length > len(key) {
+			break
+		}
+		for _, subscriber := range x.subscribers[target{key[:length], true}] {
+			visit(subscriber)
+		}
+	}
+}
+
+func (x *targetTable[S]) listTargets() []target {
+	return slices.SortedFunc(maps.Keys(x.subscribers), compareTargets)
+}
+
+// compareTargets orders by text, and a key before the prefix with the same text.
+func compareTargets(a, b target) int {
+	switch {
+	case a.text != b.text || a.isPrefix == b.isPrefix:
+		return strings.Compare(a.text, b.text)
+	case a.isPrefix:
+		return 1
+	}
+	return -1
+}

@@ -1,0 +1,282 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+const (
+	// A leader that has pushed nothing for pushPingTimeout is left to the failure detector, which
+	// pings it. The stream ends after pushTimeout even if the link works.
+	pushPingTimeout = 3 * pushInterval
+	pushTimeout     = 3 * time.Second
+	// resubscribeDelay separates the attempts to subscribe to one shard.
+	resubscribeDelay = 50 * time.Millisecond
+)
+
+// upstream is the session server's end of a stream.
+type upstream struct {
+	id                   uint64
+	server               uint32
+	shardCount           int
+	acknowledgedSequence uint64
+	heardAt              time.Duration
+	isOpened, isClosed   bool
+}
+
+// subscriber is a watcher of keys and prefixes, or a source of a live query. Its methods change no subscription.
+type subscriber interface {
+	// takeChange passes a change that matches one of its targets.
+	takeChange(h *Hub, c *change)
+	// missChanges reports that changes of t may have been lost.
+	missChanges(h *Hub, t target)
+	// followKey reports that k is no longer subscribed on previousShard.
+	followKey(h *Hub, k *movableKey, previousShard uint32)
+}
+
+// subscribedShard is what a session server knows of a shard with watched keys.
+type subscribedShard struct {
+	targetTable[subscriber]
+	upstream   *upstream // nil while no leader has the subscriptions
+	routeEpoch uint32
+	retryAt    time.Duration
+	// generation is the sequence of the last subscription to all targets. Changes before it may have
+	// been missed.
+	generation   uint64
+	lastSequence uint64
+	resolvedTime uint64
+	locks        []*wire.WatchLock
+	locksByKey   map[string][]*wire.WatchLock // nil until findKeyLocks needs it
+	resolvedPush uint64                       // the Hub.pushCount of the push that had resolvedTime
+
+	unsettledCount int           // of its movable keys whose state is not keyLocated
+	arrivedKeys    []*movableKey // includes all those with keyArrived
+}
+
+func (s *subscribedShard) isSubscribed() bool { return s.upstream != nil && !s.upstream.isClosed }
+
+// findKeyLocks spares a wide live query a search of a wide transaction's locks for each member.
+func (s *subscribedShard) findKeyLocks(key string) []*wire.WatchLock {
+	if s.locksByKey == nil && len(s.locks) > 0 {
+		s.locksByKey = make(map[string][]*wire.WatchLock, len(s.locks))
+		for _, lock := range s.locks {
+			s.locksByKey[lock.Key] = append(s.locksByKey[lock.Key], lock)
+		}
+	}
+	return s.locksByKey[key]
+}
+
+// addTargets returns the sequence that the leader must acknowledge before targets are subscribed.
+func (h *Hub) addTargets(number uint32, targets []target, s subscriber) uint64 {
+	shard := &h.shards[number]
+	var added []target
+	for _, t := range targets {
+		if shard.add(t, s) {
+			added = append(added, t)
+			h.trackKey(number, t)
+		}
+	}
+	h.subscribe(number, added)
+	return shard.lastSequence
+}
+
+// subscribe tells the shard's leader of targets that were added to its index. Without one, followLeaders does.
+func (h *Hub) subscribe(number uint32, added []target) {
+	if shard := &h.shards[number]; len(added) > 0 && shard.upstream != nil {
+		shard.lastSequence = h.sendSubscription(number, added, false)
+	}
+}
+
+func (h *Hub) removeTargets(number uint32, targets []target, s subscriber) {
+	shard := &h.shards[number]
+	var removed []target
+	for _, t := range targets {
+		if shard.remove(t, s) {
+			removed = append(removed, t)
+			h.untrackKey(t)
+		}
+	}
+	h.unsubscribe(number, removed)
+}
+
+// unsubscribe tells the shard's leader of targets that were removed from its index.
+func (h *Hub) unsubscribe(number uint32, removed []target) {
+	if shard := &h.shards[number]; shard.isEmpty() {
+		h.detachShard(number)
+		*shard = subscribedShard{}
+	} else if len(removed) > 0 && shard.upstream != nil {
+		h.sendSubscription(number, removed, true)
+	}
+}
+
+func (h *Hub) sendSubscription(number uint32, targets []target, remove bool) (sequence uint64) {
+	u := h.shards[number].upstream
+	h.lastSequence++
+	if u.isClosed {
+		return h.lastSequence
+	}
+	subscription := &wire.WatchSubscription{Stream: u.id, OpensStream: !u.isOpened, Sequence: h.lastSequence, Shard: number, Remove: remove}
+	subscription.AsksLocations = h.usesCommitTimes && !remove
+	for _, t := range targets {
+		k := h.movableKeys[t.text]
+		if k != nil {
+			k.sequence = h.lastSequence
+		}
+		switch {
+		case t.isPrefix:
+			subscription.Prefixes = append(subscription.Prefixes, t.text)
+		case k != nil && k.state == keyDeparted:
+			subscription.MovedKeys = append(subscription.MovedKeys, t.text)
+		default:
+			subscription.Keys = append(subscription.Keys, t.text)
+		}
+	}
+	u.isOpened = true
+	batch := h.Links.Send(u.server)
+	batch.WatchSubscriptions = append(batch.WatchSubscriptions, subscription)
+	return h.lastSequence
+}
+
+func (h *Hub) findUpstream(server uint32) *upstream {
+	if position := slices.IndexFunc(h.upstreams, func(u *upstream) bool { return u.server == server }); position >= 0 {
+		return h.upstreams[position]
+	}
+	return nil
+}
+
+func (h *Hub) closeUpstream(u *upstream) {
+	u.isClosed = true
+	h.upstreams = slices.DeleteFunc(h.upstreams, func(other *upstream) bool { return other == u })
+	h.sendClose(u.server, u.id)
+}
+
+func (h *Hub) sendClose(server uint32, id uint64) {
+	batch := h.Links.Send(server)
+	batch.WatchSubscriptions = append(batch.WatchSubscriptions, &wire.WatchSubscription{Stream: id, ClosesStream: true})
+}
+
+func (h *Hub) detachShard(number uint32) {
+	shard := &h.shards[number]
+	if shard.upstream != nil {
+		h.sendSubscription(number, nil, true)
+		shard.upstream.shardCount--
+		shard.upstream, shard.resolvedTime, shard.locks, shard.locksByKey = nil, 0, nil, nil
+	}
+}
+
+func (h *Hub) followLeaders() {
+	for i := range h.shards {
+		if shard := &h.shards[i]; shard.upstream != nil || !shard.isEmpty() { // the first test spares a cache miss
+			h.followLeader(uint32(i))
+		}
+	}
+}
+
+// followLeader subscribes to a watched shard at its current leader. A change of the route's epoch
+// starts a generation too, because a client's read may have gone to another server than the subscription did.
+func (h *Hub) followLeader(number uint32) {
+	shard := &h.shards[number]
+	leader, epoch := h.Routes.FindLeader(number), h.Routes.GetEpoch(number)
+	if u := shard.upstream; u != nil && (u.isClosed || u.server != leader || shard.routeEpoch != epoch) {
+		h.detachShard(number)
+	}
+	if shard.upstream != nil || leader == 0 || h.Process.Now < shard.retryAt {
+		return
+	}
+	if shard.upstream = h.findUpstream(leader); shard.upstream == nil {
+		shard.upstream = &upstream{id: h.Process.DrawID(), server: leader, heardAt: h.Process.Now}
+		h.upstreams = append(h.upstreams, shard.upstream)
+	}
+	shard.upstream.shardCount++
+	shard.routeEpoch, shard.retryAt = epoch, h.Process.Now+resubscribeDelay
+	h.startGeneration(number)
+}
+
+// startGeneration subscribes to all targets of a shard, and makes their watchers load them. A departed key needs
+// no load, because the leader sends its body.
+func (h *Hub) startGeneration(number uint32) {
+	shard := &h.shards[number]
+	targets := shard.listTargets()
+	for _, t := range targets {
+		if k := h.movableKeys[t.text]; k != nil && k.state == keyDeparted {
+			continue
+		} else if k != nil {
+			h.awaitLocation(k)
+		}
+		for _, s := range shard.subscribers[t] {
+			s.missChanges(h, t)
+		}
+	}
+	shard.generation = h.sendSubscription(number, targets, false)
+	shard.lastSequence = shard.generation
+}
+
+func (h *Hub) tickUpstreams() {
+	for _, u := range slices.Backward(h.upstreams) { // closeUpstream moves only later elements
+		if silence := h.Process.Now - u.heardAt; u.shardCount == 0 || silence > pushTimeout {
+			h.closeUpstream(u)
+		} else if silence > pushPingTimeout {
+			h.Links.ExpectReply(u.server)
+		}
+	}
+}
+
+// HandleLinkChange ends the stream from server if messages may have been lost.
+func (h *Hub) HandleLinkChange(server uint32, isReset bool) {
+	if u := h.findUpstream(server); u != nil && isReset {
+		h.closeUpstream(u)
+	}
+}
+
+// HandleBatch processes the pushes in batch.
+func (h *Hub) HandleBatch(from uint32, batch *wire.PeerBatch) {
+	h.closeVersion1Upstreams()
+	for _, push := range batch.WatchPushes {
+		switch u := h.findUpstream(from); {
+		case u == nil || u.id != push.Stream:
+			if !push.ClosesStream {
+				h.sendClose(from, push.Stream)
+			}
+		case push.ClosesStream:
+			h.closeUpstream(u)
+		default:
+			h.applyPush(u, push)
+		}
+	}
+}
+
+func (h *Hub) applyPush(u *upstream, push *wire.WatchPush) {
+	u.heardAt, u.acknowledgedSequence = h.Process.Now, push.Sequence
+	h.pushCount++
+	for _, pushed := range push.Changes {
+		switch number := h.findShard(pushed.Item.Key); {
+		case h.shards[number].upstream != u:
+		case pushed.Page != nil:
+			h.distributePage(number, pushed)
+		default:
+			h.applyChange(number, pushed)
+		}
+	}
+	for _, number := range push.EndedShards {
+		if shard := &h.shards[number]; shard.upstream == u {
+			if shard.routeEpoch == h.Routes.GetEpoch(number) {
+				h.Routes.HandleNotLeader(u.server, number)
+			}
+			h.detachShard(number)
+		}
+	}
+	for i, number := range push.Shards {
+		if shard := &h.shards[number]; shard.upstream == u {
+			shard.resolvedTime, shard.resolvedPush = push.ResolvedTimes[i], h.pushCount
+			shard.locks, shard.locksByKey = nil, nil
+			h.settleArrivedKeys(number)
+		}
+	}
+	for _, lock := range push.Locks {
+		if shard := &h.shards[h.findShard(lock.Key)]; shard.upstream == u {
+			shard.locks, shard.locksByKey = append(shard.locks, lock), nil
+		}
+	}
+}

@@ -1,0 +1,285 @@
+package watch
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+const (
+	// A watcher's backlog is dropped, and its client reloads, past maxBacklogBytes, or past
+	// maxBlockedBacklogBytes while the client is not consuming frames.
+	maxBacklogBytes        = 16 << 20
+	maxBlockedBacklogBytes = 1 << 20
+	// recheckInterval is how often a watcher is served while it waits for a leader or a resolved time.
+	recheckInterval = 20 * time.Millisecond
+	// A watch is stalled once its frontier has been over maxFrontierLag behind for stallTimeout.
+	maxFrontierLag = time.Second
+	stallTimeout   = 1500 * time.Millisecond
+)
+
+// change is a pushed change, which the backlogs of its watchers share.
+type change struct {
+	*wire.WatchChange
+	directory      uint32
+	size           int
+	referenceCount int
+	detachedItem   *wire.Item // see getDetachedItem
+}
+
+// part is what a watcher watches on one shard.
+type part struct {
+	shard    uint32
+	sequence uint64 // of the subscription that covers targets
+	targets  []target
+}
+
+// watcher is the session server's end of one watch.
+type watcher struct {
+	client      uint32
+	id          uint64
+	parts       []part
+	targetBytes int
+	interval    time.Duration
+	cursor      *queryCursor // set for a live query, which has no parts, backlog or loads here
+
+	backlog      []*change // in order of arrival, which for one key is the order of versions
+	backlogBytes int
+	// low watermark is the highest commit time that the client may have seen. Its copies are a snapshot once
+	// it has all changes below a higher time.
+	lowWatermark uint64
+	// missedDirectories has, ascending, the directory shards of the keys that the client must load.
+	missedDirectories []uint32
+
+	position, reportedPosition, reloadPosition uint64
+
+	dueAt        time.Duration
+	stalledSince time.Duration // 0 unless the frontier lagged when last checked
+
+	needsFullReload bool
+	isLoaded        bool // the client has read the shards of the frame at reloadPosition
+	isConsistent    bool // as the last frame said
+	isScheduled     bool
+	isClosed        bool
+
+	loadSlot
+}
+
+func (w *watcher) isBlocked() bool { return w.position-w.reportedPosition >= wire.WatchWindow }
+
+func (w *watcher) addMissedDirectory(shard uint32) {
+	if index, found := slices.BinarySearch(w.missedDirectories, shard); !found {
+		w.missedDirectories = slices.Insert(w.missedDirectories, index, shard)
+	}
+}
+
+func (h *Hub) distributeChange(number uint32, pushed *wire.WatchChange) {
+	c := &change{WatchChange: pushed, directory: h.findDirectory(pushed.Item.Key), size: measureChange(pushed)}
+	h.shards[number].visitMatches(pushed.Item.Key, func(s subscriber) { s.takeChange(h, c) })
+}
+
+func (w *watcher) takeChange(h *Hub, c *change) {
+	if w.needsFullReload || c.Item.Counter != "" {
+		return
+	}
+	if c.referenceCount++; c.referenceCount == 1 {
+		h.backlogBytes += c.size
+	}
+	w.backlog, w.backlogBytes = append(w.backlog, c), w.backlogBytes+c.size
+	if w.backlogBytes > maxBacklogBytes || (w.isBlocked() && w.backlogBytes > maxBlockedBacklogBytes) {
+		h.dropBacklog(w)
+	}
+	h.schedule(w)
+}
+
+func (w *watcher) missChanges(h *Hub, t target) {
+	w.addMissedDirectory(h.findDirectory(t.text))
+	h.schedule(w)
+}
+
+// removeChanges removes the changes for which isRemoved returns true from w's backlog.
+func (h *Hub) removeChanges(w *watcher, isRemoved func(*change) bool) {
+	w.backlog = slices.DeleteFunc(w.backlog, func(c *change) bool {
+		if !isRemoved(c) {
+			return false
+		}
+		if c.referenceCount--; c.referenceCount == 0 {
+			h.backlogBytes -= c.size
+		}
+		w.backlogBytes -= c.size
+		return true
+	})
+}
+
+func (h *Hub) dropBacklog(w *watcher) {
+	h.removeChanges(w, func(*change) bool { return true })
+	w.backlog, w.needsFullReload = nil, true
+}
+
+// limitBacklogs drops the backlogs of at least average size until all fit in BacklogBytes.
+func (h *Hub) limitBacklogs() {
+	for h.backlogBytes > h.BacklogBytes {
+		totalBytes := 0
+		for _, w := range h.watchers {
+			totalBytes += w.backlogBytes
+		}
+		for _, w := range h.watchers {
+			if w.backlogBytes*len(h.watchers) >= totalBytes {
+				h.dropBacklog(w)
+				h.schedule(w)
+			}
+		}
+	}
+}
+
+// findFrontier returns the time below which w's backlog has every change, or 0 if one of its shards
+// is not subscribed. It also returns the shard that limits the frontier.
+func (h *Hub) findFrontier(w *watcher) (frontier uint64, limitingShard uint32, needsReload bool) {
+	frontier, needsReload = math.MaxUint64, w.needsFullReload || len(w.missedDirectories) > 0
+	for i := range w.parts {
+		p := &w.parts[i]
+		movingCount, earliestDeparture, hasUnlocatedKey := h.inspectMoves(p)
+		if hasUnlocatedKey {
+			return 0, p.shard, false
+		}
+		if earliestDeparture < frontier { // P5
+			frontier, limitingShard = earliestDeparture, p.shard
+		}
+		if movingCount == len(p.targets) {
+			continue
+		}
+		shard := &h.shards[p.shard]
+		if !shard.isSubscribed() || shard.upstream.acknowledgedSequence < max(p.sequence, shard.generation) {
+			return 0, p.shard, false
+		}
+		// The route has changed since the last tick, so the client may have loaded from another leader.
+		if !w.isConsistent && shard.routeEpoch != h.Routes.GetEpoch(p.shard) {
+			return 0, p.shard, false
+		}
+		resolvedTime := shard.resolvedTime
+		for _, lock := range shard.locks {
+			if !lock.IsAdd && lock.Time < resolvedTime && p.covers(lock.Key) {
+				resolvedTime = lock.Time
+			}
+		}
+		if resolvedTime < frontier {
+			frontier, limitingShard = resolvedTime, p.shard
+		}
+	}
+	return frontier, limitingShard, needsReload
+}
+
+func (p *part) covers(key string) bool {
+	return slices.ContainsFunc(p.targets, func(t target) bool { return key == t.text || (t.isPrefix && strings.HasPrefix(key, t.text)) })
+}
+
+// checkProgress returns a failure if w is stalled.
+func (h *Hub) checkProgress(w *watcher) *wire.Failure {
+	frontier, shard, _ := h.findFrontier(w)
+	if w.cursor != nil {
+		frontier, shard = w.cursor.query.findProgress(h)
+	}
+	switch {
+	case frontier+uint64(maxFrontierLag.Microseconds()) > h.Process.GetClusterTime():
+		w.stalledSince = 0
+	case w.stalledSince == 0:
+		w.stalledSince = h.Process.Now
+	case h.Process.Now-w.stalledSince > stallTimeout:
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "the watch waits for shard %d", shard)
+	}
+	return nil
+}
+
+func (h *Hub) getRecheckTime() time.Duration {
+	return h.tickedAt + recheckInterval - servingPeriod/2 // ticks are not exactly periodic
+}
+
+// serveWatcher sends w's next frame if there is one, and reports whether w must be served again.
+func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
+	if w.cursor != nil {
+		return h.serveCursor(w)
+	}
+	if w.isBlocked() {
+		return false // until the client reports its position
+	}
+	w.dueAt = h.getRecheckTime()
+	frontier, needsReload := uint64(0), true
+	if !w.isWaitingToLoad || h.hasFreeSlot() {
+		frontier, _, needsReload = h.findFrontier(w)
+	}
+	if needsReload {
+		if h.hasFreeSlot() {
+			h.requestReload(w)
+		} else {
+			h.waitToLoad(w)
+		}
+		return true
+	}
+	items, size := h.takeChanges(w, frontier)
+	isConsistent := w.isLoaded && frontier > w.lowWatermark
+	if len(items) > 0 || (isConsistent && !w.isConsistent) {
+		h.sendFrame(w, &wire.WatchFrame{Items: items, Consistent: isConsistent}, size)
+		if isConsistent {
+			w.dueAt, w.stalledSince = h.Process.Now+w.interval, 0
+		}
+	}
+	return frontier == 0 || len(w.backlog) > 0 || (w.isLoaded && !w.isConsistent)
+}
+
+// requestReload tells the client to read the shards with missed changes. Their backlog goes, because
+// it may be older than what the client will read.
+func (h *Hub) requestReload(w *watcher) {
+	targetCount := 0
+	for _, p := range w.parts {
+		for _, t := range p.targets {
+			directory := h.findDirectory(t.text)
+			if w.needsFullReload {
+				w.addMissedDirectory(directory)
+			}
+			if _, isMissed := slices.BinarySearch(w.missedDirectories, directory); isMissed {
+				targetCount++
+			}
+		}
+	}
+	frame := &wire.WatchFrame{ReloadShards: w.missedDirectories}
+	w.missedDirectories = nil
+	h.removeChanges(w, func(c *change) bool {
+		_, found := slices.BinarySearch(frame.ReloadShards, c.directory)
+		return found
+	})
+	h.Process.Counters.WatchReloads++
+	h.startLoad(w, targetCount)
+	h.sendFrame(w, frame, 0)
+	w.reloadPosition, w.isLoaded, w.needsFullReload = w.position, false, false
+}
+
+// takeChanges removes the changes below frontier from w's backlog, and returns the last of each key.
+func (h *Hub) takeChanges(w *watcher, frontier uint64) (items []*wire.Item, size int) {
+	due := h.dueChanges[:0]
+	h.removeChanges(w, func(c *change) bool {
+		if c.Time < frontier {
+			due, w.lowWatermark = append(due, c), max(w.lowWatermark, c.Time, c.LatestTime)
+		}
+		return c.Time < frontier
+	})
+	slices.SortStableFunc(due, func(a, b *change) int { return strings.Compare(a.Item.Key, b.Item.Key) })
+	items = make([]*wire.Item, 0, len(due))
+	for i, c := range due {
+		if i+1 == len(due) || due[i+1].Item.Key != c.Item.Key {
+			items, size = append(items, c.Item), size+c.size
+		}
+	}
+	clear(due)
+	h.dueChanges = due
+	return items, size
+}
+
+func (h *Hub) sendFrame(w *watcher, frame *wire.WatchFrame, size int) {
+	w.position += uint64(1 + size/wire.WatchPositionBytes)
+	frame.Id, frame.Position, w.isConsistent = w.id, w.position, frame.Consistent
+	h.Process.Counters.WatchFrames++
+	h.SendFrame(w.client, frame)
+}

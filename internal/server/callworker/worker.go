@@ -1,0 +1,129 @@
+// Package callworker runs the function calls that reach a server.
+//
+// Each shard has a queue, which runs overlapping calls one after the other on an overlay of their writes. The calls
+// that run while one batch commits form the next. Any other call is an ordinary transaction of one txn.Engine.
+//
+// Like package txn, it blocks only inside a txn.Runtime, so the deterministic simulator runs it.
+package callworker
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// Function is one version of a function. A call uses the same for all its runs.
+type Function interface {
+	// Run runs the function once. A failure of the function itself is a *funcabi.Error.
+	Run(ctx context.Context, tx *txn.Tx, caller string, argument []byte) ([]byte, error)
+	// Release follows the call's last run.
+	Release()
+}
+
+// Replicas is the part of the server's node that any goroutine may use. All its results are hints.
+type Replicas interface {
+	// ReadConcurrently sets item to a committed body of key, if the server leads shard and has that in memory.
+	ReadConcurrently(shard uint32, key string, keyHash uint64, item *wire.Item) (found bool)
+	// FindVotedVersion returns the version of a write of a key that ReadConcurrently does not show yet, or 0.
+	FindVotedVersion(shard uint32, keyHash uint64) uint64
+	// InspectCall reports whether the server leads shard, and whether that is known to refuse the call id.
+	InspectCall(shard uint32, id wire.AttemptID) (isLeader, isRefused bool)
+}
+
+// Config connects a Worker to its server.
+type Config struct {
+	// Runtime is a session of that server.
+	Runtime    txn.Runtime
+	Replicas   Replicas
+	ShardCount int
+	// AcquireFunction returns the current version of the function that request names.
+	AcquireFunction func(ctx context.Context, request *wire.CallRequest) (Function, error)
+	// StartTask runs task concurrently. It does not block.
+	StartTask func(task func(context.Context))
+}
+
+// Worker runs calls. It is safe for concurrent use if its Config is.
+type Worker struct {
+	runtime   txn.Runtime
+	replicas  Replicas
+	acquire   func(context.Context, *wire.CallRequest) (Function, error)
+	startTask func(func(context.Context))
+	engine    *txn.Engine
+	queues    []queue // by shard
+
+	retainsChanges atomic.Bool // as of the last batch's response
+}
+
+// New returns a Worker without calls.
+func New(config Config) *Worker {
+	w := &Worker{
+		runtime: config.Runtime, replicas: config.Replicas, acquire: config.AcquireFunction, startTask: config.StartTask,
+		engine: txn.NewEngine(recordingRuntime{config.Runtime}), queues: make([]queue, config.ShardCount),
+	}
+	for shard := range w.queues {
+		w.queues[shard].worker, w.queues[shard].shard = w, uint32(shard)
+	}
+	return w
+}
+
+var (
+	errRefused  = errors.New("the retaining shard has refused the call")
+	errDeposed  = errors.New("the server no longer leads the shard")
+	errKeyMoved = errors.New("the key of the call has moved")
+)
+
+// StartCall runs request, which has passed wire.CheckCall, and does not block. Any goroutine may then call reply,
+// once. reply must neither block nor use w.
+func (w *Worker) StartCall(request *wire.CallRequest, reply func(*wire.Response)) {
+	deadline := w.runtime.GetMonotonicTime() + request.GetTimeout()
+	w.admitCall(&call{request: request, reply: reply, deadline: deadline})
+}
+
+// runTransaction runs c until sequence, which may be nil, has taken its run. Otherwise it answers c and returns false.
+func (w *Worker) runTransaction(ctx context.Context, c *call, sequence txn.Sequence) (isTaken bool) {
+	ctx, cancel := w.runtime.WithTimeout(ctx, c.deadline-w.runtime.GetMonotonicTime())
+	defer cancel()
+	var err error
+	if c.function == nil {
+		c.function, err = w.acquire(ctx, c.request)
+	}
+	if c.stats = (txn.Stats{}); err == nil {
+		err = w.engine.Run(ctx, c.buildOptions(sequence), func(tx *txn.Tx) error { return w.runOnce(ctx, tx, c) })
+	}
+	c.runCount += c.stats.Attempts
+	if isTaken = errors.Is(err, txn.ErrSequenced); !isTaken {
+		w.finishCall(c, err)
+	}
+	return isTaken
+}
+
+func (w *Worker) runOnce(ctx context.Context, tx *txn.Tx, c *call) (err error) {
+	request := c.request
+	id := wire.AttemptID{Time: request.AttemptTime, Nonce: request.AttemptNonce}
+	isLeader, isRefused := w.replicas.InspectCall(request.Shard, id)
+	if isRefused || c.isRefused.Load() {
+		c.isRefused.Store(true)
+		return errRefused
+	}
+	if c.wasLeader && !isLeader { // the call should join the new leader's batches, and not compete with them
+		return errDeposed
+	}
+	c.wasLeader = isLeader
+	if !c.isLocated {
+		if c.keyShard, err = txn.LocateKey(tx, request.Key, request.Shard); err != nil {
+			return err
+		}
+		if c.keyShard != request.Shard && !request.IgnoresLocation {
+			return errKeyMoved
+		}
+		c.isLocated = true
+	}
+	c.isInAttempt.Store(false)
+	startedAt := w.runtime.GetMonotonicTime()
+	c.result, err = c.function.Run(ctx, tx, request.Caller.GetName(), request.Argument)
+	c.longestRunTime = max(c.longestRunTime, w.runtime.GetMonotonicTime()-startedAt)
+	return err
+}

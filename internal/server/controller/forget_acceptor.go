@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// forgetAcceptor is one server's durable part in the agreement on forgotten servers; see forget.go.
+type forgetAcceptor struct {
+	save func(*wire.ForgetState) error
+
+	mutex sync.Mutex
+	state *wire.ForgetState // replaced, never changed
+}
+
+func (a *forgetAcceptor) getState() *wire.ForgetState {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.state
+}
+
+// editState applies edit to a copy of the state, and returns the result once it is durable.
+func (a *forgetAcceptor) editState(edit func(*wire.ForgetState)) (*wire.ForgetState, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	edited := a.state.CloneVT()
+	edit(edited)
+	if !edited.EqualVT(a.state) {
+		if err := a.save(edited); err != nil {
+			return nil, err
+		}
+		a.state = edited
+	}
+	return edited, nil
+}
+
+// HandleForgetProposal promises or accepts proposal, unless this server has promised a higher ballot. It
+// returns the resulting state, whose promise equals the proposal's ballot if the proposal was granted.
+func (c *Controller) HandleForgetProposal(proposal *wire.ForgetProposal) (*wire.ForgetState, error) {
+	return c.acceptor.editState(func(state *wire.ForgetState) {
+		if compareBallots(proposal.Ballot, state.Promise) < 0 {
+			return
+		}
+		state.Promise = proposal.Ballot.CloneVT()
+		switch {
+		case proposal.Server == 0:
+		case !proposal.IsDeferred:
+			state.Accepted = proposal.CloneVT()
+		case !slices.Contains(state.Deferred, proposal.Server):
+			state.Deferred = append(state.Deferred, proposal.Server)
+		}
+	})
+}
+
+// GetForgetState returns this server's state as an acceptor. c may be nil.
+func (c *Controller) GetForgetState() *wire.ForgetState {
+	if c == nil {
+		return nil
+	}
+	return c.acceptor.getState()
+}
+
+func compareBallots(a, b *wire.Ballot) int {
+	return cmp.Or(cmp.Compare(a.GetRound(), b.GetRound()), cmp.Compare(a.GetIncarnation(), b.GetIncarnation()))
+}
+
+// hasAcceptorMajority reports whether isCounted accepts the IDs of most acceptors. Those are the members of
+// layout, apart from layout.NewServers.
+func hasAcceptorMajority(layout *wire.Layout, isCounted func(id uint32) bool) bool {
+	isAcceptor := func(id uint32) bool { return !slices.Contains(layout.NewServers, id) }
+	counted := filterMembers(layout, func(id uint32) bool { return isAcceptor(id) && isCounted(id) })
+	return 2*len(counted) > len(filterMembers(layout, isAcceptor))
+}
+
+// promoteNewServer makes one new server an acceptor, if most acceptors have this version of layout. Servers
+// that join on one side of a partition therefore cannot make that side a second majority.
+func promoteNewServer(layout *wire.Layout, reports map[uint32]*wire.AdminResponse) {
+	hasLayout := func(id uint32) bool { return reports[id].GetStatus().GetLayoutVersion() >= layout.Version }
+	hasAcceptors := hasAcceptorMajority(layout, func(uint32) bool { return true })
+	index := slices.IndexFunc(layout.NewServers, hasLayout)
+	if index >= 0 && (hasAcceptorMajority(layout, hasLayout) || !hasAcceptors) {
+		layout.NewServers = slices.Delete(layout.NewServers, index, index+1)
+	}
+}

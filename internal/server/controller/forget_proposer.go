@@ -1,0 +1,177 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/placement"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// forgetProposer runs the ballots of one request in the agreement on forgotten servers; see forget.go.
+type forgetProposer struct {
+	*Controller
+	survey       *survey
+	highestRound uint64 // of any ballot that this proposer has seen
+}
+
+func (c *Controller) newForgetProposer() *forgetProposer {
+	return &forgetProposer{Controller: c, survey: c.newSurvey(), highestRound: c.acceptor.getState().Promise.GetRound()}
+}
+
+// fetchNewestLayout brings the local layout up to the highest version that any server reports, and returns it.
+func (p *forgetProposer) fetchNewestLayout(ctx context.Context) *wire.Layout {
+	layout := p.Node.GetLayout()
+	reports := p.survey.collectReports(ctx, layout)
+	for _, server := range layout.Servers {
+		if reports[server.Id].GetStatus().GetLayoutVersion() <= p.Node.GetLayout().Version {
+			continue
+		}
+		if response, _ := p.callServer(ctx, server, &wire.AdminRequest{GetLayout: true}); response.GetLayout() != nil {
+			p.Node.MergeLayout(response.Layout)
+		}
+	}
+	return p.Node.GetLayout()
+}
+
+func (p *forgetProposer) canReachMajority(ctx context.Context) bool {
+	layout := p.fetchNewestLayout(ctx)
+	reports := p.survey.collectReports(ctx, layout)
+	return hasAcceptorMajority(layout, func(id uint32) bool { return isRunning(reports, id) })
+}
+
+// runBallots repeats runBallot until one ends with a result, or ctx ends.
+func (p *forgetProposer) runBallots(ctx context.Context, id uint32) error {
+	for ctx.Err() == nil {
+		if err := p.runBallot(ctx, id); !errors.Is(err, errBallotObsolete) {
+			return err
+		}
+		p.Runtime.Sleep(ctx, time.Duration(p.Runtime.DrawRandom()%uint64(maxForgetBackoff)))
+	}
+	return fmt.Errorf("%w, because the servers have not agreed in time; `qgraph status` shows whether they do later",
+		ErrUnavailable)
+}
+
+// runBallot tries to have the server with the given ID forgotten. With ID 0 it only finishes an earlier
+// proposal. If it returns errNoMajority, it has deferred the request.
+func (p *forgetProposer) runBallot(ctx context.Context, id uint32) error {
+	layout := p.Node.GetLayout()
+	server := layout.FindServer(id)
+	if id != 0 && (server == nil || layout.IsForgotten(id)) {
+		return nil
+	}
+	if reports := p.survey.collectReports(ctx, layout); id != 0 && isRunning(reports, id) {
+		return fmt.Errorf("server %s is running at %s: drain it instead, or stop it first", server.Name, server.Address)
+	}
+	p.highestRound++
+	proposal := &wire.ForgetProposal{
+		Ballot:    &wire.Ballot{Round: p.highestRound, Incarnation: p.Runtime.DrawRandom()},
+		Forgotten: layout.Forgotten,
+	}
+	promises, hasMajority, err := p.sendProposal(ctx, layout, proposal)
+	if err != nil || !haveSameAcceptors(layout, p.Node.GetLayout()) {
+		return errBallotObsolete
+	}
+	proposal = proposal.CloneVT()
+	if unfinished := findUnfinishedProposal(layout, promises); unfinished != nil && hasMajority {
+		proposal.Server = unfinished.Server
+		return errors.Join(p.chooseProposal(ctx, layout, proposal), errBallotObsolete)
+	}
+	if id == 0 {
+		return nil
+	}
+	proposal.Server, proposal.IsDeferred = id, !hasMajority
+	if err := p.checkProposal(ctx, server, proposal, promises); err != nil {
+		return err
+	}
+	if hasMajority {
+		return p.chooseProposal(ctx, layout, proposal)
+	}
+	if stored, _, err := p.sendProposal(ctx, layout, proposal); err != nil || len(stored) == 0 {
+		return errBallotObsolete
+	}
+	return errNoMajority
+}
+
+// checkProposal fails if forgetting server would cost a shard its quorum. It reads the statuses again, since
+// replicas may have moved while the survey waited for silent servers.
+func (p *forgetProposer) checkProposal(
+	ctx context.Context, server *wire.ServerInfo, proposal *wire.ForgetProposal, promises []*wire.ForgetState,
+) error {
+	reports := p.callServers(ctx, p.listRunningServers(p.Node.GetLayout()), &wire.AdminRequest{GetStatus: true})
+	next := p.Node.GetLayout().CloneVT()
+	placement.AddForgotten(next, server.Id)
+	if proposal.IsDeferred {
+		for _, promise := range promises {
+			placement.AddForgotten(next, promise.Deferred...)
+		}
+	}
+	return checkQuorums(next, server, reports)
+}
+
+// chooseProposal runs phase 2 and, if a majority accepts, publishes the result.
+func (p *forgetProposer) chooseProposal(ctx context.Context, layout *wire.Layout, proposal *wire.ForgetProposal) error {
+	if _, hasMajority, err := p.sendProposal(ctx, layout, proposal); err != nil || !hasMajority {
+		return errBallotObsolete
+	}
+	p.Logger.Warn("forgetting a server", "name", layout.FindServer(proposal.Server).GetName())
+	p.learnForgotten(proposal.Server)
+	// The servers that do not answer learn it from their peers.
+	p.callServers(ctx, p.listRunningServers(layout), &wire.AdminRequest{MergeLayout: p.Node.GetLayout()})
+	return nil
+}
+
+func (p *forgetProposer) listRunningServers(layout *wire.Layout) []*wire.ServerInfo {
+	return filterMembers(layout, func(id uint32) bool { return isRunning(p.survey.reports, id) })
+}
+
+// sendProposal sends proposal to the running members of layout, and learns what they know to be chosen. It
+// returns the states of those that have granted it, and errBallotObsolete if any has promised a higher ballot.
+func (p *forgetProposer) sendProposal(
+	ctx context.Context, layout *wire.Layout, proposal *wire.ForgetProposal,
+) (states []*wire.ForgetState, hasMajority bool, err error) {
+	// During an upgrade, a server of version 1 is no acceptor, and counts as one that grants everything.
+	isGranted := map[uint32]bool{}
+	acceptors := slices.DeleteFunc(p.listRunningServers(layout), func(server *wire.ServerInfo) bool {
+		binaryVersion := p.survey.reports[server.Id].Status.BinaryVersion
+		isGranted[server.Id] = !layout.HasVersion(wire.Version2) && binaryVersion < wire.Version2
+		return isGranted[server.Id]
+	})
+	responses := p.callServers(ctx, acceptors, &wire.AdminRequest{ForgetProposal: proposal})
+	for _, server := range acceptors {
+		response := responses[server.Id]
+		state := response.GetForgetState()
+		if state == nil || response.ServerName != server.Name || response.Layout.GetClusterId() != layout.ClusterId {
+			continue
+		}
+		p.Node.MergeLayout(response.Layout)
+		p.learnForgotten(state.Accepted.GetForgotten()...)
+		p.highestRound = max(p.highestRound, state.Promise.GetRound())
+		if compareBallots(state.Promise, proposal.Ballot) != 0 {
+			err = errBallotObsolete
+			continue
+		}
+		isGranted[server.Id] = true
+		states = append(states, state)
+	}
+	return states, hasAcceptorMajority(layout, func(id uint32) bool { return isGranted[id] }), err
+}
+
+// findUnfinishedProposal returns the accepted proposal with the highest ballot that would extend
+// layout.Forgotten, or nil.
+func findUnfinishedProposal(layout *wire.Layout, promises []*wire.ForgetState) (highest *wire.ForgetProposal) {
+	for _, promise := range promises {
+		if isUnfinished(layout, promise.Accepted) && compareBallots(promise.Accepted.Ballot, highest.GetBallot()) > 0 {
+			highest = promise.Accepted
+		}
+	}
+	return highest
+}
+
+func haveSameAcceptors(a, b *wire.Layout) bool {
+	return slices.Equal(a.Forgotten, b.Forgotten) && slices.Equal(a.NewServers, b.NewServers) &&
+		slices.EqualFunc(a.Servers, b.Servers, func(x, y *wire.ServerInfo) bool { return x.Id == y.Id })
+}

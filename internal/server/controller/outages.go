@@ -1,0 +1,115 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// maxUnrecordedOutage is how long an outage lasts before it is stored, so that a restart changes no layout.
+const maxUnrecordedOutage = 3 * time.Second
+
+// outageTracker measures for how long each server has been of no use to its shards: it does not answer, is
+// partitioned from their leaders, or does not catch up. It measures in cluster time, and stores the start of
+// each outage in the layout, so a change of controller does not restart Config.ReplaceAfter.
+type outageTracker struct {
+	replaceAfter time.Duration
+	outages      []*wire.Outage // ascending by server; the elements are shared with layouts, and never changed
+	clusterTime  uint64         // of the last update; 0 before the first
+	// copiedBytes has, by server, the highest result of countCopiedBytes since it last gained a voting replica.
+	copiedBytes map[uint32]uint64
+}
+
+func findOutage(outages []*wire.Outage, id uint32) *wire.Outage {
+	if index := slices.IndexFunc(outages, func(outage *wire.Outage) bool { return outage.Server == id }); index >= 0 {
+		return outages[index]
+	}
+	return nil
+}
+
+// updateOutages returns the downtime of each server that is down or partitioned, and of each one whose
+// catch-up has made no progress for replaceAfter.
+func (t *outageTracker) updateOutages(seen *observation, clusterTime uint64) map[uint32]time.Duration {
+	votingCounts, missingCounts := countVotingReplicas(seen.shards)
+	partitioned := shardview.FindPartitionedServers(seen.shards)
+	previous, downtimes := t.outages, map[uint32]time.Duration{}
+	if t.clusterTime == 0 {
+		previous = seen.layout.Outages
+	}
+	copiedBytes, highestCopiedBytes := countCopiedBytes(seen.shards), t.copiedBytes
+	t.outages, t.clusterTime, t.copiedBytes = nil, clusterTime, map[uint32]uint64{}
+	for _, server := range seen.layout.Servers {
+		id := server.Id
+		isReachable := seen.reports[id] != nil && !partitioned[id]
+		if seen.layout.IsForgotten(id) || isReachable && missingCounts[id] == 0 {
+			continue
+		}
+		outage := findOutage(previous, id)
+		hasGainedReplica := votingCounts[id] > outage.GetVotingReplicaCount()
+		if !hasGainedReplica {
+			t.copiedBytes[id] = max(copiedBytes[id], highestCopiedBytes[id])
+		}
+		if isReachable && (hasGainedReplica || copiedBytes[id] > highestCopiedBytes[id]) {
+			votingCount := max(votingCounts[id], outage.GetVotingReplicaCount())
+			outage = &wire.Outage{Server: id, StartTime: clusterTime, VotingReplicaCount: votingCount}
+		} else if outage == nil {
+			outage = &wire.Outage{Server: id, StartTime: clusterTime}
+		}
+		t.outages = append(t.outages, outage)
+		switch downtime := t.getDuration(outage); {
+		case !isReachable && server.Lost: // an earlier controller has waited for it
+			downtimes[id] = max(downtime, t.replaceAfter)
+		case !isReachable || downtime >= t.replaceAfter:
+			downtimes[id] = downtime
+		}
+	}
+	return downtimes
+}
+
+func (t *outageTracker) getDuration(outage *wire.Outage) time.Duration {
+	// Cluster time can step back when every server restarts.
+	return time.Duration(t.clusterTime-min(outage.StartTime, t.clusterTime)) * time.Microsecond
+}
+
+// listDurableOutages returns the next value of layout.Outages.
+func (t *outageTracker) listDurableOutages(layout *wire.Layout) []*wire.Outage {
+	return slices.DeleteFunc(slices.Clone(t.outages), func(outage *wire.Outage) bool {
+		isStored := outage.EqualVT(findOutage(layout.Outages, outage.Server))
+		return !isStored && t.getDuration(outage) < min(maxUnrecordedOutage, t.replaceAfter/4)
+	})
+}
+
+// countCopiedBytes sums, by server ID, the progress of the transfers in the shards in which it is catching up.
+func countCopiedBytes(shards []shardview.Shard) map[uint32]uint64 {
+	copiedBytes := map[uint32]uint64{}
+	for _, shard := range shards {
+		for _, voter := range shard.Latest.GetConfiguration().GetVoters() {
+			if shard.Leader != 0 && shard.GetVoterState(voter) == shardview.CatchingUp {
+				copiedBytes[voter.Server] += shard.Latest.TransferredBytes
+			}
+		}
+	}
+	return copiedBytes
+}
+
+// countVotingReplicas counts, by server ID, the shards with a leader in which a voter accepts entries, and
+// those in which it does not.
+func countVotingReplicas(shards []shardview.Shard) (votingCounts, missingCounts map[uint32]uint32) {
+	votingCounts, missingCounts = map[uint32]uint32{}, map[uint32]uint32{}
+	for _, shard := range shards {
+		if shard.Leader == 0 {
+			continue
+		}
+		for _, voter := range shard.Latest.GetConfiguration().GetVoters() {
+			switch shard.GetVoterState(voter) {
+			case shardview.Working, shardview.Relayed, shardview.Damaged:
+				votingCounts[voter.Server]++
+			default:
+				missingCounts[voter.Server]++
+			}
+		}
+	}
+	return votingCounts, missingCounts
+}

@@ -1,0 +1,96 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/placement"
+	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// IsMembershipRequest reports whether request is one for HandleRequest.
+func IsMembershipRequest(request *wire.AdminRequest) bool {
+	return request.Join != nil || len(request.Drain) > 0 || len(request.Undrain) > 0 || request.Forget != "" ||
+		request.Restore != nil || request.ChangeRole != nil || request.SetChangeRetention != nil
+}
+
+// HandleRequest carries out a request that changes the layout, and returns the resulting layout.
+func (c *Controller) HandleRequest(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, error) {
+	switch {
+	case request.Join != nil:
+		return c.admitServer(ctx, request.Join)
+	case request.Restore != nil:
+		return c.changeRestore(ctx, request.Restore)
+	case request.ChangeRole != nil:
+		return c.changeRole(ctx, request.ChangeRole)
+	case request.SetChangeRetention != nil:
+		return c.setChangeRetention(ctx, request.SetChangeRetention)
+	case request.Forget != "":
+		return c.forgetServer(ctx, request.Forget)
+	case len(request.Undrain) > 0:
+		return c.editLayout(ctx, func(layout *wire.Layout) error {
+			return placement.SetDraining(layout, request.Undrain, false, placement.Cluster{})
+		})
+	}
+	return c.drainServers(ctx, request.Drain)
+}
+
+// drainServers checks the precondition in the transaction that marks the servers, on the layout that it reads.
+func (c *Controller) drainServers(ctx context.Context, names []string) (*wire.Layout, error) {
+	survey := c.newSurvey()
+	survey.collectReports(ctx, c.Node.GetLayout()) // waits for silent servers outside the transaction
+	return c.editLayout(ctx, func(layout *wire.Layout) error {
+		reports, health := survey.collectReports(ctx, layout), map[uint32]placement.Health{}
+		partitioned := shardview.FindPartitionedServers(collectShards(layout, reports))
+		for _, server := range layout.Servers {
+			if !isRunning(reports, server.Id) || partitioned[server.Id] {
+				health[server.Id] = placement.Down
+			}
+		}
+		return placement.SetDraining(layout, names, true, placement.Cluster{Health: health})
+	})
+}
+
+// admitServer adds a server to the layout, or records a member's new address. It refuses a second
+// process with the name of a member that is running.
+func (c *Controller) admitServer(ctx context.Context, joining *wire.ServerInfo) (*wire.Layout, error) {
+	return c.editLayout(ctx, func(layout *wire.Layout) error {
+		if joining.Id != 0 && layout.IsRemoved(joining.Id) {
+			return fmt.Errorf("server %s has been removed from the cluster", joining.Name)
+		}
+		if member := layout.FindServerByName(joining.Name); member != nil && member.Address != joining.Address && !layout.IsForgotten(member.Id) {
+			report, _ := c.callServer(ctx, member, &wire.AdminRequest{GetStatus: true})
+			// Of two processes that join under one name at once, the first has no status yet.
+			if report.GetServerName() == member.Name && report.Status == nil && joining.Id == 0 {
+				return fmt.Errorf("%w, because a server named %s is starting at %s",
+					ErrUnavailable, member.Name, member.Address)
+			}
+			// The old address may still reach a member that has merely gained another.
+			if report.GetStatus().GetServer() == member.Id && !c.isSameProcess(ctx, joining, report.Status) {
+				return fmt.Errorf("server %s is running at %s: stop it first, or choose another name", member.Name, member.Address)
+			}
+		}
+		return placement.AddServer(layout, joining)
+	})
+}
+
+func (c *Controller) isSameProcess(ctx context.Context, server *wire.ServerInfo, status *wire.NodeStatus) bool {
+	report, _ := c.callServer(ctx, server, &wire.AdminRequest{GetStatus: true})
+	return report.GetStatus().GetIncarnation() == status.Incarnation
+}
+
+// updateOwnEntry records the addresses and zone that this server was started with.
+func (c *Controller) updateOwnEntry(ctx context.Context) error {
+	entry := c.Node.GetLayout().FindServer(c.Self.Id)
+	self := c.Self.CloneVT()
+	self.Address, self.Draining, self.Lost = cmp.Or(self.Address, entry.GetAddress()), entry.GetDraining(), entry.GetLost()
+	if entry == nil || entry.EqualVT(self) {
+		return nil
+	}
+	ctx, cancel := c.Runtime.WithTimeout(ctx, 3*callTimeout)
+	defer cancel()
+	_, err := c.admitServer(ctx, self)
+	return err
+}

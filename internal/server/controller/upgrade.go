@@ -1,0 +1,52 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// RunUpgrade raises the cluster version to wire.BinaryVersion once this server leads shard 0 and every server runs
+// such a binary. It returns when the cluster has that version, or ctx ends.
+func (c *Controller) RunUpgrade(ctx context.Context) {
+	for ; ctx.Err() == nil && !c.Node.GetLayout().HasVersion(wire.BinaryVersion); c.Runtime.Sleep(ctx, idleInterval) {
+		if !c.Node.IsLeader(systemShard) || !c.areAllServersUpgraded(ctx) {
+			continue
+		}
+		if err := c.raiseVersion(ctx); err != nil {
+			c.Logger.Warn("cannot raise the cluster version; retrying", "error", err)
+		} else {
+			c.Logger.Info("raised the cluster version", "version", wire.BinaryVersion)
+		}
+	}
+}
+
+// areAllServersUpgraded also requires that each server is ready, so that a binary that does not work can be
+// rolled back.
+func (c *Controller) areAllServersUpgraded(ctx context.Context) bool {
+	layout := c.Node.GetLayout()
+	reports := c.callAll(ctx, layout, &wire.AdminRequest{GetStatus: true})
+	return len(filterMembers(layout, func(id uint32) bool {
+		status := reports[id].GetStatus()
+		return status.GetServer() != id || status.BinaryVersion < wire.BinaryVersion || !status.Ready
+	})) == 0
+}
+
+// raiseVersion first makes every server close its data directory to older binaries, and then changes the layout.
+// The edit fails if the stored layout has a server that did not take the first step, such as one that just joined.
+func (c *Controller) raiseVersion(ctx context.Context) error {
+	prepared := c.callAll(ctx, c.Node.GetLayout(), &wire.AdminRequest{PrepareVersion: wire.BinaryVersion})
+	ctx, cancel := c.Runtime.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	_, err := c.editLayout(ctx, func(layout *wire.Layout) error {
+		for _, server := range layout.Servers {
+			if !layout.IsForgotten(server.Id) && prepared[server.Id].GetServerName() != server.Name {
+				return fmt.Errorf("server %s has not prepared version %d", server.Name, wire.BinaryVersion)
+			}
+		}
+		layout.ClusterVersion = max(layout.ClusterVersion, wire.BinaryVersion)
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+var errConditionFailed = errors.New("qgraph: condition failed")
+
+var errorCodes = []struct {
+	sentinel error
+	code     connect.Code
+}{
+	{errConditionFailed, connect.CodeAborted},
+	{txn.ErrBound, connect.CodeFailedPrecondition},
+	{txn.ErrNotFound, connect.CodeNotFound},
+	{txn.ErrIdempotencyKeyReused, connect.CodeAlreadyExists},
+	{txn.ErrUniqueViolation, connect.CodeAlreadyExists},
+	{txn.ErrInvalid, connect.CodeInvalidArgument},
+	{txn.ErrTooLarge, connect.CodeInvalidArgument},
+	{txn.ErrPermissionDenied, connect.CodePermissionDenied},
+	{txn.ErrOverloaded, connect.CodeResourceExhausted},
+	{txn.ErrUnavailable, connect.CodeUnavailable},
+	{txn.ErrClosed, connect.CodeUnavailable},
+	{txn.ErrCursorExpired, connect.CodeOutOfRange},
+	{changefeed.ErrLeaseLost, connect.CodeAborted},
+	{txn.ErrOutcomeExpired, connect.CodeOutOfRange},
+	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},
+	{context.Canceled, connect.CodeCanceled},
+}
+
+func findErrorCode(err error) connect.Code {
+	for _, candidate := range errorCodes {
+		if errors.Is(err, candidate.sentinel) {
+			return candidate.code
+		}
+	}
+	return connect.CodeInternal
+}
+
+// convertError returns the API's form of an error of package txn, or nil for nil.
+func convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return connect.NewError(findErrorCode(err), err)
+}
+
+// convertCommitError is convertError with a detail that states the outcome. failure holds the
+// failed conditions, if those are the cause.
+func convertCommitError(err error, failure *qgraphv1.Failure) error {
+	code := findErrorCode(err)
+	if !errors.Is(err, errConditionFailed) {
+		failure = &qgraphv1.Failure{}
+	}
+	failure.Outcome = qgraphv1.Outcome_OUTCOME_NOT_COMMITTED
+	if pending, isPending := errors.AsType[*txn.PendingError](err); isPending {
+		// Not "unavailable", which proxies and gRPC clients retry by themselves.
+		code, failure.Outcome, failure.Attempt = connect.CodeUnknown, qgraphv1.Outcome_OUTCOME_PENDING, pending.Attempt.String()
+	}
+	if violation, found := errors.AsType[*txn.UniqueViolationError](err); found {
+		failure.UniqueViolation = &qgraphv1.UniqueViolation{Index: violation.Index, Key: violation.Key, ExistingKey: violation.ExistingKey}
+	}
+	if functionError, isFunctionError := errors.AsType[*funcabi.Error](err); isFunctionError {
+		if failure.FunctionCode = functionError.Code; functionError.Cause == nil {
+			code = connect.CodeFailedPrecondition
+		}
+	}
+	converted := connect.NewError(code, err)
+	if detail, err := connect.NewErrorDetail(failure); err == nil { // without the detail, the outcome counts as unknown
+		converted.AddDetail(detail)
+	}
+	return converted
+}

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+)
+
+const (
+	// maxIdleSessions bounds the sessions that no call uses; maxActiveRequests bounds the others.
+	maxIdleSessions   = 64
+	sessionCacheBytes = 2 << 20
+)
+
+// sessionPool shares one client session among the calls of each principal.
+type sessionPool struct {
+	backend Backend
+
+	mutex    sync.Mutex
+	sessions map[string]*pooledSession // nil after close
+}
+
+type pooledSession struct {
+	*session.Session
+	userCount int // guarded by sessionPool.mutex, as is lastUse
+	lastUse   time.Time
+}
+
+// callRuntime is a session as HTTP calls use it.
+type callRuntime struct{ txn.Runtime }
+
+// PostAcknowledgement does nothing. An acknowledgement lets the cluster forget an outcome, and the
+// gateway cannot know whether its response reaches the caller.
+func (callRuntime) PostAcknowledgement(*wire.Acknowledge) {}
+
+// Call charges the objects that are read to the HTTP call of ctx.
+func (r callRuntime) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
+	response, sent, err := r.Runtime.Call(ctx, request, options)
+	if byteCount := 0; len(response.GetItems()) > 0 {
+		for _, item := range response.Items {
+			byteCount += len(item.Key) + len(item.Content)
+		}
+		err = ctx.Value(chargeKey{}).(*charge).addReadBytes(byteCount)
+	}
+	return response, sent, err
+}
+
+func newSessionPool(backend Backend) *sessionPool {
+	return &sessionPool{backend: backend, sessions: map[string]*pooledSession{}}
+}
+
+// openSession returns a session of principal on the local server.
+func openSession(ctx context.Context, backend Backend, principal *auth.Principal, cacheBytes int) (*session.Session, error) {
+	return session.Connect(ctx, session.Config{
+		Addresses: []string{"local:0"}, DisableDiscovery: true, CacheBytes: cacheBytes,
+		WrapRuntime: func(runtime txn.Runtime) txn.Runtime { return callRuntime{runtime} },
+		Dial: func(ctx context.Context) (*transport.Conn, *wire.Welcome, error) {
+			return backend.DialLocal(ctx, principal)
+		},
+	})
+}
+
+// acquire returns the session for principal. The caller passes it to release.
+func (p *sessionPool) acquire(ctx context.Context, principal *auth.Principal) (*pooledSession, error) {
+	key := fmt.Sprintf("%s %#v", principal.Name, principal.Rights)
+	if pooled, err := p.findOrAdd(key, nil); pooled != nil || err != nil {
+		return pooled, err
+	}
+	// Each call has been authenticated, so the session may outlive the credential of the first.
+	opened, err := openSession(ctx, p.backend, &auth.Principal{Name: principal.Name, Rights: principal.Rights}, sessionCacheBytes)
+	if err != nil {
+		return nil, err
+	}
+	pooled, err := p.findOrAdd(key, opened)
+	if err != nil || pooled.Session != opened {
+		opened.Close()
+	}
+	return pooled, err
+}
+
+func (p *sessionPool) findOrAdd(key string, opened *session.Session) (*pooledSession, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.sessions == nil {
+		return nil, txn.ErrClosed
+	}
+	pooled := p.sessions[key]
+	if pooled == nil && opened != nil {
+		pooled = &pooledSession{Session: opened}
+		p.sessions[key] = pooled
+	}
+	if pooled != nil {
+		pooled.userCount++
+	}
+	return pooled, nil
+}
+
+// release ends one use of pooled, and closes the least recently used session if too many are idle.
+func (p *sessionPool) release(pooled *pooledSession) {
+	p.mutex.Lock()
+	pooled.userCount--
+	pooled.lastUse = time.Now()
+	evicted := p.removeSurplusLocked()
+	p.mutex.Unlock()
+	if evicted != nil {
+		evicted.Close()
+	}
+}
+
+func (p *sessionPool) removeSurplusLocked() (oldest *pooledSession) {
+	if len(p.sessions) <= maxIdleSessions {
+		return nil
+	}
+	idleCount, oldestKey := 0, ""
+	for key, pooled := range p.sessions {
+		if pooled.userCount > 0 {
+			continue
+		}
+		if idleCount++; oldest == nil || pooled.lastUse.Before(oldest.lastUse) {
+			oldest, oldestKey = pooled, key
+		}
+	}
+	if idleCount <= maxIdleSessions {
+		return nil
+	}
+	delete(p.sessions, oldestKey)
+	return oldest
+}
+
+func (p *sessionPool) close() {
+	p.mutex.Lock()
+	sessions := p.sessions
+	p.sessions = nil
+	p.mutex.Unlock()
+	for _, pooled := range sessions {
+		pooled.Close()
+	}
+}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/types/known/structpb"
+
+	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+func (s service) Query(ctx context.Context, request *qgraphv1.QueryRequest) (*qgraphv1.QueryResponse, error) {
+	return runView(ctx, s, request.Background, func(tx *txn.Tx, versions epoch) (*qgraphv1.QueryResponse, error) {
+		page, err := queryPage(tx, request)
+		return &qgraphv1.QueryResponse{
+			Keys: page.Keys, Objects: versions.convertObjects(page.Objects...), Cursor: page.Cursor, Version: versions.digestQuery(page),
+		}, err
+	})
+}
+
+func (s service) Count(ctx context.Context, request *qgraphv1.QueryRequest) (*qgraphv1.CountResponse, error) {
+	return runView(ctx, s, request.Background, func(tx *txn.Tx, _ epoch) (*qgraphv1.CountResponse, error) {
+		count, err := countResults(tx, request)
+		return &qgraphv1.CountResponse{Count: count}, err
+	})
+}
+
+func queryPage(tx *txn.Tx, request *qgraphv1.QueryRequest) (page txn.Page, err error) {
+	query, err := convertQuery(request)
+	if err == nil {
+		query.Limit, err = resolvePageSize(request.GetLimit())
+	}
+	if err == nil {
+		page, err = txn.PrefetchQuery(tx, query)
+	}
+	if err == nil && !query.KeysOnly {
+		page.Objects, err = readObjects(tx, page.Keys)
+	}
+	return page, err
+}
+
+func countResults(tx *txn.Tx, request *qgraphv1.QueryRequest) (uint64, error) {
+	query, err := convertQuery(request)
+	if err != nil {
+		return 0, err
+	}
+	count, err := tx.Count(query)
+	return uint64(count), err
+}
+
+// digestQuery returns a version that covers the keys of page and the versions of its objects.
+func (e epoch) digestQuery(page txn.Page) string {
+	objects := page.Objects
+	for _, key := range page.Keys[len(objects):] {
+		objects = append(objects, txn.Object{Key: key})
+	}
+	return e.digestPage(objects)
+}
+
+func evaluateQueryCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.QueryCondition) (holds bool, err error) {
+	switch expected := condition.GetExpected().(type) {
+	case *qgraphv1.QueryCondition_Version:
+		page, err := queryPage(tx, condition.Request)
+		return versions.digestQuery(page) == expected.Version, err
+	case *qgraphv1.QueryCondition_Count:
+		count, err := countResults(tx, condition.Request)
+		return count == expected.Count, err
+	}
+	return false, fmt.Errorf("%w: the query condition has neither version nor count", txn.ErrInvalid)
+}
+
+// convertQuery accepts nil.
+func convertQuery(request *qgraphv1.QueryRequest) (query txn.Query, err error) {
+	convertValue := func(value *structpb.Value) any {
+		converted, cause := convertQueryValue(value)
+		err = errors.Join(err, cause)
+		return converted
+	}
+	query = txn.Query{
+		Index: request.GetIndex(), RefersTo: request.GetRefersTo(), Prefix: request.GetPrefix(),
+		Start: convertValue(request.GetStart()), End: convertValue(request.GetEnd()),
+		ExcludeStart: request.GetExcludeStart(), IncludeEnd: request.GetIncludeEnd(), Reverse: request.GetReverse(),
+		Limit: int(request.GetLimit()), Cursor: request.GetCursor(), KeysOnly: request.GetKeysOnly(),
+	}
+	for _, value := range request.GetEqual() {
+		if query.Equal = append(query.Equal, convertValue(value)); err != nil {
+			break
+		}
+	}
+	return query, err
+}
+
+// convertQueryValue refuses a number that decoding it as a double may have rounded to another integer.
+func convertQueryValue(value *structpb.Value) (any, error) {
+	const maxSafeInteger = 1<<53 - 1
+	switch kind := value.GetKind().(type) {
+	case nil:
+		return nil, nil //nolint:nilnil // no bound
+	case *structpb.Value_NullValue:
+		return json.RawMessage("null"), nil
+	case *structpb.Value_NumberValue:
+		if math.Abs(kind.NumberValue) > maxSafeInteger {
+			return nil, fmt.Errorf(`%w: the query has the number %g, which may have been rounded; write it as {"number": "DIGITS"}`, txn.ErrInvalid, kind.NumberValue)
+		}
+	case *structpb.Value_StructValue:
+		if digits := kind.StructValue.GetFields()["number"].GetStringValue(); digits != "" {
+			return json.Number(digits), nil
+		}
+	}
+	return value.AsInterface(), nil
+}

@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/connlimit"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+)
+
+const (
+	maxHelloBytes = 16 << 10
+	// unchargedMessageBytes lets small messages pass while large ones have used up maxActiveBytes.
+	unchargedMessageBytes = 32 << 10
+	// chunkBytes takes half of the TypeScript client's default ping timeout on a link of 128 kbit/s.
+	chunkBytes = 16 << 10
+)
+
+// acceptSocket upgrades request and reads the first message, of at most maxBytes. It then calls
+// serve, whose context ends when the gateway closes.
+func (g *Gateway) acceptSocket(writer http.ResponseWriter, request *http.Request, maxBytes int64, serve func(context.Context, *websocket.Conn, []byte)) {
+	// The library's origin check is off because Protect has applied the stricter auth.OriginPolicy.
+	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	if err != nil {
+		return // Accept has answered
+	}
+	defer socket.CloseNow() //nolint:errcheck // fails only if it is closed already
+	socket.SetReadLimit(maxBytes)
+	ctx, cancel := context.WithTimeout(g.lifetime, transport.HandshakeTimeout)
+	_, first, err := socket.Read(ctx)
+	cancel()
+	if err != nil {
+		return
+	}
+	// A browser answers pings by itself, also in a background tab, whose timers are throttled.
+	ctx, cancel = context.WithCancel(g.lifetime)
+	defer startHeartbeat(func() error {
+		ctx, cancel := context.WithTimeout(ctx, heartbeatInterval)
+		defer cancel()
+		_ = socket.Ping(ctx) // a slow reader answers late, and a broken connection fails its next read
+		return nil
+	}).stop()
+	defer cancel()
+	serve(g.lifetime, socket, first)
+}
+
+// serveSession carries the client protocol over a WebSocket, one message per binary message. The
+// TypeScript client uses it, and so has the same transactions, cache invalidation and watches as Go's.
+func (g *Gateway) serveSession(writer http.ResponseWriter, request *http.Request) {
+	g.acceptSocket(writer, request, maxHelloBytes, func(ctx context.Context, socket *websocket.Conn, hello []byte) {
+		conn, welcome := g.answerHello(ctx, request, hello)
+		welcome.ProtocolVersion = wire.ProtocolVersion
+		encoded, err := welcome.MarshalVT()
+		if err == nil {
+			err = socket.Write(ctx, websocket.MessageBinary, encoded)
+		}
+		if conn == nil {
+			_ = socket.Close(websocket.StatusPolicyViolation, "refused") // the Welcome has the reason
+			return
+		}
+		defer conn.Close()
+		if err == nil {
+			g.relayMessages(ctx, socket, conn, request.URL.Query().Has("chunks"))
+		}
+	})
+}
+
+// answerHello returns a nil connection if the Welcome is a refusal.
+func (g *Gateway) answerHello(ctx context.Context, request *http.Request, encoded []byte) (*transport.Conn, *wire.Welcome) {
+	refuse := func(code wire.Code, format string, arguments ...any) (*transport.Conn, *wire.Welcome) {
+		return nil, &wire.Welcome{Failure: wire.NewFailure(code, format, arguments...)}
+	}
+	var hello wire.Hello
+	if hello.UnmarshalVT(encoded) != nil || hello.ProtocolVersion != wire.ProtocolVersion {
+		return refuse(wire.Code_CODE_INVALID, "the first message must be a Hello of protocol version %d", wire.ProtocolVersion)
+	}
+	if hello.Peer != nil {
+		return refuse(wire.Code_CODE_PERMISSION_DENIED, "the HTTP port does not carry server messages")
+	}
+	principal, err := g.backend.Authenticate(request.RemoteAddr, request.TLS, hello.Token)
+	if err != nil {
+		return nil, &wire.Welcome{Failure: auth.ConvertRefusal(err)}
+	}
+	if err := connlimit.GetSlot(request.Context()).Pin(); err != nil { // until the WebSocket is closed
+		return refuse(wire.Code_CODE_OVERLOADED, "%v", err)
+	}
+	conn, welcome, err := g.backend.DialLocal(ctx, principal)
+	if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused {
+		return nil, &wire.Welcome{Failure: refused.Failure}
+	} else if err != nil {
+		return refuse(wire.Code_CODE_UNAVAILABLE, "%v", err)
+	}
+	return conn, welcome
+}
+
+// relayMessages copies messages in both directions until either side ends.
+func (g *Gateway) relayMessages(ctx context.Context, socket *websocket.Conn, conn *transport.Conn, acceptsChunks bool) {
+	defer context.AfterFunc(ctx, conn.Close)()
+	go func() {
+		<-conn.Done()
+		_ = socket.CloseNow() // ends a blocked Read or Write
+	}()
+	// Read and Write get no cancellable context, which would cost a registration per message.
+	ctx = context.WithoutCancel(ctx)
+	socket.SetReadLimit(transport.DefaultMaxFrameBytes)
+	go func() {
+		defer conn.Close()
+		var message rawMessage
+		for conn.Receive(&message) == nil && writeMessage(ctx, socket, message, acceptsChunks) == nil {
+		}
+	}()
+	for {
+		payload, err := g.readMessage(ctx, socket)
+		if errors.Is(err, txn.ErrOverloaded) {
+			_ = socket.Close(websocket.StatusTryAgainLater, "the server is receiving too many large messages") // the session ends anyway
+		}
+		if err != nil || conn.Send((*rawMessage)(&payload)) != nil {
+			return
+		}
+	}
+}
+
+// writeMessage sends a large message as a text message with its length, and then in chunks. A browser reports no
+// progress within one WebSocket message, so its client could not tell a slow download from a silent server.
+func writeMessage(ctx context.Context, socket *websocket.Conn, message []byte, acceptsChunks bool) error {
+	if !acceptsChunks || len(message) <= chunkBytes {
+		return socket.Write(ctx, websocket.MessageBinary, message)
+	}
+	err := socket.Write(ctx, websocket.MessageText, []byte(strconv.Itoa(len(message))))
+	for chunk := range slices.Chunk(message, chunkBytes) {
+		if err == nil {
+			err = socket.Write(ctx, websocket.MessageBinary, chunk)
+		}
+	}
+	return err
+}
+
+// readMessage charges a message's bytes beyond unchargedMessageBytes until it is complete.
+func (g *Gateway) readMessage(ctx context.Context, socket *websocket.Conn) ([]byte, error) {
+	_, reader, err := socket.Reader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	start, err := io.ReadAll(io.LimitReader(reader, unchargedMessageBytes))
+	if err != nil || len(start) < unchargedMessageBytes {
+		return start, err
+	}
+	defer time.AfterFunc(transferTimeout, func() { _ = socket.CloseNow() }).Stop()
+	share := &charge{admission: &g.admission}
+	defer func() { g.admission.byteCount.Add(-share.requestBytes) }()
+	return io.ReadAll(io.MultiReader(bytes.NewReader(start), chargedBody{io.NopCloser(reader), share}))
+}
+
+// rawMessage is a transport.Message that stays encoded.
+type rawMessage []byte
+
+func (m *rawMessage) SizeVT() int { return len(*m) }
+
+func (m *rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, *m), nil }
+
+func (m *rawMessage) UnmarshalVTUnsafe(payload []byte) error {
+	*m = payload
+	return nil
+}

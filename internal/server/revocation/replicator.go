@@ -1,0 +1,206 @@
+package revocation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+)
+
+const (
+	gossipInterval  = time.Second
+	gossipPeerCount = 2
+	// catchUpInterval replaces gossipInterval until a server that has started has reached a majority.
+	catchUpInterval = 100 * time.Millisecond
+	// exchangeTimeout is how long a silent server delays an exchange.
+	exchangeTimeout = 2 * time.Second
+)
+
+// Replicator exchanges a server's List with the other servers. Its methods are safe for concurrent use.
+type Replicator struct {
+	List       *List
+	ServerName string
+	// GetLayout returns nil while the server has no cluster.
+	GetLayout func() *wire.Layout
+	// ListFileNames returns the names that the server's CA file revokes.
+	ListFileNames func() []string
+	CallAdmin     func(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminResponse, error)
+	Logger        *slog.Logger
+
+	hasReachedMajority atomic.Bool
+}
+
+// CatchUp fetches the changes that the server missed while it was down. It returns once it has the
+// lists of half of the servers besides its own, which may have been lost, or once all others have failed.
+func (r *Replicator) CatchUp(ctx context.Context) {
+	peers := r.listPeers()
+	if failures := r.exchangeWithPeers(ctx, peers, len(peers)/2+1); 2*len(failures) <= len(peers) {
+		r.hasReachedMajority.Store(true)
+	}
+}
+
+// Run adds the names of the CA file to the list, and exchanges it with random servers, until ctx ends.
+func (r *Replicator) Run(ctx context.Context) {
+	for {
+		interval := catchUpInterval
+		if r.hasReachedMajority.Load() {
+			interval = gossipInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		if r.GetLayout() == nil {
+			continue
+		}
+		if err := r.merge(nil); err != nil {
+			r.Logger.Error("cannot add the revocations of the CA file to the cluster's list", "error", err)
+		}
+		if !r.hasReachedMajority.Load() {
+			r.CatchUp(ctx)
+			continue
+		}
+		peers := r.listPeers()
+		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		r.exchangeWithPeers(ctx, peers[:min(len(peers), gossipPeerCount)], gossipPeerCount)
+	}
+}
+
+// HandleExchange answers AdminRequest.exchange_revocations.
+func (r *Replicator) HandleExchange(request *wire.Revocations) (*wire.Revocations, *wire.Failure) {
+	if clusterID := r.GetLayout().GetClusterId(); clusterID == 0 || clusterID != request.ClusterId {
+		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE,
+			"server %s is not a member of cluster %016x", r.ServerName, request.ClusterId)
+	}
+	if err := r.merge(request.Generations); err != nil {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	state := r.List.state.Load()
+	if slices.Equal(state.Digest, request.Digest) {
+		return &wire.Revocations{Digest: state.Digest}, nil
+	}
+	return state, nil
+}
+
+// HandleChange answers AdminRequest.change_revocation. It succeeds if a majority of the servers has
+// stored the change and none has refused it, and describes the servers that did not answer. After a
+// failure, the servers that have the change still spread it.
+func (r *Replicator) HandleChange(ctx context.Context, change *wire.RevocationChange) ([]string, *wire.Failure) {
+	if failure := r.checkChange(change); failure != nil {
+		return nil, failure
+	}
+	r.CatchUp(ctx) // the new generation must exceed that of every earlier change
+	if err := r.List.setRevoked(change.IsRevoked, change.Name); err != nil {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	peers := r.listPeers()
+	var unconfirmed []string
+	isRefused := false
+	for _, err := range r.exchangeWithPeers(ctx, peers, len(peers)) {
+		unconfirmed = append(unconfirmed, err.Error())
+		if refusal, found := errors.AsType[*transport.RefusedError](err); found {
+			isRefused = isRefused || refusal.Failure.Code == wire.Code_CODE_INVALID
+		}
+	}
+	slices.Sort(unconfirmed)
+	serverCount, causes := len(peers)+1, strings.Join(unconfirmed, "; ")
+	switch confirmedCount := serverCount - len(unconfirmed); {
+	case !change.IsRevoked && r.List.IsRevoked(change.Name):
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID,
+			"%q is still revoked, because the CA file of a server lists it", change.Name)
+	case change.IsRevoked && !r.List.IsRevoked(change.Name):
+		return nil, wire.NewFailure(wire.Code_CODE_RETRY, "a concurrent command undid the revocation of %q", change.Name)
+	case isRefused:
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID,
+			"a server refused the change; one of an older release needs a copy of the CA file: %s", causes)
+	case confirmedCount <= serverCount/2:
+		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE,
+			"only %d of %d servers have applied the change so far: %s", confirmedCount, serverCount, causes)
+	}
+	return unconfirmed, nil
+}
+
+func (r *Replicator) checkChange(change *wire.RevocationChange) *wire.Failure {
+	switch err := auth.CheckName(change.Name); {
+	case err != nil:
+		return wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	case r.GetLayout() == nil:
+		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has no cluster yet", r.ServerName)
+	case !change.IsRevoked && slices.Contains(r.ListFileNames(), change.Name):
+		return wire.NewFailure(wire.Code_CODE_INVALID, "the CA file of server %s lists %q", r.ServerName, change.Name)
+	}
+	return nil
+}
+
+// merge adopts generations, and then revokes the names of the CA file, which no command can override.
+func (r *Replicator) merge(generations map[string]uint64) error {
+	return errors.Join(r.List.merge(generations), r.List.setRevoked(true, r.ListFileNames()...))
+}
+
+func (r *Replicator) listPeers() []*wire.ServerInfo {
+	layout := r.GetLayout()
+	return slices.DeleteFunc(slices.Clone(layout.GetServers()), func(server *wire.ServerInfo) bool {
+		return server.Name == r.ServerName || layout.IsForgotten(server.Id)
+	})
+}
+
+// exchangeWithPeers exchanges the list with peers concurrently, and returns an error for each exchange
+// that failed. Once sufficientCount have succeeded, it cancels the others.
+func (r *Replicator) exchangeWithPeers(ctx context.Context, peers []*wire.ServerInfo, sufficientCount int) []error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	results := make(chan error)
+	for _, peer := range peers {
+		go func() {
+			err := r.exchangeWithPeer(ctx, peer)
+			if err != nil {
+				err = fmt.Errorf("%s: %w", peer.Name, err)
+			}
+			results <- err
+		}()
+	}
+	var failures []error
+	for index := range peers {
+		if err := <-results; err != nil {
+			failures = append(failures, err)
+		} else if index+1-len(failures) == sufficientCount {
+			cancel()
+		}
+	}
+	return failures
+}
+
+// exchangeWithPeer first sends only the list's digest, and then the entries if peer lacks some.
+func (r *Replicator) exchangeWithPeer(ctx context.Context, peer *wire.ServerInfo) error {
+	peerDigest, err := r.callPeer(ctx, peer, &wire.Revocations{Digest: r.List.state.Load().Digest})
+	if state := r.List.state.Load(); err == nil && !slices.Equal(peerDigest, state.Digest) {
+		_, err = r.callPeer(ctx, peer, &wire.Revocations{Digest: state.Digest, Generations: state.Generations})
+	}
+	return err
+}
+
+// callPeer sends request, merges the response, and returns the digest of peer's list.
+func (r *Replicator) callPeer(ctx context.Context, peer *wire.ServerInfo, request *wire.Revocations) ([]byte, error) {
+	request.ClusterId = r.GetLayout().ClusterId
+	response, err := r.CallAdmin(ctx, peer.Address, &wire.AdminRequest{ExchangeRevocations: request})
+	if err != nil {
+		return nil, err
+	}
+	if err := r.merge(response.Revocations.GetGenerations()); err != nil {
+		return nil, err
+	}
+	if response.ServerName != peer.Name {
+		return nil, fmt.Errorf("%s answers as server %s", peer.Address, response.ServerName)
+	}
+	return response.Revocations.GetDigest(), nil
+}

@@ -1,0 +1,230 @@
+// Package instrument rewrites a WebAssembly module of the Go compiler for the sandbox. It adds:
+//
+//   - Fuel metering. Each function entry and loop iteration costs one unit, and the module calls the host's
+//     sched_yield after each quantum. So the host can stop it, and Go can preempt its goroutine.
+//   - A write barrier, which marks each modified card of memory in a table. So the host can reset an instance by
+//     copying only those cards. memory.grow reuses the pages that an instance had before its reset.
+//   - Direct forward branches, where the compiler jumps through a function's dispatch table.
+package instrument
+
+import (
+	"fmt"
+	"strconv"
+)
+
+// The card table has one byte per card, and card i shares it with the cards i + n*CardTableLength. It is in the
+// area that the Go linker reserves for the arguments of a JavaScript host.
+const (
+	CardBytes       = 1 << cardShift
+	CardTableOffset = 4096
+	CardTableLength = 8192
+	// MaxStoreBytes bounds how far a store that starts in a marked card extends into the next.
+	MaxStoreBytes = 8
+
+	cardShift = 10
+)
+
+// Globals of the Go compiler.
+const (
+	stackPointerGlobal = 0
+	// GoroutineGlobal holds the address of the running goroutine, whose first two words bound its stack. Stores to a
+	// stack have no barrier. Instead, setting this global marks the whole stack.
+	GoroutineGlobal = 2
+)
+
+const (
+	fuelQuantum = 20_000
+	fuelPerCard = 4
+)
+
+// Section IDs.
+const (
+	customSection   = 0
+	typeSection     = 1
+	importSection   = 2
+	functionSection = 3
+	memorySection   = 5
+	globalSection   = 6
+	exportSection   = 7
+	codeSection     = 10
+	dataSection     = 11
+)
+
+const moduleHeader = "\x00asm\x01\x00\x00\x00"
+
+// FormatGlobalName returns the name under which a rewritten module exports the global with globalIndex.
+func FormatGlobalName(globalIndex int) string { return "qgraph_global_" + strconv.Itoa(globalIndex) }
+
+// moduleRewriter holds what the sections so far tell about a module.
+type moduleRewriter struct {
+	importCount  int
+	initialPages int
+	markType     index // that of growFunction follows
+	// parameterCounts is indexed by type. functionTypes has the types of the functions that are not rewritten yet.
+	parameterCounts []int
+	functionTypes   decoder
+
+	yieldFunction, markFunction, growFunction index
+	fuelGlobal, pageCountGlobal               index
+}
+
+// DataSegment is a part of a module's initial memory.
+type DataSegment struct {
+	Offset uint32
+	Data   []byte
+}
+
+// Rewrite returns the instrumented form of module, which still needs validation. That has no data segments, because
+// only the first instance needs them.
+func Rewrite(module []byte) (output []byte, segments []DataSegment, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("not a WebAssembly module of a supported Go compiler: %v", value)
+		}
+	}()
+	input := decoder(module)
+	if string(input.readBytes(len(moduleHeader))) != moduleHeader {
+		panic("wrong header")
+	}
+	output = []byte(moduleHeader)
+	rewriter := moduleRewriter{yieldFunction: -1}
+	for len(input) > 0 {
+		switch sectionID, section := input.readByte(), input.readWithLength(); sectionID {
+		case customSection:
+		case dataSection:
+			segments = readDataSegments(section)
+		default:
+			output = appendWithLength(append(output, sectionID), rewriter.rewriteSection(sectionID, section))
+		}
+	}
+	return output, segments, nil
+}
+
+func (m *moduleRewriter) rewriteSection(sectionID byte, section decoder) []byte {
+	const mutable, globalKind = 1, 3
+	entries := section
+	entryCount := entries.readInteger()
+	switch sectionID {
+	case typeSection:
+		m.readTypes(entries, entryCount)
+		return appendEntries(section,
+			[]byte{typeFunction, 2, typeI32, typeI32, 0}, []byte{typeFunction, 1, typeI32, 1, typeI32})
+	case importSection:
+		m.readImports(entries, entryCount)
+	case functionSection:
+		m.functionTypes = entries
+		m.markFunction, m.growFunction = index(m.importCount+entryCount), index(m.importCount+entryCount+1)
+		return appendEntries(section, assemble(m.markType), assemble(m.markType+1))
+	case memorySection:
+		entries.readByte()
+		m.initialPages = entries.readInteger()
+	case globalSection:
+		if entryCount <= GoroutineGlobal || entryCount > len(entries) {
+			panic(fmt.Sprintf("%d globals", entryCount))
+		}
+		m.fuelGlobal, m.pageCountGlobal = index(entryCount), index(entryCount+1)
+		return appendEntries(section, assemble(typeI32, mutable, constant(fuelQuantum), opEnd),
+			assemble(typeI32, mutable, constant(m.initialPages), opEnd))
+	case exportSection:
+		var exports [][]byte
+		for global := range m.pageCountGlobal + 1 {
+			name := appendWithLength(nil, []byte(FormatGlobalName(int(global))))
+			exports = append(exports, assemble(name, globalKind, global))
+		}
+		return appendEntries(section, exports...)
+	case codeSection:
+		return m.rewriteCode(entries, entryCount)
+	}
+	return section
+}
+
+func (m *moduleRewriter) readTypes(entries decoder, entryCount int) {
+	m.markType = index(entryCount)
+	for range entryCount {
+		_, parameters, _ := entries.readByte(), entries.readWithLength(), entries.readWithLength()
+		m.parameterCounts = append(m.parameterCounts, len(parameters))
+	}
+}
+
+// takeParameterCount returns the number of parameters of the next function in the code section.
+func (m *moduleRewriter) takeParameterCount() int {
+	return m.parameterCounts[m.functionTypes.readInteger()]
+}
+
+func (m *moduleRewriter) readImports(entries decoder, entryCount int) {
+	m.importCount = entryCount
+	for i := range entryCount {
+		_, name := entries.readWithLength(), string(entries.readWithLength())
+		if kind := entries.readByte(); kind != 0 {
+			panic(fmt.Sprintf("import %q is not a function", name))
+		}
+		if entries.readInteger(); name == "sched_yield" {
+			m.yieldFunction = index(i)
+		}
+	}
+}
+
+func readDataSegments(entries decoder) (segments []DataSegment) {
+	for range entries.readInteger() {
+		mode, offset, _ := entries.readInteger(), entries.readInstruction(), entries.readInstruction()
+		if mode != 0 || offset.immediate < CardTableOffset+CardTableLength {
+			panic(fmt.Sprintf("data segment with mode %d at offset %d", mode, offset.immediate))
+		}
+		segments = append(segments, DataSegment{uint32(offset.immediate), entries.readWithLength()})
+	}
+	return segments
+}
+
+func (m *moduleRewriter) rewriteCode(entries decoder, entryCount int) []byte {
+	if m.yieldFunction < 0 {
+		panic("no import of sched_yield")
+	}
+	output := appendInteger(make([]byte, 0, 2*len(entries)), entryCount+2)
+	for range entryCount {
+		output = appendWithLength(output, m.rewriteFunction(entries.readWithLength()))
+	}
+	return appendWithLength(appendWithLength(output, m.assembleMarkFunction()), m.assembleGrowFunction())
+}
+
+// assembleFuelCheck returns code that charges one unit, and yields if the quantum is used up.
+func (m *moduleRewriter) assembleFuelCheck() []byte {
+	return assemble(
+		opGlobalGet, m.fuelGlobal, constant(1), opI32Sub, opGlobalSet, m.fuelGlobal,
+		opGlobalGet, m.fuelGlobal, constant(0), opI32LtS, opIf, typeEmpty,
+		constant(fuelQuantum), opGlobalSet, m.fuelGlobal, opCall, m.yieldFunction, opDrop,
+		opEnd)
+}
+
+// assembleMarkFunction returns the body of a function (address, length) that marks the cards of that range,
+// and charges fuel for them.
+func (m *moduleRewriter) assembleMarkFunction() []byte {
+	const card, lastCard = 0, 1 // these locals start as the parameters
+	return assemble(0,
+		opLocalGet, card, opLocalGet, lastCard, opI32Add, constant(cardShift), opI32ShrU, opLocalSet, lastCard,
+		opLocalGet, card, constant(cardShift), opI32ShrU, opLocalSet, card,
+		opLoop, typeEmpty,
+		opLocalGet, card, markCard,
+		opGlobalGet, m.fuelGlobal, constant(fuelPerCard), opI32Sub, opGlobalSet, m.fuelGlobal,
+		opLocalGet, card, constant(1), opI32Add, opLocalTee, card, opLocalGet, lastCard, opI32LeU, opBrIf, 0,
+		opEnd, opEnd)
+}
+
+// assembleGrowFunction returns the body of the function that replaces memory.grow. The memory's size, as the
+// module knows it, is in pageCountGlobal, which a reset restores.
+func (m *moduleRewriter) assembleGrowFunction() []byte {
+	const pageCount = 0 // this local starts as the number of pages to add
+	return assemble(0,
+		opLocalGet, pageCount, opGlobalGet, m.pageCountGlobal, opI32Add, opLocalTee, pageCount,
+		opMemorySize, 0, opI32GtU, opIf, typeEmpty,
+		opLocalGet, pageCount, opMemorySize, 0, opI32Sub, opMemoryGrow, 0,
+		constant(0), opI32LtS, opIf, typeEmpty, constant(-1), opReturn, opEnd,
+		opEnd,
+		opGlobalGet, m.pageCountGlobal, opLocalGet, pageCount, opGlobalSet, m.pageCountGlobal, opEnd)
+}
+
+var (
+	// markCard pops the index of a card, and marks it.
+	markCard = assemble(constant(CardTableLength-1), opI32And, constant(1), opI32Store8, 0, index(CardTableOffset))
+	// markAddress pops an address, and marks its card.
+	markAddress = assemble(constant(cardShift), opI32ShrU, markCard)
+)

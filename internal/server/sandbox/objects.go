@@ -1,0 +1,177 @@
+package sandbox
+
+import (
+	"context"
+	"encoding/binary"
+	"strings"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// The host reads and writes a guest's objects and references in its memory, because the guest is several times slower
+// at it. A word has 8 bytes. A string is its address and its length, and a slice also has its capacity.
+const (
+	guestStringBytes = 16
+	guestRefBytes    = 2 * guestStringBytes
+)
+
+// The offsets of the fields of a guest's Object, which starts with its key.
+const (
+	existsOffset  = 16
+	valueOffset   = 24
+	refsOffset    = 48
+	versionOffset = 72
+	clockOffset   = 80
+)
+
+// Field numbers of wire.Content. Those of wire.Ref are the positions of a guest's Ref's strings, from 1.
+const (
+	contentValueField = 1
+	contentRefField   = 2
+)
+
+// borrowString returns the guest's string with header. It is valid until the guest runs again.
+func (i *instance) borrowString(header []byte) string {
+	data := i.getRange(binary.LittleEndian.Uint64(header), binary.LittleEndian.Uint64(header[8:]))
+	return unsafe.String(unsafe.SliceData(data), len(data))
+}
+
+// handlePut takes the address and the length of a key, a value and a []Ref. It returns the length of its response.
+func handlePut(ctx context.Context, stack []uint64) {
+	i, refs := getInstance(ctx), make([]txn.Ref, 0, 32)
+	for headers := i.getRange(stack[4], stack[5]*guestRefBytes); len(headers) > 0; headers = headers[guestRefBytes:] {
+		refs = append(refs, txn.Ref{Label: i.borrowString(headers), Key: i.borrowString(headers[guestStringBytes:])})
+	}
+	key, value, err := string(i.getRange(stack[0], stack[1])), i.getRange(stack[2], stack[3]), txn.ErrTxDone
+	if i.beginResponse(); i.run.tx != nil {
+		err = i.run.tx.Put(key, value, refs...) // copies value and refs
+	}
+	stack[0] = i.finishResponse(len(value)+len(refs)*guestRefBytes, err)
+}
+
+// handleGet takes the address and the length of a []string of keys, and whether to call Tx.Get and not Tx.GetMany.
+// It returns the length of its response.
+func handleGet(ctx context.Context, stack []uint64) {
+	i, keys, byteCount := getInstance(ctx), make([]string, 0, 8), 0
+	headers := i.getRange(stack[0], stack[1]*guestStringBytes)
+	i.beginResponse()
+	err := txn.ErrTxDone
+	if i.run.tx != nil {
+		err = nil
+	}
+	for ; len(headers) > 0 && err == nil; headers = headers[guestStringBytes:] {
+		key := i.borrowString(headers)
+		keys, byteCount = append(keys, strings.Clone(key)), byteCount+len(key) // the transaction keeps the key
+		err = i.run.meter.ChargeCopy(len(key))                                 // many headers may point to one long key
+	}
+	if i.run.meter.copyBytes = 0; err == nil && uint32(stack[2]) != 0 {
+		i.run.objects = i.run.singleObject[:]
+		i.run.objects[0], err = i.run.tx.Get(keys[0])
+	} else if err == nil {
+		i.run.objects, err = i.run.tx.GetMany(keys...)
+	}
+	stack[0] = i.finishResponse(byteCount, err)
+}
+
+// measureObjects returns the references and the bytes that objects need in a guest. Each Value is an encoded content.
+func measureObjects(objects []txn.Object) (refCount, byteCount int) {
+	for index := range objects {
+		object := &objects[index]
+		byteCount += len(object.Key) + len(object.Value) + len(txn.GetEncodedClock(object))
+		wire.VisitFields(object.Value, func(field protowire.Number, _ []byte) {
+			if field == contentRefField {
+				refCount++
+			}
+		})
+	}
+	return refCount, byteCount
+}
+
+// handleReceiveObjects takes the address of a funcabi.ObjectMemory, and sets the counts that the last read needs. If
+// its capacities suffice, it writes the objects, and returns 1.
+func handleReceiveObjects(ctx context.Context, stack []uint64) {
+	i := getInstance(ctx)
+	header := i.modifyRange(stack[0], uint64(unsafe.Sizeof(funcabi.ObjectMemory{})))
+	refCount, byteCount := measureObjects(i.run.objects)
+	var arrays [3][]byte
+	elementBytes := [3]int{funcabi.ObjectBytes, guestRefBytes, 1}
+	stack[0] = 1
+	for index, count := range [3]int{len(i.run.objects), refCount, byteCount} {
+		array := header[index*int(unsafe.Sizeof(funcabi.Array{})):]
+		binary.LittleEndian.PutUint32(array[8:], uint32(count))
+		if count > int(binary.LittleEndian.Uint32(array[4:])) {
+			stack[0] = 0
+		} else {
+			arrays[index] = i.modifyRange(uint64(binary.LittleEndian.Uint32(array)), uint64(count*elementBytes[index]))
+		}
+	}
+	if stack[0] == 0 {
+		return
+	}
+	w := objectWriter{memory: i.memory.data, refs: arrays[1], bytes: arrays[2]}
+	for index := range i.run.objects {
+		w.writeObject(arrays[0][index*funcabi.ObjectBytes:], &i.run.objects[index])
+	}
+	if i.run.objects = nil; byteCount > quantumTransferBytes {
+		i.run.stopOnError(i.run.meter.chargeQuantum())
+	}
+}
+
+// objectWriter fills zeroed parts of a guest's memory. refs and bytes are those that are still unused.
+type objectWriter struct{ memory, refs, bytes []byte }
+
+// writeString makes header point to length elements at data, which is a part of w.memory. An empty string stays nil,
+// because its address could be past the end of its allocation.
+func (w *objectWriter) writeString(header, data []byte, length int) {
+	if length > 0 {
+		address := uintptr(unsafe.Pointer(&data[0])) - uintptr(unsafe.Pointer(&w.memory[0]))
+		binary.LittleEndian.PutUint64(header, uint64(address))
+		binary.LittleEndian.PutUint64(header[8:], uint64(length))
+	}
+}
+
+// writeSlice is writeString for a slice without spare capacity.
+func (w *objectWriter) writeSlice(header, data []byte, length int) {
+	w.writeString(header, data, length)
+	binary.LittleEndian.PutUint64(header[guestStringBytes:], uint64(length))
+}
+
+// takeBytes returns the next length bytes, which the caller has filled.
+func (w *objectWriter) takeBytes(length int) (taken []byte) {
+	taken, w.bytes = w.bytes[:length], w.bytes[length:]
+	return taken
+}
+
+func (w *objectWriter) writeObject(target []byte, object *txn.Object) {
+	key := w.takeBytes(copy(w.bytes, object.Key))
+	clock := w.takeBytes(copy(w.bytes, txn.GetEncodedClock(object)))
+	w.writeString(target, key, len(key))
+	w.writeSlice(target[clockOffset:], clock, len(clock))
+	if binary.LittleEndian.PutUint64(target[versionOffset:], object.Version()); object.Exists {
+		target[existsOffset] = 1
+	}
+	refs := w.refs
+	wire.VisitFields(w.takeBytes(copy(w.bytes, object.Value)), func(field protowire.Number, data []byte) {
+		switch field {
+		case contentValueField:
+			w.writeSlice(target[valueOffset:], data, len(data))
+		case contentRefField:
+			w.writeRef(data)
+		}
+	})
+	w.writeSlice(target[refsOffset:], refs, (len(refs)-len(w.refs))/guestRefBytes)
+}
+
+func (w *objectWriter) writeRef(message []byte) {
+	wire.VisitFields(message, func(field protowire.Number, data []byte) {
+		if offset := int(field-1) * guestStringBytes; offset < guestRefBytes {
+			w.writeString(w.refs[offset:], data, len(data))
+		}
+	})
+	w.refs = w.refs[guestRefBytes:]
+}

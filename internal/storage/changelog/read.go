@@ -1,0 +1,197 @@
+package changelog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+// view is the state of a Log at one instant, for one read on another goroutine.
+type view struct {
+	memory   []shardBlocks
+	segments []*segment
+	snapshot storage.Snapshot // nil without segments
+}
+
+// openView omits the blocks and segments that end below minTime.
+func (l *Log) openView(shards []uint32, minTime committime.Time) *view {
+	first := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].highestTime >= minTime })
+	v := &view{segments: l.segments[first:]}
+	if len(v.segments) > 0 {
+		v.snapshot = l.Store.OpenSnapshot()
+	}
+	for _, shard := range shards {
+		var blocks []block
+		for b := range l.shards[shard].allBlocks {
+			if b.end.highestTime >= minTime {
+				blocks = append(blocks, b)
+			}
+		}
+		if len(blocks) > 0 {
+			v.memory = append(v.memory, shardBlocks{shard, blocks})
+		}
+	}
+	return v
+}
+
+// runRead calls read concurrently, unless v is empty, and then done. err is nil or wraps storage.ErrUnreadable.
+func (l *Log) runRead(v *view, read func() error, done func(err error)) {
+	switch {
+	case v.snapshot != nil:
+		l.RunAsync.Read(func() error { return errors.Join(read(), v.snapshot.Close()) }, done)
+	case len(v.memory) > 0:
+		l.RunAsync.Read(read, done)
+	default:
+		done(read())
+	}
+}
+
+// ReadChanges passes to done the changes of request.Shards with a time in (request.After, through]. It lowers
+// through to stay within request.MaxBytes. Each shard must have those changes (Shard.HasChangesAfter), and lists them
+// by ascending time. err is nil or wraps storage.ErrUnreadable.
+func (l *Log) ReadChanges(request *wire.ShardChangesRequest, through committime.Time, done func(*wire.ShardChangesResponse, error)) {
+	v := l.openView(request.Shards, request.After+1)
+	c := &collector{after: request.After, through: through, maxBytes: int(request.MaxBytes)}
+	var response *wire.ShardChangesResponse
+	l.runRead(v, func() error {
+		for _, s := range v.segments {
+			if err := c.collectSegment(v.snapshot, s, request.Shards); err != nil {
+				return err
+			}
+		}
+		for _, s := range v.memory {
+			for _, b := range s.blocks {
+				if b.lowestTime <= c.through {
+					c.collectChanges(s.shard, b.changes, false)
+				}
+			}
+		}
+		response = c.buildResponse()
+		return nil
+	}, func(err error) { done(response, err) })
+}
+
+// collector selects the earliest changes in (after, through], in memory proportional to maxBytes.
+type collector struct {
+	after, through      committime.Time
+	maxBytes, byteCount int
+	changes             []collectedChange
+	isTruncated         bool
+	truncatedBytes      int // byteCount after the last truncation
+}
+
+type collectedChange struct {
+	commitTime committime.Time
+	shard      uint32
+	encoded    []byte
+}
+
+func (c *collector) collectSegment(snapshot storage.Snapshot, s *segment, shards []uint32) error {
+	for _, shard := range shards {
+		if s.lowestTime > c.through {
+			break
+		}
+		err := s.scanBlocks(snapshot, shard, position{highestTime: c.after + 1}, func(stored *wire.ChangeBlock) bool {
+			if stored.LowestRemainingTime > c.through {
+				return false
+			}
+			c.collectChanges(shard, stored.Changes, true)
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collector) collectChanges(shard uint32, changes []byte, mustCopy bool) {
+	for commitTime, encoded := range wire.SplitChanges(changes) {
+		if commitTime <= c.after || commitTime > c.through {
+			continue
+		}
+		if mustCopy {
+			encoded = bytes.Clone(encoded)
+		}
+		c.changes = append(c.changes, collectedChange{commitTime, shard, encoded})
+		if c.byteCount += len(encoded); c.byteCount > max(c.maxBytes, c.truncatedBytes)*3/2 {
+			c.truncate()
+		}
+	}
+}
+
+// truncate lowers through to the first time at which the changes reach maxBytes.
+func (c *collector) truncate() {
+	slices.SortFunc(c.changes, func(a, b collectedChange) int { return cmp.Compare(a.commitTime, b.commitTime) })
+	c.byteCount = 0
+	for i, change := range c.changes {
+		if i > 0 && c.byteCount >= c.maxBytes && change.commitTime > c.changes[i-1].commitTime {
+			clear(c.changes[i:])
+			c.changes, c.through, c.isTruncated = c.changes[:i], change.commitTime-1, true
+			break
+		}
+		c.byteCount += len(change.encoded)
+	}
+	c.truncatedBytes = c.byteCount
+}
+
+func (c *collector) buildResponse() *wire.ShardChangesResponse {
+	if c.byteCount > c.maxBytes {
+		c.truncate()
+	}
+	slices.SortFunc(c.changes, func(a, b collectedChange) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.commitTime, b.commitTime))
+	})
+	response := &wire.ShardChangesResponse{Through: c.through, IsTruncated: c.isTruncated}
+	buffer := make([]byte, 0, c.byteCount)
+	for i, change := range c.changes {
+		if buffer = append(buffer, change.encoded...); i+1 == len(c.changes) || c.changes[i+1].shard != change.shard {
+			response.Shards = append(response.Shards, &wire.ShardChanges{Shard: change.shard, Changes: slices.Clip(buffer)})
+			buffer = buffer[len(buffer):]
+		}
+	}
+	return response
+}
+
+// ReadRange passes to done about maxBytes of the changes that the server has within requested, for Shard.AddCopies
+// on another server. It prefers recent ones. err is nil or wraps storage.ErrUnreadable.
+func (l *Log) ReadRange(requested *wire.ChangeRange, maxBytes int, done func([]*wire.ChangeBlock, error)) {
+	limits := decodeInterval(requested)
+	v := l.openView([]uint32{requested.Shard}, limits.start.highestTime)
+	var blocks []*wire.ChangeBlock
+	addBlock := func(start position, changes []byte) (needsMore bool) {
+		if maxBytes <= 0 || start.count >= limits.end.count {
+			return false
+		}
+		if b := selectChanges(start, changes, limits); len(b.changes) > 0 {
+			blocks = append(blocks, &wire.ChangeBlock{Start: b.start.encode(), Changes: b.changes})
+			maxBytes -= len(b.changes)
+		}
+		return true
+	}
+	l.runRead(v, func() error {
+		for _, s := range v.memory {
+			for _, b := range slices.Backward(s.blocks) {
+				addBlock(b.start, b.changes)
+			}
+		}
+		for _, s := range slices.Backward(v.segments) {
+			if maxBytes <= 0 || s.lowestTime > limits.end.highestTime {
+				continue
+			}
+			err := s.scanBlocks(v.snapshot, requested.Shard, limits.start, func(stored *wire.ChangeBlock) bool {
+				return addBlock(decodePosition(stored.Start), stored.Changes)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(err error) { done(blocks, err) })
+}

@@ -1,0 +1,127 @@
+package changelog
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// Shard is one shard's part of a Log. It outlives the server's replica, whose successor may need its changes.
+// The methods of different shards may run concurrently with each other.
+type Shard struct {
+	log    *Log
+	number uint32
+
+	// The replica's chosen log determines these two.
+	position       position
+	unretainedTime committime.Time
+	isRetired      bool // the server has deleted its replica
+
+	// Each change in present is in a block or segment, unless Log.expiredTime covers it.
+	present  intervalSet
+	buffered [sourceCount][]block
+	writing  []block // of the segment that is being written
+}
+
+// CaptureState adds the replicated state of s to state.
+func (s *Shard) CaptureState(state *wire.ShardState) {
+	if state.UnretainedTime = s.unretainedTime; s.position.count > 0 {
+		state.ChangePosition = s.position.encode()
+	}
+}
+
+// RestoreState follows a change of the replica to state, which may be nil. That may leave a gap.
+func (s *Shard) RestoreState(state *wire.ShardState) {
+	s.position, s.unretainedTime = decodePosition(state.GetChangePosition()), state.GetUnretainedTime()
+	s.isRetired = state == nil
+	s.log.mayHaveGaps.Store(true)
+}
+
+// SkipCommit records that the replica has applied a commit that is not retained.
+func (s *Shard) SkipCommit(commitTime committime.Time) {
+	s.unretainedTime = max(s.unretainedTime, commitTime)
+}
+
+// Append adds the next change that the replica has applied. It does not keep change.
+func (s *Shard) Append(change *wire.LoggedChange) {
+	added := interval{s.position, s.position.addChange(change.CommitTime)}
+	if s.position = added.end; s.present.overlaps(added) {
+		return // the replica repeats its log after a restart or a repair
+	}
+	s.present.add(added)
+	size := change.SizeVT()
+	b := s.openBlock(added.start, size+binary.MaxVarintLen32)
+	b.countChange(change.CommitTime)
+	previousLength := len(b.changes)
+	prefixed := slices.Grow(binary.AppendUvarint(b.changes, uint64(size)), size)
+	b.changes = prefixed[:len(prefixed)+size]
+	wire.MustEncode(change.MarshalToSizedBufferVT(b.changes[len(prefixed):]))
+	s.log.bufferedBytes[applied].Add(int64(len(b.changes) - previousLength))
+}
+
+// openBlock returns the block to which size bytes can be appended at start.
+func (s *Shard) openBlock(start position, size int) *block {
+	blocks, next := s.buffered[applied], newBlock(start)
+	if len(blocks) > 0 {
+		if last := &blocks[len(blocks)-1]; last.end == start && len(last.changes)+size <= s.log.BlockBytes {
+			return last
+		}
+		next.changes = make([]byte, 0, max(size, s.log.BlockBytes)) // the shard is busy, so this one will fill too
+	}
+	s.buffered[applied] = append(blocks, next)
+	return &s.buffered[applied][len(blocks)]
+}
+
+// GetUnretainedTime returns the highest time of a commit that this server cannot ever return.
+func (s *Shard) GetUnretainedTime() committime.Time { return max(s.unretainedTime, s.log.expiredTime) }
+
+// HasApplied reports whether the replica has reached end.
+func (s *Shard) HasApplied(end *wire.ChangePosition) bool { return s.position.count >= end.GetCount() }
+
+// HasChangesAfter reports whether the server has every change of the replica with a time above after, which is at
+// least GetUnretainedTime.
+func (s *Shard) HasChangesAfter(after committime.Time) bool {
+	return !s.log.isRepairing && !s.isRetired && s.findLastGap().end.highestTime <= after
+}
+
+// findLastGap returns the last interval before s.position that is not present, or an empty one.
+func (s *Shard) findLastGap() interval {
+	gap := interval{end: s.position}
+	for _, present := range slices.Backward(s.present) {
+		if present.end.count < gap.end.count {
+			gap.start = present.end
+			break
+		}
+		if present.start.count < gap.end.count {
+			gap.end = present.start
+		}
+	}
+	return gap
+}
+
+// AddCopies takes the blocks that another server has sent for gap, and returns the size of those that were missing.
+func (s *Shard) AddCopies(gap *wire.ChangeRange, blocks []*wire.ChangeBlock) (addedBytes int) {
+	for _, received := range blocks {
+		b := selectChanges(decodePosition(received.Start), received.Changes, decodeInterval(gap))
+		if len(b.changes) > 0 && !s.present.overlaps(b.interval) {
+			s.present.add(b.interval)
+			s.buffered[copied] = append(s.buffered[copied], b)
+			addedBytes += len(b.changes)
+		}
+	}
+	s.log.bufferedBytes[copied].Add(int64(addedBytes))
+	return addedBytes
+}
+
+// allBlocks iterates over the blocks in memory.
+func (s *Shard) allBlocks(yield func(block) bool) {
+	for _, blocks := range [...][]block{s.writing, s.buffered[copied], s.buffered[applied]} {
+		for _, b := range blocks {
+			if !yield(b) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/snapshot"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// exportNumbers takes a snapshot that must not be interrupted, and returns the number that findKey holds on each shard.
+func (s *simulation) exportNumbers() []int {
+	c, numbers, result := s.addClient(0), make([]int, s.config.shardCount), errors.New("it has not finished")
+	export := func(t *task) error {
+		taken, err := snapshot.New(t, snapshot.Config{Runtime: c, Start: "script/", End: "script0", ForEach: visitInOrder})
+		if err != nil {
+			return err
+		}
+		if err := taken.Capture(t); err != nil {
+			return err
+		}
+		return visitInOrder(t, len(numbers), func(ctx context.Context, shard int) error {
+			return taken.ReadShard(ctx, shard, func(stored *wire.SnapshotObject) error {
+				object, err := txn.DecodeItem(&wire.Item{Key: stored.Key, Content: stored.Content})
+				if err == nil {
+					numbers[shard], err = strconv.Atoi(string(object.Value))
+				}
+				return err
+			})
+		})
+	}
+	c.startTask(func(t *task) { result = export(t) })
+	s.waitUntil("a snapshot", livenessTimeout, func() error { return result })
+	return numbers
+}
+
+// Each site has a client. They take turns to write 1, 2, 3... to their own shards, so only real time orders
+// their commits. At the higher clock rate, the fast site's pause times out at first.
+func TestSnapshotRespectsRealTimeBetweenClients(t *testing.T) {
+	scenario{configure: configureTwoSites, counters: []string{"barriers_voided"}, script: func(s *simulation) {
+		sites := s.separateSites(s.random.IntN(2), drawElement[float64](s.random, 2, 8))
+		clients := [2]*client{s.addClient(0), s.addClient(0)}
+		clients[0].sessionServers, clients[1].sessionServers = sites[0], sites[1]
+		s.startTask(func(t *task) {
+			for number := 1; s.isInjectingFaults && t.sleep(time.Millisecond) == nil; number++ {
+				site := number % 2
+				if err := clients[site].engine.Run(t, txn.Options{}, s.putValue(strconv.Itoa(number), site)); err != nil {
+					s.failf("writing %d: %w", number, err)
+				}
+			}
+		})
+		for range 3 {
+			numbers := s.exportNumbers()
+			if difference := numbers[0] - numbers[1]; difference != 1 && difference != -1 {
+				s.failf("a snapshot has %v, expected consecutive numbers", numbers)
+			}
+		}
+	}}.run(t)
+}
+
+// A round trip between the sites takes several times as long as the least timeout of a pause.
+func TestBarrierCompletesOnASlowNetwork(t *testing.T) {
+	scenario{configure: configureTwoSites, counters: []string{"barriers"}, script: func(s *simulation) {
+		s.setLatencyBetweenSites(s.separateSites(0, 1), 100*time.Millisecond)
+		if err := s.runTransaction(nil, livenessTimeout, s.putValue("7", 0, 1)); err != nil {
+			s.failf("a commit on both shards: %w", err)
+		}
+		if numbers := s.exportNumbers(); numbers[0] != 7 || numbers[1] != 7 {
+			s.failf("a snapshot has %v, expected 7 twice", numbers)
+		}
+	}}.run(t)
+}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
+	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
+)
+
+// offerCalls makes calls that each increment a depot and write 16 KiB to one of its trucks, on another shard. One in twenty
+// uses one of five hot depots. It returns the number of calls that end with an unknown outcome.
+func (c *saturableCluster) offerCalls(load float64, duration time.Duration) (pendingCount *int) {
+	const depotCount, hotDepotCount = 2000, 5
+	c.sentCalls, pendingCount = map[uint64]*sentCall{}, new(int)
+	clients, probe := c.addClients(30, nil), c.recorder.NewProbe("calls")
+	c.offerLoad(load, 0, duration, func(t *task) {
+		start, depot, truck := c.now, c.random.IntN(depotCount), c.random.IntN(trucksPerDepot)
+		if c.random.drawBool(0.05) {
+			depot = c.random.IntN(hotDepotCount)
+		}
+		depotKey, options := formatDepotKey(depot), txn.Options{Stats: new(txn.Stats)}
+		_, err := (&caller{drawElement(c.random, clients...), t, 3 * time.Second}).Call(options, depotKey,
+			func(tx *txn.Tx, _ mixedload.Client, _ wire.AttemptID) ([]byte, error) {
+				result, err := incrementKeys(tx, depotKey)
+				return result, errors.Join(err, tx.Put(formatTruckKey(depotKey, truck), make([]byte, 16<<10)))
+			})
+		if _, isPending := errors.AsType[*txn.PendingError](err); isPending {
+			*pendingCount++
+		}
+		probe.Record(convertToTime(start), convertToTime(c.now), generator.Outcome{Err: err, Attempts: options.Stats.Attempts})
+	})
+	return pendingCount
+}
+
+// The cluster completes about 1,300 calls a second, and is offered 2,400.
+func TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly(t *testing.T) {
+	t.Parallel()
+	const seconds, minGoodput, maxRefusalMs = 4, 1000, 100
+	var pendingCount *int
+	results := runSaturable(t, seconds, func(c *saturableCluster) { pendingCount = c.offerCalls(0.6, seconds*time.Second) })
+	logTimeline(t, results, "calls")
+	if calls := results["calls"]; *pendingCount > 0 || calls.PerSecond < minGoodput || calls.ErrorP99 > maxRefusalMs {
+		t.Errorf("got %d unknown outcomes, %.0f commits a second and refusals within %v ms, expected 0, at least %d and at most %d",
+			*pendingCount, calls.PerSecond, calls.ErrorP99, minGoodput, maxRefusalMs)
+	}
+}

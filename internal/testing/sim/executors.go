@@ -1,0 +1,39 @@
+package sim
+
+import "time"
+
+// ShouldRunInParallel implements node.Environment.
+func (p *process) ShouldRunInParallel() bool { return true }
+
+// StartParallelWork implements node.Environment. Each task runs at once or at a time of its own.
+func (p *process) StartParallelWork(taskCount int, task func(index int)) {
+	s := p.simulation
+	first := int(s.now % time.Duration(taskCount))
+	for offset := range taskCount {
+		p.parallelTasks = append(p.parallelTasks, func() { task((first + offset) % taskCount) })
+	}
+	for range taskCount {
+		s.runAfter(s.random.drawDuration(0, s.config.flushDelay), func() { p.handleInput(localSource, p.runParallelTask) })
+	}
+	if s.random.drawBool(0.5) {
+		p.runParallelTask()
+	}
+}
+
+func (p *process) runParallelTask() {
+	if len(p.parallelTasks) > 0 {
+		task := p.parallelTasks[0]
+		p.parallelTasks = p.parallelTasks[1:]
+		task()
+	}
+}
+
+// IsParallelWorkDone implements node.Environment.
+func (p *process) IsParallelWorkDone() bool { return len(p.parallelTasks) == 0 }
+
+// WaitForParallelWork implements node.Environment.
+func (p *process) WaitForParallelWork() {
+	for !p.IsParallelWorkDone() {
+		p.runParallelTask()
+	}
+}

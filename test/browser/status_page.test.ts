@@ -1,0 +1,100 @@
+// SCREENSHOT_DIRECTORY keeps a picture of each state.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { Client } from "@dalmoor-freight/qgraph";
+import type { Browser, Page } from "playwright-core";
+import { TestCluster } from "../../clients/typescript/test/cluster.js";
+import { launchBrowser, openWindow } from "../../examples/dispatch-board/test/browser.js";
+
+let browser: Browser;
+before(async () => void (browser = await launchBrowser()));
+after(() => browser?.close());
+
+async function saveScreenshot(page: Page, name: string): Promise<void> {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+}
+
+/** Repeats action from workerCount loops, ignoring its errors, until waiting settles. */
+async function runLoadUntil(waiting: Promise<unknown>, workerCount: number, action: () => Promise<unknown>): Promise<void> {
+  let isDone = false;
+  const workers = Array.from({ length: workerCount }, async () => {
+    while (!isDone) await action().catch(() => new Promise((resolve) => setTimeout(resolve, 10)));
+  });
+  await waiting.finally(() => (isDone = true));
+  await Promise.all(workers);
+}
+
+test("the status page explains contention, an outage and the loss of its own server", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "7");
+  context.after(() => cluster.stop());
+  const urls = cluster.listUrls();
+  const page = await openWindow(browser, urls[0]!);
+  await page.waitForSelector(".banner.ok >> text=/7 of 7 servers are up.*data is safe.*2 more server failures/");
+
+  const client = await Client.connect({ urls: [urls[0]!], discoverServers: false });
+  context.after(() => client.close());
+  await client.update((tx) => tx.put("depot/7", ""));
+  const queuedRow = page.locator("#hot tr", { hasText: "depot/7" }).filter({ hasText: /queued.*\d ms/ });
+  await runLoadUntil(queuedRow.waitFor(), 16, () => client.update(async (tx) => tx.put("depot/7", `${(await tx.get("depot/7")).text().length}`)));
+  await saveScreenshot(page, "healthy");
+
+  for (const url of urls.slice(4)) cluster.signalServer(url, "SIGKILL");
+  const keys = Array.from({ length: 200 }, (_, index) => `truck/${index}`);
+  const readAllShards = () => fetch(`${urls[0]}/v1/get`, { method: "POST", body: JSON.stringify({ keys }) }).then((response) => response.text());
+  await runLoadUntil(page.locator("#summary section", { hasText: /Refusals.* \/ [1-9]/ }).waitFor(), 1, readAllShards);
+  await page.waitForSelector(".banner.critical >> text=3 of 7 servers are down (s5, s6 and s7), and");
+  const headline = await page.innerText("#headline p");
+  assert.match(headline, /\d+ of 32 shards refuse transactions\. Committed data is safe unless 3 or more servers have lost their disks\./);
+  assert.match(headline, /no further failure\. Start or reconnect s5, s6 and s7\.$/);
+  await page.waitForSelector("#summary >> text=4 of 7");
+  const text = await page.innerText("body");
+  assert.doesNotMatch(text, /recovering/);
+  assert.equal(text.match(/cluster forget/g)?.length, 1);
+  assert.match(text, /cluster forget ID\. That is final/);
+  await saveScreenshot(page, "outage");
+  await page.setViewportSize({ width: 390, height: 800 });
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= 390), "the page is wider than a phone");
+  await saveScreenshot(page, "outage-narrow");
+  await page.setViewportSize({ width: 1360, height: 850 });
+
+  cluster.signalServer(urls[0]!, "SIGKILL");
+  await page.waitForSelector("#error >> text=Server s1 does not answer");
+  assert.deepEqual(await page.locator("#error a").allInnerTexts(), ["s2", "s3", "s4"]);
+  assert.equal(await page.isVisible("#headline"), false);
+  await saveScreenshot(page, "server-lost");
+  await page.click("#error a >> text=s3");
+  await page.waitForSelector(".banner.critical >> text=4 of 7 servers are down");
+  assert.equal(page.url(), `${urls[2]}/`);
+});
+
+test("the status page signs in and out with a token", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0", "--tls");
+  context.after(() => cluster.stop());
+  const page = await openWindow(browser, cluster.listUrls("https")[0]!, { ignoreHTTPSErrors: true });
+  const signIn = async (token: string) => {
+    await page.fill("#token", token);
+    await Promise.all([page.waitForEvent("load"), page.press("#token", "Enter")]);
+  };
+  await page.waitForSelector("#error >> text=no credential");
+  assert.equal(await page.isVisible("#sign-out"), false);
+  await saveScreenshot(page, "signed-out");
+  await signIn("not a token");
+  await page.waitForSelector("#error >> text=invalid credential");
+  await signIn("“pasted”");
+  await page.waitForSelector("#error >> text=invalid credential");
+
+  await signIn(` ${cluster.runCerts("token", "alice", "--monitor")} `);
+  await page.waitForSelector(".banner >> text=1 of 1 servers is up");
+  assert.equal(await page.isVisible("#sign-in"), false);
+  await page.reload();
+  await page.waitForSelector(".banner");
+
+  cluster.runCerts("revoke", "alice");
+  await page.waitForSelector("#error >> text=is revoked");
+  assert.equal(await page.isVisible("#sign-in"), true);
+  await Promise.all([page.waitForEvent("load"), page.click("#sign-out")]);
+  await page.waitForSelector("#error >> text=no credential");
+  assert.equal(await page.isVisible("#servers"), false);
+});

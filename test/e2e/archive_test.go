@@ -1,0 +1,141 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+)
+
+func getSortedExport(t *testing.T, arguments ...string) string {
+	t.Helper()
+	return strings.Join(slices.Sorted(strings.Lines(expectSuccess(t, append([]string{"export"}, arguments...)...))), "")
+}
+
+// startSeaweedFS returns the endpoint of an S3 server with the bucket "backups", and sets the credentials for it.
+func startSeaweedFS(t *testing.T) (endpoint string) {
+	path, err := exec.LookPath("weed")
+	if err != nil {
+		t.Skip("needs `weed`, the program of SeaweedFS")
+	}
+	port := reservePorts(t, 4)
+	arguments := []string{"server", "-dir", t.TempDir(), "-ip", "127.0.0.1", "-ip.bind", "127.0.0.1", "-s3", "-master.volumeSizeLimitMB", "64", "-master.telemetry=false", "-s3.port.iceberg=0"}
+	for index, name := range []string{"master", "volume", "filer", "s3"} {
+		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", name, port+2*index), fmt.Sprintf("-%s.port.grpc=%d", name, port+2*index+1))
+	}
+	server := exec.Command(path, arguments...)
+	const accessKey, secretKey = "test-access-key", "test-secret-key"
+	t.Setenv("AWS_ACCESS_KEY_ID", accessKey)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)
+	t.Setenv("AWS_SESSION_TOKEN", "")
+	server.Dir, server.Env = t.TempDir(), []string{"HOME=" + t.TempDir(), "AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey}
+	startBackground(t, server)
+	address := fmt.Sprint("127.0.0.1:", port+6)
+	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), MaxRetries: 1})
+	requireNoError(t, err)
+	waitUntil(t, func() error { return client.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) })
+	return "http://" + address
+}
+
+func TestContinuousBackupToADirectory(t *testing.T) {
+	directory := t.TempDir()
+	testContinuousBackup(t, directory)
+	requireNoError(t, filepath.WalkDir(directory, func(path string, entry os.DirEntry, err error) error {
+		if content, _ := os.ReadFile(path); err == nil && !entry.IsDir() && !strings.HasPrefix(string(content), "age-encryption.org/") {
+			t.Errorf("%s is not encrypted", path)
+		}
+		return err
+	}))
+}
+
+func TestContinuousBackupToS3(t *testing.T) {
+	testContinuousBackup(t, "s3://backups/fleet?region=us-east-1&endpoint="+startSeaweedFS(t))
+}
+
+func testContinuousBackup(t *testing.T, location string) {
+	identity, err := age.GenerateX25519Identity()
+	requireNoError(t, err)
+	identityPath := filepath.Join(t.TempDir(), "key.txt")
+	requireNoError(t, os.WriteFile(identityPath, []byte(identity.String()), 0o600))
+	source := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 16})
+	client, address := connectTo(t, source, 0), "--address="+source.GetAddresses()[0]
+	update := func(function func(*qgraph.Tx) error, options ...qgraph.TxOption) {
+		requireNoError(t, client.Update(newStepContext(t), function, options...))
+	}
+	startWriter := func() (stop func(os.Signal) error) {
+		return startBackground(t, exec.Command(clustertest.BuildBinary(t), "backup", "--continuous", location, "--encrypt-to", identity.Recipient().String(), address))
+	}
+	asOf := func(at string) []string {
+		return []string{"--archive", location, "--identity", identityPath, "--as-of", at}
+	}
+	// waitForArchive returns a time at which the archive has the cluster's current state.
+	waitForArchive := func() (at, expected string) {
+		expected = getSortedExport(t, address)
+		waitUntil(t, func() error {
+			stdout, stderr, err := runCommand(t, append([]string{"export"}, asOf("latest")...)...)
+			if _, rest, _ := strings.Cut(stderr, "(--as-of "); err == nil && strings.Join(slices.Sorted(strings.Lines(stdout)), "") == expected {
+				at, _, _ = strings.Cut(rest, " ")
+				return nil
+			}
+			return fmt.Errorf("the archive has %q: %s", stdout, stderr)
+		})
+		return at, expected
+	}
+
+	update(func(tx *qgraph.Tx) error {
+		return errors.Join(tx.Put("depot/1", nil), tx.Add("depot/1", "free", 10), tx.Put("load/1", []byte(`{"n":1}`)), tx.Put("load/2", []byte(`{"n":2}`)))
+	})
+	stop := startWriter()
+	firstTime, firstState := waitForArchive()
+	expectSuccess(t, "index", "create", "by-n", "--prefix", "load/", "--field", "n", address)
+	update(func(tx *qgraph.Tx) error {
+		return errors.Join(tx.Add("depot/1", "free", -3), tx.Delete("load/1"), tx.Put("load/3", []byte(`{"n":0}`)), tx.SetGroup("load/2", "north"))
+	}, qgraph.WithIdempotencyKey("once"))
+	secondTime, secondState := waitForArchive()
+	if text := expectSuccess(t, "status", address); !strings.Contains(text, "consumer backup-") {
+		t.Errorf("the status lacks the backup's lag:\n%s", text)
+	}
+	// The next writer continues where a killed one has ended, and one that is interrupted archives its last commits.
+	_ = stop(os.Kill) // reports the signal
+	putObject(t, client, "load/2", `{"n":-1}`)
+	expectFailure(t, "the archive is encrypted", "backup", "--continuous", location, address)
+	stop = startWriter()
+	waitForArchive()
+	putObject(t, client, "last", "")
+	requireNoError(t, stop(os.Interrupt))
+
+	expectSameText(t, getSortedExport(t, asOf("latest")...), getSortedExport(t, address))
+	expectSameText(t, getSortedExport(t, asOf(firstTime)...), firstState)
+	expectSameText(t, getSortedExport(t, append(asOf(secondTime), "--prefix", "depot/")...), `{"key":"depot/1","value":"","counters":{"free":7}}`+"\n")
+	expectFailure(t, "the archive begins at", append([]string{"export"}, asOf("2020-01-01T00:00:00Z")...)...)
+	expectFailure(t, "the archive ends at", append([]string{"export"}, asOf(time.Now().Add(time.Hour).Format(time.RFC3339))...)...)
+	expectFailure(t, "with its zone", append([]string{"export"}, asOf("14:03")...)...)
+	expectFailure(t, "--identity", "export", "--archive", location, "--as-of", "latest")
+
+	target := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 16})
+	targetAddress := "--address=" + target.GetAddresses()[0]
+	expectSuccess(t, "restore", location, "--identity", identityPath, "--as-of", secondTime, targetAddress)
+	expectSameText(t, getSortedExport(t, targetAddress), secondState)
+	expectSameText(t, expectSuccess(t, "scan", "--index", "by-n", "--keys-only", targetAddress), "load/3\nload/2\n")
+	if shard := fmt.Sprintf("shard: %d\n", keyspace.FindGroupShard(keyspace.HashGroup("north"), 16)); !strings.HasPrefix(expectSuccess(t, "locate", "load/2", targetAddress), shard) {
+		t.Errorf("the restored object is not with its group, on %s", shard)
+	}
+	requireNoError(t, connectTo(t, target, 0).Update(newStepContext(t), func(*qgraph.Tx) error {
+		return errors.New("the idempotency key was not restored")
+	}, qgraph.WithIdempotencyKey("once")))
+	expectFailure(t, "the archive belongs to cluster", "backup", "--continuous", location, "--encrypt-to", identity.Recipient().String(), targetAddress)
+}

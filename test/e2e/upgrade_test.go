@@ -1,0 +1,183 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/dalmoor-freight/qgraph"
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/placement"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+)
+
+// raiseDelay is several times the interval at which the controller tries to raise the cluster version.
+const raiseDelay = 3 * time.Second
+
+func waitForLatestVersion(t *testing.T, addresses ...string) {
+	t.Helper()
+	for _, address := range addresses {
+		waitUntil(t, func() error {
+			layout, err := status.Caller{}.FetchLayout(t.Context(), address)
+			if err == nil && !layout.HasVersion(wire.BinaryVersion) {
+				return fmt.Errorf("%s has cluster version %d", address, layout.ClusterVersion)
+			}
+			return err
+		})
+	}
+}
+
+func TestClusterVersionWaitsForAServerThatIsDown(t *testing.T) {
+	servers := newServerProcesses(t, reserveAddresses(t, 4))
+	servers.start(t)
+	var infos []*wire.ServerInfo
+	for index, server := range servers {
+		infos = append(infos, &wire.ServerInfo{Id: uint32(index + 1), Name: server.name, Address: server.address})
+	}
+	layout, err := placement.NewLayout(7, infos[:3], 8, 1)
+	requireNoError(t, err)
+	layout.ClusterVersion, layout.Servers = wire.Version1, infos // s4 is a member without replicas
+	servers[3:].kill()
+	for _, request := range []*wire.AdminRequest{{Init: layout}, {MergeLayout: layout}} {
+		for _, server := range servers[:3] {
+			waitUntil(t, func() error {
+				_, err := status.Caller{}.Call(t.Context(), server.address, request)
+				return err
+			})
+		}
+	}
+	time.Sleep(raiseDelay)
+	expected := "cluster version: 1; it rises to 2 once these servers are ready with that version, or forgotten: s4\n"
+	waitUntil(t, func() error {
+		if text, _, _ := runCommand(t, "status", servers.formatAddressFlag()); !strings.Contains(text, expected) {
+			return fmt.Errorf("status lacks %q:\n%s", expected, text)
+		}
+		return nil
+	})
+	expectSuccess(t, "cluster", "forget", "s4", servers.formatAddressFlag())
+	waitForLatestVersion(t, servers[:3].listAddresses()...)
+}
+
+func expectReleaseFailure(t *testing.T, expectedMessage string, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(newStepContext(t), *releaseBinary, arguments...).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), expectedMessage) {
+		t.Errorf("the released binary returned %v, expected a failure with %q:\n%s", err, expectedMessage, output)
+	}
+}
+
+// To run it: go test ./test/e2e -run TestRollingUpgrade -release-binary PATH
+func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
+	if *releaseBinary == "" {
+		t.Skip("needs -release-binary, the path of the previous release")
+	}
+	local, err := devcluster.Start(newStepContext(t), devcluster.Config{
+		Binary: *releaseBinary, Directory: t.TempDir(), ServerCount: 5, ShardCount: 32, MemoryBytes: 256 << 20,
+	})
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = local.Stop() })
+	servers, load := newServerProcesses(t, local.GetAddresses()), startTransferLoad(t, local)
+	restartWith := func(binary string, index int) *status.Report {
+		server := servers[index]
+		requireNoError(t, local.Terminate(index))
+		if server.stop != nil {
+			requireNoError(t, server.stop(syscall.SIGTERM))
+		}
+		server.binary, server.dataDirectory = binary, local.GetServers()[index].DataDirectory
+		server.start(t, "--checkpoint-interval=1s")
+		report := servers.waitUntilReady(t)
+		t.Logf("longest transaction during the restart of %s: %v", server.name, load.awaitProgress(t))
+		return report
+	}
+	newBinary := clustertest.BuildBinary(t)
+	for index := range 4 {
+		restartWith(newBinary, index)
+	}
+	time.Sleep(raiseDelay)
+	report := restartWith(*releaseBinary, 0)
+	if report.ClusterVersion != 1 || report.Servers[0].Version != 1 || report.Servers[1].Version != wire.BinaryVersion {
+		t.Fatalf("after the rollback of s1:\n%s", report.FormatText())
+	}
+	restartWith(newBinary, 0)
+	restartWith(newBinary, 4)
+	waitForLatestVersion(t, servers.listAddresses()...)
+	t.Logf("longest transaction while the cluster version rose: %v", load.awaitProgress(t))
+
+	moveObjectsUnderReleasedClients(t, servers, load)
+
+	requireNoError(t, servers[4].stop(syscall.SIGTERM))
+	expectReleaseFailure(t, "it has format version 2", servers[4].listArguments()...)
+	wiped := *servers[4]
+	wiped.binary, wiped.dataDirectory = *releaseBinary, t.TempDir()
+	expectReleaseFailure(t, "upgrade that server", wiped.listArguments("--join", servers[0].address)...)
+	wiped.start(t)
+	time.Sleep(raiseDelay)
+	if row := getStatusReport(t, servers[0].address).Servers[4]; row.ReplicaCount > 0 {
+		t.Errorf("the released binary has received %d replicas", row.ReplicaCount)
+	}
+	serverProcesses{&wiped}.kill()
+	servers[4].start(t)
+	servers.waitUntilReady(t)
+
+	load.awaitProgress(t)
+	load.stopping.Store(true)
+	load.waitGroup.Wait()
+	load.verify(t, connect(t, qgraph.Config{Addresses: servers.listAddresses()}))
+	expectSuccess(t, "verify", servers.formatAddressFlag())
+}
+
+// moveObjectsUnderReleasedClients moves the objects of load, and those of the released binary's `qgraph chaos`,
+// which checks all that its transactions and watches see.
+func moveObjectsUnderReleasedClients(t *testing.T, servers serverProcesses, load *transferLoad) {
+	const moverCount, movesPerExport, minMoveCount = 4, 50, 200
+	var report []byte
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		report, err = exec.CommandContext(newStepContext(t), *releaseBinary, "chaos", servers.formatAddressFlag(),
+			"--duration=10s", "--rate=300", "--groups=2", "--output", t.TempDir()).CombinedOutput()
+		finished <- err
+	}()
+	client := connect(t, qgraph.Config{Addresses: servers.listAddresses()})
+	var moveCount atomic.Int64
+	for round := uint64(0); len(finished) == 0; round++ {
+		keys := []string{formatAccount(0), formatAccount(1), formatAccount(2), load.workers[0].name}
+		for line := range strings.Lines(expectSuccess(t, "export", "--prefix=chaos/", servers.formatAddressFlag())) {
+			if key := gjson.Get(line, "key").Str; keyspace.IsMovable(key) {
+				keys = append(keys, key)
+			}
+		}
+		var movers sync.WaitGroup
+		for mover := range uint64(moverCount) {
+			movers.Go(func() {
+				random := rand.New(rand.NewPCG(round, mover))
+				for range movesPerExport {
+					key, group := keys[random.IntN(len(keys))], fmt.Sprint(random.Uint32())
+					if err := client.Update(t.Context(), func(tx *qgraph.Tx) error { return tx.SetGroup(key, group) }); err == nil {
+						moveCount.Add(1)
+					} else if !errors.Is(err, qgraph.ErrNotFound) {
+						t.Errorf("move %s: %v", key, err)
+					}
+				}
+			})
+		}
+		movers.Wait()
+	}
+	err := <-finished
+	t.Logf("%d moves; longest transaction: %v\n%s", moveCount.Load(), load.awaitProgress(t), report)
+	if err != nil || moveCount.Load() < minMoveCount {
+		t.Fatalf("the released clients ended with %v, expected success and at least %d moves", err, minMoveCount)
+	}
+}
