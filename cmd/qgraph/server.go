@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"runtime"
+	"strconv"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -107,6 +109,7 @@ func (s *serverSettings) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.oidc.NameClaim, "oidc-name-claim", "sub", "`CLAIM` that names the user")
 	flags.StringVar(&s.oidc.GroupsClaim, "oidc-groups-claim", "groups", "`CLAIM` that lists the user's groups; OUTER.INNER is a nested one")
 	flags.BoolVar(&config.DisablesPlacement, "no-automatic-placement", false, "move no objects to those with which they are used")
+	flags.BoolVar(&config.BusyPoll, "busy-poll", false, "use an idle core to shorten transactions that a client runs one after the other")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS; whoever reaches a port has all rights")
 	flags.StringSliceVar(&config.AllowedOrigins, "allow-origin", nil, "`ORIGIN` of a web page that may use the HTTP port, such as https://board.example.com")
 	flags.StringSliceVar(&config.HTTPHostNames, "allow-host", nil, "without TLS: a further DNS `NAME` by which the HTTP port is reached")
@@ -136,6 +139,12 @@ func (s *serverSettings) buildConfig(logOutput io.Writer) (config server.Config,
 	}
 	if s.cpuCount < 0 {
 		return config, fmt.Errorf("--cpus is %d, expected a positive number", s.cpuCount)
+	}
+	if address := config.AdvertisedAddress; address != "" {
+		host, portText, _ := net.SplitHostPort(address) // both are empty after an error
+		if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 || host == "" {
+			return config, fmt.Errorf("--advertise is %q, expected HOST:PORT with a port from 1 to 65535", address)
+		}
 	}
 	if config.Authenticator, err = auth.NewAuthenticator(s.tlsFiles); err != nil {
 		return config, err

@@ -74,3 +74,29 @@ func TestBadSettingsNameTheirSource(t *testing.T) {
 		t.Errorf("got %v, expected an error that names QGRAPH_CPUS", err)
 	}
 }
+
+func TestSettingsOfTheLastReleaseAreAccepted(t *testing.T) {
+	flags := newServerCommand().Flags()
+	for _, name := range []string{
+		"advertise", "allow-host", "allow-origin", "busy-poll", "checkpoint-interval", "config", "cpus", "data-dir",
+		"enable-fault-injection", "enable-profiling", "http-listen", "http-tls-cert", "inject-jitter", "inject-latency",
+		"inject-loss", "insecure", "join", "listen", "log-format", "log-level", "max-connections", "memory", "name",
+		"replace-after", "tls-ca", "tls-cert", "zone",
+	} {
+		if flags.Lookup(name) == nil {
+			t.Errorf("the server lacks the released setting %s", name)
+		}
+	}
+}
+
+func TestAdvertisedAddressNeedsHostAndPort(t *testing.T) {
+	for address, isValid := range map[string]bool{
+		"db1:7400": true, "[::1]:7400": true, "10.0.0.1": false, "db1:": false, ":7400": false, "db1:0": false, "db1:74000": false,
+	} {
+		settings := serverSettings{logFormat: "text"}
+		settings.config.DataDirectory, settings.config.AdvertisedAddress = "data", address
+		if _, err := settings.buildConfig(os.Stderr); (err == nil) != isValid {
+			t.Errorf("--advertise %s gave the error %v", address, err)
+		}
+	}
+}

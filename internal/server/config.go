@@ -65,6 +65,10 @@ type Config struct {
 	// FrameTimeout ends a connection on which one frame takes longer to arrive. Idle connections stay
 	// open. Zero means DefaultFrameTimeout.
 	FrameTimeout time.Duration
+	// BusyPoll makes the event loop poll for input instead of sleeping, while the server has work and no thread waits
+	// for a core. That saves a sequential client the wake-ups. It is off by default because it uses a whole core,
+	// so set it only on a machine that has one to spare (journal/busy-poll-setting.md).
+	BusyPoll bool
 	// DisablesPlacement keeps this server from moving objects automatically. That saves the sampling of about
 	// 1% of transactions and keeps locations fixed, at the cost of all gain (journal/automatic-placement.md).
 	DisablesPlacement bool

@@ -63,6 +63,7 @@ func (i *instance) runEventLoop() error {
 		nextTick := max(periodicTick, i.node.GetEarliestTickTime())
 		deadline := min(nextTick, max(i.handoffs.yieldIfOverdue(now), start+i.pacer.interval))
 		i.poller.SetIdle(i.node.IsIdle())
+		i.poller.SetBusyPolling(i.server.config.BusyPoll && i.pacer.interval == 0)
 		i.poller.Wait(start+i.pacer.interval-now, deadline-now)
 		if i.ctx.Err() != nil {
 			return nil

@@ -31,13 +31,14 @@ type Poller struct {
 	isSleeping    atomic.Bool // Wake has to write to wakeup
 
 	// Only the loop uses these.
-	parker     *parker
-	isIdle     bool
-	events     [256]unix.EpollEvent
-	readBuffer []byte
-	pending    []*polledConn // have delayed output or undelivered input
-	taken      []*polledConn
-	hasBacklog bool // a socket had more input than one iteration takes
+	parker        *parker
+	isIdle        bool
+	isBusyPolling bool
+	events        [256]unix.EpollEvent
+	readBuffer    []byte
+	pending       []*polledConn // have delayed output or undelivered input
+	taken         []*polledConn
+	hasBacklog    bool // a socket had more input than one iteration takes
 
 	mutex    sync.Mutex
 	conns    map[int32]*polledConn // nil once closed
@@ -226,10 +227,16 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 // SetIdle chooses a way to wait that uses less CPU if events are rare, and more if they are frequent.
 func (p *Poller) SetIdle(isIdle bool) { p.isIdle = isIdle }
 
-// waitForEvent reports whether an event arrived within timeout.
+// SetBusyPolling makes Wait poll for events instead of sleeping, unless the Poller is idle.
+func (p *Poller) SetBusyPolling(isBusyPolling bool) { p.isBusyPolling = isBusyPolling }
+
+// waitForEvent reports whether an event arrived within timeout. It may return false earlier.
 func (p *Poller) waitForEvent(timeout time.Duration) bool {
 	if p.isIdle {
 		return p.parker.wait(timeout)
+	}
+	if p.isBusyPolling {
+		timeout = 0
 	}
 	return sleepOn([]unix.PollFd{{Fd: int32(p.epoll), Events: unix.POLLIN}}, timeout)
 }

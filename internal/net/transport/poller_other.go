@@ -40,6 +40,9 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 // SetIdle does nothing.
 func (*Poller) SetIdle(bool) {}
 
+// SetBusyPolling does nothing.
+func (*Poller) SetBusyPolling(bool) {}
+
 // Deliver does nothing.
 func (*Poller) Deliver() {}
 
