@@ -22,6 +22,9 @@ type AttemptID struct {
 
 func (id AttemptID) String() string { return fmt.Sprintf("%x-%016x", id.Time, id.Nonce) }
 
+// Redact returns id with the low 48 bits of its nonce cleared. The result names the attempt, but is of no use for reusing its ID.
+func (id AttemptID) Redact() AttemptID { return AttemptID{Time: id.Time, Nonce: id.Nonce >> 48 << 48} }
+
 // MaxTimestampOffset is how far an attempt's time may be ahead of the cluster time.
 const MaxTimestampOffset = 2 * time.Minute
 

@@ -213,11 +213,14 @@ func getServerNames(layout *wire.Layout, ids []uint32) []string {
 func summarizePending(answers map[uint32]Answer, shards []shardview.Shard) Pending {
 	pending := Pending{Attempts: []PendingAttempt{}}
 	oldest := map[wire.AttemptID]*wire.PendingAttempt{}
+	nonces := map[wire.AttemptID]uint64{} // by redacted ID; only the retaining shard reports the whole nonce
 	for _, answer := range answers {
 		pending.AttemptCount += answer.Status.GetPendingAttemptCount()
 		pending.LockedObjectCount += answer.Status.GetPendingLockedObjectCount()
 		for _, attempt := range answer.Status.GetPendingAttempts() {
-			if id := (wire.AttemptID{Time: attempt.AttemptTime, Nonce: attempt.AttemptNonce}); attempt.AgeMs >= oldest[id].GetAgeMs() {
+			id := wire.AttemptID{Time: attempt.AttemptTime, Nonce: attempt.AttemptNonce}.Redact()
+			nonces[id] = max(nonces[id], attempt.AttemptNonce)
+			if attempt.AgeMs >= oldest[id].GetAgeMs() {
 				oldest[id] = attempt
 			}
 		}
@@ -226,6 +229,7 @@ func summarizePending(answers map[uint32]Answer, shards []shardview.Shard) Pendi
 		blockedBy := slices.DeleteFunc(append([]uint32{}, attempt.Participants...), func(shard uint32) bool {
 			return int(shard) >= len(shards) || shards[shard].Leader != 0
 		})
+		id.Nonce = nonces[id]
 		pending.Attempts = append(pending.Attempts, PendingAttempt{id.String(), attempt.AgeMs, attempt.Participants, blockedBy})
 	}
 	slices.SortFunc(pending.Attempts, func(a, b PendingAttempt) int {

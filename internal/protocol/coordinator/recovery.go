@@ -183,6 +183,8 @@ func (t *Table) advanceRecovery(r *row, p *participantState) {
 func (t *Table) handleResolverAnswer(r *row, p *participantState, answer *wire.Answer) {
 	isExpired := answer.State == wire.AttemptState_ATTEMPT_STATE_EXPIRED
 	switch {
+	case answer.State == wire.AttemptState_ATTEMPT_STATE_COMMITTED && !r.isOwnCommit(answer):
+		r.respond(&wire.Response{}) // the shard's one vote under this ID was for another commit (S2)
 	case answer.State == wire.AttemptState_ATTEMPT_STATE_COMMITTED:
 		r.respond(&wire.Response{Committed: true, Call: &wire.CallResult{Value: answer.CallResult}})
 	case answer.State == wire.AttemptState_ATTEMPT_STATE_ABORTED, isExpired && answer.WithinRetention && p.shard == r.retainingShard:
@@ -196,4 +198,19 @@ func (t *Table) handleResolverAnswer(r *row, p *participantState, answer *wire.A
 	if r.reply == nil {
 		t.remove(r)
 	}
+}
+
+// isOwnCommit reports whether the commit in answer has a vote of each participant of the resolver r. A commit that reuses
+// the attempt's ID cannot have one of the retaining shard (S16). The record of a call lists no votes (C1).
+func (r *row) isOwnCommit(answer *wire.Answer) bool {
+	if len(answer.OwnClock) == 0 {
+		return len(r.participants) == 1
+	}
+	votedCount := 0
+	for entry := range vclock.Clock(answer.OwnClock).All() {
+		if r.findParticipant(entry.Shard) != nil {
+			votedCount++
+		}
+	}
+	return votedCount == len(r.participants)
 }

@@ -198,7 +198,7 @@ func (h *Host) AddStatus(status *wire.NodeStatus) {
 			status.PendingLockedObjectCount += uint64(len(v.lockOwner.Entries))
 			if len(status.PendingAttempts) < maxSampleCount {
 				status.PendingAttempts = append(status.PendingAttempts, &wire.PendingAttempt{
-					AttemptTime: v.AttemptTime, AttemptNonce: v.AttemptNonce, Shard: l.number, Participants: v.Participants,
+					AttemptTime: v.AttemptTime, AttemptNonce: l.discloseAttemptID(v).Nonce, Shard: l.number, Participants: v.Participants,
 					AgeMs: uint64(age.Milliseconds()), LockedObjectCount: uint32(len(v.lockOwner.Entries)),
 				})
 			}

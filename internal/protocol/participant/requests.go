@@ -159,9 +159,17 @@ func (l *leader) waitFor(r *request, blocker *lockOwner) {
 func (l *leader) checkPending(blocker *lockOwner) *wire.Failure {
 	if v := blocker.Data.vote; v != nil && l.executor.Process.Now-v.votedAt > timeouts.Outage+v.timeoutExtension {
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "an object on shard %d is locked by attempt %v, which is pending on shards %v",
-			l.number, v.getAttemptID(), v.Participants[:min(len(v.Participants), 16)])
+			l.number, l.discloseAttemptID(v), v.Participants[:min(len(v.Participants), 16)])
 	}
 	return nil
+}
+
+// discloseAttemptID returns the ID of v as other clients may see it: redacted, unless the retaining shard has chosen v (S16).
+func (l *leader) discloseAttemptID(v *vote) wire.AttemptID {
+	if v.FindRetainingShard() == l.number && v.index <= l.replica.GetAppliedIndex() {
+		return v.getAttemptID()
+	}
+	return v.getAttemptID().Redact()
 }
 
 // dequeue ends r without touching its lock requests.

@@ -13,6 +13,7 @@
 //	isolate server=1, heal               loses all its messages
 //	move shard=0 servers=234             changes a replica set
 //	log shard=0 [first=4]                prints the replicas' logs
+//	pending server=1                     prints the nonces of the pending attempts in the server's status
 //
 //	commit via=4 attempt=1 put=(x0,y1) [absent=z0]    a client's requests
 //	resolve via=4 attempt=1 participants=(0,1)
@@ -113,6 +114,10 @@ func (c *cluster) runCommand(line command) {
 		}
 	case "log":
 		c.printLogs(line.getNumber("shard"), uint64(max(line.getNumber("first"), 1)))
+	case "pending":
+		for _, attempt := range c.servers[line.getNumber("server")-1].node.GetStatus().PendingAttempts {
+			c.printf("shard=%d nonce=%d", attempt.Shard, attempt.AttemptNonce)
+		}
 	case "crash", "restart", "isolate":
 		c.servers[line.getNumber("server")-1].injectFault(line)
 	case "commit", "resolve", "get":
