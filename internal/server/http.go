@@ -20,6 +20,10 @@ import (
 const (
 	httpHeaderTimeout = 10 * time.Second
 	httpIdleTimeout   = 2 * time.Minute
+	// httpWriteStallTimeout closes an HTTP/2 connection whose socket is full. A stream's deadline cannot end that write.
+	httpWriteStallTimeout = 30 * time.Second
+	// httpShutdownTimeout is the time that a stopping server has to send the last message of each stream and call.
+	httpShutdownTimeout = 2 * time.Second
 )
 
 func (s *Server) serveHTTP(ctx context.Context) {
@@ -28,12 +32,12 @@ func (s *Server) serveHTTP(ctx context.Context) {
 	protocols.SetUnencryptedHTTP2(true) // for gRPC
 	protocols.SetHTTP2(true)
 	publicAPI := gateway.New(s, s.config.Authenticator)
-	defer publicAPI.Close()
 	server := &http.Server{
 		Handler:           publicAPI.Protect(s.getOriginPolicy(), s.addHandlers(s.config.Mux)),
 		ConnContext:       connlimit.AddSlotToContext,
 		ConnState:         s.auditHTTPHandshake,
 		Protocols:         protocols,
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: httpWriteStallTimeout},
 		ReadHeaderTimeout: httpHeaderTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
@@ -46,7 +50,11 @@ func (s *Server) serveHTTP(ctx context.Context) {
 	if ctx.Err() == nil {
 		s.fail(fmt.Errorf("serve HTTP: %w", err))
 	}
-	_ = server.Close() // reports only that the listener is closed already
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), httpShutdownTimeout)
+	defer cancel()
+	publicAPI.Close(ctx)
+	_ = server.Shutdown(ctx) // after a timeout, Close ends the remaining connections
+	_ = server.Close()       // reports only that the listener is closed already
 }
 
 // auditHTTPHandshake logs a refused client certificate, which net/http reports only as text.

@@ -2,9 +2,11 @@ package auth
 
 import (
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,6 +30,19 @@ const notBeforeLeeway = time.Minute
 type tokenClaims struct {
 	jwt.RegisteredClaims
 	Rights
+}
+
+// UnmarshalJSON refuses null in a list of prefixes. Package json decodes that as "", which matches every key.
+func (c *tokenClaims) UnmarshalJSON(data []byte) error {
+	var prefixes struct{ Read, Write []*string }
+	if err := json.Unmarshal(data, &prefixes); err != nil {
+		return err
+	}
+	if slices.Contains(prefixes.Read, nil) || slices.Contains(prefixes.Write, nil) {
+		return errors.New(`the claim "read" or "write" has the element null, expected a prefix`)
+	}
+	type plainClaims tokenClaims // without this method
+	return json.Unmarshal(data, (*plainClaims)(c))
 }
 
 func formatURI(role, name string, rights Rights) *url.URL {

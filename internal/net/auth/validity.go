@@ -48,8 +48,11 @@ func (a *Authenticator) WatchValidity(principal *Principal, onInvalid func(error
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	go a.pollValidity(principal, ctx.Done(), onInvalid)
-	return cancel
+	timer := time.AfterFunc(RecheckInterval, func() { a.pollValidity(principal, ctx.Done(), onInvalid) }) // most HTTP calls end sooner
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // WatchRevocation calls onRevoked, on another goroutine, if the certificate of the other side of an
@@ -69,14 +72,14 @@ func (a *Authenticator) WatchRevocation(connection *tls.ConnectionState, done <-
 
 func (a *Authenticator) pollValidity(principal *Principal, done <-chan struct{}, onInvalid func(error)) {
 	for {
+		if err := a.CheckValidity(principal); err != nil {
+			onInvalid(err)
+			return
+		}
 		select {
 		case <-done:
 			return
 		case <-time.After(RecheckInterval):
-		}
-		if err := a.CheckValidity(principal); err != nil {
-			onInvalid(err)
-			return
 		}
 	}
 }

@@ -10,12 +10,18 @@ import (
 	"connectrpc.com/connect"
 	"github.com/rs/cors"
 
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 	"github.com/dalmoor-freight/qgraph/internal/net/connlimit"
 	"github.com/dalmoor-freight/qgraph/internal/server/audit"
 )
 
 type principalKey struct{}
+
+// requestKey is the context key of a gRPC Watch's *http.Request.
+type requestKey struct{}
+
+var errEmptyBearerToken = errors.New("invalid credential: the Authorization header has the scheme Bearer and no token")
 
 // getPrincipal returns the principal that requireCredential found.
 func getPrincipal(ctx context.Context) *auth.Principal {
@@ -29,13 +35,19 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	_ = errorWriter.Write(writer, request, err) // fails only if the caller has gone
 }
 
-// authenticate returns the principal of token or, if that is empty, of request's header or certificate. An error is
-// a *connect.Error.
-func (g *Gateway) authenticate(request *http.Request, token string) (*auth.Principal, error) {
+// findPrincipal returns the principal of token or, if that is empty, of request's header or certificate.
+func (g *Gateway) findPrincipal(request *http.Request, token string) (*auth.Principal, error) {
 	if scheme, value, _ := strings.Cut(request.Header.Get("Authorization"), " "); token == "" && strings.EqualFold(scheme, "Bearer") {
-		token = strings.TrimSpace(value)
+		if token = strings.TrimSpace(value); token == "" && g.authenticator != nil {
+			return nil, errEmptyBearerToken // the certificate may have wider rights than the missing token
+		}
 	}
-	switch principal, err := g.backend.Authenticate(request.RemoteAddr, request.TLS, token); {
+	return g.backend.Authenticate(request.RemoteAddr, request.TLS, token)
+}
+
+// authenticate is findPrincipal with a *connect.Error.
+func (g *Gateway) authenticate(request *http.Request, token string) (*auth.Principal, error) {
+	switch principal, err := g.findPrincipal(request, token); {
 	case err == nil:
 		return principal, nil
 	case errors.Is(err, auth.ErrProviderUnavailable):
@@ -55,6 +67,25 @@ func (g *Gateway) authenticateStream(request *http.Request, token string) (princ
 		return nil, nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	return principal, slot.Unpin, nil
+}
+
+// runWhileValid calls run unless the credential of principal has become invalid since the request's header arrived. If
+// it becomes invalid later, the context of run ends. That replaces the error of run by one that wraps invalidSentinel.
+func (g *Gateway) runWhileValid(ctx context.Context, principal *auth.Principal, invalidSentinel error, run func(context.Context) error) error {
+	if g.authenticator == nil {
+		return run(ctx)
+	}
+	if err := g.authenticator.CheckValidity(principal); err != nil {
+		return fmt.Errorf("%w: %w", errUnauthenticated, err)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer g.authenticator.WatchValidity(principal, func(err error) { cancel(fmt.Errorf("%w: %w", invalidSentinel, err)) })()
+	err := run(ctx)
+	if _, isPending := errors.AsType[*txn.PendingError](err); err != nil && !isPending && errors.Is(context.Cause(ctx), invalidSentinel) {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 func (g *Gateway) requireCredential(next http.Handler) http.Handler {

@@ -30,7 +30,7 @@ func TestPublicAPI(t *testing.T) {
 		"concurrent increments": testConcurrentIncrements, "lost response": testLostResponse, "watch": testWatch,
 		"live query":      testLiveQuery,
 		"operation order": testOperationOrder, "reused idempotency key": testReusedIdempotencyKey, "groups": testGroups,
-		"background": testBackground,
+		"background": testBackground, "large watch request": testLargeWatchRequest,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, caller{url: local.GetURL(0)}, caller{url: local.GetURL(1)}) })
 	}
@@ -59,6 +59,7 @@ func testScanAndTraverse(t *testing.T, first, second caller) {
 	second.expect(t, "/v1/traverse", `{"keys": ["{s}/1"], "depth": 9, "limit": 2}`, 200, `"truncated": true`)
 	second.expect(t, "/v1/traverse", `{"keys": ["{s}/1"], "depth": 9, "limit": 3}`, 200, `"truncated": false`)
 	second.expect(t, "/v1/scan", `{"prefix": "{s}/", "limit": 2}`, 200, `"nextAfter": "{s}/2"`)
+	second.expect(t, "/v1/scan", `{"prefix": "{s}/", "limit": 3}`, 200, `"nextAfter": ""`)
 	const lastPage = `{"prefix": "{s}/", "after": "{s}/2"}`
 	page := parseJSON[qgraphv1.ScanResponse](t, second.expect(t, "/v1/scan", lastPage, 200, `"objects": [{"key": "{s}/3"`))
 	insert := fmt.Sprintf(`{"conditions": [{"scan": {"request": %s, "version": %q}}], "operations": [{"put": {"key": "{s}/4"}}]}`, lastPage, page.Version)

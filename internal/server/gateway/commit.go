@@ -90,7 +90,7 @@ func evaluateCondition(tx *txn.Tx, versions epoch, condition *qgraphv1.Condition
 		value, err := tx.GetCounter(condition.Key, test.Counter.GetName())
 		return value == test.Counter.GetValue(), err
 	case *qgraphv1.Condition_Scan:
-		objects, _, err := scanPage(tx, test.Scan.GetRequest())
+		objects, _, err := scanPage(tx, test.Scan.GetRequest(), 0)
 		return versions.digestPage(objects) == test.Scan.GetVersion(), err
 	case *qgraphv1.Condition_Query:
 		return evaluateQueryCondition(tx, versions, test.Query)

@@ -12,13 +12,17 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
-var errConditionFailed = errors.New("qgraph: condition failed")
+var (
+	errConditionFailed = errors.New("qgraph: condition failed")
+	errUnauthenticated = errors.New("qgraph: unauthenticated")
+)
 
 var errorCodes = []struct {
 	sentinel error
 	code     connect.Code
 }{
 	{errConditionFailed, connect.CodeAborted},
+	{errUnauthenticated, connect.CodeUnauthenticated},
 	{txn.ErrBound, connect.CodeFailedPrecondition},
 	{txn.ErrNotFound, connect.CodeNotFound},
 	{txn.ErrIdempotencyKeyReused, connect.CodeAlreadyExists},
@@ -37,6 +41,12 @@ var errorCodes = []struct {
 }
 
 func findErrorCode(err error) connect.Code {
+	if pending, isPending := errors.AsType[*txn.PendingError](err); isPending { // its cause must not pass for an outcome
+		if errors.Is(pending.Cause, context.DeadlineExceeded) {
+			return connect.CodeDeadlineExceeded
+		}
+		return connect.CodeUnavailable
+	}
 	for _, candidate := range errorCodes {
 		if errors.Is(err, candidate.sentinel) {
 			return candidate.code

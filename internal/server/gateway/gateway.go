@@ -10,6 +10,8 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
@@ -43,6 +45,9 @@ type Gateway struct {
 	authenticator *auth.Authenticator
 	sessions      *sessionPool
 	admission     admission
+	watchRequests admission // only the bytes of the requests that are being received
+	watchBudget   watchBudget
+	socketCount   atomic.Int64 // of the open WebSockets
 	report        reportCache
 	lifetime      context.Context // ends at Close
 	cancel        context.CancelFunc
@@ -55,10 +60,14 @@ func New(backend Backend, authenticator *auth.Authenticator) *Gateway {
 	return gateway
 }
 
-// Close ends all streams and sessions.
-func (g *Gateway) Close() {
+// Close ends all streams and sessions. It waits until the WebSockets, which an http.Server does not track, have sent
+// their last messages, or until ctx ends.
+func (g *Gateway) Close(ctx context.Context) {
 	g.cancel()
 	g.sessions.close()
+	for g.socketCount.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // register adds the routes that check credentials themselves, and the static files of the status page.
@@ -71,9 +80,10 @@ func (g *Gateway) register(mux *http.ServeMux) {
 		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithCodec(binaryCodec{}),
 		g.admission.limitDecompression(),
 	}
-	path, handler := qgraphv1.NewGraphServiceHandler(service{g}, options...)
-	handler = g.requireCredential(g.admission.limitRequests(handler))
+	path, graphHandler := qgraphv1.NewGraphServiceHandler(service{g}, options...)
+	handler := g.requireCredential(g.admission.limitRequests(graphHandler))
 	mux.Handle(path, handler)
+	mux.Handle(qgraphv1.GraphServiceWatchProcedure, g.requireCredential(g.limitWatchRequests(graphHandler)))
 	for _, method := range []string{"Get", "Scan", "Query", "Count", "Traverse", "Commit", "Call", "Resolve", "CreateIndex", "ListIndexes", "DropIndex"} {
 		mux.Handle("POST /v1/"+strings.ToLower(method), rewriteToProcedure(path+method, handler))
 	}
@@ -85,7 +95,7 @@ func (g *Gateway) register(mux *http.ServeMux) {
 	}
 	mux.HandleFunc("GET /v1/session", g.serveSession)
 	mux.HandleFunc("GET /v1/watch", g.serveWatchGet)
-	mux.Handle("POST /v1/watch", g.requireCredential(http.HandlerFunc(g.serveWatchLines)))
+	mux.Handle("POST /v1/watch", g.requireCredential(g.limitWatchRequests(http.HandlerFunc(g.serveWatchLines))))
 	mux.Handle("GET /v1/status", g.requireCredential(http.HandlerFunc(g.serveStatus)))
 	mux.HandleFunc("GET /restartz", g.serveRestartCheck)
 	registerPage(mux)

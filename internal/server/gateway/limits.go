@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,7 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -47,9 +48,17 @@ type admission struct{ requestCount, byteCount atomic.Int64 }
 type charge struct {
 	admission               *admission
 	requestBytes, readBytes int64
+	// rerunBytes are the objects that a validation or a lock has returned for the next run. They repeat readBytes.
+	rerunBytes int64
 }
 
+// chargeKey is the context key of a responseCharger.
 type chargeKey struct{}
+
+// responseCharger limits the objects that a call or a watch reads from the cluster.
+type responseCharger interface {
+	chargeResponse(request *wire.Request, byteCount int) error
+}
 
 func (c *charge) add(share *int64, byteCount int) error {
 	*share += int64(byteCount)
@@ -59,7 +68,13 @@ func (c *charge) add(share *int64, byteCount int) error {
 	return nil
 }
 
-func (c *charge) addReadBytes(byteCount int) error {
+func (c *charge) chargeResponse(request *wire.Request, byteCount int) error {
+	switch {
+	case byteCount == 0:
+		return nil
+	case request.GetValidate() != nil || request.GetLock() != nil:
+		return c.add(&c.rerunBytes, byteCount)
+	}
 	if err := c.add(&c.readBytes, byteCount); err != nil || c.readBytes <= maxReadBytes {
 		return err
 	}
@@ -67,8 +82,14 @@ func (c *charge) addReadBytes(byteCount int) error {
 }
 
 func (c *charge) resetReadBytes() {
-	c.admission.byteCount.Add(-c.readBytes)
-	c.readBytes = 0
+	c.admission.byteCount.Add(-c.readBytes - c.rerunBytes)
+	c.readBytes, c.rerunBytes = 0, 0
+}
+
+func (c *charge) releaseBytes() {
+	c.resetReadBytes()
+	c.admission.byteCount.Add(-c.requestBytes)
+	c.requestBytes = 0
 }
 
 type chargedBody struct {
@@ -84,21 +105,47 @@ func (b chargedBody) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// limitRequests refuses calls beyond the limits. A Watch is limited as a client connection instead.
+// watchBody releases its charge and its read deadline at its end, because a watch outlives both.
+type watchBody struct {
+	chargedBody
+	controller *http.ResponseController
+}
+
+func (b watchBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.chargedBody.Read(buffer)
+	if errors.Is(err, txn.ErrOverloaded) && b.charge.requestBytes <= unchargedMessageBytes {
+		err = nil // the next read repeats an error of the body
+	}
+	if errors.Is(err, io.EOF) {
+		b.charge.releaseBytes()
+		_ = b.controller.SetReadDeadline(time.Time{}) // fails only if the connection is closed
+	}
+	return byteCount, err
+}
+
+// limitWatchRequests bounds the size and the transfer time of a watch's request, and the time of each write of its
+// stream. The number of watches is limited as that of client connections.
+func (g *Gateway) limitWatchRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		share, controller := &charge{admission: &g.watchRequests}, http.NewResponseController(writer)
+		defer share.releaseBytes()
+		_ = controller.SetReadDeadline(time.Now().Add(transferTimeout)) // fails only if the connection is closed
+		request = request.WithContext(context.WithValue(request.Context(), requestKey{}, request))
+		request.Body = watchBody{chargedBody{request.Body, share}, controller}
+		next.ServeHTTP(streamWriter{writer}, request)
+	})
+}
+
+// limitRequests refuses calls beyond the limits.
 func (a *admission) limitRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == qgraphv1.GraphServiceWatchProcedure {
-			request.Body = http.MaxBytesReader(writer, request.Body, maxWatchRequestBytes)
-			next.ServeHTTP(writer, request)
-			return
-		}
 		defer a.requestCount.Add(-1)
 		if a.requestCount.Add(1) > maxActiveRequests {
 			writeError(writer, request, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("more than %d calls are in progress", maxActiveRequests)))
 			return
 		}
 		share := &charge{admission: a}
-		defer func() { a.byteCount.Add(-share.requestBytes - share.readBytes) }()
+		defer share.releaseBytes()
 		controller, deadline := http.NewResponseController(writer), time.Now().Add(transferTimeout+maxTimeout)
 		_, _ = controller.SetReadDeadline(deadline), controller.SetWriteDeadline(deadline) // fail only if the connection is closed
 		request = request.WithContext(context.WithValue(request.Context(), chargeKey{}, share))

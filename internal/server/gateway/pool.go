@@ -40,14 +40,15 @@ type callRuntime struct{ txn.Runtime }
 // gateway cannot know whether its response reaches the caller.
 func (callRuntime) PostAcknowledgement(*wire.Acknowledge) {}
 
-// Call charges the objects that are read to the HTTP call of ctx.
+// Call charges the objects that are read to the HTTP call or watch of ctx.
 func (r callRuntime) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
 	response, sent, err := r.Runtime.Call(ctx, request, options)
-	if byteCount := 0; len(response.GetItems()) > 0 {
-		for _, item := range response.Items {
-			byteCount += len(item.Key) + len(item.Content)
-		}
-		err = ctx.Value(chargeKey{}).(*charge).addReadBytes(byteCount)
+	byteCount := 0
+	for _, item := range response.GetItems() {
+		byteCount += len(item.Key) + len(item.Content)
+	}
+	if err == nil && (byteCount > 0 || request.GetWatch() != nil) {
+		err = ctx.Value(chargeKey{}).(responseCharger).chargeResponse(request, byteCount)
 	}
 	return response, sent, err
 }

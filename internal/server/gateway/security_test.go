@@ -69,6 +69,8 @@ func TestSecuredCluster(t *testing.T) {
 	t.Run("idempotency keys", func(t *testing.T) { c.testIdempotencyKeys(t, withToken, withCertificate) })
 	t.Run("monitor", c.testMonitor)
 	t.Run("revocation", c.testRevocation)
+	t.Run("revocation during a request", c.testRevocationDuringRequest)
+	t.Run("token overrides certificate", func(t *testing.T) { c.testTokenOverridesCertificate(t, withToken.token) })
 	t.Run("commands", c.testCommands)
 	t.Run("join", func(t *testing.T) {
 		index, err := local.AddServer()

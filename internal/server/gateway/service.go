@@ -49,16 +49,18 @@ func (e epoch) convertObjects(objects ...txn.Object) []*qgraphv1.Object {
 	return converted
 }
 
-// withSession calls use with the caller's session, under the call's timeout.
+// withSession calls use with the caller's session, under the call's timeout and while its credential is valid.
 func (s service) withSession(ctx context.Context, use func(context.Context, *pooledSession) error) error {
 	ctx, cancel := limitTime(ctx)
 	defer cancel()
-	pooled, err := s.sessions.acquire(ctx, getPrincipal(ctx))
-	if err != nil {
-		return err
-	}
-	defer s.sessions.release(pooled)
-	return use(ctx, pooled)
+	return s.runWhileValid(ctx, getPrincipal(ctx), errUnauthenticated, func(ctx context.Context) error {
+		pooled, err := s.sessions.acquire(ctx, getPrincipal(ctx))
+		if err != nil {
+			return err
+		}
+		defer s.sessions.release(pooled)
+		return use(ctx, pooled)
+	})
 }
 
 func (s service) runTransaction(ctx context.Context, options txn.Options, function func(context.Context, *txn.Tx, epoch) error) error {
@@ -133,25 +135,26 @@ func readObjects(tx *txn.Tx, keys []string) ([]txn.Object, error) {
 
 func (s service) Scan(ctx context.Context, request *qgraphv1.ScanRequest) (*qgraphv1.ScanResponse, error) {
 	return runView(ctx, s, request.Background, func(tx *txn.Tx, versions epoch) (*qgraphv1.ScanResponse, error) {
-		objects, isFull, err := scanPage(tx, request)
+		objects, hasMore, err := scanPage(tx, request, 1)
 		if err != nil {
 			return nil, err
 		}
 		response := &qgraphv1.ScanResponse{Objects: versions.convertObjects(objects...), Version: versions.digestPage(objects)}
-		if isFull {
+		if hasMore {
 			response.NextAfter = objects[len(objects)-1].Key
 		}
 		return response, nil
 	})
 }
 
-func scanPage(tx *txn.Tx, request *qgraphv1.ScanRequest) (objects []txn.Object, isFull bool, err error) {
+// scanPage also reads up to lookaheadCount objects after the page, and reports whether there is one.
+func scanPage(tx *txn.Tx, request *qgraphv1.ScanRequest, lookaheadCount int) (objects []txn.Object, hasMore bool, err error) {
 	pageSize, err := resolvePageSize(request.GetLimit())
 	if err != nil {
 		return nil, false, err
 	}
-	objects, err = tx.Scan(request.GetPrefix(), txn.ScanOptions{After: request.GetAfter(), Limit: pageSize})
-	return objects, len(objects) == pageSize, err
+	objects, err = tx.Scan(request.GetPrefix(), txn.ScanOptions{After: request.GetAfter(), Limit: pageSize + lookaheadCount})
+	return objects[:min(len(objects), pageSize)], len(objects) > pageSize, err
 }
 
 // digestPage returns a version that covers the keys and versions of a scanned page.

@@ -30,6 +30,8 @@ const (
 // acceptSocket upgrades request and reads the first message, of at most maxBytes. It then calls
 // serve, whose context ends when the gateway closes.
 func (g *Gateway) acceptSocket(writer http.ResponseWriter, request *http.Request, maxBytes int64, serve func(context.Context, *websocket.Conn, []byte)) {
+	g.socketCount.Add(1)
+	defer g.socketCount.Add(-1)
 	// The library's origin check is off because Protect has applied the stricter auth.OriginPolicy.
 	socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{InsecureSkipVerify: true})
 	if err != nil {
@@ -38,7 +40,7 @@ func (g *Gateway) acceptSocket(writer http.ResponseWriter, request *http.Request
 	defer socket.CloseNow() //nolint:errcheck // fails only if it is closed already
 	socket.SetReadLimit(maxBytes)
 	ctx, cancel := context.WithTimeout(g.lifetime, transport.HandshakeTimeout)
-	_, first, err := socket.Read(ctx)
+	first, err := g.watchRequests.readMessage(ctx, socket)
 	cancel()
 	if err != nil {
 		return
@@ -88,7 +90,7 @@ func (g *Gateway) answerHello(ctx context.Context, request *http.Request, encode
 	if hello.Peer != nil {
 		return refuse(wire.Code_CODE_PERMISSION_DENIED, "the HTTP port does not carry server messages")
 	}
-	principal, err := g.backend.Authenticate(request.RemoteAddr, request.TLS, hello.Token)
+	principal, err := g.findPrincipal(request, hello.Token)
 	if err != nil {
 		return nil, &wire.Welcome{Failure: auth.ConvertRefusal(err)}
 	}
@@ -121,7 +123,7 @@ func (g *Gateway) relayMessages(ctx context.Context, socket *websocket.Conn, con
 		}
 	}()
 	for {
-		payload, err := g.readMessage(ctx, socket)
+		payload, err := g.admission.readMessage(ctx, socket)
 		if errors.Is(err, txn.ErrOverloaded) {
 			_ = socket.Close(websocket.StatusTryAgainLater, "the server is receiving too many large messages") // the session ends anyway
 		}
@@ -147,7 +149,7 @@ func writeMessage(ctx context.Context, socket *websocket.Conn, message []byte, a
 }
 
 // readMessage charges a message's bytes beyond unchargedMessageBytes until it is complete.
-func (g *Gateway) readMessage(ctx context.Context, socket *websocket.Conn) ([]byte, error) {
+func (a *admission) readMessage(ctx context.Context, socket *websocket.Conn) ([]byte, error) {
 	_, reader, err := socket.Reader(ctx)
 	if err != nil {
 		return nil, err
@@ -157,8 +159,8 @@ func (g *Gateway) readMessage(ctx context.Context, socket *websocket.Conn) ([]by
 		return start, err
 	}
 	defer time.AfterFunc(transferTimeout, func() { _ = socket.CloseNow() }).Stop()
-	share := &charge{admission: &g.admission}
-	defer func() { g.admission.byteCount.Add(-share.requestBytes) }()
+	share := &charge{admission: a}
+	defer share.releaseBytes()
 	return io.ReadAll(io.MultiReader(bytes.NewReader(start), chargedBody{io.NopCloser(reader), share}))
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,33 +12,37 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/coder/websocket"
+	"google.golang.org/protobuf/proto"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
-const maxWatchRequestBytes = 1 << 20
+var errServerStopping = fmt.Errorf("%w: the server is stopping; open the watch on another", txn.ErrUnavailable)
 
-// streamWatch passes frames to send until it fails. The result is a *connect.Error.
+// streamWatch passes frames to send until it fails. The result is a *connect.Error. It clears request.
 func (g *Gateway) streamWatch(ctx context.Context, principal *auth.Principal, request *qgraphv1.WatchRequest, send func(*qgraphv1.WatchResponse) error) error {
-	share := &charge{admission: &g.admission}
-	defer share.resetReadBytes()
-	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, chargeKey{}, share))
-	defer cancel(nil)
-	defer context.AfterFunc(g.lifetime, func() { cancel(txn.ErrClosed) })()
-	defer g.authenticator.WatchValidity(principal, func(err error) { cancel(fmt.Errorf("%w: %w", txn.ErrPermissionDenied, err)) })()
-	err := g.runWatcher(ctx, principal, request, func(response *qgraphv1.WatchResponse) error {
-		defer share.resetReadBytes()
-		return send(response)
-	})
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
+	options, err := convertWatchRequest(request)
+	if request.Reset(); err != nil { // an open watch must not pin repeated keys or unknown fields
+		return convertError(err)
 	}
-	return convertError(err)
+	return convertError(g.runWhileValid(ctx, principal, txn.ErrPermissionDenied, func(ctx context.Context) error {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer context.AfterFunc(g.lifetime, func() { cancel(errServerStopping) })()
+		err := g.runWatcher(ctx, cancel, principal, &options, send)
+		return cmp.Or(context.Cause(ctx), err)
+	}))
 }
 
-func (g *Gateway) runWatcher(ctx context.Context, principal *auth.Principal, request *qgraphv1.WatchRequest, send func(*qgraphv1.WatchResponse) error) error {
+// runWatcher calls cancel, which must end ctx, if the watch stalls. It clears options.
+func (g *Gateway) runWatcher(
+	ctx context.Context, cancel context.CancelCauseFunc, principal *auth.Principal, options *txn.WatchOptions, send func(*qgraphv1.WatchResponse) error,
+) error {
+	share := &watchCharge{budget: &g.watchBudget}
+	defer share.releaseBytes()
+	ctx = context.WithValue(ctx, chargeKey{}, share)
 	opened, err := openSession(ctx, g.backend, principal, 0)
 	if err != nil {
 		return err
@@ -47,23 +52,25 @@ func (g *Gateway) runWatcher(ctx context.Context, principal *auth.Principal, req
 	if err != nil {
 		return err
 	}
-	options, err := convertWatchRequest(request)
-	if err != nil {
-		return err
-	}
-	watcher, err := opened.Engine.Watch(ctx, options)
-	if err != nil {
+	watcher, err := opened.Engine.Watch(ctx, *options)
+	if *options = (txn.WatchOptions{}); err != nil {
 		return err
 	}
 	defer watcher.Close()
+	progress := &watchProgress{isCurrent: watcher.IsCurrent, share: share}
+	go func() { cancel(progress.detectStall(ctx)) }()
 	for {
 		frame, err := watcher.Next(ctx)
-		if err == nil {
-			err = send(newEpoch(sessionServer.ClusterID).convertFrame(frame))
-		}
 		if err != nil {
 			return err
 		}
+		response := newEpoch(sessionServer.ClusterID).convertFrame(frame)
+		progress.frameCount.Add(1)
+		share.setBytes(0, proto.Size(response))
+		if err := send(response); err != nil {
+			return err
+		}
+		share.releaseBytes()
 	}
 }
 
@@ -97,6 +104,10 @@ func (e epoch) convertFrame(frame txn.Frame) *qgraphv1.WatchResponse {
 
 // Watch sends a response without objects as its heartbeat, because proxies do not count HTTP/2 pings as activity.
 func (s service) Watch(ctx context.Context, request *qgraphv1.WatchRequest, stream *connect.ServerStream[qgraphv1.WatchResponse]) error {
+	principal, err := s.authenticate(ctx.Value(requestKey{}).(*http.Request), request.Token)
+	if err != nil {
+		return err
+	}
 	disableProxyBuffering(stream.ResponseHeader())
 	hasSentInitial := false
 	beats := startHeartbeat(func() error {
@@ -106,7 +117,7 @@ func (s service) Watch(ctx context.Context, request *qgraphv1.WatchRequest, stre
 		return stream.Send(new(qgraphv1.WatchResponse))
 	})
 	defer beats.stop()
-	return s.streamWatch(ctx, getPrincipal(ctx), request, func(response *qgraphv1.WatchResponse) error {
+	return s.streamWatch(ctx, principal, request, func(response *qgraphv1.WatchResponse) error {
 		return beats.runWrite(func() error {
 			hasSentInitial = true
 			return stream.Send(response)
@@ -114,11 +125,24 @@ func (s service) Watch(ctx context.Context, request *qgraphv1.WatchRequest, stre
 	})
 }
 
+// decodeWatchRequest charges encoded while it is decoded, because its sender may have no credential.
+func (g *Gateway) decodeWatchRequest(encoded []byte, request *qgraphv1.WatchRequest) *connect.Error {
+	share := &charge{admission: &g.watchRequests}
+	defer share.releaseBytes()
+	if err := share.add(&share.requestBytes, len(encoded)); err != nil && len(encoded) > unchargedMessageBytes {
+		return connect.NewError(connect.CodeResourceExhausted, err)
+	}
+	if err := (jsonCodec{}).Unmarshal(encoded, request); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return nil
+}
+
 // streamJSON runs the watch that encoded describes, writes each frame as one line of JSON, and returns why it ended.
 func (g *Gateway) streamJSON(ctx context.Context, httpRequest *http.Request, encoded []byte, write func([]byte) error) *connect.Error {
 	var request qgraphv1.WatchRequest
-	if err := (jsonCodec{}).Unmarshal(encoded, &request); err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err)
+	if failure := g.decodeWatchRequest(encoded, &request); failure != nil {
+		return failure
 	}
 	principal, release, err := g.authenticateStream(httpRequest, request.Token)
 	if err == nil {
@@ -151,8 +175,8 @@ func (g *Gateway) serveWatchGet(writer http.ResponseWriter, request *http.Reques
 
 // serveWatchSocket takes a WatchRequest as the first message, and answers with text messages.
 func (g *Gateway) serveWatchSocket(writer http.ResponseWriter, request *http.Request) {
-	g.acceptSocket(writer, request, maxWatchRequestBytes, func(ctx context.Context, socket *websocket.Conn, encoded []byte) {
-		ctx = socket.CloseRead(ctx)
+	g.acceptSocket(writer, request, maxRequestBytes, func(ctx context.Context, socket *websocket.Conn, encoded []byte) {
+		ctx = socket.CloseRead(context.WithoutCancel(ctx)) // the socket outlives the gateway, for the last message
 		write := func(line []byte) error {
 			ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 			defer cancel()
@@ -165,9 +189,13 @@ func (g *Gateway) serveWatchSocket(writer http.ResponseWriter, request *http.Req
 
 // serveWatchLines answers a POST with JSON Lines. Its heartbeat is a space, which starts the next line.
 func (g *Gateway) serveWatchLines(writer http.ResponseWriter, request *http.Request) {
-	encoded, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxWatchRequestBytes))
+	encoded, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
 	if err != nil {
-		writeError(writer, request, connect.NewError(connect.CodeInvalidArgument, err))
+		code := connect.CodeInvalidArgument
+		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge || errors.Is(err, txn.ErrOverloaded) {
+			code = connect.CodeResourceExhausted
+		}
+		writeError(writer, request, connect.NewError(code, err))
 		return
 	}
 	write, stop := startHTTPStream(writer, "application/jsonl", " ")

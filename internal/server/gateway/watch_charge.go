@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// watchBudget counts the bytes that watches are loading or sending. Calls do not share it, so no watch makes one fail.
+type watchBudget struct {
+	byteCount atomic.Int64
+	// exemptCharge may load beyond maxActiveBytes. Otherwise partial loads could block each other.
+	exemptCharge atomic.Pointer[watchCharge]
+}
+
+// watchCharge is one watch's share of a watchBudget. Only the watch's goroutine calls its methods.
+type watchCharge struct {
+	budget       *watchBudget
+	loadingBytes int // of the load in progress
+	heldBytes    int // of the last load, or of the frame that is being sent
+	// Other goroutines read these.
+	responseCount atomic.Int64 // of the accepted responses with objects
+	isRefused     atomic.Bool  // the last such response exceeded the budget
+}
+
+var errWatchesOverloaded = fmt.Errorf("%w: the HTTP watches that are loading or sending hold more than %d MiB", txn.ErrOverloaded, maxActiveBytes>>20)
+
+func (c *watchCharge) setBytes(loadingBytes, heldBytes int) {
+	c.budget.byteCount.Add(int64(loadingBytes + heldBytes - c.loadingBytes - c.heldBytes))
+	if c.loadingBytes, c.heldBytes = loadingBytes, heldBytes; loadingBytes+heldBytes == 0 {
+		c.budget.exemptCharge.CompareAndSwap(c, nil)
+	}
+}
+
+func (c *watchCharge) releaseBytes() { c.setBytes(0, 0) }
+
+// chargeResponse implements responseCharger. A watcher sends a WatchRequest after each load, and each second while it
+// is idle. So a reload that finds no change, and causes no frame, is released by the second such request.
+func (c *watchCharge) chargeResponse(request *wire.Request, byteCount int) error {
+	loadingBytes, budget := c.loadingBytes+byteCount, c.budget
+	switch {
+	case request.GetWatch() != nil:
+		c.setBytes(0, c.loadingBytes)
+		return nil
+	case byteCount == 0:
+		return nil
+	case loadingBytes > maxReadBytes:
+		return errReadTooLarge
+	}
+	fits := loadingBytes <= unchargedMessageBytes || budget.byteCount.Load()+int64(byteCount) <= maxActiveBytes
+	if !fits && budget.exemptCharge.Load() != c && !budget.exemptCharge.CompareAndSwap(nil, c) {
+		c.isRefused.Store(true)
+		return errWatchesOverloaded // the watcher repeats the request after a backoff
+	}
+	c.isRefused.Store(false)
+	c.responseCount.Add(1)
+	c.setBytes(loadingBytes, c.heldBytes)
+	return nil
+}
