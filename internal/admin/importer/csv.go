@@ -39,13 +39,14 @@ type tableReader struct {
 	templateIndexes []int // of the columns of the key template's fields
 	groupIndex      int   // of the group's column, if there is one
 	nullTexts       []string
+	isHeaderQuoted  bool // at least one name is
 	hasEscapedCells bool // the last column is escapedCellsColumn
 }
 
 // findHeader finds the first line with the key's column name, and the dialect that makes it so.
 func (r *reader) findHeader(head string) (d dialect, lineNumber int, err error) {
 	lines := &lineReader{input: bufio.NewReader(strings.NewReader(head))}
-	previous := ""
+	previous, rest := "", head // a quoted name may continue on the next lines of rest
 	for current, err := lines.readLine(); err == nil && lines.lineNumber <= maxTitleRowCount; current, err = lines.readLine() {
 		for _, delimiter := range []string{",", ";", "\t", "|"} {
 			paddedCount := strings.Count(current.text, delimiter+" ")
@@ -54,7 +55,7 @@ func (r *reader) findHeader(head string) (d dialect, lineNumber int, err error) 
 			if d.isPostgres && delimiter != "\t" && !strings.Contains(current.text, delimiter) {
 				continue
 			}
-			names, isWellFormed := d.listNonEmptyCells(current.text)
+			names, isWellFormed := d.listNonEmptyCells(rest)
 			if !isWellFormed { // as "id";"name" is with commas
 				continue
 			}
@@ -67,7 +68,7 @@ func (r *reader) findHeader(head string) (d dialect, lineNumber int, err error) 
 			}
 			return d, lines.lineNumber, nil
 		}
-		previous = current.text
+		previous, rest = current.text, rest[len(current.text)+len(current.terminator):]
 	}
 	firstLine, _, _ := strings.Cut(strings.TrimSpace(head), "\n")
 	return d, 0, fmt.Errorf("the CSV input has no header with a column %q; name the key's column with --key-field, "+
@@ -81,8 +82,26 @@ func (d dialect) listNonEmptyCells(text string) (cells []cell, isWellFormed bool
 
 func hasText(c cell) bool { return c.isQuoted && c.text != "" || strings.TrimSpace(c.text) != "" }
 
-func isHeaderCell(c cell, target column) bool {
-	return strings.Trim(c.text, byteOrderMark+"\" \t") == target.header
+func trimHeaderCell(c cell) string { return strings.Trim(c.text, byteOrderMark+"\" \t") }
+
+func isHeaderCell(c cell, target column) bool { return trimHeaderCell(c) == target.header }
+
+// isOtherHeader reports whether cells have the name of the key's column, and most of them are names of columns.
+// An export quotes every cell but not its header, so none of its rows matches.
+func (t *tableReader) isOtherHeader(cells []cell) bool {
+	isKeyName := func(c cell) bool {
+		return strings.EqualFold(trimHeaderCell(c), t.keyName) && (t.isHeaderQuoted || !c.isQuoted)
+	}
+	if !slices.ContainsFunc(cells, isKeyName) {
+		return false
+	}
+	nameCount := 0
+	for _, target := range t.columns {
+		if target.header != "" && slices.ContainsFunc(cells, func(c cell) bool { return strings.EqualFold(trimHeaderCell(c), target.header) }) {
+			nameCount++
+		}
+	}
+	return nameCount > 1 && 2*nameCount > len(cells)
 }
 
 func (t *tableReader) readTable(lines *lineReader, headerLine int) error {
@@ -108,6 +127,9 @@ func (t *tableReader) readTable(lines *lineReader, headerLine int) error {
 		case err != nil, current.err == nil && !slices.ContainsFunc(current.cells, hasText):
 		case slices.EqualFunc(current.cells, t.columns, isHeaderCell): // files were concatenated
 			t.reportOnce(current.firstLine, "rows that repeat the header are skipped")
+		case t.isOtherHeader(current.cells):
+			return fmt.Errorf("line %d looks like a header with other columns than line %d, so it and the rows below it are not imported; "+
+				"import each table separately", current.firstLine, headerLine)
 		default:
 			parsed := row{firstLine: current.firstLine, lastLine: lines.lineNumber}
 			err = t.emitRow(&parsed, t.parseRecord(current, &parsed))
@@ -120,6 +142,7 @@ func (t *tableReader) parseHeader(header record) error {
 	if header.err != nil {
 		return header.err
 	}
+	t.isHeaderQuoted = slices.ContainsFunc(header.cells, func(c cell) bool { return c.isQuoted })
 	indexes := map[string]int{}
 	for index, c := range header.cells {
 		name := strings.TrimSpace(c.text)
@@ -209,7 +232,7 @@ func (t *tableReader) unescapeCells(cells []cell) {
 func (t *tableReader) parseCell(c cell, f field, parsed *row) error {
 	mayBePostgres := t.options.Format == "" && (t.delimiter == "\t" || len(t.columns) == 1)
 	if mayBePostgres && strings.Contains(c.text, `\`) && commonEscape.MatchString(c.text) {
-		return fmt.Errorf("%#.40q may have a backslash escape; pass --format postgres to decode it, or --format csv to keep it", c.text)
+		return fmt.Errorf("%#.40q may have a backslash escape of PostgreSQL's text format; pass --format postgres to decode it, or --format csv to keep it", c.text)
 	}
 	if c.isQuoted {
 		if mayBePostgres {

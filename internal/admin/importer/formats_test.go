@@ -145,3 +145,14 @@ func TestJSONArrayAndIndentedObjects(t *testing.T) {
 	expectRows(t, "["+second+"]["+second+"]", Options{}, "b=", "...continues after its end...")
 	expectRows(t, `[{"key": "`+strings.Repeat("k", maxRowBytes), Options{}, "...object 1 is longer...")
 }
+
+func TestHeaderWithOtherColumnsEndsTheImport(t *testing.T) {
+	for _, header := range []string{"key,y,x", "x,y,KEY", "\ufeffkey,x,z"} {
+		expectRows(t, "key,x,y\na,1,2\n"+header+"\nb,3,4\n", Options{}, `a={"x":"1","y":"2"}`, "fatal: line 3 looks like a header...")
+	}
+	expectRows(t, "key,value\nkey,1\n\"value\",\"key\"\n", Options{}, "key=1", "value=key")
+}
+
+func TestHeaderNameMayHaveALineEnd(t *testing.T) {
+	expectRows(t, "Trucks\r\n\"gross\nweight\",key\r\n5,a\r\n", Options{}, `a={"gross\nweight":"5"}`)
+}
