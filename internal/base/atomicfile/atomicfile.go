@@ -12,7 +12,15 @@ import (
 )
 
 // Write replaces path with the output of write, unless that fails. A reader never sees a partial file.
+// If path is a symbolic link, its target is replaced, and must exist.
 func Write(path string, mode os.FileMode, write func(io.Writer) error) error {
+	if info, err := os.Lstat(path); err == nil && info.Mode()&os.ModeSymlink != 0 {
+		target, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return fmt.Errorf("follow the symbolic link %s: %w", path, err)
+		}
+		path = target
+	}
 	directory := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithStaticPermissions(mode))
 	if err != nil {

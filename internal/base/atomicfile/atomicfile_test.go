@@ -31,3 +31,22 @@ func TestFileIsReplacedOnlyByACompleteWrite(t *testing.T) {
 		t.Errorf("the directory has %v, expected no temporary file; error %v", entries, err)
 	}
 }
+
+func TestSymbolicLinkKeepsItsTarget(t *testing.T) {
+	target, link := filepath.Join(t.TempDir(), "target"), filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink(target, link); err != nil {
+		t.Fatal(err)
+	}
+	if err := WriteBytes(link, []byte("first"), 0o600); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("a write through a dangling link returned %v, expected %v", err, os.ErrNotExist)
+	}
+	if err := errors.Join(WriteBytes(target, []byte("first"), 0o600), WriteBytes(link, []byte("second"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if content, err := os.ReadFile(target); string(content) != "second" {
+		t.Errorf("the target has %q, expected the second content; error %v", content, err)
+	}
+	if _, err := os.Readlink(link); err != nil {
+		t.Errorf("the link is gone: %v", err)
+	}
+}
