@@ -62,7 +62,7 @@ func expectSteps(t *testing.T, local *devcluster.Cluster, lastStep int) {
 			lines[index] = fmt.Sprintf(`{"key":%q,"value":"step %d","refs":[{"label":"depot","key":"depot/%[2]d"}],"counters":{"trips":%d}}`+"\n", formatTruckKey(index), step, trips[index])
 		}
 	}
-	lines[-1] = fmt.Sprintf(`{"key":"latest/%d","value":""}`+"\n", lastStep)
+	lines[-1] = fmt.Sprintf(`{"key":"latest/%d","value":"","counters":{}}`+"\n", lastStep)
 	actual, expected := slices.Sorted(strings.Lines(expectSuccess(t, "export", formatAddressFlag(local)))), slices.Sorted(maps.Values(lines))
 	if !slices.Equal(actual, expected) {
 		t.Errorf("export:\n%s\nexpected:\n%s", actual, expected)

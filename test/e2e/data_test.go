@@ -14,7 +14,7 @@ import (
 
 func TestImportExportBackupAndRestore(t *testing.T) {
 	expected := []string{
-		`{"key":"binary","value_base64":"/wAB"}` + "\n",
+		`{"key":"binary","value_base64":"/wAB","counters":{}}` + "\n",
 		`{"key":"depot/7 ","value":"<Zoë>\r\n","refs":[{"label":"","key":"b"},{"label":"","key":"a"}],"counters":{"a":-9223372036854775808,"b":2}}` + "\n",
 	}
 	for index := range 3000 { // several pages per shard
@@ -22,6 +22,8 @@ func TestImportExportBackupAndRestore(t *testing.T) {
 	}
 	directory := t.TempDir()
 	inputPath, backupPath := filepath.Join(directory, "input.jsonl"), filepath.Join(directory, "backup")
+	laterCounterPath := filepath.Join(directory, "later.jsonl")
+	requireNoError(t, os.WriteFile(laterCounterPath, []byte(`{"key":"binary","counters":{"later":1}}`), 0o600))
 	superseded := `{"key":"truck/0000","counters":{"old":1}}` + "\n"
 	requireNoError(t, os.WriteFile(inputPath, []byte(superseded+"{\n"+strings.Join(expected, "")), 0o600))
 	expectExport := func(address string, expected []string, arguments ...string) {
@@ -35,6 +37,12 @@ func TestImportExportBackupAndRestore(t *testing.T) {
 	for range 2 {
 		expectFailure(t, "line 2: invalid JSON", "import", "--duplicates=last", inputPath, source)
 		expectExport(source, expected)
+	}
+	for _, name := range []string{"export.jsonl", "export.csv"} { // an import also resets the counters that an export lacks
+		expectSuccess(t, "export", "--prefix=binary", filepath.Join(directory, name), source)
+		expectSuccess(t, "import", laterCounterPath, source)
+		expectSuccess(t, "import", filepath.Join(directory, name), source)
+		expectExport(source, expected[:1], "--prefix=binary")
 	}
 	expectExport(source, expected[1:2], "--prefix=depot/")
 	expectSuccess(t, "backup", backupPath, source)

@@ -68,9 +68,9 @@ func TestExportOfIntactShards(t *testing.T) {
 
 func TestCSVExportHasNoFormulaAndImportsExactly(t *testing.T) {
 	source, target := formatAddressFlag(clustertest.Start(t, singleServer)), formatAddressFlag(clustertest.Start(t, singleServer))
-	lines := []string{`{"key":"binary","value_base64":"+/8="}` + "\n"}
+	lines := []string{`{"key":"binary","value_base64":"+/8=","counters":{}}` + "\n"}
 	for _, text := range []string{`=HYPERLINK("x")`, "+44 113", "-2+3", "@SUM(A1)", " =1", "\t1", "'=kept", "'", "-12.5", "Zoë"} {
-		lines = append(lines, fmt.Sprintf(`{"key":%q,"value":%[1]q}`+"\n", text))
+		lines = append(lines, fmt.Sprintf(`{"key":%q,"value":%[1]q,"counters":{}}`+"\n", text))
 	}
 	importLines(t, source, lines)
 	exported := expectSuccess(t, "export", "--format=csv", source)

@@ -52,7 +52,8 @@ func TestInputIsHonouredOrRefused(t *testing.T) {
 	t.Run("CSV round trip", func(t *testing.T) {
 		lines := []string{
 			`{"key":"csv/ a\r ","value":" \\N\"\r\n,\u0000","refs":[{"label":"","key":"NA"}],"counters":{"a\"":-1}}` + "\n",
-			`{"key":"csv/binary","value_base64":"/wAB"}` + "\n", `{"key":"csv/empty","value":""}` + "\n", `{"key":"csv/null","value":"\\N"}` + "\n",
+			`{"key":"csv/binary","value_base64":"/wAB","counters":{}}` + "\n", `{"key":"csv/empty","value":"","counters":{}}` + "\n",
+			`{"key":"csv/null","value":"\\N","counters":{}}` + "\n",
 		}
 		path := filepath.Join(t.TempDir(), "export.csv")
 		expectSuccess(t, "import", address, writeInput(strings.Join(lines, "")))

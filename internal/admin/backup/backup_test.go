@@ -291,7 +291,7 @@ func TestSnapshotsNeedRights(t *testing.T) {
 	requireNoError(t, err)
 	restricted := connect(t, session.Config{Addresses: local.GetAddresses(), TLS: config})
 
-	if lines, err := exportLines(t, restricted, "truck/"); err != nil || !slices.Equal(lines, []string{`{"key":"truck/1","value":"a"}` + "\n"}) {
+	if lines, err := exportLines(t, restricted, "truck/"); err != nil || !slices.Equal(lines, []string{`{"key":"truck/1","value":"a","counters":{}}` + "\n"}) {
 		t.Errorf("got %v and %q, expected truck/1", err, lines)
 	}
 	file, _ := buildFile(t, 1)

@@ -23,7 +23,7 @@ type exportedObject struct {
 	Value       *string          `json:"value,omitempty"`
 	ValueBase64 []byte           `json:"value_base64,omitempty"`
 	Refs        []exportedRef    `json:"refs,omitempty"`
-	Counters    map[string]int64 `json:"counters,omitempty"`
+	Counters    map[string]int64 `json:"counters"` // also if empty: without it an import keeps the existing counters
 }
 
 type exportedRef struct {
@@ -113,15 +113,12 @@ func (f ExportFormat) encodeObjects(objects []*wire.SnapshotObject) ([]byte, err
 		if err != nil {
 			return nil, err
 		}
-		line := exportedObject{Key: object.Key, ValueBase64: decoded.Value}
+		line := exportedObject{Key: object.Key, ValueBase64: decoded.Value, Counters: map[string]int64{}}
 		if utf8.Valid(decoded.Value) {
 			line.Value, line.ValueBase64 = new(string(decoded.Value)), nil
 		}
 		for _, ref := range decoded.Refs {
 			line.Refs = append(line.Refs, exportedRef(ref))
-		}
-		if len(object.Counters) > 0 {
-			line.Counters = map[string]int64{}
 		}
 		for _, counter := range object.Counters {
 			line.Counters[counter.Name] = counter.Value
