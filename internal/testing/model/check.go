@@ -158,7 +158,7 @@ func (o *serialOrder) checkReadsAreCurrent(t *Transaction, replayed replay, vali
 				continue
 			}
 			if t.IsCall || t.IsUpdate && t.LockPoint == nil {
-				reads.removeAll(findProvisionalReads(step, writers[index+1:]))
+				reads.removeAll(findProvisionalReads(t, step, writers[index+1:]))
 			}
 			if c.changes.intersects(reads) {
 				return fmt.Errorf("a stale read passed validation: %v\n  %v\n  overwritten by %v",
@@ -170,8 +170,9 @@ func (o *serialOrder) checkReadsAreCurrent(t *Transaction, replayed replay, vali
 }
 
 // findProvisionalReads returns the bodies whose values step has read from one of later, before that had committed
-// (C3). Each value is unique to its Put, so an earlier commit cannot have made such a read stale.
-func findProvisionalReads(step Step, later []commit) (items itemSet) {
+// (C3). Each value is unique to its Put, so an earlier commit cannot have made such a read stale. If t has read such a
+// value, the counters that the same commit has cleared on that object are provisional too.
+func findProvisionalReads(t *Transaction, step Step, later []commit) (items itemSet) {
 	for _, c := range later {
 		for _, written := range c.Steps {
 			put, isPut := written.Operation.(Put)
@@ -179,6 +180,13 @@ func findProvisionalReads(step Step, later []commit) (items itemSet) {
 			if isPut && slices.ContainsFunc(step.Result.Copies, isRead) {
 				items[bodyItem].Add(put.Key)
 				items[existenceItem].Add(put.Key)
+			}
+			if isPut && slices.ContainsFunc(t.Steps, func(s Step) bool { return slices.ContainsFunc(s.Result.Copies, isRead) }) {
+				for kind := firstCounterItem; kind < len(items); kind++ {
+					if c.accesses.writes[kind].Contains(put.Key) {
+						items[kind].Add(put.Key)
+					}
+				}
 			}
 		}
 	}

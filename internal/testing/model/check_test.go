@@ -127,6 +127,28 @@ func TestCheckJudgesReadsOfAnUncommittedBatch(t *testing.T) {
 	}
 }
 
+// The reader gets a counter that a batch has cleared. That batch commits after an add that began later.
+func TestCheckJudgesCounterReadsOfAnUncommittedBatch(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected string
+		isUpdate bool
+		value    int
+	}{
+		"update that read the batch": {"", true, 2},
+		"update that read the store": {"stale read", true, 1},
+		"view":                       {"stale read", false, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reader := buildView(10, 30, Step{Operation: GetCounter{}}, buildGet(0, test.value))
+			reader.IsUpdate, reader.ReturnTime = test.isUpdate, 15
+			expectResult(t, &History{KeyCount: 1, Transactions: []*Transaction{
+				buildCommit(1, 2, 3, buildPut(0, 1)), buildCommit(9, 20, 21, Step{Operation: Delete{0}}, buildPut(0, 2)),
+				buildCommit(11, 12, 13, buildAdd(0, 5)), reader,
+			}}, test.expected)
+		})
+	}
+}
+
 // The watch covers the keys 0 to 3. The write of key 3 depends on that of key 0 through key 4.
 func TestCheckJudgesWatches(t *testing.T) {
 	transactions := []*Transaction{
