@@ -17,7 +17,7 @@ import (
 const (
 	// A cursor stops once it has collected maxMovedKeyBytes of the keys of moved objects.
 	maxMovedKeyBytes = 512 << 10
-	// A transaction writes at most maxEntriesPerObject entries for each object of a page.
+	// A transaction writes or deletes at most maxEntriesPerObject entries for each object of a page.
 	maxEntriesPerObject = 8
 )
 
@@ -32,14 +32,14 @@ type round struct {
 // advanceCursor passes the pages at cursor to visit, until the round's time is up or visit sets isFull.
 // locateRange returns the shard and the key prefix of each range.
 func (r *round) advanceCursor(
-	ctx context.Context, cursor *wire.IndexCursor, locateRange func(number uint32) (shard uint32, prefix string),
+	ctx context.Context, cursor *wire.IndexCursor, pageSize int, locateRange func(number uint32) (shard uint32, prefix string),
 	visit func(shard uint32, items []*wire.Item) (isFull bool, err error),
 ) error {
 	for isLast := false; cursor.Range < cursor.EndRange && !isLast; {
 		shard, prefix := locateRange(cursor.Range)
 		scan := &wire.ScanRequest{
 			Shard: shard, Start: cmp.Or(cursor.Start, prefix, keyspace.FirstApplicationKey), End: keyspace.FindPrefixEnd(prefix),
-			Limit: uint32(r.PageSize), ListsDirectory: true, CatalogVersion: r.record.ChangedVersion,
+			Limit: uint32(pageSize), ListsDirectory: true, CatalogVersion: r.record.ChangedVersion,
 		}
 		page, err := r.sendRequest(ctx, true, &wire.Request{Operation: &wire.Request_Scan{Scan: scan}})
 		if err == nil && len(page.Items) > 0 {
@@ -63,7 +63,7 @@ func (r *round) deleteEntries(ctx context.Context) error {
 		return keyspace.FindShard(prefixes[number], r.ShardCount), prefixes[number]
 	}
 	return r.runTasks(len(r.record.Cursors), func(number int) error {
-		return r.advanceCursor(ctx, r.record.Cursors[number], locatePartition, func(_ uint32, items []*wire.Item) (bool, error) {
+		return r.advanceCursor(ctx, r.record.Cursors[number], maxEntriesPerObject*r.PageSize, locatePartition, func(_ uint32, items []*wire.Item) (bool, error) {
 			return false, r.runTransaction(ctx, backgroundOptions, func(tx *txn.Tx) (err error) {
 				for _, item := range items {
 					err = cmp.Or(err, tx.Delete(item.Key))
@@ -82,7 +82,7 @@ func (r *round) backfill(ctx context.Context) error {
 	locateDirectory := func(shard uint32) (uint32, string) { return shard, r.index.Definition.Prefix }
 	err := r.runTasks(len(started.Cursors), func(number int) error {
 		movedKeyBytes := 0
-		return r.advanceCursor(ctx, r.record.Cursors[number], locateDirectory, func(shard uint32, items []*wire.Item) (bool, error) {
+		return r.advanceCursor(ctx, r.record.Cursors[number], r.PageSize, locateDirectory, func(shard uint32, items []*wire.Item) (bool, error) {
 			local := batch{shard: shard}
 			for _, item := range items {
 				if item.Location == 0 {
