@@ -158,6 +158,26 @@ func TestGapIsNeverSkipped(t *testing.T) {
 	h.expectError(getTime(21), "lacks some changes")
 }
 
+func TestWriterContinuesChangesThatLagBehindFullBackups(t *testing.T) {
+	h := newHistory(t)
+	expectEnd := func(second int) {
+		t.Helper()
+		fulls, err := h.listFiles(t.Context(), fullDirectory, "")
+		requireNoError(t, err)
+		if position, _, err := h.findEndOfChanges(t.Context(), fulls); position != getCut(second).cursor {
+			t.Errorf("got the cursor %s and the error %v, expected that of second %d", position, err, second)
+		}
+	}
+	h.putFull(2)
+	h.putFull(20)
+	expectEnd(2)
+	h.putRanges(0, 5, 10)
+	h.putFull(30)
+	expectEnd(10)
+	h.putRanges(10, 25, 35)
+	expectEnd(35)
+}
+
 func TestExpiryKeepsWhatLaterTimesNeed(t *testing.T) {
 	h := newHistory(t)
 	for _, second := range []int{0, 12, 24} {

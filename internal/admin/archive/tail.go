@@ -29,6 +29,7 @@ type tail struct {
 	pendingBytes           int
 	lastCutAt              time.Time // of the last file
 	gapEnd                 string    // the cursor to which the tail has last skipped
+	lastFullCursor         string    // when the Writer started
 }
 
 type queuedCut struct {
@@ -98,7 +99,11 @@ func (t *tail) writeThrough(ctx context.Context, next queuedCut) error {
 			}
 		}
 		page, err := t.feed.ReadPage(ctx, &wire.ReadFeedRequest{After: t.readPosition, IsComplete: true})
-		if errors.Is(err, txn.ErrCursorExpired) {
+		if errors.Is(err, txn.ErrCursorExpired) && t.readPosition < t.lastFullCursor {
+			t.Report("the cluster has dropped changes that were not archived, so the times from then to the last full backup cannot be restored")
+			t.skipTo(t.lastFullCursor)
+			continue
+		} else if errors.Is(err, txn.ErrCursorExpired) {
 			return t.skipToPresent(ctx)
 		} else if err != nil {
 			return err
@@ -130,6 +135,10 @@ func (t *tail) writeFile(ctx context.Context, end cut) error {
 	return nil
 }
 
+func (t *tail) skipTo(cursor string) {
+	t.position, t.readPosition, t.gapEnd, t.pending, t.pendingBytes = cursor, cursor, cursor, nil, 0
+}
+
 // skipToPresent leaves a gap in the archive, which a new full backup ends.
 func (t *tail) skipToPresent(ctx context.Context) error {
 	present, err := t.takeCut(ctx)
@@ -137,8 +146,7 @@ func (t *tail) skipToPresent(ctx context.Context) error {
 		return err
 	}
 	t.Report("the cluster has dropped changes that were not archived, so the times since then cannot be restored; starting a full backup")
-	t.position, t.readPosition, t.pending, t.pendingBytes = present.cursor, present.cursor, nil, 0
-	t.gapEnd = present.cursor
+	t.skipTo(present.cursor)
 	select {
 	case t.fullRequests <- struct{}{}:
 	default:

@@ -91,7 +91,7 @@ func (w *Writer) findStart(ctx context.Context) (_ *tail, lastFull file, _ error
 	} else if len(files) > 0 {
 		lastFull = files[len(files)-1]
 	}
-	changes, err := w.Archive.listFiles(ctx, changesDirectory, lastFull.cursor)
+	position, changes, err := w.Archive.findEndOfChanges(ctx, files)
 	if err != nil {
 		return nil, lastFull, err
 	}
@@ -110,7 +110,7 @@ func (w *Writer) findStart(ctx context.Context) (_ *tail, lastFull file, _ error
 		}
 		w.Report("enabled the change feed, which each server keeps on its disk; `qgraph changes enable` sets its limits")
 	}
-	t := &tail{Writer: w, cuts: make(chan queuedCut, maxQueuedCutCount), position: findEnd(lastFull.cursor, changes)}
+	t := &tail{Writer: w, cuts: make(chan queuedCut, maxQueuedCutCount), position: position, lastFullCursor: lastFull.cursor}
 	if lastFull.cursor == "" {
 		first, err := w.takeCut(ctx)
 		if t.position = first.cursor; err != nil {
@@ -127,6 +127,19 @@ func checkSameCluster(archived, connected uint64) error {
 		return fmt.Errorf("the archive belongs to cluster %016x, and this is cluster %016x; choose another directory or prefix", archived, connected)
 	}
 	return nil
+}
+
+// findEndOfChanges returns the files of changes after the last of fulls that any follow, and the cursor that they reach.
+// That precedes later full backups if the last Writer stopped while it lagged.
+func (a *Archive) findEndOfChanges(ctx context.Context, fulls []file) (position string, changes []file, err error) {
+	if len(fulls) == 0 {
+		fulls = []file{{}}
+	}
+	for index := len(fulls) - 1; index >= 0 && len(changes) == 0 && err == nil; index-- {
+		changes, err = a.listFiles(ctx, changesDirectory, fulls[index].cursor)
+		position = findEnd(fulls[index].cursor, changes)
+	}
+	return position, changes, err
 }
 
 // findEnd returns the cursor that files reach from position without a gap.
