@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -110,6 +111,8 @@ func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
 	if report.ClusterVersion != 1 || report.Servers[0].Version != 1 || report.Servers[1].Version != wire.BinaryVersion {
 		t.Fatalf("after the rollback of s1:\n%s", report.FormatText())
 	}
+	// s1 forwards the released steps of a snapshot to upgraded leaders, which cannot take them.
+	expectReleaseFailure(t, "has been upgraded", "backup", filepath.Join(t.TempDir(), "backup"), "--address", servers[0].address)
 	restartWith(newBinary, 0)
 	restartWith(newBinary, 4)
 	waitForLatestVersion(t, servers.listAddresses()...)
