@@ -66,3 +66,25 @@ func TestVerifyFindsAPlantedDifferenceAndADanglingReference(t *testing.T) {
 	rebuildServer()
 	expectLines(true, " 0 shards differ")
 }
+
+func TestVerifyDoesNotFetchTheObjectsThatReferencesLeadTo(t *testing.T) {
+	const documentBytes, referrerCount = 500_000, 32
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 1, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: 64})
+	requireNoError(t, connectTo(t, local, 0).Update(newStepContext(t), func(tx *qgraph.Tx) error {
+		err := tx.Put("document", make([]byte, documentBytes))
+		for index := range referrerCount {
+			err = errors.Join(err, tx.Put(formatTruckKey(index), nil, qgraph.Ref{Label: "manual", Key: "document"}))
+		}
+		return err
+	}))
+	countSentBytes := func() uint64 {
+		report, err := local.GetStatus(newStepContext(t))
+		requireNoError(t, err)
+		return report.Servers[0].Counters["bytes_sent"]
+	}
+	previousBytes := countSentBytes()
+	expectSuccess(t, "verify", formatAddressFlag(local))
+	if sentBytes := countSentBytes() - previousBytes; sentBytes < documentBytes || sentBytes > 4*documentBytes {
+		t.Errorf("the server sent %d bytes during verify, expected the document of %d bytes about once", sentBytes, documentBytes)
+	}
+}

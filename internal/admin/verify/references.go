@@ -71,7 +71,7 @@ func collectReferences(items []*wire.Item) (map[string][]string, error) {
 // findAbsentKeys reads keys through server, and returns those without an object in ascending order.
 func (v *verifier) findAbsentKeys(ctx context.Context, view *clusterView, server uint32, keys []string) (absent []string, err error) {
 	for len(keys) > 0 {
-		read := &wire.Request_Read{Read: &wire.ReadRequest{Keys: keys[:min(len(keys), pageObjectCount)], SkipsCache: true}}
+		read := &wire.Request_Read{Read: &wire.ReadRequest{Keys: keys[:min(len(keys), pageObjectCount)], SkipsCache: true, OmitsContent: true}}
 		response, err := v.call(ctx, view, server, &wire.Request{Operation: read, IsBackground: true})
 		if err != nil {
 			return nil, err

@@ -1377,6 +1377,8 @@ type ReadRequest struct {
 	ThroughSessionServer bool `protobuf:"varint,13,opt,name=through_session_server,json=throughSessionServer,proto3" json:"through_session_server,omitempty"`
 	// The client will not cache the items, so it needs no invalidations for them.
 	SkipsCache bool `protobuf:"varint,11,opt,name=skips_cache,json=skipsCache,proto3" json:"skips_cache,omitempty"`
+	// The items only tell which objects exist, and have no content.
+	OmitsContent bool `protobuf:"varint,170,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"`
 	// Hints, encoded as Item.location: empty or one per key, and that of the transaction's previous read.
 	Locations      []uint32 `protobuf:"varint,7,rep,packed,name=locations,proto3" json:"locations,omitempty"`
 	NearbyLocation uint32   `protobuf:"varint,8,opt,name=nearby_location,json=nearbyLocation,proto3" json:"nearby_location,omitempty"`
@@ -1480,6 +1482,13 @@ func (x *ReadRequest) GetThroughSessionServer() bool {
 func (x *ReadRequest) GetSkipsCache() bool {
 	if x != nil {
 		return x.SkipsCache
+	}
+	return false
+}
+
+func (x *ReadRequest) GetOmitsContent() bool {
+	if x != nil {
+		return x.OmitsContent
 	}
 	return false
 }
@@ -2013,7 +2022,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04self\x18\x02 \x01(\rR\x04self\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\rR\aleaders\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\rR\breplicas\x12#\n" +
-	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\x81\x04\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\"\xa7\x04\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
 	"\bcounters\x18\x02 \x03(\tR\bcounters\x12,\n" +
@@ -2025,7 +2034,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"timeout_ms\x18\x0e \x01(\rR\ttimeoutMs\x124\n" +
 	"\x16through_session_server\x18\r \x01(\bR\x14throughSessionServer\x12\x1f\n" +
 	"\vskips_cache\x18\v \x01(\bR\n" +
-	"skipsCache\x12\x1c\n" +
+	"skipsCache\x12$\n" +
+	"\romits_content\x18\xaa\x01 \x01(\bR\fomitsContent\x12\x1c\n" +
 	"\tlocations\x18\a \x03(\rR\tlocations\x12'\n" +
 	"\x0fnearby_location\x18\b \x01(\rR\x0enearbyLocation\x12\"\n" +
 	"\ris_for_update\x18n \x01(\bR\visForUpdate\x12'\n" +

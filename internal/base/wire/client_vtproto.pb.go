@@ -545,6 +545,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.TimeoutMs = m.TimeoutMs
 	r.ThroughSessionServer = m.ThroughSessionServer
 	r.SkipsCache = m.SkipsCache
+	r.OmitsContent = m.OmitsContent
 	r.NearbyLocation = m.NearbyLocation
 	r.IsForUpdate = m.IsForUpdate
 	if rhs := m.Keys; rhs != nil {
@@ -1817,6 +1818,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		}
 	}
 	if this.IsForUpdate != that.IsForUpdate {
+		return false
+	}
+	if this.OmitsContent != that.OmitsContent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3498,6 +3502,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitsContent {
+		i--
+		if m.OmitsContent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.IsForUpdate {
 		i--
 		if m.IsForUpdate {
@@ -4736,6 +4752,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.IsForUpdate {
+		n += 3
+	}
+	if m.OmitsContent {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8979,6 +8998,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForUpdate = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsContent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsContent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14023,6 +14062,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsForUpdate = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsContent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsContent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1718,6 +1718,7 @@ type Failure struct {
 	IsTotalOutage       bool        `protobuf:"varint,17,opt,name=is_total_outage,json=isTotalOutage,proto3" json:"is_total_outage,omitempty"`                      // with CODE_UNAVAILABLE: this server reaches no leader of any shard
 	RefusedCallNonces   []uint64    `protobuf:"fixed64,140,rep,packed,name=refused_call_nonces,json=refusedCallNonces,proto3" json:"refused_call_nonces,omitempty"` // with CODE_RETRY: these calls of a Prepare can never get a vote
 	IsSaturated         bool        `protobuf:"varint,15,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`                              // with CODE_OVERLOADED: the overload has lasted, so clients should start less work
+	ConcernsOnlyResults bool        `protobuf:"varint,170,opt,name=concerns_only_results,json=concernsOnlyResults,proto3" json:"concerns_only_results,omitempty"`   // with CODE_OVERLOADED: the leader still accepts attempts without large results of calls
 	IsQueueFull         bool        `protobuf:"varint,16,opt,name=is_queue_full,json=isQueueFull,proto3" json:"is_queue_full,omitempty"`                            // with CODE_OVERLOADED: a hot object's queue has no room, but the read has time to come again
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -1861,6 +1862,13 @@ func (x *Failure) GetRefusedCallNonces() []uint64 {
 func (x *Failure) GetIsSaturated() bool {
 	if x != nil {
 		return x.IsSaturated
+	}
+	return false
+}
+
+func (x *Failure) GetConcernsOnlyResults() bool {
+	if x != nil {
+		return x.ConcernsOnlyResults
 	}
 	return false
 }
@@ -2073,7 +2081,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\tprincipal\x18\xac\x01 \x01(\tR\tprincipal\x12*\n" +
 	"\x10returns_versions\x18\x8d\x01 \x01(\bR\x0freturnsVersions\x12$\n" +
 	"\rcontended_key\x18\x8e\x01 \x01(\tR\fcontendedKeyB\x12\n" +
-	"\x10_retaining_shard\"\xe9\x05\n" +
+	"\x10_retaining_shard\"\x9e\x06\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.qgraph.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -2092,7 +2100,8 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x14unreachable_replicas\x18\x06 \x03(\v2\x18.qgraph.wire.v1.EndpointR\x13unreachableReplicas\x12&\n" +
 	"\x0fis_total_outage\x18\x11 \x01(\bR\risTotalOutage\x12/\n" +
 	"\x13refused_call_nonces\x18\x8c\x01 \x03(\x06R\x11refusedCallNonces\x12!\n" +
-	"\fis_saturated\x18\x0f \x01(\bR\visSaturated\x12\"\n" +
+	"\fis_saturated\x18\x0f \x01(\bR\visSaturated\x123\n" +
+	"\x15concerns_only_results\x18\xaa\x01 \x01(\bR\x13concernsOnlyResults\x12\"\n" +
 	"\ris_queue_full\x18\x10 \x01(\bR\visQueueFull\"G\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +

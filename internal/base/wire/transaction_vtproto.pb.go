@@ -581,6 +581,7 @@ func (m *Failure) CloneVT() *Failure {
 	r.UniqueViolation = m.UniqueViolation.CloneVT()
 	r.IsTotalOutage = m.IsTotalOutage
 	r.IsSaturated = m.IsSaturated
+	r.ConcernsOnlyResults = m.ConcernsOnlyResults
 	r.IsQueueFull = m.IsQueueFull
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
@@ -1584,6 +1585,9 @@ func (this *Failure) EqualVT(that *Failure) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ConcernsOnlyResults != that.ConcernsOnlyResults {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3133,6 +3137,18 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConcernsOnlyResults {
+		i--
+		if m.ConcernsOnlyResults {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.RefusedCallNonces) > 0 {
 		for iNdEx := len(m.RefusedCallNonces) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -4065,6 +4081,9 @@ func (m *Failure) SizeVT() (n int) {
 	}
 	if len(m.RefusedCallNonces) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RefusedCallNonces)*8)) + len(m.RefusedCallNonces)*8
+	}
+	if m.ConcernsOnlyResults {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8266,6 +8285,26 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedCallNonces", wireType)
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcernsOnlyResults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConcernsOnlyResults = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12656,6 +12695,26 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedCallNonces", wireType)
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcernsOnlyResults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConcernsOnlyResults = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -67,7 +67,7 @@ func (r *ReadRequest) CopyOptions() *ReadRequest {
 // SetOptions copies everything but the keys and counters from other.
 func (r *ReadRequest) SetOptions(other *ReadRequest) {
 	r.Mode, r.Transaction, r.Priority, r.HoldMs, r.IsForUpdate = other.Mode, other.Transaction, other.Priority, other.HoldMs, other.IsForUpdate
-	r.TimeoutMs, r.SkipsCache = other.TimeoutMs, other.SkipsCache
+	r.TimeoutMs, r.SkipsCache, r.OmitsContent = other.TimeoutMs, other.SkipsCache, other.OmitsContent
 	r.ReferentLabels, r.ReferentPositions = other.ReferentLabels, other.ReferentPositions
 }
 

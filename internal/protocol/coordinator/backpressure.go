@@ -16,7 +16,8 @@ type backpressure struct {
 }
 
 func (t *Table) recordRefusal(reply *wire.VoteReply) {
-	if latency := t.process.RecentSyncLatency; latency >= timeouts.Poll && reply.Failure.Code == wire.Code_CODE_OVERLOADED {
+	isShardOverloaded := reply.Failure.Code == wire.Code_CODE_OVERLOADED && !reply.Failure.ConcernsOnlyResults
+	if latency := t.process.RecentSyncLatency; latency >= timeouts.Poll && isShardOverloaded {
 		t.backpressure = backpressure{reply.Shard, t.process.Now + min(latency, timeouts.Stall)}
 	}
 }

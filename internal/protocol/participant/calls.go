@@ -42,8 +42,10 @@ func (l *leader) hasRoomForResults(calls []*wire.CallRecord) bool {
 func (l *leader) checkCalls(r *request) bool {
 	calls := r.prepare.Part.Calls
 	if !l.hasRoomForResults(calls) {
-		l.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED,
-			"the results of recent calls fill their share of the memory of server %d", l.executor.Process.Server))
+		failure := wire.NewFailure(wire.Code_CODE_OVERLOADED,
+			"the results of recent calls fill their share of the memory of server %d", l.executor.Process.Server)
+		failure.ConcernsOnlyResults = true
+		l.refuse(r, failure)
 		return false
 	}
 	var refusedNonces []uint64

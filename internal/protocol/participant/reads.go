@@ -136,6 +136,9 @@ func (l *leader) buildItems(r *request) (items []*wire.Item, redirects []*wire.R
 		if counter == "" && r.message.Read.IsForUpdate && (r.lockOwner.Transaction != 0 || item.Hot) {
 			l.showPreparedWrite(o, item)
 		}
+		if r.message.Read.OmitsContent {
+			item.Content = nil
+		}
 		items = append(items, item)
 		if responseBytes += len(item.Content); responseBytes > maxResponseBytes {
 			break
