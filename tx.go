@@ -54,7 +54,8 @@ type ScanOptions struct {
 // transaction with ErrInvalid.
 //
 // Keys are non-empty UTF-8 and do not start with a NUL byte. A failed read ends the run, and a
-// refused write prevents the commit, even if the function ignores the error.
+// refused write prevents the commit, even if the function ignores the error. A read with a bad
+// argument has failed; one that returns ErrNotFound has not.
 type Tx txn.Tx
 
 func (tx *Tx) unwrap() *txn.Tx { return (*txn.Tx)(tx) }

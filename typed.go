@@ -1,6 +1,8 @@
 package qgraph
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -36,6 +38,7 @@ func PutJSON(tx *Tx, key string, value any, refs ...Ref) error {
 
 // ModifyJSON decodes an object's value, lets modify change it, and writes the changes back. It keeps all
 // that modify did not change: the references, members that T lacks at any depth, and the digits of numbers.
+// modify may call AddRef and RemoveRef on key. If it replaces or deletes the value through tx, the error is ErrInvalid.
 // In an interface value, an integer whose magnitude is 2^53 or more is a json.Number, not a float64.
 //
 // If modify moves or removes array elements, their unknown members follow them by the field "id", or else
@@ -61,10 +64,14 @@ func ModifyJSON[T any](tx *Tx, key string, modify func(*T) error) error {
 	if err != nil {
 		return refuseEncoding(tx, key, "JSON", err)
 	}
-	if object, err = tx.Get(key); err != nil { // modify may have called AddRef or RemoveRef
+	current, err := tx.Get(key) // modify may have called AddRef or RemoveRef
+	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
-	return tx.Put(key, data, object.Refs...)
+	if !current.Exists || !bytes.Equal(current.Value, object.Value) {
+		return refuseWrite(tx, key, fmt.Errorf("%w: the function of ModifyJSON has written or deleted the value of its own key %q", ErrInvalid, key))
+	}
+	return tx.Put(key, data, current.Refs...)
 }
 
 // DecodeProto decodes the value of object into message. It returns ErrNotFound if the object is absent.

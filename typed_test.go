@@ -176,3 +176,16 @@ func TestModifyJSONKeepsReferencesThatModifyAdds(t *testing.T) {
 	})
 	requireEqual(t, f.get(key).Refs, []qgraph.Ref{ref})
 }
+
+func TestModifyJSONRefusesToOverwriteAValueThatModifyWrites(t *testing.T) {
+	f := newFixture(t)
+	key := f.formatKey("a")
+	f.put(key, "1")
+	for _, write := range []func(*qgraph.Tx) error{incrementNumber(key), func(tx *qgraph.Tx) error { return tx.Delete(key) }} {
+		requireError(t, f.Update(f.ctx, func(tx *qgraph.Tx) error {
+			_ = qgraph.ModifyJSON(tx, key, func(*int) error { return write(tx) })
+			return nil
+		}), qgraph.ErrInvalid)
+	}
+	requireEqual(t, string(f.get(key).Value), "1")
+}

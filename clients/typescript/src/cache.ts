@@ -30,7 +30,7 @@ export class Cache {
 
   constructor(capacityBytes: number) {
     this.#slots = new LRUCache({
-      maxSize: Math.max(capacityBytes, 1),
+      maxSize: Math.min(Math.max(Math.floor(capacityBytes), 1), Number.MAX_SAFE_INTEGER),
       sizeCalculation: ({ item }) => slotOverheadBytes + (item ? 2 * item.key.length + item.content.length : 0),
     });
   }
@@ -50,6 +50,11 @@ export class Cache {
 
   drop(key: string): void {
     this.#slots.delete(hashKey(key));
+  }
+
+  /** Removes the copy of key, and keeps its hints. */
+  invalidateCopy(key: string): void {
+    this.invalidate(hashKey(key), droppedVersion);
   }
 
   invalidate(hash: bigint, version: bigint): void {
@@ -88,7 +93,7 @@ export class Cache {
     const writes = operation.case === "commit" ? operation.value.parts.flatMap((part) => part.writes) : [];
     const changed = [...writes, ...(failure?.items ?? [])].map(({ key }) => key);
     for (const key of [...changed, ...(failure?.staleKeys ?? [])]) {
-      this.invalidate(hashKey(key), droppedVersion);
+      this.invalidateCopy(key);
     }
     this.#storeRedirects(failure?.redirects ?? redirects);
   }

@@ -10,7 +10,7 @@ import * as wire from "./wire.js";
 import { addToPart, type Change, listGroupChanges } from "./writes.js";
 import type { WriteSet } from "./writeset.js";
 
-const finalCodes = [wire.Code.BOUND, wire.Code.NOT_FOUND, wire.Code.TOO_LARGE, wire.Code.UNIQUE_VIOLATION, wire.Code.PERMISSION_DENIED];
+const finalCodes = [wire.Code.BOUND, wire.Code.NOT_FOUND, wire.Code.TOO_LARGE, wire.Code.UNIQUE_VIOLATION, wire.Code.PERMISSION_DENIED, wire.Code.INVALID];
 
 /** One run, or the runs of a batch. */
 export interface Committable {

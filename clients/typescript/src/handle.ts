@@ -1,5 +1,5 @@
 import { create } from "@bufbuild/protobuf";
-import { BoundError, hasCode, leftBatchSignal, QGraphError, waitSignal } from "./errors.js";
+import { BoundError, leftBatchSignal, QGraphError, waitSignal } from "./errors.js";
 import { encodeJson, modifyJsonText } from "./json.js";
 import { checkCount, checkKey, checkName, checkPrefix, checkText, compareKeys, encodeText, findPrefixEnd, findShard, isSystemKey, limits, quote } from "./keyspace.js";
 import { decodeItem, encodeContent, GraphObject, newNotFoundError, type Ref } from "./object.js";
@@ -11,6 +11,11 @@ import type { ScanOptions, Transaction, TraverseOptions } from "./transaction.js
 import * as wire from "./wire.js";
 import { applyChange, type Bounds, type Change, hidesOperation, replacesBody, withAdd, withContent, withGroup, withRefEdit } from "./writes.js";
 import type { WriteSet } from "./writeset.js";
+
+function checkKeys(name: string, keys: readonly string[]): void {
+  if (!Array.isArray(keys)) throw new QGraphError("invalid", `${name} is of type ${typeof keys}, expected an array`);
+  for (const key of keys) checkKey(key);
+}
 
 /** The Transaction that the function of a scope receives. */
 export class TransactionHandle implements Transaction {
@@ -25,38 +30,43 @@ export class TransactionHandle implements Transaction {
   }
 
   async get(key: string): Promise<GraphObject> {
-    checkKey(key);
+    this.#checkRead(() => checkKey(key));
     return this.#trackRead((scope) => this.#loadExisting(scope, key));
   }
 
   async getJson<T>(key: string): Promise<T> {
-    checkKey(key);
+    this.#checkRead(() => checkKey(key));
     return this.#trackRead(async (scope) => (await this.#loadExisting(scope, key)).json<T>());
   }
 
   async getMany<const Keys extends readonly string[]>(keys: Keys) {
-    if (!Array.isArray(keys)) throw new QGraphError("invalid", `keys is of type ${typeof keys}, expected an array`);
-    keys.forEach(checkKey);
+    this.#checkRead(() => checkKeys("keys", keys));
     const objects = await this.#read(keys.length, (writes) => this.#loadObjects(writes, keys));
     return objects as { -readonly [Index in keyof Keys]: GraphObject };
   }
 
   async getCounter(key: string, counter: string): Promise<bigint> {
-    checkKey(key);
-    checkName("counter name", counter, limits.counterNameBytes);
+    this.#checkRead(() => {
+      checkKey(key);
+      checkName("counter name", counter, limits.counterNameBytes);
+    });
     return this.#trackRead(async ({ writes }) => {
       const change = writes.getChange(key);
       const loadValue = async () => (change?.clearsCounters ? 0n : (await this.#reads.loadOne({ key, counter })).counterValue);
       const value = (await this.#run.read(1, loadValue)) + (change?.adds?.get(counter)?.delta ?? 0n);
       if (value === BigInt.asIntN(64, value)) return value;
-      throw new BoundError(key, counter, `counter ${quote(counter)} of ${quote(key)} overflows int64`);
+      throw (this.#run.runError ??= new BoundError(key, counter, `counter ${quote(counter)} of ${quote(key)} overflows int64`));
     });
   }
 
-  async scan(prefix: string, { after = "", limit = Infinity }: ScanOptions = {}): Promise<GraphObject[]> {
-    checkPrefix(prefix);
-    checkText("after", after, limits.keyBytes);
-    checkCount("limit", limit);
+  async scan(prefix: string, options: ScanOptions = {}): Promise<GraphObject[]> {
+    const { after, limit } = this.#checkRead(() => {
+      const { after = "", limit = Infinity } = options;
+      checkPrefix(prefix);
+      checkText("after", after, limits.keyBytes);
+      checkCount("limit", limit);
+      return { after, limit };
+    });
     return this.#read(1, async (writes) => {
       let objects: GraphObject[] = [];
       const end = findPrefixEnd(prefix);
@@ -75,15 +85,16 @@ export class TransactionHandle implements Transaction {
   }
 
   async query(query: Query): Promise<Page> {
+    let encoded = this.#checkRead(() => encodeQuery(query));
     const { limit = Infinity, keysOnly } = query;
-    let encoded = encodeQuery(query);
     return this.#trackRead(async ({ writes }) => {
       const page: Page = { keys: [], objects: [], cursor: "" };
       while (page.keys.length < limit) {
         const { keys, cursor } = await this.#readQuery(writes, encoded);
         [page.keys, page.cursor] = [page.keys.concat(keys), cursor];
         if (page.keys.length > limits.readObjects) {
-          throw new QGraphError("too_large", `the query has over ${limits.readObjects} results; set limit, and read each page in a transaction of its own`);
+          const message = `the query has over ${limits.readObjects} results; set limit, and read each page in a transaction of its own`;
+          throw (this.#run.runError ??= new QGraphError("too_large", message));
         }
         if (cursor === "") break;
         encoded = { ...encoded, cursor, limit: encoded.limit && encoded.limit - BigInt(keys.length) };
@@ -94,14 +105,18 @@ export class TransactionHandle implements Transaction {
   }
 
   async count(query: Query): Promise<number> {
-    const encoded = { ...encodeQuery(query), countsOnly: true };
+    const encoded = { ...this.#checkRead(() => encodeQuery(query)), countsOnly: true };
     return this.#trackRead(async ({ writes }) => (query.limit === 0 ? 0 : Number((await this.#readQuery(writes, encoded)).count)));
   }
 
-  async traverse(roots: readonly string[], { labels = [], depth = 1, limit = Infinity }: TraverseOptions = {}): Promise<GraphObject[]> {
-    roots.forEach(checkKey);
-    checkCount("depth", depth);
-    checkCount("limit", limit);
+  async traverse(roots: readonly string[], options: TraverseOptions = {}): Promise<GraphObject[]> {
+    const { labels, depth, limit } = this.#checkRead(() => {
+      const { labels = [], depth = 1, limit = Infinity } = options;
+      checkKeys("roots", roots);
+      checkCount("depth", depth);
+      checkCount("limit", limit);
+      return { labels, depth, limit };
+    });
     // The walk runs here, so that it respects own writes. One request prefetches what is not local, or
     // as the first read of a view the whole walk, which then needs no validation.
     return this.#read(1, async (writes) => {
@@ -144,14 +159,19 @@ export class TransactionHandle implements Transaction {
   }
 
   async modifyJson<T>(key: string, modify: (value: T) => T | void): Promise<void> {
-    checkKey(key);
+    this.#checkRead(() => checkKey(key));
     return this.#trackRead(async (scope) => {
       await this.#run.read(1, () => this.#loadObjects(scope.writes, [key]));
       scope.checkRunning();
       // No await follows, so concurrent modifications of one key each see the previous one's result.
-      const value = encodeText(modifyJsonText(this.#buildObject(scope.writes, key).text(), modify));
-      const { refs } = this.#buildObject(scope.writes, key); // modify may have called addRef or removeRef
-      this.#modify(key, (change) => withContent(key, change, value, refs), scope);
+      const text = this.#buildObject(scope.writes, key).text();
+      const encode = modifyJsonText(text, modify);
+      const current = this.#buildObject(scope.writes, key); // modify may have called addRef or removeRef
+      const update = (change: Change) => {
+        if (current.exists && current.text() === text) return withContent(key, change, encodeText(encode()), current.refs);
+        throw new QGraphError("invalid", `the function of modifyJson has written or deleted the value of its own key ${quote(key)}`);
+      };
+      this.#modify(key, update, scope);
     });
   }
 
@@ -179,6 +199,16 @@ export class TransactionHandle implements Transaction {
     return this.#scope.findCaller("nest").nest((scope) => body(new TransactionHandle(this.#run, scope)), body.length > 0);
   }
 
+  /** Runs check on the arguments of a read. Its failure ends the run. */
+  #checkRead<T>(check: () => T): T {
+    try {
+      return check();
+    } catch (error) {
+      this.#run.runError ??= error;
+      throw error;
+    }
+  }
+
   #trackRead<T>(read: (scope: Scope) => Promise<T>): Promise<T> {
     const scope = this.#scope.findCaller("read");
     return scope.trackRead(() => read(scope));
@@ -188,17 +218,11 @@ export class TransactionHandle implements Transaction {
     return this.#trackRead(({ writes }) => this.#run.read(itemCount, () => load(writes)));
   }
 
-  /** As any invalid argument, an invalid query does not end the run. */
-  async #readQuery(writes: WriteSet, query: wire.Query): Promise<wire.QueryResult> {
-    const outcome = await this.#run.read(1, async () => {
+  #readQuery(writes: WriteSet, query: wire.Query): Promise<wire.QueryResult> {
+    return this.#run.read(1, async () => {
       const queryWrites = writes.byteCount === 0 ? [] : await this.#listQueryWrites(writes, query);
-      return this.#reads.readQuery(query, queryWrites).catch((error: unknown) => {
-        if (hasCode(error, "invalid")) return error as QGraphError;
-        throw error;
-      });
+      return this.#reads.readQuery(query, queryWrites);
     });
-    if (outcome instanceof QGraphError) throw outcome;
-    return outcome;
   }
 
   /** Returns the writes that may change the result of query (H10). An index needs the whole content of an edited object. */

@@ -117,22 +117,24 @@ export function encodeJson(value: unknown): string {
   return new Encoder().encodeDocument(value);
 }
 
-/** Returns text with the changes that modify makes to its value, in place or by returning a new one. */
-export function modifyJsonText(text: string, modify: (value: never) => unknown): string {
+/** Calls modify, which changes the value of text in place or returns a new one. The result returns the changed text, or throws. */
+export function modifyJsonText(text: string, modify: (value: never) => unknown): () => string {
   const encoder = new Encoder();
   const root = parseSource(text, encoder.nodes);
   const baseline = encoder.encodeDocument(root.value, root);
   const result = modify(root.value as never);
-  let modified = encoder.encodeDocument(root.value, root);
-  if (result instanceof Promise) throw new QGraphError("invalid", "the function of modifyJson must not be async");
-  if (result !== undefined && !Object.is(result, root.value)) {
-    // The result of `(value) => value.count++` or `(value) => value.list.sort()` must not replace the value.
-    const isSameKind = isContainer(result) && Array.isArray(result) === Array.isArray(root.value);
-    if (isContainer(root.value) && (modified !== baseline || !isSameKind || encoder.nodes.has(result))) {
-      const expectation = "change its argument and return nothing, or return a changed copy";
-      throw new QGraphError("invalid", `the function of modifyJson must ${expectation}`);
+  return () => {
+    let modified = encoder.encodeDocument(root.value, root);
+    if (result instanceof Promise) throw new QGraphError("invalid", "the function of modifyJson must not be async");
+    if (result !== undefined && !Object.is(result, root.value)) {
+      // The result of `(value) => value.count++` or `(value) => value.list.sort()` must not replace the value.
+      const isSameKind = isContainer(result) && Array.isArray(result) === Array.isArray(root.value);
+      if (isContainer(root.value) && (modified !== baseline || !isSameKind || encoder.nodes.has(result))) {
+        const expectation = "change its argument and return nothing, or return a changed copy";
+        throw new QGraphError("invalid", `the function of modifyJson must ${expectation}`);
+      }
+      modified = encoder.encodeDocument(result, root);
     }
-    modified = encoder.encodeDocument(result, root);
-  }
-  return modified === baseline ? text : modified;
+    return modified === baseline ? text : modified;
+  };
 }

@@ -135,6 +135,7 @@ export class ReadSet {
   async load(names: ItemName[], bypassCache = false): Promise<void> {
     const { stats, isReadOnly, requester } = this.state;
     const missing = new Map<string, ItemName>();
+    this.#checkSize(names);
     this.#loadCount++;
     for (const name of names) {
       const id = getItemId(name);
@@ -145,10 +146,11 @@ export class ReadSet {
       else missing.set(id, name);
       if (name.counter === "") stats[item && !this.#prefetched.has(id) ? "cacheHits" : "cacheMisses"]++;
     }
-    this.#checkSize(missing.size);
     if (missing.size === 0) return;
     const options = isReadOnly ? undefined : { isForUpdate: true, transaction: this.#lock?.id };
-    for (const item of await requester.readItems([...missing.values()], options)) {
+    const fetched = await requester.readItems([...missing.values()], options);
+    this.#checkSize(fetched); // concurrent reads may have added items
+    for (const item of fetched) {
       if (!this.items.has(getItemId(item))) this.#addItem(item);
     }
   }
@@ -194,6 +196,7 @@ export class ReadSet {
     if (isFirstPage && this.scans.length < limits.lockedScans) this.scans.push({ shard, start, end, limit: Math.min(limit, limits.keysPerRead) });
     const localPage = (viewRun?.set ?? this.#lock)?.scanPage(shard, start, end, limit);
     const { items, range } = localPage ?? (await this.state.requester.scan(shard, start, end, limit));
+    this.#checkSize(items);
     this.ranges.push({ shard, range });
     if (viewRun && !localPage) {
       viewRun.newRanges.push({ shard, range });
@@ -210,7 +213,6 @@ export class ReadSet {
       this.scannedKeys.add(item.key);
       this.state.stats.cacheMisses++;
     }
-    this.#checkSize(0);
     if (isOutdated) {
       this.state.requester.conflictCount++;
       await viewRun?.validate(); // the rerun needs a consistent set
@@ -219,9 +221,15 @@ export class ReadSet {
     return { keys: items.map((item) => item.key), end: range.end };
   }
 
-  #checkSize(addedCount: number): void {
-    const count = this.items.size + addedCount;
+  /** Must precede the addition of names, so that a run that has exceeded the limit can still be validated. */
+  #checkSize(names: readonly ItemName[]): void {
+    if (this.items.size + names.length <= limits.readObjects) return;
+    const count = this.items.size + new Set(names.map(getItemId).filter((id) => !this.items.has(id))).size;
     if (count > limits.readObjects) throw new QGraphError("too_large", `the transaction reads ${count} objects; the limit is ${limits.readObjects}`);
+  }
+
+  dropCachedCopies(): void {
+    for (const { key } of this.items.values()) this.sessionServer.cache.invalidateCopy(key);
   }
 
   buildParts(): PartBuilder {

@@ -37,6 +37,10 @@ export class Router {
 
   constructor(options: ClientOptions) {
     if (!options.urls?.length) throw new QGraphError("invalid", "urls is empty: expected at least one server's HTTP address");
+    for (const name of ["cacheBytes", "timeoutMs", "pingTimeoutMs"] as const) {
+      const value = options[name] ?? 0;
+      if (typeof value !== "number" || Number.isNaN(value)) throw new QGraphError("invalid", `${name} is ${typeof value} ${String(value)}, expected a number`);
+    }
     this.#options = options;
     this.#seedUrls = options.urls.map(normalizeUrl);
     this.#urls = [...this.#seedUrls];

@@ -18,6 +18,11 @@ const waitBackoff = { firstMs: 20, limitMs: 1000 };
 /** The value of an idempotency record that the servers have yet to date. A longer one marks a cancelled key. */
 const undatedRecord = new Uint8Array([0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff]);
 
+/** Reports whether runError was caused by the arguments of a read. */
+function isRefusedRead(runError: unknown): boolean {
+  return runError instanceof TypeError || hasCode(runError, "permission_denied", "too_large", "invalid", "bound");
+}
+
 /** Runs one transaction function until it commits or fails for good. */
 export class Runner<T> implements TransactionState {
   readonly id = drawRandom() | 1n;
@@ -62,7 +67,11 @@ export class Runner<T> implements TransactionState {
     if (error === grantSignal) return;
     if (this.member) this.#leaveBatch(this.member, run, error);
     else if (error === waitSignal) return this.requester.waitWithoutSlot(this.#waitForChange(run.reads));
-    else if (error !== conflictSignal) throw error;
+    else if (error !== conflictSignal) {
+      // A stale copy may have named the unavailable key, and would otherwise fail every later transaction too.
+      if (hasCode(error, "unavailable")) run.reads.dropCachedCopies();
+      throw error;
+    }
     this.locker.releaseLock();
     try {
       if (this.locker.shouldLockAfterConflict()) await this.locker.requestLock();
@@ -121,8 +130,8 @@ export class Runner<T> implements TransactionState {
       result = await run.execute(this.body);
     } catch (error) {
       const { runError } = run;
-      if (runError && (this.member || !hasCode(runError, "permission_denied"))) throw runError;
-      // The error, or the denied key, may be the result of a stale read (S8).
+      if (runError && (this.member || !isRefusedRead(runError))) throw runError;
+      // The error, or the arguments of the refused read, may be the result of a stale read (S8).
       await this.#validateRun(run);
       if (runError) throw runError;
       // Here, PendingError would claim that this transaction may commit.

@@ -44,6 +44,7 @@ const (
 	OperationUseVersion                   // no fields; the function asks for a provisional version, or for its clock
 	OperationQuery                        // query -> cursor, keys
 	OperationCount                        // query -> count
+	OperationRefuseRead                   // message
 )
 
 // MinProvisionalVersion is above every committed version. The versions from it on belong to writes of earlier calls that

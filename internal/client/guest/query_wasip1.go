@@ -2,7 +2,9 @@ package guest
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"unicode/utf8"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 )
@@ -33,8 +35,12 @@ func sendQuery(operation funcabi.Operation, query *Query) (funcabi.Decoder, erro
 	var values []string
 	for _, value := range append([]any{query.Start, query.End}, query.Equal...) {
 		text, err := json.Marshal(value)
+		if original, isString := value.(string); isString && !utf8.ValidString(original) {
+			err = errors.New("the string is not valid UTF-8")
+		}
 		if err != nil {
-			return funcabi.Decoder{}, fmt.Errorf("%w: encode a value of the query as JSON: %w", ErrInvalid, err)
+			beginRequest(funcabi.OperationRefuseRead, fmt.Sprintf("%v: encode a value of the query as JSON: %v", ErrInvalid, err))
+			return sendRequest()
 		}
 		values = append(values, string(text))
 	}

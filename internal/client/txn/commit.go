@@ -157,7 +157,7 @@ func (t *Tx) commit() error {
 
 // handleRefusal never returns nil.
 func (t *Tx) handleRefusal(failure *wire.Failure, sentAt time.Duration) error {
-	if dependsOnState(failure) || failure.Code == wire.Code_CODE_PERMISSION_DENIED {
+	if dependsOnState(failure) || failure.Code == wire.Code_CODE_PERMISSION_DENIED || failure.Code == wire.Code_CODE_INVALID {
 		// The function may have chosen the refused operation because of a stale read.
 		return t.validateResult(ConvertFailure(t.hideUnreadableKey(failure)))
 	}

@@ -125,11 +125,8 @@ func (t *Tx) GetCounter(key, counter string) (int64, error) {
 		return 0, err
 	}
 	defer t.endCall()
-	if err := cmp.Or(t.checkKey(key), t.endRunOnError(t.checkReadRight(key))); err != nil {
-		return 0, err
-	}
-	if err := checkCounterName(counter); err != nil {
-		return 0, err
+	if err := cmp.Or(t.checkKey(key), t.checkReadRight(key), checkCounterName(counter)); err != nil {
+		return 0, t.endRunOnError(err)
 	}
 	e := &t.entries[t.findOrAddEntry(key)]
 	value := int64(0)
@@ -143,7 +140,7 @@ func (t *Tx) GetCounter(key, counter string) (int64, error) {
 	if index := e.change.findAdd(counter); index >= 0 {
 		var exact bool
 		if value, exact = addSaturating(value, e.change.adds[index].Delta); !exact {
-			return 0, NewBoundError(key, counter, "counter %q of %q overflows int64", counter, key)
+			return 0, t.endRunOnError(NewBoundError(key, counter, "counter %q of %q overflows int64", counter, key))
 		}
 	}
 	return value, nil

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -129,6 +128,9 @@ func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) er
 				return err
 			}
 		default:
+			if errors.Is(err, ErrUnavailable) {
+				t.dropUnvalidatedCopies()
+			}
 			return err
 		}
 	}
@@ -229,11 +231,21 @@ func (t *Tx) validateResult(result error) error {
 	return result
 }
 
-// hasRefusedRead reports whether a right or a limit has ended the run, and its read set is small enough to validate.
-// The function may have taken the refused key from a stale copy, or from a prepared value that never commits (C2).
+// hasRefusedRead reports whether the arguments of a read have ended the run. The function may have taken them from a
+// stale copy, or from a prepared value that never commits (C2).
 func (t *Tx) hasRefusedRead() bool {
-	isRefused := errors.Is(t.runError, ErrPermissionDenied) || errors.Is(t.runError, ErrTooLarge)
-	return isRefused && t.readObjects <= keyspace.MaxReadObjects
+	err := t.runError
+	return errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrTooLarge) || errors.Is(err, ErrInvalid) || errors.Is(err, ErrBound)
+}
+
+// dropUnvalidatedCopies follows ErrUnavailable, which must be returned without a validation. A stale copy may have
+// named the unavailable key, and would otherwise fail every later transaction too.
+func (t *Tx) dropUnvalidatedCopies() {
+	for i := range t.entries {
+		if e := &t.entries[i]; e.source == sourceCache {
+			t.sessionServer.Cache.drop(e.hash)
+		}
+	}
 }
 
 // beginRun resets the state of the previous run.

@@ -218,7 +218,7 @@ func TestIntermediateValidationIsLinear(t *testing.T) {
 			validatedCount += len(part.Reads)
 		}
 	}
-	if !errors.Is(err, ErrTooLarge) || validatedCount == 0 || validatedCount > 2*keyspace.MaxReadObjects {
+	if !errors.Is(err, ErrTooLarge) || validatedCount == 0 || validatedCount > 3*keyspace.MaxReadObjects { // two for the doublings, one for the error
 		t.Fatalf("got %v after validating %d reads", err, validatedCount)
 	}
 }

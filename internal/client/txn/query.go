@@ -79,18 +79,21 @@ func (t *Tx) Query(query Query) (page Page, err error) {
 // PrefetchQuery is Tx.Query without Page.Objects. Unless query.KeysOnly is set, their read normally needs no request.
 func PrefetchQuery(t *Tx, query Query) (page Page, err error) {
 	encoded, err := EncodeQuery(query)
-	for err == nil {
-		var result *wire.QueryResult
-		if result, err = t.readQuery(encoded); err != nil {
-			break
+	if err != nil {
+		return Page{}, t.RefuseRead(err)
+	}
+	for {
+		result, err := t.readQuery(encoded)
+		if err != nil {
+			return Page{}, err
 		}
 		page.Keys, page.Cursor = slices.Grow(page.Keys, len(result.Keys)), strings.Clone(result.Cursor)
 		for _, key := range result.Keys {
 			page.Keys = append(page.Keys, strings.Clone(key))
 		}
 		if len(page.Keys) > keyspace.MaxReadObjects {
-			return Page{}, fmt.Errorf("%w: the query has over %d results; set Query.Limit, and read each page in a transaction of its own",
-				ErrTooLarge, keyspace.MaxReadObjects)
+			return Page{}, t.RefuseRead(fmt.Errorf(
+				"%w: the query has over %d results; set Query.Limit, and read each page in a transaction of its own", ErrTooLarge, keyspace.MaxReadObjects))
 		}
 		if page.Cursor == "" || len(page.Keys) == query.Limit {
 			return page, nil
@@ -98,14 +101,13 @@ func PrefetchQuery(t *Tx, query Query) (page Page, err error) {
 		encoded = encoded.CloneVT()
 		encoded.Cursor, encoded.Limit = page.Cursor, uint64(max(query.Limit-len(page.Keys), 0))
 	}
-	return Page{}, err
 }
 
 // Count returns the number of results of query, without reading them.
 func (t *Tx) Count(query Query) (int, error) {
 	encoded, err := EncodeQuery(query)
 	if err != nil {
-		return 0, err
+		return 0, t.RefuseRead(err)
 	}
 	encoded.CountsOnly = true
 	result, err := t.readQuery(encoded)
@@ -122,9 +124,7 @@ func (t *Tx) readQuery(query *wire.Query) (*wire.QueryResult, error) {
 	answered := t.view.set.queries.byName[name]
 	if answered == nil {
 		result, err := t.fetchQuery(query)
-		if errors.Is(err, ErrInvalid) { // as any invalid argument, it does not end the run
-			return nil, err
-		} else if err != nil {
+		if err != nil {
 			return nil, t.endRunOnError(err)
 		}
 		if answered = (&answeredQuery{name, query, result.Query}); result.IsAtomic {

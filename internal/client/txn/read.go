@@ -38,7 +38,7 @@ func (t *Tx) readInto(objects []Object, keys []string) error {
 	defer t.endCall()
 	for _, key := range keys {
 		if err := t.checkKey(key); err != nil {
-			return err
+			return t.endRunOnError(err)
 		}
 	}
 	return t.endRead(t.loadObjects(objects, keys))
@@ -48,7 +48,6 @@ func (t *Tx) readInto(objects []Object, keys []string) error {
 func (t *Tx) loadObjects(objects []Object, keys []string) (err error) {
 	t.readCount += len(keys) - 1
 	indexes, missing := make([]int, 0, 8), make([]int, 0, 8)
-	loadedCount := 0
 	for _, key := range keys {
 		if err := t.checkReadRight(key); err != nil {
 			return err
@@ -57,17 +56,11 @@ func (t *Tx) loadObjects(objects []Object, keys []string) (err error) {
 	}
 	for _, index := range indexes {
 		if e := &t.entries[index]; e.source == sourceNone && (!e.change.replacesBody() || e.change.isInherited) {
-			loadedCount++
-			if !t.loadLocalBody(e) {
-				e.source, missing = sourceRequested, append(missing, index)
-			}
+			e.source, missing = sourceRequested, append(missing, index)
 		}
 	}
-	if loadedCount > 0 {
-		if err := t.countReadObjects(loadedCount); err != nil {
-			return err
-		}
-		if err := t.fetchBodies(missing); err != nil {
+	if len(missing) > 0 {
+		if err := t.loadBodies(missing); err != nil {
 			return err
 		}
 		if err := t.refreshOutdatedCopies(); err != nil {
@@ -80,6 +73,24 @@ func (t *Tx) loadObjects(objects []Object, keys []string) (err error) {
 		}
 	}
 	return nil
+}
+
+// loadBodies adds the entries with the given indexes to the read set, or none if that would exceed its limit. It
+// overwrites indexes.
+func (t *Tx) loadBodies(indexes []int) error {
+	if err := t.countReadObjects(len(indexes)); err != nil {
+		for _, index := range indexes {
+			t.entries[index].source = sourceNone
+		}
+		return err
+	}
+	missing := indexes[:0]
+	for _, index := range indexes {
+		if e := &t.entries[index]; !t.loadLocalBody(e) {
+			e.source, missing = sourceRequested, append(missing, index)
+		}
+	}
+	return t.fetchBodies(missing)
 }
 
 // findLocalBody looks in the prefetched items and the cache. A stale copy would waste an advisory lock, so a

@@ -19,6 +19,13 @@ type ScanOptions struct {
 	Limit int
 }
 
+func (o ScanOptions) check() error {
+	if o.Limit < 0 {
+		return fmt.Errorf("%w: ScanOptions.Limit is %d, expected 0 or more", ErrInvalid, o.Limit)
+	}
+	return checkText("ScanOptions.After", o.After, keyspace.MaxKeyBytes)
+}
+
 // CheckPrefix returns an error unless all keys with prefix are on one shard.
 func CheckPrefix(prefix string, allowSystemKeys bool) error {
 	if _, found := keyspace.FindTag(prefix); !found {
@@ -33,14 +40,8 @@ func (t *Tx) Scan(prefix string, options ScanOptions) ([]Object, error) {
 		return nil, err
 	}
 	defer t.endCall()
-	if err := CheckPrefix(prefix, t.options.AllowSystemKeys); err != nil {
-		return nil, err
-	}
-	if err := checkText("ScanOptions.After", options.After, keyspace.MaxKeyBytes); err != nil {
-		return nil, err
-	}
-	if options.Limit < 0 {
-		return nil, fmt.Errorf("%w: ScanOptions.Limit is %d, expected 0 or more", ErrInvalid, options.Limit)
+	if err := cmp.Or(CheckPrefix(prefix, t.options.AllowSystemKeys), options.check()); err != nil {
+		return nil, t.endRunOnError(err)
 	}
 	limit := options.Limit
 	if limit == 0 {
@@ -95,10 +96,16 @@ func (t *Tx) callScan(request *wire.ScanRequest) (*wire.Response, error) {
 // scanPage returns the objects from request.Start up to end, merged with the run's own writes.
 func (t *Tx) scanPage(request *wire.ScanRequest) (objects []Object, end string, err error) {
 	response := cmp.Or(t.view.set.scanPage(request), t.lock.scanPage(request))
-	if response == nil {
+	isLocal := response != nil
+	if !isLocal {
 		if response, err = t.callScan(request); err != nil {
 			return nil, "", err
 		}
+	}
+	if err := t.countReadObjects(t.countUnreadItems(response.Items)); err != nil {
+		return nil, "", err
+	}
+	if !isLocal {
 		t.needsValidation, t.newRanges = true, append(t.newRanges, shardRange{request.Shard, response.Range})
 	}
 	end = response.Range.End
@@ -129,6 +136,15 @@ func (t *Tx) scanPage(request *wire.ScanRequest) (objects []Object, end string, 
 	return objects, end, nil
 }
 
+func (t *Tx) countUnreadItems(items []*wire.Item) (count int) {
+	for _, item := range items {
+		if index, found := t.findEntry(item.Key); !found || !t.entries[index].hasBody() {
+			count++
+		}
+	}
+	return count
+}
+
 // recordScannedItems returns the entry index of each item, or errConflict if the run has read
 // another version of one.
 func (t *Tx) recordScannedItems(items []*wire.Item) ([]int, error) {
@@ -146,8 +162,8 @@ func (t *Tx) recordScannedItems(items []*wire.Item) ([]int, error) {
 		e.returned = true
 	}
 	t.stats.CacheMisses += addedCount
-	if err := t.countReadObjects(addedCount); err != nil || !isOutdated {
-		return indexes, err
+	if !isOutdated {
+		return indexes, nil
 	}
 	t.retries.conflictCount++
 	if t.options.ReadOnly { // the rerun needs a consistent set

@@ -59,12 +59,13 @@ func (t *Tx) Traverse(traversal Traversal) ([]Object, error) {
 	}
 	defer t.endCall()
 	if traversal.Depth < 0 || traversal.Limit < 0 {
-		return nil, fmt.Errorf("%w: Traversal has Depth %d and Limit %d, expected 0 or more", ErrInvalid, traversal.Depth, traversal.Limit)
+		return nil, t.endRunOnError(
+			fmt.Errorf("%w: Traversal has Depth %d and Limit %d, expected 0 or more", ErrInvalid, traversal.Depth, traversal.Limit))
 	}
 	w := walk{Traversal: traversal, visited: map[string]struct{}{}}
 	for _, key := range traversal.Roots {
 		if err := t.checkKey(key); err != nil {
-			return nil, err
+			return nil, t.endRunOnError(err)
 		}
 		w.enqueue(key)
 	}

@@ -180,6 +180,15 @@ func (t *Tx) endRunOnError(err error) error {
 	return err
 }
 
+// RefuseRead records that a read failed with cause, which ends the run, and returns the error.
+func (t *Tx) RefuseRead(cause error) error {
+	if err := t.beginCall(); err != nil {
+		return err
+	}
+	defer t.endCall()
+	return t.endRunOnError(cause)
+}
+
 // beginRead is beginCall for a read. It validates the read set at doubling intervals, so that a loop
 // over inconsistent copies ends (S8) and the total work stays linear.
 func (t *Tx) beginRead() (err error) {
@@ -216,10 +225,13 @@ func (t *Tx) weighReads() int {
 	return max(t.callCount, t.readCount-t.readObjects, t.readObjects/objectsPerUnit)
 }
 
+// countReadObjects must precede the addition of count objects to the read set, so that a run that has exceeded the
+// limit can still be validated.
 func (t *Tx) countReadObjects(count int) error {
-	if t.readObjects += count; t.readObjects > keyspace.MaxReadObjects {
-		return fmt.Errorf("%w: the transaction reads %d objects; the limit is %d", ErrTooLarge, t.readObjects, keyspace.MaxReadObjects)
+	if total := t.readObjects + count; total > keyspace.MaxReadObjects {
+		return fmt.Errorf("%w: the transaction reads %d objects; the limit is %d", ErrTooLarge, total, keyspace.MaxReadObjects)
 	}
+	t.readObjects += count
 	return nil
 }
 

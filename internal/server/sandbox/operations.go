@@ -16,6 +16,8 @@ func (r *run) executeOperation(
 	switch operation {
 	case funcabi.OperationWait:
 		return tx.Wait()
+	case funcabi.OperationRefuseRead:
+		return tx.RefuseRead(decodeRefusal(request))
 	case funcabi.OperationTraverse:
 		r.objects, err = tx.Traverse(txn.Traversal{
 			Roots: request.ReadStrings(), Labels: request.ReadStrings(),
@@ -59,10 +61,13 @@ func executeKeyOperation(
 	case funcabi.OperationSetGroup:
 		return tx.SetGroup(key, request.ReadString())
 	case funcabi.OperationRefuseWrite:
-		message := truncateMessage(request.ReadString())
-		return tx.RefuseWrite(key, &funcabi.Error{Code: funcabi.CodeInvalid, Message: message, Cause: txn.ErrInvalid})
+		return tx.RefuseWrite(key, decodeRefusal(request))
 	}
 	return fmt.Errorf("%w: this server does not support the function's operation %d", txn.ErrInvalid, operation)
+}
+
+func decodeRefusal(request *funcabi.Decoder) error {
+	return &funcabi.Error{Code: funcabi.CodeInvalid, Message: truncateMessage(request.ReadString()), Cause: txn.ErrInvalid}
 }
 
 // decodeQuery takes the values as JSON texts: the start, the end, and those of the equal fields.

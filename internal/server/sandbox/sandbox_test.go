@@ -54,6 +54,8 @@ func TestFailureHasItsCodeAndCommitsNothing(t *testing.T) {
 		{"absent", "not_found", `key "absent"`, qgraph.ErrNotFound},
 		{"large result", "too_large", "65537 bytes", qgraph.ErrTooLarge},
 		{"repeated key", "too_large", "reads more than", qgraph.ErrTooLarge},
+		{"ignored query", "invalid", "not valid UTF-8", qgraph.ErrInvalid},
+		{"ignored read", "invalid", "key is empty", qgraph.ErrInvalid},
 		{"wait", "invalid", "has read nothing", qgraph.ErrInvalid},
 		{"tagged group", "invalid", "cannot have a group", qgraph.ErrInvalid},
 		{"panic", function.CodePanic, "samplefunctions.go:", nil},

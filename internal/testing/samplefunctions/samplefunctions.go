@@ -104,6 +104,14 @@ var failures = map[string]func(tx *qgraph.Tx, result *[]byte) error{
 		_, err := tx.Scan("{large}", qgraph.ScanOptions{})
 		return err
 	},
+	"ignored query": func(tx *qgraph.Tx, _ *[]byte) error {
+		_, _ = tx.Query(qgraph.Query{Start: "\xff"})
+		return nil
+	},
+	"ignored read": func(tx *qgraph.Tx, _ *[]byte) error {
+		_, _ = tx.Get("")
+		return nil
+	},
 	"wait":         func(tx *qgraph.Tx, _ *[]byte) error { return tx.Wait() },
 	"tagged group": func(tx *qgraph.Tx, _ *[]byte) error { return tx.SetGroup("{tag}", "group") },
 	"large result": func(_ *qgraph.Tx, result *[]byte) error {
