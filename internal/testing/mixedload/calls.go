@@ -118,7 +118,7 @@ func (r *run) runNested(rollsBack bool, function func() error) error {
 		}
 		return errFunction
 	})
-	if errors.Is(err, errFunction) {
+	if errors.Is(err, errFunction) && !errors.Is(err, txn.ErrInvalid) {
 		r.hasWrites, err = hadWrites, nil
 	}
 	if err == nil {

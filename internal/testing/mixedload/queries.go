@@ -78,7 +78,7 @@ func (r *run) readPage(query txn.Query, operation model.Query) (cursor string, e
 		page, err = r.tx.Query(query)
 	}
 	if errors.Is(err, txn.ErrInvalid) && r.load.indexes.mayLackIndex(query) {
-		return "", nil
+		return "", fmt.Errorf("%w: %w", errFunction, err) // the run has ended, and its reads must be validated
 	} else if err != nil {
 		return "", err
 	}
