@@ -56,7 +56,8 @@ func newClusterCommand() *cobra.Command {
 		Short: "Declare servers lost for good",
 		Long: "Declare servers lost for good. Their replicas are rebuilt at once, and shards stop waiting for them.\n" +
 			"This cannot be undone: a forgotten server never runs again with its data directory.\n" +
-			"It takes effect once most of the cluster's servers run.",
+			"It takes effect once most of the cluster's servers run, and a majority of each shard's replicas\n" +
+			"run with their data.",
 		Args: cobra.MinimumNArgs(1),
 	}, (*clusterOperation).forgetServers)
 	addSubcommand(&cobra.Command{
@@ -174,7 +175,8 @@ func (o *clusterOperation) forgetServers(ctx context.Context, names []string) er
 		}
 		format := "forgot %s; `qgraph cluster wait` follows the rebuild of its replicas\n"
 		if server := layout.FindServerByName(name); server != nil && !layout.IsForgotten(server.Id) {
-			format = "%s will be forgotten once most servers run, unless it runs by then or a shard needs it\n"
+			format = "%s is not forgotten yet, so keep its data directory. It will be once most servers and most " +
+				"replicas of each shard run, unless it runs by then or a shard needs it\n"
 		}
 		if _, err := fmt.Fprintf(o.output, format, name); err != nil {
 			return err

@@ -19,7 +19,7 @@ const (
 	healthPollInterval = 20 * time.Millisecond
 )
 
-// addHealthHandlers adds the checks of this server alone. The gateway serves /restartz, which asks every server.
+// addHealthHandlers adds the checks of this server. The gateway serves /restartz, which checks every shard.
 func (s *Server) addHealthHandlers(mux *http.ServeMux) {
 	mux.HandleFunc("GET /livez", s.serveLiveness)
 	mux.Handle("GET /readyz", s.newReadinessHandler(describeMissingRoutes))
@@ -106,5 +106,8 @@ func (s *Server) describeUnfinishedCatchUp(layout *wire.Layout, status *wire.Nod
 	if s.functions.IsLoading() {
 		return "the server is loading the deployed functions"
 	}
-	return describeMissingVotes(layout, status)
+	if reason := describeMissingVotes(layout, status); reason != "" {
+		return reason
+	}
+	return s.describeAwaitingShards(layout, status)
 }

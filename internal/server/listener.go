@@ -71,9 +71,11 @@ func (s *Server) serveConnection(
 		s.audit.RecordDenial(audit.Actor{Principal: principal.Name, Address: conn.RemoteAddr().String()}, failure.Message)
 		return failure
 	}
+	// A server that refused status requests at its limits would count as down, and be replaced.
+	isMaintenance := hello.IsMaintenance && principal.Admin
 	if hello.Peer != nil || principal.HasServerCertificate() {
 		slot.Release() // maxInternalDescriptorCount covers it
-	} else if err := slot.Pin(); err != nil {
+	} else if err := slot.Pin(); err != nil && !isMaintenance { // an unpinned slot can be evicted
 		s.metrics.refusedConnections.Add(1)
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %s: %v", s.config.Name, err)
 	}
@@ -81,14 +83,15 @@ func (s *Server) serveConnection(
 		s.closeOnRevocation(conn)
 		return s.acceptPeer(ctx, conn, hello.Peer)
 	}
-	return s.serveClient(ctx, conn, principal, hello.IsMaintenance && principal.Admin)
+	return s.serveClient(ctx, conn, principal, isMaintenance)
 }
 
 func (s *Server) serveClient(
 	ctx context.Context, conn *transport.Conn, principal *auth.Principal, isMaintenance bool,
 ) *wire.Failure {
 	defer s.metrics.connections.Add(-1)
-	if s.metrics.connections.Add(1) > int64(s.config.MaxConnections) && !principal.HasServerCertificate() {
+	isOverLimit := s.metrics.connections.Add(1) > int64(s.config.MaxConnections)
+	if isOverLimit && !isMaintenance && !principal.HasServerCertificate() {
 		s.metrics.refusedConnections.Add(1)
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %s is at its limit of %d connections", s.config.Name, s.config.MaxConnections)
 	}

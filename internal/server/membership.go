@@ -55,7 +55,7 @@ func (s *Server) startController(ctx context.Context) {
 	}
 	store := &controller.ClientStore{ShardCount: uint32(len(s.GetLayout().Shards)), GetSession: s.getMaintenanceSession}
 	running := controller.New(controller.Config{
-		Self: self, Node: s, Store: store, Network: &transport.Pool{GetOptions: s.getPeerOptions},
+		Self: self, Node: s, Store: store, Network: &transport.Pool{IsMaintenance: true, GetOptions: s.getPeerOptions},
 		ReplaceAfter: s.config.ReplaceAfter, Logger: s.logger,
 		ForgetState: s.loadForgetState(), SaveForgetState: s.saveForgetState,
 	})

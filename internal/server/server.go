@@ -54,6 +54,7 @@ type Server struct {
 	fail         context.CancelCauseFunc // stops the server with an error
 	tasks        sync.WaitGroup
 	maintenance  maintenanceSession
+	voteSurvey   voteSurvey
 
 	isNew            bool // the directory had no identity at process start
 	hasMemberAddress bool // isAtMemberAddress held at process start, so the other servers can dial the listener
@@ -232,6 +233,7 @@ func (s *Server) startServices(lifetime context.Context, stop <-chan struct{}) {
 		}
 	})
 	s.startController(ctx)
+	s.tasks.Go(func() { s.runVoteSurvey(ctx) })
 	s.startIdempotencyCollector(ctx)
 	s.tasks.Go(func() { s.runIndexTasks(ctx) })
 	for _, service := range s.config.Services {

@@ -69,7 +69,14 @@ func TestOnlyOneOfTwoConcurrentForgetsSucceeds(t *testing.T) {
 	if (failures[0] == nil) == (failures[1] == nil) || !strings.Contains(messages[0]+messages[1], "without a quorum") {
 		t.Fatalf("got errors %v and messages %q, expected one success and one refusal", failures, messages)
 	}
-	applyToServers(t, local.Resume, 0, 1, 2)
+	// Both accepted requests are deferred, since only two replicas of shard 0 answer.
+	kept, forgotten := 1, 2
+	if failures[0] == nil {
+		kept, forgotten = 2, 1
+	}
+	applyToServers(t, local.Resume, kept)
+	waitUntilBalanced(t, local, 5)
+	applyToServers(t, local.Resume, 0, forgotten)
 	waitUntilBalanced(t, local, 5)
 }
 

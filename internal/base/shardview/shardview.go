@@ -4,6 +4,7 @@
 package shardview
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -18,9 +19,12 @@ type Shard struct {
 	Holders  []uint32              // the servers that report a replica, ascending
 	Replicas []*wire.ReplicaStatus // parallel to Holders
 	Leader   uint32                // 0 if no server reports that it leads
-	// Latest is the leader's replica, or else the one with the longest log. It is nil if Replicas is empty.
+	// Latest is the leader's replica, or else Newest. Both are nil if Replicas is empty.
 	Latest *wire.ReplicaStatus
+	// Newest is the replica that would win an election. A deposed leader may still report that it leads.
+	Newest *wire.ReplicaStatus
 
+	layout        *wire.Layout
 	statuses      Statuses
 	relayedVoters []uint32
 }
@@ -29,7 +33,7 @@ type Shard struct {
 func Collect(layout *wire.Layout, statuses Statuses) []Shard {
 	shards := make([]Shard, len(layout.Shards))
 	for number, set := range layout.Shards {
-		shards[number] = Shard{Desired: set.Servers, statuses: statuses}
+		shards[number] = Shard{Desired: set.Servers, layout: layout, statuses: statuses}
 	}
 	for _, server := range layout.Servers {
 		for _, replica := range statuses[server.Id].GetReplicas() {
@@ -50,13 +54,30 @@ func Collect(layout *wire.Layout, statuses Statuses) []Shard {
 func (s *Shard) addReplica(server uint32, replica *wire.ReplicaStatus) {
 	s.Holders = append(s.Holders, server)
 	s.Replicas = append(s.Replicas, replica)
+	if s.Newest == nil || compareLogs(replica, s.Newest) > 0 {
+		s.Newest = replica
+	}
 	switch {
 	// Statuses differ in age, so two servers may report that they lead.
 	case replica.IsLeader && (s.Leader == 0 || replica.AppliedIndex >= s.Latest.AppliedIndex):
 		s.Leader, s.Latest = server, replica
-	case s.Latest == nil || s.Leader == 0 && replica.LastIndex > s.Latest.LastIndex:
-		s.Latest = replica
+	case s.Leader == 0:
+		s.Latest = s.Newest
 	}
+}
+
+// compareLogs orders replicas as an election does. A replaced replica may have a long suffix that was never chosen.
+func compareLogs(a, b *wire.ReplicaStatus) int {
+	ballotOrder := 0
+	if a.LastBallot != nil && b.LastBallot != nil {
+		ballotOrder = CompareBallots(a.LastBallot, b.LastBallot)
+	}
+	return cmp.Or(ballotOrder, cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
+}
+
+// CompareBallots orders ballots by round, and then by incarnation. Either may be nil.
+func CompareBallots(a, b *wire.Ballot) int {
+	return cmp.Or(cmp.Compare(a.GetRound(), b.GetRound()), cmp.Compare(a.GetIncarnation(), b.GetIncarnation()))
 }
 
 // FindReplica returns the replica that server reports, or nil.

@@ -1190,6 +1190,7 @@ type ReplicaStatus struct {
 	Configuration       *Configuration         `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	ConfigurationChosen bool                   `protobuf:"varint,6,opt,name=configuration_chosen,json=configurationChosen,proto3" json:"configuration_chosen,omitempty"`
 	LastIndex           uint64                 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastBallot          *Ballot                `protobuf:"bytes,30,opt,name=last_ballot,json=lastBallot,proto3" json:"last_ballot,omitempty"` // of the entry at last_index; a server of version 1 omits it
 	AppliedIndex        uint64                 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	WaitingFor          []uint32               `protobuf:"varint,9,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`             // without a leader: the servers that do not answer
 	AccessCount         uint64                 `protobuf:"varint,120,opt,name=access_count,json=accessCount,proto3" json:"access_count,omitempty"`               // at the leader: objects read or written since its election
@@ -1284,6 +1285,13 @@ func (x *ReplicaStatus) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetLastBallot() *Ballot {
+	if x != nil {
+		return x.LastBallot
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetAppliedIndex() uint64 {
@@ -1528,7 +1536,7 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x10background_cores\x18\x04 \x01(\x01R\x0fbackgroundCores\x12\x1d\n" +
 	"\n" +
 	"top_client\x18\x05 \x01(\tR\ttopClient\x12(\n" +
-	"\x10top_client_cores\x18\x06 \x01(\x01R\x0etopClientCores\"\x84\x04\n" +
+	"\x10top_client_cores\x18\x06 \x01(\x01R\x0etopClientCores\"\xbd\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x19\n" +
@@ -1539,7 +1547,9 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\rconfiguration\x18\x05 \x01(\v2\x1d.qgraph.wire.v1.ConfigurationR\rconfiguration\x121\n" +
 	"\x14configuration_chosen\x18\x06 \x01(\bR\x13configurationChosen\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\a \x01(\x04R\tlastIndex\x12#\n" +
+	"last_index\x18\a \x01(\x04R\tlastIndex\x127\n" +
+	"\vlast_ballot\x18\x1e \x01(\v2\x16.qgraph.wire.v1.BallotR\n" +
+	"lastBallot\x12#\n" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12\x1f\n" +
 	"\vwaiting_for\x18\t \x03(\rR\n" +
 	"waitingFor\x12!\n" +
@@ -1609,11 +1619,12 @@ var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	18, // 15: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
 	12, // 16: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
 	9,  // 17: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 18: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_layout_proto_init() }

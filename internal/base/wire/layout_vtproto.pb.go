@@ -471,6 +471,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.Configuration = m.Configuration.CloneVT()
 	r.ConfigurationChosen = m.ConfigurationChosen
 	r.LastIndex = m.LastIndex
+	r.LastBallot = m.LastBallot.CloneVT()
 	r.AppliedIndex = m.AppliedIndex
 	r.AccessCount = m.AccessCount
 	r.TransferredBytes = m.TransferredBytes
@@ -1300,6 +1301,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.IsDamaged != that.IsDamaged {
+		return false
+	}
+	if !this.LastBallot.EqualVT(that.LastBallot) {
 		return false
 	}
 	if len(this.LaggingVoters) != len(that.LaggingVoters) {
@@ -2624,6 +2628,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.LastBallot != nil {
+		size, err := m.LastBallot.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.IsDamaged {
 		i--
 		if m.IsDamaged {
@@ -3351,6 +3367,10 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.IsDamaged {
 		n += 3
+	}
+	if m.LastBallot != nil {
+		l = m.LastBallot.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.LaggingVoters) > 0 {
 		l = 0
@@ -6918,6 +6938,42 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDamaged = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBallot", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastBallot == nil {
+				m.LastBallot = &Ballot{}
+			}
+			if err := m.LastBallot.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType == 0 {
 				var v uint32
@@ -10836,6 +10892,42 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDamaged = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBallot", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastBallot == nil {
+				m.LastBallot = &Ballot{}
+			}
+			if err := m.LastBallot.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 70:
 			if wireType == 0 {
 				var v uint32

@@ -37,12 +37,13 @@ func (c Caller) FetchLayout(ctx context.Context, addresses ...string) (*wire.Lay
 func (c Caller) fetchLayoutFrom(ctx context.Context, address string) (fetchedLayout, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	dialer := transport.Dialer{Token: c.Token, Options: c.Options, CheckWelcome: func(welcome *wire.Welcome) error {
+	dialer := transport.Dialer{Token: c.Token, IsMaintenance: true, Options: c.Options}
+	dialer.CheckWelcome = func(welcome *wire.Welcome) error {
 		if welcome.ClusterId == 0 {
 			return fmt.Errorf("%s: %w", address, ErrNoCluster)
 		}
 		return nil
-	}}
+	}
 	handshake, err := dialer.Dial(ctx, address)
 	if err != nil {
 		return fetchedLayout{}, err

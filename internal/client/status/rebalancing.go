@@ -51,10 +51,14 @@ func (r *Report) summarizeRebalancing(answers map[uint32]Answer) Rebalancing {
 			IsBalanced: plan.IsBalanced && !isOutdated && r.Shards.Healthy == r.Shards.Total,
 		}
 	}
+	isLeaving := func(id uint32) bool { return r.layout.FindServer(id).GetDraining() || r.layout.IsForgotten(id) }
 	for _, shard := range r.shards {
 		voters := shardview.ListServers(shard.Latest.GetConfiguration().GetVoters())
 		if len(placement.Subtract(voters, shard.Desired)) > 0 {
 			rebalancing.MovingShardCount++
+		}
+		if slices.ContainsFunc(slices.Concat(shard.ListNewestVoters(), shard.Desired), isLeaving) {
+			rebalancing.IsBalanced = false
 		}
 		rebalancing.LearnerCount += len(shard.Latest.GetLearners())
 		rebalancing.TransferredBytes += shard.Latest.GetTransferredBytes()

@@ -78,7 +78,7 @@ func (s Server) formatState() string {
 		state += ", degraded"
 	}
 	if s.IsForgetDeferred {
-		state += ", to be forgotten once most servers run"
+		state += ", to be forgotten once enough servers run"
 	}
 	if len(s.Relayed) > 0 {
 		state += ", reaches " + strings.Join(s.Relayed, ", ") + " only through other servers"

@@ -103,10 +103,9 @@ func (r *Report) CheckCanStop(names ...string) error {
 		}
 		stopped = append(stopped, server.Id)
 	}
-	isLost := func(quorum shardview.Quorum) bool { return quorum.CountSpareVoters(stopped...) < 0 }
 	lostCount := 0
 	for _, shard := range r.shards {
-		if shard.Leader == 0 || slices.ContainsFunc(shard.ListQuorums(), isLost) {
+		if !shard.IsAvailableWithout(stopped...) {
 			lostCount++
 		}
 	}

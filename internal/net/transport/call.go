@@ -10,12 +10,12 @@ import (
 // CallAdmin sends one request to the server at address on a connection of its own. If the server
 // answers with a Failure, the error is a *RefusedError.
 func CallAdmin(ctx context.Context, address, token string, options Options, request *wire.AdminRequest) (*wire.AdminResponse, error) {
-	conn, _, err := Dial(ctx, address, token, options)
+	handshake, err := Dialer{Token: token, IsMaintenance: true, Options: options}.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	defer conn.Close()
-	response, err := conn.Call(ctx, address, &wire.Request{Id: 1, Operation: &wire.Request_Admin{Admin: request}})
+	defer handshake.Close()
+	response, err := handshake.Conn.Call(ctx, address, &wire.Request{Id: 1, Operation: &wire.Request_Admin{Admin: request}})
 	if err != nil {
 		return nil, err
 	}

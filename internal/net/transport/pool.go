@@ -11,7 +11,8 @@ import (
 // Pool sends requests that may be repeated, and keeps one idle connection per address for the next.
 // It is safe for concurrent use.
 type Pool struct {
-	Token string
+	Token         string
+	IsMaintenance bool // see wire.Hello
 	// GetOptions returns the options of each new connection.
 	GetOptions func() Options
 
@@ -26,10 +27,12 @@ func (p *Pool) Call(ctx context.Context, address string, request *wire.Request) 
 	for {
 		isNew := conn == nil
 		if isNew {
-			var err error
-			if conn, _, err = Dial(ctx, address, p.Token, p.GetOptions()); err != nil {
+			dialer := Dialer{Token: p.Token, IsMaintenance: p.IsMaintenance, Options: p.GetOptions()}
+			handshake, err := dialer.Dial(ctx, address)
+			if err != nil {
 				return nil, err
 			}
+			conn = handshake.Conn
 		}
 		response, err := conn.Call(ctx, address, request)
 		if _, isRefused := errors.AsType[*RefusedError](err); err == nil || isRefused {

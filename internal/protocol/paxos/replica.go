@@ -127,6 +127,7 @@ func (r *Replica) GetStatus() *wire.ReplicaStatus {
 		Shard: r.shard, IsLeader: r.IsServing(), IsVoter: r.IsVoter(), Leader: r.leader,
 		Configuration: last.Configuration, ConfigurationChosen: last.index <= r.appliedIndex,
 		LastIndex: r.log.getLastIndex(), AppliedIndex: r.appliedIndex, IsDamaged: r.isAwaitingRepair(),
+		LastBallot: r.log.getLastBallot().Encode(),
 	}
 	if r.isLeader() {
 		for _, m := range r.proposer.members {

@@ -422,7 +422,7 @@ func TestForgettingNeedsTheConfigurationOfEveryShard(t *testing.T) {
 		"no replica answers":             {isRefused: true},
 		"a minority has an earlier set":  {holders: []uint32{6}, voters: []uint32{3, 6, 7}, isRefused: true},
 		"a majority has an earlier set":  {holders: []uint32{6, 7}, voters: []uint32{3, 6, 7}},
-		"a minority has the desired set": {holders: []uint32{4}, voters: []uint32{5, 4, 3}},
+		"a minority has the desired set": {holders: []uint32{4}, voters: []uint32{5, 4, 3}, isRefused: true},
 	} {
 		configuration, reports := &wire.Configuration{}, map[uint32]*wire.AdminResponse{}
 		for _, id := range test.voters {

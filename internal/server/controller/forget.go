@@ -19,8 +19,9 @@ import (
 // earlier addition. Only chosen sets enter a layout, and each contains the previous one, so the union that
 // gossip takes of two layouts' sets is a chosen set too.
 //
-// With no majority of the servers, another part of the cluster might be forgetting others. The request is
-// then deferred: the servers that answer store it, and propose it again until a majority answers.
+// With no majority of the servers, another part of the cluster might be forgetting others. And a server that
+// does not answer might have lost its disk. The request is then deferred: the servers that answer store it, and
+// propose it again once enough servers answer.
 
 // maxForgetBackoff is the longest wait after a ballot that another proposer has preempted.
 const maxForgetBackoff = 200 * time.Millisecond
@@ -28,7 +29,7 @@ const maxForgetBackoff = 200 * time.Millisecond
 var (
 	// errBallotObsolete means that the proposer must start a new ballot.
 	errBallotObsolete = errors.New("another ballot or a change of the servers has intervened")
-	errNoMajority     = errors.New("no majority of the servers answers")
+	errDeferred       = errors.New("too few servers answer")
 )
 
 // forgetServer declares a server lost for good. The resulting layout still has it as a member if the request
@@ -39,7 +40,7 @@ func (c *Controller) forgetServer(ctx context.Context, name string) (*wire.Layou
 	if err != nil {
 		return nil, err
 	}
-	if err := proposer.runBallots(ctx, server.Id); err != nil && !errors.Is(err, errNoMajority) {
+	if err := proposer.runBallots(ctx, server.Id); err != nil && !errors.Is(err, errDeferred) {
 		return nil, err
 	}
 	return c.Node.GetLayout(), nil
@@ -56,11 +57,11 @@ func (c *Controller) resumeCollection(ctx context.Context) {
 		_ = proposer.runBallots(ctx, 0) // the next call tries again
 	}
 	for _, id := range state.Deferred {
-		if !proposer.canReachMajority(ctx) && !isRunning(proposer.survey.reports, id) {
+		if proposer.isStillDeferred(ctx, id) {
 			continue
 		}
 		err := proposer.runBallots(ctx, id)
-		if errors.Is(err, errNoMajority) || errors.Is(err, ErrUnavailable) {
+		if errors.Is(err, errDeferred) || errors.Is(err, ErrUnavailable) {
 			continue
 		}
 		if err != nil {
@@ -87,68 +88,63 @@ func isUnfinished(layout *wire.Layout, accepted *wire.ForgetProposal) bool {
 	return accepted != nil && slices.Equal(accepted.Forgotten, layout.Forgotten)
 }
 
-// checkQuorums fails if a shard of the forgotten server would be left with more than F servers that
-// are forgotten or have lost its data, since no quorum could then ever form (S12). It also fails if the
-// shard would be left with damaged copies only.
-func checkQuorums(layout *wire.Layout, forgotten *wire.ServerInfo, reports map[uint32]*wire.AdminResponse) error {
-	shards := collectShards(layout, reports)
-	for number, shard := range shards {
-		mayHaveIntactCopy := func(id uint32) bool {
-			replica := shard.FindReplica(id)
-			return !layout.IsForgotten(id) && (!isRunning(reports, id) || replica != nil && !replica.IsDamaged)
-		}
-		for _, servers := range listReplicaSets(shard) {
-			if !slices.Contains(servers, forgotten.Id) {
-				continue
-			}
-			var lostNames []string
-			for _, id := range servers {
-				if layout.IsForgotten(id) || isRunning(reports, id) && !slices.Contains(shard.Holders, id) {
-					lostNames = append(lostNames, layout.FindServer(id).GetName())
-				}
-			}
-			if len(lostNames) > int(layout.FaultTolerance) {
-				return fmt.Errorf("forgetting %s would leave shard %d without a quorum for good, "+
-					"since %s hold %d of its %d replicas: start %s again, or restore a backup",
-					forgotten.Name, number, strings.Join(lostNames, ", "), len(lostNames), len(servers), forgotten.Name)
-			}
-			if !slices.ContainsFunc(servers, mayHaveIntactCopy) {
-				return fmt.Errorf("%s may have the last intact copy of shard %d: start it again, or restore a backup",
-					forgotten.Name, number)
-			}
+// checkQuorums returns nil if reports prove that each shard keeps a quorum without forgotten, which layout already
+// lists as such (S15). It returns errDeferred if that depends on servers that do not answer.
+func checkQuorums(layout *wire.Layout, forgotten *wire.ServerInfo, reports map[uint32]*wire.AdminResponse) (err error) {
+	for number, shard := range collectShards(layout, reports) {
+		switch shardErr := checkShardQuorum(layout, forgotten, number, shard); {
+		case errors.Is(shardErr, errDeferred):
+			err = shardErr
+		case shardErr != nil:
+			return shardErr
 		}
 	}
-	var names []string
-	for _, server := range layout.Servers {
-		if layout.IsForgotten(server.Id) {
-			names = append(names, server.Name)
+	return err
+}
+
+func checkShardQuorum(layout *wire.Layout, forgotten *wire.ServerInfo, number int, shard shardview.Shard) error {
+	isKnown := shard.IsConfigurationKnown(forgotten.Id)
+	// A shard without a leader may have begun a move of which only a silent voter has the entry.
+	if shard.Leader == 0 && (!isKnown || slices.ContainsFunc(shard.ListNewestVoters(), shard.IsSilent)) {
+		lost := slices.DeleteFunc(slices.Clone(shard.Desired), func(id uint32) bool { return !layout.IsForgotten(id) })
+		if err := checkLostCount(layout, forgotten, number, lost); err != nil {
+			return err
 		}
 	}
-	if number := slices.IndexFunc(shards, hasUnknownVoters); number >= 0 && len(names) > int(layout.FaultTolerance) {
-		return fmt.Errorf("forgetting %s might leave shard %d without a quorum for good: too few of its replicas answer "+
-			"to tell whether %s hold its majority; start its servers first", forgotten.Name, number, strings.Join(names, ", "))
+	if !isKnown && !shard.HasDesiredVoters() {
+		return errDeferred
+	}
+	if !slices.Contains(shard.ListNewestVoters(), forgotten.Id) && isKnown {
+		return nil
+	}
+	mayBeUndamaged := func(id uint32) bool { return shard.IsSilent(id) || shard.HasUndamagedReplica(id) }
+	for _, servers := range shard.ListNewestSides() {
+		lost := slices.DeleteFunc(slices.Clone(servers), func(id uint32) bool { return shard.IsSilent(id) || shard.IsHolder(id) })
+		if err := checkLostCount(layout, forgotten, number, lost); err != nil {
+			return err
+		}
+		if slices.Contains(servers, forgotten.Id) && !slices.ContainsFunc(servers, mayBeUndamaged) {
+			return fmt.Errorf("%s may have the last intact copy of shard %d: start it again, or restore a backup",
+				forgotten.Name, number)
+		}
+	}
+	if !shard.IsIntactWithout() {
+		return errDeferred
 	}
 	return nil
 }
 
-// hasUnknownVoters reports whether the shard may have a configuration that listReplicaSets lacks: one that is later
-// than those of the replicas that answer, and earlier than the desired set.
-func hasUnknownVoters(shard shardview.Shard) bool {
-	voters := shardview.ListServers(shard.Latest.GetConfiguration().GetVoters())
-	isDesired := len(placement.Subtract(shard.Desired, voters)) == 0
-	return shard.Leader == 0 && !isDesired && 2*len(placement.Subtract(voters, shard.Holders)) >= len(voters)
-}
-
-// listReplicaSets returns the sets of servers whose quorum the shard may need: both sides of its leader's
-// configuration or, without a leader, those of every replica's configuration and the desired set.
-func listReplicaSets(shard shardview.Shard) (sets [][]uint32) {
-	replicas := []*wire.ReplicaStatus{shard.Latest}
-	if shard.Leader == 0 {
-		replicas, sets = shard.Replicas, [][]uint32{shard.Desired}
+// checkLostCount fails if lost, the forgotten or empty servers of one replica set, include forgotten and are more
+// than F. No quorum could then ever form (S12).
+func checkLostCount(layout *wire.Layout, forgotten *wire.ServerInfo, number int, lost []uint32) error {
+	if len(lost) <= int(layout.FaultTolerance) || !slices.Contains(lost, forgotten.Id) {
+		return nil
 	}
-	for _, replica := range replicas {
-		sets = append(sets, shardview.ListServers(replica.Configuration.GetVoters()))
-		sets = append(sets, shardview.ListServers(replica.Configuration.GetOutgoing()))
+	var names []string
+	for _, id := range lost {
+		names = append(names, layout.FindServer(id).GetName())
 	}
-	return sets
+	return fmt.Errorf("forgetting %s would leave shard %d without a quorum for good, "+
+		"since %s hold %d of its %d replicas: start %s again, or restore a backup",
+		forgotten.Name, number, strings.Join(names, ", "), len(lost), layout.CountReplicas(), forgotten.Name)
 }

@@ -1,10 +1,10 @@
 package controller
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -41,7 +41,7 @@ func (a *forgetAcceptor) editState(edit func(*wire.ForgetState)) (*wire.ForgetSt
 // returns the resulting state, whose promise equals the proposal's ballot if the proposal was granted.
 func (c *Controller) HandleForgetProposal(proposal *wire.ForgetProposal) (*wire.ForgetState, error) {
 	return c.acceptor.editState(func(state *wire.ForgetState) {
-		if compareBallots(proposal.Ballot, state.Promise) < 0 {
+		if shardview.CompareBallots(proposal.Ballot, state.Promise) < 0 {
 			return
 		}
 		state.Promise = proposal.Ballot.CloneVT()
@@ -61,10 +61,6 @@ func (c *Controller) GetForgetState() *wire.ForgetState {
 		return nil
 	}
 	return c.acceptor.getState()
-}
-
-func compareBallots(a, b *wire.Ballot) int {
-	return cmp.Or(cmp.Compare(a.GetRound(), b.GetRound()), cmp.Compare(a.GetIncarnation(), b.GetIncarnation()))
 }
 
 // hasAcceptorMajority reports whether isCounted accepts the IDs of most acceptors. Those are the members of

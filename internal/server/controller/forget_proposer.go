@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/placement"
+	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -56,7 +57,7 @@ func (p *forgetProposer) runBallots(ctx context.Context, id uint32) error {
 }
 
 // runBallot tries to have the server with the given ID forgotten. With ID 0 it only finishes an earlier
-// proposal. If it returns errNoMajority, it has deferred the request.
+// proposal. If it returns errDeferred, it has deferred the request.
 func (p *forgetProposer) runBallot(ctx context.Context, id uint32) error {
 	layout := p.Node.GetLayout()
 	server := layout.FindServer(id)
@@ -83,33 +84,52 @@ func (p *forgetProposer) runBallot(ctx context.Context, id uint32) error {
 	if id == 0 {
 		return nil
 	}
-	proposal.Server, proposal.IsDeferred = id, !hasMajority
-	if err := p.checkProposal(ctx, server, proposal, promises); err != nil {
+	isProven, err := p.checkProposal(ctx, server, promises, hasMajority)
+	if err != nil {
 		return err
 	}
-	if hasMajority {
+	if proposal.Server, proposal.IsDeferred = id, !isProven; isProven {
 		return p.chooseProposal(ctx, layout, proposal)
 	}
 	if stored, _, err := p.sendProposal(ctx, layout, proposal); err != nil || len(stored) == 0 {
 		return errBallotObsolete
 	}
-	return errNoMajority
+	return errDeferred
 }
 
-// checkProposal fails if forgetting server would cost a shard its quorum. It reads the statuses again, since
-// replicas may have moved while the survey waited for silent servers.
+// checkProposal fails if forgetting server would cost a shard its quorum. Otherwise it reports whether enough
+// servers answer to forget it now. It reads the statuses again, since replicas may have moved while the survey
+// waited for silent servers.
 func (p *forgetProposer) checkProposal(
-	ctx context.Context, server *wire.ServerInfo, proposal *wire.ForgetProposal, promises []*wire.ForgetState,
-) error {
+	ctx context.Context, server *wire.ServerInfo, promises []*wire.ForgetState, hasMajority bool,
+) (isProven bool, err error) {
 	reports := p.callServers(ctx, p.listRunningServers(p.Node.GetLayout()), &wire.AdminRequest{GetStatus: true})
 	next := p.Node.GetLayout().CloneVT()
 	placement.AddForgotten(next, server.Id)
-	if proposal.IsDeferred {
-		for _, promise := range promises {
-			placement.AddForgotten(next, promise.Deferred...)
-		}
+	if hasMajority && checkQuorums(next, server, reports) == nil {
+		return true, nil
 	}
-	return checkQuorums(next, server, reports)
+	for _, promise := range promises {
+		placement.AddForgotten(next, slices.DeleteFunc(slices.Clone(promise.Deferred), func(id uint32) bool {
+			return isRunning(reports, id)
+		})...)
+	}
+	if err := checkQuorums(next, server, reports); !errors.Is(err, errDeferred) {
+		return false, err
+	}
+	return false, nil
+}
+
+// isStillDeferred reports whether a ballot for the server with the given ID would only defer the request again.
+func (p *forgetProposer) isStillDeferred(ctx context.Context, id uint32) bool {
+	hasMajority := p.canReachMajority(ctx)
+	next := p.Node.GetLayout().CloneVT()
+	server := next.FindServer(id)
+	if server == nil || next.IsForgotten(id) || isRunning(p.survey.reports, id) {
+		return false
+	}
+	placement.AddForgotten(next, id)
+	return !hasMajority || errors.Is(checkQuorums(next, server, p.survey.reports), errDeferred)
 }
 
 // chooseProposal runs phase 2 and, if a majority accepts, publishes the result.
@@ -150,7 +170,7 @@ func (p *forgetProposer) sendProposal(
 		p.Node.MergeLayout(response.Layout)
 		p.learnForgotten(state.Accepted.GetForgotten()...)
 		p.highestRound = max(p.highestRound, state.Promise.GetRound())
-		if compareBallots(state.Promise, proposal.Ballot) != 0 {
+		if shardview.CompareBallots(state.Promise, proposal.Ballot) != 0 {
 			err = errBallotObsolete
 			continue
 		}
@@ -164,7 +184,7 @@ func (p *forgetProposer) sendProposal(
 // layout.Forgotten, or nil.
 func findUnfinishedProposal(layout *wire.Layout, promises []*wire.ForgetState) (highest *wire.ForgetProposal) {
 	for _, promise := range promises {
-		if isUnfinished(layout, promise.Accepted) && compareBallots(promise.Accepted.Ballot, highest.GetBallot()) > 0 {
+		if isUnfinished(layout, promise.Accepted) && shardview.CompareBallots(promise.Accepted.Ballot, highest.GetBallot()) > 0 {
 			highest = promise.Accepted
 		}
 	}

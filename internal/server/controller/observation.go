@@ -29,7 +29,7 @@ func (o *observation) isReleased(id uint32) bool {
 		if state.Leader == 0 || state.IsChanging || o.reports[state.Leader].Status.LayoutVersion < o.layout.Version {
 			return false
 		}
-		if slices.Contains(state.Voters, id) || slices.Contains(shard.Desired, id) ||
+		if slices.Contains(state.Voters, id) || slices.Contains(shard.Desired, id) || !shard.IsIntactWithout(id) ||
 			isLive && slices.Contains(shard.Holders, id) {
 			return false
 		}

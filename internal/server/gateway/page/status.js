@@ -77,7 +77,7 @@ function showServers(report, rates, previous) {
     const notes = [
       server.draining && "draining",
       server.degraded && "takes no leadership",
-      server.is_forget_deferred && "to be forgotten once most servers run",
+      server.is_forget_deferred && "to be forgotten once enough servers run",
       unreached.length > 0 && `cannot reach ${unreached.join(", ")}`,
       server.relayed && `reaches ${server.relayed.join(", ")} only through other servers`,
     ];

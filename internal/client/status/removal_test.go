@@ -1,0 +1,30 @@
+package status
+
+import (
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+func TestCanStopCountsALearnerThatMayBecomeAVoter(t *testing.T) {
+	layout, answers := newHealthyCluster()
+	layout.Shards = []*wire.ReplicaSet{{Servers: []uint32{1, 4, 3}}} // s4 is to replace s2
+	if err := Aggregate(layout, answers).CheckCanStop("s4"); err != nil {
+		t.Errorf("with all voters running: %v", err)
+	}
+	delete(answers, 3)
+	if Aggregate(layout, answers).CheckCanStop("s4") == nil {
+		t.Error("s4 can stop while s3 is down, although it may have replaced s2 by then")
+	}
+}
+
+func TestClusterIsNotBalancedWhileADrainingServerVotes(t *testing.T) {
+	layout, answers := newHealthyCluster()
+	answers[1] = Answer{Status: answers[1].Status, Rebalancing: &wire.RebalancingStatus{IsBalanced: true}}
+	for _, isDraining := range []bool{false, true} {
+		layout.FindServer(4).Draining = isDraining
+		if isBalanced := Aggregate(layout, answers).Rebalancing.IsBalanced; isBalanced == isDraining {
+			t.Errorf("with s4 draining: %t, IsBalanced is %t", isDraining, isBalanced)
+		}
+	}
+}

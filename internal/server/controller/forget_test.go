@@ -1,0 +1,93 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
+)
+
+// newReplica returns the status of a replica whose log ends at lastIndex, with a ballot of the given round.
+func newReplica(round, lastIndex uint64, servers ...uint32) *wire.ReplicaStatus {
+	replica := &wire.ReplicaStatus{
+		LastBallot: &wire.Ballot{Round: round}, LastIndex: lastIndex, Configuration: &wire.Configuration{},
+	}
+	for _, id := range servers {
+		replica.Configuration.Voters = append(replica.Configuration.Voters, &wire.Voter{Server: id})
+	}
+	return replica
+}
+
+func TestForgetNeedsAMajorityOfTheNewestConfiguration(t *testing.T) {
+	const accepted, deferred, refused = "accepted", "deferred", "refused"
+	current, stale := newReplica(2, 10, 4, 5, 6), newReplica(1, 50, 1, 2, 4)
+	joint := newReplica(2, 11, 5, 6, 7)
+	joint.Configuration.Outgoing = current.Configuration.Voters
+	deposed := stale.CloneVT()
+	deposed.IsLeader = true
+	type replicas = map[uint32]*wire.ReplicaStatus
+	for name, test := range map[string]struct {
+		replicas          replicas
+		silent, forgotten []uint32 // apart from s4, which is being forgotten
+		expected          string
+	}{
+		"two holders answer":           {replicas: replicas{5: current, 6: current}, expected: accepted},
+		"a voter is silent":            {replicas: replicas{5: current}, silent: []uint32{6}, expected: deferred},
+		"a voter is empty":             {replicas: replicas{5: current}, expected: refused},
+		"a voter is forgotten":         {replicas: replicas{5: current}, forgotten: []uint32{6}, expected: refused},
+		"a stale replica is outranked": {replicas: replicas{1: stale, 5: current, 6: current}, expected: accepted},
+		"a stale replica names forgotten servers": {
+			replicas: replicas{1: stale, 5: current, 6: current}, forgotten: []uint32{2}, expected: accepted,
+		},
+		"only a stale replica answers": {
+			replicas: replicas{1: newReplica(1, 5, 1, 2, 3)}, silent: []uint32{5, 6}, expected: deferred,
+		},
+		"a deposed leader answers":     {replicas: replicas{1: deposed, 2: stale, 5: current}, expected: refused},
+		"no replica answers":           {silent: []uint32{5, 6}, expected: deferred},
+		"the outgoing side is too few": {replicas: replicas{5: joint, 7: joint}, expected: refused},
+		"both sides remain":            {replicas: replicas{5: joint, 6: current}, expected: accepted},
+	} {
+		layout := &wire.Layout{FaultTolerance: 1, Forgotten: slices.Sorted(slices.Values(append(test.forgotten, 4)))}
+		layout.Shards = []*wire.ReplicaSet{{Servers: []uint32{4, 5, 6}}}
+		reports := map[uint32]*wire.AdminResponse{}
+		for id := uint32(1); id <= 7; id++ {
+			layout.Servers = append(layout.Servers, newServerInfo(int(id)))
+			if layout.IsForgotten(id) || slices.Contains(test.silent, id) {
+				continue
+			}
+			reports[id] = &wire.AdminResponse{Status: &wire.NodeStatus{Server: id}}
+			if replica := test.replicas[id]; replica != nil {
+				reports[id].Status.Replicas = []*wire.ReplicaStatus{replica}
+			}
+		}
+		err, actual := checkQuorums(layout, layout.FindServer(4), reports), refused
+		if err == nil {
+			actual = accepted
+		} else if errors.Is(err, errDeferred) {
+			actual = deferred
+		}
+		if actual != test.expected {
+			t.Errorf("%s: the request is %s (%v), expected %s", name, actual, err, test.expected)
+		}
+	}
+}
+
+func TestForgetWaitsUntilMostReplicasOfEachShardAnswer(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, controller := startCluster(t, 7)
+		f.stopServers("s5", "s6", "s7")
+		requireResult(t, controller, &wire.AdminRequest{Forget: "s7"}, "")
+		time.Sleep(5 * time.Second)
+		if forgotten := f.GetLayout().Forgotten; len(forgotten) > 0 {
+			t.Fatalf("%v is forgotten, although s5 and s6 may have lost their disks", forgotten)
+		}
+		f.startServer("s5")
+		time.Sleep(5 * time.Second)
+		if forgotten := f.GetLayout().Forgotten; !slices.Equal(forgotten, []uint32{7}) {
+			t.Fatalf("the forgotten servers are %v, expected 7", forgotten)
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/status"
+)
+
+const (
+	minVoteSurveyInterval        = 200 * time.Millisecond
+	backgroundVoteSurveyInterval = 2 * time.Second
+)
+
+// voteSurvey finds the shards that still have an earlier incarnation of this server as a voter. Only the other
+// servers know them: during a move the layout does not list the server, and an empty disk has no configuration.
+// A shard never gains such a voter, so the survey ends once it has cleared each shard.
+type voteSurvey struct {
+	mutex       sync.Mutex
+	incarnation uint64 // that the other fields describe
+	shards      []int  // not cleared yet
+	surveyedAt  time.Time
+}
+
+// describeAwaitingShards returns "" once no shard can be waiting for the process that has the status own.
+func (s *Server) describeAwaitingShards(layout *wire.Layout, own *wire.NodeStatus) string {
+	current, v := s.instance.Load(), &s.voteSurvey
+	if current == nil {
+		return "the server is stopping"
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.incarnation != own.Incarnation {
+		v.incarnation, v.shards, v.surveyedAt = own.Incarnation, make([]int, len(layout.Shards)), time.Time{}
+		for number := range v.shards {
+			v.shards[number] = number
+		}
+	}
+	statuses := shardview.Statuses{own.Server: own}
+	if len(v.shards) > 0 && time.Since(v.surveyedAt) >= minVoteSurveyInterval {
+		shards := shardview.Collect(layout, statuses)
+		v.shards = slices.DeleteFunc(v.shards, func(number int) bool {
+			return shards[number].FindReplica(own.Server).GetIsVoter()
+		})
+		if len(v.shards) > 0 {
+			caller := status.Caller{Options: s.getPeerOptions()}
+			for id, answer := range caller.FetchStatuses(current.ctx, layout) {
+				if id != own.Server {
+					statuses[id] = answer.Status
+				}
+			}
+			shards = shardview.Collect(layout, statuses)
+			v.shards = slices.DeleteFunc(v.shards, func(number int) bool { return !shards[number].MayAwait(own.Server) })
+		}
+		v.surveyedAt = time.Now()
+	}
+	if len(v.shards) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the server does not vote yet in shard %d, which may still count it as a voter", v.shards[0])
+}
+
+// runVoteSurvey completes the survey while the other servers run, so that a later outage does not fail /healthz.
+func (s *Server) runVoteSurvey(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(backgroundVoteSurveyInterval):
+		case <-ctx.Done():
+			return
+		}
+		own, layout := s.GetStatus(ctx), s.GetLayout()
+		if own != nil && describeMissingVotes(layout, own) == "" && s.describeAwaitingShards(layout, own) == "" {
+			return
+		}
+	}
+}
