@@ -64,8 +64,8 @@ func (s *session) run(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if len(frame.refusals) > 0 {
-			_ = s.conn.Send(&wire.ResponseBatch{Responses: frame.refusals}) // the next read reports an error
+		if err := frame.sendRefusals(func(batch *wire.ResponseBatch) error { return s.conn.Send(batch) }); err != nil {
+			return err
 		}
 		s.handleBatch(ctx, &frame.RequestBatch, size, welcome.ShardCount)
 	}
@@ -138,10 +138,10 @@ func (s *session) answerLocally(ctx context.Context, request *wire.Request, shar
 		response.Id = request.Id
 		return response
 	}
-	failure := s.checkRequest(request, shardCount)
 	if commit := request.GetCommit(); commit != nil {
 		commit.IsMaintenance = s.isMaintenance
 	}
+	failure := s.checkRequest(request, shardCount)
 	if call := request.GetCall(); call != nil {
 		call.Caller = s.principal.BuildCaller(call.Name)
 	}

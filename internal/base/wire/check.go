@@ -2,10 +2,15 @@ package wire
 
 import (
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
+
+// MaxPartReadBytes limits the keys, counter names and range bounds that a commit has read on one shard, because its
+// vote logs them.
+const MaxPartReadBytes = 32 << 20
 
 // CheckRequest returns the reason why a client's request is malformed or too large, or nil. The
 // protocol packages assume that every request has passed it.
@@ -28,7 +33,9 @@ func (c *checker) checkRequest(request *Request) *Failure {
 		c.checkRead(operation.Read)
 	case *Request_Commit:
 		commit := operation.Commit
+		c.allowsAnyRef = commit.IsMaintenance
 		c.checkParts(commit.Parts)
+		c.checkLoggedReads(commit.Parts)
 		c.checkGroupChanges(commit)
 		c.checkMembers(commit)
 		_, isPart := FindPart(commit.Parts, commit.GetRetainingShard())
@@ -81,7 +88,9 @@ func (c *checker) checkRequest(request *Request) *Failure {
 type checker struct {
 	shardCount   uint32
 	allowsCalls  bool
+	allowsAnyRef bool // a backup of the first release may have references that clients cannot write
 	failure      *Failure
+	deltaBytes   int
 	readCount    int
 	rangeCount   int
 	writtenCount int
@@ -168,6 +177,19 @@ func (c *checker) checkParts(parts []*Part) {
 	c.checkLimit("size written in bytes", c.writtenBytes, keyspace.MaxWrittenBytes)
 }
 
+func (c *checker) checkLoggedReads(parts []*Part) {
+	for _, part := range parts {
+		byteCount := 0
+		for _, read := range part.Reads {
+			byteCount += len(read.Key) + len(read.Counter)
+		}
+		for _, scanned := range part.Ranges {
+			byteCount += len(scanned.Start) + len(scanned.End)
+		}
+		c.checkLimit("size in bytes of the keys read on one shard", byteCount, MaxPartReadBytes)
+	}
+}
+
 func (c *checker) checkChanges(part *Part) {
 	// The map stays on the stack for a small part.
 	changed := map[[2]string]bool{}
@@ -206,14 +228,26 @@ func (c *checker) checkWrite(write *Write) {
 	c.checkLimit("object size in bytes", len(write.Content), keyspace.MaxObjectBytes)
 	c.writtenBytes += len(write.Content)
 	c.require(len(write.RefEdits) == 0 || len(write.Content) == 0 && !write.Delete && !write.ClearCounters, "write has both ref_edits and a replacement")
-	if c.failure != nil {
-		return // oversized content could decode into gigabytes of empty references
-	}
-	c.checkContent(write.Content)
+	c.checkContent(write.Key, write.Content)
 	c.checkIndexing(write)
 	for _, edit := range write.RefEdits {
-		c.checkRef(edit.Ref)
+		if edit.Remove || edit.Ref == nil {
+			c.checkRef(edit.Ref)
+		} else {
+			c.checkStoredRef(write.Key, edit.Ref)
+		}
 		c.writtenBytes += edit.SizeVT()
+	}
+}
+
+// checkStoredRef also requires what an import of the object with key would.
+func (c *checker) checkStoredRef(key string, ref *Ref) {
+	c.checkRef(ref)
+	c.require(len(ref.unknownFields) == 0, "reference has an unknown field")
+	if !c.allowsAnyRef {
+		c.checkLimit("reference label size in bytes", len(ref.Label), keyspace.MaxKeyBytes)
+		c.require(!strings.HasPrefix(ref.Key, keyspace.SystemPrefix) || strings.HasPrefix(key, keyspace.SystemPrefix),
+			"the key of a reference starts with a NUL byte")
 	}
 }
 

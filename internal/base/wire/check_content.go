@@ -1,27 +1,42 @@
 package wire
 
-// The first bytes of the fields of an encoded Content.
+// The first bytes of the fields of an encoded Content, and of an encoded Ref.
 const (
 	contentValueTag = 1<<3 | lengthDelimitedType
 	contentRefTag   = 2<<3 | lengthDelimitedType
+	refLabelTag     = 1<<3 | lengthDelimitedType
+	refKeyTag       = 2<<3 | lengthDelimitedType
 )
 
-// checkContent checks an encoded Content. It allocates only from the first field that a Content does not define.
-func (c *checker) checkContent(encoded []byte) {
-	const malformedMessage = "write has malformed content"
-	for len(encoded) > 0 && (encoded[0] == contentValueTag || encoded[0] == contentRefTag) {
+const malformedContentMessage = "write has malformed content: expected at most one value, and references of one key and at most one label"
+
+// checkContent checks the encoded Content of the object with key, without an allocation. Decoders differ on unknown
+// fields, repeated fields and padded tags, so it accepts none of them.
+func (c *checker) checkContent(key string, encoded []byte) {
+	for hasValue := false; len(encoded) > 0 && c.failure == nil; {
+		tag := encoded[0]
 		field, rest, ok := CutLengthPrefixed(encoded[1:])
-		c.require(ok, malformedMessage)
-		if encoded[0] == contentRefTag {
-			var ref Ref
-			c.require(ref.UnmarshalVTUnsafe(field) == nil, malformedMessage)
-			c.checkRef(&ref)
+		c.require(ok && (tag == contentRefTag || tag == contentValueTag && !hasValue), malformedContentMessage)
+		if tag == contentRefTag {
+			c.checkEncodedRef(key, field)
+		}
+		encoded, hasValue = rest, hasValue || tag == contentValueTag
+	}
+}
+
+func (c *checker) checkEncodedRef(key string, encoded []byte) {
+	var label, referent []byte // nil until its field is found
+	for len(encoded) > 0 && c.failure == nil {
+		field, rest, ok := CutLengthPrefixed(encoded[1:])
+		switch tag := encoded[0]; {
+		case ok && tag == refLabelTag && label == nil:
+			label = field
+		case ok && tag == refKeyTag && referent == nil:
+			referent = field
+		default:
+			c.require(false, malformedContentMessage)
 		}
 		encoded = rest
 	}
-	var content Content
-	c.require(content.UnmarshalVTUnsafe(encoded) == nil, malformedMessage)
-	for _, ref := range content.Refs {
-		c.checkRef(ref)
-	}
+	c.checkStoredRef(key, &Ref{Label: ViewString(label), Key: ViewString(referent)})
 }

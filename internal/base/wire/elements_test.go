@@ -1,6 +1,29 @@
 package wire
 
-import "testing"
+import (
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/structpb"
+)
+
+func TestDeepNestingIsRefusedInABoundedStack(t *testing.T) {
+	defer debug.SetMaxStack(debug.SetMaxStack(16 << 20))
+	var reversed []byte
+	for range 500_000 {
+		for _, number := range []protowire.Number{1, 6} { // ListValue.values, and Value.list_value
+			header := protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.BytesType), uint64(len(reversed)))
+			slices.Reverse(header)
+			reversed = append(reversed, header...)
+		}
+	}
+	slices.Reverse(reversed)
+	if CheckElementCount(reversed, new(structpb.Value).ProtoReflect().Descriptor()) == nil {
+		t.Error("a value with 500,000 nested lists was accepted")
+	}
+}
 
 func TestRepeatedNumbersCountAsElements(t *testing.T) {
 	batch := &RequestBatch{Releases: []*Release{{Shards: make([]uint32, 3*MaxElementCount)}}}
@@ -14,7 +37,7 @@ func FuzzCountElements(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var batch RequestBatch
-		count := CountElements(data, batch.ProtoReflect().Descriptor())
+		count := MeasureMessage(data, batch.ProtoReflect().Descriptor()).ElementCount
 		if batch.UnmarshalVT(data) != nil {
 			return
 		}

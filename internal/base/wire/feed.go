@@ -27,6 +27,9 @@ const (
 	MinRetentionBytes = 1 << 20
 )
 
+// maxFeedRequestBytes bounds what a waiting request holds. It has room for MaxFeedPrefixes of the longest prefixes.
+const maxFeedRequestBytes = 2 * MaxFeedPrefixes * keyspace.MaxKeyBytes
+
 // AnonymousPrincipal is the name of every client of a cluster that runs without TLS.
 const AnonymousPrincipal = "-"
 
@@ -62,6 +65,7 @@ func (c *checker) checkFeed(request *FeedRequest) {
 		c.require(settle.Settlement != 0 && Settlement_name[int32(settle.Settlement)] != "", "settle request has no known settlement")
 		c.require(settle.Lease != 0 || settle.Settlement == Settlement_SETTLEMENT_RELEASE, "settle request names no lease")
 	}
+	c.checkLimit("feed request size in bytes", request.SizeVT(), maxFeedRequestBytes)
 	c.checkLimit("lease in milliseconds", int(request.Receive.GetLeaseMs()), int(MaxLease.Milliseconds()))
 	consumer := request.PutConsumer.GetConsumer()
 	c.require(len(consumer.GetOwner()) <= 64 && utf8.ValidString(consumer.GetOwner()), "owner is not the name of a principal")

@@ -105,6 +105,11 @@ func (c *checker) checkIndexing(write *Write) {
 		}
 		c.require(!isTooLong(indexing.Previous) && !slices.ContainsFunc(indexing.Overwritten, isTooLong),
 			"a delta shares more bytes than the content of its write has")
+		c.deltaBytes += len(indexing.Previous.GetMiddle())
+		for _, delta := range indexing.Overwritten {
+			c.deltaBytes += len(delta.Middle)
+		}
+		c.checkLimit("size of the deltas in bytes", c.deltaBytes, maxDeltaBytes)
 		c.require(len(indexing.ChangesDigest)+len(indexing.ReleasingKeys) == 0, "only servers set changes_digest and releasing_keys")
 	}
 }

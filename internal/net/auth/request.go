@@ -87,6 +87,9 @@ func (p *Principal) checkWatch(watch *wire.WatchRequest) *wire.Failure {
 }
 
 func (p *Principal) checkParts(parts []*wire.Part) *wire.Failure {
+	if len(p.Read)+len(p.Write) == 0 { // parts without keys would still be logged
+		return p.deny("run transactions: that needs a read right or a write right")
+	}
 	for _, part := range parts {
 		for _, read := range part.GetReads() {
 			if failure := p.checkReadKeys(read.GetKey()); failure != nil {

@@ -23,6 +23,7 @@ type refresh struct {
 
 func (h *Frontend) validate(op operation, request *wire.ValidateRequest) {
 	hasWait := h.addWait(op.session, request)
+	request.UnchangedSince = request.UnchangedSince.Truncate(len(h.process.Layout.Servers)) // every call gets a copy
 	done := func(response *wire.Response) {
 		response.HasWait = hasWait
 		h.finish(op, h.takeFirstPage(op.session, response))

@@ -54,6 +54,7 @@ type Table[W comparable] struct {
 	readers        []*Lock[W] // with Reads; granted or waiting
 	readWaiters    []*Lock[W] // that checkReadConflicts has made wait
 	writers        []Writer[W]
+	blocked        blockedWriters
 	nextExpiry     time.Duration // no lock expires before it
 	nextSlowLockAt time.Duration
 }

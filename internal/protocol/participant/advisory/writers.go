@@ -34,7 +34,11 @@ func (t *Table[W]) AdmitWriter(writer Writer[W], now time.Duration) (status Stat
 	lockedKeys = t.listLockedKeys(writer)
 	status = Refused
 	if len(lockedKeys) == 0 {
-		status = t.checkReaders(writer)
+		if status = t.checkReaders(writer); status != Granted {
+			t.blocked.recordWriter(writer.Transaction, writer.ClusterTime)
+		} else {
+			t.blocked.removeIfRecent(writer.Transaction, writer.ClusterTime)
+		}
 	}
 	if status == Waiting {
 		if t.findWriter(writer.Waiter) < 0 {
@@ -91,6 +95,9 @@ func (t *Table[W]) listLockedKeys(writer Writer[W]) (keys []string) {
 func (t *Table[W]) checkReaders(writer Writer[W]) Status {
 	status := Granted
 	for _, lock := range t.shared {
+		if t.blocked.isOvertakenBy(writer.Transaction, lock.RequestedAt) {
+			continue
+		}
 		if !lock.isGranted && !t.isRequestedBefore(lock, writer) || lock.Transaction == writer.Transaction || lock.mayWaitFor(writer) || !lock.Shared.IsChangedBy(writer.Part) {
 			continue
 		}

@@ -19,6 +19,10 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
+// maxReadLocks is how many reads of one object get their own locks from one owner. Finding the conflicts of a lock
+// takes a pass over all locks of its object, so the further reads share one lock on the whole object.
+const maxReadLocks = 16
+
 // Owner is a request or a vote.
 type Owner[O, E any] struct {
 	Sequence    uint64 // order of arrival
@@ -36,7 +40,9 @@ type Owner[O, E any] struct {
 	// Entries has one element for each call of Table.Open, so an entry may repeat.
 	Entries []*Entry[O, E]
 	ranges  *rangeset.Set // locked against writes; nil if there is none
-	Data    O
+	// coarseEntries have a ReadObject lock in place of the owner's reads beyond maxReadLocks.
+	coarseEntries []*Entry[O, E]
+	Data          O
 
 	inlineEntries [2]*Entry[O, E]
 }
@@ -134,8 +140,14 @@ func (t *Table[O, E]) Enqueue(owner *Owner[O, E], part *wire.Part) {
 		if read.Counter == "" && !read.Absent {
 			lock.readVersion = read.Version
 		}
-		entry := t.Open(owner, read.Key)
-		entry.Locks = append(entry.Locks, lock)
+		switch entry := t.Open(owner, read.Key); {
+		case entry.hasLastLocks(owner, maxReadLocks+1):
+		case entry.hasLastLocks(owner, maxReadLocks):
+			entry.Locks = append(entry.Locks, Lock[O, E]{Owner: owner, Access: NewReadAccess(wire.WholeObject)})
+			owner.coarseEntries = append(owner.coarseEntries, entry)
+		default:
+			entry.Locks = append(entry.Locks, lock)
+		}
 	}
 	for _, write := range part.Writes {
 		entry := t.Open(owner, write.Key)
@@ -153,6 +165,11 @@ func (t *Table[O, E]) Enqueue(owner *Owner[O, E], part *wire.Part) {
 	if owner.ranges = CollectRanges(part); owner.ranges != nil {
 		t.rangeOwners = append(t.rangeOwners, owner)
 	}
+}
+
+// hasLastLocks reports whether the last lockCount locks are those of owner, which is being enqueued.
+func (e *Entry[O, E]) hasLastLocks(owner *Owner[O, E], lockCount int) bool {
+	return len(e.Locks) >= lockCount && e.Locks[len(e.Locks)-lockCount].Owner == owner
 }
 
 // CollectRanges returns the union of the scanned ranges of part, or nil if it has none.
@@ -180,7 +197,7 @@ func (t *Table[O, E]) Release(owner *Owner[O, E]) {
 			}
 		}
 	}
-	if owner.ranges != nil {
+	if owner.coarseEntries = nil; owner.ranges != nil {
 		owner.ranges = nil
 		t.rangeOwners = fifo.RemoveAt(t.rangeOwners, slices.Index(t.rangeOwners, owner))
 	}

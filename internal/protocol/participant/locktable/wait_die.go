@@ -41,8 +41,16 @@ func (o *Owner[O, E]) isAheadOf(requester *Owner[O, E]) bool {
 func (t *Table[O, E]) FindConflicts(found *Conflict[O, E], part *wire.Part) {
 	requester := found.Requester
 	reads, writes, adds := requester.SplitEntries(part)
+	var isCoarse map[*Entry[O, E]]bool
+	if len(requester.coarseEntries) > 0 {
+		isCoarse = make(map[*Entry[O, E]]bool, len(requester.coarseEntries))
+	}
+	for _, entry := range requester.coarseEntries {
+		isCoarse[entry] = true
+		entry.FindConflicts(found, NewReadAccess(wire.WholeObject))
+	}
 	for index, entry := range reads {
-		if counter := part.Reads[index].Counter; counter != "" || !entry.IsWrittenBy(requester) {
+		if counter := part.Reads[index].Counter; !isCoarse[entry] && (counter != "" || !entry.IsWrittenBy(requester)) {
 			entry.FindConflicts(found, NewReadAccess(counter))
 		}
 	}
