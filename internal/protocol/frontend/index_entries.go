@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"slices"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/indexing"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
@@ -67,6 +69,9 @@ func (h *Frontend) startIndexedCommit(op operation, commit *wire.Commit, plan re
 	case failure.UniqueViolation != nil:
 		h.endLock(h.findGrantedLock(commit.Transaction), nil)
 		h.reportViolation(op, plan, indexed.entries, failure)
+	case failure.Code == wire.Code_CODE_TOO_LARGE:
+		h.endLock(h.findGrantedLock(commit.Transaction), nil)
+		h.refuseAfterValidation(op, slices.Concat(plan.MoveReads, indexed.entries.GetBodyReads()), failure)
 	default:
 		h.refuseCommit(op, commit, failure)
 	}

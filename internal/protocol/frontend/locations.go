@@ -172,7 +172,7 @@ func (h *Frontend) readForPlan(op operation, plan *relocation.Plan, reads []*wir
 		case response.Failure != nil:
 			h.finish(op, response)
 		case movedBytes > keyspace.MaxRewrittenBytes:
-			h.finish(op, &wire.Response{Failure: wire.NewRewriteFailure(movedBytes)})
+			h.refuseAfterValidation(op, plan.ListObjectReads(), wire.NewRewriteFailure(movedBytes))
 		case len(reads) > 0:
 			h.readForPlan(op, plan, reads, movedBytes)
 		case op.moves != nil && !op.moves.SelectMoves(plan.Items):

@@ -197,6 +197,9 @@ func (p *Plan) FindFailure(commit *wire.Commit) *wire.Failure {
 	return p.failure
 }
 
+// GetBodyReads returns the reads of the replaced bodies, without which a failure because of their entries is not final (S8).
+func (p *Plan) GetBodyReads() []*wire.Part { return p.bodyReads }
+
 // HasWrites reports whether any entry changes.
 func (p *Plan) HasWrites() bool { return p != nil && len(p.entryWrites) > 0 }
 

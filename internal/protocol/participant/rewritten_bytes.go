@@ -52,23 +52,36 @@ func appendRewrittenItems(items []storedItem, h *lockOwner, part *wire.Part) []s
 // is false, r waits for storage.
 func (l *leader) measurePart(r *request, part *wire.Part) (byteCount int, isKnown bool) {
 	items := appendRewrittenItems(make([]storedItem, 0, 4), r.lockOwner, part)
-	if !l.loadItems(r, len(items), keyspace.MaxRewrittenBytes, func(index int) storedItem { return items[index] }) {
-		return 0, false
+	for l.loadItems(r, len(items), keyspace.MaxRewrittenBytes, func(index int) storedItem { return items[index] }) {
+		r.loadedBytes = 0
+		for _, item := range items[:r.loadedCount] { // they may have changed since they were loaded
+			r.loadedBytes += item.countBytes()
+		}
+		if r.loadedCount == len(items) || r.loadedBytes > keyspace.MaxRewrittenBytes {
+			return r.loadedBytes, true
+		}
 	}
-	if r.loadedCount < len(items) {
-		return r.loadedBytes, true
-	}
-	for _, item := range items { // they may have changed since they were loaded
-		byteCount += item.countBytes()
-	}
-	return byteCount, true
+	return 0, false
 }
 
+// evaluateMeasurement is a read (S7, S8), because the front end may refuse a commit for its result.
 func (l *leader) evaluateMeasurement(r *request) {
-	if byteCount, isKnown := l.measurePart(r, r.message.Measure); isKnown {
-		l.finish(r)
-		l.executor.sendResponse(r.from, r.message, &wire.ShardResponse{MeasuredBytes: uint64(byteCount)})
+	byteCount, isKnown := l.measurePart(r, r.message.Measure)
+	if !isKnown {
+		return
 	}
+	for i, o := range r.lockOwner.Entries {
+		counter := wire.LocationOnly // only a deletion shrinks the counters
+		if i < len(r.message.Measure.Writes) {
+			counter = ""
+		}
+		if blocker := o.FindUndecidedWrite(counter, r.barrier); blocker != nil {
+			l.waitFor(r, blocker)
+			return
+		}
+	}
+	l.finish(r)
+	l.sendOnceConfirmed(r.from, r.message, &wire.ShardResponse{MeasuredBytes: uint64(byteCount)})
 }
 
 // checkRewrittenBytes reports whether the Prepare r is within the limit. Otherwise r waits or is refused.
@@ -78,7 +91,9 @@ func (l *leader) checkRewrittenBytes(r *request) bool {
 	switch byteCount, isKnown := l.measurePart(r, part); {
 	case !isKnown:
 	case byteCount > keyspace.MaxRewrittenBytes:
-		l.refuseAfterRead(r, wire.NewRewriteFailure(uint64(byteCount)))
+		if l.acquireLocks(r) { // an acknowledged commit may have shrunk the objects, and be undecided here (S7)
+			l.refuseAfterRead(r, wire.NewRewriteFailure(uint64(byteCount)))
+		}
 	case part.MeasuredBytes != nil && byteCount > int(*part.MeasuredBytes)+maxGrowthBytes:
 		l.refuse(r, wire.NewFailure(wire.Code_CODE_STALE, "the objects on shard %d have grown since they were measured", l.number))
 	default:

@@ -54,6 +54,17 @@ func (p *Plan) needsChange(part *wire.Part) bool {
 		})
 }
 
+// ListObjectReads returns the reads of the group changes' objects that Items has so far.
+func (p *Plan) ListObjectReads() (parts []*wire.Part) {
+	for _, change := range p.Commit.GroupChanges {
+		if item := p.Items[change.Key]; item != nil {
+			part := wire.OpenPart(&parts, p.findShard(change.Key, 0))
+			part.Reads = append(part.Reads, wire.NewRead(item))
+		}
+	}
+	return parts
+}
+
 // Result describes what Apply has done.
 type Result struct {
 	IsChanged bool
