@@ -87,6 +87,7 @@ type session struct {
 	exemptCount      int           // see exemptCommitCount
 	hasLargeSearches bool          // its last scan or traversal was large
 	requestCount     int
+	watchLoadCount   int // of those requests
 	isClosed         bool
 
 	deferredInvalidations

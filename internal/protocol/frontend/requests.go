@@ -20,6 +20,7 @@ type operation struct {
 	isCommit, isValidation bool
 	isUpdate               bool // a commit, or a read before one
 	isSearch               bool // a scan, a traversal or a query, whose cost is known only afterwards
+	isWatchLoad            bool
 	isBulkWrite            bool // a foreground commit whose latency does not limit background work
 	contention             affinity.Contention
 	lock                   *advisoryLock // that the request is made under, or nil
@@ -102,6 +103,7 @@ func (h *Frontend) handleRequest(s *session, request *wire.Request) {
 		isUpdate: request.GetCommit() != nil || request.GetRead().GetIsForUpdate(),
 		isSearch: request.GetScan() != nil || request.GetTraverse() != nil || request.GetQuery() != nil,
 	}
+	op.isWatchLoad = request.GetRead().GetThroughSessionServer() || request.GetScan().GetThroughSessionServer()
 	if op.priority = h.choosePriority(&op, request); op.priority == foreground {
 		op.isBulkWrite = s.detectBulkWrite(request.GetCommit(), h.process.Now)
 		s.schedule.RecordRequest(request, s.requestCount)
@@ -190,6 +192,9 @@ func (h *Frontend) admit(op *operation, request *wire.Request) *wire.Failure {
 	if s.requestCount++; op.isLargeUpdate() {
 		s.largeUpdateCount++
 	}
+	if op.isWatchLoad {
+		s.watchLoadCount++
+	}
 	budget.count++
 	budget.bytes += op.bytes
 	return nil
@@ -203,7 +208,9 @@ func (h *Frontend) finish(op operation, response *wire.Response) {
 		h.finishMoves(op.moves, response.Failure)
 		return
 	}
-	op.session.requestCount--
+	if op.session.requestCount--; op.isWatchLoad {
+		op.session.watchLoadCount--
+	}
 	budget := h.getBudget(&op)
 	budget.count--
 	budget.bytes -= op.bytes

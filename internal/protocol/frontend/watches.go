@@ -17,6 +17,7 @@ func (h *Frontend) newWatchHub() *watch.Hub {
 			batch := h.openBatch(h.sessions[client])
 			batch.WatchFrames = append(batch.WatchFrames, frame)
 		},
+		IsLoading: func(client uint32) bool { return h.sessions[client] != nil && h.sessions[client].watchLoadCount > 0 },
 		CanRead: func(client uint32, key string) bool {
 			canRead := h.sessions[client].canRead
 			return canRead == nil || canRead(key)

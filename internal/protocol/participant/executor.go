@@ -52,6 +52,7 @@ type Executor struct {
 func (h *Host) newExecutor(shared *executor.Executor) *Executor {
 	n := &Executor{Executor: shared, host: h, watermarks: h.Watermarks}
 	n.budget.costLimit = maxCostPerTick / len(h.ExecutorSet.Executors)
+	n.budget.windowLimitBytes, n.budget.windows = maxUnreceivedBytes/len(h.ExecutorSet.Executors), map[uint32]*responseWindow{}
 	n.changeBudget.LimitBytes = h.ChangedKeyBytes / len(h.ExecutorSet.Executors)
 	n.usage = affinity.NewUsageTable(h.UsageEntries / len(h.ExecutorSet.Executors))
 	n.assignEpochs = func() { n.epochs.AssignPending(h.ExecutorSet.Links.GetEpoch()) }

@@ -103,7 +103,7 @@ func (l *leader) evaluateRead(r *request) {
 	if usesIntents(read) && l.waitForIntent(r, objects) {
 		return
 	}
-	if r.loadedBytes < largeReadBytes || l.executor.budget.charge(l, r, r.loadedBytes) {
+	if r.loadedBytes < largeReadBytes || l.chargeResponse(r, r.loadedBytes, r.loadedBytes) {
 		if usesIntents(read) {
 			for _, o := range objects {
 				l.executor.intents.RecordRead(o.KeyHash, l.executor.Process.Now)

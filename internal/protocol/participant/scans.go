@@ -19,7 +19,7 @@ func (l *leader) evaluateScan(r *request) {
 		r.loadCount++
 		return
 	}
-	if !budget.charge(l, r, itemCost+lockEntryCost*l.locks.Len()) {
+	if !l.chargeResponse(r, itemCost+lockEntryCost*l.locks.Len(), 0) {
 		return
 	}
 	scanned := rangeset.New().Add(scan.Start, scan.End)
@@ -45,7 +45,9 @@ func (l *leader) evaluateScan(r *request) {
 		scan: scan, response: response, limit: uint32(page.MaxItems), readIndex: l.replica.GetAppliedIndex(),
 		shard: l.number, shardCount: uint32(len(l.executor.Process.Layout.Shards)),
 	}
+	window := budget.getWindow(r.from)
 	budget.runningScanCount++
+	window.runningScanCount++
 	l.host.RunAsync.Read(func() error {
 		return errors.Join(reader.readPage(cursor), cursor.Close())
 	}, func(err error) {
@@ -56,7 +58,10 @@ func (l *leader) evaluateScan(r *request) {
 		}
 		l.executor.sendResponse(r.from, r.message, response)
 		budget.runningScanCount--
-		budget.spentCost += max(response.SizeVT(), countedItemCost*int(response.ItemCount))
+		window.runningScanCount--
+		window.lastPageBytes = response.SizeVT()
+		l.recordResponse(window, window.lastPageBytes)
+		budget.spentCost += max(window.lastPageBytes, countedItemCost*int(response.ItemCount))
 		budget.resumeRequests()
 	})
 }

@@ -44,7 +44,7 @@ func (l *leader) evaluateTraversal(r *request) {
 	if len(walk.items) >= largeItemCount {
 		cost += itemCost * len(walk.items)
 	}
-	if !isReady || cost >= largeReadBytes && !l.executor.budget.charge(l, r, cost) {
+	if !isReady || cost >= largeReadBytes && !l.chargeResponse(r, cost, walk.byteCount) {
 		return
 	}
 	response := &wire.ShardResponse{Items: walk.items, Redirects: walk.redirects}

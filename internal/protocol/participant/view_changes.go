@@ -41,7 +41,7 @@ func (l *leader) evaluateChanges(r *request) {
 	}
 	response.Truncated = r.loadedCount < len(changes)
 	isReady, isCurrent := l.awaitStep(r, len(changes) > 0, response.Truncated)
-	if !isReady || r.loadedBytes >= largeReadBytes && r.lock == nil && !l.executor.budget.charge(l, r, r.loadedBytes) {
+	if !isReady || r.loadedBytes >= largeReadBytes && r.lock == nil && !l.chargeResponse(r, r.loadedBytes, r.loadedBytes) {
 		return
 	}
 	for index, o := range r.lockOwner.Entries[:r.loadedCount] {

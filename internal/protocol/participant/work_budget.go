@@ -29,11 +29,16 @@ type workBudget struct {
 	spentCost        int // in this tick
 	runningScanCount int
 	deferred         []deferredRequest
+	isResuming       bool
+
+	windowLimitBytes int
+	windows          map[uint32]*responseWindow // by server
 }
 
 type deferredRequest struct {
 	leader  *leader
 	request *request
+	window  *responseWindow // that the request waits for, or nil
 }
 
 func (b *workBudget) isExhausted() bool {
@@ -46,24 +51,40 @@ func (b *workBudget) charge(l *leader, r *request, cost int) bool {
 		b.spentCost += cost
 		return true
 	}
-	if !r.isDeferred {
-		r.isDeferred = true
-		b.deferred = append(b.deferred, deferredRequest{l, r})
-	}
+	b.deferRequest(deferredRequest{leader: l, request: r})
 	return false
+}
+
+func (b *workBudget) deferRequest(next deferredRequest) {
+	if next.request.isDeferred {
+		return
+	}
+	next.request.isDeferred, b.deferred = true, append(b.deferred, next)
+	if next.window != nil {
+		next.window.waitingCount++
+	}
 }
 
 // resumeRequests evaluates deferred requests while the budget lasts. Those past their deadline have finished.
 func (b *workBudget) resumeRequests() {
-	resumedCount := 0
-	for ; resumedCount < len(b.deferred) && !b.isExhausted(); resumedCount++ {
-		if next := b.deferred[resumedCount]; next.leader.isCurrent() {
+	keptCount, visitedCount := 0, 0
+	for b.isResuming = true; visitedCount < len(b.deferred) && !b.isExhausted(); visitedCount++ {
+		next := b.deferred[visitedCount]
+		if next.window != nil {
+			if !next.request.isFinished && next.leader.isWindowFull(next.window) {
+				b.deferred[keptCount] = next
+				keptCount++
+				continue
+			}
+			next.window.waitingCount--
+		}
+		if next.leader.isCurrent() {
 			next.request.isDeferred = false
 			next.leader.wake(next.request)
 			next.leader.runRequests()
 		}
 	}
-	b.deferred = slices.Delete(b.deferred, 0, resumedCount)
+	b.deferred, b.isResuming = slices.Delete(b.deferred, keptCount, visitedCount), false
 }
 
 // RenewWorkBudgets starts the budget of a tick.

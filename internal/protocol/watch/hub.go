@@ -34,6 +34,8 @@ type HubConfig struct {
 	SpareEntries int
 	// StarvationTimeout is how long a live query may skip cuts before it asks for pages as of its cut.
 	StarvationTimeout time.Duration
+	// IsLoading reports whether a client has reads for a watch in progress.
+	IsLoading func(client uint32) bool
 	// CanRead reports whether a client has the right to read key.
 	CanRead func(client uint32, key string) bool
 	// IsIndexReadable reports whether this server's catalog still allows reads of x.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -13,8 +14,12 @@ import (
 const (
 	// No watcher is told to load while maxLoadingTargets keys and prefixes are being loaded.
 	maxLoadingTargets = 1024
-	// loadTimeout ends the slot of a client that is slow or not consuming frames.
-	loadTimeout = 100 * time.Millisecond
+	// A prefix, whose size is not known, counts as prefixTargetCount keys.
+	prefixTargetCount = 16
+	// loadTimeout ends the slot of a client that is slow or not consuming frames. One whose reads wait for this
+	// server keeps its slot for up to maxLoadDuration.
+	loadTimeout     = 100 * time.Millisecond
+	maxLoadDuration = timeouts.Backstop
 )
 
 // loadTable has the watchers that were told to load and have not reported it.
@@ -55,7 +60,7 @@ func (h *Hub) waitToLoad(w *watcher) {
 
 func (h *Hub) expireLoads() {
 	h.loading = slices.DeleteFunc(h.loading, func(w *watcher) bool {
-		if h.Process.Now-w.loadChangedAt > loadTimeout {
+		if elapsed := h.Process.Now - w.loadChangedAt; elapsed > maxLoadDuration || elapsed > loadTimeout && !h.IsLoading(w.client) {
 			h.endLoad(w)
 		}
 		return w.loadTargetCount == 0

@@ -239,7 +239,9 @@ func (h *Hub) requestReload(w *watcher) {
 			if w.needsFullReload {
 				w.addMissedDirectory(directory)
 			}
-			if _, isMissed := slices.BinarySearch(w.missedDirectories, directory); isMissed {
+			if _, isMissed := slices.BinarySearch(w.missedDirectories, directory); isMissed && t.isPrefix {
+				targetCount += prefixTargetCount
+			} else if isMissed {
 				targetCount++
 			}
 		}

@@ -13,11 +13,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
-// startClusterWithLargeObjects returns a cluster whose server 1 leads both shards, and the keys of objects on shards whose
-// contents together exceed keyspace.MaxRewrittenBytes.
-func startClusterWithLargeObjects(t *testing.T, shards ...uint32) (s *simulation, keys []string) {
-	const objectCount, objectBytes = 18, 1_000_000
-	s = newSimulation(1, nil)
+// startSingleLeaderCluster returns three idle servers, of which server 1 leads both shards.
+func startSingleLeaderCluster(t *testing.T) *simulation {
+	s := newSimulation(1, nil)
 	configureTwoSites(&s.config)
 	configureSize(3, 1, 2)(&s.config)
 	s.config.limits, s.config.latencySpread, s.config.feed.retention = node.DefaultLimits(1<<30), 1, nil
@@ -27,6 +25,13 @@ func startClusterWithLargeObjects(t *testing.T, shards ...uint32) (s *simulation
 		layout.Shards[0].Servers, layout.Shards[1].Servers = []uint32{1, 2, 3}, []uint32{1, 2, 3}
 	})
 	s.waitForConvergence()
+	return s
+}
+
+// startClusterWithLargeObjects also returns the keys of objects on shards whose contents together exceed keyspace.MaxRewrittenBytes.
+func startClusterWithLargeObjects(t *testing.T, shards ...uint32) (s *simulation, keys []string) {
+	const objectCount, objectBytes = 18, 1_000_000
+	s = startSingleLeaderCluster(t)
 	for suffix := 0; len(keys) < objectCount; suffix++ {
 		if key := fmt.Sprint("large/", suffix); keyspace.FindShard(key, 2) == shards[len(keys)%len(shards)] {
 			keys = append(keys, key)
