@@ -104,6 +104,8 @@ func (i *instance) start() error {
 		HandlePolledBatch: func(from uint32, batch *wire.PeerBatch) { i.node.HandlePeerBatch(from, batch) },
 		HandleBatch:       i.receivePeerBatch,
 		HandleReset:       func(peer uint32) { i.peerEvents.pushBlocking(event{source: peer}, eventOverheadBytes) },
+
+		HandlePolledProgress: func(from uint32) { i.node.HandleLinkProgress(from) },
 	})
 	if err := checkMembership(identity.layout, identity.server, identity.name); err != nil {
 		return err

@@ -41,6 +41,8 @@ type MeshConfig struct {
 	// HandlePolledBatch, which may keep the fields of batch and not batch itself.
 	Poller            *Poller
 	HandlePolledBatch func(from uint32, batch *wire.PeerBatch)
+	// HandlePolledProgress, unless nil, is called by Poller.Deliver when a part of a frame has arrived.
+	HandlePolledProgress func(from uint32)
 }
 
 // Mesh keeps at most one connection to each other server, which either side dials when it has

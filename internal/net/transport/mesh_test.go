@@ -24,6 +24,8 @@ type testServer struct {
 	events   chan meshEvent
 	counters Counters
 	stop     func()
+
+	progressCount atomic.Int64
 }
 
 func startTestServer(t *testing.T, id uint32, options Options) *testServer {
@@ -51,6 +53,8 @@ func startTestServer(t *testing.T, id uint32, options Options) *testServer {
 		Poller:            startLockedPoller(t, &deliveryMutex),
 		HandlePolledBatch: func(from uint32, batch *wire.PeerBatch) { server.events <- meshEvent{from, batch.CloneVT()} },
 		HandleReset:       func(id uint32) { addQueuedEvent(meshEvent{server: id}) },
+
+		HandlePolledProgress: func(uint32) { server.progressCount.Add(1) },
 	}))
 	server.stop = func() {
 		stopListener()

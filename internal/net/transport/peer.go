@@ -248,6 +248,9 @@ func (p *peer) adoptLocked(conn *Conn, binaryVersion uint32, welcome *wire.Welco
 	}
 	if poller := p.mesh.config.Poller; poller != nil {
 		conn.Attach(poller, p.newPayloadHandler())
+		if polled := conn.polled.Load(); polled != nil {
+			polled.setProgressHandler(p.reportProgress)
+		}
 	}
 	p.conn, p.binaryVersion = conn, binaryVersion
 	p.disconnectOldBinaryLocked()
@@ -273,6 +276,12 @@ func (p *peer) newPayloadHandler() func(payload []byte) bool {
 			config.HandlePolledBatch(p.server, batch)
 		}
 		return true
+	}
+}
+
+func (p *peer) reportProgress() {
+	if config := &p.mesh.config; config.HandlePolledProgress != nil && !config.Options.Injector.dropsFrom(p.server) {
+		config.HandlePolledProgress(p.server)
 	}
 }
 

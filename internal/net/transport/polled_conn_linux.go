@@ -18,18 +18,21 @@ type polledConn struct {
 	socket   *polledSocket
 	handle   func(payload []byte) bool
 	declined chan []byte // of capacity 1
+	// handleProgress may be nil. The poller calls it after reading a part of a frame.
+	handleProgress func()
 	// isReceiving is true while Receive waits, and the poller therefore delivers frames.
 	isReceiving atomic.Bool
 
 	// Only the poller uses these.
-	splitter   frameSplitter
-	frameTimer *time.Timer
-	inbox      []delayedPayload // read and not yet delivered
-	inboxBytes int
-	isAtEnd    bool // the inbox ends with an error
-	isStarted  bool
-	mayDeliver bool // isReceiving as of the last Poller.Wait
-	isPending  bool // in poller.pending
+	splitter    frameSplitter
+	frameTimer  *time.Timer
+	inbox       []delayedPayload // read and not yet delivered
+	inboxBytes  int
+	isAtEnd     bool // the inbox ends with an error
+	isStarted   bool
+	hasProgress bool // a part of a frame has arrived since the last deliverInput
+	mayDeliver  bool // isReceiving as of the last Poller.Wait
+	isPending   bool // in poller.pending
 
 	mutex       sync.Mutex
 	output      *[]byte // encoded frames, or nil
@@ -163,6 +166,9 @@ func (p *polledConn) receiveDeclined() ([]byte, error) {
 	}
 }
 
+// setProgressHandler must precede the first Receive.
+func (p *polledConn) setProgressHandler(handle func()) { p.handleProgress = handle }
+
 // readInput moves frames from the socket to the inbox. It returns false if the socket has more.
 func (p *polledConn) readInput(buffer []byte) (isDrained bool) {
 	p.socket.readBudget = maxReadBytesPerEvent
@@ -182,6 +188,7 @@ func (p *polledConn) readInput(buffer []byte) (isDrained bool) {
 	if start := p.conn.reader.startTimer; start != nil && p.frameTimer == nil && p.splitter.isInFrame() {
 		p.frameTimer = start()
 	}
+	p.hasProgress = p.hasProgress || readBytes > 0 && p.splitter.isInFrame()
 	return readBytes < maxReadBytesPerEvent/2
 }
 
@@ -240,6 +247,10 @@ func (p *polledConn) deliverInput() {
 		}
 	}
 	p.inbox = dropPrefix(p.inbox, count)
+	if p.hasProgress && p.handleProgress != nil {
+		p.handleProgress()
+	}
+	p.hasProgress = false
 }
 
 // getDeliveryTime returns when deliverInput has work, or never.

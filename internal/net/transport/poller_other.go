@@ -14,6 +14,7 @@ func (*polledConn) send(Message) error               { return nil }
 func (*polledConn) receiveDeclined() ([]byte, error) { return nil, nil }
 func (*polledConn) closeAfterOutput()                {}
 func (*polledConn) forget()                          {}
+func (*polledConn) setProgressHandler(func())        {}
 
 // NewPoller returns a Poller.
 func NewPoller() (*Poller, error) { return &Poller{wakeup: make(chan struct{}, 1)}, nil }

@@ -28,6 +28,7 @@ type detector struct {
 
 	heardAt, pingedAt, changedAt time.Duration
 	expectingSince               time.Duration // 0 if no reply is due
+	progressAnsweredAt           time.Duration
 	// When the last batch with messages arrived, and the smoothed time between such batches.
 	trafficAt, trafficInterval time.Duration
 
@@ -88,6 +89,17 @@ func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
 	if batch.Ping {
 		l.healthScore = health.ComputeScore(time.Duration(batch.NearestRoundTripUs)*time.Microsecond,
 			time.Duration(batch.SyncLatencyMs)*time.Millisecond, time.Duration(batch.TickLagMs)*time.Millisecond)
+	}
+}
+
+// HandleProgress reports that a part of a frame from server has arrived, which answers a ping. That server's own pings
+// may wait behind the frame, so it gets a batch per tick.
+func (t *Table) HandleProgress(server uint32) {
+	l := t.get(server)
+	l.accrual.Reset()
+	if now := t.process.Now; now-l.progressAnsweredAt >= TickInterval {
+		l.progressAnsweredAt = now
+		t.openBatch(l)
 	}
 }
 

@@ -163,6 +163,9 @@ func (n *Node) HandleLinkReset(server uint32) {
 	n.links.HandleReset(server)
 }
 
+// HandleLinkProgress reports that a part of a frame from server has arrived.
+func (n *Node) HandleLinkProgress(server uint32) { n.links.HandleProgress(server) }
+
 // HandleLogSynced reports that the write-ahead log is durable up to sequence.
 func (n *Node) HandleLogSynced(sequence uint64) {
 	n.executors.RunExclusively(func() {
