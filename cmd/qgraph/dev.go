@@ -33,9 +33,13 @@ DIR/cluster.json lists each server's pid and command, and DIR/s1.log is the log 
 		} else if err != nil {
 			return err
 		}
+		index, err := local.FindMember(ctx)
+		if err != nil {
+			return errors.Join(err, local.Stop())
+		}
 		servers := local.GetServers()
 		_, err = fmt.Fprintf(command.OutOrStdout(), "ready: %d servers, address %s, status page %s/, data in %s\n",
-			len(servers), servers[0].Address, local.GetURL(0), local.GetDirectory())
+			len(servers), servers[index].Address, local.GetURL(index), local.GetDirectory())
 		if issuer := local.GetIssuer(); config.TLS {
 			command.PrintErrf("for client commands: export QGRAPH_TLS_CA=%s QGRAPH_TLS_CERT=%s\n", issuer.GetTrustPath(), issuer.GetClientPath(devcluster.AdminName))
 		}

@@ -10,6 +10,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/server"
 )
 
 func main() {
@@ -23,6 +26,9 @@ func main() {
 		os.Exit(closedPipeStatus)
 	} else if err != nil {
 		root.PrintErrln("qgraph:", strings.TrimPrefix(err.Error(), "qgraph: ")) // the client's errors have the prefix
+		if errors.Is(err, server.ErrRemoved) {
+			os.Exit(devcluster.RemovedExitStatus)
+		}
 		os.Exit(1)
 	}
 }

@@ -106,6 +106,9 @@ func (s *Server) describeUnfinishedCatchUp(layout *wire.Layout, status *wire.Nod
 	if s.functions.IsLoading() {
 		return "the server is loading the deployed functions"
 	}
+	if reason := s.describeUnrecordedAddress(layout); reason != "" {
+		return reason
+	}
 	if reason := describeMissingVotes(layout, status); reason != "" {
 		return reason
 	}

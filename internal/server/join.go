@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -22,8 +21,7 @@ var errJoinRefused = errors.New("cannot join")
 // joinCluster asks the servers at Config.JoinAddresses to admit this server, until one does or
 // refuses. A server that is a member already only fetches their layout.
 func (s *Server) joinCluster(ctx context.Context) error {
-	host, _, err := net.SplitHostPort(s.GetAddress())
-	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
+	if !isDialable(s.GetAddress()) {
 		return fmt.Errorf("other servers cannot dial the address %s: set --advertise", s.GetAddress())
 	}
 	for delay := joinRetryDelay; ctx.Err() == nil; delay = min(delay+joinRetryDelay, maxJoinRetryDelay) {
@@ -61,6 +59,9 @@ func (s *Server) refreshLayout(ctx context.Context) {
 func (s *Server) joinThrough(ctx context.Context, address string) error {
 	response, err := s.callAdmin(ctx, address, &wire.AdminRequest{Join: s.describeSelf(), BinaryVersion: wire.BinaryVersion})
 	if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused {
+		if s.GetLayout() != nil {
+			return err // a peer has dialled meanwhile, so the member that the refusal names is this process
+		}
 		if code := refused.Failure.Code; code == wire.Code_CODE_INVALID || code == wire.Code_CODE_PERMISSION_DENIED {
 			return fmt.Errorf("%w: %w", errJoinRefused, err)
 		}
@@ -97,15 +98,15 @@ func (s *Server) fetchLayoutAsAbsentMember(ctx context.Context, address string) 
 // mayMemberBeRunning reports whether another process at member's address is that member of layout's cluster, or
 // is starting and may become it.
 func (s *Server) mayMemberBeRunning(ctx context.Context, layout *wire.Layout, member *wire.ServerInfo) bool {
-	if member.Address == s.GetAddress() {
-		return false
-	}
 	response, err := s.callAdmin(ctx, member.Address, &wire.AdminRequest{GetLayout: true})
 	if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused {
 		return refused.Failure.Code == wire.Code_CODE_UNAVAILABLE
 	}
-	return response.GetServerName() == member.Name &&
-		(response.Layout == nil || response.Layout.ClusterId == layout.ClusterId)
+	if response.GetServerName() != member.Name {
+		return false
+	}
+	// This process answers without a layout, unless it advertises the address of another.
+	return response.Layout == nil && member.Address != s.GetAddress() || response.Layout.GetClusterId() == layout.ClusterId
 }
 
 func (s *Server) callAdmin(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminResponse, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 const membershipTimeout = 10 * time.Second
 
+// ErrRemoved is the error of a server that was drained or forgotten. Starting it again fails in the same way.
+var ErrRemoved = errors.New("no longer a member")
+
 // checkMembership fails if the server has been removed from its cluster.
 func checkMembership(layout *wire.Layout, id uint32, name string) error {
 	if !layout.IsRemoved(id) {
@@ -24,8 +28,8 @@ func checkMembership(layout *wire.Layout, id uint32, name string) error {
 	if layout.IsForgotten(id) {
 		reason = "forgotten"
 	}
-	return fmt.Errorf("server %s was %s, and is no longer a member of cluster %016x; to add it again, empty its data directory and start it with --join",
-		name, reason, layout.ClusterId)
+	return fmt.Errorf("server %s was %s, and is %w of cluster %016x; to add it again, empty its data directory and start it with --join",
+		name, reason, ErrRemoved, layout.ClusterId)
 }
 
 // stopIfRemoved ends the instance if layout removes its server: gracefully at the end of a drain,
@@ -83,6 +87,29 @@ func (s *Server) GetClusterTime() uint64 {
 // declaresAddress reports whether the server's own address replaces the one in the layout.
 func (s *Server) declaresAddress() bool {
 	return len(s.config.JoinAddresses) > 0 || s.config.AdvertisedAddress != "" || s.hasMemberAddress
+}
+
+// getPeerAddress returns the address that this server gives to its peers. A peer with an empty data directory
+// fetches the layout from it.
+func (s *Server) getPeerAddress() string {
+	if entry := s.GetLayout().FindServer(s.GetID()); entry != nil && !isDialable(s.GetAddress()) {
+		return entry.Address
+	}
+	return s.GetAddress()
+}
+
+// isDialable reports whether address names a host, and not all local interfaces.
+func isDialable(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	return err == nil && host != "" && !net.ParseIP(host).IsUnspecified()
+}
+
+// describeUnrecordedAddress returns "" unless the layout lacks the address that this server declares.
+func (s *Server) describeUnrecordedAddress(layout *wire.Layout) string {
+	if entry := layout.FindServer(s.GetID()); entry == nil || !s.declaresAddress() || entry.Address == s.GetAddress() {
+		return ""
+	}
+	return fmt.Sprintf("the layout lacks the address %s: the other servers cannot dial it, or shard 0 is down", s.GetAddress())
 }
 
 // isAtMemberAddress reports whether the layout lists the listener's address, for this server or another.

@@ -21,3 +21,17 @@ func TestOwnAddressesOmitAReplacedAddress(t *testing.T) {
 		t.Errorf("listOwnAddresses() = %q, expected only the advertised address", addresses)
 	}
 }
+
+// A peer with an empty data directory dials this address, and would otherwise reach its own host.
+func TestPeerAddressOfAWildcardListenerIsThatOfTheLayout(t *testing.T) {
+	s := &Server{listener: wildcardListener{}, directory: &dataDirectory{}}
+	layout := &wire.Layout{Servers: []*wire.ServerInfo{{Id: 1, Address: "s1.example.com:7400"}}}
+	s.directory.identity.Store(&identity{server: 1, layout: layout})
+	if address := s.getPeerAddress(); address != "s1.example.com:7400" {
+		t.Errorf("getPeerAddress() = %q, expected the address in the layout", address)
+	}
+}
+
+type wildcardListener struct{ net.Listener }
+
+func (wildcardListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv6unspecified, Port: 7400} }

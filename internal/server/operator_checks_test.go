@@ -1,10 +1,13 @@
 package server_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/base/placement"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
@@ -65,4 +68,39 @@ func TestServerAtItsConnectionLimitAnswersOperators(t *testing.T) {
 	}
 	_, err = servers[1].callAdmin(t, &wire.AdminRequest{Forget: "s1"})
 	requireErrorContaining(t, err, "server s1 is running")
+}
+
+func TestHealthCheckFailsWhileTheAdvertisedAddressIsUnreachable(t *testing.T) {
+	servers, addresses := startCluster(t, 3, server.Config{})
+	moved := servers[2]
+	unusedPort, reservation, err := devcluster.ReservePorts(1)
+	requireSuccess(t, err)
+	t.Cleanup(func() { _ = reservation.Close() })
+	moved.stop()
+	moved.config.AdvertisedAddress = fmt.Sprint("127.0.0.1:", unusedPort)
+	moved.start(t)
+	waitForPage(t, moved.config.HTTPAddress, "/healthz", "not ready: the layout lacks the address")
+	request := &wire.AdminRequest{
+		Join: &wire.ServerInfo{Id: 3, Name: "s3", Address: moved.config.AdvertisedAddress}, BinaryVersion: wire.BinaryVersion,
+	}
+	waitUntil(t, func() error {
+		if _, err := servers[0].callAdmin(t, request); err == nil || !strings.Contains(err.Error(), "cannot reach s3") {
+			return fmt.Errorf("recording the address has the result %w, expected a failure to reach it", err)
+		}
+		return nil
+	})
+	layout, err := status.Caller{}.FetchLayout(newTestContext(t), addresses[0])
+	requireSuccess(t, err)
+	if address := layout.FindServer(3).Address; address != addresses[2] {
+		t.Errorf("the layout has the address %s, expected %s", address, addresses[2])
+	}
+}
+
+func TestJoinRefusesTheNameAndAddressOfARunningServer(t *testing.T) {
+	servers, addresses := startCluster(t, 3, server.Config{})
+	config := servers[0].config
+	config.FS, config.ListenAddress, config.HTTPAddress = vfs.NewMem(), "127.0.0.1:0", ""
+	config.AdvertisedAddress, config.JoinAddresses = addresses[0], addresses[1:2]
+	requireErrorContaining(t, server.Run(newTestContext(t), config), "server s1 is running at")
+	servers[0].waitUntilReady(t)
 }

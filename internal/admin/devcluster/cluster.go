@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -22,6 +23,9 @@ import (
 )
 
 const pollInterval = 50 * time.Millisecond
+
+// RemovedExitStatus is the exit status of `qgraph server` if the server was drained or forgotten.
+const RemovedExitStatus = 3
 
 var errExitedDuringStart = errors.New("the cluster did not start")
 
@@ -114,17 +118,26 @@ func (c *Cluster) waitForLayout(ctx context.Context) (bool, error) {
 	return false, nil
 }
 
-// isRemoved reports whether some server knows that server was drained or forgotten. A removed server
-// ends as soon as it learns that.
-func (c *Cluster) isRemoved(server Server) bool {
-	return slices.ContainsFunc(c.GetAddresses(), func(address string) bool {
-		layout, err := c.GetCaller().FetchLayout(context.Background(), address)
-		if err != nil {
-			return false
+// isRemovalExit reports whether a server has ended by itself because it was drained or forgotten.
+func isRemovalExit(err error) bool {
+	exit, isExit := errors.AsType[*exec.ExitError](err)
+	return isExit && (exit.Success() || exit.ExitCode() == RemovedExitStatus)
+}
+
+// FindMember returns the index of the first server that runs, and is neither removed nor draining.
+func (c *Cluster) FindMember(ctx context.Context) (int, error) {
+	report, err := c.GetStatus(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for index, server := range c.GetServers() {
+		if c.IsRunning(index) && slices.ContainsFunc(report.Servers, func(row status.Server) bool {
+			return row.ID == server.ID && row.State != status.ServerForgotten && !row.Draining
+		}) {
+			return index, nil
 		}
-		info := layout.FindServerByName(server.ID)
-		return info == nil || layout.IsForgotten(info.Id)
-	})
+	}
+	return 0, fmt.Errorf("every server in %s has been removed from its cluster", c.config.Directory)
 }
 
 // acquireResources chooses the ports and creates the directory.
@@ -154,7 +167,7 @@ func (c *Cluster) handleExit(server Server, err error) {
 	c.mutex.Lock()
 	cancelStart := c.cancelStart
 	c.mutex.Unlock()
-	if cancelStart != nil && !c.isRemoved(server) {
+	if cancelStart != nil && !isRemovalExit(err) {
 		cancelStart(fmt.Errorf("%w: %w; its log ends with:\n%s", errExitedDuringStart, err, server.ReadLogTail()))
 	} else if c.config.HandleExit != nil {
 		c.config.HandleExit(server, err)

@@ -47,7 +47,8 @@ func startProcess(server Server, handleExit func(Server, error)) (*process, erro
 		isExpected := p.exitExpected.Load()
 		close(p.exited)
 		if !isExpected {
-			handleExit(server, fmt.Errorf("server %s (pid %d) ended: %s", server.ID, server.PID, command.ProcessState))
+			cause := &exec.ExitError{ProcessState: command.ProcessState}
+			handleExit(server, fmt.Errorf("server %s (pid %d) ended: %w", server.ID, server.PID, cause))
 		}
 	}()
 	return p, nil

@@ -88,7 +88,7 @@ func (r *Replica) chooseVoters() (voters []*wire.Voter, hasLiveLearner bool) {
 			continue
 		}
 		if index < 0 && slices.Contains(desired, m.server) {
-			index = r.chooseOutgoingVoter(voters)
+			index = r.chooseOutgoingVoter(voters, m.server)
 		}
 		if index >= 0 && r.isCaughtUp(m) {
 			voters[index] = &wire.Voter{Server: m.server, Incarnation: m.incarnation}
@@ -99,11 +99,28 @@ func (r *Replica) chooseVoters() (voters []*wire.Voter, hasLiveLearner bool) {
 	return voters, hasLiveLearner
 }
 
-// chooseOutgoingVoter returns the index of a voter that the layout removes, a dead one if possible.
-func (r *Replica) chooseOutgoingVoter(voters []*wire.Voter) int {
+// chooseOutgoingVoter returns the index of a voter that the layout removes, a dead one if possible. It is in the zone
+// of learner if that zone has all its desired voters already, so no zone has more during a move than before or after.
+func (r *Replica) chooseOutgoingVoter(voters []*wire.Voter, learner uint32) int {
+	layout, desired := r.executor.Process.Layout, r.getDesiredServers()
+	isInZone := func(server uint32) bool {
+		return layout.FindServer(server).GetZone() == layout.FindServer(learner).GetZone()
+	}
+	vacancyCount := 0
+	for _, server := range desired {
+		if isInZone(server) {
+			vacancyCount++
+		}
+	}
+	for _, voter := range voters {
+		if isInZone(voter.Server) {
+			vacancyCount--
+		}
+	}
 	outgoing := -1
 	for i, voter := range voters {
-		if !slices.Contains(r.getDesiredServers(), voter.Server) && (outgoing < 0 || !r.executor.Links.IsAlive(voter.Server)) {
+		isCandidate := !slices.Contains(desired, voter.Server) && (vacancyCount > 0 || isInZone(voter.Server))
+		if isCandidate && (outgoing < 0 || !r.executor.Links.IsAlive(voter.Server)) {
 			outgoing = i
 		}
 	}

@@ -60,20 +60,36 @@ func (c *Controller) admitServer(ctx context.Context, joining *wire.ServerInfo) 
 		if joining.Id != 0 && layout.IsRemoved(joining.Id) {
 			return fmt.Errorf("server %s has been removed from the cluster", joining.Name)
 		}
-		if member := layout.FindServerByName(joining.Name); member != nil && member.Address != joining.Address && !layout.IsForgotten(member.Id) {
-			report, _ := c.callServer(ctx, member, &wire.AdminRequest{GetStatus: true})
-			// Of two processes that join under one name at once, the first has no status yet.
-			if report.GetServerName() == member.Name && report.Status == nil && joining.Id == 0 {
-				return fmt.Errorf("%w, because a server named %s is starting at %s",
-					ErrUnavailable, member.Name, member.Address)
-			}
-			// The old address may still reach a member that has merely gained another.
-			if report.GetStatus().GetServer() == member.Id && !c.isSameProcess(ctx, joining, report.Status) {
-				return fmt.Errorf("server %s is running at %s: stop it first, or choose another name", member.Name, member.Address)
+		if member := layout.FindServerByName(joining.Name); member != nil && !layout.IsForgotten(member.Id) {
+			if err := c.checkReturningMember(ctx, member, joining); err != nil {
+				return err
 			}
 		}
 		return placement.AddServer(layout, joining)
 	})
+}
+
+// checkReturningMember fails unless joining, whose ID is 0 if its data directory is empty, may replace member.
+func (c *Controller) checkReturningMember(ctx context.Context, member, joining *wire.ServerInfo) error {
+	isMoving := member.Address != joining.Address
+	if !isMoving && joining.Id != 0 {
+		return nil
+	}
+	report, _ := c.callServer(ctx, member, &wire.AdminRequest{GetStatus: true})
+	// Of two processes that join under one name at once, the first has no status yet.
+	if isMoving && report.GetServerName() == member.Name && report.Status == nil && joining.Id == 0 {
+		return fmt.Errorf("%w, because a server named %s is starting at %s", ErrUnavailable, member.Name, member.Address)
+	}
+	if isMoving && joining.Id != 0 && joining.Id != c.Self.Id {
+		if moved, _ := c.callServer(ctx, joining, &wire.AdminRequest{GetStatus: true}); moved.GetStatus().GetServer() != member.Id {
+			return fmt.Errorf("%w, because server %s cannot reach %s at %s", ErrUnavailable, c.Self.Name, member.Name, joining.Address)
+		}
+	}
+	// The old address may still reach a member that has merely gained another.
+	if report.GetStatus().GetServer() == member.Id && (!isMoving || !c.isSameProcess(ctx, joining, report.Status)) {
+		return fmt.Errorf("server %s is running at %s: stop it first, or choose another name", member.Name, member.Address)
+	}
+	return nil
 }
 
 func (c *Controller) isSameProcess(ctx context.Context, server *wire.ServerInfo, status *wire.NodeStatus) bool {
@@ -89,8 +105,30 @@ func (c *Controller) updateOwnEntry(ctx context.Context) error {
 	if entry == nil || entry.EqualVT(self) {
 		return nil
 	}
-	ctx, cancel := c.Runtime.WithTimeout(ctx, 3*callTimeout)
+	ctx, cancel := c.Runtime.WithTimeout(ctx, 5*callTimeout)
 	defer cancel()
+	// Another server records a new address, after it has dialled it. If all have moved, none can be reached yet.
+	if self.Address != entry.Address {
+		if peer := c.drawRunningPeer(ctx); peer != nil {
+			request := &wire.AdminRequest{Join: self, BinaryVersion: wire.BinaryVersion}
+			response, err := c.Network.CallAdmin(ctx, peer.Address, request)
+			if response.GetLayout() != nil {
+				c.Node.MergeLayout(response.Layout)
+			}
+			return err
+		}
+	}
 	_, err := c.admitServer(ctx, self)
 	return err
+}
+
+// drawRunningPeer returns a random other member that answers at its address in the layout, or nil.
+func (c *Controller) drawRunningPeer(ctx context.Context) *wire.ServerInfo {
+	layout := c.Node.GetLayout()
+	peers := filterMembers(layout, func(id uint32) bool { return id != c.Self.Id })
+	reports := c.callServers(ctx, peers, &wire.AdminRequest{GetStatus: true})
+	if peers = filterMembers(layout, func(id uint32) bool { return isRunning(reports, id) }); len(peers) == 0 {
+		return nil
+	}
+	return peers[c.Runtime.DrawRandom()%uint64(len(peers))]
 }
