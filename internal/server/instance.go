@@ -95,7 +95,7 @@ func (i *instance) start() error {
 	incarnation, beginning := max(1, rand.Uint64()), time.Now()
 	i.layout.Store(identity.layout)
 	i.mesh = transport.NewMesh(transport.MeshConfig{
-		Server: identity.server, Incarnation: incarnation, Address: server.GetAddress(), Layout: identity.layout,
+		Server: identity.server, Incarnation: incarnation, Address: server.getPeerAddress(), Layout: identity.layout,
 		IsAddressDeclared: server.declaresAddress(),
 		SeedAddresses:     server.config.JoinAddresses,
 		Options:           server.getPeerOptions(),
