@@ -22,11 +22,13 @@ const (
 	rollbackAction // arg: the log on the replacement disk
 	cloneAction    // arg: likewise
 	forgetAction
-	retireAction       // arg: the sender's chosen log
-	cleanRestartAction // arg: the grantors' servers
-	oldRecordAction    // arg: the stop record on the replacement disk
-	clonedRecordAction // arg: likewise
-	grantAction        // arg: the grantor's slot
+	retireAction         // arg: the sender's chosen log
+	cleanRestartAction   // arg: the grantors' servers
+	oldRecordAction      // arg: the stop record on the replacement disk
+	clonedRecordAction   // arg: likewise
+	grantAction          // arg: the grantor's slot
+	reportPositionAction // arg: the leader's slot
+	storePositionAction
 )
 
 // action is one step of a schedule, taken by the process in slot proc.
@@ -92,6 +94,10 @@ func (s *state) applyAction(a action) bool {
 		return isServer && left.clones > 0 && spend(&left.clones, s.startFromRecord(a.proc, a.arg, true))
 	case grantAction:
 		return s.grantRecord(p, &s.procs[a.arg])
+	case reportPositionAction:
+		return left.rejoins > 0 && spend(&left.rejoins, s.reportPosition(p, &s.procs[a.arg]))
+	case storePositionAction:
+		return s.storePosition(p)
 	}
 	return false
 }
@@ -216,6 +222,10 @@ func formatSchedule(p *params, c *counterexample) string {
 			line = fmt.Sprintf("keeps running beside %v, started from stop record %d", proc.inc, a.arg)
 		case grantAction:
 			line = fmt.Sprintf("gets a grant from %v, and has inherited {%v}", s.procs[a.arg].inc, proc.inherited)
+		case reportPositionAction:
+			line = fmt.Sprintf("is sent position %s by %v", formatLog(proc.reported), s.procs[a.arg].inc)
+		case storePositionAction:
+			line = "has rejoined with position " + formatLog(proc.position)
 		}
 		if len(s.entries) > entries {
 			line += "; the leader appends " + formatLog(entryID(entries))

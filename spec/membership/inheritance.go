@@ -124,6 +124,7 @@ func (s *state) hashInheritance() (h uint64) {
 		h = mixHash(h, uint64(s.rank(record.promise))|uint64(s.rank(e.ballot))<<8|
 			uint64(e.index)<<16|uint64(record.granted)<<24)
 		h = mixHash(mixHash(h, uint64(record.pending.grants)), uint64(record.pending.record))
+		h = mixHash(h, uint64(s.rank(s.entries[record.position].ballot))<<8|uint64(s.entries[record.position].index))
 		if record.tombstone {
 			h = mixHash(h, 1)
 		}

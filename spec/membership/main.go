@@ -1,12 +1,13 @@
 // Command membership model-checks one shard's log, rejoin, cold and clean restart and membership change
-// (design rules S1 and S11 to S13). protocol.go and inheritance.go hold the rules, faults.go the faults
-// and the bound on them, and properties.go what is checked.
+// (design rules S1 and S11 to S13). protocol.go, inheritance.go and position.go hold the rules,
+// faults.go the faults and the bound on them, and properties.go what is checked.
 //
 //	go test .                                    a short run of everything
 //	go run . -f 2 -spares 2 -schedules 1000000   random schedules
 //	go run . -exhaustive -budget campaigns=2,swaps=2,rollbacks=2,powerCuts=1
 //	go run . -mutation single-entry-swap         break a rule and print a counterexample
 //	go run . -f 2 -spares 2 -schedules 10000000 -mutation all
+//	go run . -spares 3 -mutation no-chosen-position              this and candidate-ignores-position need -f 1
 //
 // Abstractions:
 //   - A request can arrive at any time after it is sent, repeatedly or never. A reply counts as
@@ -15,7 +16,7 @@
 //   - A new ballot can take any place in the order above its owner's promise.
 //   - A checkpoint is a log prefix, and every chosen entry counts as acknowledged to a client.
 //   - Liveness means that recovery is possible over a reliable network, without an operator.
-//     Timers, pre-vote, discovery of peers and read confirmation (S8) are not modelled.
+//     Timers, pre-vote and discovery of peers are not modelled, and a ballot confirmation (S8) is atomic.
 //   - A grantor remembers every stop record that it has granted. A server remembers the time of the
 //     last, and refuses all earlier ones too.
 //   - The exhaustive search stores 64-bit fingerprints, so a collision could hide a state.
@@ -39,13 +40,13 @@ type params struct {
 	liveness bool
 }
 
-const defaultBudget = "campaigns=30,writes=20,swaps=20,moves=6,restarts=20,rollbacks=20,powerCuts=4,clones=3,forgets=3"
+const defaultBudget = "campaigns=30,writes=20,swaps=20,moves=6,restarts=20,rollbacks=20,powerCuts=4,clones=3,forgets=3,rejoins=20"
 
 func parseBudget(text string) (b budget, err error) {
 	fields := map[string]*int{
 		"campaigns": &b.campaigns, "writes": &b.writes, "swaps": &b.swaps, "moves": &b.moves, "restarts": &b.restarts,
 		"rollbacks": &b.rollbacks, "powerCuts": &b.powerCuts, "clones": &b.clones, "forgets": &b.forgets, "retirements": &b.retirements,
-		"cleanStops": &b.cleanStops,
+		"cleanStops": &b.cleanStops, "rejoins": &b.rejoins,
 	}
 	for _, item := range strings.Split(text, ",") {
 		name, value, _ := strings.Cut(item, "=")

@@ -54,16 +54,38 @@ func TestRulesHoldWithCleanRestartsOfOldAndClonedDisks(t *testing.T) {
 // firstSeeds skips the schedules that precede the first counterexample of a mutation that is rarely
 // exposed. "go run . -f 2 -spares 2 -schedules 10000000 -mutation all" prints the counts.
 var firstSeeds = map[mutation]uint64{
-	reuseBallot:         228_000,
-	coldAnyIncarnation:  126_000,
-	coldMajorityAccept:  1_986_000,
-	chooseWithOldVoters: 135_000,
+	reuseBallot:         108_000,
+	coldAnyIncarnation:  2_424_000,
+	coldMajorityAccept:  994_000,
+	chooseWithOldVoters: 22_000,
+	ignoreFormerSets:    52_000,
+	unconfirmedPosition: 6_404_000,
+	// With -f 1 -spares 3:
+	noChosenPosition:         161_000,
+	candidateIgnoresPosition: 161_000,
+}
+
+func TestRulesHoldWithDisksThatAreReplacedAfterMoves(t *testing.T) {
+	p := makeParams(t, 1, 3, defaultBudget+",retirements=20,cleanStops=8")
+	_, found := searchRandomly(p, 0, 100_000)
+	failOnViolation(t, p, found)
+	p = makeParams(t, 1, 3, defaultBudget)
+	_, found = searchRandomly(p, firstSeeds[noChosenPosition], 10_000)
+	failOnViolation(t, p, found)
+}
+
+func findCounterexample(t *testing.T, m mutation) *counterexample {
+	p := makeParams(t, 2, 2, defaultBudget).applyMutation(m)
+	if m == noChosenPosition || m == candidateIgnoresPosition {
+		p = makeParams(t, 1, 3, defaultBudget).applyMutation(m) // a smaller set is superseded in fewer steps
+	}
+	_, found := searchRandomly(&p, firstSeeds[m], 10_000_000)
+	return found
 }
 
 func TestEveryMutationIsCaught(t *testing.T) {
 	for i, m := range mutations[1:] {
-		p := makeParams(t, 2, 2, defaultBudget).applyMutation(mutation(i + 1))
-		if _, found := searchRandomly(&p, firstSeeds[p.mutation], 10_000_000); found == nil {
+		if findCounterexample(t, mutation(i+1)) == nil {
 			t.Errorf("%s was not caught", m.name)
 		}
 	}

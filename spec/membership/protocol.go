@@ -31,13 +31,17 @@ func (s *state) isQuorumOf(p *process, voters, replies incSet) bool {
 			return false
 		}
 	}
-	return servers&^replied&^p.forgotten == 0 && (servers&(p.forgotten|p.empty)).count() <= s.f
+	empty := p.empty &^ (voters & s.addInheritedVotes(replies)).servers()
+	return servers&^replied&^p.forgotten == 0 && (servers&(p.forgotten|empty)).count() <= s.f
 }
 
 // startCampaign opens a new ballot at the given place in the ballot order. Any replica with
 // data may campaign, voter or not. It fixes the incarnation set and promises to itself before it sends Prepare.
 func (s *state) startCampaign(p *process, rank uint8, incarnationSet incSet) bool {
 	if p.log == emptyLog || p.tombstone || rank <= s.rank(p.promise) || int(rank) > len(s.ballots) {
+		return false
+	}
+	if s.isBefore(p.log, p.position) && s.mutation != candidateIgnoresPosition {
 		return false
 	}
 	electorate, server := s.entries[p.log].config, p.inc.server()
@@ -70,16 +74,20 @@ func (s *state) startCampaign(p *process, rank uint8, incarnationSet incSet) boo
 	s.stepDown(p)
 	b := ballotID(len(s.ballots))
 	s.ballots = append(s.ballots, ballot{rank: rank, server: uint8(server), log: p.log})
-	p.proposer = proposer{ballot: b, electorate: electorate, incarnationSet: incarnationSet, forgotten: s.forgotten}
+	p.proposer = proposer{ballot: b, electorate: electorate, incarnationSet: incarnationSet, forgotten: s.forgotten, empty: s.listEmpty(p)}
 	p.promise, p.promises = b, p.inc
 	return true
 }
 
-// handlePrepare promises a ballot unless the acceptor's log is better than the candidate's.
+// handlePrepare promises a ballot unless the acceptor's log is better than the candidate's,
+// or the candidate's ends before the acceptor's chosen position (S13).
 // Learners and tombstones answer as voters do: only the candidate decides whose reply counts.
 func (s *state) handlePrepare(p *process, b ballotID) bool {
 	candidate, bal := s.findOwner(b), &s.ballots[b]
 	if candidate == nil || bal.elected || bal.rank < s.rank(p.promise) || candidate.promises&p.inc != 0 {
+		return false
+	}
+	if s.isBefore(bal.log, p.position) {
 		return false
 	}
 	if s.hasBetterLog(p.disk, candidate.accepted, bal.log) {
@@ -90,9 +98,7 @@ func (s *state) handlePrepare(p *process, b ballotID) bool {
 	}
 	s.raisePromise(p, b)
 	candidate.promises |= p.inc
-	if p.log == emptyLog {
-		candidate.empty |= p.inc.servers()
-	}
+	candidate.empty |= s.listEmpty(p)
 	if s.isQuorum(candidate, candidate.electorate, candidate.promises) {
 		bal.elected = true
 		candidate.cold = (candidate.electorate.voters & candidate.promises).count() <= s.f
@@ -129,7 +135,8 @@ func (s *state) stepDown(p *process) {
 // The acceptor drops entries only from the first conflict on.
 func (s *state) handleAccept(p *process, b ballotID, length uint8) bool {
 	bal := s.ballots[b]
-	if !bal.elected || bal.rank < s.rank(p.promise) || length == 0 || length > s.entries[bal.log].index {
+	minRank := max(s.rank(p.promise), s.rank(s.entries[p.position].ballot))
+	if !bal.elected || bal.rank < minRank || length == 0 || length > s.entries[bal.log].index {
 		return false
 	}
 	prefix := s.truncateLog(bal.log, length)

@@ -23,15 +23,16 @@ const (
 
 // LogBatch is one record of the write-ahead log. Replay applies accepts before promises.
 type LogBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // consecutive from 1
-	Accepts       [][]byte               `protobuf:"bytes,2,rep,name=accepts,proto3" json:"accepts,omitempty"`    // each an encoded Accept
-	Promises      []*Promise             `protobuf:"bytes,3,rep,name=promises,proto3" json:"promises,omitempty"`
-	TimeLimit     uint64                 `protobuf:"varint,10,opt,name=time_limit,json=timeLimit,proto3" json:"time_limit,omitempty"` // a restart resumes the commit clock here (H4)
-	Time          uint64                 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
-	StopRecord    *StopRecord            `protobuf:"bytes,5,opt,name=stop_record,json=stopRecord,proto3" json:"stop_record,omitempty"` // valid only in the log's last batch
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Sequence        uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // consecutive from 1
+	Accepts         [][]byte               `protobuf:"bytes,2,rep,name=accepts,proto3" json:"accepts,omitempty"`    // each an encoded Accept
+	Promises        []*Promise             `protobuf:"bytes,3,rep,name=promises,proto3" json:"promises,omitempty"`
+	TimeLimit       uint64                 `protobuf:"varint,10,opt,name=time_limit,json=timeLimit,proto3" json:"time_limit,omitempty"` // a restart resumes the commit clock here (H4)
+	Time            uint64                 `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	StopRecord      *StopRecord            `protobuf:"bytes,5,opt,name=stop_record,json=stopRecord,proto3" json:"stop_record,omitempty"` // valid only in the log's last batch
+	ChosenPositions []*ChosenPosition      `protobuf:"bytes,6,rep,name=chosen_positions,json=chosenPositions,proto3" json:"chosen_positions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogBatch) Reset() {
@@ -106,6 +107,74 @@ func (x *LogBatch) GetStopRecord() *StopRecord {
 	return nil
 }
 
+func (x *LogBatch) GetChosenPositions() []*ChosenPosition {
+	if x != nil {
+		return x.ChosenPositions
+	}
+	return nil
+}
+
+// ChosenPosition is an entry that a shard's leader has reported as chosen to a server outside its configuration (S13).
+type ChosenPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Ballot        *Ballot                `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChosenPosition) Reset() {
+	*x = ChosenPosition{}
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChosenPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChosenPosition) ProtoMessage() {}
+
+func (x *ChosenPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChosenPosition.ProtoReflect.Descriptor instead.
+func (*ChosenPosition) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChosenPosition) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ChosenPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ChosenPosition) GetBallot() *Ballot {
+	if x != nil {
+		return x.Ballot
+	}
+	return nil
+}
+
 // StopRecord is the last record of a process that has stopped cleanly (S11).
 type StopRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -122,7 +191,7 @@ type StopRecord struct {
 
 func (x *StopRecord) Reset() {
 	*x = StopRecord{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +203,7 @@ func (x *StopRecord) String() string {
 func (*StopRecord) ProtoMessage() {}
 
 func (x *StopRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +216,7 @@ func (x *StopRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecord.ProtoReflect.Descriptor instead.
 func (*StopRecord) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{1}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StopRecord) GetTime() uint64 {
@@ -213,7 +282,7 @@ type InheritanceClaim struct {
 
 func (x *InheritanceClaim) Reset() {
 	*x = InheritanceClaim{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +294,7 @@ func (x *InheritanceClaim) String() string {
 func (*InheritanceClaim) ProtoMessage() {}
 
 func (x *InheritanceClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +307,7 @@ func (x *InheritanceClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritanceClaim.ProtoReflect.Descriptor instead.
 func (*InheritanceClaim) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{2}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InheritanceClaim) GetSuccessor() uint64 {
@@ -281,7 +350,7 @@ type InheritanceGrant struct {
 
 func (x *InheritanceGrant) Reset() {
 	*x = InheritanceGrant{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +362,7 @@ func (x *InheritanceGrant) String() string {
 func (*InheritanceGrant) ProtoMessage() {}
 
 func (x *InheritanceGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +375,7 @@ func (x *InheritanceGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritanceGrant.ProtoReflect.Descriptor instead.
 func (*InheritanceGrant) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{3}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InheritanceGrant) GetServer() uint32 {
@@ -340,7 +409,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +421,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +434,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Promise) GetShard() uint32 {
@@ -406,7 +475,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +487,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +500,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Vote) GetAttemptTime() uint64 {
@@ -542,7 +611,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +623,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +636,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Decision) GetVoteIndex() uint64 {
@@ -630,7 +699,7 @@ type CounterSet struct {
 
 func (x *CounterSet) Reset() {
 	*x = CounterSet{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +711,7 @@ func (x *CounterSet) String() string {
 func (*CounterSet) ProtoMessage() {}
 
 func (x *CounterSet) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +724,7 @@ func (x *CounterSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterSet.ProtoReflect.Descriptor instead.
 func (*CounterSet) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CounterSet) GetKey() string {
@@ -690,7 +759,7 @@ type LowWatermark struct {
 
 func (x *LowWatermark) Reset() {
 	*x = LowWatermark{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +771,7 @@ func (x *LowWatermark) String() string {
 func (*LowWatermark) ProtoMessage() {}
 
 func (x *LowWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +784,7 @@ func (x *LowWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LowWatermark.ProtoReflect.Descriptor instead.
 func (*LowWatermark) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LowWatermark) GetLowWatermark() uint64 {
@@ -762,18 +831,19 @@ func (x *LowWatermark) GetOldestRetainedTime() uint64 {
 
 // NodeCheckpoint is stored with each checkpoint. Replay starts after log_sequence.
 type NodeCheckpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	LogSequence   uint64                 `protobuf:"varint,2,opt,name=log_sequence,json=logSequence,proto3" json:"log_sequence,omitempty"`
-	TimeLimit     uint64                 `protobuf:"varint,10,opt,name=time_limit,json=timeLimit,proto3" json:"time_limit,omitempty"` // see LogBatch
-	Time          uint64                 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion   uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	LogSequence     uint64                 `protobuf:"varint,2,opt,name=log_sequence,json=logSequence,proto3" json:"log_sequence,omitempty"`
+	TimeLimit       uint64                 `protobuf:"varint,10,opt,name=time_limit,json=timeLimit,proto3" json:"time_limit,omitempty"` // see LogBatch
+	Time            uint64                 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
+	ChosenPositions []*ChosenPosition      `protobuf:"bytes,4,rep,name=chosen_positions,json=chosenPositions,proto3" json:"chosen_positions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeCheckpoint) Reset() {
 	*x = NodeCheckpoint{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +855,7 @@ func (x *NodeCheckpoint) String() string {
 func (*NodeCheckpoint) ProtoMessage() {}
 
 func (x *NodeCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +868,7 @@ func (x *NodeCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeCheckpoint.ProtoReflect.Descriptor instead.
 func (*NodeCheckpoint) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeCheckpoint) GetFormatVersion() uint32 {
@@ -829,6 +899,13 @@ func (x *NodeCheckpoint) GetTime() uint64 {
 	return 0
 }
 
+func (x *NodeCheckpoint) GetChosenPositions() []*ChosenPosition {
+	if x != nil {
+		return x.ChosenPositions
+	}
+	return nil
+}
+
 // ReplicaCheckpoint is a replica's state apart from its stored items.
 type ReplicaCheckpoint struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +920,7 @@ type ReplicaCheckpoint struct {
 
 func (x *ReplicaCheckpoint) Reset() {
 	*x = ReplicaCheckpoint{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +932,7 @@ func (x *ReplicaCheckpoint) String() string {
 func (*ReplicaCheckpoint) ProtoMessage() {}
 
 func (x *ReplicaCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +945,7 @@ func (x *ReplicaCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCheckpoint.ProtoReflect.Descriptor instead.
 func (*ReplicaCheckpoint) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaCheckpoint) GetAcceptor() *AcceptorState {
@@ -915,7 +992,7 @@ type AcceptorState struct {
 
 func (x *AcceptorState) Reset() {
 	*x = AcceptorState{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1004,7 @@ func (x *AcceptorState) String() string {
 func (*AcceptorState) ProtoMessage() {}
 
 func (x *AcceptorState) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1017,7 @@ func (x *AcceptorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptorState.ProtoReflect.Descriptor instead.
 func (*AcceptorState) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptorState) GetPromise() *Ballot {
@@ -1018,7 +1095,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1107,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1120,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardState) GetLowWatermark() uint64 {
@@ -1135,7 +1212,7 @@ type UndecidedVote struct {
 
 func (x *UndecidedVote) Reset() {
 	*x = UndecidedVote{}
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1224,7 @@ func (x *UndecidedVote) String() string {
 func (*UndecidedVote) ProtoMessage() {}
 
 func (x *UndecidedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_disk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1237,7 @@ func (x *UndecidedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndecidedVote.ProtoReflect.Descriptor instead.
 func (*UndecidedVote) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_disk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UndecidedVote) GetIndex() uint64 {
@@ -1195,7 +1272,7 @@ var File_qgraph_wire_v1_disk_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/disk.proto\x12\x0eqgraph.wire.v1\x1a\x1fqgraph/wire/v1/change_log.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/peer.proto\"\xe5\x01\n" +
+	"\x19qgraph/wire/v1/disk.proto\x12\x0eqgraph.wire.v1\x1a\x1fqgraph/wire/v1/change_log.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/peer.proto\"\xb0\x02\n" +
 	"\bLogBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aaccepts\x18\x02 \x03(\fR\aaccepts\x123\n" +
@@ -1205,7 +1282,12 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	" \x01(\x04R\ttimeLimit\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x04R\x04time\x12;\n" +
 	"\vstop_record\x18\x05 \x01(\v2\x1a.qgraph.wire.v1.StopRecordR\n" +
-	"stopRecord\"\xca\x02\n" +
+	"stopRecord\x12I\n" +
+	"\x10chosen_positions\x18\x06 \x03(\v2\x1e.qgraph.wire.v1.ChosenPositionR\x0fchosenPositions\"l\n" +
+	"\x0eChosenPosition\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
+	"\x06ballot\x18\x03 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\"\xca\x02\n" +
 	"\n" +
 	"StopRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x04R\x04time\x12\"\n" +
@@ -1263,14 +1345,15 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x10retained_offsets\x18\x03 \x03(\x04R\x0fretainedOffsets\x126\n" +
 	"\x17retention_low_watermark\x18\x04 \x01(\x04R\x15retentionLowWatermark\x12!\n" +
 	"\fexpired_keys\x18\x05 \x03(\fR\vexpiredKeys\x120\n" +
-	"\x14oldest_retained_time\x18\x06 \x01(\x04R\x12oldestRetainedTime\"\x8d\x01\n" +
+	"\x14oldest_retained_time\x18\x06 \x01(\x04R\x12oldestRetainedTime\"\xd8\x01\n" +
 	"\x0eNodeCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\flog_sequence\x18\x02 \x01(\x04R\vlogSequence\x12\x1d\n" +
 	"\n" +
 	"time_limit\x18\n" +
 	" \x01(\x04R\ttimeLimit\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x04R\x04time\"\xc3\x01\n" +
+	"\x04time\x18\x03 \x01(\x04R\x04time\x12I\n" +
+	"\x10chosen_positions\x18\x04 \x03(\v2\x1e.qgraph.wire.v1.ChosenPositionR\x0fchosenPositions\"\xc3\x01\n" +
 	"\x11ReplicaCheckpoint\x129\n" +
 	"\bacceptor\x18\x01 \x01(\v2\x1d.qgraph.wire.v1.AcceptorStateR\bacceptor\x120\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1a.qgraph.wire.v1.ShardStateR\x05shard\x12\x1e\n" +
@@ -1320,56 +1403,60 @@ func file_qgraph_wire_v1_disk_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_disk_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_qgraph_wire_v1_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_qgraph_wire_v1_disk_proto_goTypes = []any{
 	(*LogBatch)(nil),          // 0: qgraph.wire.v1.LogBatch
-	(*StopRecord)(nil),        // 1: qgraph.wire.v1.StopRecord
-	(*InheritanceClaim)(nil),  // 2: qgraph.wire.v1.InheritanceClaim
-	(*InheritanceGrant)(nil),  // 3: qgraph.wire.v1.InheritanceGrant
-	(*Promise)(nil),           // 4: qgraph.wire.v1.Promise
-	(*Vote)(nil),              // 5: qgraph.wire.v1.Vote
-	(*Decision)(nil),          // 6: qgraph.wire.v1.Decision
-	(*CounterSet)(nil),        // 7: qgraph.wire.v1.CounterSet
-	(*LowWatermark)(nil),      // 8: qgraph.wire.v1.LowWatermark
-	(*NodeCheckpoint)(nil),    // 9: qgraph.wire.v1.NodeCheckpoint
-	(*ReplicaCheckpoint)(nil), // 10: qgraph.wire.v1.ReplicaCheckpoint
-	(*AcceptorState)(nil),     // 11: qgraph.wire.v1.AcceptorState
-	(*ShardState)(nil),        // 12: qgraph.wire.v1.ShardState
-	(*UndecidedVote)(nil),     // 13: qgraph.wire.v1.UndecidedVote
-	(*Voter)(nil),             // 14: qgraph.wire.v1.Voter
+	(*ChosenPosition)(nil),    // 1: qgraph.wire.v1.ChosenPosition
+	(*StopRecord)(nil),        // 2: qgraph.wire.v1.StopRecord
+	(*InheritanceClaim)(nil),  // 3: qgraph.wire.v1.InheritanceClaim
+	(*InheritanceGrant)(nil),  // 4: qgraph.wire.v1.InheritanceGrant
+	(*Promise)(nil),           // 5: qgraph.wire.v1.Promise
+	(*Vote)(nil),              // 6: qgraph.wire.v1.Vote
+	(*Decision)(nil),          // 7: qgraph.wire.v1.Decision
+	(*CounterSet)(nil),        // 8: qgraph.wire.v1.CounterSet
+	(*LowWatermark)(nil),      // 9: qgraph.wire.v1.LowWatermark
+	(*NodeCheckpoint)(nil),    // 10: qgraph.wire.v1.NodeCheckpoint
+	(*ReplicaCheckpoint)(nil), // 11: qgraph.wire.v1.ReplicaCheckpoint
+	(*AcceptorState)(nil),     // 12: qgraph.wire.v1.AcceptorState
+	(*ShardState)(nil),        // 13: qgraph.wire.v1.ShardState
+	(*UndecidedVote)(nil),     // 14: qgraph.wire.v1.UndecidedVote
 	(*Ballot)(nil),            // 15: qgraph.wire.v1.Ballot
-	(*Part)(nil),              // 16: qgraph.wire.v1.Part
-	(*Counter)(nil),           // 17: qgraph.wire.v1.Counter
-	(*Configuration)(nil),     // 18: qgraph.wire.v1.Configuration
-	(*Accept)(nil),            // 19: qgraph.wire.v1.Accept
-	(*IndexCatalog)(nil),      // 20: qgraph.wire.v1.IndexCatalog
-	(*ChangePosition)(nil),    // 21: qgraph.wire.v1.ChangePosition
+	(*Voter)(nil),             // 16: qgraph.wire.v1.Voter
+	(*Part)(nil),              // 17: qgraph.wire.v1.Part
+	(*Counter)(nil),           // 18: qgraph.wire.v1.Counter
+	(*Configuration)(nil),     // 19: qgraph.wire.v1.Configuration
+	(*Accept)(nil),            // 20: qgraph.wire.v1.Accept
+	(*IndexCatalog)(nil),      // 21: qgraph.wire.v1.IndexCatalog
+	(*ChangePosition)(nil),    // 22: qgraph.wire.v1.ChangePosition
 }
 var file_qgraph_wire_v1_disk_proto_depIdxs = []int32{
-	4,  // 0: qgraph.wire.v1.LogBatch.promises:type_name -> qgraph.wire.v1.Promise
-	1,  // 1: qgraph.wire.v1.LogBatch.stop_record:type_name -> qgraph.wire.v1.StopRecord
-	14, // 2: qgraph.wire.v1.StopRecord.grantors:type_name -> qgraph.wire.v1.Voter
-	3,  // 3: qgraph.wire.v1.StopRecord.grants:type_name -> qgraph.wire.v1.InheritanceGrant
-	2,  // 4: qgraph.wire.v1.StopRecord.pending_claims:type_name -> qgraph.wire.v1.InheritanceClaim
-	14, // 5: qgraph.wire.v1.InheritanceClaim.grantors:type_name -> qgraph.wire.v1.Voter
-	15, // 6: qgraph.wire.v1.Promise.ballot:type_name -> qgraph.wire.v1.Ballot
-	16, // 7: qgraph.wire.v1.Vote.part:type_name -> qgraph.wire.v1.Part
-	17, // 8: qgraph.wire.v1.CounterSet.counters:type_name -> qgraph.wire.v1.Counter
-	11, // 9: qgraph.wire.v1.ReplicaCheckpoint.acceptor:type_name -> qgraph.wire.v1.AcceptorState
-	12, // 10: qgraph.wire.v1.ReplicaCheckpoint.shard:type_name -> qgraph.wire.v1.ShardState
-	15, // 11: qgraph.wire.v1.AcceptorState.promise:type_name -> qgraph.wire.v1.Ballot
-	15, // 12: qgraph.wire.v1.AcceptorState.applied_ballot:type_name -> qgraph.wire.v1.Ballot
-	18, // 13: qgraph.wire.v1.AcceptorState.configuration:type_name -> qgraph.wire.v1.Configuration
-	15, // 14: qgraph.wire.v1.AcceptorState.configuration_ballot:type_name -> qgraph.wire.v1.Ballot
-	19, // 15: qgraph.wire.v1.AcceptorState.suffix:type_name -> qgraph.wire.v1.Accept
-	13, // 16: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
-	20, // 17: qgraph.wire.v1.ShardState.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	21, // 18: qgraph.wire.v1.ShardState.change_position:type_name -> qgraph.wire.v1.ChangePosition
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 0: qgraph.wire.v1.LogBatch.promises:type_name -> qgraph.wire.v1.Promise
+	2,  // 1: qgraph.wire.v1.LogBatch.stop_record:type_name -> qgraph.wire.v1.StopRecord
+	1,  // 2: qgraph.wire.v1.LogBatch.chosen_positions:type_name -> qgraph.wire.v1.ChosenPosition
+	15, // 3: qgraph.wire.v1.ChosenPosition.ballot:type_name -> qgraph.wire.v1.Ballot
+	16, // 4: qgraph.wire.v1.StopRecord.grantors:type_name -> qgraph.wire.v1.Voter
+	4,  // 5: qgraph.wire.v1.StopRecord.grants:type_name -> qgraph.wire.v1.InheritanceGrant
+	3,  // 6: qgraph.wire.v1.StopRecord.pending_claims:type_name -> qgraph.wire.v1.InheritanceClaim
+	16, // 7: qgraph.wire.v1.InheritanceClaim.grantors:type_name -> qgraph.wire.v1.Voter
+	15, // 8: qgraph.wire.v1.Promise.ballot:type_name -> qgraph.wire.v1.Ballot
+	17, // 9: qgraph.wire.v1.Vote.part:type_name -> qgraph.wire.v1.Part
+	18, // 10: qgraph.wire.v1.CounterSet.counters:type_name -> qgraph.wire.v1.Counter
+	1,  // 11: qgraph.wire.v1.NodeCheckpoint.chosen_positions:type_name -> qgraph.wire.v1.ChosenPosition
+	12, // 12: qgraph.wire.v1.ReplicaCheckpoint.acceptor:type_name -> qgraph.wire.v1.AcceptorState
+	13, // 13: qgraph.wire.v1.ReplicaCheckpoint.shard:type_name -> qgraph.wire.v1.ShardState
+	15, // 14: qgraph.wire.v1.AcceptorState.promise:type_name -> qgraph.wire.v1.Ballot
+	15, // 15: qgraph.wire.v1.AcceptorState.applied_ballot:type_name -> qgraph.wire.v1.Ballot
+	19, // 16: qgraph.wire.v1.AcceptorState.configuration:type_name -> qgraph.wire.v1.Configuration
+	15, // 17: qgraph.wire.v1.AcceptorState.configuration_ballot:type_name -> qgraph.wire.v1.Ballot
+	20, // 18: qgraph.wire.v1.AcceptorState.suffix:type_name -> qgraph.wire.v1.Accept
+	14, // 19: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
+	21, // 20: qgraph.wire.v1.ShardState.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	22, // 21: qgraph.wire.v1.ShardState.change_position:type_name -> qgraph.wire.v1.ChangePosition
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_disk_proto_init() }
@@ -1382,14 +1469,14 @@ func file_qgraph_wire_v1_disk_proto_init() {
 	file_qgraph_wire_v1_index_proto_init()
 	file_qgraph_wire_v1_layout_proto_init()
 	file_qgraph_wire_v1_peer_proto_init()
-	file_qgraph_wire_v1_disk_proto_msgTypes[5].OneofWrappers = []any{}
+	file_qgraph_wire_v1_disk_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_disk_proto_rawDesc), len(file_qgraph_wire_v1_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,9 @@ const (
 	ElectionKind_ELECTION_KIND_PROMISE        ElectionKind = 4 // phase 1b
 	ElectionKind_ELECTION_KIND_RESIGN         ElectionKind = 5 // the sender stopped leading; successor, if set, should campaign
 	ElectionKind_ELECTION_KIND_RETIRE         ElectionKind = 6 // a chosen final configuration excludes the receiver
+	// From cluster version 2. In both, ballot has only the incarnation of the requesting process.
+	ElectionKind_ELECTION_KIND_POSITION_REQUEST ElectionKind = 7 // asks a leader for a ChosenPosition
+	ElectionKind_ELECTION_KIND_POSITION_REPLY   ElectionKind = 8
 )
 
 // Enum value maps for ElectionKind.
@@ -43,15 +46,19 @@ var (
 		4: "ELECTION_KIND_PROMISE",
 		5: "ELECTION_KIND_RESIGN",
 		6: "ELECTION_KIND_RETIRE",
+		7: "ELECTION_KIND_POSITION_REQUEST",
+		8: "ELECTION_KIND_POSITION_REPLY",
 	}
 	ElectionKind_value = map[string]int32{
-		"ELECTION_KIND_UNSPECIFIED":    0,
-		"ELECTION_KIND_PRE_VOTE":       1,
-		"ELECTION_KIND_PRE_VOTE_REPLY": 2,
-		"ELECTION_KIND_PREPARE":        3,
-		"ELECTION_KIND_PROMISE":        4,
-		"ELECTION_KIND_RESIGN":         5,
-		"ELECTION_KIND_RETIRE":         6,
+		"ELECTION_KIND_UNSPECIFIED":      0,
+		"ELECTION_KIND_PRE_VOTE":         1,
+		"ELECTION_KIND_PRE_VOTE_REPLY":   2,
+		"ELECTION_KIND_PREPARE":          3,
+		"ELECTION_KIND_PROMISE":          4,
+		"ELECTION_KIND_RESIGN":           5,
+		"ELECTION_KIND_RETIRE":           6,
+		"ELECTION_KIND_POSITION_REQUEST": 7,
+		"ELECTION_KIND_POSITION_REPLY":   8,
 	}
 )
 
@@ -1093,7 +1100,7 @@ type Election struct {
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Kind   ElectionKind           `protobuf:"varint,2,opt,name=kind,proto3,enum=qgraph.wire.v1.ElectionKind" json:"kind,omitempty"`
 	Ballot *Ballot                `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	// The candidate's last entry, or the configuration entry of a RETIRE.
+	// The candidate's last entry, the configuration entry of a RETIRE, or the chosen entry of a POSITION_REPLY.
 	LastIndex     uint64         `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastBallot    *Ballot        `protobuf:"bytes,5,opt,name=last_ballot,json=lastBallot,proto3" json:"last_ballot,omitempty"`
 	Granted       bool           `protobuf:"varint,6,opt,name=granted,proto3" json:"granted,omitempty"`
@@ -2734,7 +2741,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x04 \x01(\bR\arefused*\xd5\x01\n" +
+	"\arefused\x18\x04 \x01(\bR\arefused*\x9b\x02\n" +
 	"\fElectionKind\x12\x1d\n" +
 	"\x19ELECTION_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ELECTION_KIND_PRE_VOTE\x10\x01\x12 \n" +
@@ -2742,7 +2749,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x15ELECTION_KIND_PREPARE\x10\x03\x12\x19\n" +
 	"\x15ELECTION_KIND_PROMISE\x10\x04\x12\x18\n" +
 	"\x14ELECTION_KIND_RESIGN\x10\x05\x12\x18\n" +
-	"\x14ELECTION_KIND_RETIRE\x10\x06*\xbb\x01\n" +
+	"\x14ELECTION_KIND_RETIRE\x10\x06\x12\"\n" +
+	"\x1eELECTION_KIND_POSITION_REQUEST\x10\a\x12 \n" +
+	"\x1cELECTION_KIND_POSITION_REPLY\x10\b*\xbb\x01\n" +
 	"\x13DecisionRequestKind\x12 \n" +
 	"\x1cDECISION_REQUEST_KIND_COMMIT\x10\x00\x12\x1f\n" +
 	"\x1bDECISION_REQUEST_KIND_ABORT\x10\x01\x12\x1f\n" +

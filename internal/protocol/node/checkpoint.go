@@ -133,6 +133,7 @@ func (d *replicaData) captureRecord(logSequence uint64) storeRecord {
 func (n *Node) captureRecords() []storeRecord {
 	records := []storeRecord{{[]byte(nodeKey), &wire.NodeCheckpoint{
 		FormatVersion: formatVersion, LogSequence: n.GetLogSequence(), Time: n.GetClusterTime(), TimeLimit: n.paxos.GetTimeLimit(),
+		ChosenPositions: n.paxos.CapturePositions(),
 	}}}
 	for _, data := range n.replicas {
 		if data != nil {

@@ -16,6 +16,7 @@ func (n *Node) loadCheckpoint() error {
 	n.paxos.SetLogSequence(saved.LogSequence)
 	n.process.ObserveClusterTime(saved.Time)
 	n.paxos.RestoreTimeLimit(saved.TimeLimit)
+	n.paxos.RestorePositions(saved.ChosenPositions)
 	for shard := range uint32(len(n.replicas)) {
 		if err := n.loadReplica(shard); err != nil {
 			return err

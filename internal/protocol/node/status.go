@@ -11,6 +11,9 @@ import (
 // A link that has just returned may be relayed until its direct path is probed. The status omits that.
 const minReportedRelayDuration = 1500 * time.Millisecond
 
+// UnjoinedShardsGauge names the gauge of paxos.Host.CountUnjoinedShards.
+const UnjoinedShardsGauge = "unjoined_shards"
+
 // fitness decides whether the server should lead.
 type fitness struct {
 	isDegradedByRequest bool
@@ -73,9 +76,9 @@ func (n *Node) GetStatus() *wire.NodeStatus { return n.CaptureStatus().CloneVT()
 // CaptureStatus is GetStatus, but its result shares immutable messages with the Node.
 func (n *Node) CaptureStatus() *wire.NodeStatus {
 	n.joinExecutors()
-	state := n.process
+	state, unjoinedCount := n.process, n.paxos.CountUnjoinedShards()
 	status := &wire.NodeStatus{
-		Server: state.Server, Incarnation: state.Incarnation, Ready: true, Degraded: n.links.IsDegraded(state.Server),
+		Server: state.Server, Incarnation: state.Incarnation, Ready: unjoinedCount == 0, Degraded: n.links.IsDegraded(state.Server),
 		LayoutVersion: state.Layout.Version, Counters: n.executors.SumCounters(), RoutableShardCount: uint32(n.routes.CountRoutable()),
 		CommitLatencyCounts: slices.Clone(state.CommitLatency[:]),
 		Gauges: map[string]uint64{
@@ -88,6 +91,7 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 			"damaged_replicas":          uint64(len(n.damagedShards)),
 			"incoming_transfer_bytes":   uint64(n.countBufferedBytes()),
 			"outgoing_transfers":        uint64(len(n.outgoing)),
+			UnjoinedShardsGauge:         uint64(unjoinedCount),
 		},
 	}
 	for number, data := range n.replicas {

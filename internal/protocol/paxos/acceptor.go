@@ -21,8 +21,11 @@ func (r *Replica) raisePromise(ballot Ballot, owner uint32) {
 	r.promiseOwner = owner
 }
 
-// FollowLeader accepts server as the leader of ballot, unless a higher ballot is promised.
+// FollowLeader accepts server as the leader of ballot, unless a higher ballot is promised or has chosen an entry.
 func (r *Replica) FollowLeader(server uint32, ballot Ballot) bool {
+	if chosen := r.getChosenPosition().ballot; ballot.Less(chosen) && r.promise.Less(chosen) {
+		r.handlePreemption(chosen)
+	}
 	if ballot.Less(r.promise) {
 		r.rejectAccept(server, 0)
 		return false

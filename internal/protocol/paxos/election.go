@@ -78,7 +78,8 @@ func (r *Replica) openProposer(phase phase) *proposer {
 				p.inlineMembers[index] = *m
 				m = &p.inlineMembers[index]
 			}
-			m.incarnationSetIncarnation, m.isForgotten = m.incarnation, state.Layout.IsForgotten(server)
+			// A forgotten server leaves the layout once no current configuration names it, so it excuses no former one.
+			m.incarnationSetIncarnation, m.isForgotten = m.incarnation, state.Layout.IsForgotten(server) && state.Layout.FindServer(server) != nil
 			p.members = append(p.members, m)
 		}
 	}
@@ -184,7 +185,7 @@ func (r *Replica) requestVotes(kind wire.ElectionKind) {
 	for _, m := range r.proposer.members[1:] {
 		r.sendElection(m.server, request)
 	}
-	r.proposer.granted = 1
+	r.proposer.granted, r.proposer.members[0].promisedWithEmptyLog = 1, r.countsAsEmpty()
 	r.countVotes()
 }
 
@@ -203,6 +204,11 @@ func (r *Replica) startPreVote() {
 
 // startCampaign opens a ballot above round. The candidate syncs its own promise before phase 1a (S1).
 func (r *Replica) startCampaign(round uint64) {
+	if r.log.getLastPosition().isBefore(r.getChosenPosition()) {
+		r.proposer = nil // its pre-votes go on, since they make the current leader retire it
+		r.postponeCampaign(1)
+		return
+	}
 	state := r.executor.Process
 	state.Counters.Campaigns++
 	r.raisePromise(Ballot{max(round, r.promise.Round) + 1, state.Incarnation}, state.Server)
@@ -233,6 +239,8 @@ func (r *Replica) handleElection(from uint32, message *wire.Election) {
 		r.handleResignation(from, message)
 	case wire.ElectionKind_ELECTION_KIND_RETIRE:
 		r.handleRetire(from, message)
+	case wire.ElectionKind_ELECTION_KIND_POSITION_REQUEST:
+		r.handlePositionRequest(from, message)
 	}
 }
 
@@ -240,7 +248,7 @@ func (r *Replica) buildReply(kind wire.ElectionKind, request *wire.Election) *wi
 	return &wire.Election{
 		Shard: r.shard, Kind: kind, Ballot: request.Ballot, Promise: r.promise.Encode(),
 		LastIndex:    r.log.getLastIndex(),
-		EmptyLog:     r.log.getLastIndex() == 0,
+		EmptyLog:     r.countsAsEmpty(),
 		HasBetterLog: r.log.isBetterThan(DecodeBallot(request.LastBallot), request.LastIndex),
 	}
 }
@@ -258,7 +266,7 @@ func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
 		r.loseLeader(r.getElectionTimeout())
 	}
 	reply := r.buildReply(wire.ElectionKind_ELECTION_KIND_PRE_VOTE_REPLY, request)
-	reply.Granted = r.leader == 0 && !reply.HasBetterLog && !r.isWaitingForSlowSync()
+	reply.Granted = r.leader == 0 && !reply.HasBetterLog && !r.isSuperseded(request) && !r.isWaitingForSlowSync()
 	r.sendElection(from, reply)
 	if r.leader != 0 {
 		r.earlyPreVote = &earlyPreVote{from, request.CloneVT(), r.executor.Process.Now + minElectionTimeout}
@@ -274,11 +282,12 @@ func (r *Replica) handlePreVote(from uint32, request *wire.Election) {
 	}
 }
 
-// handlePrepare is the acceptor's side of phase 1. It refuses a candidate whose log is worse (S1).
+// handlePrepare is the acceptor's side of phase 1. It refuses a candidate whose log is worse (S1), or ends before
+// the chosen position (S13).
 func (r *Replica) handlePrepare(from uint32, request *wire.Election) {
 	ballot := DecodeBallot(request.Ballot)
 	reply := r.buildReply(wire.ElectionKind_ELECTION_KIND_PROMISE, request)
-	if ballot.Less(r.promise) || reply.HasBetterLog {
+	if ballot.Less(r.promise) || reply.HasBetterLog || r.isSuperseded(request) {
 		r.sendElection(from, reply)
 		return
 	}

@@ -71,6 +71,7 @@ type Host struct {
 	inheritance *inheritance.Table
 
 	logWriter
+	rejoinTable
 	behindUntil       atomic.Int64 // a time.Duration; see catch_up.go
 	catchUps          [][]catchUp  // by server
 	periodNumber      uint64
@@ -88,6 +89,7 @@ func NewHost(executors *executor.Set, owner Owner, limits Limits) *Host {
 		replicas:    make([]*Replica, len(executors.Process.Layout.Shards)),
 		inheritance: inheritance.NewTable(executors.Process, executors.Links),
 	}
+	h.rejoins = make([]shardRejoin, len(h.replicas))
 	for _, l := range executors.Executors {
 		h.Executors = append(h.Executors, &Executor{Executor: l, host: h})
 	}
@@ -136,6 +138,7 @@ func (h *Host) Bootstrap() {
 			Entries: [][]byte{EncodeEntry(configurationEntry, configuration)},
 		}
 		r.replayAccept(accept)
+		h.rejoins[shard].hasStartedEmpty = false
 		r.executor.logAccept(r, wire.Encode(accept))
 		r.loseLeader(0)
 	}
@@ -144,6 +147,7 @@ func (h *Host) Bootstrap() {
 // Start begins elections after the write-ahead log is replayed.
 func (h *Host) Start() {
 	h.claimStopRecord()
+	h.startRejoining()
 	for r := range h.AllReplicas {
 		r.applyBacklog()
 		r.loseLeader(0)
@@ -173,7 +177,11 @@ func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 		h.handleInheritance(from, batch)
 	}
 	for _, election := range batch.Elections {
-		h.OpenReplica(election.Shard).handleElection(from, election)
+		if election.Kind == wire.ElectionKind_ELECTION_KIND_POSITION_REPLY {
+			h.handlePositionReply(election) // needs no replica
+		} else {
+			h.OpenReplica(election.Shard).handleElection(from, election)
+		}
 	}
 }
 
@@ -189,6 +197,7 @@ func (h *Host) Tick() {
 	if h.havePeersChanged {
 		h.updateReplicationPeers()
 	}
+	h.requestPositions()
 	h.AdvanceCatchUps()
 	h.limitLogBytes()
 	h.detachOldEntries()

@@ -39,6 +39,16 @@ func DecodeBallot(message *wire.Ballot) Ballot {
 	return Ballot{message.GetRound(), message.GetIncarnation()}
 }
 
+// position identifies a log entry. Positions are ordered like the logs that end with them (S1).
+type position struct {
+	ballot Ballot
+	index  uint64
+}
+
+func (p position) isBefore(other position) bool {
+	return p.ballot.Less(other.ballot) || p.ballot == other.ballot && p.index < other.index
+}
+
 type entry struct {
 	data      []byte
 	ballot    Ballot // of the leader that created the entry
@@ -98,11 +108,10 @@ func (l *shardLog) countBytes(after, through uint64) int {
 
 // isBetterThan compares logs by (ballot of the last entry, length) (S1).
 func (l *shardLog) isBetterThan(lastBallot Ballot, lastIndex uint64) bool {
-	if own := l.getLastBallot(); own != lastBallot {
-		return lastBallot.Less(own)
-	}
-	return l.getLastIndex() > lastIndex
+	return position{lastBallot, lastIndex}.isBefore(l.getLastPosition())
 }
+
+func (l *shardLog) getLastPosition() position { return position{l.lastBallot, l.getLastIndex()} }
 
 func (l *shardLog) append(data []byte, ballot Ballot) {
 	l.lastBallot, l.endOffset = ballot, l.endOffset+len(data)+entryOverheadBytes

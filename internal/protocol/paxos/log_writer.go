@@ -107,7 +107,7 @@ func (h *Host) takeLogBatch(mayBeEmpty bool) *wire.LogBatch {
 	for _, l := range h.Executors {
 		acceptCount, promiseCount, bytes = acceptCount+len(l.accepts), promiseCount+len(l.promises), bytes+l.acceptBytes
 	}
-	if acceptCount+promiseCount == 0 {
+	if acceptCount+promiseCount+len(h.unloggedPositions) == 0 {
 		if !mayBeEmpty {
 			return nil
 		}
@@ -120,6 +120,7 @@ func (h *Host) takeLogBatch(mayBeEmpty bool) *wire.LogBatch {
 		clear(l.accepts)
 		l.accepts, l.promises, l.acceptBytes = l.accepts[:0], nil, 0
 	}
+	batch.ChosenPositions, h.unloggedPositions = h.unloggedPositions, nil
 	batch.TimeLimit = h.raiseTimeLimit()
 	h.unsynced = append(h.unsynced, unsyncedBatch{bytes, h.process.Now, batch.TimeLimit})
 	h.unsyncedBytes += bytes
@@ -186,6 +187,7 @@ func (h *Host) Replay(batch *wire.LogBatch) error {
 	for _, promise := range batch.Promises {
 		h.OpenReplica(promise.Shard).replayPromise(DecodeBallot(promise.Ballot))
 	}
+	h.RestorePositions(batch.ChosenPositions)
 	h.SetLogSequence(batch.Sequence)
 	h.replayedStopRecord = batch.StopRecord
 	h.RestoreTimeLimit(batch.TimeLimit)

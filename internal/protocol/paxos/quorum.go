@@ -43,10 +43,11 @@ func buildQuorumSide(voters []*wire.Voter, members []*member) quorumSide {
 	for _, voter := range voters {
 		index := slices.IndexFunc(members, func(m *member) bool { return m.server == voter.Server })
 		m := members[index]
-		if m.incarnation != 0 && m.incarnation == voter.Incarnation || slices.Contains(m.inherited, voter.Incarnation) {
+		isVoter := m.incarnation != 0 && m.incarnation == voter.Incarnation || slices.Contains(m.inherited, voter.Incarnation)
+		if isVoter {
 			side.voters |= 1 << index
 		}
-		if m.isForgotten || m.promisedWithEmptyLog {
+		if m.isForgotten || m.promisedWithEmptyLog && !isVoter {
 			lostCount++
 		}
 		if !m.isForgotten {

@@ -13,10 +13,11 @@ func isQuorumOf(voters []*wire.Voter, members []*member, replied []uint32) bool 
 	var voterCount, lostCount, missingCount int
 	for _, voter := range voters {
 		m, hasReplied := members[voter.Server-1], slices.Contains(replied, voter.Server)
-		if hasReplied && (m.incarnation == voter.Incarnation && m.incarnation != 0 || slices.Contains(m.inherited, voter.Incarnation)) {
+		isNamed := m.incarnation == voter.Incarnation && m.incarnation != 0 || slices.Contains(m.inherited, voter.Incarnation)
+		if hasReplied && isNamed {
 			voterCount++
 		}
-		if m.isForgotten || m.promisedWithEmptyLog {
+		if m.isForgotten || m.promisedWithEmptyLog && !isNamed {
 			lostCount++
 		}
 		if !m.isForgotten && (!hasReplied || m.incarnation == 0 || m.incarnation != m.incarnationSetIncarnation) {

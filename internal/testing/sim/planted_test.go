@@ -20,6 +20,11 @@ var quickerTests = map[string]string{
 
 	"forwarding_removal_is_no_deletion": "TestAbsenceIsStaleAfterACreationInAGroupAndADeletion",
 
+	"rejoin_keeps_no_position":     "TestFormerLeaderDoesNotLeadDisksThatWereReplacedInTurn",
+	"checkpoint_omits_positions":   "TestFormerSetDoesNotRestartAfterAPowerCutWithAnOldDisk",
+	"refilled_disk_is_not_empty":   "TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined",
+	"former_set_excuses_forgotten": "TestForgottenServerIsNotExcusedInAFormerSet",
+
 	"expiry_trusts_its_scan":              "TestExpiryKeepsRenewedObjects",
 	"violation_follows_guess":             "TestBlindWriteReleasesAUniqueValue",
 	"dropped_index_passes_validation":     "TestDropFailsTheValidationOfAnIndexRead",

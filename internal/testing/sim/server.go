@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
@@ -138,10 +139,10 @@ func (s *simulation) markFaulty(v *server) bool {
 	return true
 }
 
-// clearRejoinedServer ends v's fault once its disk holds the configurations that make it a voter.
-// If replicas move, a fault never ends, because former replica sets count too.
+// clearRejoinedServer ends v's fault once its disk holds the configurations that make it a voter, and the
+// chosen positions of the other shards.
 func (s *simulation) clearRejoinedServer(v *server) bool {
-	if s.config.changesLayout() || len(v.processes) != 1 {
+	if s.isFaultPermanent(v) || len(v.processes) != 1 {
 		return false
 	}
 	p := v.processes[0]
@@ -152,4 +153,12 @@ func (s *simulation) clearRejoinedServer(v *server) bool {
 		v.isFaulty = false
 	}
 	return !v.isFaulty
+}
+
+// isFaultPermanent reports whether v is or may be forgotten, or replicas move at a cluster version without chosen positions.
+func (s *simulation) isFaultPermanent(v *server) bool {
+	if a := s.administration; a != nil && (a.reliesOnForgetCheck || slices.Contains(a.leaving, v)) {
+		return true
+	}
+	return s.layout.IsForgotten(v.id) || s.config.changesLayout() && !v.disk.layout.HasVersion(wire.Version2)
 }

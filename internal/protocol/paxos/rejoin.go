@@ -1,0 +1,152 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// Only the logs and tombstones of its servers keep a former replica set from electing a leader, and a process
+// cannot know whether its disk has lost them. So it rejoins every shard of the cluster: as a voter, or by syncing a
+// chosen position from the shard's leader, before which it supports no candidate (S13).
+//
+// spec/membership/position.go is the model.
+
+// positionRequestTimeout is how long a process waits before it asks the same leader again.
+const positionRequestTimeout = 250 * time.Millisecond
+
+// rejoinTable is a Host's progress in rejoining. It changes only while the executors are not running.
+type rejoinTable struct {
+	rejoins           []shardRejoin // by shard
+	unjoinedShards    []uint32      // may also have shards that were rejoined since the last tick
+	unloggedPositions []*wire.ChosenPosition
+	positionSequence  uint64 // the write-ahead log batch with the last position
+}
+
+type shardRejoin struct {
+	chosenPosition  position // the highest that any process on this disk has learned
+	hasPosition     bool     // this process has learned one
+	hasStartedEmpty bool     // this process has started without a log of the shard
+
+	requestedLeader uint32
+	requestedAt     time.Duration
+}
+
+// startRejoining follows the replay.
+func (h *Host) startRejoining() {
+	for shard, r := range h.replicas {
+		h.unjoinedShards = append(h.unjoinedShards, uint32(shard))
+		h.rejoins[shard].hasStartedEmpty = r == nil || r.log.getLastIndex() == 0
+	}
+}
+
+// hasRejoined does not wait for the sync of a position.
+func (h *Host) hasRejoined(shard uint32) bool {
+	r := h.replicas[shard]
+	return h.rejoins[shard].hasPosition || r != nil && r.IsVoter()
+}
+
+// CountUnjoinedShards returns the number of shards in which this process has neither become a voter nor synced a
+// chosen position. Until it is 0, a server that has lost disk state counts towards the fault bound.
+func (h *Host) CountUnjoinedShards() (count int) {
+	if !h.process.Layout.HasVersion(wire.Version2) {
+		return 0
+	}
+	for _, shard := range h.unjoinedShards {
+		if !h.hasRejoined(shard) {
+			count++
+		}
+	}
+	if h.syncedSequence < h.positionSequence {
+		return max(count, 1)
+	}
+	return count
+}
+
+// requestPositions skips the shards that the layout gives this server, because it is about to vote in them.
+func (h *Host) requestPositions() {
+	h.unjoinedShards = slices.DeleteFunc(h.unjoinedShards, func(shard uint32) bool {
+		h.rejoins[shard].hasStartedEmpty = h.rejoins[shard].hasStartedEmpty && !h.hasRejoined(shard)
+		return h.hasRejoined(shard)
+	})
+	if !h.process.Layout.HasVersion(wire.Version2) {
+		return
+	}
+	for _, shard := range h.unjoinedShards {
+		if slices.Contains(h.process.Layout.Shards[shard].Servers, h.process.Server) {
+			continue
+		}
+		rejoin, leader := &h.rejoins[shard], h.owner.FindLeader(shard)
+		if leader == 0 || leader == rejoin.requestedLeader && h.process.Now-rejoin.requestedAt < positionRequestTimeout {
+			continue
+		}
+		rejoin.requestedLeader, rejoin.requestedAt = leader, h.process.Now
+		batch := h.links.Send(leader)
+		batch.Elections = append(batch.Elections, &wire.Election{
+			Shard: shard, Kind: wire.ElectionKind_ELECTION_KIND_POSITION_REQUEST, Ballot: &wire.Ballot{Incarnation: h.process.Incarnation},
+		})
+	}
+}
+
+// handlePositionRequest confirms the ballot, so that the position covers every configuration that was chosen before the
+// requesting process started. A member gets no position: it may have acknowledged later entries, and has to become a voter.
+func (r *Replica) handlePositionRequest(from uint32, request *wire.Election) {
+	if !r.IsServing() {
+		return
+	}
+	requester := DecodeBallot(request.Ballot)
+	r.startConfirmation(0, false, func(isConfirmed bool) {
+		last := r.log.getLastConfiguration()
+		if isConfirmed && last.index <= r.appliedIndex && !slices.Contains(listServers(last.Configuration), from) {
+			r.sendElection(from, &wire.Election{
+				Shard: r.shard, Kind: wire.ElectionKind_ELECTION_KIND_POSITION_REPLY, Ballot: requester.Encode(),
+				LastIndex: r.appliedIndex, LastBallot: r.log.getBallot(r.appliedIndex).Encode(),
+			})
+		}
+	})
+}
+
+func (h *Host) handlePositionReply(reply *wire.Election) {
+	rejoin := &h.rejoins[reply.Shard]
+	if reply.Ballot.GetIncarnation() != h.process.Incarnation || rejoin.hasPosition {
+		return
+	}
+	learned := []*wire.ChosenPosition{{Shard: reply.Shard, Index: reply.LastIndex, Ballot: DecodeBallot(reply.LastBallot).Encode()}}
+	h.RestorePositions(learned)
+	rejoin.hasPosition, rejoin.hasStartedEmpty = true, false
+	h.unloggedPositions, h.positionSequence = append(h.unloggedPositions, learned...), h.issuedSequence+1
+}
+
+// RestorePositions raises the chosen positions.
+func (h *Host) RestorePositions(positions []*wire.ChosenPosition) {
+	for _, saved := range positions {
+		known, restored := &h.rejoins[saved.Shard].chosenPosition, position{DecodeBallot(saved.Ballot), saved.Index}
+		if known.isBefore(restored) {
+			*known = restored
+		}
+	}
+}
+
+// CapturePositions returns the chosen positions, which a checkpoint must store.
+func (h *Host) CapturePositions() (positions []*wire.ChosenPosition) {
+	for shard := range h.rejoins {
+		if known := h.rejoins[shard].chosenPosition; known.index > 0 {
+			positions = append(positions, &wire.ChosenPosition{Shard: uint32(shard), Index: known.index, Ballot: known.ballot.Encode()})
+		}
+	}
+	return positions
+}
+
+func (r *Replica) getChosenPosition() position { return r.host.rejoins[r.shard].chosenPosition }
+
+// isSuperseded reports whether the log of the candidate that sent request lacks an entry that is known to be chosen.
+func (r *Replica) isSuperseded(request *wire.Election) bool {
+	return position{DecodeBallot(request.LastBallot), request.LastIndex}.isBefore(r.getChosenPosition())
+}
+
+// countsAsEmpty reports whether the replica has no log, or had none when this process started and has not rejoined. The
+// log that it has received since may be that of a superseded leader (S12).
+func (r *Replica) countsAsEmpty() bool {
+	return r.log.getLastIndex() == 0 || r.host.rejoins[r.shard].hasStartedEmpty && r.executor.Process.Layout.HasVersion(wire.Version2)
+}

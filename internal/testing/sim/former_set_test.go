@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/placement"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+)
+
+// formerSet is the replica set that shard 0 had before it moved to other servers.
+type formerSet struct {
+	stale   *server   // its leader, which has missed the move
+	retired []*server // the others, each with an old disk from before the move
+	current []*server
+}
+
+func (f formerSet) listServers() []*server { return append(slices.Clone(f.retired), f.stale) }
+
+// runWithFormerSet moves the only shard while its leader is paused and cut off, and then calls script.
+func runWithFormerSet(t *testing.T, script func(*simulation, formerSet)) {
+	for faultTolerance := 1; faultTolerance <= 2; faultTolerance++ {
+		scenario{configure: configureSize(4*faultTolerance+2, faultTolerance, 1), script: func(s *simulation) {
+			s.waitForConvergence()
+			members, leader := s.listReplicaServers(0), s.waitForLeader(0)
+			f := formerSet{stale: leader.server, current: s.listOtherServers(members...)}
+			f.retired = slices.DeleteFunc(members, func(v *server) bool { return v == f.stale })
+			s.runFor(200 * time.Millisecond)
+			for _, v := range f.retired {
+				v.oldDisks = []*disk{v.disk.clone(s.random)}
+			}
+			leader.pause(time.Hour)
+			s.separateServers([]*server{f.stale}, s.listOtherServers(f.stale))
+			s.layout = s.layout.CloneVT()
+			s.layout.Version, s.layout.Shards[0].Servers = s.layout.Version+1, nil
+			for _, v := range f.current {
+				s.layout.Shards[0].Servers = append(s.layout.Shards[0].Servers, v.id)
+			}
+			s.sendLayout(f.current)
+			s.waitUntil("the move", livenessTimeout, func() (err error) {
+				for _, v := range s.listOtherServers(f.stale) {
+					err = errors.Join(err, s.checkStatus(v.processes[0].getStatus()))
+				}
+				return err
+			})
+			s.expectCommit(f.current, 5*time.Second, 0)
+			script(s, f)
+		}}.run(t)
+	}
+}
+
+func (s *simulation) sendLayout(servers []*server) {
+	for _, v := range servers {
+		p, layout := v.processes[0], s.layout
+		p.handleInput(localSource, func() { p.node.MergeLayout(layout) })
+	}
+}
+
+// separateServers loses all messages between two groups of servers, until faults stop.
+func (s *simulation) separateServers(first, second []*server) {
+	for _, a := range first {
+		for _, b := range second {
+			s.blockLink(a.id, b.id, time.Hour, false)
+			s.blockLink(b.id, a.id, time.Hour, false)
+		}
+	}
+}
+
+func (s *simulation) restartOnDisk(v *server, d *disk) {
+	s.killServer(v, false, time.Hour)
+	s.startProcess(v, d)
+}
+
+// rejoinOnDisk waits as the runbook says after it has replaced the disk of v.
+func (s *simulation) rejoinOnDisk(v *server, d *disk) {
+	s.restartOnDisk(v, d)
+	s.waitUntil("a rejoin", livenessTimeout, func() error {
+		if status := v.processes[0].getStatus(); !status.Ready || status.LayoutVersion != s.layout.Version {
+			return fmt.Errorf("server %d is not ready", v.id)
+		}
+		return nil
+	})
+}
+
+// expectNoFormerLeader connects the running servers of the former set only to each other.
+func (s *simulation) expectNoFormerLeader(f formerSet) {
+	s.separateServers(f.listServers(), f.current)
+	for _, v := range f.retired {
+		s.getLink(v.id, f.stale.id).blockedUntil, s.getLink(f.stale.id, v.id).blockedUntil = 0, 0
+	}
+	if p := f.stale.processes[0]; p.isPaused() {
+		p.resume()
+	}
+	countElections := func() (count uint64) {
+		for _, v := range f.listServers() {
+			for _, p := range v.processes {
+				count += p.getStatus().Counters["elections"]
+			}
+		}
+		return count
+	}
+	for initialCount, deadline := countElections(), s.now+4*time.Second; s.now < deadline; s.runFor(50 * time.Millisecond) {
+		if countElections() > initialCount {
+			s.failf("the former replica set of shard 0 has elected a leader%s", s.describeProcesses())
+		}
+	}
+}
+
+func TestFormerLeaderDoesNotLeadDisksThatWereReplacedInTurn(t *testing.T) {
+	runWithFormerSet(t, func(s *simulation, f formerSet) {
+		for _, v := range f.retired {
+			s.rejoinOnDisk(v, newDisk(s.layout))
+		}
+		s.expectNoFormerLeader(f)
+	})
+}
+
+func TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined(t *testing.T) {
+	runWithFormerSet(t, func(s *simulation, f formerSet) {
+		s.separateServers(f.retired, f.current)
+		for _, v := range f.retired {
+			s.restartOnDisk(v, newDisk(v.oldDisks[0].layout))
+		}
+		s.expectNoFormerLeader(f)
+		for _, v := range f.retired {
+			if status := v.processes[0].getStatus(); status.Ready || status.Gauges[node.UnjoinedShardsGauge] != 1 {
+				s.failf("server %d is ready: %t, with %d unjoined shards; expected false and 1", v.id, status.Ready, status.Gauges[node.UnjoinedShardsGauge])
+			}
+		}
+	})
+}
+
+func TestFormerSetDoesNotRestartAfterAPowerCutWithAnOldDisk(t *testing.T) {
+	runWithFormerSet(t, func(s *simulation, f formerSet) {
+		for _, v := range f.retired[1:] {
+			s.rejoinOnDisk(v, newDisk(s.layout))
+			if p := v.processes[0]; s.random.drawBool(0.5) { // the checkpoint, and no longer the log, has the position
+				p.handleInput(localSource, func() { p.node.RequestCheckpoint(func() {}) })
+				s.runFor(200 * time.Millisecond)
+			}
+		}
+		for _, v := range s.servers {
+			s.killServer(v, true, time.Hour)
+		}
+		f.retired[0].disk = f.retired[0].oldDisks[0]
+		for _, v := range f.listServers() {
+			s.startProcess(v, v.disk)
+		}
+		s.expectNoFormerLeader(f)
+	})
+}
+
+func TestForgottenServerIsNotExcusedInAFormerSet(t *testing.T) {
+	runWithFormerSet(t, func(s *simulation, f formerSet) {
+		s.separateServers(f.retired, f.current)
+		s.layout = s.layout.CloneVT()
+		s.layout.Version++
+		restored, forgotten := f.retired[:s.config.faultTolerance], f.retired[s.config.faultTolerance:]
+		for _, v := range forgotten {
+			s.removeServer(v)
+			placement.AddForgotten(s.layout, v.id)
+			placement.RemoveServer(s.layout, v.id)
+		}
+		for _, v := range restored {
+			s.restartOnDisk(v, v.oldDisks[0])
+		}
+		s.sendLayout(slices.Concat(f.current, restored))
+		s.expectNoFormerLeader(f)
+	})
+}

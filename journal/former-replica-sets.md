@@ -1,0 +1,37 @@
+# A former replica set elected a leader again
+
+**Found by** an independent test of storage faults, on real processes. Reads were stale, and up to all commits that were acknowledged in a partition were later gone.
+Only one server at a time had lost disk state:
+
+- A paused leader was replaced, and the disks of its two peers were then replaced in turn. It resumed in a partition with those two and sent them checkpoints.
+  They no longer counted as empty, so the unanimous restart quorum (S12) elected it.
+- One server was replaced and a second got an empty disk. After a power cut the third started on an old copy, before the current replicas.
+
+**Cause.** Only logs and tombstones kept a former set from forming that quorum. A server counted as rejoined once it voted in its current shards, and never regained its tombstones.
+
+**Why the tests missed it.** The model allowed a disk loss only while some server of each former set still knew of the move. The simulator never ended a server's fault once replicas moved.
+Both now end it when the product reports the server as rejoined. Without the fix the model then loses an acknowledged entry (`-spares 3 -mutation no-chosen-position`, after 162,000 schedules).
+
+**Fix.** After each start, a server syncs a chosen position for every shard in which it does not vote, and refuses candidates and leaders that precede it (`protocol/paxos/rejoin.go`).
+`/healthz` and the ready state wait for that. The model shows that each part is needed: the leader confirms its ballot, a member gets no position, and a candidate checks its own.
+It also holds with clean restarts, whose stop records may be old or cloned.
+
+Two more rules protect a former set that is beyond the fault bound. A process that started without a log counts as empty until it has rejoined, whatever it was sent.
+A forgotten server is excused only until the controller removes it from the layout, which it does once no current configuration names it.
+
+| rejected | why |
+|---|---|
+| Only mark replaced disks | In the second case one disk is marked, which the quorum tolerates. |
+| Write a tombstone for each shard | It costs a replica per shard on every server, and refuses the shorter checkpoint of a new leader that needs the server for its quorum. |
+| Keep the mark of an empty start on disk | A power cut during a move to F+1 new servers would void the new side's quorum for good. |
+| Vote only after all positions are known | One unavailable shard would block the others. |
+
+The model's first counterexample with the fix was its own: a leader promoted a dead incarnation after it had heard the next one. The server discards such acknowledgements, and the model now does too.
+
+**What remains.** More than F servers of a former set that run on old copies at the same time, cut off from the rest, have exactly the state that they had after a power cut before the move.
+They had to proceed then, so no rule can stop them now. The same holds for an old copy whose layout still lists a forgotten member.
+
+**Cost.** One request and one ballot confirmation per foreign shard at each start, and about 25 bytes per such shard in each checkpoint. A restarted server fails `/healthz` while any shard has no leader;
+it still votes and serves, and `/readyz` does not change. The positions need cluster version 2.
+
+**Tests.** `former_set_test.go` in the simulator, with four planted bugs; `TestRulesHoldWithDisksThatAreReplacedAfterMoves` and four mutations in `spec/membership`.
