@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -83,7 +84,8 @@ func (d *dataDirectory) hasEntry(name string) bool {
 
 func (d *dataDirectory) loadIdentity(serverName string, logger *slog.Logger) error {
 	loaded, err := d.readIdentityFile(identityName)
-	if copied, _ := d.readIdentityFile(identityCopyName); copied != nil && errors.Is(err, storage.ErrCorrupt) {
+	copied, _ := d.readIdentityFile(identityCopyName)
+	if copied != nil && errors.Is(err, storage.ErrCorrupt) {
 		logger.Error("replacing a damaged file with its copy", "error", err)
 		loaded, err = copied, d.writeIdentityFile(identityName, copied)
 	}
@@ -92,6 +94,9 @@ func (d *dataDirectory) loadIdentity(serverName string, logger *slog.Logger) err
 		return fmt.Errorf("it has data but no %s file, so its server and cluster are unknown; empty it to rebuild this server from the other replicas", identityName)
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
+	case errors.Is(err, storage.ErrCorrupt) && d.hasEntry(dataName) && !d.hasOtherReplicas():
+		return fmt.Errorf("%w, %s is not intact either, and the data may have no other replica; if the fault tolerance is above 0, "+
+			"empty the directory to rebuild this server, and otherwise restore a backup", err, identityCopyName)
 	case errors.Is(err, storage.ErrCorrupt):
 		path, moveErr := d.quarantineData(identityName)
 		if moveErr == nil {
@@ -104,7 +109,18 @@ func (d *dataDirectory) loadIdentity(serverName string, logger *slog.Logger) err
 		return fmt.Errorf("it belongs to server %q of cluster %016x, but this server's name is %q", loaded.name, loaded.layout.ClusterId, serverName)
 	}
 	d.identity.Store(loaded)
+	if copied == nil { // it is damaged, or a binary of version 1 has created the directory
+		return d.writeIdentityFile(identityCopyName, loaded)
+	}
 	return wal.SyncDirectory(d.fs, d.path) // the last process may have died between a rename and its sync
+}
+
+// hasOtherReplicas reports whether the damaged identity file or its copy still shows a fault tolerance above 0.
+func (d *dataDirectory) hasOtherReplicas() bool {
+	return slices.ContainsFunc([]string{identityName, identityCopyName}, func(name string) bool {
+		data, err := d.readFile(name)
+		return err == nil && hasReplicatedLayout(data)
+	})
 }
 
 func (d *dataDirectory) readFile(name string) ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
@@ -50,11 +51,34 @@ func decodeIdentity(data []byte) (*identity, error) {
 		return nil, fmt.Errorf("it has format version %d, and this binary reads versions up to %d; install a newer release",
 			version, wire.BinaryVersion)
 	}
-	nameBytes, body := binary.LittleEndian.Uint32(data[16:]), data[identityHeaderBytes:end]
-	decoded := &identity{version: version, server: binary.LittleEndian.Uint32(data[12:]), layout: new(wire.Layout)}
-	if uint64(nameBytes) > uint64(len(body)) || decoded.layout.UnmarshalVT(body[nameBytes:]) != nil {
+	decoded, isComplete := decodeIdentityFields(data)
+	if !isComplete {
 		return nil, errDamaged
 	}
-	decoded.name = string(body[:nameBytes])
 	return decoded, nil
+}
+
+// decodeIdentityFields ignores the checksum. If it cannot decode all of data, the result has the fields before the error.
+func decodeIdentityFields(data []byte) (decoded *identity, isComplete bool) {
+	decoded = &identity{layout: new(wire.Layout)}
+	if len(data) < identityHeaderBytes+checksumBytes {
+		return decoded, false
+	}
+	decoded.version, decoded.server = binary.LittleEndian.Uint32(data[8:]), binary.LittleEndian.Uint32(data[12:])
+	nameBytes, body := binary.LittleEndian.Uint32(data[16:]), data[identityHeaderBytes:len(data)-checksumBytes]
+	if uint64(nameBytes) > uint64(len(body)) {
+		return decoded, false
+	}
+	decoded.name = string(body[:nameBytes])
+	return decoded, decoded.layout.UnmarshalVT(body[nameBytes:]) == nil
+}
+
+// hasReplicatedLayout reports whether a damaged identity file has a fault tolerance above 0, and a replica set of
+// the matching size. Damage may fake one of these, but hardly both.
+func hasReplicatedLayout(data []byte) bool {
+	decoded, _ := decodeIdentityFields(data)
+	layout := decoded.layout
+	return layout.FaultTolerance > 0 && slices.ContainsFunc(layout.Shards, func(set *wire.ReplicaSet) bool {
+		return len(set.Servers) == layout.CountReplicas()
+	})
 }
