@@ -21,7 +21,7 @@ const tableSuffix = ".sst"
 
 // checksumFS verifies the large blocks of tables before Pebble does. On a mismatch, Pebble searches for
 // a flipped bit by checksumming the block up to 327,680 times, which takes minutes for a large value.
-// It also reports an unreadable sector of a table as corruption.
+// It also reports an unreadable sector or a missing end of a table as corruption.
 type checksumFS struct{ vfs.FS }
 
 func (fs checksumFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -52,6 +52,9 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
 	if errors.Is(err, syscall.EIO) {
 		return 0, fmt.Errorf("%w: %s: input/output error in the %d bytes at offset %d", pebble.ErrCorruption, f.path, len(data), offset)
+	}
+	if errors.Is(err, io.EOF) && count < len(data) {
+		return 0, fmt.Errorf("%w: %s: the file ends within the %d bytes at offset %d", pebble.ErrCorruption, f.path, len(data), offset)
 	}
 	if err != nil || count < largeBlockBytes {
 		return count, err

@@ -36,7 +36,7 @@ func (s *Store) listTables(options ...pebble.SSTablesOption) ([]table, error) {
 }
 
 // findDamagedKeys reads t from its file, bypassing Pebble's caches. The result is empty if t is intact
-// or has been deleted. Otherwise it covers the damaged blocks and the nearest intact key on each side,
+// or no longer live. Otherwise it covers the damaged blocks and the nearest intact key on each side,
 // so that a seek to either of its bounds reads no damaged block.
 func (s *Store) findDamagedKeys(t table) (storage.KeyRange, error) {
 	damaged := t.keys
@@ -44,8 +44,12 @@ func (s *Store) findDamagedKeys(t table) (storage.KeyRange, error) {
 	if pebble.IsCorruptionError(err) {
 		return damaged, nil
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+	if !errors.Is(err, fs.ErrNotExist) {
+		return storage.KeyRange{}, err
+	}
+	live, err := s.listTables() // a compaction deletes a file only after its tables have left this list
+	if slices.ContainsFunc(live, func(other table) bool { return other.path == t.path }) {
+		return t.keys, err
 	}
 	return storage.KeyRange{}, err
 }

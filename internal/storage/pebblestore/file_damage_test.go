@@ -1,0 +1,49 @@
+package pebblestore
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+// openStoreWithTable returns a store on the real file system whose only table is not in any cache yet.
+func openStoreWithTable(t *testing.T) (store *Store, only table, expected map[string]string) {
+	options := newOptions(vfs.Default)
+	options.Directory = t.TempDir()
+	store = openStore(t, options)
+	requireSuccess(t, store.Write(newFilledBatch(damagedStoreKeyCount, 1, 200)))
+	expected, err := readAll(store.OpenSnapshot())
+	requireSuccess(t, errors.Join(err, store.Close()))
+	store = openStore(t, options)
+	t.Cleanup(func() { _ = store.Close() }) // a test may have made it fail
+	tables, err := store.listTables()
+	if requireSuccess(t, err); len(tables) != 1 {
+		t.Fatalf("the store has %d tables, expected 1", len(tables))
+	}
+	return store, tables[0], expected
+}
+
+func TestTableThatIsTruncatedWhileOpenIsIsolated(t *testing.T) {
+	store, only, expected := openStoreWithTable(t)
+	_, err := store.Get(formatKey(0))
+	requireSuccess(t, errors.Join(err, os.Truncate(only.path, int64(only.sizeBytes/2))))
+	if _, err := store.Get(formatKey(damagedStoreKeyCount - 1)); !errors.Is(err, storage.ErrUnreadable) {
+		t.Fatalf("the error of a read past the end of the file is %v, expected %v", err, storage.ErrUnreadable)
+	}
+	store.isolateDamage(<-store.suspectedPaths)
+	if requireSuccess(t, store.Err()); requireContent(t, store, expected) == 0 {
+		t.Error("no key is marked as unreadable")
+	}
+}
+
+func TestScrubIsolatesATableWhoseFileIsMissing(t *testing.T) {
+	store, only, expected := openStoreWithTable(t)
+	requireSuccess(t, errors.Join(os.Remove(only.path), store.scrubTables(t.Context(), func(int) {}), store.Err()))
+	if unreadableCount := requireContent(t, store, expected); unreadableCount != len(expected) {
+		t.Errorf("%d keys are unreadable, expected all %d", unreadableCount, len(expected))
+	}
+}
