@@ -83,6 +83,11 @@ func (c *Cursor) Read(visit func(family ColumnFamily, key, value []byte) bool) (
 	return !isStopped, err
 }
 
+// ListFileChecks is Store.ListFileChecks for the unread part of the range.
+func (c *Cursor) ListFileChecks() ([]FileCheck, error) {
+	return c.partition.cache.store.ListFileChecks(KeyRange{Start: c.next, End: c.end})
+}
+
 // sortChanges keeps the newest change of each key.
 func (c *Cursor) sortChanges() {
 	if c.changes == nil {

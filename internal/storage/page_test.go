@@ -15,6 +15,8 @@ type mapStore map[string][]byte
 func (s mapStore) Get(key []byte) ([]byte, error) { return s[string(key)], nil }
 func (mapStore) GetUnreadableRanges() RangeSet    { return nil }
 
+func (mapStore) ListFileChecks(KeyRange) ([]FileCheck, error) { return nil, nil }
+
 func (s mapStore) OpenSnapshot() Snapshot { return maps.Clone(s) }
 func (s mapStore) Close() error           { return nil }
 

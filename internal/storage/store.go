@@ -22,7 +22,13 @@ type Store interface {
 	// GetUnreadableRanges returns the keys that are known to be lost to damage. Reads of them fail with
 	// ErrUnreadable, even after a Mutation, until a Write has them in its DeletedRanges.
 	GetUnreadableRanges() RangeSet
+	// ListFileChecks returns a check for each file that now has some of keys.
+	ListFileChecks(keys KeyRange) ([]FileCheck, error)
 }
+
+// FileCheck reads a range of keys from one file, bypassing the Store's caches, and returns about how many bytes
+// that took. It blocks, and its error wraps ErrUnreadable if it finds damage.
+type FileCheck func() (byteCount int, err error)
 
 // Snapshot is an immutable view of a Store.
 type Snapshot interface {

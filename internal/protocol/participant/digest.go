@@ -2,7 +2,6 @@ package participant
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -57,7 +56,13 @@ func (s *Shard) computeDigest(index uint64, request *wire.DigestRequest) {
 	}
 	s.digest = started
 	cursor, isExhausted, listedBytes := s.partition.OpenFullCursor(), false, 0
+	var checks []storage.FileCheck // the cursor may read cached blocks, and so miss damage to their files
 	readStep := func() (stepItemCount, stepBytes int, err error) {
+		if len(checks) > 0 {
+			stepBytes, err = checks[0]()
+			checks = checks[1:]
+			return 0, stepBytes, err
+		}
 		isExhausted, err = cursor.Read(func(family storage.ColumnFamily, key, value []byte) bool {
 			if stepBytes >= digestStepBytes {
 				return false
@@ -80,24 +85,28 @@ func (s *Shard) computeDigest(index uint64, request *wire.DigestRequest) {
 			}
 			return true
 		})
-		if err != nil || isExhausted {
-			err = errors.Join(err, cursor.Close())
+		if err == nil && isExhausted {
+			err = cursor.Close()
 		}
 		return stepItemCount, stepBytes, err
 	}
 	var continueDigest func(err error)
 	continueDigest = func(err error) {
-		switch isCurrent := s.digest == started; {
+		isCurrent := s.digest == started
+		if err != nil || !isCurrent && !isExhausted {
+			s.host.RunAsync(cursor.Close, func() {})
+		}
+		switch {
 		case err != nil && isCurrent:
 			s.digest = &wire.Digest{Id: request.Id, Index: index, IsDamaged: true}
-		case err != nil:
 		case isExhausted && isCurrent:
 			s.digest = result
 		case isCurrent:
 			s.host.readInBackground(readStep, continueDigest)
-		case !isExhausted:
-			s.host.RunAsync(cursor.Close, func() {})
 		}
 	}
-	s.host.RunAsync.Read(func() error { return nil }, continueDigest) // an executor must not use the scheduler
+	s.host.RunAsync.Read(func() (err error) { // an executor must not use the scheduler
+		checks, err = cursor.ListFileChecks()
+		return err
+	}, continueDigest)
 }

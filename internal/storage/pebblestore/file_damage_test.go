@@ -47,3 +47,25 @@ func TestScrubIsolatesATableWhoseFileIsMissing(t *testing.T) {
 		t.Errorf("%d keys are unreadable, expected all %d", unreadableCount, len(expected))
 	}
 }
+
+func TestFileChecksFindDamageBehindTheBlockCache(t *testing.T) {
+	store, only, expected := openStoreWithTable(t)
+	requireContent(t, store, expected)
+	checkKeys := func(start, end int) (err error) {
+		checks, err := store.ListFileChecks(storage.KeyRange{Start: formatKey(start), End: formatKey(end)})
+		for _, check := range checks {
+			_, checkErr := check()
+			err = errors.Join(err, checkErr)
+		}
+		return err
+	}
+	requireSuccess(t, checkKeys(0, damagedStoreKeyCount))
+	file, err := os.OpenFile(only.path, os.O_WRONLY, 0)
+	requireSuccess(t, err)
+	_, err = file.WriteAt(make([]byte, 64), int64(only.sizeBytes/2))
+	requireSuccess(t, errors.Join(err, file.Close(), checkKeys(0, damagedStoreKeyCount/4)))
+	requireContent(t, store, expected)
+	if err := checkKeys(damagedStoreKeyCount/4, damagedStoreKeyCount); !errors.Is(err, storage.ErrUnreadable) {
+		t.Errorf("the error of the checks is %v, expected %v", err, storage.ErrUnreadable)
+	}
+}

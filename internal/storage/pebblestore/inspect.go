@@ -35,6 +35,32 @@ func (s *Store) listTables(options ...pebble.SSTablesOption) ([]table, error) {
 	return tables, err
 }
 
+// ListFileChecks implements storage.Store.
+func (s *Store) ListFileChecks(keys storage.KeyRange) (checks []storage.FileCheck, err error) {
+	tables, err := s.listTables(pebble.WithKeyRangeFilter(keys.Start, keys.End))
+	if err != nil {
+		return nil, s.failure.record(err)
+	}
+	totalBytes, err := s.EstimateBytes(keys)
+	for _, t := range tables {
+		if !t.keys.Overlaps(keys) {
+			continue
+		}
+		t.keys.Start = slices.MaxFunc([][]byte{t.keys.Start, keys.Start}, bytes.Compare)
+		t.keys.End = slices.MinFunc([][]byte{t.keys.End, keys.End}, bytes.Compare)
+		checks = append(checks, func() (int, error) { return int(totalBytes) / len(tables), s.checkTable(t) })
+	}
+	return checks, err
+}
+
+func (s *Store) checkTable(t table) error {
+	damaged, err := s.findDamagedKeys(t)
+	if err != nil || damaged.IsEmpty() {
+		return s.failure.record(err)
+	}
+	return s.reportDamagedFile(t.path)
+}
+
 // findDamagedKeys reads t from its file, bypassing Pebble's caches. The result is empty if t is intact
 // or no longer live. Otherwise it covers the damaged blocks and the nearest intact key on each side,
 // so that a seek to either of its bounds reads no damaged block.

@@ -59,11 +59,16 @@ func (s *Store) classifyReadError(err error) error {
 	if info == nil {
 		return s.failure.record(err)
 	}
+	return fmt.Errorf("%w: %w", s.reportDamagedFile(info.Path), info.Details)
+}
+
+// reportDamagedFile asks the scrubber to isolate the damage in the file at path, and returns the error of the read.
+func (s *Store) reportDamagedFile(path string) error {
 	select {
-	case s.suspectedPaths <- info.Path:
+	case s.suspectedPaths <- path:
 	default: // a later read, compaction or scrub finds the table again
 	}
-	return fmt.Errorf("%w: %s: %w", storage.ErrUnreadable, info.Path, info.Details)
+	return fmt.Errorf("%w: %s", storage.ErrUnreadable, path)
 }
 
 // findDamageInFile returns the first non-empty result of findDamagedKeys for the tables in the file at path.

@@ -66,6 +66,9 @@ func (s *memoryStore) OpenSnapshot() storage.Snapshot {
 
 func (s *memoryStore) GetUnreadableRanges() storage.RangeSet { return s.unreadable }
 
+// ListFileChecks returns none, because a memoryStore has no cache that could hide damage.
+func (s *memoryStore) ListFileChecks(storage.KeyRange) ([]storage.FileCheck, error) { return nil, nil }
+
 func (s *memoryStore) crash(r random) {
 	if index := r.IntN(len(s.fallbacks) + 1); index < len(s.fallbacks) {
 		s.items = s.fallbacks[index]
