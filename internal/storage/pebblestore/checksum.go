@@ -51,10 +51,10 @@ type tableFile struct {
 func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(data, offset)
 	if errors.Is(err, syscall.EIO) {
-		return 0, fmt.Errorf("%w: %s: input/output error in the %d bytes at offset %d", pebble.ErrCorruption, f.path, len(data), offset)
+		return 0, &tableDamageError{f.path, fmt.Sprintf("input/output error in the %d bytes at offset %d", len(data), offset)}
 	}
 	if errors.Is(err, io.EOF) && count < len(data) {
-		return 0, fmt.Errorf("%w: %s: the file ends within the %d bytes at offset %d", pebble.ErrCorruption, f.path, len(data), offset)
+		return 0, &tableDamageError{f.path, fmt.Sprintf("the file ends within the %d bytes at offset %d", len(data), offset)}
 	}
 	if err != nil || count < largeBlockBytes {
 		return count, err
@@ -62,7 +62,14 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	content, trailer := data[:count-block.TrailerLen], data[count-block.TrailerLen:]
 	checksummer := block.Checksummer{Type: block.ChecksumTypeCRC32c}
 	if checksummer.Checksum(content, trailer[0]) != binary.LittleEndian.Uint32(trailer[1:]) {
-		return 0, fmt.Errorf("%w: %s: checksum mismatch in the block of %d bytes at offset %d", pebble.ErrCorruption, f.path, count, offset)
+		return 0, &tableDamageError{f.path, fmt.Sprintf("checksum mismatch in the block of %d bytes at offset %d", count, offset)}
 	}
 	return count, nil
 }
+
+// tableDamageError is damage that a tableFile has found. Pebble does not add the path to the errors of all its reads.
+type tableDamageError struct{ path, details string }
+
+func (e *tableDamageError) Error() string { return e.path + ": " + e.details }
+
+func (e *tableDamageError) Unwrap() error { return pebble.ErrCorruption }

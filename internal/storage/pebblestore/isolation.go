@@ -7,6 +7,7 @@ package pebblestore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,6 +55,9 @@ func (s *Store) markUnreadable(keys storage.KeyRange) {
 func (s *Store) classifyReadError(err error) error {
 	if err == nil {
 		return nil
+	}
+	if damage, isDamage := errors.AsType[*tableDamageError](err); isDamage {
+		return fmt.Errorf("%w: %s", s.reportDamagedFile(damage.path), damage.details)
 	}
 	info := pebble.ExtractDataCorruptionInfo(err)
 	if info == nil {
