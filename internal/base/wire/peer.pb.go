@@ -2309,7 +2309,8 @@ type CheckpointChunk struct {
 	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Keys          [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"` // storage keys without the shard and generation prefix
 	Values        [][]byte               `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
-	Metadata      []byte                 `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"` // an encoded ReplicaCheckpoint
+	Metadata      []byte                 `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`                             // in the last chunk: an encoded ReplicaCheckpoint, or the rest of it
+	MetadataPart  []byte                 `protobuf:"bytes,8,opt,name=metadata_part,json=metadataPart,proto3" json:"metadata_part,omitempty"` // from cluster version 2: the next leading part of that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2389,6 +2390,13 @@ func (x *CheckpointChunk) GetValues() [][]byte {
 func (x *CheckpointChunk) GetMetadata() []byte {
 	if x != nil {
 		return x.Metadata
+	}
+	return nil
+}
+
+func (x *CheckpointChunk) GetMetadataPart() []byte {
+	if x != nil {
+		return x.MetadataPart
 	}
 	return nil
 }
@@ -2726,7 +2734,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x0fForwardedCommit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.qgraph.wire.v1.CommitR\x06commit\x12'\n" +
-	"\x0fprepared_shards\x18\x03 \x03(\rR\x0epreparedShards\"\xd7\x01\n" +
+	"\x0fprepared_shards\x18\x03 \x03(\rR\x0epreparedShards\"\xfc\x01\n" +
 	"\x0fCheckpointChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\x06ballot\x18\x02 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\x12\x1a\n" +
@@ -2734,7 +2742,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x06 \x03(\fR\x06values\x12\x1a\n" +
-	"\bmetadata\x18\a \x01(\fR\bmetadata\"&\n" +
+	"\bmetadata\x18\a \x01(\fR\bmetadata\x12#\n" +
+	"\rmetadata_part\x18\b \x01(\fR\fmetadataPart\"&\n" +
 	"\fDamageReport\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"y\n" +
 	"\x0fCheckpointReply\x12\x14\n" +

@@ -756,6 +756,11 @@ func (m *CheckpointChunk) CloneVT() *CheckpointChunk {
 		copy(tmpBytes, rhs)
 		r.Metadata = tmpBytes
 	}
+	if rhs := m.MetadataPart; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.MetadataPart = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2135,6 +2140,9 @@ func (this *CheckpointChunk) EqualVT(that *CheckpointChunk) bool {
 		}
 	}
 	if string(this.Metadata) != string(that.Metadata) {
+		return false
+	}
+	if string(this.MetadataPart) != string(that.MetadataPart) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4436,6 +4444,13 @@ func (m *CheckpointChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MetadataPart) > 0 {
+		i -= len(m.MetadataPart)
+		copy(dAtA[i:], m.MetadataPart)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MetadataPart)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.Metadata) > 0 {
 		i -= len(m.Metadata)
 		copy(dAtA[i:], m.Metadata)
@@ -5529,6 +5544,10 @@ func (m *CheckpointChunk) SizeVT() (n int) {
 		}
 	}
 	l = len(m.Metadata)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.MetadataPart)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -11460,6 +11479,40 @@ func (m *CheckpointChunk) UnmarshalVT(dAtA []byte) error {
 			m.Metadata = append(m.Metadata[:0], dAtA[iNdEx:postIndex]...)
 			if m.Metadata == nil {
 				m.Metadata = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataPart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MetadataPart = append(m.MetadataPart[:0], dAtA[iNdEx:postIndex]...)
+			if m.MetadataPart == nil {
+				m.MetadataPart = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -17592,6 +17645,37 @@ func (m *CheckpointChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Metadata = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataPart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MetadataPart = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

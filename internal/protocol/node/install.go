@@ -35,14 +35,15 @@ type incomingTransfer struct {
 
 	receivedCount, acknowledgedCount uint64 // of chunks
 	unwritten                        []*wire.CheckpointChunk
-	itemBytes                        int    // of unwritten and of the batch that is being written
-	metadata                         []byte // set by the last chunk
+	itemBytes                        int // of unwritten and of the batch that is being written
+	metadata                         []byte
+	hasLastChunk                     bool
 
 	activeAt, repliedAt, writtenAt   time.Duration
 	hasWritten, isInstalled, isEnded bool
 }
 
-func (t *incomingTransfer) isComplete() bool { return len(t.metadata) > 0 }
+func (t *incomingTransfer) isComplete() bool { return t.hasLastChunk }
 
 // isWaitingForDisk reports whether the sender waits for this server, and not the reverse.
 func (t *incomingTransfer) isWaitingForDisk() bool { return t.acknowledgedCount < t.receivedCount }
@@ -75,7 +76,8 @@ func (n *Node) handleChunk(from uint32, chunk *wire.CheckpointChunk) {
 		n.sendCheckpointReply(from, &wire.CheckpointReply{Shard: chunk.Shard, Transfer: chunk.Transfer, Refused: true})
 		return
 	}
-	t.receivedCount, t.activeAt, t.metadata = t.receivedCount+1, n.process.Now, chunk.Metadata
+	t.receivedCount, t.activeAt, t.hasLastChunk = t.receivedCount+1, n.process.Now, len(chunk.Metadata) > 0
+	t.metadata = append(append(t.metadata, chunk.MetadataPart...), chunk.Metadata...)
 	if len(chunk.Keys) > 0 {
 		t.unwritten, t.itemBytes = append(t.unwritten, chunk), t.itemBytes+chunk.SizeVT()
 	}

@@ -47,9 +47,9 @@ type outgoingTransfer struct {
 	ballot paxos.Ballot
 	window *transferWindow
 
-	id         uint64 // 0 while queued
-	cursor     *storage.Cursor
-	metadata   []byte
+	id         uint64          // 0 while queued
+	cursor     *storage.Cursor // nil once it is exhausted
+	metadata   []byte          // the part that follows those that were sent
 	releaseLog func()
 
 	sentCount              uint64
@@ -136,6 +136,10 @@ func (n *Node) requestChunk(t *outgoingTransfer) {
 	if t.isReading || len(t.unacknowledgedSizes) >= maxChunksInFlight {
 		return
 	}
+	if t.cursor == nil {
+		n.sendMetadata(t)
+		return
+	}
 	t.isReading = true
 	t.window.unacknowledgedBytes += n.limits.TransferChunkBytes // until the chunk's size is known
 	n.process.Scheduler.Repair.SubmitCopy(func(finish scheduler.FinishCopy) { n.readChunk(t, finish) })
@@ -170,12 +174,23 @@ func (n *Node) readChunk(t *outgoingTransfer, finish scheduler.FinishCopy) {
 		if len(chunk.Keys) > 0 {
 			n.sendChunk(t, chunk, chunkBytes)
 		}
-		// The metadata has its own chunk, because that is acknowledged only when the install is durable.
-		if t.isFullySent = isExhausted; isExhausted {
-			n.sendChunk(t, &wire.CheckpointChunk{Metadata: t.metadata}, len(t.metadata))
+		if isExhausted {
+			n.sendMetadata(t)
 		}
 		n.advanceTransfers()
 	})
+}
+
+// sendMetadata sends the next part of the metadata, whose undecided votes may exceed any frame. No part shares its
+// chunk with items, because the last is acknowledged only when the install is durable.
+func (n *Node) sendMetadata(t *outgoingTransfer) {
+	partBytes := maxChunksInFlight * n.limits.TransferChunkBytes
+	if t.isFullySent = len(t.metadata) <= partBytes || !n.process.Layout.HasVersion(wire.Version2); t.isFullySent {
+		n.sendChunk(t, &wire.CheckpointChunk{Metadata: t.metadata}, len(t.metadata))
+		return
+	}
+	n.sendChunk(t, &wire.CheckpointChunk{MetadataPart: t.metadata[:partBytes]}, partBytes)
+	t.metadata = t.metadata[partBytes:]
 }
 
 func (n *Node) sendChunk(t *outgoingTransfer, chunk *wire.CheckpointChunk, chunkBytes int) {
