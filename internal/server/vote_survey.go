@@ -10,6 +10,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
 const (
@@ -27,8 +28,12 @@ type voteSurvey struct {
 	surveyedAt  time.Time
 }
 
-// describeAwaitingShards returns "" once no shard can be waiting for the process that has the status own.
+// describeAwaitingShards returns "" once the process that has the status own has rejoined every shard (S13), and none
+// can be waiting for it.
 func (s *Server) describeAwaitingShards(layout *wire.Layout, own *wire.NodeStatus) string {
+	if count := own.Gauges[node.UnjoinedShardsGauge]; count > 0 {
+		return fmt.Sprintf("the server has not rejoined %d shards yet; each needs a leader that it can reach", count)
+	}
 	current, v := s.instance.Load(), &s.voteSurvey
 	if current == nil {
 		return "the server is stopping"

@@ -27,9 +27,11 @@ func (s Shard) IsSilent(server uint32) bool {
 	return s.statuses[server] == nil && !s.layout.IsRemoved(server)
 }
 
-// IsHolder reports whether server reports a replica, and is not forgotten. A damaged replica still votes (S14).
+// IsHolder reports whether server reports a replica that does not count as empty (S12), and is not forgotten. A damaged
+// replica still votes (S14).
 func (s Shard) IsHolder(server uint32) bool {
-	return s.FindReplica(server) != nil && !s.layout.IsForgotten(server)
+	replica := s.FindReplica(server)
+	return replica != nil && !replica.CountsAsEmpty && !s.layout.IsForgotten(server)
 }
 
 // HasUndamagedReplica reports whether server is a holder that can read all the shard's items.

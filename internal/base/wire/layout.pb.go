@@ -1183,10 +1183,11 @@ func (x *PrincipalLoad) GetTopClientCores() float64 {
 type ReplicaStatus struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Shard               uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	IsLeader            bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`     // leads and serves
-	IsVoter             bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`        // this incarnation is in a chosen, final configuration
-	IsDamaged           bool                   `protobuf:"varint,20,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"` // some stored items are unreadable; the replica still votes
-	Leader              uint32                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`                         // 0 if unknown
+	IsLeader            bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`                   // leads and serves
+	IsVoter             bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`                      // this incarnation is in a chosen, final configuration
+	IsDamaged           bool                   `protobuf:"varint,20,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`               // some stored items are unreadable; the replica still votes
+	CountsAsEmpty       bool                   `protobuf:"varint,31,opt,name=counts_as_empty,json=countsAsEmpty,proto3" json:"counts_as_empty,omitempty"` // its process started without the shard's log, and is no voter yet (S12)
+	Leader              uint32                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`                                       // 0 if unknown
 	Configuration       *Configuration         `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	ConfigurationChosen bool                   `protobuf:"varint,6,opt,name=configuration_chosen,json=configurationChosen,proto3" json:"configuration_chosen,omitempty"`
 	LastIndex           uint64                 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
@@ -1255,6 +1256,13 @@ func (x *ReplicaStatus) GetIsVoter() bool {
 func (x *ReplicaStatus) GetIsDamaged() bool {
 	if x != nil {
 		return x.IsDamaged
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetCountsAsEmpty() bool {
+	if x != nil {
+		return x.CountsAsEmpty
 	}
 	return false
 }
@@ -1536,13 +1544,14 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x10background_cores\x18\x04 \x01(\x01R\x0fbackgroundCores\x12\x1d\n" +
 	"\n" +
 	"top_client\x18\x05 \x01(\tR\ttopClient\x12(\n" +
-	"\x10top_client_cores\x18\x06 \x01(\x01R\x0etopClientCores\"\xbd\x04\n" +
+	"\x10top_client_cores\x18\x06 \x01(\x01R\x0etopClientCores\"\xe5\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x14 \x01(\bR\tisDamaged\x12\x16\n" +
+	"is_damaged\x18\x14 \x01(\bR\tisDamaged\x12&\n" +
+	"\x0fcounts_as_empty\x18\x1f \x01(\bR\rcountsAsEmpty\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12C\n" +
 	"\rconfiguration\x18\x05 \x01(\v2\x1d.qgraph.wire.v1.ConfigurationR\rconfiguration\x121\n" +
 	"\x14configuration_chosen\x18\x06 \x01(\bR\x13configurationChosen\x12\x1d\n" +

@@ -467,6 +467,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.IsLeader = m.IsLeader
 	r.IsVoter = m.IsVoter
 	r.IsDamaged = m.IsDamaged
+	r.CountsAsEmpty = m.CountsAsEmpty
 	r.Leader = m.Leader
 	r.Configuration = m.Configuration.CloneVT()
 	r.ConfigurationChosen = m.ConfigurationChosen
@@ -1304,6 +1305,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if !this.LastBallot.EqualVT(that.LastBallot) {
+		return false
+	}
+	if this.CountsAsEmpty != that.CountsAsEmpty {
 		return false
 	}
 	if len(this.LaggingVoters) != len(that.LaggingVoters) {
@@ -2628,6 +2632,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.CountsAsEmpty {
+		i--
+		if m.CountsAsEmpty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.LastBallot != nil {
 		size, err := m.LastBallot.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3371,6 +3387,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	if m.LastBallot != nil {
 		l = m.LastBallot.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CountsAsEmpty {
+		n += 3
 	}
 	if len(m.LaggingVoters) > 0 {
 		l = 0
@@ -6974,6 +6993,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsAsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsAsEmpty = bool(v != 0)
 		case 70:
 			if wireType == 0 {
 				var v uint32
@@ -10928,6 +10967,26 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsAsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsAsEmpty = bool(v != 0)
 		case 70:
 			if wireType == 0 {
 				var v uint32

@@ -129,6 +129,8 @@ func (r *Replica) GetStatus() *wire.ReplicaStatus {
 		LastIndex: r.log.getLastIndex(), AppliedIndex: r.appliedIndex, IsDamaged: r.isAwaitingRepair(),
 		LastBallot: r.log.getLastBallot().Encode(),
 	}
+	self := r.executor.Process
+	status.CountsAsEmpty = r.countsAsEmpty() && findVoter(last.Voters, self.Server).GetIncarnation() != self.Incarnation
 	if r.isLeader() {
 		for _, m := range r.proposer.members {
 			if voter := findVoter(last.Voters, m.server); r.executor.Links.IsAlive(m.server) && voter.GetIncarnation() != m.incarnation {

@@ -126,7 +126,11 @@ func TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined(t *testing.T) {
 		}
 		s.expectNoFormerLeader(f)
 		for _, v := range f.retired {
-			if status := v.processes[0].getStatus(); status.Ready || status.Gauges[node.UnjoinedShardsGauge] != 1 {
+			status := v.processes[0].getStatus()
+			if len(status.Replicas) > 0 && !status.Replicas[0].CountsAsEmpty {
+				s.failf("server %d reports the log of a superseded leader as an intact replica", v.id)
+			}
+			if status.Ready || status.Gauges[node.UnjoinedShardsGauge] != 1 {
 				s.failf("server %d is ready: %t, with %d unjoined shards; expected false and 1", v.id, status.Ready, status.Gauges[node.UnjoinedShardsGauge])
 			}
 		}

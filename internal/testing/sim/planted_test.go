@@ -25,6 +25,8 @@ var quickerTests = map[string]string{
 	"refilled_disk_is_not_empty":   "TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined",
 	"former_set_excuses_forgotten": "TestForgottenServerIsNotExcusedInAFormerSet",
 
+	"forget_without_agreement": "TestConcurrentForgetsLeaveAQuorum",
+
 	"expiry_trusts_its_scan":              "TestExpiryKeepsRenewedObjects",
 	"violation_follows_guess":             "TestBlindWriteReleasesAUniqueValue",
 	"dropped_index_passes_validation":     "TestDropFailsTheValidationOfAnIndexRead",
