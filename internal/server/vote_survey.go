@@ -31,9 +31,6 @@ type voteSurvey struct {
 // describeAwaitingShards returns "" once the process that has the status own has rejoined every shard (S13), and none
 // can be waiting for it.
 func (s *Server) describeAwaitingShards(layout *wire.Layout, own *wire.NodeStatus) string {
-	if count := own.Gauges[node.UnjoinedShardsGauge]; count > 0 {
-		return fmt.Sprintf("the server has not rejoined %d shards yet; each needs a leader that it can reach", count)
-	}
 	current, v := s.instance.Load(), &s.voteSurvey
 	if current == nil {
 		return "the server is stopping"
@@ -64,10 +61,13 @@ func (s *Server) describeAwaitingShards(layout *wire.Layout, own *wire.NodeStatu
 		}
 		v.surveyedAt = time.Now()
 	}
-	if len(v.shards) == 0 {
-		return ""
+	if len(v.shards) > 0 {
+		return fmt.Sprintf("the server does not vote yet in shard %d, which may still count it as a voter", v.shards[0])
 	}
-	return fmt.Sprintf("the server does not vote yet in shard %d, which may still count it as a voter", v.shards[0])
+	if count := own.Gauges[node.UnjoinedShardsGauge]; count > 0 {
+		return fmt.Sprintf("the server has not reached the leaders of %d shards since its start", count)
+	}
+	return ""
 }
 
 // runVoteSurvey completes the survey while the other servers run, so that a later outage does not fail /healthz.
