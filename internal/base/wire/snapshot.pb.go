@@ -157,6 +157,7 @@ type SnapshotRequest struct {
 	Position       uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
 	Cut            uint64 `protobuf:"varint,10,opt,name=cut,proto3" json:"cut,omitempty"`                                             // for RESOLVE
 	ListsLocations bool   `protobuf:"varint,11,opt,name=lists_locations,json=listsLocations,proto3" json:"lists_locations,omitempty"` // for READ_BODIES: only forwarding records and placed bodies, without content
+	Owner          string `protobuf:"bytes,12,opt,name=owner,proto3" json:"owner,omitempty"`                                          // set by the session server: the client's name, or empty for an administrator
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -259,6 +260,13 @@ func (x *SnapshotRequest) GetListsLocations() bool {
 		return x.ListsLocations
 	}
 	return false
+}
+
+func (x *SnapshotRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 type SnapshotResponse struct {
@@ -929,7 +937,7 @@ var File_qgraph_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a qgraph/wire/v1/transaction.proto\"\xa4\x02\n" +
+	"\x1dqgraph/wire/v1/snapshot.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a qgraph/wire/v1/transaction.proto\"\xba\x02\n" +
 	"\x0fSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x10\n" +
@@ -941,7 +949,8 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\bposition\x18\b \x01(\x04R\bposition\x12\x10\n" +
 	"\x03cut\x18\n" +
 	" \x01(\x04R\x03cut\x12'\n" +
-	"\x0flists_locations\x18\v \x01(\bR\x0elistsLocationsJ\x04\b\t\x10\n" +
+	"\x0flists_locations\x18\v \x01(\bR\x0elistsLocations\x12\x14\n" +
+	"\x05owner\x18\f \x01(\tR\x05ownerJ\x04\b\t\x10\n" +
 	"\"\xda\x02\n" +
 	"\x10SnapshotResponse\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x10\n" +

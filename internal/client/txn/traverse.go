@@ -24,8 +24,9 @@ type Traversal struct {
 // walk is the state of a Traversal.
 type walk struct {
 	Traversal
-	visited map[string]struct{}
-	next    []string
+	sortedLabels []string
+	visited      map[string]struct{}
+	next         []string
 }
 
 func (w *walk) enqueue(key string) {
@@ -62,7 +63,7 @@ func (t *Tx) Traverse(traversal Traversal) ([]Object, error) {
 		return nil, t.endRunOnError(
 			fmt.Errorf("%w: Traversal has Depth %d and Limit %d, expected 0 or more", ErrInvalid, traversal.Depth, traversal.Limit))
 	}
-	w := walk{Traversal: traversal, visited: map[string]struct{}{}}
+	w := walk{Traversal: traversal, sortedLabels: slices.Sorted(slices.Values(traversal.Labels)), visited: map[string]struct{}{}}
 	for _, key := range traversal.Roots {
 		if err := t.checkKey(key); err != nil {
 			return nil, t.endRunOnError(err)
@@ -113,14 +114,14 @@ func (t *Tx) runWalk(w *walk) ([]Object, error) {
 }
 
 func (t *Tx) followRef(w *walk, ref Ref) {
-	if (len(w.Labels) == 0 || slices.Contains(w.Labels, ref.Label)) && t.checkKey(ref.Key) == nil {
+	if _, isListed := slices.BinarySearch(w.sortedLabels, ref.Label); (isListed || len(w.Labels) == 0) && t.checkKey(ref.Key) == nil {
 		w.enqueue(ref.Key)
 	}
 }
 
 // isWalkCached reports whether a walk that has not started would find a usable copy of every object.
 func (t *Tx) isWalkCached(start *walk) bool {
-	w := &walk{Traversal: start.Traversal, visited: maps.Clone(start.visited), next: slices.Clip(start.next)}
+	w := &walk{Traversal: start.Traversal, sortedLabels: start.sortedLabels, visited: maps.Clone(start.visited), next: slices.Clip(start.next)}
 	for remainingDepth := w.Depth; len(w.next) > 0; remainingDepth-- {
 		for _, key := range w.takeLevel() {
 			copied, origin := t.findLocalBody(key, keyspace.HashKey(key))

@@ -57,8 +57,8 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	case *wire.Request_Call:
 		return p.checkCall(operation.Call.Name)
 	case *wire.Request_Resolve:
-		if len(p.Write)+len(p.Call) == 0 {
-			return p.deny("resolve attempts: that needs a write right or a call right")
+		if len(p.Read)+len(p.Write)+len(p.Call) == 0 { // whoever may call a function must be able to resolve the call
+			return p.deny("resolve attempts: that needs a read, write or call right")
 		}
 		return nil
 	case *wire.Request_Indexes: // the list has only the indexes with readable prefixes

@@ -3,11 +3,15 @@ package auth
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 )
+
+// ErrRolesChanged reports a principal whose credential is still valid, and now gives other rights.
+var ErrRolesChanged = errors.New("connect again")
 
 // SetRevocationList adds the cluster's revocations to those of the CA file.
 func (a *Authenticator) SetRevocationList(isRevoked func(name string) bool) {
@@ -32,7 +36,7 @@ func (a *Authenticator) CheckValidity(principal *Principal) error {
 		return newRevokedError(principal)
 	}
 	if len(principal.Groups) > 0 && !principal.Equal(a.findRights(principal.Groups)) {
-		return fmt.Errorf("the roles of %q have changed; connect again", principal.Name)
+		return fmt.Errorf("the roles of %q have changed; %w", principal.Name, ErrRolesChanged)
 	}
 	return nil
 }

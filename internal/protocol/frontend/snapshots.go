@@ -15,6 +15,9 @@ func (h *Frontend) forwardSnapshotRequest(op operation, request *wire.SnapshotRe
 		h.finish(op, &wire.Response{Failure: upgradeUnfinished, Snapshot: &wire.SnapshotResponse{AwaitsUpgrade: true}})
 		return
 	}
+	if request.Owner = ""; op.session.canRead != nil {
+		request.Owner = op.session.principal
+	}
 	server := request.Server
 	if request.Step.NeedsLeader() {
 		if server = h.routes.FindLeader(request.Shard); server == 0 {

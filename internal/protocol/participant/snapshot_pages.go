@@ -10,6 +10,8 @@ import (
 // snapshotPageBytes bounds a response, apart from its last item. Pages share links with replication.
 const snapshotPageBytes = 256 << 10
 
+var pinDamaged = &wire.Failure{Code: wire.Code_CODE_NOT_FOUND, Message: "the pinned replica is damaged"}
+
 // pageReader reads one space of a pin, off the event loop. Its cursor only moves forward, so it keeps
 // the last page for a request that is repeated.
 type pageReader struct {
@@ -20,14 +22,14 @@ type pageReader struct {
 	isDamaged           bool // the cursor has reached an unreadable item
 }
 
-func (r *pageReader) readPage(h *Host, request *wire.SnapshotRequest, reply snapshotReply) {
+func (r *pageReader) readPage(h *Host, s *snapshot, request *wire.SnapshotRequest, reply snapshotReply) {
 	switch position := request.Position; {
 	case r.isDamaged:
-		reply(nil, wire.NewFailure(wire.Code_CODE_NOT_FOUND, "the pinned replica is damaged"))
+		reply(nil, pinDamaged)
 	case r.isReading:
 		reply(nil, wire.NewFailure(wire.Code_CODE_RETRY, "page %d of the snapshot is being read", r.pageCount))
 	case r.lastPage != nil && position == r.pageCount-1:
-		reply(r.lastPage, nil)
+		reply(s.chargeImmediatePage(r.lastPage, h.process.Now))
 	case position != r.pageCount:
 		reply(nil, wire.NewFailure(wire.Code_CODE_INVALID, "snapshot position is %d, expected %d", position, r.pageCount))
 	default:
@@ -36,7 +38,12 @@ func (r *pageReader) readPage(h *Host, request *wire.SnapshotRequest, reply snap
 		read := func() (int, int, error) { return fillSnapshotPage(r.cursor, request.ListsLocations, page) }
 		h.readInBackground(read, func(err error) {
 			r.isReading, r.isDamaged, r.lastPage, r.pageCount = false, err != nil, page, r.pageCount+1
-			if r.readPage(h, request, reply); r.isClosed {
+			if r.isDamaged {
+				reply(nil, pinDamaged)
+			} else {
+				reply(page, nil)
+			}
+			if r.isClosed {
 				r.close(h.RunAsync)
 			}
 		})

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -15,6 +16,11 @@ const (
 	// maxSnapshotCount and maxRecordedBytes bound each snapshotUsage.
 	maxSnapshotCount = 8
 	maxRecordedBytes = 256 << 20
+	// maxOwnedSnapshotCount applies to each principal that is no administrator.
+	maxOwnedSnapshotCount = maxSnapshotCount / 2
+	// A snapshot gets maxImmediateBytes of pages from memory per immediateWindow. No read of the storage paces those.
+	maxImmediateBytes = 8 << 20
+	immediateWindow   = 100 * time.Millisecond
 )
 
 // snapshotTable has the snapshots with a pin on this server.
@@ -41,6 +47,23 @@ type snapshot struct {
 	expiresAt  time.Duration
 	pins       []*pin // by shard
 	pinCount   int
+	owner      string // see wire.SnapshotRequest
+
+	recordedBytes  int // of all pins
+	immediateBytes int // in the window that ends at windowEnd
+	windowEnd      time.Duration
+}
+
+// chargeImmediatePage returns page, or a failure if s has had too many in this window.
+func (s *snapshot) chargeImmediatePage(page *wire.SnapshotResponse, now time.Duration) (*wire.SnapshotResponse, *wire.Failure) {
+	if now >= s.windowEnd {
+		s.immediateBytes, s.windowEnd = 0, now+immediateWindow
+	}
+	if s.immediateBytes >= maxImmediateBytes {
+		return nil, pagesThrottled
+	}
+	s.immediateBytes += page.SizeVT()
+	return page, nil
 }
 
 type pin struct {
@@ -56,6 +79,8 @@ type pin struct {
 	recordedBytes    int
 	bodies, counters pageReader
 }
+
+var pagesThrottled = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the snapshot's pages are requested too often"}
 
 var pinLost = &wire.Failure{Code: wire.Code_CODE_NOT_FOUND, Message: "the snapshot has expired, has outgrown its memory limit, or was lost with its replica"}
 
@@ -91,16 +116,16 @@ func (h *Host) handleSnapshotRequest(request *wire.SnapshotRequest, reply snapsh
 	case p == nil || p.id != request.Pin:
 		reply(nil, pinLost)
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_READ_BODIES:
-		p.bodies.readPage(h, request, reply)
+		p.bodies.readPage(h, s, request, reply)
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_READ_COUNTERS:
-		p.counters.readPage(h, request, reply)
+		p.counters.readPage(h, s, request, reply)
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_RELEASE:
 		p.close()
 		reply(nil, nil)
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_END_RETENTION:
 		reply(p.endRetention(request.Position))
 	default:
-		reply(p.changes.listChanges(request.Position), nil)
+		reply(s.chargeImmediatePage(p.changes.listChanges(request.Position), h.process.Now))
 	}
 }
 
@@ -114,6 +139,15 @@ func (h *Host) findSnapshot(request *wire.SnapshotRequest) *snapshot {
 	return nil
 }
 
+func (t *snapshotTable) countOwnedSnapshots(owner string) (count int) {
+	for _, s := range t.snapshots {
+		if s.owner == owner {
+			count++
+		}
+	}
+	return count
+}
+
 // openPin adds the request's shard to s, which is nil for the server's first pin of that snapshot.
 func (h *Host) openPin(s *snapshot, request *wire.SnapshotRequest) (*wire.SnapshotResponse, *wire.Failure) {
 	l, usage := h.findLeader(request.Shard), h.getUsage(request.Start)
@@ -122,8 +156,13 @@ func (h *Host) openPin(s *snapshot, request *wire.SnapshotRequest) (*wire.Snapsh
 		return nil, notLeader
 	case s == nil && usage.snapshotCount >= maxSnapshotCount:
 		return nil, wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %d already has %d snapshots of this kind", h.process.Server, usage.snapshotCount)
+	case s == nil && request.Owner != "" && h.countOwnedSnapshots(request.Owner) >= maxOwnedSnapshotCount:
+		return nil, wire.NewFailure(wire.Code_CODE_OVERLOADED, "server %d already has %d snapshots of %q", h.process.Server, maxOwnedSnapshotCount, request.Owner)
 	case s == nil:
-		s = &snapshot{id: request.Snapshot, start: request.Start, end: request.End, expiresAt: h.process.Now + wire.SnapshotExpiry, pins: make([]*pin, len(h.shards))}
+		s = &snapshot{
+			id: request.Snapshot, start: request.Start, end: request.End, owner: strings.Clone(request.Owner),
+			expiresAt: h.process.Now + wire.SnapshotExpiry, pins: make([]*pin, len(h.shards)),
+		}
 		h.snapshots = append(h.snapshots, s)
 		usage.snapshotCount++
 	}
@@ -152,10 +191,27 @@ func (p *pin) addRecordedBytes(size int) {
 	if p.snapshot.pins[p.shard.number] != p {
 		return // an earlier commit has closed it
 	}
-	usage := p.shard.host.getUsage(p.snapshot.start)
+	h := p.shard.host
+	usage := h.getUsage(p.snapshot.start)
 	p.recordedBytes += size
-	if usage.recordedBytes += size; usage.recordedBytes > maxRecordedBytes {
-		p.close()
+	p.snapshot.recordedBytes += size
+	usage.recordedBytes += size
+	for usage.recordedBytes > maxRecordedBytes { // the largest goes, so that an idle export cannot end the others
+		largest := p.snapshot
+		for _, s := range h.snapshots {
+			if h.getUsage(s.start) == usage && s.recordedBytes > largest.recordedBytes {
+				largest = s
+			}
+		}
+		largest.closePins()
+	}
+}
+
+func (s *snapshot) closePins() {
+	for _, p := range s.pins {
+		if p != nil {
+			p.close()
+		}
 	}
 }
 
@@ -185,6 +241,7 @@ func (p *pin) close() {
 	p.counters.close(h.RunAsync)
 	usage := h.getUsage(s.start)
 	s.pins[p.shard.number], usage.recordedBytes = nil, usage.recordedBytes-p.recordedBytes
+	s.recordedBytes -= p.recordedBytes
 	if s.pinCount--; s.pinCount == 0 {
 		usage.snapshotCount--
 		h.snapshots = slices.DeleteFunc(h.snapshots, func(other *snapshot) bool { return other == s })
@@ -194,13 +251,8 @@ func (p *pin) close() {
 // expireSnapshots ends the snapshots that their clients have abandoned.
 func (h *Host) expireSnapshots() {
 	for _, s := range slices.Clone(h.snapshots) {
-		if h.process.Now <= s.expiresAt {
-			continue
-		}
-		for _, p := range s.pins {
-			if p != nil {
-				p.close()
-			}
+		if h.process.Now > s.expiresAt {
+			s.closePins()
 		}
 	}
 }

@@ -76,16 +76,27 @@ func (g *Gateway) runWhileValid(ctx context.Context, principal *auth.Principal, 
 		return run(ctx)
 	}
 	if err := g.authenticator.CheckValidity(principal); err != nil {
-		return fmt.Errorf("%w: %w", errUnauthenticated, err)
+		return convertInvalidity(err, errUnauthenticated)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer g.authenticator.WatchValidity(principal, func(err error) { cancel(fmt.Errorf("%w: %w", invalidSentinel, err)) })()
+	defer g.authenticator.WatchValidity(principal, func(err error) { cancel(convertInvalidity(err, invalidSentinel)) })()
 	err := run(ctx)
-	if _, isPending := errors.AsType[*txn.PendingError](err); err != nil && !isPending && errors.Is(context.Cause(ctx), invalidSentinel) {
-		return context.Cause(ctx)
+	if _, isPending := errors.AsType[*txn.PendingError](err); err == nil || isPending {
+		return err
+	}
+	if invalidity := g.authenticator.CheckValidity(principal); invalidity != nil { // it may have closed the session first
+		return convertInvalidity(invalidity, invalidSentinel)
 	}
 	return err
+}
+
+// convertInvalidity wraps an error of CheckValidity in sentinel, unless the same request may succeed if it is repeated.
+func convertInvalidity(err, sentinel error) error {
+	if errors.Is(err, auth.ErrRolesChanged) {
+		sentinel = txn.ErrUnavailable
+	}
+	return fmt.Errorf("%w: %w", sentinel, err)
 }
 
 func (g *Gateway) requireCredential(next http.Handler) http.Handler {

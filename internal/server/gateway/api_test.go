@@ -30,7 +30,7 @@ func TestPublicAPI(t *testing.T) {
 		"concurrent increments": testConcurrentIncrements, "lost response": testLostResponse, "watch": testWatch,
 		"live query":      testLiveQuery,
 		"operation order": testOperationOrder, "reused idempotency key": testReusedIdempotencyKey, "groups": testGroups,
-		"background": testBackground, "large watch request": testLargeWatchRequest,
+		"background": testBackground, "large watch request": testLargeWatchRequest, "many labels": testManyLabels,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, caller{url: local.GetURL(0)}, caller{url: local.GetURL(1)}) })
 	}
@@ -65,6 +65,25 @@ func testScanAndTraverse(t *testing.T, first, second caller) {
 	insert := fmt.Sprintf(`{"conditions": [{"scan": {"request": %s, "version": %q}}], "operations": [{"put": {"key": "{s}/4"}}]}`, lastPage, page.Version)
 	first.expect(t, "/v1/commit", insert, 200, "")
 	second.expect(t, "/v1/commit", insert, 409, "")
+}
+
+// Comparing each label with each reference would take 2.5e10 steps, far beyond the call's timeout.
+func testManyLabels(t *testing.T, first, _ caller) {
+	put, request := &qgraphv1.Put{Key: "hub"}, &qgraphv1.TraverseRequest{Keys: []string{"hub"}}
+	for range 50_000 {
+		put.Refs = append(put.Refs, &qgraphv1.Ref{Label: "l999999", Key: "x"})
+	}
+	for index := range 500_000 {
+		request.Labels = append(request.Labels, fmt.Sprintf("l%06d", index))
+	}
+	put.Refs = append(put.Refs, &qgraphv1.Ref{Label: request.Labels[400_000], Key: "followed"})
+	client := first.newGRPCClient(t)
+	_, err := client.Commit(t.Context(), &qgraphv1.CommitRequest{Operations: []*qgraphv1.Operation{{Kind: &qgraphv1.Operation_Put{Put: put}}}})
+	requireNoError(t, err)
+	response, err := client.Traverse(t.Context(), request)
+	if requireNoError(t, err); len(response.Objects) != 2 {
+		t.Errorf("the traversal has %d objects, expected 2", len(response.Objects))
+	}
 }
 
 func testBadInput(t *testing.T, first, _ caller) {
