@@ -41,7 +41,8 @@ func (s *simulation) sendCommand(delay time.Duration, request *wire.AdminRequest
 			if err != nil && strings.Contains(err.Error(), "without a quorum for good") {
 				s.counters["sim_forgets_refused"]++
 			}
-			if err == nil || request.Join == nil {
+			// A server that runs after an earlier, unanswered request ignores that refusal, as package server does.
+			if err == nil || request.Join == nil || strings.Contains(err.Error(), "is running at") {
 				return
 			}
 			delay = pollInterval
