@@ -28,3 +28,12 @@ func TestClusterIsNotBalancedWhileADrainingServerVotes(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptiedServerIsNotReadyWhileAShardMovesAwayFromIt(t *testing.T) {
+	layout, answers := newHealthyCluster()
+	layout.Shards[1].Servers = []uint32{2, 3, 1}
+	answers[4] = Answer{Status: &wire.NodeStatus{Server: 4, Incarnation: 1, Ready: true}}
+	if report := Aggregate(layout, answers); report.Servers[3].State != ServerRecovering || report.Ready {
+		t.Errorf("got:\n%s", report.FormatText())
+	}
+}

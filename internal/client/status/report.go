@@ -68,7 +68,7 @@ type Server struct {
 	LeaderCount      int               `json:"leader_count"`
 	Suspects         []string          `json:"suspects,omitempty"`           // servers that this one cannot reach
 	Relayed          []string          `json:"relayed,omitempty"`            // servers that it reaches only through others
-	IsForgetDeferred bool              `json:"is_forget_deferred,omitempty"` // it is forgotten once most servers run
+	IsForgetDeferred bool              `json:"is_forget_deferred,omitempty"` // it is forgotten once enough servers run
 	Counters         map[string]uint64 `json:"counters,omitempty"`
 	Gauges           map[string]uint64 `json:"gauges,omitempty"`
 	// CommitLatencyCounts counts commits by bucket of Report.LatencyBoundsMs, and then the slower ones.
@@ -116,7 +116,9 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 	report.partitioned = shardview.FindPartitionedServers(report.shards)
 	for _, info := range layout.Servers {
 		server := describeServer(layout, info, answers[info.Id], report.partitioned[info.Id])
-		if server.State == ServerRecovering && report.isWaiting(answers[info.Id].Status) {
+		if server.State == ServerReady && report.lacksReplica(answers[info.Id].Status) {
+			server.State = ServerRecovering
+		} else if server.State == ServerRecovering && report.isWaiting(answers[info.Id].Status) {
 			server.State = ServerWaiting
 		}
 		server.IsForgetDeferred = server.State == ServerUnreachable && slices.Contains(deferred, info.Id)
@@ -136,6 +138,17 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 	report.Ready = report.CheckReady() == nil
 	report.Summary = report.buildSummary()
 	return report
+}
+
+// lacksReplica reports whether a shard that the layout moves away from a server still has an earlier process of that
+// server as a voter. The server's own status does not show that.
+func (r *Report) lacksReplica(status *wire.NodeStatus) bool {
+	isEarlierProcess := func(voter *wire.Voter) bool {
+		return voter.Server == status.Server && voter.Incarnation != status.Incarnation
+	}
+	return slices.ContainsFunc(r.shards, func(shard shardview.Shard) bool {
+		return !slices.Contains(shard.Desired, status.Server) && slices.ContainsFunc(shard.ListVoters(), isEarlierProcess)
+	})
 }
 
 // isWaiting reports whether a server votes in all its shards, and some of them have no leader.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,10 @@ import (
 // maxUnrecordedOutage is how long an outage lasts before it is stored, so that a restart changes no layout.
 const maxUnrecordedOutage = 3 * time.Second
 
+// An outage ends once the server has worked for Config.ReplaceAfter divided by stabilityDivisor. So the failures of
+// a server that keeps crashing add up to one outage.
+const stabilityDivisor = 10
+
 // outageTracker measures for how long each server has been of no use to its shards: it does not answer, is
 // partitioned from their leaders, or does not catch up. It measures in cluster time, and stores the start of
 // each outage in the layout, so a change of controller does not restart Config.ReplaceAfter.
@@ -20,6 +25,9 @@ type outageTracker struct {
 	clusterTime  uint64         // of the last update; 0 before the first
 	// copiedBytes has, by server, the highest result of countCopiedBytes since it last gained a voting replica.
 	copiedBytes map[uint32]uint64
+	// recoveryTimes has the cluster time since which each server works whose outage has not ended yet.
+	recoveryTimes map[uint32]uint64
+	hasRelapsed   map[uint32]bool // by server: it has worked and failed again during its outage
 }
 
 func findOutage(outages []*wire.Outage, id uint32) *wire.Outage {
@@ -40,13 +48,21 @@ func (t *outageTracker) updateOutages(seen *observation, clusterTime uint64) map
 	}
 	copiedBytes, highestCopiedBytes := countCopiedBytes(seen.shards), t.copiedBytes
 	t.outages, t.clusterTime, t.copiedBytes = nil, clusterTime, map[uint32]uint64{}
+	recoveryTimes, hasRelapsed := t.recoveryTimes, t.hasRelapsed
+	t.recoveryTimes, t.hasRelapsed = map[uint32]uint64{}, map[uint32]bool{}
 	for _, server := range seen.layout.Servers {
 		id := server.Id
-		isReachable := seen.reports[id] != nil && !partitioned[id]
-		if seen.layout.IsForgotten(id) || isReachable && missingCounts[id] == 0 {
+		outage, isReachable := findOutage(previous, id), seen.reports[id] != nil && !partitioned[id]
+		// A server that has recovered receives replicas, and seems to lack each one until its next report.
+		isWorking := isReachable && (missingCounts[id] == 0 || recoveryTimes[id] != 0)
+		recoveryTime := cmp.Or(recoveryTimes[id], clusterTime)
+		isStable := isWorking && (outage == nil || t.getTimeSince(recoveryTime) >= t.replaceAfter/stabilityDivisor)
+		if seen.layout.IsForgotten(id) || isStable {
 			continue
 		}
-		outage := findOutage(previous, id)
+		if t.hasRelapsed[id] = hasRelapsed[id] || !isWorking && recoveryTimes[id] != 0; isWorking {
+			t.recoveryTimes[id] = recoveryTime
+		}
 		hasGainedReplica := votingCounts[id] > outage.GetVotingReplicaCount()
 		if !hasGainedReplica {
 			t.copiedBytes[id] = max(copiedBytes[id], highestCopiedBytes[id])
@@ -58,26 +74,30 @@ func (t *outageTracker) updateOutages(seen *observation, clusterTime uint64) map
 			outage = &wire.Outage{Server: id, StartTime: clusterTime}
 		}
 		t.outages = append(t.outages, outage)
-		switch downtime := t.getDuration(outage); {
-		case !isReachable && server.Lost: // an earlier controller has waited for it
+		switch downtime := t.getTimeSince(outage.StartTime); {
+		case server.Lost && (!isReachable || t.hasRelapsed[id]): // an earlier step or controller has waited for it
 			downtimes[id] = max(downtime, t.replaceAfter)
-		case !isReachable || downtime >= t.replaceAfter:
+		case !isReachable || !isWorking && downtime >= t.replaceAfter:
 			downtimes[id] = downtime
 		}
 	}
 	return downtimes
 }
 
-func (t *outageTracker) getDuration(outage *wire.Outage) time.Duration {
+func (t *outageTracker) getTimeSince(startTime uint64) time.Duration {
 	// Cluster time can step back when every server restarts.
-	return time.Duration(t.clusterTime-min(outage.StartTime, t.clusterTime)) * time.Microsecond
+	return time.Duration(t.clusterTime-min(startTime, t.clusterTime)) * time.Microsecond
 }
 
 // listDurableOutages returns the next value of layout.Outages.
 func (t *outageTracker) listDurableOutages(layout *wire.Layout) []*wire.Outage {
 	return slices.DeleteFunc(slices.Clone(t.outages), func(outage *wire.Outage) bool {
 		isStored := outage.EqualVT(findOutage(layout.Outages, outage.Server))
-		return !isStored && t.getDuration(outage) < min(maxUnrecordedOutage, t.replaceAfter/4)
+		isShort := t.getTimeSince(outage.StartTime) < min(maxUnrecordedOutage, t.replaceAfter/4)
+		if _, isWorking := t.recoveryTimes[outage.Server]; isWorking {
+			return findOutage(layout.Outages, outage.Server) == nil
+		}
+		return !isStored && isShort
 	})
 }
 
