@@ -57,22 +57,28 @@ func (l *leader) checkAdd(r *request, o *object, counters []*wire.Counter, add *
 		return true
 	}
 	undecided := make([]*wire.Add, 0, 64)
-	found := r.newConflict()
+	found, isBehindQueue := r.newConflict(), false
 	for i := range o.Locks {
-		if c := &o.Locks[i]; c.Add != nil && c.Owner.HasVoted() && c.Counter == add.Counter {
+		switch c := &o.Locks[i]; {
+		case c.Add == nil || c.Counter != add.Counter:
+		case c.Owner.HasVoted():
 			undecided = append(undecided, c.Add)
+			found.AddBlocker(c.Owner)
+		case c.Owner.Data.isNearBound && c.Owner.Sequence < r.lockOwner.Sequence: // overtaking it could starve it
+			isBehindQueue = true
 			found.AddBlocker(c.Owner)
 		}
 	}
-	switch escrow.Check(value, undecided, add) {
-	case escrow.Violated:
+	switch verdict := escrow.Check(value, undecided, add); {
+	case verdict == escrow.Violated:
 		minimum, maximum := escrow.GetBounds(add)
 		failure := wire.NewFailure(wire.Code_CODE_BOUND, "adding %d to counter %q of %q, which is %d, leaves the range [%d, %d]",
 			add.Delta, add.Counter, add.Key, value, minimum, maximum)
 		failure.Key, failure.Counter = strings.Clone(add.Key), strings.Clone(add.Counter)
 		l.refuseAfterRead(r, failure)
 		return false
-	case escrow.Uncertain:
+	case verdict == escrow.Uncertain || isBehindQueue:
+		r.lockOwner.Data.isNearBound = r.lockOwner.Data.isNearBound || verdict == escrow.Uncertain
 		l.waitOrDie(r, &found)
 		return false
 	default:

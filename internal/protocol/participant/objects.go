@@ -31,6 +31,8 @@ type lockOwnerState struct {
 	vote        *vote
 	waiters     []*request
 	isContended bool
+	// isNearBound is set once one of its adds has had to wait for undecided adds.
+	isNearBound bool
 }
 
 // load makes o's body or counters known, now or before r runs again.
