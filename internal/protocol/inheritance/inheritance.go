@@ -41,6 +41,7 @@ type Table struct {
 	grantingServers []uint32                  // of the first claim
 	grants          []*wire.InheritanceGrant  // those with the highest stop times of each server
 	announcements   map[uint32][]announcement // by server, this one included; newest first
+	lastGrantors    []*wire.Voter             // the last result of chooseGrantors that was not empty, or the predecessor's
 }
 
 // announcement says that successor also votes as each of inherited.
@@ -57,7 +58,7 @@ func NewTable(state *nodestate.State, links *link.Table) *Table {
 // ClaimRecord makes the process ask for the vote of record, whose state it has recovered completely.
 // It precedes all other calls.
 func (t *Table) ClaimRecord(record *wire.StopRecord) {
-	t.grants = record.Grants
+	t.grants, t.lastGrantors = record.Grants, record.Grantors
 	t.claims = slices.Insert(record.PendingClaims, 0, &wire.InheritanceClaim{
 		Successor: t.process.Incarnation, StopTime: record.Time,
 		Incarnations: record.Incarnations, Grantors: record.Grantors,
@@ -80,10 +81,11 @@ func (t *Table) listOwnInherited() []uint64 {
 
 // BuildStopRecord returns the record of a process that will send nothing more.
 func (t *Table) BuildStopRecord() *wire.StopRecord {
+	t.updateLastGrantors()
 	incarnations := slices.Concat([]uint64{t.process.Incarnation}, t.listOwnInherited())
 	return &wire.StopRecord{
 		Time: t.process.GetClusterTime(), Incarnations: incarnations[:min(len(incarnations), maxIncarnationCount)],
-		Grantors: t.chooseGrantors(), Grants: slices.Clone(t.grants),
+		Grantors: t.lastGrantors, Grants: slices.Clone(t.grants),
 		PendingClaims: t.claims[:min(len(t.claims), maxClaimCount-1)],
 	}
 }
@@ -110,8 +112,16 @@ func (t *Table) chooseGrantors() []*wire.Voter {
 	return responsive
 }
 
+// updateLastGrantors keeps the earlier set while no peer is alive, because nobody could grant a record without grantors.
+func (t *Table) updateLastGrantors() {
+	if grantors := t.chooseGrantors(); len(grantors) > 0 {
+		t.lastGrantors = grantors
+	}
+}
+
 // HandleLinkChange sends server this process's request or announcement again.
 func (t *Table) HandleLinkChange(server uint32) {
+	t.updateLastGrantors()
 	t.sendRequest(server)
 	t.sendAnnouncement(server)
 }

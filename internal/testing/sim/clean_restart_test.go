@@ -120,3 +120,29 @@ func TestStopRecordIsVoidWithAnOlderStore(t *testing.T) {
 		}
 	}}.run(t)
 }
+
+func TestCleanStopWithoutALiveLinkKeepsTheVote(t *testing.T) {
+	for name, prepare := range map[string]func(*simulation, *server){
+		"cut off": func(s *simulation, v *server) {
+			s.partitionServers([]*server{v}, false, 3*time.Second)
+			s.runFor(2 * time.Second)
+		},
+		"just started": func(s *simulation, v *server) {
+			s.waitForCleanStop(v)
+			s.partitionServers([]*server{v}, false, time.Second)
+			s.startProcess(v, v.disk)
+			s.runFor(10 * time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario{configure: configureSize(5, 2, 3), script: func(s *simulation) {
+				survivors := s.killTwoOfFive()
+				prepare(s, survivors[0])
+				s.waitForCleanStop(survivors[0])
+				s.runFor(time.Second)
+				s.startProcess(survivors[0], survivors[0].disk)
+				s.expectCommit(survivors[:1], 2*time.Second, s.listShards()...)
+			}}.run(t)
+		})
+	}
+}
