@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -138,4 +139,40 @@ func testContinuousBackup(t *testing.T, location string) {
 		return errors.New("the idempotency key was not restored")
 	}, qgraph.WithIdempotencyKey("once")))
 	expectFailure(t, "the archive belongs to cluster", "backup", "--continuous", location, "--encrypt-to", identity.Recipient().String(), targetAddress)
+}
+
+// Without TLS every principal is "-". The legitimate write follows the archive's last cut before the damage, unless the machine stalls.
+func TestRunbookRepairsDamagedObjects(t *testing.T) {
+	if _, err := exec.LookPath("jq"); err != nil {
+		t.Skip("needs `jq`")
+	}
+	local, location := clustertest.Start(t, singleServer), t.TempDir()
+	client, address := connectTo(t, local, 0), formatAddressFlag(local)
+	waitForArchive := func(value string) {
+		waitUntil(t, func() error {
+			if stdout, stderr, _ := runCommand(t, "export", "--archive", location, "--as-of=latest"); !strings.Contains(stdout, value) {
+				return fmt.Errorf("the archive has %q: %s", stdout, stderr)
+			}
+			return nil
+		})
+	}
+	putObject(t, client, "shipment/1", "first")
+	startBackground(t, exec.Command(clustertest.BuildBinary(t), "backup", "--continuous", location, address))
+	waitForArchive("first")
+	putObject(t, client, "shipment/1", "legitimate")
+	expected := getSortedExport(t, address)
+	damageTime := time.Now().UTC().Format("2006-01-02T15:04:05.000000Z")
+	putObject(t, client, "shipment/1", "damaged")
+	waitForArchive("damaged")
+
+	runbook, err := os.ReadFile("../../docs/runbook.md")
+	requireNoError(t, err)
+	commands := regexp.MustCompile("(?s)### Repair damaged objects.*?```sh\n(.*?)```").FindStringSubmatch(string(runbook))[1]
+	commands = strings.NewReplacer("2027-03-01T14:03:20Z", damageTime, "s3://backups/fleet", location, `"pricing"`, `"-"`).Replace(commands)
+	shell := exec.CommandContext(newStepContext(t), "sh", "-ec", `qgraph() { "$0" "$@"; }`+"\n"+commands, clustertest.BuildBinary(t))
+	shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "QGRAPH_ADDRESS="+local.GetAddresses()[0])
+	if output, err := shell.CombinedOutput(); err != nil {
+		t.Fatalf("the runbook's commands returned %v:\n%s", err, output)
+	}
+	expectSameText(t, getSortedExport(t, "--prefix=shipment/", address), expected)
 }
