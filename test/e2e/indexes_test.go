@@ -236,3 +236,17 @@ func TestIndexInterfacesAndRights(t *testing.T) {
 	expectText(t, post("commit", duplicate), "200 ")
 	expectError(t, admin.DropIndex(newStepContext(t), "email"), qgraph.ErrNotFound)
 }
+
+func TestImportSplitsABatchWithTooManyIndexEntries(t *testing.T) {
+	addressFlag := formatAddressFlag(clustertest.Start(t, singleServer))
+	expectSuccess(t, "index", "create", "referrers", "--field=*:ref", addressFlag)
+	var targets, lines []string
+	for number := range 300 {
+		targets = append(targets, fmt.Sprintf(`"s/%d"`, number))
+	}
+	for number := range 300 { // 1 MiB, whose entries have 36 MB
+		lines = append(lines, fmt.Sprintf(`{"key":"{route}/%0400d","refs":{"":[%s]}}`+"\n", number, strings.Join(targets, ",")))
+	}
+	importLines(t, addressFlag, lines)
+	expectOutput(t, "300\n", "scan", "--refers-to=s/7", "--count", addressFlag)
+}

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -124,6 +125,13 @@ func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []q
 			return nil
 		})
 	})
+	// Index entries and moved objects count towards a transaction's limits, and only the servers know their sizes.
+	if middle := len(objects) / 2; errors.Is(err, txn.ErrTooLarge) && middle > 0 {
+		if err := l.writeBatch(engine, options, objects[:middle]); err != nil {
+			return err
+		}
+		return l.writeBatch(engine, options, objects[middle:])
+	}
 	if err != nil {
 		return fmt.Errorf("write a batch of %d objects: %w", len(objects), err)
 	}
