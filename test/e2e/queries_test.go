@@ -133,6 +133,35 @@ func TestQueries(t *testing.T) {
 	})
 }
 
+func TestRecreatedIndexHasItsNewDefinitionOnEveryServer(t *testing.T) {
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 5, ShardCount: 8})
+	var clients []*qgraph.Client
+	for index := range 5 {
+		clients = append(clients, connectTo(t, local, index))
+	}
+	putObject(t, clients[0], "load/1", `{"due":"2027-03-01T10:00:00Z","weight":5}`)
+	recreateIndex := func(fields ...string) {
+		if err := clients[0].DropIndex(newStepContext(t), "due"); !errors.Is(err, qgraph.ErrNotFound) {
+			requireNoError(t, err)
+		}
+		requireNoError(t, clients[0].CreateIndex(newStepContext(t), qgraph.Index{Name: "due", Prefix: "load/", Fields: fields}))
+	}
+	expectLoad := func(query qgraph.Query) {
+		t.Helper()
+		for index, client := range clients {
+			if page, err := runQuery(t, client, query); len(page.Objects) != 1 {
+				t.Errorf("server %d found %d objects for %+v (error %v), expected 1", index+1, len(page.Objects), query, err)
+			}
+		}
+	}
+	recreateIndex("due")
+	expectLoad(qgraph.Query{Index: "due"})
+	recreateIndex("due:time") // the next range is empty as strings
+	expectLoad(qgraph.Query{Index: "due", Start: "2027-03-01T12:00:00+05:00", End: "2027-03-01T11:00:00Z"})
+	recreateIndex("due:time", "weight")
+	expectLoad(qgraph.Query{Index: "due", Equal: []any{"2027-03-01T10:00:00Z", 5}})
+}
+
 func TestQueriesObeyRights(t *testing.T) {
 	c := startSecuredCluster(t)
 	expectSuccess(t, c.addCredentials("function", "deploy", "testdata/calls", "--address", c.servers[0].address)...)

@@ -91,6 +91,8 @@ type session struct {
 	isClosed         bool
 
 	deferredInvalidations
+	// confirmedEmptyRanges counts the watches of an empty range that were sent back after a fetch of the catalog.
+	confirmedEmptyRanges int
 }
 
 // New returns a Frontend with no session.

@@ -19,27 +19,31 @@ const (
 )
 
 // compileQuery calls done, possibly at once, with a plan or a failure. The plan's index may have been dropped since;
-// its leaders then refuse to scan it.
+// its leaders then refuse to scan it. Any other result for an index comes from a catalog that was fetched for it.
 func (h *Frontend) compileQuery(s *session, source *wire.Query, done func(*query.Plan, *wire.Failure)) {
-	compile := func(response *wire.Response) {
-		if response.GetFailure() != nil {
-			done(nil, response.Failure)
-		} else {
-			done(query.Compile(source, h.catalog, uint32(len(h.process.Layout.Shards)), s.canRead))
-		}
-	}
-	switch {
-	case !h.process.Layout.HasVersion(wire.Version2):
+	if !h.process.Layout.HasVersion(wire.Version2) {
 		done(nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "there can be no query until every server has been upgraded"))
-	case h.lacksIndex(source):
-		h.fetchCatalog(s, compile)
-	default:
-		compile(nil)
+	} else if plan, failure := h.compileWithCatalog(s, source); !needsCurrentCatalog(source, plan) {
+		done(plan, failure)
+	} else {
+		h.fetchCatalog(s, func(response *wire.Response) {
+			if response.Failure != nil {
+				done(nil, response.Failure)
+			} else {
+				done(h.compileWithCatalog(s, source))
+			}
+		})
 	}
 }
 
-func (h *Frontend) lacksIndex(source *wire.Query) bool {
-	return source.NeedsIndex() && query.FindIndex(source, h.catalog) == nil
+func (h *Frontend) compileWithCatalog(s *session, source *wire.Query) (*query.Plan, *wire.Failure) {
+	return query.Compile(source, h.catalog, uint32(len(h.process.Layout.Shards)), s.canRead)
+}
+
+// needsCurrentCatalog reports whether plan, which is nil after a failure, depends on the catalog but reaches no
+// leader that would notice an outdated one.
+func needsCurrentCatalog(source *wire.Query, plan *query.Plan) bool {
+	return source.NeedsIndex() && (plan == nil || len(plan.Partitions) == 0)
 }
 
 // runQuery scans the query's range, reads the objects of its page and, if the client asks for that, makes both consistent.
@@ -179,19 +183,25 @@ func (h *Frontend) startRefresh(r *refresh, request *wire.ValidateRequest, evalu
 	if evaluators != nil {
 		start(evaluators, true)
 	} else {
-		h.restartQueries(r.session, request.Refresh.Queries, start)
+		h.restartQueries(r.session, request.Refresh.Queries, false, start)
 	}
 }
 
 // restartQueries evaluates the queries of a stale read set again. It passes isComplete = false if one fails.
-func (h *Frontend) restartQueries(s *session, sources []*wire.Query, done func(evaluators []*query.Evaluator, isComplete bool)) {
-	if slices.ContainsFunc(sources, func(source *wire.Query) bool { return source.NeedsIndex() && query.FindIndex(source, h.catalog) == nil }) {
-		h.fetchCatalog(s, func(*wire.Response) { done(nil, false) })
-		return
-	}
+func (h *Frontend) restartQueries(s *session, sources []*wire.Query, hasCurrentCatalog bool, done func(evaluators []*query.Evaluator, isComplete bool)) {
 	evaluators, partitionCount := make([]*query.Evaluator, len(sources)), 0
 	for i, source := range sources {
-		plan, failure := query.Compile(source, h.catalog, uint32(len(h.process.Layout.Shards)), s.canRead)
+		plan, failure := h.compileWithCatalog(s, source)
+		if !hasCurrentCatalog && needsCurrentCatalog(source, plan) {
+			h.fetchCatalog(s, func(response *wire.Response) {
+				if response.Failure != nil {
+					done(nil, false)
+				} else {
+					h.restartQueries(s, sources, true, done)
+				}
+			})
+			return
+		}
 		if failure != nil || partitionCount > maxRefreshedPartitions {
 			done(nil, false)
 			return

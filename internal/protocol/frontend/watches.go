@@ -40,25 +40,33 @@ func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bo
 	switch selected := request.GetWatch().Query.GetRange(); {
 	case selected == nil:
 		answer(h.Watches.HandleRequest(s.client, request.GetWatch()))
-	case h.lacksIndex(selected):
+	case !h.process.Layout.HasVersion(wire.Version2):
 		return false
 	default:
 		detached := new(wire.Query) // the plan must not pin the network buffer
 		wire.MustDecode(wire.Encode(selected), detached)
-		h.compileQuery(s, detached, func(plan *query.Plan, failure *wire.Failure) {
-			if failure == nil {
-				failure = h.Watches.OpenWatch(s.client, request.GetWatch(), plan)
+		plan, failure := h.compileWithCatalog(s, detached)
+		if needsCurrentCatalog(detached, plan) {
+			if plan == nil || s.confirmedEmptyRanges == 0 {
+				return false
 			}
-			answer(failure)
-		})
+			s.confirmedEmptyRanges--
+		}
+		if failure == nil {
+			failure = h.Watches.OpenWatch(s.client, request.GetWatch(), plan)
+		}
+		answer(failure)
 	}
 	return true
 }
 
 // fetchWatchedIndex opens no watch, because the client may release it before the catalog arrives.
 func (h *Frontend) fetchWatchedIndex(op operation, selected *wire.Query) {
-	h.compileQuery(op.session, selected, func(_ *query.Plan, failure *wire.Failure) {
+	h.compileQuery(op.session, selected, func(plan *query.Plan, failure *wire.Failure) {
 		if failure == nil {
+			if needsCurrentCatalog(selected, plan) {
+				op.session.confirmedEmptyRanges++
+			}
 			failure = wire.NewFailure(wire.Code_CODE_RETRY, "server %d has just learned of the watched index", h.process.Server)
 		}
 		h.finish(op, &wire.Response{Failure: failure})

@@ -152,7 +152,7 @@ func decodeKeyBound(name, literal string, isSuccessor bool) (key string, err err
 	if literal == "" {
 		return "", nil
 	}
-	if json.Unmarshal([]byte(literal), &key) != nil || len(key) > keyspace.MaxKeyBytes {
+	if json.Unmarshal([]byte(literal), &key) != nil || strings.TrimSpace(literal) == "null" || len(key) > keyspace.MaxKeyBytes {
 		return "", fmt.Errorf("%s of a query without an index is %.100s, expected a string of at most %d bytes", name, literal, keyspace.MaxKeyBytes)
 	}
 	if isSuccessor {

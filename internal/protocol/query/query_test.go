@@ -151,6 +151,7 @@ func TestInvalidQueriesNameTheirCause(t *testing.T) {
 		`is a time, so the query can have no`:  {Index: "x", Equal: []string{"1"}, Prefix: "2031"},
 		`ordered only by its first 128`:        {Index: "x", Prefix: strings.Repeat("a", 129)},
 		`end of a query without an index is 5`: {End: "5"},
+		`without an index is null`:             {End: "null"},
 		`same index and direction`:             {Index: "x", IsReverse: true, Cursor: cursor},
 		`is not that of a page`:                {Cursor: cursor},
 		`every key with prefix ""`:             {Start: `"k/1"`},
