@@ -15,13 +15,14 @@ type Object struct {
 	// Refs are the references, in the order in which they were written.
 	Refs []Ref
 
-	version uint64
-	clock   []byte //nolint:unused // package txn reads and writes it
+	version     uint64                  //nolint:unused // package txn reads and writes it
+	clock       []byte                  //nolint:unused // package txn reads and writes it
+	provisional *txn.ProvisionalVersion //nolint:unused // package txn reads and writes it
 }
 
 // Version returns a number that grows with each committed write of the key. It is 0 for an absent
 // object, and for one that the reading transaction has written.
-func (o Object) Version() uint64 { return o.version }
+func (o Object) Version() uint64 { return txn.Reinterpret[txn.Object](o).Version() }
 
 // Clock returns the vector clock of the transaction that wrote this version.
 func (o Object) Clock() Clock { return txn.Reinterpret[Clock](txn.Reinterpret[txn.Object](o).Clock()) }

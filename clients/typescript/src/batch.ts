@@ -2,9 +2,10 @@ import { formatAttempt } from "./attempt.js";
 import { commitRun, type Committable } from "./commit.js";
 import type { Connection } from "./connection.js";
 import { Deadline } from "./deadline.js";
-import { conflictSignal, PendingError, QGraphError } from "./errors.js";
+import { conflictSignal, leftBatchSignal, PendingError, QGraphError } from "./errors.js";
 import type { AdvisoryLock, Locker } from "./lock.js";
 import { MemberChanges } from "./member_changes.js";
+import { ProvisionalVersion } from "./provisional_version.js";
 import { drawRandom } from "./random.js";
 import { ReadSet, type TransactionState } from "./reads.js";
 import { Requester } from "./requester.js";
@@ -62,6 +63,7 @@ export class Member {
   async finish(run: Run, keepsWrites: boolean): Promise<void> {
     const batch = this.batch!;
     const { requester } = this.locker.state;
+    if (batch.hasUsedReplaceableVersion(run, keepsWrites)) throw leftBatchSignal;
     batch.addRun(this, run, keepsWrites);
     this.#endTurn();
     try {
@@ -106,7 +108,7 @@ export class Batch implements Committable {
   #attemptInFlight: Commit | undefined;
   #expiryTimer: ReturnType<typeof setTimeout> | undefined;
   /** The versions that the members' writes have shown to later members. */
-  readonly #versions = new Map<string, bigint>();
+  readonly #versions = new Map<string, ProvisionalVersion>();
   #lastVersion = 0n;
 
   constructor(
@@ -149,6 +151,7 @@ export class Batch implements Committable {
 
   passTurn(): void {
     if (this.outcome) return;
+    for (const version of this.#versions.values()) version.isUsed = false;
     do this.current = this.#members[this.#nextIndex++];
     while (this.current?.hasLeft);
     if (this.current) this.current.wake();
@@ -178,13 +181,18 @@ export class Batch implements Committable {
    * Returns the version of an earlier member's write of key, which is above all that the key has had. The commit carries
    * it as the client's time (H3), so the committed version is higher still.
    */
-  getVersion(key: string, stored: Item | undefined): bigint {
+  getVersion(key: string, stored: Item | undefined): ProvisionalVersion {
     if (!this.#versions.has(key)) {
       const lowerBounds = [stored?.version ?? 0n, this.reads.sessionServer.clientTime.highest >> depthBits];
       this.#lastVersion = lowerBounds.reduce((highest, next) => (next > highest ? next : highest), this.#lastVersion) + 1n;
-      this.#versions.set(key, this.#lastVersion);
+      this.#versions.set(key, new ProvisionalVersion(this.#lastVersion));
     }
     return this.#versions.get(key)!;
+  }
+
+  /** Reports whether run has asked for the version of a body that it does not overwrite. */
+  hasUsedReplaceableVersion(run: Run, keepsWrites: boolean): boolean {
+    return [...this.#versions].some(([key, { isUsed }]) => isUsed && (!keepsWrites || run.writes.getChange(key)?.isInherited));
   }
 
   removeMember(member: Member): string | undefined {
@@ -215,7 +223,13 @@ export class Batch implements Committable {
     if (this.#members.some((member) => member.hasLeft && member.carriedRun)) this.#finish("cancelled");
   }
 
-  recordCommit(): boolean {
+  recordCommit({ parts }: Commit, committedVersions: bigint[]): boolean {
+    committedVersions.forEach((version, index) => {
+      for (const { key } of parts[index]?.writes ?? []) {
+        const provisional = this.#versions.get(key);
+        if (provisional) provisional.version = version;
+      }
+    });
     this.#finish("committed");
     return !this.#hasPendingMember;
   }

@@ -264,7 +264,7 @@ export class TransactionHandle implements Transaction {
     const stored = this.#reads.items.get(key);
     const object = applyChange(key, change, () => decodeItem(stored!));
     if (!change?.isInherited || !object.exists) return object;
-    return new GraphObject(key, true, object.value, object.refs, this.#reads.batch!.getVersion(key, stored));
+    return this.#reads.batch!.getVersion(key, stored).attachTo(object);
   }
 
   #mergeOwnPuts(writes: WriteSet, keys: string[], start: string, end: string): string[] {

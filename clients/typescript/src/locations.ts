@@ -40,9 +40,9 @@ export class Locations {
     };
   }
 
-  /** Drops the cached hints of the run's objects, and reports whether there were any. */
-  forgetHints(): boolean {
-    const keys = [...this.#locations.keys()].filter((key) => this.#isForwarded(key));
+  /** Drops the cached hints that place the run's objects on shard, and reports whether there were any. */
+  forgetHints(shard: number): boolean {
+    const keys = [...this.#locations.keys()].filter((key) => this.#isForwarded(key) && this.findShard(key) === shard);
     for (const key of keys) this.sessionServer.cache.drop(key);
     return keys.length > 0;
   }

@@ -99,7 +99,7 @@ export class Requester {
   isBackground = false;
   readonly outage: Outage;
   #redirectCount = 0;
-  #hasForgottenHints = false;
+  readonly #forgottenShards = new Set<number>();
   #lockedCount = 0;
   #overloadCount = 0;
   #hasChangedSessionServer = false;
@@ -263,7 +263,11 @@ export class Requester {
     this.#detour = mayDetour ? await this.router.findDetour(failure, this.#lastSentAtMs, this.deadline) : undefined;
     const isFirstDetour = this.#detour !== undefined && ++this.#detourCount === 1;
     // A hint may name an unavailable shard that its object has left.
-    if (!isFirstDetour && !this.#hasForgottenHints && (this.#hasForgottenHints = this.locations?.forgetHints() ?? false)) throw conflictSignal;
+    const shard = failure.unavailableShard;
+    if (!isFirstDetour && shard !== undefined && !this.#forgottenShards.has(shard) && this.locations?.forgetHints(shard)) {
+      this.#forgottenShards.add(shard);
+      throw conflictSignal;
+    }
     if (this.#detour) return;
     // The session server may be cut off, in a cluster that the client reaches only through proxies.
     if (this.#detourCount === 0 && !this.#hasChangedSessionServer && (this.#hasChangedSessionServer = this.router.changeSessionServer(sessionServer))) return;

@@ -298,3 +298,21 @@ test("onStats names the keys that caused reruns and waits", async () => {
   });
   assert.ok(conflicts.some(({ key, reason }) => key === "contended" && (reason === "stale" || reason === "locked")), JSON.stringify(conflicts));
 });
+
+test("a write has one version, also for the members of its batch", async () => {
+  await client.update((tx) => tx.put("versioned", "0"));
+  const versionByText = new Map<string, bigint>();
+  for (let limit = 3; limit <= 90; limit += 3) {
+    const incrementToLimit = async (index: number) => {
+      const { object, version } = await client.update(async (tx) => {
+        const object = await tx.get("versioned");
+        if (object.json<number>() < limit) tx.putJson("versioned", object.json<number>() + 1);
+        return { object, version: index % 2 === 0 ? object.version : undefined };
+      });
+      const actual = version ?? object.version;
+      assert.equal(actual, versionByText.get(object.text()) ?? actual, `the version of write ${object.text()}`);
+      versionByText.set(object.text(), actual);
+    };
+    await Promise.all(Array.from({ length: 8 }, (_, index) => incrementToLimit(index)));
+  }
+});

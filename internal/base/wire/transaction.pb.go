@@ -1715,6 +1715,7 @@ type Failure struct {
 	// With CODE_UNAVAILABLE or CODE_IN_DOUBT: a majority of one shard's replicas, which this server cannot reach.
 	// If the servers are split, the client may reach them.
 	UnreachableReplicas []*Endpoint `protobuf:"bytes,6,rep,name=unreachable_replicas,json=unreachableReplicas,proto3" json:"unreachable_replicas,omitempty"`
+	UnavailableShard    *uint32     `protobuf:"varint,171,opt,name=unavailable_shard,json=unavailableShard,proto3,oneof" json:"unavailable_shard,omitempty"`        // with CODE_UNAVAILABLE: a shard that has no leader, or is damaged
 	IsTotalOutage       bool        `protobuf:"varint,17,opt,name=is_total_outage,json=isTotalOutage,proto3" json:"is_total_outage,omitempty"`                      // with CODE_UNAVAILABLE: this server reaches no leader of any shard
 	RefusedCallNonces   []uint64    `protobuf:"fixed64,140,rep,packed,name=refused_call_nonces,json=refusedCallNonces,proto3" json:"refused_call_nonces,omitempty"` // with CODE_RETRY: these calls of a Prepare can never get a vote
 	IsSaturated         bool        `protobuf:"varint,15,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`                              // with CODE_OVERLOADED: the overload has lasted, so clients should start less work
@@ -1843,6 +1844,13 @@ func (x *Failure) GetUnreachableReplicas() []*Endpoint {
 		return x.UnreachableReplicas
 	}
 	return nil
+}
+
+func (x *Failure) GetUnavailableShard() uint32 {
+	if x != nil && x.UnavailableShard != nil {
+		return *x.UnavailableShard
+	}
+	return 0
 }
 
 func (x *Failure) GetIsTotalOutage() bool {
@@ -2081,7 +2089,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\tprincipal\x18\xac\x01 \x01(\tR\tprincipal\x12*\n" +
 	"\x10returns_versions\x18\x8d\x01 \x01(\bR\x0freturnsVersions\x12$\n" +
 	"\rcontended_key\x18\x8e\x01 \x01(\tR\fcontendedKeyB\x12\n" +
-	"\x10_retaining_shard\"\x9e\x06\n" +
+	"\x10_retaining_shard\"\xe7\x06\n" +
 	"\aFailure\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.qgraph.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -2097,12 +2105,14 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x11has_wrong_entries\x182 \x01(\bR\x0fhasWrongEntries\x12J\n" +
 	"\x10catalog_mismatch\x183 \x01(\v2\x1f.qgraph.wire.v1.CatalogMismatchR\x0fcatalogMismatch\x12J\n" +
 	"\x10unique_violation\x184 \x01(\v2\x1f.qgraph.wire.v1.UniqueViolationR\x0funiqueViolation\x12K\n" +
-	"\x14unreachable_replicas\x18\x06 \x03(\v2\x18.qgraph.wire.v1.EndpointR\x13unreachableReplicas\x12&\n" +
+	"\x14unreachable_replicas\x18\x06 \x03(\v2\x18.qgraph.wire.v1.EndpointR\x13unreachableReplicas\x121\n" +
+	"\x11unavailable_shard\x18\xab\x01 \x01(\rH\x00R\x10unavailableShard\x88\x01\x01\x12&\n" +
 	"\x0fis_total_outage\x18\x11 \x01(\bR\risTotalOutage\x12/\n" +
 	"\x13refused_call_nonces\x18\x8c\x01 \x03(\x06R\x11refusedCallNonces\x12!\n" +
 	"\fis_saturated\x18\x0f \x01(\bR\visSaturated\x123\n" +
 	"\x15concerns_only_results\x18\xaa\x01 \x01(\bR\x13concernsOnlyResults\x12\"\n" +
-	"\ris_queue_full\x18\x10 \x01(\bR\visQueueFull\"G\n" +
+	"\ris_queue_full\x18\x10 \x01(\bR\visQueueFullB\x14\n" +
+	"\x12_unavailable_shard\"G\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress*\x8c\x03\n" +
@@ -2217,6 +2227,7 @@ func file_qgraph_wire_v1_transaction_proto_init() {
 	file_qgraph_wire_v1_transaction_proto_msgTypes[14].OneofWrappers = []any{}
 	file_qgraph_wire_v1_transaction_proto_msgTypes[15].OneofWrappers = []any{}
 	file_qgraph_wire_v1_transaction_proto_msgTypes[18].OneofWrappers = []any{}
+	file_qgraph_wire_v1_transaction_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

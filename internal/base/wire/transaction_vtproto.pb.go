@@ -609,6 +609,10 @@ func (m *Failure) CloneVT() *Failure {
 		}
 		r.UnreachableReplicas = tmpContainer
 	}
+	if rhs := m.UnavailableShard; rhs != nil {
+		tmpVal := *rhs
+		r.UnavailableShard = &tmpVal
+	}
 	if rhs := m.RefusedCallNonces; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1587,6 +1591,9 @@ func (this *Failure) EqualVT(that *Failure) bool {
 		}
 	}
 	if this.ConcernsOnlyResults != that.ConcernsOnlyResults {
+		return false
+	}
+	if p, q := this.UnavailableShard, that.UnavailableShard; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3137,6 +3144,13 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnavailableShard != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnavailableShard))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ConcernsOnlyResults {
 		i--
 		if m.ConcernsOnlyResults {
@@ -4084,6 +4098,9 @@ func (m *Failure) SizeVT() (n int) {
 	}
 	if m.ConcernsOnlyResults {
 		n += 3
+	}
+	if m.UnavailableShard != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnavailableShard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8305,6 +8322,26 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConcernsOnlyResults = bool(v != 0)
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableShard", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnavailableShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12715,6 +12752,26 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ConcernsOnlyResults = bool(v != 0)
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableShard", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnavailableShard = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

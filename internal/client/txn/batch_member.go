@@ -39,6 +39,9 @@ func (t *Tx) beginMemberRun() {
 // without keepsWrites adds only its reads (M1).
 func (t *Tx) finishMember(result error, keepsWrites bool) error {
 	defer t.trace.setPhase(t.trace.enterPhase(phaseCommit))
+	if t.hasUsedReplaceableVersion(keepsWrites) && t.runError == nil {
+		_, keepsWrites = t.leaveBatch(false), false // the error is t.runError
+	}
 	m, runError := t.member, t.runError
 	if runError != nil && !errors.Is(runError, errLeftBatch) && !errors.Is(runError, errWait) {
 		return t.cancelBatch(runError)

@@ -17,6 +17,9 @@ func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 	if read := request.GetRead(); read != nil && !read.ThroughSessionServer {
 		t.learnLocations(response.Items, read.NearbyLocation)
 	}
+	if commit := request.GetCommit(); commit != nil && failure == nil && t.committedBatch != nil {
+		t.replaceProvisionalVersions(commit, response)
+	}
 	switch {
 	case failure != nil:
 		t.storeDeferredBodies() // first, so that the stale ones are dropped

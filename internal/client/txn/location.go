@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -84,17 +85,18 @@ func (t *Tx) applyRedirects(redirects []*wire.Redirect) {
 	}
 }
 
-// forgetLocations drops the run's hints and their copies, once per transaction, and reports whether there were
-// any. A hint may name an unavailable shard that its object has left.
-func (t *Tx) forgetLocations() (hadHint bool) {
-	if t.retries.hasForgottenLocations {
+// forgetLocations drops the run's hints that name the unavailable shard, and their copies, because their objects may
+// have left it. It does so once per transaction and shard, and reports whether there were any. Other hints must stay:
+// their directories may be unavailable too.
+func (t *Tx) forgetLocations(shard uint32) (hadHint bool) {
+	if slices.Contains(t.retries.forgottenShards, shard) {
 		return false
 	}
-	t.retries.hasForgottenLocations = true
+	t.retries.forgottenShards = append(t.retries.forgottenShards, shard)
 	for i := range t.entries {
 		e := &t.entries[i]
 		hint := t.engine.hints.findHint(e.hash, t.sessionServer.ShardCount)
-		if e.getShard() != e.directory || wire.DecodeLocation(uint32(hint.location), e.directory) != e.directory {
+		if e.directory != shard && (e.getShard() == shard || wire.DecodeLocation(uint32(hint.location), e.directory) == shard) {
 			t.sessionServer.Cache.drop(e.hash)
 			t.recordShard(e.hash, e.directory, e.directory)
 			hadHint = true

@@ -21,8 +21,9 @@ type Object struct {
 	Value  []byte
 	Refs   []Ref
 
-	version uint64
-	clock   vclock.Clock
+	version     uint64
+	clock       vclock.Clock
+	provisional *ProvisionalVersion // nil unless an earlier member of a batch has written the body
 }
 
 // Ref is a labelled reference to another object.
@@ -33,7 +34,12 @@ type Clock []vclock.Entry
 
 // Version returns a number that grows with each committed write of the key. It is 0 for an absent
 // object, and for one that the reading transaction has written.
-func (o Object) Version() uint64 { return o.version }
+func (o Object) Version() uint64 {
+	if o.provisional != nil {
+		return o.provisional.use()
+	}
+	return o.version
+}
 
 // Clock returns the vector clock of the transaction that wrote this version.
 func (o Object) Clock() Clock { return decodeClock(o.clock) }

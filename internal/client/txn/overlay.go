@@ -21,7 +21,7 @@ type overlay struct {
 // inheritedChange is what the earlier members of a batch do to one key.
 type inheritedChange struct {
 	change
-	version uint64 // of their body; 0 until a member reads it
+	version *ProvisionalVersion // of their body; nil until a member reads it
 }
 
 // markChangesInherited ends the turn of a member.
@@ -77,12 +77,13 @@ func (t *Tx) readObject(e *entry) (Object, error) {
 	if !e.change.isInherited || !object.Exists {
 		return object, err
 	}
-	if e.inherited.version == 0 {
+	if e.inherited.version == nil {
 		clientTime := t.engine.clientTimes.getClientTime(t.sessionServer.ClusterID).highest.Load()
 		t.lastVersion = max(t.lastVersion, e.body.version, committime.ToMicroseconds(clientTime)) + 1
-		e.inherited.version = t.lastVersion
+		e.inherited.version = new(ProvisionalVersion)
+		e.inherited.version.version.Store(t.lastVersion)
 	}
-	object.version, object.clock = e.inherited.version, slices.Clone(e.body.clock)
+	object.provisional, object.clock = e.inherited.version, slices.Clone(e.body.clock)
 	return object, err
 }
 

@@ -73,7 +73,8 @@ type retryState struct {
 	forbidsDetour         bool
 	redirectCount         int
 	wrongEntryCount       int
-	hasForgottenLocations bool
+	hasForgottenLocations bool // of a call
+	forgottenShards       []uint32
 	timestampOffset       time.Duration
 	outage                outageState
 }

@@ -23,7 +23,7 @@ func (t *Tx) handleUnavailable(failure *wire.Failure, sentAt time.Duration) erro
 	}
 	isFirstDetour := retries.detour != "" && retries.detourCount == 1
 	switch {
-	case !isFirstDetour && t.forgetLocations():
+	case !isFirstDetour && failure.UnavailableShard != nil && t.forgetLocations(*failure.UnavailableShard):
 		return errConflict
 	case retries.detour != "":
 		return nil

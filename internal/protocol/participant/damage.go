@@ -9,6 +9,8 @@ func (s *Shard) buildDamageFailure() *wire.Failure {
 		return wire.NewFailure(wire.Code_CODE_RETRY, "the replica of shard %d on server %d is damaged",
 			s.number, s.executor.Process.Server)
 	}
-	return wire.NewFailure(wire.Code_CODE_UNAVAILABLE,
+	failure := wire.NewFailure(wire.Code_CODE_UNAVAILABLE,
 		"the stored data of shard %d is damaged, and no intact replica is reachable", s.number)
+	failure.UnavailableShard = new(s.number)
+	return failure
 }

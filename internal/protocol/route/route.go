@@ -87,7 +87,7 @@ func (t *Table) CheckAvailability(shard uint32) *wire.Failure {
 		return nil
 	}
 	failure := wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "shard %d has no reachable leader", shard)
-	failure.UnreachableReplicas, failure.IsTotalOutage = unreachable, !t.hasRoutableShard()
+	failure.UnavailableShard, failure.UnreachableReplicas, failure.IsTotalOutage = new(shard), unreachable, !t.hasRoutableShard()
 	return failure
 }
 

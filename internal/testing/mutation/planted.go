@@ -193,7 +193,7 @@ var Bugs = []Bug{
 	{"batch_reader_returns_early", "client/txn/batch_member.go", "	t.releaseSlot()\n",
 		"if !m.HasWrites && m.isCarried && m.batch.current != m { return result }; t.releaseSlot()\n"},
 	{"batch_hides_refusal", "client/txn/overlay.go", "if e.inherited == nil {", "if true {"},
-	{"batch_shows_stored_version", "client/txn/overlay.go", "e.inherited.version = t.lastVersion", "e.inherited.version = e.body.version"},
+	{"batch_shows_stored_version", "client/txn/overlay.go", "version.Store(t.lastVersion)", "version.Store(e.body.version)"},
 	{"batch_member_is_never_pending", "client/txn/batch.go", "return m.HasWrites", "return false"},
 	{"batch_acknowledges_pending", "client/txn/batch.go", "return !b.hasPending", "return true"},
 	{"batch_carries_returned_member", "client/txn/batch.go", "	case m.isCarried || b.current == m:",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,4 +100,46 @@ func (s *simulation) checkBatchMembers(c *caller, members []*batchMember) {
 			}
 		}
 	}
+}
+
+// Members that fail keep the object that they have read. Some ask for its version at once, and others after the batch.
+func TestBatchShowsOneVersionPerWrite(t *testing.T) {
+	scenario{configure: func(c *config) {
+		configureSize(3, 1, 8)(c)
+		c.transactionCount, c.watcherCount, c.takesSnapshots, c.limits.RequestsPerClient = 1, 0, false, 1024
+	}, counters: []string{"sim_batches"}, script: func(s *simulation) {
+		versionByLength, c := map[int]uint64{}, s.addClient(1<<20)
+		recordVersion := func(object txn.Object, version uint64) {
+			if earlier, found := versionByLength[len(object.Value)]; found && earlier != version {
+				s.failf("write %d has the versions %d and %d", len(object.Value), earlier, version)
+			}
+			versionByLength[len(object.Value)] = version
+		}
+		for range 12 {
+			limit := len(versionByLength) + 3
+			for index := range 8 {
+				s.startTask(func(running *task) {
+					var seen txn.Object
+					var version uint64
+					err := (&caller{client: c, task: running}).Run(txn.Options{}, func(tx *txn.Tx) error {
+						objects, err := tx.GetMany("hot")
+						if err != nil {
+							return err
+						}
+						if seen = objects[0]; index%2 == 0 {
+							version = seen.Version()
+						}
+						if len(seen.Value) >= limit {
+							return errMemberFailed
+						}
+						return tx.Put("hot", append(slices.Clone(seen.Value), 0))
+					})
+					if err == nil || errors.Is(err, errMemberFailed) {
+						recordVersion(seen, cmp.Or(version, seen.Version()))
+					}
+				})
+			}
+			s.runFor(400 * time.Millisecond)
+		}
+	}}.run(t)
 }

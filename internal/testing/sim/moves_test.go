@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -133,4 +134,51 @@ func TestDispatchersOfOneGroupNeedNoRead(t *testing.T) {
 			s.failf("%d of %d transactions needed a read or a rerun; error: %v", readingCount, transactionCount, err)
 		}
 	})
+}
+
+func TestFailedTransactionKeepsLocationsOnHealthyShards(t *testing.T) {
+	scenario{configure: func(c *config) {
+		configureSize(9, 2, 9)(c)
+		c.transactionCount, c.watcherCount, c.takesSnapshots = 1, 0, false
+	}, script: func(s *simulation) {
+		failed, shardCount := s.listReplicaServers(0)[:3], uint32(s.config.shardCount)
+		findName := func(prefix string, isAccepted func(shard uint32) bool) string {
+			for number := 0; ; number++ {
+				if name := fmt.Sprint(prefix, number); isAccepted(keyspace.FindShard(name, shardCount)) {
+					return name
+				}
+			}
+		}
+		isShardZero := func(shard uint32) bool { return shard == 0 }
+		moved, unavailable := findName("moved/", isShardZero), findName("unavailable/", isShardZero)
+		group := findName("", func(shard uint32) bool {
+			return slices.ContainsFunc(failed, func(v *server) bool { return !slices.Contains(s.layout.Shards[shard].Servers, v.id) })
+		})
+		c := s.addClient(1 << 20)
+		c.sessionServers = s.listOtherServers(s.listReplicaServers(0)...)
+		running := s.startTask(func(t *task) {
+			update := func(function func(*txn.Tx) error) error {
+				return (&caller{c, t, 20 * time.Second}).Run(txn.Options{}, function)
+			}
+			add := func(tx *txn.Tx) error { return tx.Add(moved, "n", 1) }
+			if err := errors.Join(
+				update(func(tx *txn.Tx) error { return errors.Join(tx.Put(moved, nil), tx.SetGroup(moved, group)) }), update(add),
+			); err != nil {
+				s.failf("the set-up failed: %w", err)
+			}
+			for _, v := range failed {
+				s.killServer(v, true, time.Minute)
+			}
+			err := update(func(tx *txn.Tx) error {
+				_, err := tx.GetMany(moved, unavailable)
+				return err
+			})
+			if addErr := update(add); !errors.Is(err, txn.ErrUnavailable) || addErr != nil {
+				s.failf("a read of shard 0 returned %v, and then the add %v; expected ErrUnavailable and nil", err, addErr)
+			}
+		})
+		for !running.isFinished {
+			s.runFor(pollInterval)
+		}
+	}}.run(t)
 }
