@@ -16,6 +16,14 @@ var (
 	negativeOrNaN = regexp.MustCompile(`(?i)^(-|\+?(nan|inf))`)
 )
 
+// overrideAnnotation marks a flag whose last value overrides the earlier ones.
+const overrideAnnotation = "override"
+
+// allowOverrides lets a service definition append flags to a shared command line.
+func allowOverrides(flags *pflag.FlagSet) {
+	flags.VisitAll(func(flag *pflag.Flag) { _ = flags.SetAnnotation(flag.Name, overrideAnnotation, []string{}) }) // the flag exists
+}
+
 // checkCommandLine refuses arguments that flags has parsed with a loss, such as two values for a flag that keeps one.
 func checkCommandLine(flags *pflag.FlagSet, arguments []string) error {
 	parser, values := pflag.NewFlagSet("", pflag.ContinueOnError), map[string]string{}
@@ -24,7 +32,7 @@ func checkCommandLine(flags *pflag.FlagSet, arguments []string) error {
 	parser.SetOutput(io.Discard)
 	return parser.ParseAll(arguments, func(flag *pflag.Flag, value string) error {
 		_, isList := flag.Value.(pflag.SliceValue)
-		if previous, isRepeated := values[flag.Name]; isRepeated && !isList && previous != value {
+		if previous, isRepeated := values[flag.Name]; isRepeated && !isList && flag.Annotations[overrideAnnotation] == nil && previous != value {
 			return fmt.Errorf("--%s is given twice, as %q and %q, but takes one value", flag.Name, previous, value)
 		}
 		values[flag.Name] = value

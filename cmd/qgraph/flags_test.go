@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/pflag"
 )
 
-func TestEveryRepeatedFlagIsAListOrRefused(t *testing.T) {
+func TestEveryRepeatedFlagIsAListOrAServerSettingOrRefused(t *testing.T) {
 	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
 		flags := commands[0].LocalFlags()
 		flags.VisitAll(func(flag *pflag.Flag) {
 			err := checkCommandLine(flags, []string{"--" + flag.Name + "=1", "--" + flag.Name + "=2"})
-			if _, isList := flag.Value.(pflag.SliceValue); isList != (err == nil) {
+			if _, isList := flag.Value.(pflag.SliceValue); (isList || commands[0].CommandPath() == "qgraph server") != (err == nil) {
 				t.Errorf("%s --%s twice: got %v", commands[0].CommandPath(), flag.Name, err)
 			}
 		})

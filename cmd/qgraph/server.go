@@ -67,6 +67,7 @@ or else the YAML file given by --config, whose keys are the flag names ("data-di
 	}
 	settings.addFlags(command.Flags())
 	markSettings(command.Flags())
+	allowOverrides(command.Flags())
 	return command
 }
 
