@@ -19,13 +19,14 @@ type Watcher txn.Watcher
 
 // Watch starts a Watcher, which the caller must close. ctx bounds only this call.
 func (c *Client) Watch(ctx context.Context, options WatchOptions) (*Watcher, error) {
-	watcher, err := c.session.Engine.Watch(ctx, txn.Reinterpret[txn.WatchOptions](options))
+	watcher, err := c.session.Watch(ctx, txn.Reinterpret[txn.WatchOptions](options))
 	return (*Watcher)(watcher), err
 }
 
 // Next blocks until the next frame. The first includes every transaction that committed before
 // Watch was called or, for a live query, every one that this Client had committed or read. Next waits
-// while servers are unavailable, and may be called again after ctx has ended. Only one goroutine at a time may call it.
+// while servers are unavailable, and may be called again after ctx has ended, which loses no progress.
+// Only one goroutine at a time may call it.
 func (w *Watcher) Next(ctx context.Context) (Frame, error) {
 	frame, err := (*txn.Watcher)(w).Next(ctx)
 	return txn.Reinterpret[Frame](frame), err

@@ -193,3 +193,26 @@ func TestWatchCommandPrintsFrames(t *testing.T) {
 	output, err := exec.CommandContext(f.ctx, binaryPath, "watch", "--address", addresses[0], "--frames", "1", a, b).CombinedOutput()
 	requireEqual(t, []any{string(output), err}, []any{a + "\t\"two\\nlines\"\n" + b + "\tabsent\n\n", nil})
 }
+
+func TestWatchMakesProgressWithContextsThatAreShorterThanARequest(t *testing.T) {
+	f := newFixture(t)
+	key := f.formatKey("a")
+	f.put(key, "first")
+	watcher, err := f.Watch(f.ctx, qgraph.WatchOptions{Keys: []string{key}})
+	requireError(t, err, nil)
+	ended, cancel := context.WithCancel(f.ctx)
+	cancel()
+	for _, expected := range []string{"first", "second"} {
+		f.waitUntil("a frame has the value "+expected, func() bool {
+			frame, err := watcher.Next(ended)
+			if err != nil {
+				requireError(t, err, context.Canceled)
+			}
+			return err == nil && string(frame.Objects[0].Value) == expected
+		})
+		f.put(key, "second")
+	}
+	requireError(t, watcher.Close(), nil)
+	_, err = watcher.Next(f.ctx)
+	requireError(t, err, qgraph.ErrClosed)
+}

@@ -39,6 +39,7 @@ type instance struct {
 	handoffs  handoffMonitor
 	executors *executorPool
 	calls     *callRunner
+	announcer announcer
 	mesh      *transport.Mesh
 
 	poller       *transport.Poller
@@ -246,6 +247,7 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 		session.requestCount -= len(batch.Responses)
 		batch.IsUnhealthySessionServer = i.isUnhealthySessionServer.Load()
 		session.acknowledgements.ObserveResponses(batch)
+		session.deferLargeReads(batch.Responses)
 		// An error has closed the connection, which ends the session.
 		session.isEvicted = errors.Is(session.conn.Send(batch), transport.ErrQueueFull)
 	}
@@ -280,6 +282,7 @@ func (i *instance) RunAsync(work func() error, done func()) {
 func (i *instance) SaveLayout(layout *wire.Layout) {
 	previous := i.layout.Swap(layout)
 	i.mesh.SetLayout(layout)
+	i.announcer.announceChange(previous, layout)
 	signal(i.layoutChanged)
 	i.stopIfRemoved(previous, layout)
 	if layout.IsRestoring() {

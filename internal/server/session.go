@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
@@ -33,9 +34,12 @@ type session struct {
 	credential             *auth.Principal // principal, with the expiry of its latest token
 	stopWatchingCredential func()
 
+	confirmedAt time.Time // see confirmProgress
+
 	// Only the event loop uses these.
-	requestCount int  // requests that the node has not answered
-	isEvicted    bool // the server has closed the connection, so the queued requests are dropped
+	deferredReadCount int  // see deferLargeReads
+	requestCount      int  // requests that the node has not answered
+	isEvicted         bool // the server has closed the connection, so the queued requests are dropped
 }
 
 func (s *session) run(ctx context.Context) error {
@@ -55,6 +59,11 @@ func (s *session) run(ctx context.Context) error {
 	defer s.close()
 	if err := s.conn.SendWelcome(welcome); err != nil {
 		return err
+	}
+	s.conn.SetProgressHandler(s.confirmProgress)
+	if s.instance != nil {
+		s.instance.announcer.addSession(s, welcome)
+		defer s.instance.announcer.removeSession(s)
 	}
 	for {
 		var frame requestFrame
@@ -123,12 +132,16 @@ func (s *session) handleBatch(ctx context.Context, batch *wire.RequestBatch, siz
 		}
 	}
 	if len(responses) > 0 || !isQueued && batch.Ping {
-		reply := &wire.ResponseBatch{Responses: responses}
-		if s.instance != nil {
-			reply.Time, reply.IsUnhealthySessionServer = s.instance.clusterTime.Load(), s.instance.isUnhealthySessionServer.Load()
-		}
-		_ = s.conn.Send(reply) // an error has closed the connection, which the next read reports
+		s.sendBatch(&wire.ResponseBatch{Responses: responses})
 	}
+}
+
+// sendBatch sends a batch that does not come from the node. Any goroutine may call it.
+func (s *session) sendBatch(batch *wire.ResponseBatch) {
+	if s.instance != nil {
+		batch.Time, batch.IsUnhealthySessionServer = s.instance.clusterTime.Load(), s.instance.isUnhealthySessionServer.Load()
+	}
+	_ = s.conn.Send(batch) // an error has closed the connection, which the next read reports
 }
 
 // answerLocally returns nil if the request is for the node.

@@ -97,6 +97,8 @@ export const connectionLostSignal = new Error("qgraph: connection to the session
 const errorCodes = new Map<Code, ErrorCode>([
   [Code.NOT_FOUND, "not_found"],
   [Code.UNAVAILABLE, "unavailable"],
+  [Code.RETRY, "unavailable"],
+  [Code.NOT_LEADER, "unavailable"],
   [Code.OVERLOADED, "overloaded"],
   [Code.TOO_LARGE, "too_large"],
   [Code.INVALID, "invalid"],

@@ -13,6 +13,8 @@ const minUnhealthySessionServerLifetimeMs = 5000;
 const probeServerIntervalMs = 1000;
 const probeServerPollMs = 25;
 const minDetourDialMs = 50;
+/** How long an idle client stays disconnected. It learns of new servers only while it is connected. */
+const rediscoveryIntervalMs = 60_000;
 const minOutageLimitMs = 4000;
 /** A direct connection is closed once a ping is this much later than its handshake took. */
 const directPingTimeoutMs = 200;
@@ -33,6 +35,7 @@ export class Router {
   #previousSessionServer: Endpoint | undefined;
   #hasSearchFailed = false;
   #probeServerAllowedAtMs = 0;
+  #rediscoveryTimer: ReturnType<typeof setInterval> | undefined;
   #isClosed = false;
 
   constructor(options: ClientOptions) {
@@ -63,14 +66,19 @@ export class Router {
   /** Returns an open connection. It fails with "unavailable" once every server has failed once. */
   async getSessionServer(deadline: Deadline): Promise<Connection> {
     deadline.throwIfEnded();
-    while (!this.#sessionServer) await deadline.race((this.#connecting ??= this.#connect().finally(() => (this.#connecting = undefined))));
+    while (!this.#sessionServer) await deadline.race(this.#joinSearch());
     return this.#sessionServer;
+  }
+
+  #joinSearch(): Promise<Connection> {
+    return (this.#connecting ??= this.#connect().finally(() => (this.#connecting = undefined)));
   }
 
   /** Leaves connection, whose server may be cut off or stopping. Returns true if the next call uses another. */
   changeSessionServer(connection: Connection, minLifetimeMs = minSessionServerLifetimeMs): boolean {
     if (connection !== this.#sessionServer) return true;
-    const hasOtherServers = this.#urls.length > 1 || connection.ip !== undefined;
+    const mayBeBalancer = !connection.welcome.httpAddresses.includes(new URL(connection.url).host);
+    const hasOtherServers = this.#urls.length > 1 || connection.ip !== undefined || mayBeBalancer;
     if (!hasOtherServers || performance.now() - connection.openedAtMs < minLifetimeMs) return false;
     this.#leaveSessionServer(connection);
     connection.retire();
@@ -115,6 +123,7 @@ export class Router {
 
   close(): void {
     this.#isClosed = true;
+    clearInterval(this.#rediscoveryTimer);
     for (const connection of this.#connections) connection.close();
   }
 
@@ -127,6 +136,10 @@ export class Router {
     this.#sessionServer = undefined;
     this.#previousSessionServer = { url: connection.url, ip: connection.ip };
     this.#moveToEnd(connection.url);
+    if (!this.#isClosed && this.#options.discoverServers !== false) {
+      this.#rediscoveryTimer = setInterval(() => void this.#joinSearch().catch(() => {}), rediscoveryIntervalMs);
+      (this.#rediscoveryTimer as { unref?(): void }).unref?.();
+    }
     queueMicrotask(() => this.#options.onConnectionChange?.(undefined));
   }
 
@@ -210,16 +223,20 @@ export class Router {
     throw newClusterChangedError(expectedId, clusterId);
   }
 
+  #setDiscoveredUrls(connection: Connection, httpAddresses: string[]): void {
+    if (this.#options.discoverServers === false) return;
+    const known = new Set([...this.#seedUrls, ...httpAddresses.map((address) => `${new URL(connection.url).protocol}//${address}`)]);
+    // Known servers keep their order, so that the ones that failed stay last.
+    this.#urls = [...new Set([...this.#urls.filter((url) => known.has(url)), ...known])];
+  }
+
   #adopt(connection: Connection): Connection {
     const { clusterId, httpAddresses } = connection.welcome;
     if (clusterId !== this.#clusterId) this.#clientTime = { highest: 0n }; // each cluster has a time of its own
     this.#clusterId = clusterId;
     this.#hasSearchFailed = false;
-    if (this.#options.discoverServers ?? true) {
-      const known = new Set([...this.#seedUrls, ...httpAddresses.map((address) => `${new URL(connection.url).protocol}//${address}`)]);
-      // Known servers keep their order, so that the ones that failed stay last.
-      this.#urls = [...new Set([...this.#urls.filter((url) => known.has(url)), ...known])];
-    }
+    clearInterval(this.#rediscoveryTimer);
+    this.#setDiscoveredUrls(connection, httpAddresses);
     this.#connections.add(connection);
     connection.clientTime = this.#clientTime;
     connection.onLate = (delayMs) => {
@@ -230,6 +247,7 @@ export class Router {
       this.#leaveSessionServer(connection);
     });
     connection.batchListeners.add((batch) => {
+      if (batch.addresses.length > 0 && clusterId === this.#clusterId) this.#setDiscoveredUrls(connection, batch.httpAddresses);
       // If the server was unhealthy from the start, the others may be too, and each move discards the cache.
       if (batch.isUnhealthySessionServer) this.changeSessionServer(connection, connection.welcome.isUnhealthySessionServer ? minUnhealthySessionServerLifetimeMs : 0);
     });

@@ -26,6 +26,14 @@ class Subscription {
   reloadPosition = 0n;
   /** As the last frame said. */
   isConsistent = false;
+  /** The reloadPosition whose load has been reported. */
+  loadedPosition = 0n;
+  /** Of the last frame that had arrived when a stall was reported; 0 after the stall. */
+  stalledPosition = 0n;
+  /** What has been read of the missing shards, by key. */
+  readonly loadedItems = new Map<string, wire.Item>();
+  /** The start of the next page, or the prefix's end, for each prefix whose scan has begun. */
+  readonly scanStarts = new Map<string, string>();
   contactAtMs = performance.now();
 
   constructor(
@@ -42,9 +50,25 @@ class Subscription {
     if (this.inbox.length > 0) this.wake();
   };
 
+  /** Of the last frame, consumed or not. */
+  get receivedPosition(): bigint {
+    return this.inbox.at(-1)?.position || this.position;
+  }
+
+  isReportDue(position = this.position): boolean {
+    return position - this.reportedPosition >= reportedPositions;
+  }
+
   isContactDue(): boolean {
-    const isReportDue = this.reloadPosition > this.reportedPosition || this.position - this.reportedPosition >= reportedPositions;
-    return isReportDue || performance.now() - this.contactAtMs >= keepaliveMs;
+    return this.reloadPosition > this.loadedPosition || this.isReportDue() || performance.now() - this.contactAtMs >= keepaliveMs;
+  }
+
+  /** Forgets the reads of shards, which must be read again. */
+  discardReads(shards: readonly number[]): void {
+    const reloaded = new Set(shards);
+    for (const reads of [this.loadedItems, this.scanStarts]) {
+      for (const key of reads.keys()) if (reloaded.has(findShard(key, this.sessionServer.welcome.shardCount))) reads.delete(key);
+    }
   }
 
   close(): void {
@@ -172,38 +196,58 @@ export class Watcher implements AsyncIterable<Frame> {
     }
   }
 
-  /** Reads the missing shards and reports progress. */
+  /** Reads the missing shards until a report is due, or reports progress. */
   async #contactSessionServer(subscription: Subscription): Promise<void> {
     const copies = this.#copies;
-    if (copies instanceof WatchedCopies && copies.missingShards.size > 0) {
-      const items = await this.#loadMissingShards(copies);
+    const isLoading = () => copies instanceof WatchedCopies && copies.missingShards.size > 0;
+    if (copies instanceof WatchedCopies && isLoading() && !subscription.isReportDue()) {
+      if (!(await this.#loadMissingShards(subscription, copies))) return;
+      const items = [...subscription.loadedItems.values()];
+      subscription.loadedItems.clear();
+      subscription.scanStarts.clear();
       copies.addLoaded(items);
       if (this.#request.prefixes.length > 0) subscription.sessionServer.cache.storeWatched(items); // a scan caches nothing
     }
-    const { id, sessionServer, position, reloadPosition } = subscription;
-    const operation = { case: "watch", value: { id, position, loadedPosition: reloadPosition } } as const;
+    const { id, sessionServer, position } = subscription;
+    const loadedPosition = isLoading() ? 0n : subscription.reloadPosition;
+    const operation = { case: "watch", value: { id, position, loadedPosition } } as const;
     const { failure } = await this.#lifetime.race(sessionServer.call(create(wire.RequestSchema, { operation })));
     if (failure?.code === wire.Code.NOT_FOUND) throw connectionLostSignal;
     if (failure?.code === wire.Code.UNAVAILABLE) this.#router.changeSessionServer(sessionServer);
     else if (failure) throw convertFailure(failure);
     this.#setCurrent(!failure && subscription.isConsistent);
+    subscription.stalledPosition = failure ? subscription.receivedPosition : 0n;
     subscription.reportedPosition = position;
+    subscription.loadedPosition = loadedPosition;
     subscription.contactAtMs = performance.now();
   }
 
-  /** Needs no validation: the server marks a frame consistent only once it covers what these reads can have seen. */
-  async #loadMissingShards(copies: WatchedCopies): Promise<wire.Item[]> {
+  /**
+   * Needs no validation: the server marks a frame consistent only once it covers what these reads can have seen.
+   * Returns false if frames must be consumed first, since the server would drop its backlog and request the load again.
+   */
+  async #loadMissingShards(subscription: Subscription, copies: WatchedCopies): Promise<boolean> {
     const requester = this.#createRequester();
-    let items = await requester.readItems(this.#request.keys.filter((key) => copies.isMissing(key)).map((key) => ({ key, counter: "" })));
+    const { loadedItems, scanStarts } = subscription;
+    const addPage = (items: wire.Item[]) => {
+      for (const item of items) loadedItems.set(item.key, item);
+      if (loadedItems.size > limits.readObjects) throw new QGraphError("too_large", `the watch covers more than ${limits.readObjects} objects`);
+      return !subscription.isReportDue(subscription.receivedPosition);
+    };
+    const listUnread = (keys: string[]) => keys.filter((key) => !loadedItems.has(key));
+    for (let keys = listUnread(this.#request.keys).filter((key) => copies.isMissing(key)); keys.length > 0; keys = listUnread(keys)) {
+      const { items } = await requester.call({ case: "read", value: { keys: keys.slice(0, limits.keysPerRead) } });
+      if (items.length === 0) throw new QGraphError("protocol", "the server answered a read with none of the requested items");
+      if (!addPage(items)) return false;
+    }
     for (const prefix of this.#request.prefixes.filter((prefix) => copies.isMissing(prefix))) {
-      for (let start = prefix, end = findPrefixEnd(prefix); start !== end; ) {
+      for (let start = scanStarts.get(prefix) ?? prefix, end = findPrefixEnd(prefix); start !== end; ) {
         const page = await requester.scan(findShard(prefix, copies.shardCount), start, end, Infinity);
-        items = items.concat(page.items);
-        start = page.range.end;
-        if (items.length > limits.readObjects) throw new QGraphError("too_large", `the watch covers more than ${limits.readObjects} objects`);
+        scanStarts.set(prefix, (start = page.range.end));
+        if (!addPage(page.items)) return false;
       }
     }
-    return items;
+    return true;
   }
 
   /** Merges the received frames up to the last consistent one, or all if there is none. */
@@ -217,12 +261,15 @@ export class Watcher implements AsyncIterable<Frame> {
       }
       subscription.position = frame.position;
       subscription.isConsistent = frame.consistent;
-      if (frame.reloadShards.length > 0) subscription.reloadPosition = frame.position;
+      if (frame.reloadShards.length > 0) {
+        subscription.reloadPosition = frame.position;
+        subscription.discardReads(frame.reloadShards);
+      }
       copies.applyFrame(frame);
       subscription.sessionServer.cache.storeWatched(frame.items);
     }
     subscription.contactAtMs = performance.now();
-    this.#setCurrent(subscription.isConsistent && !subscription.sessionServer.isClosed);
+    this.#setCurrent(subscription.isConsistent && subscription.position > subscription.stalledPosition && !subscription.sessionServer.isClosed);
     return subscription.isConsistent ? omitEmptyFrame(copies.takeChanges()) : undefined;
   }
 }

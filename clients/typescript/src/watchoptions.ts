@@ -32,6 +32,13 @@ function sortDistinct(texts: readonly string[]): string[] {
   return [...new Set(texts)].sort(compareKeys);
 }
 
+/** Returns the prefixes that start with no other, sorted. */
+function listOutermost(prefixes: readonly string[]): string[] {
+  const outermost: string[] = [];
+  for (const prefix of sortDistinct(prefixes)) if (outermost.length === 0 || !prefix.startsWith(outermost.at(-1)!)) outermost.push(prefix);
+  return outermost;
+}
+
 /** Checks options, and returns the request that opens their watch, without its ID. */
 export function encodeWatchRequest({ keys = [], prefixes = [], traversal, query, counters = [], intervalMs = 100 }: WatchOptions): wire.WatchRequest {
   checkCount("intervalMs", intervalMs);
@@ -43,8 +50,8 @@ export function encodeWatchRequest({ keys = [], prefixes = [], traversal, query,
   if (query?.limit === 0) throw new QGraphError("invalid", "the watched query has limit 0");
   checkTargets(traversal?.roots ?? keys, prefixes);
   const request = create(wire.WatchRequestSchema, { intervalMs: Math.min(Math.max(intervalMs, 1), maxIntervalMs) });
-  if (hasTargets && counters.length === 0) return { ...request, keys: sortDistinct(keys), prefixes: sortDistinct(prefixes) };
-  const selection = traversal ? encodeTraversal(traversal) : { roots: sortDistinct(keys), prefixes: sortDistinct(prefixes) };
+  if (hasTargets && counters.length === 0) return { ...request, keys: sortDistinct(keys), prefixes: listOutermost(prefixes) };
+  const selection = traversal ? encodeTraversal(traversal) : { roots: sortDistinct(keys), prefixes: listOutermost(prefixes) };
   return { ...request, query: create(wire.LiveQuerySchema, { ...selection, range: query && encodeQuery(query), counters: sortDistinct(counters) }) };
 }
 

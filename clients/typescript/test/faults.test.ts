@@ -136,8 +136,8 @@ test("a client commits on the shards of both parts of a split cluster", async (c
   assert.equal(sessionServers.length, sessionServerCount);
 });
 
-/** Returns the URL of a proxy that passes the responses of the server at url on in small pieces. */
-async function startSlowProxy(context: TestContext, url: string, bytesPerSecond: number): Promise<string> {
+/** Returns the URL of a proxy that passes the responses of the server at url, or the requests, on in small pieces. */
+async function startSlowProxy(context: TestContext, url: string, bytesPerSecond: number, slowsRequests = false): Promise<string> {
   const proxy = createServer((downstream) => {
     const upstream = connect(Number(new URL(url).port), "127.0.0.1");
     const throttle = async function* (source: AsyncIterable<Buffer>) {
@@ -146,7 +146,8 @@ async function startSlowProxy(context: TestContext, url: string, bytesPerSecond:
         await sleep((1000 * data.length) / bytesPerSecond);
       }
     };
-    pipeline(downstream, upstream, throttle, downstream, () => {});
+    if (slowsRequests) pipeline(downstream, throttle, upstream, downstream, () => {});
+    else pipeline(downstream, upstream, throttle, downstream, () => {});
   });
   await once(proxy.listen(0, "127.0.0.1"), "listening");
   context.after(() => proxy.close());
@@ -163,4 +164,15 @@ test("a response arrives although its download takes longer than the ping timeou
   context.after(() => reader.close());
 
   assert.deepEqual((await reader.view((tx) => tx.get("large"))).value, value);
+});
+
+test("a request arrives although its upload takes longer than the ping timeout", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0");
+  context.after(() => cluster.stop());
+  const url = await startSlowProxy(context, cluster.listUrls()[0]!, 300_000, true);
+  const client = await Client.connect({ urls: [url], discoverServers: false, timeoutMs: 30_000 });
+  context.after(() => client.close());
+  const keys = Array.from({ length: 1000 }, (_, index) => String(index).padStart(1000));
+
+  assert.equal((await client.view((tx) => tx.getMany(keys))).length, keys.length);
 });

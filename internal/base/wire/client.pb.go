@@ -557,8 +557,11 @@ type ResponseBatch struct {
 	IsUnhealthySessionServer bool          `protobuf:"varint,12,opt,name=is_unhealthy_session_server,json=isUnhealthySessionServer,proto3" json:"is_unhealthy_session_server,omitempty"`
 	WatchFrames              []*WatchFrame `protobuf:"bytes,15,rep,name=watch_frames,json=watchFrames,proto3" json:"watch_frames,omitempty"`
 	UnresponsiveServers      []uint32      `protobuf:"varint,90,rep,packed,name=unresponsive_servers,json=unresponsiveServers,proto3" json:"unresponsive_servers,omitempty"` // the IDs of the servers that this one thinks have failed
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Unless addresses is empty, these replace those of the Welcome.
+	Addresses     []string `protobuf:"bytes,91,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	HttpAddresses []string `protobuf:"bytes,92,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -643,6 +646,20 @@ func (x *ResponseBatch) GetWatchFrames() []*WatchFrame {
 func (x *ResponseBatch) GetUnresponsiveServers() []uint32 {
 	if x != nil {
 		return x.UnresponsiveServers
+	}
+	return nil
+}
+
+func (x *ResponseBatch) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *ResponseBatch) GetHttpAddresses() []string {
+	if x != nil {
+		return x.HttpAddresses
 	}
 	return nil
 }
@@ -1947,7 +1964,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x0fRequestEnvelope\x12\x1a\n" +
 	"\brequests\x18\x01 \x03(\fR\brequests\"\x1f\n" +
 	"\rRequestHeader\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x90\x03\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xd5\x03\n" +
 	"\rResponseBatch\x12 \n" +
 	"\vwoken_waits\x18\x82\x01 \x03(\x06R\n" +
 	"wokenWaits\x126\n" +
@@ -1957,7 +1974,9 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\x04R\x04time\x12=\n" +
 	"\x1bis_unhealthy_session_server\x18\f \x01(\bR\x18isUnhealthySessionServer\x12=\n" +
 	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\x121\n" +
-	"\x14unresponsive_servers\x18Z \x03(\rR\x13unresponsiveServers\"\xda\b\n" +
+	"\x14unresponsive_servers\x18Z \x03(\rR\x13unresponsiveServers\x12\x1c\n" +
+	"\taddresses\x18[ \x03(\tR\taddresses\x12%\n" +
+	"\x0ehttp_addresses\x18\\ \x03(\tR\rhttpAddresses\"\xda\b\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vclient_time\x18\x0e \x01(\x04R\n" +

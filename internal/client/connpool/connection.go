@@ -108,7 +108,7 @@ func (c *Connection) HandleClose(cause error) {
 	}
 }
 
-// closeLocked closes c and fails its calls. If c is the session server connection, only the next call reconnects, so that idle
+// closeLocked closes c and fails its calls. If c is the session server connection, the next call reconnects, so that idle
 // clients do not add to the load after a failure.
 func (p *Pool) closeLocked(c *Connection) {
 	switch c.state {
@@ -124,7 +124,9 @@ func (p *Pool) closeLocked(c *Connection) {
 	c.setLevelLocked(accrual.Failed)
 	c.stream.Close()
 	p.connections = slices.DeleteFunc(p.connections, func(other *Connection) bool { return other == c })
-	p.sessionServer.CompareAndSwap(c, nil)
+	if p.sessionServer.CompareAndSwap(c, nil) {
+		p.scheduleRediscoveryLocked()
+	}
 	if p.standby == c {
 		p.standby = nil
 	}

@@ -142,6 +142,24 @@ func (p *Pool) handleHealth(c *Connection, isUnhealthySessionServer bool, newlyL
 	p.updateSessionServerLocked()
 }
 
+// HandleProgress reports that a part of a batch has arrived. The answer to a ping would wait behind the remainder.
+func (c *Connection) HandleProgress() {
+	c.mutex.Lock()
+	c.silentTicks = 0
+	c.mutex.Unlock()
+	if !c.isProbed.Load() {
+		return
+	}
+	p := c.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c.state == stateOpen && c.isProbed.Swap(false) {
+		c.detector.RecordMessage(p.environment.GetMonotonicTime())
+		c.setLevelLocked(accrual.Responsive)
+		p.updateSessionServerLocked()
+	}
+}
+
 // recordReportsLocked shortens the timeout of each connection to one of servers.
 func (p *Pool) recordReportsLocked(reporter *Connection, servers []uint32) {
 	now := p.environment.GetMonotonicTime()

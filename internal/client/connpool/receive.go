@@ -59,6 +59,9 @@ func (c *Connection) HandleBatch(payload []byte) (err error) {
 	if batch.Time != 0 && p.sessionServer.Load() == c {
 		p.setClusterTime(batch.Time)
 	}
+	if len(batch.Addresses) > 0 && !c.IsDirect() {
+		p.handleAddresses(c, batch.Addresses)
+	}
 	c.takeCalls(c.responses)
 	c.reportHealth(batch)
 	c.getCache().Invalidate(batch)

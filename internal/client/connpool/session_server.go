@@ -3,7 +3,6 @@ package connpool
 import (
 	"context"
 	"time"
-	"unique"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/accrual"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
@@ -29,6 +28,7 @@ type sessionServerState struct {
 	clusterID          uint64
 	ancestorClusterIDs []uint64
 	discovered         []string
+	isRediscoveryDue   bool   // see scheduleRediscoveryLocked
 	lastAddress        string // of the current or last session server
 	reporterAddress    string // of the server that last reported the session server unresponsive
 
@@ -152,12 +152,7 @@ func (p *Pool) handleSearchResultLocked(c *Connection, welcome *wire.Welcome) {
 	p.sessionServerSearch, p.failedSearch = p.search, nil
 	p.endSearchLocked(nil)
 	p.setClusterTime(welcome.Time)
-	if !p.config.DisableDiscovery {
-		p.discovered = make([]string, len(welcome.Addresses))
-		for i, address := range welcome.Addresses {
-			p.discovered[i] = unique.Make(address).Value() // does not pin the frame, in each of many clients
-		}
-	}
+	p.setDiscoveredLocked(welcome.Addresses)
 	if p.standby != nil {
 		p.closeLocked(p.standby)
 	}

@@ -55,6 +55,7 @@ func (s *Session) runStream(ctx context.Context, opened *stream, c *connpool.Con
 	if c.IsDirect() {
 		opened.handshake.Welcome = nil // it lists every server
 	}
+	conn.SetProgressHandler(c.HandleProgress)
 	c.HandleWelcome(handshake.Welcome, handshake.Duration)
 	s.startTokenRenewal(ctx, c, handshake.Welcome.CredentialLifetimeMs)
 	for {

@@ -63,6 +63,8 @@ var errorsByCode = map[wire.Code]error{
 	wire.Code_CODE_UNIQUE_VIOLATION:  ErrUniqueViolation,
 	wire.Code_CODE_NOT_FOUND:         ErrNotFound,
 	wire.Code_CODE_UNAVAILABLE:       ErrUnavailable,
+	wire.Code_CODE_RETRY:             ErrUnavailable,
+	wire.Code_CODE_NOT_LEADER:        ErrUnavailable,
 	wire.Code_CODE_OVERLOADED:        ErrOverloaded,
 	wire.Code_CODE_TOO_LARGE:         ErrTooLarge,
 	wire.Code_CODE_INVALID:           ErrInvalid,

@@ -177,6 +177,8 @@ type readOptions struct {
 	throughSessionServer bool
 	// isTransient promises that no item is used after its visit, apart from its strings and bytes.
 	isTransient bool
+	// afterResponse, unless it is nil, is called after the visits of each response. Its error ends the read.
+	afterResponse func() error
 }
 
 func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Request) {
@@ -222,6 +224,11 @@ func (t *Tx) fetchItems(names []itemName, options readOptions, visit func(*wire.
 		t.addReferents(response.Referents)
 		for _, item := range response.Items {
 			visit(item)
+		}
+		if options.afterResponse != nil {
+			if err := options.afterResponse(); err != nil {
+				return err
+			}
 		}
 		if len(response.Items) == len(requested) {
 			names = names[len(requested):]

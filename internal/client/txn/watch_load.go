@@ -2,20 +2,30 @@ package txn
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// watchLoad is what a watcher has read of its missing shards so far. It outlives an error, so that a load also
-// finishes if it takes longer than the timeout of each call of Next.
+// errLoadPaused interrupts a load between two responses, so that the watcher consumes its frames. The session server
+// would otherwise drop the backlog, and request the same load again.
+var errLoadPaused = errors.New("qgraph: the watch must report its position before its load continues")
+
+// watchLoad is what a watcher has read of its missing shards so far. It outlives a pause and an error.
 type watchLoad struct {
-	items []*wire.Item
-	// prefixIndex is the index in WatchOptions.Prefixes of the first prefix that is not completely scanned.
-	prefixIndex int
-	// scanStart is the start of that prefix's next page, or "" for its first.
-	scanStart string
+	items []*wire.Item // with distinct keys
+	// scanStarts has the start of the next page, or the prefix's end, for each prefix whose scan has begun.
+	scanStarts map[string]string
+}
+
+// discardReads forgets the keys and prefixes that must be read again.
+func (l *watchLoad) discardReads(isReloaded func(key string) bool) {
+	l.items = slices.DeleteFunc(l.items, func(item *wire.Item) bool { return isReloaded(item.Key) })
+	maps.DeleteFunc(l.scanStarts, func(prefix, _ string) bool { return isReloaded(prefix) })
 }
 
 // loadMissingShards needs no validation: the session server marks a frame consistent only once its
@@ -24,9 +34,9 @@ func (w *Watcher) loadMissingShards(reader *Tx) error {
 	if err := w.loadKeys(reader); err != nil {
 		return err
 	}
-	for load := &w.load; load.prefixIndex < len(w.options.Prefixes); load.prefixIndex++ {
-		if prefix := w.options.Prefixes[load.prefixIndex]; w.copies.isOnShards(prefix, w.copies.missingShards) {
-			if err := load.scanPrefix(reader, prefix); err != nil {
+	for _, prefix := range w.options.Prefixes {
+		if w.copies.isOnShards(prefix, w.copies.missingShards) {
+			if err := w.scanPrefix(reader, prefix); err != nil {
 				return err
 			}
 		}
@@ -39,8 +49,19 @@ func (w *Watcher) loadMissingShards(reader *Tx) error {
 	return nil
 }
 
+// pauseIfReportIsDue returns errLoadPaused if consuming the received frames would make a report due.
+func (w *Watcher) pauseIfReportIsDue() error {
+	if w.getReceivedPosition()-w.reportedPosition >= reportedPositions {
+		return errLoadPaused
+	}
+	return nil
+}
+
 // loadKeys reads the watched keys of the missing shards that w.load lacks.
 func (w *Watcher) loadKeys(reader *Tx) error {
+	if len(w.options.Keys) == 0 {
+		return nil
+	}
 	var loaded itemSet
 	loaded.addAll(w.load.items)
 	var names []itemName
@@ -49,26 +70,36 @@ func (w *Watcher) loadKeys(reader *Tx) error {
 			names = append(names, name)
 		}
 	}
-	return reader.fetchItems(names, readOptions{throughSessionServer: true}, func(item *wire.Item) {
+	return reader.fetchItems(names, readOptions{throughSessionServer: true, afterResponse: w.pauseIfReportIsDue}, func(item *wire.Item) {
 		w.load.items = append(w.load.items, item)
 	})
 }
 
-// scanPrefix reads the remaining pages of prefix.
-func (l *watchLoad) scanPrefix(reader *Tx, prefix string) error {
+// scanPrefix reads the remaining pages of prefix. It omits the keys that loadKeys has read.
+func (w *Watcher) scanPrefix(reader *Tx, prefix string) error {
+	load := &w.load
+	if load.scanStarts == nil {
+		load.scanStarts = map[string]string{}
+	}
 	shard, end := keyspace.FindShard(prefix, reader.sessionServer.ShardCount), keyspace.FindPrefixEnd(prefix)
-	for l.scanStart = cmp.Or(l.scanStart, prefix); l.scanStart < end; {
-		request := &wire.ScanRequest{Shard: shard, Start: l.scanStart, End: end, Limit: keyspace.MaxKeysPerRead, ThroughSessionServer: true}
+	for start := cmp.Or(load.scanStarts[prefix], prefix); start < end; start = load.scanStarts[prefix] {
+		request := &wire.ScanRequest{Shard: shard, Start: start, End: end, Limit: keyspace.MaxKeysPerRead, ThroughSessionServer: true}
 		response, err := reader.callScan(request)
 		if err != nil {
 			return err
 		}
-		if len(l.items)+len(response.Items) > keyspace.MaxReadObjects {
-			*l = watchLoad{}
+		for _, item := range response.Items {
+			if _, isListed := slices.BinarySearch(w.options.Keys, item.Key); !isListed {
+				load.items = append(load.items, item)
+			}
+		}
+		if load.scanStarts[prefix] = response.Range.End; len(load.items) > keyspace.MaxReadObjects {
+			*load = watchLoad{}
 			return fmt.Errorf("%w: the watch covers more than %d objects", ErrTooLarge, keyspace.MaxReadObjects)
 		}
-		l.items, l.scanStart = append(l.items, response.Items...), response.Range.End
+		if err := w.pauseIfReportIsDue(); err != nil {
+			return err
+		}
 	}
-	l.scanStart = ""
 	return nil
 }

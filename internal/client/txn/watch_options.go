@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -36,8 +37,18 @@ func sortDistinct(texts []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(texts)))
 }
 
+// removeNestedPrefixes removes each of sorted that starts with another. An invalid one stays, so that it is reported.
+func removeNestedPrefixes(sorted []string) (outermost []string) {
+	for _, prefix := range sorted {
+		if len(outermost) == 0 || !strings.HasPrefix(prefix, outermost[len(outermost)-1]) || CheckPrefix(prefix, false) != nil {
+			outermost = append(outermost, prefix)
+		}
+	}
+	return outermost
+}
+
 func (o *WatchOptions) normalize() {
-	o.Keys, o.Prefixes, o.Counters = sortDistinct(o.Keys), sortDistinct(o.Prefixes), sortDistinct(o.Counters)
+	o.Keys, o.Prefixes, o.Counters = sortDistinct(o.Keys), removeNestedPrefixes(sortDistinct(o.Prefixes)), sortDistinct(o.Counters)
 	o.Interval = cmp.Or(o.Interval, defaultWatchInterval)
 }
 

@@ -86,7 +86,7 @@ func (e *Engine) WakeWatchers() {
 	}
 }
 
-// Watcher is the client's side of a watch. It has no goroutine: Next reads, reloads and reconnects.
+// Watcher is the client's side of a watch. Next reads, reloads and reconnects, in steps (see StepRunner).
 // While Next is not called, the session server stops sending after wire.WatchWindow positions.
 type Watcher struct {
 	engine    *Engine
@@ -98,6 +98,12 @@ type Watcher struct {
 	isClosed  atomic.Bool
 	isCurrent atomic.Bool
 
+	stepRunner StepRunner // may be nil
+
+	// Only Next uses these, and no step.
+	isStepRunning      bool
+	clusterChangeError error
+
 	// Guarded by engine.watches.mutex.
 	id    uint64
 	inbox []*wire.WatchFrame
@@ -107,6 +113,7 @@ type Watcher struct {
 	reportedPosition uint64
 	reloadPosition   uint64 // of the last frame with reload shards
 	isReloadReported bool
+	stalledPosition  uint64 // of the last frame that had arrived when a stall was reported; 0 after the stall
 	contactAt        time.Duration
 	isConsistent     bool // as the last frame said
 	copies           watchedCopies
@@ -163,11 +170,14 @@ func (w *Watcher) Close() {
 	w.isClosed.Store(true)
 	w.isCurrent.Store(false)
 	w.replaceID(0)
+	if w.stepRunner != nil {
+		w.stepRunner.CancelSteps()
+	}
 	signalWake(w.wake)
 }
 
 // IsCurrent reports whether the watch was loaded and receiving changes when Next last checked.
-func (w *Watcher) IsCurrent() bool { return w.isCurrent.Load() }
+func (w *Watcher) IsCurrent() bool { return w.isCurrent.Load() && !w.isClosed.Load() }
 
 // cacheItems offers watched objects to the client's transactions, which validate them like any cached copy.
 func (w *Watcher) cacheItems(items []*wire.Item) {
@@ -194,7 +204,7 @@ func (w *Watcher) open(ctx context.Context, sessionServer *SessionServer) error 
 	w.isCurrent.Store(false)
 	w.sessionServer, w.position, w.reportedPosition, w.reloadPosition, w.isReloadReported = nil, 0, 0, 0, true
 	w.copies.missingShards, w.load = nil, watchLoad{}
-	w.isConsistent = false
+	w.isConsistent, w.stalledPosition = false, 0
 	request := &wire.WatchRequest{Id: id, Query: w.query, IntervalMs: uint32(w.options.Interval.Milliseconds())}
 	if w.query == nil {
 		request.Keys, request.Prefixes = w.options.Keys, w.options.Prefixes
@@ -230,6 +240,7 @@ func (w *Watcher) reopen(ctx context.Context, sessionServer *SessionServer) erro
 func (w *Watcher) handleStall(ctx context.Context, sentAt time.Duration) {
 	runtime := w.engine.runtime
 	w.isCurrent.Store(false)
+	w.stalledPosition = w.getReceivedPosition()
 	if now := runtime.GetMonotonicTime(); now >= w.nextSessionServerChangeAt {
 		w.nextSessionServerChangeAt = now + sessionServerChangeBackoff.drawDelay(runtime.DrawRandom(), w.sessionServerChangeCount)
 		w.sessionServerChangeCount++
@@ -241,19 +252,15 @@ func (w *Watcher) handleStall(ctx context.Context, sentAt time.Duration) {
 func (w *Watcher) Next(ctx context.Context) (Frame, error) {
 	for failureCount := 0; ; {
 		if w.isClosed.Load() {
-			w.replaceID(0) // in case open ran concurrently with Close
 			return Frame{}, fmt.Errorf("%w: the watcher was closed", ErrClosed)
 		}
-		sessionServer, err := w.engine.runtime.GetSessionServer(ctx)
-		if err == nil && sessionServer.ClusterID != w.clusterID {
-			return Frame{}, NewClusterChangedError(w.clusterID, sessionServer.ClusterID)
+		if w.clusterChangeError != nil {
+			w.isCurrent.Store(false)
+			return Frame{}, w.clusterChangeError
 		}
-		if err == nil && w.sessionServer != sessionServer {
-			if err = w.reopen(ctx, sessionServer); err == nil {
-				continue
-			}
-		} else if err == nil {
-			err = w.contactSessionServer(ctx, sessionServer)
+		err := w.runDueStep(ctx)
+		if errors.Is(err, errNextStep) || w.isClosed.Load() {
+			continue
 		}
 		var frame Frame
 		if isReady := false; err == nil {
@@ -289,25 +296,39 @@ func (w *Watcher) recoverFrom(ctx context.Context, cause error, failureCount int
 	return w.engine.backOff(ctx, watchBackoff, failureCount)
 }
 
+func (w *Watcher) isReportDue() bool { return w.position-w.reportedPosition >= reportedPositions }
+
 func (w *Watcher) isContactDue() bool {
-	return !w.isReloadReported || w.position-w.reportedPosition >= reportedPositions ||
-		w.engine.runtime.GetMonotonicTime()-w.contactAt >= keepaliveInterval
+	return !w.isReloadReported || w.isReportDue() || w.engine.runtime.GetMonotonicTime()-w.contactAt >= keepaliveInterval
 }
 
-// contactSessionServer reads missing shards and reports progress, as far as each is due.
-func (w *Watcher) contactSessionServer(ctx context.Context, sessionServer *SessionServer) error {
-	if !w.isContactDue() {
-		return nil
+// getReceivedPosition returns the position of the last frame, consumed or not.
+func (w *Watcher) getReceivedPosition() uint64 {
+	w.engine.watches.mutex.Lock()
+	defer w.engine.watches.mutex.Unlock()
+	if len(w.inbox) == 0 {
+		return w.position
 	}
-	if len(w.copies.missingShards) > 0 {
-		if err := w.loadMissingShards(w.newReader(ctx, sessionServer)); err != nil {
+	return max(w.position, w.inbox[len(w.inbox)-1].Position) // a frame with a failure has no position
+}
+
+// contactSessionServer reads missing shards until a report is due, or reports progress.
+func (w *Watcher) contactSessionServer(ctx context.Context, sessionServer *SessionServer) error {
+	if len(w.copies.missingShards) > 0 && !w.isReportDue() {
+		if err := w.loadMissingShards(w.newReader(ctx, sessionServer)); errors.Is(err, errLoadPaused) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
 	runtime := w.engine.runtime
 	w.engine.watches.mutex.Lock()
-	request := &wire.WatchRequest{Id: w.id, Position: w.position, LoadedPosition: w.reloadPosition}
+	request := &wire.WatchRequest{Id: w.id, Position: w.position}
 	w.engine.watches.mutex.Unlock()
+	isLoaded := len(w.copies.missingShards) == 0
+	if isLoaded {
+		request.LoadedPosition = w.reloadPosition
+	}
 	sentAt := runtime.GetMonotonicTime()
 	response, _, err := runtime.Call(ctx, &wire.Request{Operation: &wire.Request_Watch{Watch: request}}, CallOptions{ClusterID: w.clusterID})
 	switch code := response.GetFailure().GetCode(); {
@@ -320,9 +341,10 @@ func (w *Watcher) contactSessionServer(ctx context.Context, sessionServer *Sessi
 	case response.Failure != nil:
 		return ConvertFailure(response.Failure)
 	default:
+		w.stalledPosition = 0
 		w.isCurrent.Store(w.isConsistent)
 	}
-	w.reportedPosition, w.isReloadReported, w.contactAt = w.position, true, runtime.GetMonotonicTime()
+	w.reportedPosition, w.isReloadReported, w.contactAt = w.position, isLoaded, runtime.GetMonotonicTime()
 	return nil
 }
 
@@ -353,7 +375,7 @@ func (w *Watcher) consumeFrames() (result Frame, isReady bool, err error) {
 		}
 	}
 	w.contactAt = w.engine.runtime.GetMonotonicTime()
-	if w.isCurrent.Store(w.isConsistent); !w.isConsistent {
+	if w.isCurrent.Store(w.isConsistent && w.position > w.stalledPosition); !w.isConsistent {
 		return Frame{}, false, nil
 	}
 	w.sessionServerChangeCount, w.nextSessionServerChangeAt = 0, 0
@@ -371,6 +393,8 @@ func (w *Watcher) applyFrame(frame *wire.WatchFrame) error {
 	w.position, w.isConsistent = frame.Position, frame.Consistent
 	if len(frame.ReloadShards) > 0 {
 		w.reloadPosition, w.isReloadReported = frame.Position, false
+		reloaded := uniteShards(frame.ReloadShards, nil)
+		w.load.discardReads(func(key string) bool { return w.copies.isOnShards(key, reloaded) })
 	}
 	w.cacheItems(frame.Items)
 	if w.query != nil {

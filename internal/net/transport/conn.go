@@ -19,6 +19,9 @@ const (
 	// DefaultMaxQueueBytes is the default of Options.MaxQueueBytes.
 	DefaultMaxQueueBytes = 80 << 20
 
+	// FrameProgressBytes is how much of a large frame must arrive within each Options.FrameTimeout.
+	FrameProgressBytes = 1 << 20
+
 	// queuedFrameOverheadBytes is charged per queued frame, so that empty frames are bounded too.
 	queuedFrameOverheadBytes = 128
 	// writeChunkBytes is how much the writer marshals before it writes.
@@ -52,7 +55,7 @@ type Options struct {
 	MaxFrameBytes int
 	// MaxQueueBytes limits unwritten frames; one frame may cross it. Zero means DefaultMaxQueueBytes.
 	MaxQueueBytes int
-	// FrameTimeout closes the connection if a frame takes longer from its first byte to its last. Zero
+	// FrameTimeout closes the connection if a frame, or the next FrameProgressBytes of it, take longer to arrive. Zero
 	// means no limit.
 	FrameTimeout time.Duration
 	// OnDial, unless nil, is called with each dialled connection after its handshake.
@@ -122,7 +125,9 @@ func NewConn(stream net.Conn, options Options) *Conn {
 		c.socket = secured.NetConn() // closing a tls.Conn can block
 	}
 	if timeout := options.FrameTimeout; timeout > 0 {
-		expire := func() { _ = c.reject(fmt.Errorf("%w: it did not arrive in full within %s", errFrameTimeout, timeout)) }
+		expire := func() {
+			_ = c.reject(fmt.Errorf("%w: neither its end nor 1 MiB of it arrived within %s", errFrameTimeout, timeout))
+		}
 		c.reader.startTimer = func() *time.Timer { return time.AfterFunc(timeout, expire) }
 	}
 	go c.runWriter()
@@ -203,6 +208,26 @@ func (c *Conn) receive(message Message, maxBytes int) (int, error) {
 func (c *Conn) countReceivedFrame(payload []byte) {
 	c.options.Counters.FramesReceived.Add(1)
 	c.options.Counters.BytesReceived.Add(uint64(frameHeaderBytes + len(payload)))
+}
+
+// SetProgressHandler makes the receiving goroutine or the Poller call handle when a part of a frame has arrived. It must
+// follow Attach, and precede the next Receive.
+func (c *Conn) SetProgressHandler(handle func()) {
+	if polled := c.polled.Load(); polled != nil {
+		polled.setProgressHandler(handle)
+	} else {
+		c.reader.handleProgress = handle
+	}
+}
+
+// GetQueuedBytes returns the size of the frames that Send has accepted and the socket has not.
+func (c *Conn) GetQueuedBytes() int {
+	if polled := c.polled.Load(); polled != nil {
+		return polled.getQueuedBytes()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queuedBytes
 }
 
 // SetReadDeadline makes Receive fail, which closes the connection, after deadline. Zero means never.

@@ -90,7 +90,10 @@ type frameReader struct {
 	header     [frameHeaderBytes]byte // of the frame being read
 	// startTimer, unless it is nil, is called when a frame has begun to arrive and is incomplete.
 	startTimer func() *time.Timer
-	charge     *charge
+	timer      *time.Timer // of the frame being read, or nil
+	// handleProgress, unless it is nil, is called when a part of a frame has arrived.
+	handleProgress func()
+	charge         *charge
 	// lendsPayloads lets readPayload return a part of buffer, which the next call overwrites.
 	lendsPayloads bool
 }
@@ -122,7 +125,11 @@ func (r *frameReader) readPayload(maxBytes int) ([]byte, error) {
 		}
 	}
 	if r.startTimer != nil && !r.hasWholeFrame() {
-		defer r.startTimer().Stop()
+		r.timer = r.startTimer()
+		defer func() {
+			r.timer.Stop()
+			r.timer = nil
+		}()
 	}
 	for r.end-r.start < frameHeaderBytes {
 		if err := r.fill(); err != nil {
@@ -186,9 +193,22 @@ func (r *frameReader) readBytes(size int) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		payload = payload[:len(payload)+count]
+		if payload = payload[:len(payload)+count]; count > 0 && len(payload) < size {
+			r.recordProgress(len(payload)-count, len(payload))
+		}
 	}
 	return payload, nil
+}
+
+// recordProgress takes the length of an incomplete payload before and after a read.
+func (r *frameReader) recordProgress(earlierBytes, receivedBytes int) {
+	if r.timer != nil && receivedBytes/FrameProgressBytes > earlierBytes/FrameProgressBytes {
+		r.timer.Stop()
+		r.timer = r.startTimer()
+	}
+	if r.handleProgress != nil {
+		r.handleProgress()
+	}
 }
 
 func convertEOF(err error) error {

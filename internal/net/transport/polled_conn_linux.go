@@ -84,6 +84,15 @@ func (p *polledConn) send(message Message) error {
 	return nil
 }
 
+func (p *polledConn) getQueuedBytes() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.output == nil {
+		return 0
+	}
+	return len(*p.output) - p.writtenEnd
+}
+
 // writeOutput is writeOutputLocked for the poller.
 func (p *polledConn) writeOutput() (due time.Duration) {
 	p.mutex.Lock()
@@ -172,7 +181,7 @@ func (p *polledConn) setProgressHandler(handle func()) { p.handleProgress = hand
 // readInput moves frames from the socket to the inbox. It returns false if the socket has more.
 func (p *polledConn) readInput(buffer []byte) (isDrained bool) {
 	p.socket.readBudget = maxReadBytesPerEvent
-	readBytes := 0
+	readBytes, earlierBytes := 0, len(p.splitter.partial)
 	for !p.isAtEnd {
 		count, err := p.conn.stream.Read(buffer)
 		readBytes += count
@@ -184,6 +193,9 @@ func (p *polledConn) readInput(buffer []byte) (isDrained bool) {
 		} else if err != nil {
 			p.addToInbox(nil, err)
 		}
+	}
+	if len(p.splitter.partial)/FrameProgressBytes > earlierBytes/FrameProgressBytes {
+		p.stopFrameTimer()
 	}
 	if start := p.conn.reader.startTimer; start != nil && p.frameTimer == nil && p.splitter.isInFrame() {
 		p.frameTimer = start()

@@ -13,6 +13,7 @@ type polledConn struct{}
 func (*polledConn) send(Message) error               { return nil }
 func (*polledConn) receiveDeclined() ([]byte, error) { return nil, nil }
 func (*polledConn) closeAfterOutput()                {}
+func (*polledConn) getQueuedBytes() int              { return 0 }
 func (*polledConn) forget()                          {}
 func (*polledConn) setProgressHandler(func())        {}
 

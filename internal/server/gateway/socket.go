@@ -40,7 +40,7 @@ func (g *Gateway) acceptSocket(writer http.ResponseWriter, request *http.Request
 	defer socket.CloseNow() //nolint:errcheck // fails only if it is closed already
 	socket.SetReadLimit(maxBytes)
 	ctx, cancel := context.WithTimeout(g.lifetime, transport.HandshakeTimeout)
-	first, err := g.watchRequests.readMessage(ctx, socket)
+	first, err := g.watchRequests.readMessage(ctx, socket, false)
 	cancel()
 	if err != nil {
 		return
@@ -123,7 +123,7 @@ func (g *Gateway) relayMessages(ctx context.Context, socket *websocket.Conn, con
 		}
 	}()
 	for {
-		payload, err := g.admission.readMessage(ctx, socket)
+		payload, err := g.admission.readMessage(ctx, socket, true)
 		if errors.Is(err, txn.ErrOverloaded) {
 			_ = socket.Close(websocket.StatusTryAgainLater, "the server is receiving too many large messages") // the session ends anyway
 		}
@@ -148,8 +148,9 @@ func writeMessage(ctx context.Context, socket *websocket.Conn, message []byte, a
 	return err
 }
 
-// readMessage charges a message's bytes beyond unchargedMessageBytes until it is complete.
-func (a *admission) readMessage(ctx context.Context, socket *websocket.Conn) ([]byte, error) {
+// readMessage charges a message's bytes beyond unchargedMessageBytes until it is complete. confirmsProgress is for
+// the client protocol; see uploadReader.
+func (a *admission) readMessage(ctx context.Context, socket *websocket.Conn, confirmsProgress bool) ([]byte, error) {
 	_, reader, err := socket.Reader(ctx)
 	if err != nil {
 		return nil, err
@@ -158,7 +159,11 @@ func (a *admission) readMessage(ctx context.Context, socket *websocket.Conn) ([]
 	if err != nil || len(start) < unchargedMessageBytes {
 		return start, err
 	}
-	defer time.AfterFunc(transferTimeout, func() { _ = socket.CloseNow() }).Stop()
+	timer := time.AfterFunc(transferTimeout, func() { _ = socket.CloseNow() })
+	defer timer.Stop()
+	if confirmsProgress {
+		reader = &uploadReader{Reader: reader, ctx: ctx, socket: socket, timer: timer, confirmedAt: time.Now()}
+	}
 	share := &charge{admission: a}
 	defer share.releaseBytes()
 	return io.ReadAll(io.MultiReader(bytes.NewReader(start), chargedBody{io.NopCloser(reader), share}))

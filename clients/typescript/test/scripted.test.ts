@@ -1,0 +1,122 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { Client, type WatchOptions } from "@dalmoor-freight/qgraph";
+import { WebSocketServer } from "ws";
+import * as wire from "../dist/wire.js";
+import { waitUntil } from "./cluster.js";
+
+type Batch = MessageInitShape<typeof wire.ResponseBatchSchema>;
+type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "failure" | "items" | "range">>;
+
+/** Starts a server with one shard. openSession is called for each connection, and returns what answers its requests. */
+async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void) => Answer) {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  await once(server, "listening");
+  server.on("connection", async (socket) => {
+    await once(socket, "message");
+    socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1 })));
+    const send = (batch: Batch) => socket.send(toBinary(wire.ResponseBatchSchema, create(wire.ResponseBatchSchema, batch)));
+    const answer = openSession(send);
+    socket.on("message", (data: Buffer) => {
+      send({ responses: fromBinary(wire.RequestBatchSchema, data).requests.map(({ id, operation }) => ({ id, ...answer(operation) })) });
+    });
+  });
+  const stop = () => (server.close(), server.clients.forEach((socket) => socket.terminate()));
+  context.after(stop);
+  return { address: `127.0.0.1:${(server.address() as AddressInfo).port}`, stop };
+}
+
+async function connect(context: TestContext, address: string, options: Partial<Parameters<typeof Client.connect>[0]> = {}): Promise<Client> {
+  const client = await Client.connect({ urls: [`http://${address}`], pingTimeoutMs: 60_000, timeoutMs: 60_000, ...options });
+  context.after(() => client.close());
+  return client;
+}
+
+const createFailure = (code: wire.Code) => ({ failure: create(wire.FailureSchema, { code }) });
+const createItem = (key: string, version = 1n) => create(wire.ItemSchema, { key, version });
+const answerRead: Answer = (operation) => (operation.case === "read" ? { items: operation.value.keys.map((key) => createItem(key)) } : {});
+const windowSize = 64n;
+
+/**
+ * Serves one watch, with one object per key or prefix. During a load it sends one frame per page, as under steady writes,
+ * and like a real server it requests the load again if the client leaves a whole window unreported.
+ */
+function createHub(send: (batch: Batch) => void, state: { pageCount: number; reloadAtPage?: number; refusalCount?: number }): Answer {
+  let [id, position, reportedPosition, reloadPosition, version] = [0n, 0n, 0n, 0n, 1n];
+  const sendFrame = (frame: { reloadShards?: number[]; consistent?: boolean }) => send({ watchFrames: [{ id, position: ++position, ...frame }] });
+  const requestReload = () => (sendFrame({ reloadShards: [0] }), (reloadPosition = position));
+  return (operation) => {
+    if (operation.case === "watch") {
+      const isBlocked = position - reportedPosition >= windowSize;
+      if (id === operation.value.id && state.refusalCount && state.refusalCount--) return createFailure(wire.Code.RETRY);
+      if (id !== operation.value.id || isBlocked) ((id = operation.value.id), requestReload());
+      else if (operation.value.loadedPosition === reloadPosition) sendFrame({ consistent: true });
+      reportedPosition = operation.value.position;
+      return {};
+    }
+    if (++state.pageCount > 2000) return createFailure(wire.Code.INVALID);
+    if (state.pageCount === state.reloadAtPage) (version++, requestReload());
+    if (position - reportedPosition < windowSize) sendFrame({});
+    if (operation.case === "read") return { items: [createItem(operation.value.keys[0]!, version)] };
+    const { start, end } = operation.value as wire.ScanRequest;
+    return { items: [createItem(start, version)], range: create(wire.RangeReadSchema, { start, end }) };
+  };
+}
+
+async function readFirstFrame(context: TestContext, options: WatchOptions, state: Parameters<typeof createHub>[1]) {
+  const client = await connect(context, (await startServer(context, (send) => createHub(send, state))).address);
+  for await (const frame of client.watch(options)) return frame;
+  assert.fail("the watch has ended without a frame");
+}
+
+const taggedKeys = Array.from({ length: 200 }, (_, index) => `{${1000 + index}}`);
+
+for (const options of [{ keys: taggedKeys }, { prefixes: taggedKeys }]) {
+  test(`a load of ${Object.keys(options)} finishes although it outlasts the window`, async (context) => {
+    const state = { pageCount: 0 };
+    assert.deepEqual((await readFirstFrame(context, options, state)).objects.map(({ key }) => key), taggedKeys);
+    assert.equal(state.pageCount, taggedKeys.length);
+  });
+
+  test(`a reload during a load of ${Object.keys(options)} discards its earlier reads`, async (context) => {
+    const { objects } = await readFirstFrame(context, options, { pageCount: 0, reloadAtPage: 70 });
+    assert.deepEqual(objects.map(({ version }) => version), taggedKeys.map(() => 2n));
+  });
+}
+
+test("a nested prefix is not loaded again", async (context) => {
+  const state = { pageCount: 0 };
+  await readFirstFrame(context, { prefixes: ["{a}/open/", "{a}/", "{a}/sent/", "{b}"] }, state);
+  assert.equal(state.pageCount, 2);
+});
+
+test("a watch survives a stopping session server", async (context) => {
+  assert.equal((await readFirstFrame(context, { keys: ["a"] }, { pageCount: 0, refusalCount: 2 })).objects.length, 1);
+});
+
+test("a client with one URL dials it again to leave an isolated server", async (context) => {
+  let connectionCount = 0;
+  const { address } = await startServer(context, (send) => {
+    if (++connectionCount > 1) return answerRead;
+    return () => (send({ isUnhealthySessionServer: true }), createFailure(wire.Code.UNAVAILABLE));
+  });
+  const client = await connect(context, address, { discoverServers: false });
+  assert((await client.view((tx) => tx.get("a"))).exists);
+});
+
+test("a client moves to a server that has joined after it connected", async (context) => {
+  const joined = await startServer(context, () => answerRead);
+  const first = await startServer(context, (send) => (operation) => {
+    send({ addresses: ["joined:7400"], httpAddresses: [joined.address] });
+    return answerRead(operation);
+  });
+  let isConnected = true;
+  const client = await connect(context, first.address, { onConnectionChange: (url) => (isConnected = url !== undefined) });
+  await client.view((tx) => tx.get("first"));
+  first.stop();
+  await waitUntil(() => !isConnected);
+  assert((await client.view((tx) => tx.get("joined"))).exists);
+});

@@ -1,0 +1,54 @@
+package server
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+const (
+	// While maxReadQueueBytes wait for a client, it gets no further result of over smallReadBytes.
+	maxReadQueueBytes = maxClientQueueBytes / 4
+	smallReadBytes    = 16 << 10
+	// maxDeferredReads bounds the work for a client that sends reads and takes no response.
+	maxDeferredReads = 1024
+)
+
+var deferredReadFailure = wire.NewFailure(wire.Code_CODE_RETRY, "the client has yet to receive its earlier responses")
+
+// confirmProgress sends an empty batch while a frame is arriving, since the client's ping waits behind that frame.
+// Only the reader of the connection calls it.
+func (s *session) confirmProgress() {
+	if now := time.Now(); now.Sub(s.confirmedAt) >= timeouts.Poll/2 {
+		s.confirmedAt = now
+		s.sendBatch(new(wire.ResponseBatch))
+	}
+}
+
+// deferLargeReads replaces the results of reads that would overflow the connection's queue. The client repeats them
+// once it has received all that precedes their refusal, and so at the speed of its link.
+func (s *session) deferLargeReads(responses []*wire.Response) {
+	queuedBytes := -1
+	for index, response := range responses {
+		if len(response.Items) == 0 || response.Grant != nil || response.Refresh != nil { // those change the server's state
+			continue
+		}
+		size := 0
+		for _, item := range response.Items {
+			size += len(item.Key) + len(item.Content)
+		}
+		if size <= smallReadBytes {
+			continue
+		}
+		if queuedBytes < 0 {
+			queuedBytes = s.conn.GetQueuedBytes()
+		}
+		if queuedBytes < maxReadQueueBytes {
+			queuedBytes, s.deferredReadCount = queuedBytes+size, 0
+		} else if s.deferredReadCount < maxDeferredReads {
+			s.deferredReadCount++
+			responses[index] = &wire.Response{Id: response.Id, Failure: deferredReadFailure}
+		}
+	}
+}
