@@ -100,10 +100,13 @@ func (r Rebalancing) FormatProgress() string {
 	default:
 		return "planning"
 	}
-	progress := fmt.Sprintf(
-		"%d replicas (%s) and %d leaders left to move; %d shards moving, %d replicas catching up (%s sent)",
-		r.RemainingReplicaCount, humanize.IBytes(r.RemainingBytes), r.RemainingLeadershipTransferCount,
+	progress := fmt.Sprintf("%d shards moving, %d replicas catching up (%s sent)",
 		r.MovingShardCount, r.LearnerCount, humanize.IBytes(r.TransferredBytes))
+	// The counts are also zero while there is no controller, or it has no plan yet.
+	if r.RemainingReplicaCount+r.RemainingLeadershipTransferCount > 0 {
+		progress = fmt.Sprintf("%d replicas (%s) and %d leaders left to move; %s",
+			r.RemainingReplicaCount, humanize.IBytes(r.RemainingBytes), r.RemainingLeadershipTransferCount, progress)
+	}
 	if r.StalledSeconds >= minReportedStallSeconds {
 		progress += fmt.Sprintf("\n  stalled: no copy has finished for %d s", r.StalledSeconds)
 	}

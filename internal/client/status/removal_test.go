@@ -37,3 +37,10 @@ func TestEmptiedServerIsNotReadyWhileAShardMovesAwayFromIt(t *testing.T) {
 		t.Errorf("got:\n%s", report.FormatText())
 	}
 }
+
+func TestProgressWithoutAPlanDoesNotSayThatNothingIsLeft(t *testing.T) {
+	const expected = "17 shards moving, 0 replicas catching up (0 B sent)"
+	if progress := (Rebalancing{MovingShardCount: 17}).FormatProgress(); progress != expected {
+		t.Errorf("got %q, expected %q", progress, expected)
+	}
+}
