@@ -7,5 +7,7 @@
 - **Fix.** Every part of a response is a sign of life. While a request is arriving, the server sends empty batches, over TCP and WebSocket. The client's own socket cannot show that progress, since
   a proxy's buffers take a megabyte at once. The frame timeout restarts with each MiB. While 8 MiB wait for a client, further large read results are replaced by a request to retry.
   That request queues behind the data, so the client repeats its reads at its link's speed.
+- **A second fault** showed once the first was fixed: 3 of 32 concurrent views of 16 MB still failed on a busy machine. After one change of server, the whole duration of the repeated request counted
+  towards the 4 s that a transaction waits for servers. Time in which large responses arrive no longer counts.
 - **Cost.** Up to 40 empty batches a second during an upload, and deferred reads run again. TLS shows progress only per record of 16 KiB, so below about 0.5 Mbit/s the Go client may still change servers.
-- **Tests.** `TestResponseThatArrivesSlowlyIsNoSilence`, `TestServerAnswersWhileAFrameIsArriving`, `TestReadsThatExceedTheOutputQueueAreDeferred`, `TestFrameTimeoutIsALowestRate` and `faults.test.ts`.
+- **Tests.** `TestResponseThatArrivesSlowlyIsNoSilence`, `TestSlowResponseAroundAFailoverIsNoOutage`, `TestServerAnswersWhileAFrameIsArriving`, `TestReadsThatExceedTheOutputQueueAreDeferred`, `TestFrameTimeoutIsALowestRate` and `faults.test.ts`.

@@ -144,6 +144,7 @@ func (p *Pool) handleHealth(c *Connection, isUnhealthySessionServer bool, newlyL
 
 // HandleProgress reports that a part of a batch has arrived. The answer to a ping would wait behind the remainder.
 func (c *Connection) HandleProgress() {
+	c.recordPartialBatch()
 	c.mutex.Lock()
 	c.silentTicks = 0
 	c.mutex.Unlock()

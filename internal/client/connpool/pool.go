@@ -34,6 +34,7 @@ type Pool struct {
 	random        *rand.Rand                 // has no state of its own
 	sessionServer atomic.Pointer[Connection] // written under mutex; nil while disconnected
 	timeOffset    atomic.Int64               // cluster time minus monotonic time, in microseconds
+	downloadedAt  atomic.Int64               // see GetLastDownloadTime
 
 	router
 	directCommits directCommitTable
@@ -152,6 +153,9 @@ func (p *Pool) PostRelease(release *wire.Release) {
 		c.postRelease(release)
 	}
 }
+
+// GetLastDownloadTime implements txn.DownloadClock.
+func (p *Pool) GetLastDownloadTime() time.Duration { return time.Duration(p.downloadedAt.Load()) }
 
 // GetClusterTime implements txn.Runtime.
 func (p *Pool) GetClusterTime() uint64 {

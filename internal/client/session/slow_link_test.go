@@ -38,7 +38,8 @@ func serveLargeObjects(conn *transport.Conn, value []byte) {
 	}
 }
 
-func TestResponseThatArrivesSlowlyIsNoSilence(t *testing.T) {
+// readOverSlowLink reads an object for 10 s. Unless failureDelay is 0, the first connection breaks after it.
+func readOverSlowLink(t *testing.T, failureDelay time.Duration, expectedDialCount uint32) {
 	defer emptyCallPool()
 	bubble.Run(t, func(t *testing.T) {
 		var dialCount atomic.Uint32
@@ -46,16 +47,27 @@ func TestResponseThatArrivesSlowlyIsNoSilence(t *testing.T) {
 			clientEnd, serverEnd := net.Pipe()
 			go serveLargeObjects(transport.NewConn(serverEnd, transport.Options{}), make([]byte, 1_000_000))
 			welcome := &wire.Welcome{ClusterId: 1, ShardCount: 1, Server: dialCount.Add(1)}
+			if welcome.Server == 1 && failureDelay > 0 {
+				time.AfterFunc(failureDelay, func() { _ = serverEnd.Close() })
+			}
 			return transport.NewConn(throttledConn{clientEnd}, transport.Options{}), welcome, nil
 		}
 		s, err := Connect(t.Context(), Config{Addresses: []string{"a:1", "b:1"}, Dial: dial})
 		if err != nil {
 			t.Fatal(err)
 		}
+		defer time.Sleep(time.Second) // until the throttled readers have ended
 		defer s.Close()
 		err = s.Engine.Run(t.Context(), txn.Options{}, func(tx *txn.Tx) error { _, err := tx.Get("key"); return err })
-		if err != nil || dialCount.Load() != 1 {
-			t.Errorf("got %v after %d dials, expected success after 1", err, dialCount.Load())
+		if err != nil || dialCount.Load() != expectedDialCount {
+			t.Errorf("got %v after %d dials, expected success after %d", err, dialCount.Load(), expectedDialCount)
 		}
 	})
+}
+
+func TestResponseThatArrivesSlowlyIsNoSilence(t *testing.T) { readOverSlowLink(t, 0, 1) }
+
+func TestSlowResponseAroundAFailoverIsNoOutage(t *testing.T) {
+	readOverSlowLink(t, time.Millisecond, 2)
+	readOverSlowLink(t, 8*time.Second, 2)
 }

@@ -27,9 +27,13 @@ type outageState struct {
 	countedUntil time.Duration
 }
 
-// recordOutage counts the time from start until now, unless it has been counted.
+// recordOutage counts the time from start until now, unless it has been counted. The time until the end of a download
+// does not count, because the response may have waited behind that.
 func (t *Tx) recordOutage(start time.Duration) {
 	outage, now := &t.retries.outage, t.engine.runtime.GetMonotonicTime()
+	if downloads, isKnown := t.engine.clientTimes.Runtime.(DownloadClock); isKnown {
+		start = max(start, min(downloads.GetLastDownloadTime(), now))
+	}
 	outage.total += now - max(start, outage.countedUntil)
 	outage.isOngoing, outage.countedUntil = true, now
 	t.engine.admission.recordOutage(now)

@@ -106,6 +106,8 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
 		switch t.recordResult(response, err, sentAt); {
 		case errors.Is(err, ErrConnectionLost):
 			err = t.backOffAfterFailover()
+		case errors.Is(err, errOutageLimit) && t.retries.outage.total < outageLimit: // the time was spent on downloads
+			err, t.retries.outage.isOngoing = nil, false
 		case err != nil:
 		case response.Failure == nil:
 			return response, t.chargeResponse(response)

@@ -41,6 +41,12 @@ type CallOptions struct {
 	IsTransferred bool
 }
 
+// DownloadClock is an optional part of a Runtime.
+type DownloadClock interface {
+	// GetLastDownloadTime returns the monotonic time at which a large or slow response was last arriving, or 0.
+	GetLastDownloadTime() time.Duration
+}
+
 // Runtime is an Engine's only access to the outside. No method uses a message argument after it has
 // returned.
 type Runtime interface {
