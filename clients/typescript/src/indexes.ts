@@ -39,6 +39,9 @@ export interface IndexStatus extends Required<Omit<Index, "expireAfterSeconds">>
   error: string;
 }
 
+/** What an IndexStatus has beyond an Index. createIndex accepts one. */
+const statusMembers = ["state", "progress", "objectCount", "error"];
+
 const pollBackoff = { firstMs: 10, limitMs: 250 };
 
 async function sendRequest(requester: Requester, value: MessageInitShape<typeof wire.IndexRequestSchema>): Promise<wire.IndexResponse> {
@@ -71,7 +74,9 @@ function checkCount(name: string, count: number | undefined): number | undefined
 }
 
 export async function createIndex(requester: Requester, index: Index): Promise<void> {
-  const { name, prefix = "", fields, where = [], unique, partitions, expireAfterSeconds } = index;
+  const { name, prefix = "", fields, where = [], unique, partitions, expireAfterSeconds, ...others } = index;
+  const unknownName = Object.keys(others).find((member) => !statusMembers.includes(member));
+  if (unknownName !== undefined) throw new QGraphError("invalid", `the index has the unknown option ${unknownName}`);
   checkText("index name", name, limits.keyBytes);
   checkText("prefix", prefix, limits.keyBytes);
   const texts = { fields: checkTexts("fields", fields), conditions: checkTexts("where", where) };

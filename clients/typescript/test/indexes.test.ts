@@ -31,6 +31,7 @@ test("a unique index is built, refuses a duplicate by name, and is dropped", asy
   await putEmail("user/3", "b");
   await assert.rejects(client.dropIndex("email"), { code: "not_found" });
   await assert.rejects(client.createIndex({ name: "email", fields: "email" as never }), { code: "invalid" });
+  await assert.rejects(client.createIndex({ name: "other", fields: ["a"], conditions: ["a = 1"] } as never), /unknown option conditions/);
   await assert.rejects(client.createIndex({ name: "email", fields: ["a..b"] }), { code: "invalid" });
 });
 
