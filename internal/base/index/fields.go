@@ -108,7 +108,8 @@ func findValue(content []byte) (value string) {
 func (d *document) readMember(f *field) string {
 	if !d.isParsed {
 		d.isParsed = true
-		if value := findValue(d.content); gjson.Valid(value) {
+		// Unlike gjson.Valid, json.Valid limits the depth of nesting.
+		if value := findValue(d.content); json.Valid([]byte(value)) {
 			d.root = gjson.Parse(value)
 		}
 	}

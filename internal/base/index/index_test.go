@@ -86,6 +86,7 @@ func TestEntriesOfAnObject(t *testing.T) {
 		{"a b.c", "", `{"b":{"c":2.0},"a":"x"}`, "", []string{`"x" 2`}},
 		{"a b", "", `{"a":[1],"c":1}`, "", []string{"null null"}},
 		{"a", "", `{"a":1`, "", []string{"null"}},
+		{"a", "", `{"a":1,"b":` + strings.Repeat("[", 10_000) + strings.Repeat("]", 10_000) + "}", "", []string{"null"}},
 		{"a", "", `{"a":1,"a":2}`, "", []string{"2"}},
 		{"a:time", "", `{"a":"tomorrow"}`, "", []string{"null"}},
 		{"a", "s=open n>=2", `{"a":1,"s":"open","n":2}`, "", []string{"1"}},
