@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
@@ -53,4 +54,20 @@ func TestImportExportBackupAndRestore(t *testing.T) {
 	target := formatAddressFlag(clustertest.Start(t, devcluster.Config{ServerCount: 1, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: 5}))
 	expectSuccess(t, "restore", backupPath, target)
 	expectExport(target, expected)
+}
+
+func TestObjectsWithTheMostCountersAreImportedAndRestored(t *testing.T) {
+	var counters, lines []string
+	for number := range keyspace.MaxCountersPerKey {
+		counters = append(counters, fmt.Sprintf(`"%02x":%d`, number, number+1))
+	}
+	for number := range 500 {
+		lines = append(lines, fmt.Sprintf(`{"key":"{a}%03d","value":"","counters":{%s}}`+"\n", number, strings.Join(counters, ",")))
+	}
+	source, backupPath := formatAddressFlag(clustertest.Start(t, singleServer)), filepath.Join(t.TempDir(), "backup")
+	importLines(t, source, lines)
+	expectSuccess(t, "backup", backupPath, source)
+	target := formatAddressFlag(clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 4}))
+	expectSuccess(t, "restore", backupPath, target)
+	expectSameText(t, getSortedExport(t, target), strings.Join(lines, ""))
 }

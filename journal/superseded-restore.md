@@ -1,0 +1,11 @@
+# A superseded restore undid later commits
+
+**Found by** an independent test of the operator's tools, on 141b739.
+
+**Showed as** 160 of 200 commits overwritten by a paused restore that resumed after a second run had finished. It could also recreate the restore's key, which blocked backups.
+
+**Cause.** Its batches never read that key.
+
+**Fix.** That of the [restore gate](restore-gate.md): each batch and each change of the state reads the state, and fails unless its own run is the owner. Both cases pass.
+
+**Test.** `TestPausedRestoreWritesNothingAfterAnotherHasFinished` in `internal/admin/backup`.
