@@ -15,6 +15,8 @@ type Options struct {
 	ReadOnly bool
 	// IsBackground makes the transaction use only spare capacity.
 	IsBackground bool
+	// MaxFetchedBytes, unless it is 0, fails a read with ErrFetchLimit if it has fetched more and still lacks objects.
+	MaxFetchedBytes int
 	// MinQueueLength is the number of transactions that must be waiting before this one is refused on arrival.
 	MinQueueLength int
 	// Caller is the result of GetCaller. It grants no right.

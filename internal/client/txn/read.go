@@ -10,6 +10,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
+// ErrFetchLimit reports that a read exceeds Options.MaxFetchedBytes.
+var ErrFetchLimit = errors.New("qgraph: the objects of one read are too large")
+
 // Get returns the object with the given key, or ErrNotFound.
 func (t *Tx) Get(key string) (Object, error) {
 	var objects [1]Object
@@ -215,7 +218,10 @@ func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Req
 // fetchItems calls visit with the item of each of the distinct names. It splits large reads, and
 // asks again for the items that a response omits.
 func (t *Tx) fetchItems(names []itemName, options readOptions, visit func(*wire.Item)) error {
-	for len(names) > 0 {
+	for fetchedBytes := 0; len(names) > 0; {
+		if limit := t.options.MaxFetchedBytes; limit > 0 && fetchedBytes > limit {
+			return ErrFetchLimit
+		}
 		requested := names[:min(len(names), keyspace.MaxKeysPerRead)]
 		response, err := t.call(t.buildRead(requested, options))
 		if err != nil {
@@ -223,6 +229,7 @@ func (t *Tx) fetchItems(names []itemName, options readOptions, visit func(*wire.
 		}
 		t.addReferents(response.Referents)
 		for _, item := range response.Items {
+			fetchedBytes += len(item.Content)
 			visit(item)
 		}
 		if options.afterResponse != nil {

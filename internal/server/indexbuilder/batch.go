@@ -13,6 +13,9 @@ import (
 // A batch is halved after maxBatchRuns conflicts, which isolates its contended objects.
 const maxBatchRuns = 2
 
+// A batch is also halved if its objects have over maxBatchBytes, which a listing does not tell.
+const maxBatchBytes = 4 << 20
+
 var errSplitBatch = errors.New("the batch is contended, or has too many entries")
 
 // batch has keys whose objects are expected on one shard.
@@ -39,7 +42,7 @@ func runBatch(objects batch, run func(batch) error) error {
 		return nil
 	}
 	err := run(objects)
-	if len(objects.keys) == 1 || !errors.Is(err, errSplitBatch) && !errors.Is(err, txn.ErrTooLarge) {
+	if len(objects.keys) == 1 || !errors.Is(err, errSplitBatch) && !errors.Is(err, txn.ErrTooLarge) && !errors.Is(err, txn.ErrFetchLimit) {
 		return err
 	}
 	middle := len(objects.keys) / 2
@@ -50,8 +53,9 @@ func runBatch(objects batch, run func(batch) error) error {
 }
 
 func (b Builder) runBatchTransaction(ctx context.Context, objects batch, function func(*txn.Tx) error) error {
-	runCount := 0
-	return b.runTransaction(ctx, backgroundOptions, func(tx *txn.Tx) error {
+	runCount, options := 0, backgroundOptions
+	options.MaxFetchedBytes = maxBatchBytes
+	return b.runTransaction(ctx, options, func(tx *txn.Tx) error {
 		if runCount++; runCount > maxBatchRuns && len(objects.keys) > 1 {
 			return errSplitBatch
 		}

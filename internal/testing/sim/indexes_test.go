@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
 func TestIndexesUnderRandomFaults(t *testing.T) {
@@ -167,4 +169,46 @@ func TestContendedBlindWritesOfAUniqueValueFinish(t *testing.T) {
 			return nil
 		})
 	}).run(t)
+}
+
+// fetchMeter records the most bytes of objects that consecutive reads have fetched.
+type fetchMeter struct {
+	*client
+	fetchedBytes, maxFetchedBytes int
+}
+
+func (m *fetchMeter) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
+	response, isSent, err := m.client.Call(ctx, request, options)
+	if read := request.GetRead(); read == nil || read.Keys[0] == "slot/00" { // a smaller batch starts with the same key
+		m.fetchedBytes = 0
+	}
+	for _, item := range response.GetItems() {
+		m.fetchedBytes += len(item.Content)
+	}
+	m.maxFetchedBytes = max(m.maxFetchedBytes, m.fetchedBytes)
+	return response, isSent, err
+}
+
+func TestIndexBuildFetchesLargeObjectsInSmallBatches(t *testing.T) {
+	runQuietScript(t, 1, func(*node.Limits) {}, func(s *simulation) {
+		for number := range 24 {
+			if err := s.runTransaction(nil, 0, func(tx *txn.Tx) error { return tx.Put(fmt.Sprintf("slot/%02d", number), make([]byte, 500_000)) }); err != nil {
+				s.failf("the set-up failed: %w", err)
+			}
+		}
+		meter, indexes := &fetchMeter{client: s.addClient(0)}, &indexAdministration{simulation: s, pageSize: 512}
+		meter.engine = txn.NewEngine(meter)
+		building := s.startTask(func(t *task) {
+			_, err := indexes.sendRequest(meter.client, t, &wire.IndexRequest{Create: &wire.IndexDefinition{Name: "slot", Prefix: "slot/", Fields: []string{"slot"}}})
+			for hasWork := true; hasWork && err == nil; {
+				hasWork, err = indexes.newBuilder(meter.client).Step(t)
+			}
+			if err != nil || meter.maxFetchedBytes == 0 || meter.maxFetchedBytes > 8<<20 {
+				s.failf("the build returned %v, and fetched up to %d bytes at once; expected at most 8 MiB", err, meter.maxFetchedBytes)
+			}
+		})
+		for !building.isFinished {
+			s.runFor(pollInterval)
+		}
+	})
 }
