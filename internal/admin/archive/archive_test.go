@@ -144,6 +144,16 @@ func TestEachTimeSelectsTheLastCutOfOverlappingFiles(t *testing.T) {
 	h.expectError(getTime(61), "ends at")
 }
 
+func TestLatestIsTheLastCutAfterTheClockWasSetBack(t *testing.T) {
+	h := newHistory(t)
+	h.putFull(0)
+	h.putRanges(0, 50)
+	last := getCut(20)
+	last.cursor = getCut(60).cursor
+	requireNoError(t, h.putChanges(t.Context(), file{directory: changesDirectory, cut: last, after: getCut(50).cursor}, h.transactions[51:61]))
+	h.expectState(time.Time{}, 60)
+}
+
 func TestGapIsNeverSkipped(t *testing.T) {
 	h := newHistory(t)
 	h.putFull(0)

@@ -80,7 +80,7 @@ func (a *Archive) FindPoint(ctx context.Context, asOf time.Time) (*Point, error)
 		case isLater(f):
 			p.changes = p.changes[:fileCount]
 			return p, nil
-		case f.finishedAt.After(p.finishedAt):
+		case f.finishedAt.After(p.finishedAt), asOf.IsZero() && !f.finishedAt.IsZero() && f.cursor > p.cursor: // the clock may have been set back
 			p.cut, fileCount = f.cut, len(p.changes)
 		}
 	}
