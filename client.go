@@ -127,7 +127,7 @@ func InBackground() TxOption {
 }
 
 // WithIdempotencyKey makes an Update commit at most once for key. For 24 hours after a commit, an
-// Update with the same key, from any client, returns nil without running its function. So it is
+// Update with the same key, from any client with the same identity, returns nil without running its function. So it is
 // safe to repeat such an Update after a *PendingError or a crash. View ignores this option.
 func WithIdempotencyKey(key string) TxOption {
 	return func(options *txn.Options) { options.IdempotencyKey, options.HasIdempotencyKey = key, true }

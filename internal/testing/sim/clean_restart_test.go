@@ -4,6 +4,9 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // waitForCleanStop stops v, which stays down, and returns a copy of its disk.
@@ -145,4 +148,19 @@ func TestCleanStopWithoutALiveLinkKeepsTheVote(t *testing.T) {
 			}}.run(t)
 		})
 	}
+}
+
+// The three running servers cannot tell their disks from old copies (S11).
+func TestMajorityCommitsAfterAPowerCutWhileTwoServersStayDown(t *testing.T) {
+	scenario{configure: configureSize(5, 2, 1), script: func(s *simulation) {
+		for _, v := range s.killTwoOfFive() {
+			s.killServer(v, true, time.Second)
+		}
+		s.runFor(10 * time.Second)
+		err := s.runTransaction(nil, 5*time.Second, s.putValue("new", 0))
+		if err != nil && !errors.Is(err, txn.ErrUnavailable) {
+			s.failf("got %w, expected a commit or ErrUnavailable", err)
+		}
+		knownbug.ExpectFailure(t, err)
+	}}.run(t)
 }
