@@ -243,7 +243,7 @@ func (r *Replay) addDeployment(block *wire.BackupBlock) {
 // readFunctions replaces the deployments of the full backup, if the archive has later ones.
 func (r *Replay) readFunctions(ctx context.Context) error {
 	files, err := r.archive.listFiles(ctx, functionsDirectory, r.full.cursor)
-	files = slices.DeleteFunc(files, func(f file) bool { return f.finishedAt.After(r.GetTime()) || f.finishedAt.Before(r.full.finishedAt) })
+	files = slices.DeleteFunc(files, func(f file) bool { return f.finishedAt.After(r.GetTime()) || f.finishedAt.Before(r.full.startedAt) })
 	if err != nil || len(files) == 0 {
 		return err
 	}
@@ -273,8 +273,8 @@ func (r *Replay) WriteBackup(ctx context.Context, output io.Writer) error {
 	if err == nil {
 		err = r.readFunctions(ctx)
 	}
-	for i := 0; err == nil && i < len(r.deployments); i++ {
-		err = file.WriteBlock(&wire.BackupBlock{Deployment: r.deployments[i]})
+	if err == nil {
+		err = file.WriteDeployments(r.deployments)
 	}
 	if err != nil {
 		return err

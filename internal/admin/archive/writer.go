@@ -66,8 +66,12 @@ func (w *Writer) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, stopTail) })()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { lastFull = w.writeFullBackups(ctx, lastFull) })
-	tasks.Go(func() { w.writeFunctions(ctx) })
-	tasks.Go(func() { tail.takeCuts(tailCtx, ctx.Done()) })
+	functionsDone := make(chan struct{}) // the last cut must follow the last file of functions, or no restore would use that
+	tasks.Go(func() {
+		defer close(functionsDone)
+		w.writeFunctions(tailCtx, ctx)
+	})
+	tasks.Go(func() { tail.takeCuts(tailCtx, functionsDone) })
 	tail.writeChanges(tailCtx)
 	if tasks.Wait(); tailCtx.Err() != nil {
 		return fmt.Errorf("the last commits were not archived within %v; the next run continues with them", stopTimeout)
@@ -187,9 +191,12 @@ func (w *Writer) repeatUntilSuccess(ctx context.Context, action string, maxDelay
 // writeFullBackups returns the last complete one when ctx ends.
 func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
 	for {
+		nextExpiry := w.enforceRetention(ctx)
 		select {
 		case <-ctx.Done():
 			return last
+		case <-nextExpiry:
+			continue
 		case <-w.fullRequests:
 		case <-time.After(time.Until(last.finishedAt.Add(w.FullInterval))):
 		}
@@ -200,11 +207,7 @@ func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
 			}
 			return err
 		}
-		if w.repeatUntilSuccess(ctx, "write a full backup", maxFullRetryDelay, writeFull) && w.Retention > 0 {
-			if err := w.Archive.deleteExpiredFiles(ctx, time.Now().Add(-w.Retention)); err != nil && ctx.Err() == nil {
-				w.Report(fmt.Sprintf("cannot delete expired files until the next full backup: %v", err))
-			}
-		}
+		w.repeatUntilSuccess(ctx, "write a full backup", maxFullRetryDelay, writeFull)
 	}
 }
 
@@ -230,20 +233,25 @@ func (w *Writer) writeFullBackup(ctx context.Context) (full file, err error) {
 }
 
 // writeFunctions archives the deployed functions whenever they have changed. They are not in the change feed.
-func (w *Writer) writeFunctions(ctx context.Context) {
+// It makes one last attempt after runCtx has ended.
+func (w *Writer) writeFunctions(ctx, runCtx context.Context) {
 	var archived *wire.FunctionCatalog
 	writeIfChanged := func() error {
 		catalog, err := backup.FetchFunctionCatalog(ctx, w.Session)
 		if err != nil || archived != nil && catalog.EqualVT(archived) {
 			return err
 		}
-		current, err := w.takeCut(ctx)
+		deployments, err := backup.FetchDeployments(ctx, w.Session)
+		if err != nil {
+			return err
+		}
+		current, err := w.takeCut(ctx) // after the fetch, so that the file has no change that follows its time
 		if err != nil {
 			return err
 		}
 		err = w.Archive.putBuffered(ctx, file{directory: functionsDirectory, cut: current}, func(output io.Writer) error {
 			functions := backup.NewFileWriter(output)
-			if err := backup.WriteFunctions(ctx, w.Session, functions); err != nil {
+			if err := functions.WriteDeployments(deployments); err != nil {
 				return err
 			}
 			return functions.WriteSummary(&wire.BackupSummary{StartedAt: current.startedAt.Unix()})
@@ -253,28 +261,9 @@ func (w *Writer) writeFunctions(ctx context.Context) {
 		}
 		return err
 	}
-	for w.repeatUntilSuccess(ctx, "archive the functions", functionsInterval, writeIfChanged) && w.Session.Sleep(ctx, functionsInterval, nil) == nil {
+	for w.repeatUntilSuccess(runCtx, "archive the functions", functionsInterval, writeIfChanged) && w.Session.Sleep(runCtx, functionsInterval, nil) == nil {
 	}
-}
-
-// deleteExpiredFiles deletes what precedes the last full backup before oldest. The full backups go first, so that
-// an interruption leaves none without its changes.
-func (a *Archive) deleteExpiredFiles(ctx context.Context, oldest time.Time) error {
-	fulls, err := a.listFiles(ctx, fullDirectory, "")
-	fulls = slices.DeleteFunc(fulls, func(f file) bool { return f.finishedAt.After(oldest) })
-	if err != nil || len(fulls) == 0 {
-		return err
+	if err := writeIfChanged(); err != nil {
+		w.Report(fmt.Sprintf("cannot archive the functions until the next run: %v", err))
 	}
-	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory} {
-		files, err := a.listFiles(ctx, directory, "")
-		for i := 0; err == nil && i < len(files) && files[i].cursor <= fulls[len(fulls)-1].cursor; i++ {
-			if files[i].finishedAt.Before(fulls[len(fulls)-1].finishedAt) {
-				err = a.Store.Delete(ctx, files[i].getName())
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -30,10 +30,12 @@ func Backup(ctx context.Context, connected *session.Session, destination Destina
 	return summary, err
 }
 
-// Capture is a snapshot of a whole cluster, at an instant between StartedAt and FinishedAt.
+// Capture is a snapshot of a whole cluster, at an instant between StartedAt and FinishedAt. The functions are not in the
+// snapshot, so they are those of another instant in that interval.
 type Capture struct {
 	*snapshot.Snapshot
 	StartedAt, FinishedAt time.Time
+	deployments           []*wire.FunctionDeployment
 	connected             *session.Session
 }
 
@@ -41,7 +43,11 @@ type Capture struct {
 func WithCapture(ctx context.Context, connected *session.Session, use func(*Capture) error) error {
 	startedAt := time.Now()
 	return withSnapshot(ctx, snapshot.Config{Runtime: connected}, func(taken *snapshot.Snapshot) error {
-		return use(&Capture{taken, startedAt, time.Now(), connected})
+		deployments, err := FetchDeployments(ctx, connected)
+		if err != nil {
+			return err
+		}
+		return use(&Capture{taken, startedAt, time.Now(), deployments, connected})
 	})
 }
 
@@ -62,7 +68,7 @@ func (c *Capture) WriteBackup(ctx context.Context, output io.Writer, progress Pr
 		return file.WriteBlock(&wire.BackupBlock{Objects: objects})
 	})
 	if err == nil {
-		err = WriteFunctions(ctx, c.connected, file)
+		err = file.WriteDeployments(c.deployments)
 	}
 	if err != nil {
 		return nil, err

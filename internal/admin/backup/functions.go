@@ -11,18 +11,22 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 )
 
-// WriteFunctions writes one block for each module that has deployed functions.
-func WriteFunctions(ctx context.Context, connected *session.Session, file *FileWriter) error {
-	var deployments []*wire.FunctionDeployment
+// FetchDeployments returns one deployment for each module that has deployed functions, the oldest first.
+func FetchDeployments(ctx context.Context, connected *session.Session) (deployments []*wire.FunctionDeployment, _ error) {
 	err := bulk.Retry(func() (err error) {
 		deployments, err = fetchDeployments(ctx, connected)
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("back up the deployed functions: %w", err)
+		return nil, fmt.Errorf("back up the deployed functions: %w", err)
 	}
+	return deployments, nil
+}
+
+// WriteDeployments writes one block for each of deployments.
+func (w *FileWriter) WriteDeployments(deployments []*wire.FunctionDeployment) error {
 	for _, deployment := range deployments {
-		if err := file.WriteBlock(&wire.BackupBlock{Deployment: deployment}); err != nil {
+		if err := w.WriteBlock(&wire.BackupBlock{Deployment: deployment}); err != nil {
 			return err
 		}
 	}
@@ -36,7 +40,7 @@ func FetchFunctionCatalog(ctx context.Context, connected *session.Session) (*wir
 	return response.GetFunctions().GetCatalog(), err
 }
 
-// fetchDeployments returns the deployments that recreate the cluster's functions, the oldest first.
+// fetchDeployments is one attempt of FetchDeployments.
 func fetchDeployments(ctx context.Context, connected *session.Session) (deployments []*wire.FunctionDeployment, err error) {
 	response, err := connected.CallAdmin(ctx, &wire.AdminRequest{GetLayout: true})
 	if err != nil || !response.GetLayout().HasVersion(wire.Version2) {

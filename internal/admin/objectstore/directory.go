@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/atomicfile"
 )
@@ -50,4 +51,20 @@ func (d directoryStore) List(_ context.Context, directory, startAfter string) (n
 
 func (d directoryStore) Delete(_ context.Context, name string) error {
 	return os.Remove(d.getPath(name))
+}
+
+func (d directoryStore) DeleteUnfinished(_ context.Context, directory, substring string, before time.Time) error {
+	entries, err := os.ReadDir(d.getPath(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), ".") || !strings.Contains(entry.Name(), substring) {
+			continue
+		}
+		if info, infoErr := entry.Info(); infoErr == nil && info.ModTime().Before(before) { // a running Put may have renamed it
+			err = errors.Join(err, os.Remove(d.getPath(directory+"/"+entry.Name())))
+		}
+	}
+	return err
 }

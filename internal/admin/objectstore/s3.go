@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -78,4 +79,14 @@ func (s s3Store) List(ctx context.Context, directory, startAfter string) (names 
 
 func (s s3Store) Delete(ctx context.Context, name string) error {
 	return s.client.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{})
+}
+
+// DeleteUnfinished aborts multipart uploads.
+func (s s3Store) DeleteUnfinished(ctx context.Context, directory, substring string, before time.Time) (err error) {
+	for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, path.Join(s.prefix, directory)+"/", true) {
+		if err = cmp.Or(err, upload.Err); err == nil && strings.Contains(path.Base(upload.Key), substring) && upload.Initiated.Before(before) {
+			err = minio.Core{Client: s.client}.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID)
+		}
+	}
+	return err
 }

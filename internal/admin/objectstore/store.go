@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/url"
 	"strings"
+	"time"
 )
 
 // UnknownSize is the size of content that is still being produced.
@@ -20,6 +21,9 @@ type Store interface {
 	// List returns the files in directory that sort after the file startAfter, ascending and without the directory.
 	List(ctx context.Context, directory, startAfter string) ([]string, error)
 	Delete(ctx context.Context, name string) error
+	// DeleteUnfinished deletes what interrupted calls of Put have left in directory before the given time, if the
+	// file's name contains substring.
+	DeleteUnfinished(ctx context.Context, directory, substring string, before time.Time) error
 }
 
 // IsURL reports whether location is not a plain path.

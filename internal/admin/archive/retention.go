@@ -1,0 +1,64 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// enforceRetention deletes expired files and abandoned uploads. The channel, which may be nil, signals the next expiry.
+func (w *Writer) enforceRetention(ctx context.Context) (nextExpiry <-chan time.Time) {
+	reportError := func(action string, err error) {
+		if err != nil && ctx.Err() == nil {
+			w.Report(fmt.Sprintf("cannot %s until the next full backup: %v", action, err))
+		}
+	}
+	oldest := time.Now().Add(-cmp.Or(w.Retention, DefaultRetention))
+	if w.Retention > 0 {
+		fulls, err := w.Archive.listFiles(ctx, fullDirectory, "")
+		if index := slices.IndexFunc(fulls, func(f file) bool { return f.finishedAt.After(oldest) }); index >= 0 {
+			nextExpiry = time.After(time.Until(fulls[index].finishedAt.Add(w.Retention)))
+		}
+		reportError("delete expired files", cmp.Or(err, w.Archive.deleteExpiredFiles(ctx, oldest)))
+	}
+	reportError("delete abandoned uploads", w.Archive.deleteAbandonedUploads(ctx, oldest))
+	return nextExpiry
+}
+
+// deleteAbandonedUploads deletes the partial files that a crashed Writer has left before oldest.
+func (a *Archive) deleteAbandonedUploads(ctx context.Context, oldest time.Time) error {
+	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory} {
+		if err := a.Store.DeleteUnfinished(ctx, directory, "_"+formatSuffix, oldest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteExpiredFiles deletes what precedes the last full backup before oldest. The full backups go first, so that
+// an interruption leaves none without its changes.
+func (a *Archive) deleteExpiredFiles(ctx context.Context, oldest time.Time) error {
+	fulls, err := a.listFiles(ctx, fullDirectory, "")
+	fulls = slices.DeleteFunc(fulls, func(f file) bool { return f.finishedAt.After(oldest) })
+	if err != nil || len(fulls) == 0 {
+		return err
+	}
+	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory} {
+		end := fulls[len(fulls)-1].finishedAt
+		if directory == functionsDirectory { // as in readFunctions
+			end = fulls[len(fulls)-1].startedAt
+		}
+		files, err := a.listFiles(ctx, directory, "")
+		for i := 0; err == nil && i < len(files) && files[i].cursor <= fulls[len(fulls)-1].cursor; i++ {
+			if files[i].finishedAt.Before(end) {
+				err = a.Store.Delete(ctx, files[i].getName())
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
