@@ -63,7 +63,12 @@ func Export(ctx context.Context, connected *session.Session, options ExportOptio
 				progress.Report(fmt.Sprintf("the export is incomplete: it lacks the objects of %d of %d shards, which have no leader: %v",
 					len(skipped), taken.CountShards(), skipped))
 			}
-			return readCapturedShards(ctx, taken, progress, func(_ int, objects []*wire.SnapshotObject) error { return visit(objects) })
+			err := readCapturedShards(ctx, taken, progress, func(_ int, objects []*wire.SnapshotObject) error { return visit(objects) })
+			if damaged := taken.ListDamagedShards(); err == nil && len(damaged) > 0 {
+				progress.Report(fmt.Sprintf("the export is incomplete: it lacks some or all objects of %d of %d shards, whose leaders have damaged data: %v",
+					len(damaged), taken.CountShards(), damaged))
+			}
+			return err
 		})
 	})
 }

@@ -49,3 +49,13 @@ func (s *Snapshot) ListSkippedShards() (shards []int) {
 	}
 	return shards
 }
+
+// ListDamagedShards returns the shards that ReadShard has read only in part, because of Config.SkipsUnavailableShards.
+func (s *Snapshot) ListDamagedShards() (shards []int) {
+	for shard := range s.pins {
+		if s.pins[shard].isDamaged {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}

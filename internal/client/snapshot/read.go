@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +24,17 @@ func (s *Snapshot) ReadShard(ctx context.Context, shard int, visit func(*wire.Sn
 	if s.pins[shard].server == 0 { // it was skipped
 		return nil
 	}
+	err := s.readPinnedShard(ctx, shard, visit)
+	if errors.Is(err, errDamaged) {
+		s.pins[shard].isDamaged, err = true, nil
+	}
+	if err == nil {
+		s.releaseShard(ctx, shard)
+	}
+	return err
+}
+
+func (s *Snapshot) readPinnedShard(ctx context.Context, shard int, visit func(*wire.SnapshotObject) error) error {
 	changes, err := s.readChanges(ctx, shard)
 	if err != nil {
 		return err
@@ -52,7 +64,6 @@ func (s *Snapshot) ReadShard(ctx context.Context, shard int, visit func(*wire.Sn
 			return err
 		}
 	}
-	s.releaseShard(ctx, shard)
 	return nil
 }
 

@@ -30,6 +30,8 @@ const (
 // ErrInterrupted is wrapped by the errors after which a new snapshot may succeed.
 var ErrInterrupted = errors.New("the snapshot was interrupted")
 
+var errDamaged = errors.New(wire.PinDamagedMessage)
+
 // Config configures a Snapshot.
 type Config struct {
 	Runtime txn.Runtime
@@ -39,7 +41,7 @@ type Config struct {
 	// ForwardedTo are valid.
 	ListsLocations bool
 	// SkipsUnavailableShards omits the shards without a leader. They rule a barrier out, so each other shard is read
-	// at an instant of its own, and the result is not a state of the cluster.
+	// at an instant of its own, and the result is not a state of the cluster. A damaged shard is read up to the damage.
 	SkipsUnavailableShards bool
 	// ForEach calls visit for each index below count, possibly concurrently, and returns the first error.
 	ForEach func(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error
@@ -63,6 +65,7 @@ type pin struct {
 	highestCommitTime committime.Time // of the pinned items
 	hasChanges        bool
 	isReleased        bool
+	isDamaged         bool
 }
 
 // New returns a snapshot that is still to be captured. The caller calls Release in the end.
@@ -172,6 +175,9 @@ func (s *Snapshot) runStep(ctx context.Context, shard int, step wire.SnapshotSte
 		failure := response.GetFailure()
 		if failure == nil {
 			failure = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: err.Error()}
+		}
+		if s.config.SkipsUnavailableShards && failure.Message == wire.PinDamagedMessage {
+			return nil, errDamaged
 		}
 		switch failure.Code {
 		case wire.Code_CODE_RETRY, wire.Code_CODE_OVERLOADED, wire.Code_CODE_NOT_FOUND:

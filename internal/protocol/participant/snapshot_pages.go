@@ -10,7 +10,7 @@ import (
 // snapshotPageBytes bounds a response, apart from its last item. Pages share links with replication.
 const snapshotPageBytes = 256 << 10
 
-var pinDamaged = &wire.Failure{Code: wire.Code_CODE_NOT_FOUND, Message: "the pinned replica is damaged"}
+var pinDamaged = &wire.Failure{Code: wire.Code_CODE_NOT_FOUND, Message: wire.PinDamagedMessage}
 
 // pageReader reads one space of a pin, off the event loop. Its cursor only moves forward, so it keeps
 // the last page for a request that is repeated.
