@@ -14,7 +14,9 @@ const attemptPattern = /^([0-9a-f]{1,16})-([0-9a-f]{16})\.([0-9a-f]{16})\.([\w-]
 export function formatAttempt(clusterId: bigint, commit: Commit): string {
   const participants = new BinaryWriter();
   const shards = commit.parts.map((part) => part.shard);
-  for (const shard of new Set([commit.retainingShard ?? shards[0]!, ...shards])) participants.uint32(shard);
+  const retainingShard = commit.retainingShard ?? shards[0]!;
+  // The retaining shard comes first, and Go clients of release 141b739 require ascending shards. Resolve can do without the lower ones.
+  for (const shard of [retainingShard, ...shards.filter((other) => other > retainingShard)]) participants.uint32(shard);
   const pad = (value: bigint) => value.toString(16).padStart(16, "0");
   return `${commit.attemptTime.toString(16)}-${pad(commit.attemptNonce)}.${pad(clusterId)}.${base64Encode(participants.finish(), "url")}`;
 }

@@ -114,6 +114,11 @@ export class Connection {
   /** Sends request once, and updates cache with the response. It rejects with connectionLostSignal if the connection ends first. */
   call(request: wire.Request, cache = this.cache): Promise<wire.Response> {
     if (this.isClosed) return Promise.reject(connectionLostSignal);
+    if (request.operation.case === "commit" && request.operation.value.groupChanges.length > 0 && this.welcome.binaryVersion < 2) {
+      // That server would commit without the groups.
+      const message = "objects cannot have groups until every server has been upgraded";
+      return Promise.resolve(create(wire.ResponseSchema, { failure: { code: wire.Code.UNAVAILABLE, message } }));
+    }
     request.id = ++this.#lastId;
     const { highest } = this.clientTime;
     const startsLiveQuery = request.operation.case === "watch" && request.operation.value.query !== undefined;

@@ -3,8 +3,10 @@ package bulk
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -14,7 +16,8 @@ const retryTimeout = 2 * time.Minute
 func Retry(action func() error) error {
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(rand.N(100 * time.Millisecond)) {
 		err := action()
-		if (!errors.Is(err, txn.ErrOverloaded) && !errors.Is(err, txn.ErrUnavailable)) || time.Now().After(deadline) {
+		isTransient := errors.Is(err, txn.ErrOverloaded) || errors.Is(err, txn.ErrUnavailable) && !strings.Contains(err.Error(), wire.GroupRefusalMessage)
+		if !isTransient || time.Now().After(deadline) {
 			return err
 		}
 	}

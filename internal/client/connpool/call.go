@@ -32,6 +32,9 @@ func (c *Connection) CallRaw(ctx context.Context, request *wire.Request) (*wire.
 }
 
 func (c *Connection) call(ctx context.Context, request *wire.Request, buffer *txn.ResponseBuffer) (response *wire.Response, sent bool, err error) {
+	if c.binaryVersion < wire.Version2 && len(request.GetCommit().GetGroupChanges()) > 0 { // that server would commit without them
+		return wire.NewGroupRefusal(), false, nil
+	}
 	started, err := c.startCall(request, buffer)
 	if err != nil {
 		return nil, false, err

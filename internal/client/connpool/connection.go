@@ -30,6 +30,7 @@ type Connection struct {
 	sessionServer      txn.SessionServer
 	server             uint32 // its ID, or 0 if the server does not tell
 	ancestorClusterIDs []uint64
+	binaryVersion      wire.ClusterVersion // 0 if the server does not tell
 
 	// Guarded by pool.mutex, which is locked before mutex.
 	state     connectionState
@@ -77,6 +78,7 @@ func (c *Connection) HandleWelcome(welcome *wire.Welcome, duration time.Duration
 		return
 	}
 	c.state, c.server, c.ancestorClusterIDs = stateOpen, welcome.Server, welcome.AncestorClusterIds
+	c.binaryVersion = welcome.BinaryVersion
 	cacheBytes := p.config.CacheBytes
 	if c.IsDirect() {
 		cacheBytes = 0

@@ -136,7 +136,7 @@ func (h *Frontend) listPlanningReads(commit *wire.Commit) (reads []*wire.Read) {
 // readForPlan fills plan.Items in as many rounds as the size of responses requires, and then applies plan.
 func (h *Frontend) readForPlan(op operation, plan *relocation.Plan, reads []*wire.Read, movedBytes uint64) {
 	if !h.process.Layout.HasVersion(wire.Version2) {
-		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "objects cannot have groups until every server has been upgraded")})
+		h.finish(op, wire.NewGroupRefusal())
 		return
 	}
 	var calls []call
