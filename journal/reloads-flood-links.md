@@ -16,6 +16,8 @@ A leader counts its large responses to each server until that server has echoed 
 (`participant/response_window.go`). This covers every scan, large read, traversal and view, not only watches. A scan's size is known only afterwards, so
 a running one counts as much as the previous page, and at least 256 KiB. After small pages, up to 32 large ones can therefore be in transit once.
 
+A live query's pages had the same fault, and have a window of 4 MiB (`link/window.go`).
+
 A prefix counts as 16 keys, and a slot lasts up to 5 s while its client has a load in progress. So waiting loads do not use up the server's request budget.
 
 A limit on scans in flight at the session server was rejected: it cannot tell a page of 1 MB from one of a query's 1,024 small parts.
@@ -24,4 +26,4 @@ The cost is that large responses from one server to another get at most 8 MiB pe
 
 ## Tests
 
-The simulator's `TestLargeResponsesDoNotFloodALink` saw 63 MB in transit without the limit. `TestPrefixLoadsKeepTheirSlotsWhileTheirScansWait` is in `internal/protocol/watch`.
+The simulator's `TestLargeResponsesDoNotFloodALink` covers prefixes, keys and live queries; 60 watchers had 63 MB in transit without the limit. `TestPrefixLoadsKeepTheirSlotsWhileTheirScansWait` is in `internal/protocol/watch`.

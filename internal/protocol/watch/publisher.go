@@ -46,6 +46,7 @@ type stream struct {
 	pushBytes int
 	isUrgent  bool
 	lastMatch *wire.WatchChange
+	answers   link.Window
 }
 
 // publishedShard has the subscriptions of a shard under one leadership.
@@ -97,7 +98,7 @@ func (p *Publisher) HandleBatch(from uint32, batch *wire.PeerBatch) {
 		s := p.findStream(from)
 		if subscription.OpensStream {
 			p.removeStream(s)
-			s = &stream{id: subscription.Stream, server: from}
+			s = &stream{id: subscription.Stream, server: from, answers: link.Window{Server: from}}
 			p.streams = append(p.streams, s)
 		}
 		switch isKnown := s != nil && s.id == subscription.Stream; {

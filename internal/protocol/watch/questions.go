@@ -23,6 +23,8 @@ const (
 	// A publisher starts no answer once those of one tick have cost maxAnswerCost. An answer costs its size in bytes.
 	maxAnswerCost   = 1 << 20
 	storageReadCost = 8 << 10
+	// maxUnreceivedAnswerBytes bounds the answers on their way to one session server, apart from the last.
+	maxUnreceivedAnswerBytes = 4 << 20
 )
 
 // question is a request for the state of a subscribed key.
@@ -105,6 +107,9 @@ func (p *Publisher) answerQuestion(number uint32, shard *publishedShard, q *ques
 	if !shard.isOpen(q) || q.isLoading || p.shards[number] != shard || !p.leaders.IsServing(number) {
 		return
 	}
+	if p.links.IsWindowFull(&q.stream.answers, maxUnreceivedAnswerBytes) {
+		return
+	}
 	var answer *wire.WatchChange
 	answer, q.isLoading = p.leaders.ReadWatchedKey(number, q.key, q.detail, func(err error) {
 		if q.isLoading = false; err == nil { // otherwise the next tick tries again
@@ -121,7 +126,9 @@ func (p *Publisher) answerQuestion(number uint32, shard *publishedShard, q *ques
 		answer = p.history.rewindPage(number, answer, q.cut, p.leaders.GetInheritedTime(number))
 	}
 	answer.AnsweredSequence = q.sequence
-	p.answerCost += measureChange(answer)
+	answerBytes := measureChange(answer)
+	p.answerCost += answerBytes
+	p.links.RecordSent(&q.stream.answers, answerBytes)
 	q.isDone, q.stream.isUrgent = true, true
 	p.appendChange(q.stream, answer)
 }
