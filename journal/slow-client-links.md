@@ -10,4 +10,4 @@
 - **A second fault** showed once the first was fixed: 3 of 32 concurrent views of 16 MB still failed on a busy machine. After one change of server, the whole duration of the repeated request counted
   towards the 4 s that a transaction waits for servers. Time in which large responses arrive no longer counts.
 - **Cost.** Up to 40 empty batches a second during an upload, and deferred reads run again. TLS shows progress only per record of 16 KiB, so below about 0.5 Mbit/s the Go client may still change servers.
-- **Tests.** `TestResponseThatArrivesSlowlyIsNoSilence`, `TestSlowResponseAroundAFailoverIsNoOutage`, `TestServerAnswersWhileAFrameIsArriving`, `TestReadsThatExceedTheOutputQueueAreDeferred`, `TestFrameTimeoutIsALowestRate` and `faults.test.ts`.
+- **Tests.** `TestResponseThatArrivesSlowlyIsNoSilence`, `TestSlowResponseAroundAFailoverIsNoOutage`, `TestServerAnswersWhileAFrameIsArriving`, `TestReadsThatExceedTheOutputQueueAreDeferred`, `TestFrameTimeoutIsALowestRate`, `faults.test.ts` and `scripted.test.ts`.

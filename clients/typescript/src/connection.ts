@@ -40,6 +40,8 @@ export class Connection {
   readonly batchListeners = new Set<(batch: wire.ResponseBatch) => void>();
   /** Called repeatedly while calls are pending and a ping is unanswered. */
   onLate: ((delayMs: number) => void) | undefined;
+  /** Called for each chunk of a large response. */
+  onDownload: (() => void) | undefined;
   isClosed = false;
   /** The highest commit time in any response to the client, which all its connections share (H3). */
   clientTime = { highest: 0n };
@@ -193,6 +195,7 @@ export class Connection {
   #receive(data: ArrayBuffer | string): void {
     if (this.isClosed) return;
     this.#ping = undefined; // its answer may wait behind a long download
+    if (this.#chunks.isReceivingLargeResponse) this.onDownload?.();
     let batch: wire.ResponseBatch;
     try {
       const message = this.#chunks.add(data);

@@ -23,10 +23,16 @@ export function* encodeFrames(encodedRequests: Uint8Array[], batch: RequestBatch
   yield writer.raw(toBinary(RequestBatchSchema, batch)).finish();
 }
 
+const largeResponseBytes = 256 << 10;
+
 /** Joins the chunks of a large response, which follow a text message with its length. */
 export class ChunkAssembler {
   #message: Uint8Array | undefined;
   #byteCount = 0;
+
+  get isReceivingLargeResponse(): boolean {
+    return (this.#message?.length ?? 0) >= largeResponseBytes;
+  }
 
   /** Takes each WebSocket message, and returns the response that it completes. */
   add(data: ArrayBuffer | string): Uint8Array | undefined {

@@ -12,12 +12,20 @@ export class Outage {
   #totalMs = 0;
   #countedUntilMs = 0;
 
-  constructor(readonly limitMs: number) {}
+  constructor(
+    readonly limitMs: number,
+    readonly link: { readonly downloadedAtMs: number },
+  ) {}
+
+  /** The time until the end of a download does not count, because the response may have waited behind that. */
+  #measureUncountedMs(startMs: number, nowMs = performance.now()): number {
+    return nowMs - Math.max(startMs, this.#countedUntilMs, this.link.downloadedAtMs);
+  }
 
   /** Counts the time from startMs until now, unless it has been counted. */
   record(startMs: number): void {
     const nowMs = performance.now();
-    this.#totalMs += nowMs - Math.max(startMs, this.#countedUntilMs);
+    this.#totalMs += this.#measureUncountedMs(startMs, nowMs);
     this.#countedUntilMs = nowMs;
     this.isOngoing = true;
   }
@@ -54,8 +62,14 @@ export class Outage {
   #raceLimit<T>(wait: Promise<T>): Promise<T> {
     return new Promise((resolve, reject) => {
       const fail = () => reject(new QGraphError("unavailable", `the transaction has waited ${this.limitMs} ms for servers or leaders`));
-      const timer = setTimeout(fail, this.limitMs - this.#totalMs);
-      if (this.#totalMs >= this.limitMs) fail();
+      const startMs = performance.now();
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      const checkLimit = () => {
+        const remainingMs = this.limitMs - this.#totalMs - this.#measureUncountedMs(startMs);
+        if (remainingMs > 0) timer = setTimeout(checkLimit, remainingMs);
+        else fail();
+      };
+      checkLimit();
       wait.then(resolve, reject).finally(() => clearTimeout(timer));
     });
   }

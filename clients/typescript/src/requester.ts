@@ -117,7 +117,7 @@ export class Requester {
     clusterId?: bigint,
   ) {
     this.#clusterId = clusterId;
-    this.outage = new Outage(router.outageLimitMs);
+    this.outage = new Outage(router.outageLimitMs, router);
   }
 
   /** Returns an open connection, within the outage limit. It fails if the client has moved to another cluster. */

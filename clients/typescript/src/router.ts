@@ -24,6 +24,8 @@ export class Router {
   readonly directRoutes = new DirectRoutes((url) => this.#dialDirect(url));
   /** Unset until a commit has met an index. */
   indexedPrefixes: IndexedPrefixes | undefined;
+  /** When a large response was last arriving. */
+  downloadedAtMs = 0;
   readonly #options: ClientOptions;
   readonly #seedUrls: string[];
   readonly #connections = new Set<Connection>(); // the session server and retired ones
@@ -113,6 +115,7 @@ export class Router {
     const connection = await Connection.open({ url }, await this.#getToken(), { ...this.#options, cacheBytes: 0 });
     this.#connections.add(connection);
     connection.clientTime = this.#clientTime;
+    connection.onDownload = () => (this.downloadedAtMs = performance.now());
     connection.closeListeners.add(() => this.#connections.delete(connection));
     connection.onLate = (delayMs) => {
       if (delayMs > connection.handshakeMs + directPingTimeoutMs) connection.close();
@@ -239,6 +242,7 @@ export class Router {
     this.#setDiscoveredUrls(connection, httpAddresses);
     this.#connections.add(connection);
     connection.clientTime = this.#clientTime;
+    connection.onDownload = () => (this.downloadedAtMs = performance.now());
     connection.onLate = (delayMs) => {
       if (connection === this.#sessionServer && delayMs > connection.handshakeMs) void this.#consultProbeServer(connection);
     };

@@ -2,9 +2,10 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { Client, type WatchOptions } from "@dalmoor-freight/qgraph";
-import { WebSocketServer } from "ws";
+import { type WebSocket, WebSocketServer } from "ws";
 import * as wire from "../dist/wire.js";
 import { waitUntil } from "./cluster.js";
 
@@ -12,14 +13,14 @@ type Batch = MessageInitShape<typeof wire.ResponseBatchSchema>;
 type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "failure" | "items" | "range">>;
 
 /** Starts a server with one shard. openSession is called for each connection, and returns what answers its requests. */
-async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void) => Answer) {
+async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void, socket: WebSocket) => Answer) {
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   await once(server, "listening");
   server.on("connection", async (socket) => {
     await once(socket, "message");
     socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1 })));
     const send = (batch: Batch) => socket.send(toBinary(wire.ResponseBatchSchema, create(wire.ResponseBatchSchema, batch)));
-    const answer = openSession(send);
+    const answer = openSession(send, socket);
     socket.on("message", (data: Buffer) => {
       send({ responses: fromBinary(wire.RequestBatchSchema, data).requests.map(({ id, operation }) => ({ id, ...answer(operation) })) });
     });
@@ -119,4 +120,25 @@ test("a client moves to a server that has joined after it connected", async (con
   first.stop();
   await waitUntil(() => !isConnected);
   assert((await client.view((tx) => tx.get("joined"))).exists);
+});
+
+test("a download after a failover may outlast the wait for servers", async (context) => {
+  const [chunkCount, chunkBytes] = [50, 16 << 10];
+  const items = [create(wire.ItemSchema, { key: "a", version: 1n, clock: new Uint8Array(chunkCount * chunkBytes) })];
+  let connectionCount = 0;
+  const { address } = await startServer(context, (_, socket) => {
+    const isFirst = ++connectionCount === 1;
+    const send = socket.send.bind(socket);
+    socket.send = async (message: Uint8Array) => {
+      if (isFirst) return socket.terminate();
+      if (message.length <= chunkBytes) return send(message);
+      socket.pause();
+      send(String(message.length));
+      for (let start = 0; start < message.length; start += chunkBytes) await sleep(100).then(() => send(message.subarray(start, start + chunkBytes)));
+      socket.resume();
+    };
+    return (operation) => (operation.case === "read" ? { items } : {});
+  });
+  const client = await connect(context, address, { pingTimeoutMs: 2000 });
+  assert((await client.view((tx) => tx.get("a"))).exists);
 });
