@@ -7,6 +7,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/advisory"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/readset"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
 // A longer queue would use up its leader's budget of waiting requests, which all other objects share.
@@ -57,7 +58,7 @@ func (l *leader) evaluateLock(r *request) {
 	reads := message.Part.GetReads()
 	for i, o := range r.lockOwner.Entries {
 		if i < len(reads) && reads[i].Counter == "" {
-			l.loadItem(r, o, "")
+			l.loadHeader(r, o)
 		} else {
 			l.loadItem(r, o, wire.LocationOnly)
 		}
@@ -75,6 +76,9 @@ func (l *leader) evaluateLock(r *request) {
 		}
 		if blocker := findUnreadableWriter(r.lockOwner.Entries, reads); blocker != nil {
 			l.waitFor(r, blocker)
+			return
+		}
+		if !l.loadChangedBodies(r, reads) {
 			return
 		}
 		response.Items = l.listChangedBodies(r.lockOwner.Entries, reads)
@@ -140,17 +144,35 @@ func findUnreadableWriter(objects []*object, reads []*wire.Read) *lockOwner {
 	return nil
 }
 
+func (l *leader) hasNewerBody(o *object, read *wire.Read) bool {
+	last, _ := o.FindLastWrite()
+	return read.Counter == "" && (!l.isReadCurrent(o, read) || last != nil && last.Owner.Version != read.Version)
+}
+
+// loadChangedBodies loads up to maxParallelLoads contents for listChangedBodies. It returns false if r has to wait for storage.
+func (l *leader) loadChangedBodies(r *request, reads []*wire.Read) bool {
+	for i := 0; i < len(reads) && r.loadedCount < maxParallelLoads; i++ {
+		if o := r.lockOwner.Entries[i]; !o.Data.isBodyKnown && l.hasNewerBody(o, reads[i]) {
+			l.load(r, o, storage.Bodies)
+			r.loadedCount++
+		}
+	}
+	return r.loadCount == 0
+}
+
 // listChangedBodies returns the newest copies of the bodies of reads that have other versions.
 func (l *leader) listChangedBodies(objects []*object, reads []*wire.Read) (items []*wire.Item) {
 	responseBytes := 0
 	for i, read := range reads {
 		o := objects[i]
-		last, _ := o.FindLastWrite()
-		if read.Counter != "" || l.isReadCurrent(o, read) && (last == nil || last.Owner.Version == read.Version) {
+		if !l.hasNewerBody(o, read) {
 			continue
 		}
 		if read.Version != 0 && l.advisoryLocks.IsExclusive(o.Key) {
 			l.recordConflict(o.Key)
+		}
+		if !o.Data.isBodyKnown { // it is past those that loadChangedBodies loads
+			break
 		}
 		item := l.buildItem(o, "", 0)
 		l.showPreparedWrite(o, item)

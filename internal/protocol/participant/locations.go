@@ -25,8 +25,10 @@ func (l *leader) loadItem(r *request, o *object, counter string) {
 	if counter != "" && counter != wire.LocationOnly {
 		l.load(r, o, storage.Counters)
 	}
-	if counter == "" || counter == wire.WholeObject || l.mayHaveMoved(o) {
+	if counter == "" || counter == wire.WholeObject {
 		l.load(r, o, storage.Bodies)
+	} else if l.mayHaveMoved(o) {
+		l.loadHeader(r, o)
 	}
 }
 

@@ -24,6 +24,7 @@ type objectState struct {
 	// loggedCounters also has the adds of unchosen votes that are their own decision. Later entries build on it.
 	loggedCounters   []*wire.Counter
 	isBodyKnown      bool
+	isHeaderKnown    bool // unless isBodyKnown, body then lacks only its content
 	areCountersKnown bool
 }
 
@@ -40,8 +41,20 @@ func (l *leader) load(r *request, o *object, family storage.ColumnFamily) {
 	if family == storage.Bodies && o.Data.isBodyKnown || family == storage.Counters && o.Data.areCountersKnown {
 		return
 	}
-	if value, isCached := l.partition.Get(family, o.Key); isCached || family == storage.Counters && !l.mayHaveCounters {
+	l.loadValue(r, o, family, false)
+}
+
+func (r *request) takeValue(o *object, family storage.ColumnFamily, value []byte, needsOnlyHeader bool) {
+	if needsOnlyHeader {
+		o.Data.setLoadedHeader(r, value)
+	} else {
 		o.Data.setLoaded(family, value)
+	}
+}
+
+func (l *leader) loadValue(r *request, o *object, family storage.ColumnFamily, needsOnlyHeader bool) {
+	if value, isCached := l.partition.Get(family, o.Key); isCached || family == storage.Counters && !l.mayHaveCounters {
+		r.takeValue(o, family, value, needsOnlyHeader)
 		return
 	}
 	l.executor.Process.Counters.StorageReads++
@@ -51,7 +64,7 @@ func (l *leader) load(r *request, o *object, family storage.ColumnFamily) {
 			return
 		}
 		if err == nil {
-			o.Data.setLoaded(family, value)
+			r.takeValue(o, family, value, needsOnlyHeader)
 		} else {
 			l.refuse(r, l.buildDamageFailure())
 		}

@@ -111,16 +111,20 @@ func (l *leader) hasRecord(id wire.AttemptID) bool {
 func (l *leader) loadPart(r *request, part *wire.Part) {
 	reads, writes, adds := r.lockOwner.SplitEntries(part)
 	for i, o := range reads {
-		l.loadItem(r, o, part.Reads[i].Counter)
+		l.loadVersion(r, o, part.Reads[i].Counter)
 	}
 	for i, o := range writes {
 		l.executor.usage.Prefetch(o.KeyHash)
-		if part.Writes[i].Relocation == nil && (l.mayHaveMoved(o) || l.needsEntryCheck(o.Key)) {
+		switch {
+		case part.Writes[i].Relocation != nil:
+		case l.needsEntryCheck(o.Key):
 			l.load(r, o, storage.Bodies)
+		case l.mayHaveMoved(o):
+			l.loadHeader(r, o)
 		}
 	}
 	for _, o := range adds {
-		l.load(r, o, storage.Bodies)
+		l.loadHeader(r, o)
 	}
 }
 

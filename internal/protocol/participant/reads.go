@@ -151,7 +151,7 @@ func (l *leader) buildItems(r *request) (items []*wire.Item, redirects []*wire.R
 func (l *leader) evaluateValidation(r *request) {
 	part := r.message.Validate
 	for i, o := range r.lockOwner.Entries {
-		l.loadItem(r, o, part.Reads[i].Counter)
+		l.loadVersion(r, o, part.Reads[i].Counter)
 	}
 	if r.loadCount > 0 {
 		return

@@ -25,6 +25,7 @@ type request struct {
 	deadline                 time.Duration
 	loadCount                int
 	loadedCount, loadedBytes int // see loadItems
+	unneededBytes            int // see maxUnneededBytes
 	arrivedAt                time.Duration
 	lock                     *advisoryLock // that message asks for, or nil
 	view                     *viewState    // or nil

@@ -103,7 +103,7 @@ func (l *leader) validateReads(r *request, part *wire.Part) *wire.Failure {
 		}
 		// A copy that is about to be overwritten would only doom the rerun.
 		isAboutToChange := o.FindFirstWriter() != nil || r.prepare != nil && l.hasIntent(o.KeyHash)
-		if budget -= o.Data.body.countBytes(); budget >= 0 && (!isAboutToChange || l.isHot(o.Key)) {
+		if budget -= o.Data.body.countBytes(); budget >= 0 && o.Data.isBodyKnown && (!isAboutToChange || l.isHot(o.Key)) {
 			failure.Items = append(failure.Items, l.buildItem(o, "", sessionServer))
 			if r.prepare != nil { // the copy replaces the rerun's read
 				l.executor.intents.RecordRead(o.KeyHash, l.executor.Process.Now)

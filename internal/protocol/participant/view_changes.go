@@ -83,7 +83,7 @@ func (l *leader) compareAddedReads(r *request) bool {
 	}
 	reads := r.message.View.Added.GetReads()
 	for index, o := range r.lockOwner.Entries {
-		l.loadItem(r, o, reads[index].Counter)
+		l.loadVersion(r, o, reads[index].Counter)
 	}
 	if r.loadCount > 0 {
 		return false
