@@ -116,6 +116,7 @@ func (i *instance) startSync() {
 func (i *instance) runTick() {
 	i.checkFunctionHealth()
 	i.node.SetWallTime(time.Now())
+	i.node.SetReadDelay(i.store.MeasureReadDelay(i.getMonotonicTime()))
 	i.node.Tick()
 	i.logHealth()
 	i.logWriter.maintainIdleLog()

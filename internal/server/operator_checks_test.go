@@ -15,7 +15,14 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/server"
 )
 
-func TestHealthCheckWaitsForAShardThatTheLayoutMovesAway(t *testing.T) {
+func sendAdminRequest(t *testing.T, request *wire.AdminRequest, receivers ...*testServer) {
+	for _, next := range receivers {
+		waitUntil(t, func() error { _, err := next.callAdmin(t, request); return err })
+	}
+}
+
+// startTwoShardCluster puts shard 0 on s1, s2 and s3, and shard 1 on s2, s4 and s5.
+func startTwoShardCluster(t *testing.T) []*testServer {
 	servers, addresses := startServers(t, 5, server.Config{})
 	var infos []*wire.ServerInfo
 	for index, next := range servers {
@@ -24,16 +31,33 @@ func TestHealthCheckWaitsForAShardThatTheLayoutMovesAway(t *testing.T) {
 	layout, err := placement.NewLayout(7, infos, 2, 1)
 	requireSuccess(t, err)
 	layout.Shards = []*wire.ReplicaSet{{Servers: []uint32{1, 2, 3}}, {Servers: []uint32{2, 4, 5}}}
-	sendRequest := func(request *wire.AdminRequest, receivers ...*testServer) {
-		for _, next := range receivers {
-			waitUntil(t, func() error { _, err := next.callAdmin(t, request); return err })
-		}
-	}
-	sendRequest(&wire.AdminRequest{Init: layout}, servers...)
-	sendRequest(&wire.AdminRequest{MergeLayout: layout}, servers...)
+	sendAdminRequest(t, &wire.AdminRequest{Init: layout}, servers...)
+	sendAdminRequest(t, &wire.AdminRequest{MergeLayout: layout}, servers...)
 	for _, next := range servers[:3] {
 		next.waitUntilReady(t)
 	}
+	return servers
+}
+
+func TestHealthCheckWaitsForTheLeaderOfAForeignShard(t *testing.T) {
+	servers := startTwoShardCluster(t)
+	emptied := servers[2]
+	for _, next := range []*testServer{servers[3], servers[4], emptied} {
+		next.waitUntilReady(t)
+	}
+	for _, next := range []*testServer{servers[3], servers[4], emptied} {
+		next.stop()
+	}
+	emptied.disk = vfs.NewCrashableMem()
+	emptied.start(t)
+	waitForPage(t, emptied.config.HTTPAddress, "/healthz", "not ready: the server has not reached the leaders of 1 shards")
+	servers[3].start(t)
+	servers[4].start(t)
+	emptied.waitUntilReady(t)
+}
+
+func TestHealthCheckWaitsForAShardThatTheLayoutMovesAway(t *testing.T) {
+	servers := startTwoShardCluster(t)
 
 	// Without s1, shard 0 has no quorum, so it can neither move nor give the emptied s3 a replica.
 	first, departing := servers[0], servers[2]
@@ -46,7 +70,7 @@ func TestHealthCheckWaitsForAShardThatTheLayoutMovesAway(t *testing.T) {
 	moved.Shards = []*wire.ReplicaSet{{Servers: []uint32{1, 2, 4}}, {Servers: []uint32{2, 4, 5}}}
 	departing.disk = vfs.NewCrashableMem()
 	departing.start(t)
-	sendRequest(&wire.AdminRequest{MergeLayout: moved}, servers[1:]...)
+	sendAdminRequest(t, &wire.AdminRequest{MergeLayout: moved}, servers[1:]...)
 	waitForPage(t, departing.config.HTTPAddress, "/readyz", "ready")
 	waitForPage(t, departing.config.HTTPAddress, "/healthz", "not ready: the server does not vote yet in shard 0")
 	first.start(t)

@@ -247,10 +247,8 @@ func (c *Cache) HasChanges() bool { return c.dirtyBytes.Load() > 0 }
 // GetDirtyBytes returns the size of the changes that no checkpoint has frozen.
 func (c *Cache) GetDirtyBytes() int { return int(c.dirtyBytes.Load()) }
 
-// IsFull reports whether writers should pause until the checkpoint in progress ends.
-func (c *Cache) IsFull() bool {
-	return c.frozenBytes > 0 && c.dirtyBytes.Load()+c.frozenBytes > c.limitBytes
-}
+// IsFull reports whether the changes that the Store lacks exceed the cache's limit.
+func (c *Cache) IsFull() bool { return c.dirtyBytes.Load()+c.frozenBytes > c.limitBytes }
 
 // Freeze starts a checkpoint of all changes so far, in time proportional to the partition count.
 // The result lists them as sorted mutations and may run on any goroutine. One checkpoint runs at a time.

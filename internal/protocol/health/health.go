@@ -16,12 +16,23 @@ const (
 	syncDivisor = 8
 	// The tick lag is a mean over tickLagMemory.
 	tickLagMemory = 2 * time.Second
+	// A read of the disk counts once it has taken readDelayMargin, and a storage that is too full to take writes after
+	// fullDurationMargin. Checkpoints under heavy writes fill it for a shorter time.
+	readDelayMargin    = 400 * time.Millisecond
+	fullDurationMargin = 3 * time.Second
 )
 
 // ComputeScore returns the delay that a server adds to the work that it leads or coordinates.
-// nearestRoundTrip is that to its nearest replication peer, and tickLag a result of SmoothTickLag.
-func ComputeScore(nearestRoundTrip, syncLatency, tickLag time.Duration) time.Duration {
-	return nearestRoundTrip + syncLatency/syncDivisor + tickLag
+// nearestRoundTrip is that to its nearest replication peer, and localDelay the sum of the results of SmoothTickLag
+// and ComputeStorageDelay.
+func ComputeScore(nearestRoundTrip, syncLatency, localDelay time.Duration) time.Duration {
+	return nearestRoundTrip + syncLatency/syncDivisor + localDelay
+}
+
+// ComputeStorageDelay returns the part of the score that is due to the object store. Its oldest running read has
+// taken readDelay, and it has refused writes for fullDuration.
+func ComputeStorageDelay(readDelay, fullDuration time.Duration) time.Duration {
+	return max(readDelay-readDelayMargin, fullDuration-fullDurationMargin, 0)
 }
 
 // IsOutlier reports whether delay is far above baselineDelay.

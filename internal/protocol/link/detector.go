@@ -59,7 +59,7 @@ func (t *Table) recordPing(l *link, batch *wire.PeerBatch) {
 	}
 	batch.NearestRoundTripUs = uint32(t.nearestRoundTrip.Microseconds())
 	batch.SyncLatencyMs = uint32(t.process.RecentSyncLatency.Milliseconds())
-	batch.TickLagMs = uint32(t.tickLag.Milliseconds())
+	batch.TickLagMs = uint32(t.getLocalDelay().Milliseconds())
 }
 
 func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {

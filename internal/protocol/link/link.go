@@ -75,6 +75,7 @@ type Table struct {
 	peerScores          []time.Duration
 	unresponsiveServers []uint32
 	tickLag             time.Duration // smoothed
+	storageDelay        time.Duration
 }
 
 // NewTable returns the links of a process.

@@ -39,5 +39,10 @@ func (t *Table) IsIsolated() bool { return t.isIsolated }
 // GetHealthScores returns the score of this server, whose current sync has taken syncDelay so far, and those
 // of its live replication peers. The caller may reorder peerScores, which is valid until the next tick.
 func (t *Table) GetHealthScores(syncDelay time.Duration) (score time.Duration, peerScores []time.Duration) {
-	return health.ComputeScore(t.nearestRoundTrip, syncDelay, t.tickLag), t.peerScores
+	return health.ComputeScore(t.nearestRoundTrip, syncDelay, t.getLocalDelay()), t.peerScores
 }
+
+// SetStorageDelay sets the result of health.ComputeStorageDelay.
+func (t *Table) SetStorageDelay(delay time.Duration) { t.storageDelay = delay }
+
+func (t *Table) getLocalDelay() time.Duration { return t.tickLag + t.storageDelay }

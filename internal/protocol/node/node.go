@@ -247,7 +247,10 @@ func (n *replicaOwner) DeleteData(replica *paxos.Replica) {
 	(*Node)(n).replaceData(n.replicas[replica.GetShard()], nil, n.process.DrawID())
 }
 
-func (n *replicaOwner) IsStorageFull() bool { return n.cache.IsFull() || n.changes.IsFull() }
+// IsStorageFull makes writers wait for the checkpoint in progress, even if that has frozen no item: it delays the next.
+func (n *replicaOwner) IsStorageFull() bool {
+	return n.isCheckpointing && n.cache.IsFull() || n.changes.IsFull()
+}
 
 func (n *replicaOwner) FindLeader(shard uint32) uint32 { return n.routes.FindLeader(shard) }
 

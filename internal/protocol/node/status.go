@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +19,12 @@ const UnjoinedShardsGauge = "unjoined_shards"
 type fitness struct {
 	isDegradedByRequest bool
 	health              health.Tracker
+	readDelay           time.Duration
+	storageFullSince    time.Duration // 0 while the storage takes writes
 }
+
+// SetReadDelay reports how long the oldest running read of the Store's disk has taken.
+func (n *Node) SetReadDelay(delay time.Duration) { n.readDelay = delay }
 
 // SetDegraded makes the server hand over all leadership and take none, or ends that.
 func (n *Node) SetDegraded(isDegraded bool) {
@@ -46,7 +52,18 @@ func (n *Node) IsCatchingUp() bool { return n.links.IsCatchingUp(n.process.Serve
 // IsUnhealthySessionServer reports whether clients are better served by another server.
 func (n *Node) IsUnhealthySessionServer() bool { return n.links.IsIsolated() || n.health.IsSlow() }
 
+// measureFullDuration returns for how long the storage has refused writes.
+func (n *Node) measureFullDuration() time.Duration {
+	if !(*replicaOwner)(n).IsStorageFull() {
+		n.storageFullSince = 0
+		return 0
+	}
+	n.storageFullSince = cmp.Or(n.storageFullSince, n.process.Now)
+	return n.process.Now - n.storageFullSince
+}
+
 func (n *Node) checkHealth() {
+	n.links.SetStorageDelay(health.ComputeStorageDelay(n.readDelay, n.measureFullDuration()))
 	n.process.RecentSyncLatency = max(n.paxos.EstimateSyncLatency(), n.paxos.GetSyncDelay())
 	score, peerScores := n.links.GetHealthScores(n.paxos.GetSyncDelay())
 	n.health.Update(n.process.Now, score, peerScores)

@@ -22,7 +22,10 @@ const tableSuffix = ".sst"
 // checksumFS verifies the large blocks of tables before Pebble does. On a mismatch, Pebble searches for
 // a flipped bit by checksumming the block up to 327,680 times, which takes minutes for a large value.
 // It also reports an unreadable sector or a missing end of a table as corruption.
-type checksumFS struct{ vfs.FS }
+type checksumFS struct {
+	vfs.FS
+	reads *readMonitor
+}
 
 func (fs checksumFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
@@ -32,7 +35,7 @@ func (fs checksumFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil || !strings.HasSuffix(name, tableSuffix) {
 		return file, err
 	}
-	return &tableFile{File: file, path: name}, nil
+	return &tableFile{File: file, path: name, reads: fs.reads}, nil
 }
 
 func (fs checksumFS) Unwrap() vfs.FS { return fs.FS }
@@ -45,11 +48,14 @@ func (emptyFile) Read([]byte) (int, error) { return 0, io.EOF }
 
 type tableFile struct {
 	vfs.File
-	path string
+	path  string
+	reads *readMonitor
 }
 
 func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
+	runningCount := f.reads.startRead()
 	count, err := f.File.ReadAt(data, offset)
+	runningCount.Add(-1)
 	if errors.Is(err, syscall.EIO) {
 		return 0, &tableDamageError{f.path, fmt.Sprintf("input/output error in the %d bytes at offset %d", len(data), offset)}
 	}

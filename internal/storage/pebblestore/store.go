@@ -43,6 +43,7 @@ type Store struct {
 	options       Options
 	pebbleOptions *pebble.Options
 	failure       *failure
+	reads         readMonitor
 
 	writeMutex sync.Mutex // guards the ingest directory
 
@@ -86,7 +87,7 @@ func ComputeCacheBytes(memoryBytes int) int { return memoryBytes / 8 }
 func (s *Store) newPebbleOptions() *pebble.Options {
 	options := s.options
 	result := &pebble.Options{
-		FS:                 checksumFS{manifestCopyFS{options.FS}},
+		FS:                 checksumFS{manifestCopyFS{options.FS}, &s.reads},
 		ReadOnly:           options.IsReadOnly,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
