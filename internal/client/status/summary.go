@@ -48,6 +48,10 @@ func (r *Report) buildSummary() Summary {
 		summary.LastResort = "Only if a server can never be started again, even with an empty data directory, run `qgraph cluster forget ID`. " +
 			"That is final: the server can never return with its data."
 	}
+	if slices.ContainsFunc(r.Servers, func(server Server) bool { return server.IsForgetDeferred }) {
+		summary.LastResort = "A request to forget a server waits until most servers, and most replicas of each shard, run. " +
+			"If too many machines are gone for that, start each lost server on any machine, with its name, an empty data directory and `--join`."
+	}
 	return summary
 }
 
