@@ -18,3 +18,8 @@ deposed leader can have a long suffix that was never chosen. A request that cann
 
 **Tests.** `TestForgetNeedsAMajorityOfTheNewestConfiguration`, `TestForgetWaitsUntilMostReplicasOfEachShardAnswer`. Two older tests expected a request to take
 effect with a minority of a shard answering, and now expect it to wait.
+
+**A lost shard.** An independent test of this fix found that with three of a shard's machines gone for good, no request ever takes effect, so after a power cut the intact
+shards stay down. No rule can accept it: the servers that answer see the same as when two of the three disks are intact, which is the first case above. Empty servers
+under the lost names restart those shards from any machine, and destroy nothing. The command, the status and the runbook now say so
+(`TestEmptyServersOnOtherMachinesRestartTheIntactShards`).

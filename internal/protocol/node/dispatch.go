@@ -84,6 +84,13 @@ func (n *Node) handleRoutes(from uint32, batch *wire.PeerBatch) {
 	for _, announced := range batch.Routes {
 		n.routes.HandleRoute(from, announced)
 	}
+	// The sender has missed an announcement, and on an idle shard no other request would correct its route.
+	for _, election := range batch.Elections {
+		if election.Kind == wire.ElectionKind_ELECTION_KIND_POSITION_REQUEST && !n.IsLeader(election.Shard) {
+			reply := n.links.Send(from)
+			reply.Routes = append(reply.Routes, &wire.Route{Shard: election.Shard})
+		}
+	}
 	for _, queried := range batch.RouteQueries {
 		if n.IsLeader(queried) {
 			reply := n.links.Send(from)
