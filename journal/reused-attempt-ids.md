@@ -18,10 +18,12 @@ The first part alone was the first plan. It fails if the ID comes from a shard t
 the other commit can then have exactly the attempt's shards.
 
 A secret in the vote, the record and the attempt's text was rejected. It changes three formats, does nothing for released clients, and is as open to a holder of the text.
-What remains is that holder: the owner must not give the text to a client that it does not trust (docs/security.md).
+That holder is an open bug. If the owner gives the text to a faulty client, and the attempt has reached no shard, that client can still commit under its ID.
+A fix would store a hash of the principal with each vote and record, and put it in the text. That has not been built.
 
 There is no cost in speed or format. Some messages show only a prefix of the ID.
 
 ## Tests
 
 `reused_attempt_id.txt` in `internal/protocol/coordinator/testdata`, and `attempt_id_disclosure.txt` in `internal/protocol/participant/testdata`.
+The simulator's `TestHolderOfAnAttemptCannotCommitInItsName` is expected to fail.

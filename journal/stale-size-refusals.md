@@ -18,4 +18,4 @@ A commit that needs a measurement takes one more round trip, for the confirmatio
 
 ## Tests
 
-The simulator's `TestDeposedLeaderCausesNoRefusalForSize` and `TestRefusalForSizeWaitsForUndecidedWrites`. The refusal for index entries has no test of its own.
+The simulator's `TestDeposedLeaderCausesNoRefusalForSize`, `TestDeposedLeaderCausesNoRefusalForIndexEntries` and `TestRefusalForSizeWaitsForUndecidedWrites`.

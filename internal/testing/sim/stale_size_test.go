@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +55,42 @@ func applyToKeys(keys []string, operation func(tx *txn.Tx, key string) error) fu
 
 func addReference(tx *txn.Tx, key string) error { return tx.AddRef(key, txn.Ref{Label: "x", Key: "y"}) }
 
+// expectNoStaleRefusal empties the objects of keys, for which operation is too large, and then runs it on the deposed leader.
+func (s *simulation) expectNoStaleRefusal(t *testing.T, keys []string, operation func(*txn.Tx, string) error) {
+	if err := s.runTransaction(nil, time.Second, applyToKeys(keys, operation)); !errors.Is(err, txn.ErrTooLarge) {
+		t.Fatalf("got %v for the large objects, expected ErrTooLarge", err)
+	}
+	leader := s.waitForLeader(0)
+	leader.pause(time.Hour)
+	s.partitionServers(s.servers[:1], false, time.Hour)
+	shrink := applyToKeys(keys, func(tx *txn.Tx, key string) error { return tx.Put(key, nil) })
+	if err := s.runTransaction(s.servers[1:], livenessTimeout, shrink); err != nil {
+		t.Fatal(err)
+	}
+	leader.resume()
+	if err := s.runTransaction(s.servers[:1], time.Second, applyToKeys(keys, operation)); errors.Is(err, txn.ErrTooLarge) {
+		t.Errorf("got %v after a commit that has emptied the objects", err)
+	}
+}
+
+// Each entry has twice the key, so the entries of 6,000 references are within their limit of 16 MiB, and those of 9,000 are not.
+func TestDeposedLeaderCausesNoRefusalForIndexEntries(t *testing.T) {
+	s, key := startSingleLeaderCluster(t), "route/"+strings.Repeat("k", 1000)
+	definition := &wire.IndexDefinition{Name: "stops", Prefix: "route/", Fields: []string{"stop:ref"}}
+	(&indexAdministration{simulation: s, pageSize: 4}).runToCompletion("the build", &wire.IndexRequest{Create: definition})
+	var refs []txn.Ref
+	for index := range 9000 {
+		refs = append(refs, txn.Ref{Label: "stop", Key: fmt.Sprint(index)})
+	}
+	s.mustCommit(t, func(tx *txn.Tx) error { return tx.Put(key, nil, refs[:6000]...) })
+	s.expectNoStaleRefusal(t, []string{key}, func(tx *txn.Tx, key string) (err error) {
+		for _, ref := range refs[6000:] {
+			err = errors.Join(err, tx.AddRef(key, ref))
+		}
+		return err
+	})
+}
+
 func TestDeposedLeaderCausesNoRefusalForSize(t *testing.T) {
 	for name, operation := range map[string]func(*txn.Tx, string) error{
 		"measurement": addReference,
@@ -61,20 +98,7 @@ func TestDeposedLeaderCausesNoRefusalForSize(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, keys := startClusterWithLargeObjects(t, 0, 1)
-			if err := s.runTransaction(nil, time.Second, applyToKeys(keys, operation)); !errors.Is(err, txn.ErrTooLarge) {
-				t.Fatalf("got %v for the large objects, expected ErrTooLarge", err)
-			}
-			leader := s.waitForLeader(0)
-			leader.pause(time.Hour)
-			s.partitionServers(s.servers[:1], false, time.Hour)
-			shrink := applyToKeys(keys, func(tx *txn.Tx, key string) error { return tx.Put(key, nil) })
-			if err := s.runTransaction(s.servers[1:], livenessTimeout, shrink); err != nil {
-				t.Fatal(err)
-			}
-			leader.resume()
-			if err := s.runTransaction(s.servers[:1], time.Second, applyToKeys(keys, operation)); errors.Is(err, txn.ErrTooLarge) {
-				t.Errorf("got %v after a commit that has emptied the objects", err)
-			}
+			s.expectNoStaleRefusal(t, keys, operation)
 		})
 	}
 }
