@@ -148,6 +148,28 @@ func writeMessage(ctx context.Context, socket *websocket.Conn, message []byte, a
 	return err
 }
 
+// writeText sends one text message, and gives its reader transferTimeout for each streamChunkBytes.
+func writeText(ctx context.Context, socket *websocket.Conn, text []byte) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(transferTimeout, cancel)
+	defer timer.Stop()
+	if len(text) <= streamChunkBytes {
+		return socket.Write(ctx, websocket.MessageText, text)
+	}
+	writer, err := socket.Writer(ctx, websocket.MessageText)
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(text, streamChunkBytes) {
+		if _, err := writer.Write(chunk); err != nil {
+			return err
+		}
+		timer.Reset(transferTimeout)
+	}
+	return writer.Close()
+}
+
 // readMessage charges a message's bytes beyond unchargedMessageBytes until it is complete. confirmsProgress is for
 // the client protocol; see uploadReader.
 func (a *admission) readMessage(ctx context.Context, socket *websocket.Conn, confirmsProgress bool) ([]byte, error) {

@@ -177,11 +177,7 @@ func (g *Gateway) serveWatchGet(writer http.ResponseWriter, request *http.Reques
 func (g *Gateway) serveWatchSocket(writer http.ResponseWriter, request *http.Request) {
 	g.acceptSocket(writer, request, maxRequestBytes, func(ctx context.Context, socket *websocket.Conn, encoded []byte) {
 		ctx = socket.CloseRead(context.WithoutCancel(ctx)) // the socket outlives the gateway, for the last message
-		write := func(line []byte) error {
-			ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-			defer cancel()
-			return socket.Write(ctx, websocket.MessageText, line)
-		}
+		write := func(line []byte) error { return writeText(ctx, socket, line) }
 		_ = write(encodeFailure(g.streamJSON(ctx, request, encoded, write))) // fails only if the caller has gone
 		_ = socket.Close(websocket.StatusNormalClosure, "")                  // the last message has the reason
 	})
