@@ -100,7 +100,8 @@ func New(config Config) *Controller {
 	if config.Runtime == nil {
 		config.Runtime = systemRuntime{}
 	}
-	state := cmp.Or(config.ForgetState, &wire.ForgetState{})
+	state := cmp.Or(config.ForgetState, &wire.ForgetState{}).CloneVT()
+	state.Deferred = nil // the servers may have run while this one was down
 	return &Controller{Config: config, acceptor: forgetAcceptor{save: config.SaveForgetState, state: state}}
 }
 
@@ -123,8 +124,9 @@ func (c *Controller) GetStatus() *wire.RebalancingStatus {
 // server leads shard 0, rebalances the cluster. It returns when ctx ends.
 func (c *Controller) Run(ctx context.Context) {
 	wait := c.Runtime.StartTask(ctx, func(ctx context.Context) {
+		holders := requestHolders{}
 		for c.Runtime.Sleep(ctx, idleInterval); ctx.Err() == nil; c.Runtime.Sleep(ctx, idleInterval) {
-			c.resumeCollection(ctx)
+			c.resumeCollection(ctx, holders)
 		}
 	})
 	defer wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +22,8 @@ import (
 //
 // With no majority of the servers, another part of the cluster might be forgetting others. And a server that
 // does not answer might have lost its disk. The request is then deferred: the servers that answer store it, and
-// propose it again once enough servers answer.
+// propose it again once enough servers answer. The request is void once its server has run, which a holder can miss
+// while it is down, paused or partitioned. So a holder drops it when it restarts, and when another holder has.
 
 // maxForgetBackoff is the longest wait after a ballot that another proposer has preempted.
 const maxForgetBackoff = 200 * time.Millisecond
@@ -48,7 +50,7 @@ func (c *Controller) forgetServer(ctx context.Context, name string) (*wire.Layou
 
 // resumeCollection finishes a proposal that this server has accepted, if its proposer has not, and proposes
 // the deferred requests again.
-func (c *Controller) resumeCollection(ctx context.Context) {
+func (c *Controller) resumeCollection(ctx context.Context, holders requestHolders) {
 	ctx, cancel := c.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	state, proposer := c.acceptor.getState(), c.newForgetProposer()
@@ -57,14 +59,18 @@ func (c *Controller) resumeCollection(ctx context.Context) {
 		_ = proposer.runBallots(ctx, 0) // the next call tries again
 	}
 	for _, id := range state.Deferred {
-		if proposer.isStillDeferred(ctx, id) {
+		isStillDeferred := proposer.isStillDeferred(ctx, id)
+		err := holders.checkReports(id, proposer.survey.reports)
+		if err == nil && isStillDeferred {
 			continue
+		} else if err == nil {
+			err = proposer.runBallots(ctx, id)
 		}
-		err := proposer.runBallots(ctx, id)
 		if errors.Is(err, errDeferred) || errors.Is(err, ErrUnavailable) {
 			continue
 		}
-		if err != nil {
+		delete(holders, id)
+		if err != nil && !c.Node.GetLayout().IsForgotten(id) {
 			c.Logger.Warn("dropping a deferred request to forget a server", "error", err)
 		}
 		// After an error the request stays, and the next call drops it.
@@ -72,6 +78,24 @@ func (c *Controller) resumeCollection(ctx context.Context) {
 			state.Deferred = placement.Subtract(state.Deferred, []uint32{id})
 		})
 	}
+}
+
+// requestHolders has, by the server that a deferred request names, the servers that have reported that request.
+type requestHolders map[uint32][]uint32
+
+// checkReports records the holders of the request for target, and fails if an earlier one has dropped it.
+func (h requestHolders) checkReports(target uint32, reports map[uint32]*wire.AdminResponse) error {
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		state := reports[id].GetForgetState()
+		switch isHolder, wasHolder := slices.Contains(state.GetDeferred(), target), slices.Contains(h[target], id); {
+		case !isRunning(reports, id) || state == nil:
+		case isHolder && !wasHolder:
+			h[target] = append(h[target], id)
+		case wasHolder && !isHolder:
+			return fmt.Errorf("server %d has dropped the request for server %d, or has restarted", id, target)
+		}
+	}
+	return nil
 }
 
 // learnForgotten adds ids, which have been chosen, to the forgotten servers of the local layout.

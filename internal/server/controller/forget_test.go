@@ -1,8 +1,10 @@
 package controller
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,6 +90,57 @@ func TestForgetWaitsUntilMostReplicasOfEachShardAnswer(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if forgotten := f.GetLayout().Forgotten; !slices.Equal(forgotten, []uint32{7}) {
 			t.Fatalf("the forgotten servers are %v, expected 7", forgotten)
+		}
+	})
+}
+
+func TestRestartDropsADeferredForget(t *testing.T) {
+	restarted := New(Config{ForgetState: &wire.ForgetState{Promise: &wire.Ballot{Round: 3}, Deferred: []uint32{5}}})
+	if state := restarted.GetForgetState(); len(state.Deferred) > 0 || state.Promise.GetRound() != 3 {
+		t.Errorf("the state is %v, expected only the promise of round 3", state)
+	}
+}
+
+// reportingNetwork adds each server's ForgetState to its status, and fails every call while isPartitioned is set.
+type reportingNetwork struct {
+	*fakeCluster
+	isPartitioned atomic.Bool
+}
+
+func (n *reportingNetwork) CallAdmin(
+	ctx context.Context, address string, request *wire.AdminRequest,
+) (*wire.AdminResponse, error) {
+	if n.isPartitioned.Load() {
+		return nil, errors.New("no route to host")
+	}
+	response, err := n.fakeCluster.CallAdmin(ctx, address, request)
+	if err == nil && request.GetStatus {
+		response.ForgetState = n.controllers[response.Status.Server].GetForgetState()
+	}
+	return response, err
+}
+
+func TestPartitionedServerDropsADeferredForgetThatAnotherHasDropped(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, controller := startCluster(t, 7)
+		network, holder := &reportingNetwork{fakeCluster: f}, f.controllers[3]
+		holder.Network = network
+		f.stopServers("s4", "s5", "s6", "s7")
+		requireResult(t, controller, &wire.AdminRequest{Forget: "s7"}, "")
+		holders := requestHolders{}
+		holder.resumeCollection(t.Context(), holders)
+
+		network.isPartitioned.Store(true)
+		for _, name := range []string{"s7", "s6", "s5", "s4"} {
+			f.startServer(name)
+		}
+		time.Sleep(5 * time.Second)
+		holder.resumeCollection(t.Context(), holders)
+		f.stopServers("s7")
+		network.isPartitioned.Store(false)
+		holder.resumeCollection(t.Context(), holders)
+		if forgotten, state := f.GetLayout().Forgotten, holder.GetForgetState(); len(forgotten)+len(state.Deferred) > 0 {
+			t.Fatalf("%v is forgotten and %v deferred, although s7 has run since the request", forgotten, state.Deferred)
 		}
 	})
 }
