@@ -10,6 +10,7 @@
 
 **Cost.** The operator repeats the command if a holder restarts before it takes effect.
 
-**Not covered.** If every holder is paused or partitioned while the server returns and stops again, the request survives. It is still checked, so no data is lost.
+**Not covered.** If every holder is paused or partitioned while the server returns and stops again, the request survives. It is still checked, so no data is lost
+(`TestSoleHolderDropsADeferredForgetAfterAPartition`, expected to fail). A fix needs each server to report when it last heard that one.
 
 **Tests.** `TestRestartDropsADeferredForget`, `TestPartitionedServerDropsADeferredForgetThatAnotherHasDropped`.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // newReplica returns the status of a replica whose log ends at lastIndex, with a ballot of the given round.
@@ -142,5 +143,27 @@ func TestPartitionedServerDropsADeferredForgetThatAnotherHasDropped(t *testing.T
 		if forgotten, state := f.GetLayout().Forgotten, holder.GetForgetState(); len(forgotten)+len(state.Deferred) > 0 {
 			t.Fatalf("%v is forgotten and %v deferred, although s7 has run since the request", forgotten, state.Deferred)
 		}
+	})
+}
+
+func TestSoleHolderDropsADeferredForgetAfterAPartition(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, _ := startCluster(t, 7)
+		holder := f.controllers[3]
+		f.stopServers("s7")
+		request := &wire.ForgetProposal{Ballot: &wire.Ballot{Round: 1}, Server: 7, IsDeferred: true}
+		if _, err := holder.HandleForgetProposal(request); err != nil {
+			t.Fatal(err)
+		}
+		// The holder polls nobody meanwhile, as if it were paused or partitioned.
+		f.startServer("s7")
+		time.Sleep(10 * time.Second)
+		f.stopServers("s7")
+		holder.resumeCollection(t.Context(), requestHolders{})
+		var violation error
+		if f.GetLayout().IsForgotten(7) {
+			violation = errors.New("s7 is forgotten, although it has run since the request")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
