@@ -7,8 +7,10 @@ latitude and longitude exchanged.
 
 **Cause.** Only an identical header was recognized.
 
-**Fix.** A row that has the key column's name, and mostly names of columns, ends the import with an error. Following the new header was the
-other option, but flags and types are bound to the first. A quoted cell under an unquoted header never matches, so an export of an object
-with the key `key` and the value `value` still imports. A second header that shares only the key's name is not recognized.
+**Fix.** A row that has the key column's name and another column's, and one of those names in the key's column, ends the import with an error. Following the new header
+was the other option, but flags and types are bound to the first. The rows of an export never match, so an object with the key `value` and the value `key` still imports.
+
+The first rule wanted most cells to be names, and exempted quoted cells. An independent test showed that it missed R's header after pandas', and one
+with half its names new, and that it refused the ordinary row `1,id,name`. A second header that shares only the key's name is still not recognized.
 
 **Test.** `TestHeaderWithOtherColumnsEndsTheImport` in `internal/admin/importer`.

@@ -37,6 +37,7 @@ type tableReader struct {
 	dialect
 	columns         []column
 	templateIndexes []int // of the columns of the key template's fields
+	keyIndex        int   // of the column with keyName
 	groupIndex      int   // of the group's column, if there is one
 	nullTexts       []string
 	isHeaderQuoted  bool // at least one name is
@@ -86,22 +87,24 @@ func trimHeaderCell(c cell) string { return strings.Trim(c.text, byteOrderMark+"
 
 func isHeaderCell(c cell, target column) bool { return trimHeaderCell(c) == target.header }
 
-// isOtherHeader reports whether cells have the name of the key's column, and most of them are names of columns.
-// An export quotes every cell but not its header, so none of its rows matches.
+// isOtherHeader reports whether cells may be another header: the key's cell is a column's name, and the key's name and
+// another one are among them. No row of an export matches.
 func (t *tableReader) isOtherHeader(cells []cell) bool {
-	isKeyName := func(c cell) bool {
-		return strings.EqualFold(trimHeaderCell(c), t.keyName) && (t.isHeaderQuoted || !c.isQuoted)
+	isExportedRow := !t.isHeaderQuoted && len(t.columns) > 2 && t.columns[2].header == "value_base64"
+	hasName := func(name string) func(cell) bool {
+		return func(c cell) bool { return name != "" && strings.EqualFold(trimHeaderCell(c), name) }
 	}
-	if !slices.ContainsFunc(cells, isKeyName) {
+	if isExportedRow || !slices.ContainsFunc(cells, hasName(t.keyName)) {
 		return false
 	}
-	nameCount := 0
+	nameCount, hasNameAsKey := 0, false
 	for _, target := range t.columns {
-		if target.header != "" && slices.ContainsFunc(cells, func(c cell) bool { return strings.EqualFold(trimHeaderCell(c), target.header) }) {
+		if slices.ContainsFunc(cells, hasName(target.header)) {
 			nameCount++
 		}
+		hasNameAsKey = hasNameAsKey || t.keyIndex < len(cells) && hasName(target.header)(cells[t.keyIndex])
 	}
-	return nameCount > 1 && 2*nameCount > len(cells)
+	return nameCount > 1 && hasNameAsKey
 }
 
 func (t *tableReader) readTable(lines *lineReader, headerLine int) error {
@@ -129,7 +132,7 @@ func (t *tableReader) readTable(lines *lineReader, headerLine int) error {
 			t.reportOnce(current.firstLine, "rows that repeat the header are skipped")
 		case t.isOtherHeader(current.cells):
 			return fmt.Errorf("line %d looks like a header with other columns than line %d, so it and the rows below it are not imported; "+
-				"import each table separately", current.firstLine, headerLine)
+				"import each table separately, or such a row as JSON Lines", current.firstLine, headerLine)
 		default:
 			parsed := row{firstLine: current.firstLine, lastLine: lines.lineNumber}
 			err = t.emitRow(&parsed, t.parseRecord(current, &parsed))
@@ -163,6 +166,7 @@ func (t *tableReader) parseHeader(header record) error {
 		next.encodedName = encodeString(name)
 		t.columns, indexes[normalizeName(name)] = append(t.columns, next), index
 	}
+	t.keyIndex = indexes[normalizeName(t.keyName)]
 	for _, name := range t.template.fieldNames {
 		index, isPresent := indexes[normalizeName(name)]
 		if !isPresent {

@@ -147,10 +147,12 @@ func TestJSONArrayAndIndentedObjects(t *testing.T) {
 }
 
 func TestHeaderWithOtherColumnsEndsTheImport(t *testing.T) {
-	for _, header := range []string{"key,y,x", "x,y,KEY", "\ufeffkey,x,z"} {
+	for _, header := range []string{"key,y,x", "x,y,KEY", "\ufeffkey,x,z", `"key","y","x"`, "key,x,a,b"} {
 		expectRows(t, "key,x,y\na,1,2\n"+header+"\nb,3,4\n", Options{}, `a={"x":"1","y":"2"}`, "fatal: line 3 looks like a header...")
 	}
-	expectRows(t, "key,value\nkey,1\n\"value\",\"key\"\n", Options{}, "key=1", "value=key")
+	expectRows(t, "key,value\nkey,1\n1,key\n", Options{}, "key=1", "1=key")
+	expectRows(t, "key,x,y\n1,key,x\n", Options{}, `1={"x":"key","y":"x"}`)
+	expectRows(t, "key,value,value_base64,refs,counters\n"+`"value","key",,,"{}"`, Options{}, "value=key")
 }
 
 func TestHeaderNameMayHaveALineEnd(t *testing.T) {
