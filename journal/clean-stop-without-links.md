@@ -9,4 +9,8 @@
 **Fix.** The record then names the last peers that were alive, or the predecessor's grantors. Any set is safe. Naming all replication peers would have
 needed a grant from one of the two that are down.
 
-**Test.** `TestCleanStopWithoutALiveLinkKeepsTheVote` in the simulator.
+**Still open.** An independent test of the fix cut a server off together with a peer, crashed that peer, and then restarted the server, with a third one down. The record names
+only the crashed peer. Naming the last set that was a majority was considered and not built: if three servers stop cleanly in turn and a fourth restarts, the third
+and the fourth would then wait for each other's grant. A fix has to tell peers that have stopped from peers that are cut off.
+
+**Tests.** `TestCleanStopWithoutALiveLinkKeepsTheVote` in the simulator, and `TestCleanStopInAMinorityKeepsTheVote`, which is marked as expected to fail.

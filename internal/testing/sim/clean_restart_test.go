@@ -164,3 +164,24 @@ func TestMajorityCommitsAfterAPowerCutWhileTwoServersStayDown(t *testing.T) {
 		knownbug.ExpectFailure(t, err)
 	}}.run(t)
 }
+
+// The stop record names only the peer on its side of the partition, which has crashed.
+func TestCleanStopInAMinorityKeepsTheVote(t *testing.T) {
+	scenario{configure: configureSize(5, 2, 1), script: func(s *simulation) {
+		s.waitForConvergence()
+		restarted, crashed := s.servers[2], s.servers[3]
+		s.killServer(s.servers[4], false, time.Hour)
+		s.partitionServers([]*server{restarted, crashed}, false, 5*time.Second)
+		s.runFor(2 * time.Second)
+		s.killServer(crashed, false, time.Hour)
+		s.runFor(time.Second)
+		s.waitForCleanStop(restarted)
+		s.startProcess(restarted, restarted.disk)
+		s.runFor(5 * time.Second)
+		err := s.runTransaction(s.servers[:2], 5*time.Second, s.putValue("new", 0))
+		if err != nil && !errors.Is(err, txn.ErrUnavailable) {
+			s.failf("got %w, expected a commit or ErrUnavailable", err)
+		}
+		knownbug.ExpectFailure(t, err)
+	}}.run(t)
+}
