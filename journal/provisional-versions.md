@@ -11,6 +11,9 @@ last, the commit gives it another.
 the batch and runs again if it has asked for the version of a body that it does not overwrite. An object that outlives its function gets the
 committed version when the batch commits. Sending every such reader out of the batch would have been simpler, and would rerun each function that only finds a hot depot full.
 
+An independent test of this fix found the invented version again whenever the front end had changed the commit's parts, as for a move, because the reply then had no
+versions. It now lists them by key for every batch.
+
 **Cost.** One more run for the losers of a compare-and-set on a hot object.
 
 **Left.** If the batch's reply is lost and its outcome is resolved, the client never learns the version. An object that is asked only after its function has returned then keeps the invented one.

@@ -10,7 +10,7 @@ import { drawRandom } from "./random.js";
 import { ReadSet, type TransactionState } from "./reads.js";
 import { Requester } from "./requester.js";
 import type { Run } from "./run.js";
-import type { Commit, Item } from "./wire.js";
+import type { Commit, Item, Response } from "./wire.js";
 import { type Change, changesBody } from "./writes.js";
 import { WriteSet } from "./writeset.js";
 
@@ -223,13 +223,13 @@ export class Batch implements Committable {
     if (this.#members.some((member) => member.hasLeft && member.carriedRun)) this.#finish("cancelled");
   }
 
-  recordCommit({ parts }: Commit, committedVersions: bigint[]): boolean {
-    committedVersions.forEach((version, index) => {
-      for (const { key } of parts[index]?.writes ?? []) {
-        const provisional = this.#versions.get(key);
-        if (provisional) provisional.version = version;
-      }
-    });
+  recordCommit({ parts }: Commit, response: Response | undefined): boolean {
+    // A response has items instead of versions if the front end has changed the parts.
+    const writes = response?.versions.flatMap((version, index) => parts[index]?.writes.map(({ key }) => ({ key, version })) ?? []) ?? [];
+    for (const { key, version } of [...writes, ...(response?.items ?? [])]) {
+      const provisional = this.#versions.get(key);
+      if (provisional) provisional.version = version;
+    }
     this.#finish("committed");
     return !this.#hasPendingMember;
   }

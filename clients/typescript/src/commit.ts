@@ -29,7 +29,7 @@ export interface Committable {
   /** Called when that attempt is known not to have committed. */
   endAttempt?(): void;
   /** Called when it has committed. It returns false if somebody may still ask for the outcome (M2). */
-  recordCommit?(commit: wire.Commit, committedVersions: bigint[]): boolean;
+  recordCommit?(commit: wire.Commit, response: wire.Response | undefined): boolean;
 }
 
 function buildCommit({ reads, writes, retainingShard, isBatch, overwritten }: Committable, sessionServer: Connection): wire.Commit {
@@ -80,7 +80,7 @@ export async function commitRun(run: Committable): Promise<void> {
     requester.recordResponse(response, sentAtMs);
     return handleRefusal(run, response.failure, connection);
   }
-  if (run.recordCommit?.(commit, response?.versions ?? []) === false) return;
+  if (run.recordCommit?.(commit, response) === false) return;
   const { attemptTime, attemptNonce, retainingShard = commit.parts[0]!.shard } = commit;
   sessionServer.acknowledge(create(wire.AcknowledgeSchema, { attemptTime, attemptNonce, shard: retainingShard }));
 }

@@ -32,6 +32,11 @@ func (t *Tx) hasUsedReplaceableVersion(keepsWrites bool) (hasUsed bool) {
 
 // replaceProvisionalVersions gives the objects that members still hold the versions of the batch's commit.
 func (t *Tx) replaceProvisionalVersions(commit *wire.Commit, response *wire.Response) {
+	for _, item := range response.Items { // the front end has changed the parts
+		if index, found := t.findEntry(item.Key); found && t.entries[index].inherited != nil && t.entries[index].inherited.version != nil {
+			t.entries[index].inherited.version.version.Store(item.Version)
+		}
+	}
 	for i := range t.entries {
 		if e := &t.entries[i]; e.inherited != nil && e.inherited.version != nil && len(response.Versions) == len(commit.Parts) {
 			partIndex, _ := wire.FindPart(commit.Parts, e.getShard())

@@ -62,7 +62,7 @@ func (h *Frontend) startCommit(op operation, commit *wire.Commit, plan relocatio
 			}
 		}
 	}
-	if commit.ReturnsVersions && plan.IsChanged {
+	if (commit.ReturnsVersions || commit.IsBatch) && plan.IsChanged {
 		pending.plannedPuts = listPlannedPuts(commit.Parts)
 	}
 	writer := h.trackWrites(commit, h.endCommittedLock(commit))

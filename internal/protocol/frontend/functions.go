@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 )
@@ -90,7 +91,7 @@ func listPlannedPuts(parts []*wire.Part) plannedPuts {
 	puts := make(plannedPuts, len(parts))
 	for i, part := range parts {
 		for _, write := range part.Writes {
-			if !write.Delete && write.Relocation.GetVersion() == 0 {
+			if !write.Delete && write.Relocation.GetVersion() == 0 && !index.IsEntryKey(write.Key) {
 				puts[i] = append(puts[i], &wire.Item{Key: write.Key, Location: wire.EncodeLocation(part.Shard)})
 			}
 		}

@@ -115,7 +115,7 @@ func TestBatchShowsOneVersionPerWrite(t *testing.T) {
 			}
 			versionByLength[len(object.Value)] = version
 		}
-		for range 12 {
+		for round := range 12 {
 			limit := len(versionByLength) + 3
 			for index := range 8 {
 				s.startTask(func(running *task) {
@@ -132,7 +132,10 @@ func TestBatchShowsOneVersionPerWrite(t *testing.T) {
 						if len(seen.Value) >= limit {
 							return errMemberFailed
 						}
-						return tx.Put("hot", append(slices.Clone(seen.Value), 0))
+						if round%2 == 0 { // the front end then changes the commit's parts
+							err = errors.Join(tx.Put("moved", nil), tx.SetGroup("moved", fmt.Sprint(limit)))
+						}
+						return errors.Join(err, tx.Put("hot", append(slices.Clone(seen.Value), 0)))
 					})
 					if err == nil || errors.Is(err, errMemberFailed) {
 						recordVersion(seen, cmp.Or(version, seen.Version()))
