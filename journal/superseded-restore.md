@@ -8,4 +8,8 @@
 
 **Fix.** That of the [restore gate](restore-gate.md): each batch and each change of the state reads the state, and fails unless its own run is the owner. Both cases pass.
 
+**A second find.** An independent test of that fix paused a run while it built indexes. It resumed after the operator had dropped an expiring index, created that again, and
+200 of 200 later objects expired. Deployments of functions had the same gap. An index is now declared in a transaction that reads the state. A deployment
+is no transaction, so it carries the restore's ID, and a server refuses it once that restore has finished.
+
 **Test.** `TestPausedRestoreWritesNothingAfterAnotherHasFinished` in `internal/admin/backup`.

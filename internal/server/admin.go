@@ -34,6 +34,8 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		}
 	case request.ExchangeRevocations != nil || request.ChangeRevocation != nil:
 		return response, s.handleRevocationRequest(ctx, request, response)
+	case request.Functions.GetRestoreId() != 0 && !s.GetLayout().IsRestoringID(request.Functions.RestoreId):
+		return response, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s knows of no unfinished restore with this ID", s.config.Name)
 	case request.Functions != nil:
 		var failure *wire.Failure
 		response.Functions, failure = s.functions.HandleRequest(ctx, request.Functions)

@@ -242,6 +242,12 @@ func TestPausedRestoreWritesNothingAfterAnotherHasFinished(t *testing.T) {
 	requireNoError(t, target.Engine.Run(t.Context(), txn.Options{}, func(tx *txn.Tx) error { return tx.Delete(key) }))
 	requireNoError(t, paused.sendStep(t.Context(), wire.RestoreStep_RESTORE_STEP_BEGIN, paused.states.owner))
 	expectError(t, paused.writeObjects(t.Context(), bytes.NewReader(file), 0), "taken over")
+	definition := &wire.IndexDefinition{Name: "expiring", Fields: []string{"at:time"}}
+	expectError(t, paused.restoreIndexes(t.Context(), []*wire.CatalogIndex{{Definition: definition}}), "taken over")
+	expectError(t, paused.restoreFunctions(t.Context(), &wire.FunctionDeployment{}), "taken over")
+	delayed := &wire.FunctionRequest{Operation: &wire.FunctionRequest_Deploy{Deploy: &wire.FunctionDeployment{}}, RestoreId: paused.states.owner}
+	_, err = target.CallAdmin(t.Context(), &wire.AdminRequest{Functions: delayed})
+	expectError(t, err, "no unfinished restore")
 	response, err := target.CallAdmin(t.Context(), &wire.AdminRequest{GetLayout: true})
 	if err != nil || response.Layout.IsRestoring() {
 		t.Errorf("got %v and the restore %v, expected a finished one", err, response.GetLayout().GetRestore())

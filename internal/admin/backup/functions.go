@@ -73,8 +73,16 @@ func (r *restorer) restoreFunctions(ctx context.Context, deployment *wire.Functi
 	if deployment == nil {
 		return nil
 	}
-	request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_Deploy{Deploy: deployment}}
-	if _, err := r.callAdmin(ctx, &wire.AdminRequest{Functions: request}); err != nil {
+	err := bulk.Retry(func() error {
+		state, err := r.states.fetchOwnState(ctx)
+		if err != nil {
+			return err
+		}
+		request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_Deploy{Deploy: deployment}, RestoreId: state.ID}
+		_, err = r.session.CallAdmin(ctx, &wire.AdminRequest{Functions: request})
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("restore the functions of %s: %w", deployment.ImportPath, err)
 	}
 	return nil

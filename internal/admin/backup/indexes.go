@@ -40,7 +40,10 @@ func (r *restorer) checkNoIndexes(ctx context.Context) error {
 func (r *restorer) restoreIndexes(ctx context.Context, indexes []*wire.CatalogIndex) error {
 	for _, listed := range indexes {
 		err := bulk.Retry(func() error {
-			_, err := CreateIndex(ctx, r.session.Engine, listed.Definition, r.progress)
+			response, err := r.declareIndex(ctx, listed.Definition)
+			if err == nil {
+				_, err = r.session.Engine.AwaitIndex(ctx, listed.Definition, response, startBuildProgress(listed.Definition, r.progress))
+			}
 			return err
 		})
 		isImpossible := errors.Is(err, txn.ErrUniqueViolation) || errors.Is(err, txn.ErrTooLarge)
@@ -53,14 +56,46 @@ func (r *restorer) restoreIndexes(ctx context.Context, indexes []*wire.CatalogIn
 	return nil
 }
 
+// declareIndex adds definition to the registry, in a transaction that fails unless this run owns the restore.
+func (r *restorer) declareIndex(ctx context.Context, definition *wire.IndexDefinition) (*wire.IndexResponse, error) {
+	response := new(wire.IndexResponse)
+	err := r.states.runTransaction(ctx, func(tx *txn.Tx) error {
+		if _, err := r.states.readOwnState(tx); err != nil {
+			return err
+		}
+		objects, err := tx.GetMany(index.RegistryKey)
+		if err != nil {
+			return err
+		}
+		registry, err := index.DecodeRegistry(objects[0].Value)
+		if err != nil {
+			return err
+		}
+		var failure *wire.Failure
+		if response.Id, failure = registry.CreateIndex(definition); failure != nil {
+			return txn.ConvertFailure(failure)
+		}
+		return tx.Put(index.RegistryKey, wire.Encode(registry.IndexRegistry))
+	})
+	if err == nil {
+		response.Indexes, err = r.session.Engine.ListIndexes(ctx)
+	}
+	return response, err
+}
+
 // CreateIndex is txn.Engine.CreateIndex with progress in percent.
 func CreateIndex(ctx context.Context, engine *txn.Engine, definition *wire.IndexDefinition, progress Progress) (*wire.IndexStatus, error) {
+	return engine.CreateIndex(ctx, definition, startBuildProgress(definition, progress))
+}
+
+// startBuildProgress returns the keepWaiting of a build.
+func startBuildProgress(definition *wire.IndexDefinition, progress Progress) func(*wire.IndexStatus) bool {
 	progress.Start(fmt.Sprintf("building index %q (percent)", definition.Name), 100)
 	shownPercent := 0
-	return engine.CreateIndex(ctx, definition, func(status *wire.IndexStatus) bool {
+	return func(status *wire.IndexStatus) bool {
 		percent := max(int(100*status.Progress), shownPercent)
 		progress.Advance(percent - shownPercent)
 		shownPercent = percent
 		return true
-	})
+	}
 }

@@ -81,6 +81,14 @@ func (s restoreStateStore) hasState(ctx context.Context) (exists bool, err error
 	return exists, err
 }
 
+func (s restoreStateStore) fetchOwnState(ctx context.Context) (state *restoreState, err error) {
+	err = s.runTransaction(ctx, func(tx *txn.Tx) (err error) {
+		state, err = s.readOwnState(tx)
+		return err
+	})
+	return state, err
+}
+
 // claimState makes this run the owner of the state, which it creates if there is none.
 func (s restoreStateStore) claimState(ctx context.Context) (claimed restoreState, err error) {
 	err = s.runTransaction(ctx, func(tx *txn.Tx) error {

@@ -35,6 +35,7 @@ type FunctionRequest struct {
 	//	*FunctionRequest_Exchange
 	//	*FunctionRequest_Stage
 	Operation     isFunctionRequest_Operation `protobuf_oneof:"operation"`
+	RestoreId     uint64                      `protobuf:"fixed64,8,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"` // if set, the request is refused unless this Restore is unfinished
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +138,13 @@ func (x *FunctionRequest) GetStage() *ModuleSource {
 		}
 	}
 	return nil
+}
+
+func (x *FunctionRequest) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
 }
 
 type isFunctionRequest_Operation interface {
@@ -509,7 +517,7 @@ var File_qgraph_wire_v1_function_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_function_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqgraph/wire/v1/function.proto\x12\x0eqgraph.wire.v1\"\xc5\x02\n" +
+	"\x1dqgraph/wire/v1/function.proto\x12\x0eqgraph.wire.v1\"\xe4\x02\n" +
 	"\x0fFunctionRequest\x12<\n" +
 	"\x06deploy\x18\x01 \x01(\v2\".qgraph.wire.v1.FunctionDeploymentH\x00R\x06deploy\x12\x18\n" +
 	"\x06remove\x18\x02 \x01(\tH\x00R\x06remove\x12\x14\n" +
@@ -519,7 +527,9 @@ const file_qgraph_wire_v1_function_proto_rawDesc = "" +
 	"\n" +
 	"get_module\x18\x04 \x01(\tH\x00R\tgetModule\x12=\n" +
 	"\bexchange\x18\x05 \x01(\v2\x1f.qgraph.wire.v1.FunctionCatalogH\x00R\bexchange\x124\n" +
-	"\x05stage\x18\x06 \x01(\v2\x1c.qgraph.wire.v1.ModuleSourceH\x00R\x05stageB\v\n" +
+	"\x05stage\x18\x06 \x01(\v2\x1c.qgraph.wire.v1.ModuleSourceH\x00R\x05stage\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\b \x01(\x06R\trestoreIdB\v\n" +
 	"\toperation\"\xb0\x01\n" +
 	"\x10FunctionResponse\x129\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1f.qgraph.wire.v1.FunctionCatalogR\acatalog\x12\x16\n" +

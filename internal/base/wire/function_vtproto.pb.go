@@ -5,6 +5,7 @@
 package wire
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -25,6 +26,7 @@ func (m *FunctionRequest) CloneVT() *FunctionRequest {
 		return (*FunctionRequest)(nil)
 	}
 	r := new(FunctionRequest)
+	r.RestoreId = m.RestoreId
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isFunctionRequest_Operation
@@ -244,6 +246,9 @@ func (this *FunctionRequest) EqualVT(that *FunctionRequest) bool {
 		}).EqualVT(that.Operation) {
 			return false
 		}
+	}
+	if this.RestoreId != that.RestoreId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -593,6 +598,12 @@ func (m *FunctionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RestoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreId))
+		i--
+		dAtA[i] = 0x41
 	}
 	return len(dAtA) - i, nil
 }
@@ -1009,6 +1020,9 @@ func (m *FunctionRequest) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.RestoreId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1478,6 +1492,16 @@ func (m *FunctionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Operation = &FunctionRequest_FindModule{FindModule: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2540,6 +2564,16 @@ func (m *FunctionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Operation = &FunctionRequest_FindModule{FindModule: stringValue}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

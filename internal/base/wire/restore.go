@@ -9,3 +9,6 @@ const UnfinishedRestoreMessage = "the cluster has an unfinished restore; " +
 
 // IsRestoring reports whether a restore has begun and not finished.
 func (l *Layout) IsRestoring() bool { return l.GetRestore() != nil && !l.Restore.IsFinished }
+
+// IsRestoringID reports whether the restore with the given ID is unfinished.
+func (l *Layout) IsRestoringID(id uint64) bool { return l.IsRestoring() && l.Restore.Id == id }

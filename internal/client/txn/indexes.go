@@ -51,6 +51,13 @@ func (e *Engine) CreateIndex(
 	if err != nil {
 		return nil, err
 	}
+	return e.AwaitIndex(ctx, definition, response, keepWaiting)
+}
+
+// AwaitIndex is the rest of CreateIndex, for an index whose creation response describes.
+func (e *Engine) AwaitIndex(
+	ctx context.Context, definition *wire.IndexDefinition, response *wire.IndexResponse, keepWaiting func(*wire.IndexStatus) bool,
+) (*wire.IndexStatus, error) {
 	status, err := e.pollIndex(ctx, response, func(status *wire.IndexStatus) bool {
 		return status.State == wire.IndexState_INDEX_STATE_BUILDING && (keepWaiting == nil || keepWaiting(status))
 	})
