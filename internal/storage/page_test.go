@@ -17,6 +17,8 @@ func (mapStore) GetUnreadableRanges() RangeSet    { return nil }
 
 func (mapStore) ListFileChecks(KeyRange) ([]FileCheck, error) { return nil, nil }
 
+func (mapStore) IsolateDamage(error) error { return nil }
+
 func (s mapStore) OpenSnapshot() Snapshot { return maps.Clone(s) }
 func (s mapStore) Close() error           { return nil }
 

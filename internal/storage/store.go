@@ -24,6 +24,9 @@ type Store interface {
 	GetUnreadableRanges() RangeSet
 	// ListFileChecks returns a check for each file that now has some of keys.
 	ListFileChecks(keys KeyRange) ([]FileCheck, error)
+	// IsolateDamage returns once GetUnreadableRanges has the damage that readErr, an error of one of the Store's
+	// reads, reports. Otherwise that happens later, in the background.
+	IsolateDamage(readErr error) error
 }
 
 // FileCheck reads a range of keys from one file, bypassing the Store's caches, and returns about how many bytes

@@ -127,8 +127,11 @@ func loadSegments(store storage.Store, shardCount int) (*storedSegments, error) 
 		}
 		snapshot := store.OpenSnapshot()
 		stored, err := readHeaders(snapshot, shardCount)
-		if err = errors.Join(err, snapshot.Close()); !errors.Is(err, storage.ErrUnreadable) || len(listDamagedSegments(store)) == 0 {
+		if err = errors.Join(err, snapshot.Close()); !errors.Is(err, storage.ErrUnreadable) {
 			return stored, err
+		}
+		if isolationErr := store.IsolateDamage(err); isolationErr != nil || len(listDamagedSegments(store)) == 0 {
+			return nil, cmp.Or(isolationErr, err)
 		}
 	}
 }

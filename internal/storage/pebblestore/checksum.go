@@ -73,7 +73,7 @@ func (f *tableFile) ReadAt(data []byte, offset int64) (int, error) {
 	return count, nil
 }
 
-// tableDamageError is damage that a tableFile has found. Pebble does not add the path to the errors of all its reads.
+// tableDamageError is damage in the table at path. Pebble does not add the path to the errors of all its reads.
 type tableDamageError struct{ path, details string }
 
 func (e *tableDamageError) Error() string { return e.path + ": " + e.details }

@@ -1,8 +1,10 @@
 package pebblestore
 
 import (
+	"cmp"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +21,6 @@ func openStoreWithTable(t *testing.T) (store *Store, only table, expected map[st
 	expected, err := readAll(store.OpenSnapshot())
 	requireSuccess(t, errors.Join(err, store.Close()))
 	store = openStore(t, options)
-	t.Cleanup(func() { _ = store.Close() }) // a test may have made it fail
 	tables, err := store.listTables()
 	if requireSuccess(t, err); len(tables) != 1 {
 		t.Fatalf("the store has %d tables, expected 1", len(tables))
@@ -29,6 +30,7 @@ func openStoreWithTable(t *testing.T) (store *Store, only table, expected map[st
 
 func TestTableThatIsTruncatedWhileOpenIsIsolated(t *testing.T) {
 	store, only, expected := openStoreWithTable(t)
+	defer func() { requireSuccess(t, store.Close()) }()
 	_, err := store.Get(formatKey(0))
 	requireSuccess(t, errors.Join(err, os.Truncate(only.path, int64(only.sizeBytes/2))))
 	if _, err := store.Get(formatKey(damagedStoreKeyCount - 1)); !errors.Is(err, storage.ErrUnreadable) {
@@ -42,6 +44,7 @@ func TestTableThatIsTruncatedWhileOpenIsIsolated(t *testing.T) {
 
 func TestScrubIsolatesATableWhoseFileIsMissing(t *testing.T) {
 	store, only, expected := openStoreWithTable(t)
+	defer func() { requireSuccess(t, store.Close()) }()
 	requireSuccess(t, errors.Join(os.Remove(only.path), store.scrubTables(t.Context(), func(int) {}), store.Err()))
 	if unreadableCount := requireContent(t, store, expected); unreadableCount != len(expected) {
 		t.Errorf("%d keys are unreadable, expected all %d", unreadableCount, len(expected))
@@ -50,6 +53,7 @@ func TestScrubIsolatesATableWhoseFileIsMissing(t *testing.T) {
 
 func TestFileChecksFindDamageBehindTheBlockCache(t *testing.T) {
 	store, only, expected := openStoreWithTable(t)
+	defer func() { requireSuccess(t, store.Close()) }()
 	requireContent(t, store, expected)
 	checkKeys := func(start, end int) (err error) {
 		checks, err := store.ListFileChecks(storage.KeyRange{Start: formatKey(start), End: formatKey(end)})
@@ -67,5 +71,39 @@ func TestFileChecksFindDamageBehindTheBlockCache(t *testing.T) {
 	requireContent(t, store, expected)
 	if err := checkKeys(damagedStoreKeyCount/4, damagedStoreKeyCount); !errors.Is(err, storage.ErrUnreadable) {
 		t.Errorf("the error of the checks is %v, expected %v", err, storage.ErrUnreadable)
+	}
+}
+
+func TestDamagedTableWithRangeKeysDoesNotFailTheOpening(t *testing.T) {
+	for name, addTable := range map[string]func(*Store) error{
+		"erasure": func(store *Store) error { return store.RewriteTables(t.Context(), func(int) {}) },
+		"isolation": func(store *Store) error {
+			return store.isolateKeys(storage.KeyRange{Start: formatKey(damagedStoreKeyCount), End: formatKey(2 * damagedStoreKeyCount)})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, _, expected := openStoreWithTable(t)
+			requireSuccess(t, addTable(store))
+			marked, options := store.GetUnreadableRanges(), store.options
+			tables, err := store.listTables()
+			requireSuccess(t, errors.Join(err, store.Close()))
+			marker := slices.MinFunc(tables, func(a, b table) int { return cmp.Compare(a.sizeBytes, b.sizeBytes) })
+			content, err := os.ReadFile(marker.path)
+			requireSuccess(t, err)
+			content[len(content)-20] ^= 4
+			requireSuccess(t, os.WriteFile(marker.path, content, 0o600))
+			for _, options.IsReadOnly = range []bool{true, false} {
+				store = openStore(t, options)
+				if unreadableCount := requireContent(t, store, expected); unreadableCount > 0 {
+					t.Errorf("%d intact keys are unreadable", unreadableCount)
+				}
+				for _, keys := range marked {
+					if _, err := store.Get(keys.Start); !errors.Is(err, storage.ErrUnreadable) {
+						t.Errorf("the error of a read of an isolated key is %v, expected %v", err, storage.ErrUnreadable)
+					}
+				}
+				requireSuccess(t, errors.Join(store.Err(), store.Close()))
+			}
+		})
 	}
 }

@@ -58,7 +58,7 @@ func (s *Store) checkTable(t table) error {
 	if err != nil || damaged.IsEmpty() {
 		return s.failure.record(err)
 	}
-	return s.reportDamagedFile(t.path)
+	return s.reportDamagedFile(t.path, "a block fails its check")
 }
 
 // findDamagedKeys reads t from its file, bypassing Pebble's caches. The result is empty if t is intact

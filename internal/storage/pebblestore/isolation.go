@@ -26,7 +26,27 @@ const (
 // GetUnreadableRanges implements storage.Store.
 func (s *Store) GetUnreadableRanges() storage.RangeSet { return *s.unreadable.Load() }
 
-func (s *Store) loadUnreadableRanges() error {
+// loadUnreadableRanges reads every table with a range key, and isolates those that are damaged. A read-only
+// store cannot, so it sets hasUnknownMarks instead.
+func (s *Store) loadUnreadableRanges() (err error) {
+	s.unreadable.Store(new(storage.RangeSet))
+	for range maxDamageRetries {
+		err = s.readUnreadableRanges()
+		path := findDamagedPath(err)
+		if path == "" {
+			break
+		}
+		if s.hasUnknownMarks = s.options.IsReadOnly; s.hasUnknownMarks {
+			return nil
+		}
+		if err := s.isolateDamageLocked(path); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (s *Store) readUnreadableRanges() error {
 	iterator, err := s.db.NewIter(&pebble.IterOptions{KeyTypes: pebble.IterKeyTypeRangesOnly})
 	if err != nil {
 		return err
@@ -56,23 +76,38 @@ func (s *Store) classifyReadError(err error) error {
 	if err == nil {
 		return nil
 	}
+	if path := findDamagedPath(err); path != "" {
+		return s.reportDamagedFile(path, err.Error())
+	}
+	return s.failure.record(err)
+}
+
+// findDamagedPath returns the path of the table whose damage has caused err, or "".
+func findDamagedPath(err error) string {
 	if damage, isDamage := errors.AsType[*tableDamageError](err); isDamage {
-		return fmt.Errorf("%w: %s", s.reportDamagedFile(damage.path), damage.details)
+		return damage.path
 	}
-	info := pebble.ExtractDataCorruptionInfo(err)
-	if info == nil {
-		return s.failure.record(err)
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return info.Path
 	}
-	return fmt.Errorf("%w: %w", s.reportDamagedFile(info.Path), info.Details)
+	return ""
 }
 
 // reportDamagedFile asks the scrubber to isolate the damage in the file at path, and returns the error of the read.
-func (s *Store) reportDamagedFile(path string) error {
+func (s *Store) reportDamagedFile(path, details string) error {
 	select {
 	case s.suspectedPaths <- path:
 	default: // a later read, compaction or scrub finds the table again
 	}
-	return fmt.Errorf("%w: %s", storage.ErrUnreadable, path)
+	return fmt.Errorf("%w: %w", storage.ErrUnreadable, &tableDamageError{path, details})
+}
+
+// IsolateDamage implements storage.Store.
+func (s *Store) IsolateDamage(readErr error) error {
+	if path := findDamagedPath(readErr); path != "" {
+		s.isolateDamage(path)
+	}
+	return s.Err()
 }
 
 // findDamageInFile returns the first non-empty result of findDamagedKeys for the tables in the file at path.

@@ -50,6 +50,8 @@ type Store struct {
 	mutex      sync.Mutex // guards snapshots, and changes of unreadable
 	snapshots  map[*snapshot]struct{}
 	unreadable atomic.Pointer[storage.RangeSet]
+	// hasUnknownMarks is set if unreadable may be incomplete, so that any absent key may have been excised.
+	hasUnknownMarks bool
 
 	suspectedPaths                                chan string // of tables in which Pebble has found damage
 	isolationCount, scrubbedBytes, scrubPassCount atomic.Uint64
@@ -70,10 +72,12 @@ func Open(options Options) (*Store, error) {
 		if store.db, err = pebble.Open(options.Directory, store.pebbleOptions); err != nil {
 			return classifyOpenError(err)
 		}
-		if err := store.loadUnreadableRanges(); err != nil || options.IsReadOnly {
-			return err
+		if !options.IsReadOnly {
+			if err := store.resetIngestDirectory(); err != nil {
+				return err
+			}
 		}
-		return store.resetIngestDirectory()
+		return store.loadUnreadableRanges()
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -121,7 +125,7 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 		err = closer.Close()
 	}
 	// This check follows the read, because the key may have been excised during it.
-	if s.GetUnreadableRanges().Contains(key) {
+	if s.GetUnreadableRanges().Contains(key) || s.hasUnknownMarks && errors.Is(err, pebble.ErrNotFound) {
 		return nil, storage.ErrUnreadable
 	}
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -175,6 +179,9 @@ func (s *snapshot) ScanReverse(start, end []byte, visit func(key, value []byte) 
 func (s *snapshot) scanRange(start, end []byte, isReverse bool, visit func(key, value []byte) bool) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
+	}
+	if s.store.hasUnknownMarks {
+		return storage.ErrUnreadable
 	}
 	iterator, err := s.view.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {

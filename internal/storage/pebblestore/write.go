@@ -43,11 +43,11 @@ func (s *Store) Write(batch *storage.Batch) error {
 func (s *Store) ingestDespiteDamage(ranges []storage.KeyRange, mutations []storage.Mutation) (err error) {
 	for range maxDamageRetries {
 		err = s.ingest(ranges, mutations)
-		info := pebble.ExtractDataCorruptionInfo(err)
-		if info == nil {
+		path := findDamagedPath(err)
+		if path == "" {
 			break
 		}
-		if err := s.isolateDamageLocked(info.Path); err != nil {
+		if err := s.isolateDamageLocked(path); err != nil {
 			return err
 		}
 	}

@@ -69,6 +69,9 @@ func (s *memoryStore) GetUnreadableRanges() storage.RangeSet { return s.unreadab
 // ListFileChecks returns none, because a memoryStore has no cache that could hide damage.
 func (s *memoryStore) ListFileChecks(storage.KeyRange) ([]storage.FileCheck, error) { return nil, nil }
 
+// IsolateDamage does nothing: the simulation decides when damage is isolated.
+func (s *memoryStore) IsolateDamage(error) error { return nil }
+
 func (s *memoryStore) crash(r random) {
 	if index := r.IntN(len(s.fallbacks) + 1); index < len(s.fallbacks) {
 		s.items = s.fallbacks[index]
