@@ -28,10 +28,17 @@ A forgotten server is excused only until the controller removes it from the layo
 
 The model's first counterexample with the fix was its own: a leader promoted a dead incarnation after it had heard the next one. The server discards such acknowledgements, and the model now does too.
 
-**What remains.** More than F servers of a former set that run on old copies at the same time, cut off from the rest, have exactly the state that they had after a power cut before the move.
+An independent test of the fix found two faults in its first form:
+
+- It was off at cluster version 1, and the absent server that the bug needs is what keeps the version there. Now a leader announces that it reports positions, and servers ask any that does.
+  A binary of version 1 ignores the new fields on disk.
+- After a power cut, one leaderless shard failed `/healthz` on every server, which is the readiness probe on Kubernetes. Now only a disk without any record of that shard waits for it.
+  A server with data may be an old copy, so it has not rejoined yet, and `unjoined_shards` says so.
+
+**What remains.** A server cannot rejoin a foreign shard while it or that shard's leader runs the first release. More than F servers of a former set that run on old copies at the same time, cut off from the rest, have exactly the state that they had after a power cut before the move.
 They had to proceed then, so no rule can stop them now. The same holds for an old copy whose layout still lists a forgotten member.
 
-**Cost.** One request and one ballot confirmation per foreign shard at each start, and about 25 bytes per such shard in each checkpoint. A restarted server fails `/healthz` while any shard has no leader;
-it still votes and serves, and `/readyz` does not change. The positions need cluster version 2.
+**Cost.** One request and one ballot confirmation per foreign shard at each start, and about 25 bytes per such shard in each checkpoint. A server with an empty disk fails `/healthz` while any shard has no leader;
+it still votes and serves.
 
 **Tests.** `former_set_test.go` in the simulator, with four planted bugs; `TestRulesHoldWithDisksThatAreReplacedAfterMoves` and four mutations in `spec/membership`.

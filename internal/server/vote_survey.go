@@ -64,7 +64,7 @@ func (s *Server) describeAwaitingShards(layout *wire.Layout, own *wire.NodeStatu
 	if len(v.shards) > 0 {
 		return fmt.Sprintf("the server does not vote yet in shard %d, which may still count it as a voter", v.shards[0])
 	}
-	if count := own.Gauges[node.UnjoinedShardsGauge]; count > 0 {
+	if count := own.Gauges[node.AwaitedShardsGauge]; count > 0 {
 		return fmt.Sprintf("the server has not reached the leaders of %d shards since its start", count)
 	}
 	return ""

@@ -31,7 +31,7 @@ const (
 	ElectionKind_ELECTION_KIND_PROMISE        ElectionKind = 4 // phase 1b
 	ElectionKind_ELECTION_KIND_RESIGN         ElectionKind = 5 // the sender stopped leading; successor, if set, should campaign
 	ElectionKind_ELECTION_KIND_RETIRE         ElectionKind = 6 // a chosen final configuration excludes the receiver
-	// From cluster version 2. In both, ballot has only the incarnation of the requesting process.
+	// See Route.reports_position. In both, ballot has only the incarnation of the requesting process.
 	ElectionKind_ELECTION_KIND_POSITION_REQUEST ElectionKind = 7 // asks a leader for a ChosenPosition
 	ElectionKind_ELECTION_KIND_POSITION_REPLY   ElectionKind = 8
 )
@@ -1304,13 +1304,14 @@ func (x *Inheritance) GetInheritedIncarnations() []uint64 {
 
 // Route announces a shard's leader.
 type Route struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Leader        uint32                 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"` // 0: the sender led in this round and has stopped
-	Round         uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
-	Servers       []uint32               `protobuf:"varint,4,rep,packed,name=servers,proto3" json:"servers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Shard           uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Leader          uint32                 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"` // 0: the sender led in this round and has stopped
+	Round           uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Servers         []uint32               `protobuf:"varint,4,rep,packed,name=servers,proto3" json:"servers,omitempty"`
+	ReportsPosition bool                   `protobuf:"varint,5,opt,name=reports_position,json=reportsPosition,proto3" json:"reports_position,omitempty"` // the leader answers ELECTION_KIND_POSITION_REQUEST, at any cluster version
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1369,6 +1370,13 @@ func (x *Route) GetServers() []uint32 {
 		return x.Servers
 	}
 	return nil
+}
+
+func (x *Route) GetReportsPosition() bool {
+	if x != nil {
+		return x.ReportsPosition
+	}
+	return false
 }
 
 // Prepare asks a shard's leader for its vote. It is sent at most once (S3).
@@ -2635,12 +2643,13 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x13grantor_incarnation\x18\x02 \x01(\x06R\x12grantorIncarnation\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\x12+\n" +
 	"\x11granted_successor\x18\x05 \x01(\x06R\x10grantedSuccessor\x125\n" +
-	"\x16inherited_incarnations\x18\x04 \x03(\x06R\x15inheritedIncarnations\"e\n" +
+	"\x16inherited_incarnations\x18\x04 \x03(\x06R\x15inheritedIncarnations\"\x90\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x18\n" +
-	"\aservers\x18\x04 \x03(\rR\aservers\"\xcd\x04\n" +
+	"\aservers\x18\x04 \x03(\rR\aservers\x12)\n" +
+	"\x10reports_position\x18\x05 \x01(\bR\x0freportsPosition\"\xcd\x04\n" +
 	"\aPrepare\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x10\n" +

@@ -12,8 +12,11 @@ import (
 // A link that has just returned may be relayed until its direct path is probed. The status omits that.
 const minReportedRelayDuration = 1500 * time.Millisecond
 
-// UnjoinedShardsGauge names the gauge of paxos.Host.CountUnjoinedShards.
-const UnjoinedShardsGauge = "unjoined_shards"
+// The gauges with the results of paxos.Host.CountUnjoinedShards.
+const (
+	UnjoinedShardsGauge = "unjoined_shards"
+	AwaitedShardsGauge  = "unjoined_shards_awaited"
+)
 
 // fitness decides whether the server should lead.
 type fitness struct {
@@ -93,9 +96,10 @@ func (n *Node) GetStatus() *wire.NodeStatus { return n.CaptureStatus().CloneVT()
 // CaptureStatus is GetStatus, but its result shares immutable messages with the Node.
 func (n *Node) CaptureStatus() *wire.NodeStatus {
 	n.joinExecutors()
-	state, unjoinedCount := n.process, n.paxos.CountUnjoinedShards()
+	state := n.process
+	unjoinedCount, awaitedCount := n.paxos.CountUnjoinedShards()
 	status := &wire.NodeStatus{
-		Server: state.Server, Incarnation: state.Incarnation, Ready: unjoinedCount == 0, Degraded: n.links.IsDegraded(state.Server),
+		Server: state.Server, Incarnation: state.Incarnation, Ready: awaitedCount == 0, Degraded: n.links.IsDegraded(state.Server),
 		LayoutVersion: state.Layout.Version, Counters: n.executors.SumCounters(), RoutableShardCount: uint32(n.routes.CountRoutable()),
 		CommitLatencyCounts: slices.Clone(state.CommitLatency[:]),
 		Gauges: map[string]uint64{
@@ -109,6 +113,7 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 			"incoming_transfer_bytes":   uint64(n.countBufferedBytes()),
 			"outgoing_transfers":        uint64(len(n.outgoing)),
 			UnjoinedShardsGauge:         uint64(unjoinedCount),
+			AwaitedShardsGauge:          uint64(awaitedCount),
 		},
 	}
 	for number, data := range n.replicas {

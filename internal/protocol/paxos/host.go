@@ -176,6 +176,7 @@ func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	if batch.Inheritance != nil {
 		h.handleInheritance(from, batch)
 	}
+	h.recordLeaderVersions(batch.Routes)
 	for _, election := range batch.Elections {
 		if election.Kind == wire.ElectionKind_ELECTION_KIND_POSITION_REPLY {
 			h.handlePositionReply(election) // needs no replica

@@ -173,6 +173,7 @@ func (r *Replica) BuildRoute() *wire.Route {
 	route := &wire.Route{Shard: r.shard, Round: r.promise.Round}
 	if r.IsServing() {
 		route.Leader, route.Servers = r.executor.Process.Server, listServers(r.log.getLastConfiguration().Configuration)
+		route.ReportsPosition = true
 	}
 	return route
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -22,12 +23,14 @@ type rejoinTable struct {
 	unjoinedShards    []uint32      // may also have shards that were rejoined since the last tick
 	unloggedPositions []*wire.ChosenPosition
 	positionSequence  uint64 // the write-ahead log batch with the last position
+	rejoinStart       time.Duration
 }
 
 type shardRejoin struct {
 	chosenPosition  position // the highest that any process on this disk has learned
 	hasPosition     bool     // this process has learned one
 	hasStartedEmpty bool     // this process has started without a log of the shard
+	hasOldLeader    bool     // the last leader that announced itself does not know position requests
 
 	requestedLeader uint32
 	requestedAt     time.Duration
@@ -35,6 +38,7 @@ type shardRejoin struct {
 
 // startRejoining follows the replay.
 func (h *Host) startRejoining() {
+	h.rejoinStart = h.process.Now
 	for shard, r := range h.replicas {
 		h.unjoinedShards = append(h.unjoinedShards, uint32(shard))
 		h.rejoins[shard].hasStartedEmpty = r == nil || r.log.getLastIndex() == 0
@@ -48,20 +52,41 @@ func (h *Host) hasRejoined(shard uint32) bool {
 }
 
 // CountUnjoinedShards returns the number of shards in which this process has neither become a voter nor synced a
-// chosen position. Until it is 0, a server that has lost disk state counts towards the fault bound.
-func (h *Host) CountUnjoinedShards() (count int) {
-	if !h.process.Layout.HasVersion(wire.Version2) {
-		return 0
-	}
+// chosen position. Until it is 0, a server that has lost disk state counts towards the fault bound. awaitedCount is the
+// number of those that keep the server from being ready.
+func (h *Host) CountUnjoinedShards() (count, awaitedCount int) {
 	for _, shard := range h.unjoinedShards {
-		if !h.hasRejoined(shard) {
-			count++
+		if h.hasRejoined(shard) {
+			continue
+		}
+		if count++; h.isRejoinAwaited(shard) {
+			awaitedCount++
 		}
 	}
 	if h.syncedSequence < h.positionSequence {
-		return max(count, 1)
+		return max(count, 1), max(awaitedCount, 1)
 	}
-	return count
+	return count, awaitedCount
+}
+
+// isRejoinAwaited exempts a shard whose leader cannot report a position. It also exempts one without a leader,
+// unless the disk has no record of it: after a power cut, one such shard would leave no server ready.
+func (h *Host) isRejoinAwaited(shard uint32) bool {
+	rejoin := &h.rejoins[shard]
+	if rejoin.hasOldLeader {
+		return false
+	}
+	isUnknown := rejoin.hasStartedEmpty && rejoin.chosenPosition.index == 0
+	return isUnknown || h.owner.FindLeader(shard) != 0 || h.process.Now < h.rejoinStart+timeouts.Outage
+}
+
+// recordLeaderVersions notes which leaders run a binary of version 1.
+func (h *Host) recordLeaderVersions(routes []*wire.Route) {
+	for _, route := range routes {
+		if route.Leader != 0 {
+			h.rejoins[route.Shard].hasOldLeader = !route.ReportsPosition
+		}
+	}
 }
 
 // requestPositions skips the shards that the layout gives this server, because it is about to vote in them.
@@ -70,11 +95,8 @@ func (h *Host) requestPositions() {
 		h.rejoins[shard].hasStartedEmpty = h.rejoins[shard].hasStartedEmpty && !h.hasRejoined(shard)
 		return h.hasRejoined(shard)
 	})
-	if !h.process.Layout.HasVersion(wire.Version2) {
-		return
-	}
 	for _, shard := range h.unjoinedShards {
-		if slices.Contains(h.process.Layout.Shards[shard].Servers, h.process.Server) {
+		if h.rejoins[shard].hasOldLeader || slices.Contains(h.process.Layout.Shards[shard].Servers, h.process.Server) {
 			continue
 		}
 		rejoin, leader := &h.rejoins[shard], h.owner.FindLeader(shard)
@@ -148,5 +170,5 @@ func (r *Replica) isSuperseded(request *wire.Election) bool {
 // countsAsEmpty reports whether the replica has no log, or had none when this process started and has not rejoined. The
 // log that it has received since may be that of a superseded leader (S12).
 func (r *Replica) countsAsEmpty() bool {
-	return r.log.getLastIndex() == 0 || r.host.rejoins[r.shard].hasStartedEmpty && r.executor.Process.Layout.HasVersion(wire.Version2)
+	return r.log.getLastIndex() == 0 || r.host.rejoins[r.shard].hasStartedEmpty
 }

@@ -128,10 +128,6 @@ func (c *config) getSlowCommitLatency() time.Duration {
 	return c.getCommitLatency() + c.networkLatency*c.latencySpread + 4*c.flushDelay
 }
 
-func (c *config) changesLayout() bool {
-	return slices.ContainsFunc(c.faults, func(kind *faultKind) bool { return kind.changesLayout })
-}
-
 func (c *config) describe() string {
 	var names []string
 	for _, kind := range c.faults {

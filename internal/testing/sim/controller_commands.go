@@ -15,7 +15,7 @@ import (
 const commandTimeout = 10 * time.Second
 
 var commandsFaultKind = &faultKind{
-	name: "commands", weight: 2, inject: (*simulation).injectCommands, changesLayout: true, needsController: true,
+	name: "commands", weight: 2, inject: (*simulation).injectCommands, needsController: true,
 }
 
 // operator is the state of the administrative commands. They are sent without regard for each other or for the

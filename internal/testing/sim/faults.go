@@ -7,10 +7,9 @@ import (
 
 // faultKind is one kind of fault. Every fault ends by itself or when faults stop.
 type faultKind struct {
-	name          string
-	weight        int
-	inject        func(*simulation)
-	changesLayout bool
+	name   string
+	weight int
+	inject func(*simulation)
 	// needsController makes every process of the run have the production controller.
 	needsController bool
 }
@@ -39,9 +38,9 @@ var faultKinds = []*faultKind{
 	{name: "step", weight: 6, inject: (*simulation).armRandomTrigger},
 	{name: "repeated_step", weight: 3, inject: (*simulation).armRepeatingTrigger},
 	{name: "deposition", weight: 3, inject: (*simulation).injectDeposition},
-	{name: "move", weight: 3, inject: (*simulation).injectMove, changesLayout: true},
-	{name: "growth", weight: 1, inject: (*simulation).injectJoin, changesLayout: true, needsController: true},
-	{name: "forget", weight: 1, inject: (*simulation).injectForget, changesLayout: true, needsController: true},
+	{name: "move", weight: 3, inject: (*simulation).injectMove},
+	{name: "growth", weight: 1, inject: (*simulation).injectJoin, needsController: true},
+	{name: "forget", weight: 1, inject: (*simulation).injectForget, needsController: true},
 }
 
 // injectFaults draws faults from the configured mix until faults stop.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/placement"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
@@ -23,7 +24,11 @@ func (f formerSet) listServers() []*server { return append(slices.Clone(f.retire
 // runWithFormerSet moves the only shard while its leader is paused and cut off, and then calls script.
 func runWithFormerSet(t *testing.T, script func(*simulation, formerSet)) {
 	for faultTolerance := 1; faultTolerance <= 2; faultTolerance++ {
-		scenario{configure: configureSize(4*faultTolerance+2, faultTolerance, 1), script: func(s *simulation) {
+		configure := func(c *config) {
+			configureSize(4*faultTolerance+2, faultTolerance, 1)(c)
+			c.firstClusterVersion = wire.Version1 + uint32(faultTolerance-1)
+		}
+		scenario{configure: configure, script: func(s *simulation) {
 			s.waitForConvergence()
 			members, leader := s.listReplicaServers(0), s.waitForLeader(0)
 			f := formerSet{stale: leader.server, current: s.listOtherServers(members...)}
@@ -48,6 +53,8 @@ func runWithFormerSet(t *testing.T, script func(*simulation, formerSet)) {
 			})
 			s.expectCommit(f.current, 5*time.Second, 0)
 			script(s, f)
+			s.layout = s.layout.CloneVT() // the final checks need the current cluster version
+			s.layout.Version, s.layout.ClusterVersion = s.layout.Version+1, wire.BinaryVersion
 		}}.run(t)
 	}
 }
@@ -174,4 +181,26 @@ func TestForgottenServerIsNotExcusedInAFormerSet(t *testing.T) {
 		s.sendLayout(slices.Concat(f.current, restored))
 		s.expectNoFormerLeader(f)
 	})
+}
+
+func TestServerWithItsDiskIsReadyWhileAForeignShardHasNoLeader(t *testing.T) {
+	scenario{configure: configureSize(4, 1, 1), script: func(s *simulation) {
+		s.waitForConvergence()
+		members := s.listReplicaServers(0)
+		outsider := s.listOtherServers(members...)[0]
+		for _, v := range s.servers {
+			s.killServer(v, true, time.Hour)
+		}
+		for _, hasDisk := range []bool{true, false} {
+			if !hasDisk {
+				outsider.disk = newDisk(s.layout)
+			}
+			s.startProcess(outsider, outsider.disk)
+			s.runFor(3 * time.Second)
+			if status := outsider.processes[0].getStatus(); status.Ready != hasDisk || status.Gauges[node.UnjoinedShardsGauge] != 1 {
+				s.failf("with its disk: %t, the server is ready: %t, and has %d unjoined shards", hasDisk, status.Ready, status.Gauges[node.UnjoinedShardsGauge])
+			}
+			s.killServer(outsider, true, time.Hour)
+		}
+	}}.run(t)
 }

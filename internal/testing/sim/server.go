@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
@@ -146,7 +147,7 @@ func (s *simulation) clearRejoinedServer(v *server) bool {
 		return false
 	}
 	p := v.processes[0]
-	if v.rejoinSequence == 0 && !p.isClone && !p.isFlushPending && p.node.GetStatus().Ready {
+	if v.rejoinSequence == 0 && !p.isClone && !p.isFlushPending && hasRejoined(p.node.GetStatus()) {
 		v.rejoinSequence = p.appendedSequence
 	}
 	if v.rejoinSequence != 0 && p.syncedSequence >= v.rejoinSequence {
@@ -155,10 +156,14 @@ func (s *simulation) clearRejoinedServer(v *server) bool {
 	return !v.isFaulty
 }
 
-// isFaultPermanent reports whether v is or may be forgotten, or replicas move at a cluster version without chosen positions.
+func hasRejoined(status *wire.NodeStatus) bool {
+	return status.Ready && status.Gauges[node.UnjoinedShardsGauge] == 0
+}
+
+// isFaultPermanent reports whether v is or may be forgotten.
 func (s *simulation) isFaultPermanent(v *server) bool {
 	if a := s.administration; a != nil && (a.reliesOnForgetCheck || slices.Contains(a.leaving, v)) {
 		return true
 	}
-	return s.layout.IsForgotten(v.id) || s.config.changesLayout() && !v.disk.layout.HasVersion(wire.Version2)
+	return s.layout.IsForgotten(v.id)
 }
