@@ -137,5 +137,8 @@ func (p *Pool) closeLocked(c *Connection) {
 
 func (c *Connection) setLevelLocked(level accrual.Level) {
 	c.level = level
-	c.isResponsive.Store(level == accrual.Responsive && !c.isUnhealthySessionServer.Load())
+	isResponsive := level == accrual.Responsive && !c.isUnhealthySessionServer.Load()
+	if !c.isResponsive.Swap(isResponsive) && isResponsive {
+		c.pool.signalChangeLocked() // for FindDetour
+	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // FindDetour implements txn.Runtime. Usually the servers are down, and the request must fail fast. So it waits
-// only for dials that have just begun, and longer only if the request was slow anyway.
+// only for dials and pings that have just begun, and longer only if the request was slow anyway.
 func (p *Pool) FindDetour(ctx context.Context, servers []*wire.Endpoint, sentAt time.Duration) string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -26,6 +26,8 @@ func (p *Pool) FindDetour(ctx context.Context, servers []*wire.Endpoint, sentAt 
 				return c.address
 			case c.state == stateDialing:
 				remaining = max(remaining, c.dialedAt+dialTimeout-p.environment.GetMonotonicTime())
+			case c.state == stateOpen && c.isProbed.Load(): // a server of another part may have just reported it
+				remaining = max(remaining, dialTimeout-c.detector.GetSilence(p.environment.GetMonotonicTime()))
 			}
 		}
 		if remaining == 0 || p.waitForChangeLocked(ctx, remaining) != nil {
