@@ -11,4 +11,8 @@ after the batch had committed at 3.7043 s. So its result is the state after the 
 **Fix.** If an update has read the unique value of a later commit, the counters that this commit cleared on the same object are excused too.
 The replay must still explain every result, and views get no excuse.
 
+**Review.** A second reader found that this also excused a counter read that had returned before the later commit began. That read came from the store, so an add
+made it stale (S7), although its value was right again after the clearing. The excuse now requires that the commit had begun (`TestCheckRejectsACounterReadThatPrecedesTheBatch`).
+A read from the store while the batch is open still looks like one from the batch. Neither version could excuse a result that no serial order explains.
+
 **Test.** `TestCheckJudgesCounterReadsOfAnUncommittedBatch` in `internal/testing/model`, which also has two such reads that must still fail.

@@ -32,6 +32,7 @@ type modelCluster struct {
 	transactions                 sync.WaitGroup
 	completedCount, refusedCount atomic.Int64
 	peakRunningCount             atomic.Int64
+	lateFailureCount             atomic.Int64 // after a wait in the queue, whatever the error
 }
 
 const modelCapacity = 4000
@@ -110,7 +111,11 @@ func (c *modelCluster) commit() {
 
 func (c *modelCluster) runTransaction(t *testing.T, ctx context.Context, function func()) {
 	arrivedAt := time.Now()
-	switch slot, err := c.admission.admit(ctx, c, 0); {
+	slot, err := c.admission.admit(ctx, c, 0)
+	if err != nil && time.Since(arrivedAt) > 0 {
+		c.lateFailureCount.Add(1)
+	}
+	switch {
 	case err == nil:
 		function()
 		c.admission.completionCount.Add(1)
@@ -153,6 +158,7 @@ func (c *modelCluster) expectEmptyQueue(t *testing.T) {
 }
 
 func TestLastingOverloadIsRefusedAtOnceAndKeepsGoodput(t *testing.T) {
+	const maxLateFailureCount = 4571 // as many reached their deadlines in the queue of release 141b739
 	for name, setting := range map[string]struct {
 		load    float64
 		timeout time.Duration
@@ -165,6 +171,9 @@ func TestLastingOverloadIsRefusedAtOnceAndKeepsGoodput(t *testing.T) {
 				}
 				if peak, limit := c.peakRunningCount.Load(), int64(modelCapacity/8); peak > limit {
 					t.Errorf("%d transactions ran at once, expected at most %d", peak, limit)
+				}
+				if count := c.lateFailureCount.Load(); count > maxLateFailureCount {
+					t.Errorf("%d transactions failed after a wait in the queue, expected at most %d", count, maxLateFailureCount)
 				}
 				c.expectEmptyQueue(t)
 				c.offer(t, 0.8, 100*time.Millisecond, setting.timeout)

@@ -171,7 +171,8 @@ func (o *serialOrder) checkReadsAreCurrent(t *Transaction, replayed replay, vali
 
 // findProvisionalReads returns the bodies whose values step has read from one of later, before that had committed
 // (C3). Each value is unique to its Put, so an earlier commit cannot have made such a read stale. If t has read such a
-// value, the counters that the same commit has cleared on that object are provisional too.
+// value, the counters that the same commit has cleared on that object are provisional too, unless step had
+// returned before that commit began.
 func findProvisionalReads(t *Transaction, step Step, later []commit) (items itemSet) {
 	for _, c := range later {
 		for _, written := range c.Steps {
@@ -181,7 +182,8 @@ func findProvisionalReads(t *Transaction, step Step, later []commit) (items item
 				items[bodyItem].Add(put.Key)
 				items[existenceItem].Add(put.Key)
 			}
-			if isPut && slices.ContainsFunc(t.Steps, func(s Step) bool { return slices.ContainsFunc(s.Result.Copies, isRead) }) {
+			hasReadValue := func(s Step) bool { return slices.ContainsFunc(s.Result.Copies, isRead) }
+			if isPut && c.StartTime <= step.Time && slices.ContainsFunc(t.Steps, hasReadValue) {
 				for kind := firstCounterItem; kind < len(items); kind++ {
 					if c.accesses.writes[kind].Contains(put.Key) {
 						items[kind].Add(put.Key)

@@ -149,6 +149,16 @@ func TestCheckJudgesCounterReadsOfAnUncommittedBatch(t *testing.T) {
 	}
 }
 
+// The counter is read from the store, changed by an add, and cleared by a batch that begins after the read (S7).
+func TestCheckRejectsACounterReadThatPrecedesTheBatch(t *testing.T) {
+	reader := buildView(10, 30, Step{Operation: GetCounter{}}, buildGet(0, 2))
+	reader.IsUpdate, reader.Steps[1].Time, reader.ReturnTime = true, 15, 15
+	expectResult(t, &History{KeyCount: 1, Transactions: []*Transaction{
+		buildCommit(1, 2, 3, buildPut(0, 1)), buildCommit(11, 12, 13, buildAdd(0, 5)),
+		buildCommit(14, 20, 21, Step{Operation: Delete{0}}, buildPut(0, 2)), reader,
+	}}, "stale read")
+}
+
 // The watch covers the keys 0 to 3. The write of key 3 depends on that of key 0 through key 4.
 func TestCheckJudgesWatches(t *testing.T) {
 	transactions := []*Transaction{

@@ -41,8 +41,13 @@ func TestTransfersWaitForAStalledReceiver(t *testing.T) {
 
 // Sending takes 100 ms per MiB here, so leaders that sent all missed entries at once would stall for half a second.
 func TestReturningServerCatchesUpInTheBackgroundAndThenLeads(t *testing.T) {
+	t.Run("from the log", func(t *testing.T) { testReturningServer(t, func(limits *node.Limits) { limits.LogBytes = 64 << 20 }) })
+	t.Run("beyond the log's default limit", func(t *testing.T) { testReturningServer(t, func(*node.Limits) {}) })
+}
+
+func testReturningServer(t *testing.T, configureLimits func(*node.Limits)) {
 	const shardCount, writeCount, valueBytes = 32, 256, 32 << 10
-	runQuietScript(t, shardCount, func(limits *node.Limits) { limits.LogBytes = 64 << 20 }, func(s *simulation) {
+	runQuietScript(t, shardCount, configureLimits, func(s *simulation) {
 		returning, others := s.servers[2].processes[0], s.servers[:2]
 		s.partitionServers(s.servers[2:], false, 5*time.Second)
 		healsAt := s.now + 5*time.Second

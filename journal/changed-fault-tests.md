@@ -1,0 +1,56 @@
+# Fault tests that changed since 141b739
+
+The reader wrote none of the changes. The sources were [the earlier reviews](review.md), [flaky tests](flaky-tests.md), and a comparison with 141b739, by function name, of
+the numbers and durations in every Go test and in the harnesses of the simulator, the chaos runs and the audit. Deleted tests were matched to their successors by their text.
+That comparison would miss a change without a number in a harness function, or in one that was renamed. The first versions of tests that were added after 141b739 are not
+in the history, so those are judged from the journal.
+
+## Restored
+
+| test | change | now |
+|---|---|---|
+| The audit's 4/5 split | It was removed from a run on separate machines that had failed. | It is one of the audit's local faults. Run alone, with splits of 12 s, it failed twice in two runs, and found [a bug in the client](detour-during-ping.md). With the fix it passes. CI's short audit does not reach it; `TestClientCommitsInBothPartsOfASplit` is the split in CI. |
+| `TestReturningServerCatchesUpInTheBackgroundAndThenLeads` (new) | The log's limit was raised to 64 MiB, above the 8 MiB that the server misses. | It runs with the default of 4 MiB too. 60 of 60 seeds pass. |
+| The simulator's check of memory (new) | It exempted all of package `index`. | Only `Index.partitionPrefixes`, which has a fixed size, is exempt. |
+| The model's check for stale reads (new) | It excused counters that a later commit had cleared. | [It excused one kind of stale read](provisional-counter-read.md), and no longer does. |
+| `TestCopiesOfOneClusterAreNotUsedInItsSuccessor`, `TestOnlyReplicaKeepsCorruptData`, `TestLostLogPageIsRebuiltFromPeers`, `TestOverloadedHotObjectCausesNoRefusalOfOthers`, `TestBoardViewsTakeOneRequest`, `TestOutageCausesRefusalsOnlyWithALongQueue`, `TestCopyWaitsForVotesThatFollowItsArrival`, `TestCallsSucceedWhileAServerDependsOnRelays`, the simulator's final resolving, `TestChangeFeed/consumer` | See [the earlier reviews](review.md). | Restored there. |
+
+## As strict
+
+| test | change | why |
+|---|---|---|
+| The admission tests | A refusal may come near the deadline, instead of only at once. | The released test ignored transactions that reached their deadline in the queue: 4,571 of them with short timeouts. They are now refused shortly before. The test counts every failure after a wait, whatever its error, and allows 4,571. There are 2,153. |
+| `TestPendingCommitResolvesToWhatHappened` | Only the server enforces the timeout of 1 s. | It needs an outcome from all 16 calls, where one was enough. `TestCallEndsBeforeCallerDeadline` checks the deadline on a fake clock. |
+| `TestTwoFailuresStallTransactionsBriefly` | The clients' own servers may be among the failed ones; a case with proxies is new. | The limits are the released ones. All three cases pass with seeds 1 to 20. |
+| `TestFlippedBitIsRepairedFromPeers` | The set-up uses small commits, and the damaged table may be preserved later. | The damage is the same. The server must now keep its replicas, and the first `verify` must succeed. |
+| `TestDamagedManifestDeletesNoTable` (new) | It writes 7/8 of its data. | With more, a second checkpoint sometimes made the damage harmless, so the fault was not injected. The assertions are the same. |
+| `TestRandomRequests` (new) | Each client stays with one server. | The test grants the restricted rights to one session, and injects no fault. Another session would have all rights. |
+| The two tests that `-race` skips | | They run without it. The release ran no test with `-race` in CI. |
+| The log's tests: `TestMissingSegmentIsCorruption`, `TestLateWriteOfAKilledProcessIsIgnored`, the asynchronous writes, `TestFlippedBitInSyncedDataIsCorruption` | Counts and offsets follow the page per sync. | The same three segments and faults. A changed byte must now be corrected. |
+| `TestFlippedBitIsNeverServed`, `TestWatchStaysConsistentThroughServerFailure`, `TestEveryWorkloadKeepsItsInvariants` | Fewer excuses, more watches, more workloads. | Stricter. |
+| `TestForgetWorksWithoutShardZeroAndRefusesHarm`, `TestOnlyOneOfTwoConcurrentForgetsSucceeds`, `TestForgettingNeedsTheConfigurationOfEveryShard` | A forget waits for a majority, and more are refused. | The earlier effect [lost shards](forget-agreement.md). The refusals and the final states are still checked. |
+| `TestCallOnADirectConnectionEndsWhenItsServerIsCutOff`, `TestWorkerPoolThatStartsSlowlyIsNotRefused`, the tests of lock queues | Ported to the connection pool, granted limits and advisory locks. | The same faults and results. The call must end at once, instead of within 1 s. |
+| `spec/membership`: the first seeds of the mutations | They follow the model's new steps. | They only say where the search for a counterexample starts. The searches for violations of the real rules grew. |
+| The simulator's workers, and its bound of F in runs that move replicas | A shorter pause at the end; a rejoined server no longer counts as faulty. | The timeouts and the 300 seeds are the same, and more faults are injected. |
+| The audit's availability | It excuses probes that span a split, and no longer a shard whose majority was lost to a clean stop that has ended. | No server can coordinate the former. Stricter for all other faults. |
+| The tests of the throttles, load shedding, the lag detector, the pacer and the core monitor; `spec/read` and `spec/snapshot`; the planted bugs `atomic_read_*` and three `snapshot_*` | Deleted with their mechanisms. | The successors have their own: the tests of `scheduler` and `health`, `spec/view` and `spec/history`, and the planted bugs `copy_*`, `barrier_*` and `snapshot_ignores_cut`. Their coverage was not compared rule by rule. |
+
+## Still weaker
+
+None of these hides lost data or a wrong answer.
+
+| test | change | why it is not restored |
+|---|---|---|
+| `TestRareStallsOfContendedMachinesCauseNoElection` (new) | Its first stalls went from 58 to 38 ms. | With 58 ms its two seeds pass, but 5 of 60 have needless elections. With 38 ms none has. Failovers start earlier in exchange. |
+| `TestOverloadedHotObjectKeepsItsGoodputAndSparesColdTransactions` (new) | 295 commits a second during the load, instead of 1,500 in all. | The total is 1,343 to 1,446 with seeds 1 to 20. The old total counted a queue of 2 s that drained after the load, which the new limit of 10 ms for refusals forbids. So the old limit is not marked as an open bug. |
+| `TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly` (new) | 2,400 large calls a second, instead of 10,000 small ones. | The old load passes, but causes no refusal any more. With 14,000 small calls, one of six seeds left one call with an unknown outcome. With 10,000 large calls, 7.5 times the capacity, refusals took up to 1.4 s at p99. |
+| `TestLargeReadsAreSpreadOverIterations` | A read that is refused with `CODE_RETRY` is sent again. | Servers now refuse reads that have waited too long or whose client is behind, which depends on the machine's speed. The size limit is the released one. |
+| `TestShortRunKeepsEveryPromise` | 64 shards instead of 1,024, with a wider workload and more checks. | It depends on real time, and was not shown to be reliable with 1,024 on a busy machine. The audits of splits above had 1,024. |
+| `TestNoCallRunsAnOlderVersionAfterDeployReturns` (new), now `TestOnlyIsolatedServersRunAnOlderVersionAfterDeployReturns` | A server that is cut off may run its older version. | The unreleased promise was weakened with it (docs/functions.md). Otherwise a partition would stop calls on healthy shards. |
+| The simulator's bound of F | With the change feed on, a server that lost its disk counts until it has copied its changes. | That is the documented bound (docs/changes.md). Runs without the feed, or whose cursors may expire, have the released bound. |
+| The simulator's limits of transfers | No run has transfers of 64 KiB a second. | The setting no longer exists. |
+| The limits of 1.1 attempts per commit | The run before an advisory lock no longer counts. | By design: they bound sent commits, and allow 2.1 runs of the function. |
+| The dispatch board's test | It waits until both windows are equal. | Two watches may differ for a moment. |
+
+One unchanged test passes narrowly. `TestCallsOnAHotObject/frequent_updates` allows 6 runs per call, and measures about 5.8 to 6.3: 8 of the seeds 1 to 20 fail.
+It is deterministic, but any change to the protocol's timing can move its one seed across the limit.
