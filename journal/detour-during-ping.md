@@ -8,7 +8,7 @@
 counts them as late until they answer. `FindDetour` waited for a recent dial, but not for a recent ping, so it found no server in that round trip.
 Temporary logging confirmed it: in 188 of 191 failed searches, the connections were open and had an unanswered ping. The other three had no connection.
 
-**Fix.** `FindDetour` waits for a ping as long as for a dial. The same audit then had no violation in seven splits and 6,393 checked calls.
+**Fix.** `FindDetour` waits for a ping as long as for a dial. Two runs of the same audit then had no violation, in 14 splits and 13,276 checked calls.
 
 **Cost.** A request whose replicas have just fallen silent fails up to about 50 ms later.
 
