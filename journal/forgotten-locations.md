@@ -8,4 +8,8 @@
 
 **Fix.** The failure names its shard, and both clients drop only the locations that name it.
 
-**Test.** `TestFailedTransactionKeepsLocationsOnHealthyShards` in the simulator. The TypeScript change has no test of its own.
+An independent test of the fix found two more paths. A call dropped its key's location after any `ErrUnavailable`, and now follows the same rule. The TypeScript
+client changes its server after such a failure, and kept its locations in the connection's cache. A new connection now copies them.
+
+**Tests.** `TestFailedTransactionKeepsLocationsOnHealthyShards` in the simulator.
+`TestCallKeepsItsLocationIfAnotherShardIsUnavailable` in `internal/client/txn`, and "the locations of moved objects outlast a connection" in `clients/typescript/test/scripted.test.ts`.

@@ -48,6 +48,13 @@ export class Cache {
     return this.#slots.peek(hashKey(key))?.location ?? 0;
   }
 
+  /** Takes the hints of an earlier connection's cache. Their directories may be unavailable now. */
+  copyLocations(earlier: Cache): void {
+    for (const [hash, { location }] of earlier.#slots.rentries() as Iterable<[bigint, Slot]>) {
+      if (location !== 0) this.#slots.set(hash, { version: 0n, location, hot: false });
+    }
+  }
+
   drop(key: string): void {
     this.#slots.delete(hashKey(key));
   }

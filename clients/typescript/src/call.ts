@@ -83,7 +83,7 @@ export class FunctionCaller {
     if (failure.redirects[0]) {
       this.#shard = failure.redirects[0].shard;
       this.#redirectCount++;
-    } else if (failure.code === wire.Code.UNAVAILABLE && this.#shard !== directory && !this.#hasForgottenHint) {
+    } else if (failure.unavailableShard === this.#shard && this.#shard !== directory && !this.#hasForgottenHint) {
       this.#shard = directory; // the key may have left the unavailable shard
       this.#hasForgottenHint = true;
     } else {

@@ -1,3 +1,4 @@
+import type { Cache } from "./cache.js";
 import { Connection, type Endpoint } from "./connection.js";
 import { type Deadline, maxTimerMs } from "./deadline.js";
 import { checkSingleCluster, listEndpoints, openFirst, rotateRandomly } from "./dialer.js";
@@ -32,6 +33,7 @@ export class Router {
   #clientTime = { highest: 0n };
   #urls: string[];
   #sessionServer: Connection | undefined;
+  #lastCache: Cache | undefined;
   #connecting: Promise<Connection> | undefined;
   #clusterId = 0n;
   #previousSessionServer: Endpoint | undefined;
@@ -236,6 +238,8 @@ export class Router {
   #adopt(connection: Connection): Connection {
     const { clusterId, httpAddresses } = connection.welcome;
     if (clusterId !== this.#clusterId) this.#clientTime = { highest: 0n }; // each cluster has a time of its own
+    else if (this.#lastCache) connection.cache.copyLocations(this.#lastCache);
+    this.#lastCache = connection.cache;
     this.#clusterId = clusterId;
     this.#hasSearchFailed = false;
     clearInterval(this.#rediscoveryTimer);

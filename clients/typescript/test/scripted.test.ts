@@ -142,3 +142,22 @@ test("a download after a failover may outlast the wait for servers", async (cont
   const client = await connect(context, address, { pingTimeoutMs: 2000 });
   assert((await client.view((tx) => tx.get("a"))).exists);
 });
+
+test("the locations of moved objects outlast a connection", async (context) => {
+  const [sockets, hints]: [WebSocket[], number[][]] = [[], []];
+  const { address } = await startServer(context, (_, socket) => {
+    sockets.push(socket);
+    return (operation) => {
+      if (operation.case !== "read") return {};
+      hints.push(operation.value.locations);
+      return { items: [{ ...createItem("moved"), location: 1 }] };
+    };
+  });
+  let isConnected = true;
+  const client = await connect(context, address, { onConnectionChange: (url) => (isConnected = url !== undefined) });
+  await client.view((tx) => tx.get("moved"));
+  sockets[0]!.terminate();
+  await waitUntil(() => !isConnected || sockets.length > 1);
+  await client.view((tx) => tx.get("moved"));
+  assert.deepEqual(hints, [[], [1]]);
+});

@@ -125,7 +125,7 @@ func (t *Tx) handleCallFailure(request *wire.CallRequest, failure *wire.Failure,
 	case len(failure.Redirects) > 0:
 		t.retries.redirectCount++
 		request.Shard = failure.Redirects[0].Shard
-	case failure.Code == wire.Code_CODE_UNAVAILABLE && request.Shard != directory && !t.retries.hasForgottenLocations:
+	case failure.UnavailableShard != nil && *failure.UnavailableShard == request.Shard && request.Shard != directory && !t.retries.hasForgottenLocations:
 		request.Shard, t.retries.hasForgottenLocations = directory, true // the key may have left the unavailable shard
 	default:
 		return t.handleFailure(failure, sentAt)

@@ -63,8 +63,6 @@ var errorsByCode = map[wire.Code]error{
 	wire.Code_CODE_UNIQUE_VIOLATION:  ErrUniqueViolation,
 	wire.Code_CODE_NOT_FOUND:         ErrNotFound,
 	wire.Code_CODE_UNAVAILABLE:       ErrUnavailable,
-	wire.Code_CODE_RETRY:             ErrUnavailable,
-	wire.Code_CODE_NOT_LEADER:        ErrUnavailable,
 	wire.Code_CODE_OVERLOADED:        ErrOverloaded,
 	wire.Code_CODE_TOO_LARGE:         ErrTooLarge,
 	wire.Code_CODE_INVALID:           ErrInvalid,
@@ -82,6 +80,9 @@ func ConvertFailure(failure *wire.Failure) error {
 	}
 	if violation := failure.UniqueViolation; violation != nil {
 		return newUniqueViolationError(violation)
+	}
+	if failure.Code == wire.Code_CODE_RETRY || failure.Code == wire.Code_CODE_NOT_LEADER { // ConvertError must not return these
+		return fmt.Errorf("%w: %s", ErrUnavailable, failure.Message)
 	}
 	if sentinel, found := errorsByCode[failure.Code]; found {
 		return fmt.Errorf("%w: %s", sentinel, failure.Message)

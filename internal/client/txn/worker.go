@@ -3,6 +3,8 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,8 +83,8 @@ func ConvertError(err error) *wire.Failure {
 	if violation, found := errors.AsType[*UniqueViolationError](err); found {
 		return violation.buildFailure()
 	}
-	for code := range wire.Code(len(wire.Code_name)) {
-		if sentinel, found := errorsByCode[code]; found && errors.Is(err, sentinel) {
+	for _, code := range slices.Sorted(maps.Keys(errorsByCode)) {
+		if sentinel := errorsByCode[code]; errors.Is(err, sentinel) {
 			message := strings.TrimPrefix(err.Error(), sentinel.Error()+": ")
 			return &wire.Failure{Code: code, Message: strings.ToValidUTF8(message, "\uFFFD")}
 		}

@@ -79,3 +79,11 @@ func TestRefusedAccessIsReportedOnlyAfterValidation(t *testing.T) {
 		}
 	}
 }
+
+func TestConvertErrorKeepsTheCodeOfEachFailure(t *testing.T) {
+	for code := range errorsByCode {
+		if converted := ConvertError(ConvertFailure(wire.NewFailure(code, "text"))); converted.GetCode() != code {
+			t.Errorf("%v became %v", code, converted.GetCode())
+		}
+	}
+}
