@@ -34,9 +34,24 @@ func (s Shard) IsHolder(server uint32) bool {
 	return replica != nil && !replica.CountsAsEmpty && !s.layout.IsForgotten(server)
 }
 
-// HasUndamagedReplica reports whether server is a holder that can read all the shard's items.
-func (s Shard) HasUndamagedReplica(server uint32) bool {
-	return s.IsHolder(server) && !s.FindReplica(server).IsDamaged
+// HasCurrentUndamagedCopy reports whether one of servers is a holder that can read all the shard's items, and needs no
+// checkpoint. A damaged replica cannot send one.
+func (s Shard) HasCurrentUndamagedCopy(servers []uint32) bool {
+	holders := slices.DeleteFunc(slices.Clone(servers), func(server uint32) bool { return !s.IsHolder(server) })
+	if len(holders) == 0 {
+		return false
+	}
+	best := s.FindReplica(slices.MaxFunc(holders, func(a, b uint32) int {
+		return compareLogs(s.FindReplica(a), s.FindReplica(b))
+	}))
+	return slices.ContainsFunc(holders, func(server uint32) bool {
+		replica := s.FindReplica(server)
+		// The statuses of a shard that serves differ in age, so their indexes prove no lag.
+		isFollowing := s.Leader != 0 && !slices.Contains(s.Latest.LaggingVoters, server)
+		isCurrent := replica.AppliedIndex >= best.AppliedIndex ||
+			CompareBallots(replica.LastBallot, best.LastBallot) == 0 && (isFollowing || replica.LastIndex >= best.AppliedIndex)
+		return isCurrent && !replica.IsDamaged
+	})
 }
 
 // IsIntactWithout reports whether the shard provably keeps its data and can elect a leader without the excluded
@@ -46,7 +61,7 @@ func (s Shard) IsIntactWithout(excluded ...uint32) bool {
 		holders := slices.DeleteFunc(slices.Clone(servers), func(server uint32) bool {
 			return !s.IsHolder(server) || slices.Contains(excluded, server)
 		})
-		if 2*len(holders) <= len(servers) || !slices.ContainsFunc(holders, s.HasUndamagedReplica) {
+		if 2*len(holders) <= len(servers) || !s.HasCurrentUndamagedCopy(holders) {
 			return false
 		}
 	}

@@ -141,13 +141,13 @@ func checkShardQuorum(layout *wire.Layout, forgotten *wire.ServerInfo, number in
 	if !slices.Contains(shard.ListNewestVoters(), forgotten.Id) && isKnown {
 		return nil
 	}
-	mayBeUndamaged := func(id uint32) bool { return shard.IsSilent(id) || shard.HasUndamagedReplica(id) }
 	for _, servers := range shard.ListNewestSides() {
 		lost := slices.DeleteFunc(slices.Clone(servers), func(id uint32) bool { return shard.IsSilent(id) || shard.IsHolder(id) })
 		if err := checkLostCount(layout, forgotten, number, lost); err != nil {
 			return err
 		}
-		if slices.Contains(servers, forgotten.Id) && !slices.ContainsFunc(servers, mayBeUndamaged) {
+		mayHaveCopy := slices.ContainsFunc(servers, shard.IsSilent) || shard.HasCurrentUndamagedCopy(servers)
+		if slices.Contains(servers, forgotten.Id) && !mayHaveCopy {
 			return fmt.Errorf("%s may have the last intact copy of shard %d: start it again, or restore a backup",
 				forgotten.Name, number)
 		}

@@ -31,6 +31,8 @@ func TestForgetNeedsAMajorityOfTheNewestConfiguration(t *testing.T) {
 	joint.Configuration.Outgoing = current.Configuration.Voters
 	deposed := stale.CloneVT()
 	deposed.IsLeader = true
+	damaged, lagging := current.CloneVT(), newReplica(2, 3, 4, 5, 6)
+	damaged.IsDamaged, damaged.AppliedIndex = true, 9
 	type replicas = map[uint32]*wire.ReplicaStatus
 	for name, test := range map[string]struct {
 		replicas          replicas
@@ -48,10 +50,13 @@ func TestForgetNeedsAMajorityOfTheNewestConfiguration(t *testing.T) {
 		"only a stale replica answers": {
 			replicas: replicas{1: newReplica(1, 5, 1, 2, 3)}, silent: []uint32{5, 6}, expected: deferred,
 		},
-		"a deposed leader answers":     {replicas: replicas{1: deposed, 2: stale, 5: current}, expected: refused},
-		"no replica answers":           {silent: []uint32{5, 6}, expected: deferred},
-		"the outgoing side is too few": {replicas: replicas{5: joint, 7: joint}, expected: refused},
-		"both sides remain":            {replicas: replicas{5: joint, 6: current}, expected: accepted},
+		"a deposed leader answers":            {replicas: replicas{1: deposed, 2: stale, 5: current}, expected: refused},
+		"the undamaged copy is current":       {replicas: replicas{5: damaged, 6: current}, expected: accepted},
+		"the undamaged copy lags":             {replicas: replicas{5: damaged, 6: lagging}, expected: refused},
+		"a copy lags behind an undamaged one": {replicas: replicas{5: current, 6: lagging}, expected: accepted},
+		"no replica answers":                  {silent: []uint32{5, 6}, expected: deferred},
+		"the outgoing side is too few":        {replicas: replicas{5: joint, 7: joint}, expected: refused},
+		"both sides remain":                   {replicas: replicas{5: joint, 6: current}, expected: accepted},
 	} {
 		layout := &wire.Layout{FaultTolerance: 1, Forgotten: slices.Sorted(slices.Values(append(test.forgotten, 4)))}
 		layout.Shards = []*wire.ReplicaSet{{Servers: []uint32{4, 5, 6}}}
