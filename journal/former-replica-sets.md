@@ -23,15 +23,17 @@ A forgotten server is excused only until the controller removes it from the layo
 |---|---|
 | Only mark replaced disks | In the second case one disk is marked, which the quorum tolerates. |
 | Write a tombstone for each shard | It costs a replica per shard on every server, and refuses the shorter checkpoint of a new leader that needs the server for its quorum. |
-| Keep the mark of an empty start on disk | A power cut during a move to F+1 new servers would void the new side's quorum for good. |
+| Keep the mark of every empty start on disk | A power cut during a move to F+1 new servers would void the new side's quorum for good. |
 | Vote only after all positions are known | One unavailable shard would block the others. |
 
 The model's first counterexample with the fix was its own: a leader promoted a dead incarnation after it had heard the next one. The server discards such acknowledgements, and the model now does too.
 
-An independent test of the fix found two faults in its first form:
+An independent test of the fix found three faults in its first form:
 
 - It was off at cluster version 1, and the absent server that the bug needs is what keeps the version there. Now a leader announces that it reports positions, and servers ask any that does.
   A binary of version 1 ignores the new fields on disk.
+- The mark of an empty start was only in memory. A stale leader refilled an emptied server, that restarted, and `forget` then gave up the only server with the last commits.
+  The mark is now synced with the first configuration that names another process of the server. A new server never gets it.
 - After a power cut, one leaderless shard failed `/healthz` on every server, which is the readiness probe on Kubernetes. Now only a disk without any record of that shard waits for it.
   A server with data may be an old copy, so it has not rejoined yet, and `unjoined_shards` says so.
 
@@ -41,4 +43,4 @@ They had to proceed then, so no rule can stop them now. The same holds for an ol
 **Cost.** One request and one ballot confirmation per foreign shard at each start, and about 25 bytes per such shard in each checkpoint. A server with an empty disk fails `/healthz` while any shard has no leader;
 it still votes and serves.
 
-**Tests.** `former_set_test.go` in the simulator, with four planted bugs; `TestRulesHoldWithDisksThatAreReplacedAfterMoves` and four mutations in `spec/membership`.
+**Tests.** `former_set_test.go` in the simulator, with five planted bugs; `TestRulesHoldWithDisksThatAreReplacedAfterMoves` and four mutations in `spec/membership`.

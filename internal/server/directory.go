@@ -90,6 +90,9 @@ func (d *dataDirectory) loadIdentity(serverName string, logger *slog.Logger) err
 		loaded, err = copied, d.writeIdentityFile(identityName, copied)
 	}
 	switch {
+	case errors.Is(err, fs.ErrNotExist) && d.hasEntry(dataName) && copied != nil:
+		return fmt.Errorf("it has data but no %s file; if the data is that of server %q of cluster %016x, copy %s to %[1]s",
+			identityName, copied.name, copied.layout.ClusterId, identityCopyName)
 	case errors.Is(err, fs.ErrNotExist) && d.hasEntry(dataName):
 		return fmt.Errorf("it has data but no %s file, so its server and cluster are unknown; empty it to rebuild this server from the other replicas", identityName)
 	case errors.Is(err, fs.ErrNotExist):

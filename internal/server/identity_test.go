@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,5 +62,13 @@ func TestStartWritesAMissingIdentityCopy(t *testing.T) {
 	d, err := loadIdentityFile(t, encodeTestIdentity(t, 0))
 	if err = errors.Join(err, d.replaceFile(identityName, nil), d.loadIdentity("s1", slog.New(slog.DiscardHandler))); err != nil || !d.hasEntry(logName) {
 		t.Errorf("the error is %v, and the log is in place: %t; expected nil and true", err, d.hasEntry(logName))
+	}
+}
+
+func TestErrorForAMissingIdentityNamesItsCopy(t *testing.T) {
+	d, err := loadIdentityFile(t, encodeTestIdentity(t, 0))
+	err = errors.Join(err, d.fs.Remove(d.getPath(identityName)), d.loadIdentity("s1", slog.New(slog.DiscardHandler)))
+	if expected := "copy identity.copy to identity"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("the error is %v, expected one that contains %q", err, expected)
 	}
 }

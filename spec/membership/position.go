@@ -38,7 +38,7 @@ func (s *state) storePosition(p *process) bool {
 	if s.mutation != noChosenPosition && s.isBefore(p.position, p.reported) {
 		p.position = p.reported
 	}
-	if p.hasStoredPosition = true; s.suspect&p.inc != 0 && p != s.duplicate() {
+	if p.hasStoredPosition, p.hasLostLog = true, false; s.suspect&p.inc != 0 && p != s.duplicate() {
 		s.suspect &^= allIncarnations(p.inc.server())
 	}
 	return true
@@ -47,10 +47,18 @@ func (s *state) storePosition(p *process) bool {
 // listEmpty returns the server of p if p has no log, or has started without one and has not rejoined. The log that it
 // has received since may be that of a superseded leader.
 func (s *state) listEmpty(p *process) serverSet {
-	if p.log == emptyLog || p.hasStartedEmpty && !p.hasStoredPosition && !s.hasChosenVoter(p.log, p.inc) {
+	if p.log == emptyLog || p.hasLostLog || p.hasStartedEmpty && !p.hasStoredPosition && !s.hasChosenVoter(p.log, p.inc) {
 		return p.inc.servers()
 	}
 	return 0
+}
+
+// recordLostLog marks the disk of a process that has started empty, and receives a configuration which names another
+// process of its server.
+func (s *state) recordLostLog(p *process) {
+	c := s.entries[p.log].config
+	isNamed := (c.voters|c.outgoing)&allIncarnations(p.inc.server())&^p.inc != 0
+	p.hasLostLog = p.hasLostLog || isNamed && p.position == emptyLog && s.listEmpty(p) != 0
 }
 
 // isBefore compares two logs by (ballot of the last entry, length).

@@ -152,6 +152,7 @@ func (s *state) handleAccept(p *process, b ballotID, length uint8) bool {
 			p.accepted = b
 		}
 	}
+	s.recordLostLog(p)
 	if leader := s.findOwner(b); leader != nil {
 		for e := prefix; s.entries[e].ballot == b; e = s.entries[e].parent {
 			s.entries[e].acks |= p.inc

@@ -73,6 +73,7 @@ func (m *ChosenPosition) CloneVT() *ChosenPosition {
 	r.Shard = m.Shard
 	r.Index = m.Index
 	r.Ballot = m.Ballot.CloneVT()
+	r.HasLostLog = m.HasLostLog
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -571,6 +572,9 @@ func (this *ChosenPosition) EqualVT(that *ChosenPosition) bool {
 		return false
 	}
 	if !this.Ballot.EqualVT(that.Ballot) {
+		return false
+	}
+	if this.HasLostLog != that.HasLostLog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1305,6 +1309,16 @@ func (m *ChosenPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLostLog {
+		i--
+		if m.HasLostLog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Ballot != nil {
 		size, err := m.Ballot.MarshalToSizedBufferVT(dAtA[:i])
@@ -2459,6 +2473,9 @@ func (m *ChosenPosition) SizeVT() (n int) {
 		l = m.Ballot.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasLostLog {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3233,6 +3250,26 @@ func (m *ChosenPosition) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6371,6 +6408,26 @@ func (m *ChosenPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

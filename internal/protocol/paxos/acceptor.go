@@ -119,6 +119,7 @@ func (r *Replica) appendToLog(data []byte, ballot Ballot) {
 	r.log.append(data, ballot)
 	if data[0] == configurationEntry {
 		r.executor.havePeersChanged = true
+		r.recordLostLog()
 		r.activate()
 	}
 }

@@ -73,6 +73,7 @@ func (r *Replica) NeedsCheckpoint(state *wire.AcceptorState) bool {
 func (r *Replica) BeginInstall(state *wire.AcceptorState) {
 	r.proposer = nil // a pre-vote that began during the transfer has the members of the old configuration
 	r.RestoreCheckpoint(state)
+	r.recordLostLog()
 	r.isInstalling = true
 }
 

@@ -137,8 +137,8 @@ func (h *Host) Bootstrap() {
 			Shard: r.shard, Round: initialBallot.Round, PreviousBallot: &wire.Ballot{}, ChosenIndex: 1,
 			Entries: [][]byte{EncodeEntry(configurationEntry, configuration)},
 		}
-		r.replayAccept(accept)
 		h.rejoins[shard].hasStartedEmpty = false
+		r.replayAccept(accept)
 		r.executor.logAccept(r, wire.Encode(accept))
 		r.loseLeader(0)
 	}

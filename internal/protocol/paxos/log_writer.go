@@ -27,6 +27,7 @@ type logWriter struct {
 type logRecords struct {
 	accepts           [][]byte
 	promises          []*wire.Promise
+	positions         []*wire.ChosenPosition
 	acceptBytes       int
 	continuations     []continuation
 	continuedSequence uint64 // the synced sequence at the last RunContinuations
@@ -103,11 +104,11 @@ func (c *continuation) execute() {
 func (h *Host) TakeLogBatch() *wire.LogBatch { return h.takeLogBatch(h.isTimeLimitDue()) }
 
 func (h *Host) takeLogBatch(mayBeEmpty bool) *wire.LogBatch {
-	acceptCount, promiseCount, bytes := 0, 0, 0
+	acceptCount, otherCount, bytes := 0, 0, 0
 	for _, l := range h.Executors {
-		acceptCount, promiseCount, bytes = acceptCount+len(l.accepts), promiseCount+len(l.promises), bytes+l.acceptBytes
+		acceptCount, otherCount, bytes = acceptCount+len(l.accepts), otherCount+len(l.promises)+len(l.positions), bytes+l.acceptBytes
 	}
-	if acceptCount+promiseCount+len(h.unloggedPositions) == 0 {
+	if acceptCount+otherCount == 0 {
 		if !mayBeEmpty {
 			return nil
 		}
@@ -117,10 +118,10 @@ func (h *Host) takeLogBatch(mayBeEmpty bool) *wire.LogBatch {
 	batch := &wire.LogBatch{Sequence: h.issuedSequence, Time: h.process.GetClusterTime(), Accepts: make([][]byte, 0, acceptCount)}
 	for _, l := range h.Executors {
 		batch.Accepts, batch.Promises = append(batch.Accepts, l.accepts...), append(batch.Promises, l.promises...)
+		batch.ChosenPositions, l.positions = append(batch.ChosenPositions, l.positions...), nil
 		clear(l.accepts)
 		l.accepts, l.promises, l.acceptBytes = l.accepts[:0], nil, 0
 	}
-	batch.ChosenPositions, h.unloggedPositions = h.unloggedPositions, nil
 	batch.TimeLimit = h.raiseTimeLimit()
 	h.unsynced = append(h.unsynced, unsyncedBatch{bytes, h.process.Now, batch.TimeLimit})
 	h.unsyncedBytes += bytes

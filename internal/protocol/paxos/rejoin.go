@@ -17,17 +17,17 @@ import (
 // positionRequestTimeout is how long a process waits before it asks the same leader again.
 const positionRequestTimeout = 250 * time.Millisecond
 
-// rejoinTable is a Host's progress in rejoining. It changes only while the executors are not running.
+// rejoinTable is a Host's progress in rejoining. A running executor changes only the elements of its own shards.
 type rejoinTable struct {
-	rejoins           []shardRejoin // by shard
-	unjoinedShards    []uint32      // may also have shards that were rejoined since the last tick
-	unloggedPositions []*wire.ChosenPosition
-	positionSequence  uint64 // the write-ahead log batch with the last position
-	rejoinStart       time.Duration
+	rejoins          []shardRejoin // by shard
+	unjoinedShards   []uint32      // may also have shards that were rejoined since the last tick
+	positionSequence uint64        // the write-ahead log batch with the last position
+	rejoinStart      time.Duration
 }
 
 type shardRejoin struct {
 	chosenPosition  position // the highest that any process on this disk has learned
+	hasLostLog      bool     // see recordLostLog
 	hasPosition     bool     // this process has learned one
 	hasStartedEmpty bool     // this process has started without a log of the shard
 	hasOldLeader    bool     // the last leader that announced itself does not know position requests
@@ -35,6 +35,9 @@ type shardRejoin struct {
 	requestedLeader uint32
 	requestedAt     time.Duration
 }
+
+// isMarkedEmpty reports whether the server is known to have lost the shard's log, and no process has rejoined since.
+func (s *shardRejoin) isMarkedEmpty() bool { return s.hasLostLog && s.chosenPosition.index == 0 }
 
 // startRejoining follows the replay.
 func (h *Host) startRejoining() {
@@ -48,7 +51,7 @@ func (h *Host) startRejoining() {
 // hasRejoined does not wait for the sync of a position.
 func (h *Host) hasRejoined(shard uint32) bool {
 	r := h.replicas[shard]
-	return h.rejoins[shard].hasPosition || r != nil && r.IsVoter()
+	return h.rejoins[shard].hasPosition || r != nil && r.IsVoter() && !h.rejoins[shard].isMarkedEmpty()
 }
 
 // CountUnjoinedShards returns the number of shards in which this process has neither become a voter nor synced a
@@ -76,7 +79,7 @@ func (h *Host) isRejoinAwaited(shard uint32) bool {
 	if rejoin.hasOldLeader {
 		return false
 	}
-	isUnknown := rejoin.hasStartedEmpty && rejoin.chosenPosition.index == 0
+	isUnknown := rejoin.hasStartedEmpty && rejoin.chosenPosition.index == 0 || rejoin.isMarkedEmpty()
 	return isUnknown || h.owner.FindLeader(shard) != 0 || h.process.Now < h.rejoinStart+timeouts.Outage
 }
 
@@ -92,6 +95,9 @@ func (h *Host) recordLeaderVersions(routes []*wire.Route) {
 // requestPositions skips the shards that the layout gives this server, because it is about to vote in them.
 func (h *Host) requestPositions() {
 	h.unjoinedShards = slices.DeleteFunc(h.unjoinedShards, func(shard uint32) bool {
+		if r := h.replicas[shard]; h.rejoins[shard].isMarkedEmpty() && r != nil && r.IsVoter() && !r.isInstalling {
+			h.storePosition(shard, position{r.log.getBallot(r.appliedIndex), r.appliedIndex})
+		}
 		h.rejoins[shard].hasStartedEmpty = h.rejoins[shard].hasStartedEmpty && !h.hasRejoined(shard)
 		return h.hasRejoined(shard)
 	})
@@ -130,14 +136,34 @@ func (r *Replica) handlePositionRequest(from uint32, request *wire.Election) {
 }
 
 func (h *Host) handlePositionReply(reply *wire.Election) {
-	rejoin := &h.rejoins[reply.Shard]
-	if reply.Ballot.GetIncarnation() != h.process.Incarnation || rejoin.hasPosition {
+	if reply.Ballot.GetIncarnation() == h.process.Incarnation && !h.rejoins[reply.Shard].hasPosition {
+		h.storePosition(reply.Shard, position{DecodeBallot(reply.LastBallot), reply.LastIndex})
+	}
+}
+
+func (h *Host) storePosition(shard uint32, chosen position) {
+	learned := []*wire.ChosenPosition{{Shard: shard, Index: chosen.index, Ballot: chosen.ballot.Encode()}}
+	h.RestorePositions(learned)
+	h.rejoins[shard].hasPosition, h.rejoins[shard].hasStartedEmpty = true, false
+	executor := h.Executors[h.executorSet.GetIndex(shard)]
+	executor.positions, h.positionSequence = append(executor.positions, learned...), h.issuedSequence+1
+}
+
+// recordLostLog follows each new last configuration. If that names another process of a server that has started
+// empty, the server has lost its log. The record is synced no later than the configuration, so that the replica still counts as
+// empty after a restart. A new server gets no such record: a move to F+1 of them must survive a power cut.
+func (r *Replica) recordLostLog() {
+	rejoin, self := &r.host.rejoins[r.shard], r.executor.Process
+	if !rejoin.hasStartedEmpty || rejoin.hasLostLog {
 		return
 	}
-	learned := []*wire.ChosenPosition{{Shard: reply.Shard, Index: reply.LastIndex, Ballot: DecodeBallot(reply.LastBallot).Encode()}}
-	h.RestorePositions(learned)
-	rejoin.hasPosition, rejoin.hasStartedEmpty = true, false
-	h.unloggedPositions, h.positionSequence = append(h.unloggedPositions, learned...), h.issuedSequence+1
+	last := r.log.getLastConfiguration()
+	rejoin.hasLostLog = slices.ContainsFunc(slices.Concat(last.GetVoters(), last.GetOutgoing()), func(voter *wire.Voter) bool {
+		return voter.Server == self.Server && voter.Incarnation != self.Incarnation
+	})
+	if rejoin.hasLostLog {
+		r.executor.positions = append(r.executor.positions, &wire.ChosenPosition{Shard: r.shard, HasLostLog: true})
+	}
 }
 
 // RestorePositions raises the chosen positions.
@@ -147,6 +173,7 @@ func (h *Host) RestorePositions(positions []*wire.ChosenPosition) {
 		if known.isBefore(restored) {
 			*known = restored
 		}
+		h.rejoins[saved.Shard].hasLostLog = h.rejoins[saved.Shard].hasLostLog || saved.HasLostLog
 	}
 }
 
@@ -155,6 +182,8 @@ func (h *Host) CapturePositions() (positions []*wire.ChosenPosition) {
 	for shard := range h.rejoins {
 		if known := h.rejoins[shard].chosenPosition; known.index > 0 {
 			positions = append(positions, &wire.ChosenPosition{Shard: uint32(shard), Index: known.index, Ballot: known.ballot.Encode()})
+		} else if h.rejoins[shard].hasLostLog {
+			positions = append(positions, &wire.ChosenPosition{Shard: uint32(shard), HasLostLog: true})
 		}
 	}
 	return positions
@@ -167,8 +196,9 @@ func (r *Replica) isSuperseded(request *wire.Election) bool {
 	return position{DecodeBallot(request.LastBallot), request.LastIndex}.isBefore(r.getChosenPosition())
 }
 
-// countsAsEmpty reports whether the replica has no log, or had none when this process started and has not rejoined. The
-// log that it has received since may be that of a superseded leader (S12).
+// countsAsEmpty reports whether the replica has no log, or has not rejoined since it had none. The
+// log that it has received meanwhile may be that of a superseded leader (S12).
 func (r *Replica) countsAsEmpty() bool {
-	return r.log.getLastIndex() == 0 || r.host.rejoins[r.shard].hasStartedEmpty
+	rejoin := &r.host.rejoins[r.shard]
+	return r.log.getLastIndex() == 0 || rejoin.hasStartedEmpty || rejoin.isMarkedEmpty()
 }

@@ -61,6 +61,7 @@ var Bugs = []Bug{
 	{"rejoin_keeps_no_position", "protocol/paxos/rejoin.go", "known.isBefore(restored)", "false && known.isBefore(restored)"},
 	{"checkpoint_omits_positions", "protocol/node/checkpoint.go", "n.paxos.CapturePositions()", "nil"},
 	{"refilled_disk_is_not_empty", "protocol/paxos/rejoin.go", "r == nil || r.log.getLastIndex() == 0", "false && r == nil"},
+	{"restart_clears_lost_log", "protocol/paxos/rejoin.go", " || saved.HasLostLog", ""},
 	{"former_set_excuses_forgotten", "protocol/paxos/election.go", " && state.Layout.FindServer(server) != nil", ""},
 	{"reply_after_stop_record", "protocol/node/clean_stop.go", "n.env = stoppedEnvironment{live}", ""},
 	{"half_of_witnesses", "protocol/inheritance/inheritance.go", "> len(t.claims[0].Grantors)", ">= len(t.claims[0].Grantors)"},

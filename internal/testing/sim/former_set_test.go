@@ -132,6 +132,14 @@ func TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined(t *testing.T) {
 			s.restartOnDisk(v, newDisk(v.oldDisks[0].layout))
 		}
 		s.expectNoFormerLeader(f)
+		for _, v := range f.retired { // they now have the former leader's log
+			if p := v.processes[0]; s.random.drawBool(0.5) {
+				p.handleInput(localSource, func() { p.node.RequestCheckpoint(func() {}) })
+				s.runFor(200 * time.Millisecond)
+			}
+			s.restartOnDisk(v, v.disk)
+		}
+		s.expectNoFormerLeader(f)
 		for _, v := range f.retired {
 			status := v.processes[0].getStatus()
 			if len(status.Replicas) > 0 && !status.Replicas[0].CountsAsEmpty {

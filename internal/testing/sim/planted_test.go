@@ -23,6 +23,7 @@ var quickerTests = map[string]string{
 	"rejoin_keeps_no_position":     "TestFormerLeaderDoesNotLeadDisksThatWereReplacedInTurn",
 	"checkpoint_omits_positions":   "TestFormerSetDoesNotRestartAfterAPowerCutWithAnOldDisk",
 	"refilled_disk_is_not_empty":   "TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined",
+	"restart_clears_lost_log":      "TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined",
 	"former_set_excuses_forgotten": "TestForgottenServerIsNotExcusedInAFormerSet",
 
 	"forget_without_agreement": "TestConcurrentForgetsLeaveAQuorum",
