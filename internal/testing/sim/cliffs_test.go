@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedbench"
 )
 
@@ -73,6 +75,13 @@ func (a *simulatedApplication) measureLimit(kind mixedbench.Kind) time.Duration 
 }
 
 func (a *simulatedApplication) expectNoCliff() {
+	if err := a.checkNoCliff(); err != nil {
+		a.t.Error(err)
+	}
+}
+
+// checkNoCliff runs the application, and returns an error for each kind that exceeds its limit.
+func (a *simulatedApplication) checkNoCliff() (err error) {
 	const duration = 4 * time.Second
 	kinds := a.data.Kinds
 	limits, results, counts := make([]time.Duration, len(kinds)), make([]stream, len(kinds)), make([]int, len(kinds))
@@ -89,7 +98,7 @@ func (a *simulatedApplication) expectNoCliff() {
 	}
 	for index, kind := range kinds {
 		if a.waitForOutcomes(&results[index], counts[index]); counts[index] > 0 {
-			a.expectWithinLimit(kind, &results[index], limits[index])
+			err = errors.Join(err, a.checkWithinLimit(kind, &results[index], limits[index]))
 		}
 	}
 	report := ""
@@ -100,19 +109,20 @@ func (a *simulatedApplication) expectNoCliff() {
 		report += fmt.Sprintf(" %s=%d", name, a.sumCounter(name))
 	}
 	a.t.Log(report)
+	return err
 }
 
-// expectWithinLimit fails the test unless every transaction of result has committed, with a p99 of at most limit.
-func (a *simulatedApplication) expectWithinLimit(kind mixedbench.Kind, result *stream, limit time.Duration) {
+// checkWithinLimit returns an error unless every transaction of result has committed, with a p99 of at most limit.
+func (a *simulatedApplication) checkWithinLimit(kind mixedbench.Kind, result *stream, limit time.Duration) error {
 	p99 := findPercentile(result.latencies, 99)
 	report := fmt.Sprintf("%s: %.0f a second, %.1f runs each, p50 %v, p99 %v, which is %d%% of the limit", kind.Name,
 		kind.Rate, float64(a.runCounts[result])/float64(len(result.latencies)),
 		findPercentile(result.latencies, 50).Round(time.Millisecond), p99.Round(time.Millisecond), p99/(limit/100))
 	if len(result.errorLatencies) > 0 || p99 > limit {
-		a.t.Errorf("cliff in %s; %d errors (%v)", report, len(result.errorLatencies), result.lastError)
-	} else {
-		a.t.Log(report)
+		return errors.Join(fmt.Errorf("cliff in %s; %d errors", report, len(result.errorLatencies)), result.lastError)
 	}
+	a.t.Log(report)
+	return nil
 }
 
 func TestApplicationsHaveNoCliff(t *testing.T) {
@@ -157,4 +167,17 @@ func TestTransfersWaitForAtMostOneSlowUpdate(t *testing.T) {
 			{Name: "transfer", Size: 1, Rate: 100}, {Name: "slow-update", Size: 1, Rate: 2, ThinkTime: 200 * time.Millisecond},
 		},
 	}).expectNoCliff()
+}
+
+// Slow functions occupy the hot roots. Most rounds of the load have a cliff, and the first such round ends the test.
+func TestTransfersWaitForAtMostOneOfSeveralSlowUpdates(t *testing.T) {
+	t.Parallel()
+	application := mixedbench.DrawApplication(247)
+	application.AssignRates(14_000, hotRoundTrip)
+	loaded := loadApplication(t, application)
+	var violation error
+	for round := 0; round < 10 && violation == nil; round++ {
+		violation = loaded.checkNoCliff()
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -1,0 +1,31 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
+)
+
+// The pool is a closed loop without deadlines. A pool of this size that starts at once is not refused.
+func TestGrowingWorkerPoolIsNotRefused(t *testing.T) {
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		const workerCount, growthDuration = 2 * modelCapacity, 2 * time.Second
+		end := time.Now().Add(growthDuration)
+		for range workerCount {
+			time.Sleep(growthDuration / workerCount)
+			c.transactions.Go(func() {
+				for time.Now().Before(end) {
+					c.runTransaction(t, t.Context(), c.commit)
+				}
+			})
+		}
+		c.transactions.Wait()
+		var violation error
+		if count := c.refusedCount.Load(); count > 0 {
+			violation = fmt.Errorf("%d transactions were refused, expected none", count)
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
+}
