@@ -247,7 +247,7 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 		session.requestCount -= len(batch.Responses)
 		batch.IsUnhealthySessionServer = i.isUnhealthySessionServer.Load()
 		session.acknowledgements.ObserveResponses(batch)
-		session.deferLargeReads(batch.Responses)
+		session.deferLargeReads(batch.Responses, session.conn.GetQueuedBytes)
 		// An error has closed the connection, which ends the session.
 		session.isEvicted = errors.Is(session.conn.Send(batch), transport.ErrQueueFull)
 	}

@@ -141,6 +141,7 @@ func (i *instance) handleEvents(events []event) {
 		case next.requests != nil && next.session.isEvicted:
 		case next.requests != nil:
 			next.session.requestCount += len(next.requests.Requests)
+			next.session.recordReads(next.requests.Requests)
 			i.node.HandleRequests(next.session.id, next.requests)
 		case next.call != nil:
 			next.call()

@@ -37,9 +37,10 @@ type session struct {
 	confirmedAt time.Time // see confirmProgress
 
 	// Only the event loop uses these.
-	deferredReadCount int  // see deferLargeReads
-	requestCount      int  // requests that the node has not answered
-	isEvicted         bool // the server has closed the connection, so the queued requests are dropped
+	unansweredReads   map[uint64]bool // by request ID
+	deferredReadCount int             // see deferLargeReads
+	requestCount      int             // requests that the node has not answered
+	isEvicted         bool            // the server has closed the connection, so the queued requests are dropped
 }
 
 func (s *session) run(ctx context.Context) error {

@@ -26,12 +26,26 @@ func (s *session) confirmProgress() {
 	}
 }
 
+// recordReads notes the requests that may be repeated. Other responses have items too, such as that of a committed batch.
+func (s *session) recordReads(requests []*wire.Request) {
+	for _, request := range requests {
+		switch request.Operation.(type) {
+		case *wire.Request_Read, *wire.Request_Scan, *wire.Request_Traverse, *wire.Request_Query:
+			if s.unansweredReads == nil {
+				s.unansweredReads = map[uint64]bool{}
+			}
+			s.unansweredReads[request.Id] = true
+		}
+	}
+}
+
 // deferLargeReads replaces the results of reads that would overflow the connection's queue. The client repeats them
 // once it has received all that precedes their refusal, and so at the speed of its link.
-func (s *session) deferLargeReads(responses []*wire.Response) {
+func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes func() int) {
 	queuedBytes := -1
 	for index, response := range responses {
-		if len(response.Items) == 0 || response.Grant != nil || response.Refresh != nil { // those change the server's state
+		isRead := s.unansweredReads[response.Id]
+		if delete(s.unansweredReads, response.Id); !isRead || response.Refresh != nil { // a refresh changes the server's state
 			continue
 		}
 		size := 0
@@ -42,7 +56,7 @@ func (s *session) deferLargeReads(responses []*wire.Response) {
 			continue
 		}
 		if queuedBytes < 0 {
-			queuedBytes = s.conn.GetQueuedBytes()
+			queuedBytes = getQueuedBytes()
 		}
 		if queuedBytes < maxReadQueueBytes {
 			queuedBytes, s.deferredReadCount = queuedBytes+size, 0

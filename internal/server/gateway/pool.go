@@ -47,7 +47,8 @@ func (r callRuntime) Call(ctx context.Context, request *wire.Request, options tx
 	for _, item := range response.GetItems() {
 		byteCount += len(item.Key) + len(item.Content)
 	}
-	if err == nil && (byteCount > 0 || request.GetWatch() != nil) {
+	// The items of a commit's response are versions, and no limit may turn that success into an error.
+	if err == nil && request.GetCommit() == nil && (byteCount > 0 || request.GetWatch() != nil) {
 		err = ctx.Value(chargeKey{}).(responseCharger).chargeResponse(request, byteCount)
 	}
 	return response, sent, err

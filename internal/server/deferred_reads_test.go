@@ -1,0 +1,24 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+func TestOnlyReadsAreDeferred(t *testing.T) {
+	s, items := new(session), []*wire.Item{{Content: make([]byte, 2*smallReadBytes)}}
+	s.recordReads([]*wire.Request{
+		{Id: 1, Operation: &wire.Request_Read{}}, {Id: 2, Operation: &wire.Request_Commit{}}, {Id: 3, Operation: &wire.Request_Call{}},
+	})
+	responses := []*wire.Response{{Id: 1, Items: items}, {Id: 2, Items: items}, {Id: 3, Items: items}}
+	s.deferLargeReads(responses, func() int { return maxReadQueueBytes })
+	for _, response := range responses {
+		if isDeferred := response.Failure != nil; isDeferred != (response.Id == 1) {
+			t.Errorf("request %d has the failure %v, expected one only for the read", response.Id, response.Failure)
+		}
+	}
+	if len(s.unansweredReads) > 0 {
+		t.Errorf("the session still has the reads %v", s.unansweredReads)
+	}
+}
