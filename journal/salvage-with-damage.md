@@ -10,3 +10,6 @@
 The objects after the damage are not exported, although most are readable by key.
 
 **Test.** `TestExportSalvagesTheShardsBesideADamagedOne` in `internal/server`.
+
+An independent test of this fix damaged one replica of three, and got 13,303 of 20,000 objects: the export itself found the damage, before an intact replica could take over.
+An export to a file now starts again twice before it accepts damage. One to a stream cannot, and says that another export may get the rest.

@@ -3,6 +3,7 @@ package server_test
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -41,5 +42,13 @@ func TestExportSalvagesTheShardsBesideADamagedOne(t *testing.T) {
 		if !mayShareBlock && !bytes.Contains(output.Bytes(), fmt.Appendf(nil, `{"key":%q,`, key)) {
 			t.Errorf("the export lacks %s of the intact shard %d", key, shard)
 		}
+	}
+
+	// An export to a file first waits for an intact replica to take over.
+	progress = new(recordedProgress)
+	_, err = backup.Export(newTestContext(t), connected, options, backup.Destination{Path: filepath.Join(t.TempDir(), "export")}, progress)
+	requireSuccess(t, err)
+	if report := strings.Join(progress.messages, "\n"); !strings.Contains(report, "starting again") || !strings.Contains(report, "incomplete") {
+		t.Errorf("the export to a file reported %q, expected a restart and then the damaged shard", report)
 	}
 }

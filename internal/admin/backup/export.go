@@ -44,6 +44,8 @@ var JSONLines = ExportFormat{writeObject: func(output *bytes.Buffer, object *exp
 	return encoder.Encode(object)
 }}
 
+const maxDamageRestarts = 2
+
 // ExportOptions selects what Export writes.
 type ExportOptions struct {
 	Prefix string // of the keys; a read right must cover it
@@ -54,6 +56,7 @@ type ExportOptions struct {
 
 // Export writes the objects of a snapshot, in no particular order.
 func Export(ctx context.Context, connected *session.Session, options ExportOptions, destination Destination, progress Progress) (objectCount int, err error) {
+	damageCount := 0
 	return ExportFrom(ctx, options, destination, progress, func(start, end string, visit func([]*wire.SnapshotObject) error) error {
 		config := snapshot.Config{Runtime: connected, Start: start, End: end, SkipsUnavailableShards: options.SkipsUnavailableShards}
 		return withSnapshot(ctx, config, func(taken *snapshot.Snapshot) error {
@@ -65,7 +68,12 @@ func Export(ctx context.Context, connected *session.Session, options ExportOptio
 			}
 			err := readCapturedShards(ctx, taken, progress, func(_ int, objects []*wire.SnapshotObject) error { return visit(objects) })
 			if damaged := taken.ListDamagedShards(); err == nil && len(damaged) > 0 {
-				progress.Report(fmt.Sprintf("the export is incomplete: it lacks some or all objects of %d of %d shards, whose leaders have damaged data: %v",
+				// The export may be the first to find the damage, and an intact replica then takes the shard over.
+				if damageCount++; destination.Path != "" && damageCount <= maxDamageRestarts {
+					return fmt.Errorf("%w: the leaders of the shards %v have damaged data", snapshot.ErrInterrupted, damaged)
+				}
+				progress.Report(fmt.Sprintf("the export is incomplete: it lacks some or all objects of %d of %d shards, whose leaders have damaged data: %v; "+
+					"if `qgraph status` shows an intact replica, another export gets the rest",
 					len(damaged), taken.CountShards(), damaged))
 			}
 			return err
