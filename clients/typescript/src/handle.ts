@@ -9,7 +9,7 @@ import type { Run } from "./run.js";
 import type { Scope } from "./scope.js";
 import type { ScanOptions, Transaction, TraverseOptions } from "./transaction.js";
 import * as wire from "./wire.js";
-import { applyChange, type Bounds, type Change, hidesOperation, replacesBody, withAdd, withContent, withGroup, withRefEdit } from "./writes.js";
+import { applyChange, type Bounds, type Change, hidesOperation, overflowsMemberDelta, replacesBody, withAdd, withContent, withGroup, withRefEdit } from "./writes.js";
 import type { WriteSet } from "./writeset.js";
 
 function checkKeys(name: string, keys: readonly string[]): void {
@@ -180,7 +180,11 @@ export class TransactionHandle implements Transaction {
   }
 
   add(key: string, counter: string, delta: number | bigint, bounds: Bounds = {}): void {
-    this.#modify(key, (change) => withAdd(key, change, counter, delta, bounds));
+    this.#modify(key, (change) => {
+      const next = withAdd(key, change, counter, delta, bounds);
+      if (overflowsMemberDelta(this.#reads.batch?.writes.getChange(key), next, counter)) throw leftBatchSignal;
+      return next;
+    });
   }
 
   addRef(key: string, ref: Ref): void {

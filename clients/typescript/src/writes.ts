@@ -57,6 +57,12 @@ export function hidesOperation(earlier: Change, next: Change, isStored: boolean)
   return next.lastEdit !== earlier.lastEdit && next.lastEdit!.remove && listEdits(earlier).some((edit) => !edit.remove);
 }
 
+/** Reports whether a member's own deltas to counter exceed int64, which the opposite deltas of earlier members can hide. */
+export function overflowsMemberDelta(earlier: Change | undefined, next: Change, counter: string): boolean {
+  const delta = next.adds!.get(counter)!.delta - (earlier?.adds?.get(counter)?.delta ?? 0n);
+  return delta !== BigInt.asIntN(64, delta);
+}
+
 function listEdits(change: Change): RefEdit[] {
   const edits: RefEdit[] = [];
   for (let edit = change.lastEdit; edit; edit = edit.previous) edits.push(edit);

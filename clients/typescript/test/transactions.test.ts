@@ -299,6 +299,24 @@ test("onStats names the keys that caused reruns and waits", async () => {
   assert.ok(conflicts.some(({ key, reason }) => key === "contended" && (reason === "stale" || reason === "locked")), JSON.stringify(conflicts));
 });
 
+test("an earlier member of a batch hides no overflow of a transaction's deltas", async () => {
+  const maxInt64 = 2n ** 63n - 1n;
+  await client.update((tx) => tx.putJson("overflowing", 0));
+  const addOrSubtract = async (index: number) => {
+    let subtractionCount = 0;
+    const update = client.update(async (tx) => {
+      const count = await tx.getJson<number>("overflowing");
+      tx.putJson("overflowing", count + 1);
+      subtractionCount = (count % 2) * (index % 3 === 0 ? 2 : 1);
+      if (subtractionCount === 0) tx.add("overflowing", "n", maxInt64);
+      for (let remaining = subtractionCount; remaining > 0; remaining--) tx.add("overflowing", "n", -maxInt64);
+    });
+    const outcome = await update.then(() => "committed", (error) => error.code);
+    assert.equal(outcome, subtractionCount === 2 ? "bound" : "committed");
+  };
+  for (let round = 0; round < 20; round++) await Promise.all(Array.from({ length: 8 }, (_, index) => addOrSubtract(index)));
+});
+
 test("a write has one version, also for the members of its batch", async () => {
   await client.update((tx) => tx.put("versioned", "0"));
   const versionByText = new Map<string, bigint>();

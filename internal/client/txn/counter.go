@@ -91,6 +91,20 @@ func (c *change) findAdd(counter string) int {
 	return slices.IndexFunc(c.adds, func(add *wire.Add) bool { return add.Counter == counter })
 }
 
+// overflowsMemberDelta reports whether the running member's own share of batchDelta exceeds int64, which the opposite
+// deltas of earlier members can hide.
+func (t *Tx) overflowsMemberDelta(key, counter string, batchDelta int64) bool {
+	if t.member == nil {
+		return false
+	}
+	earlier := t.entries[t.findOrAddEntry(key)].inherited
+	if earlier == nil {
+		return false
+	}
+	index := earlier.findAdd(counter)
+	return index >= 0 && (batchDelta-earlier.adds[index].Delta < batchDelta) != (earlier.adds[index].Delta > 0)
+}
+
 // Add changes a counter when the transaction commits, without reading it.
 func (t *Tx) Add(key, counter string, delta int64, bounds ...Bound) error {
 	return t.modify(key, func(c change) (change, error) {
@@ -110,7 +124,7 @@ func (t *Tx) Add(key, counter string, delta int64, bounds ...Bound) error {
 			return c, checkCounterCount(key, index+1)
 		}
 		merged := mergeAdd(c.adds[index], delta, bounds)
-		if merged == nil {
+		if merged == nil || t.overflowsMemberDelta(key, counter, merged.Delta) {
 			return c, NewBoundError(key, counter, "adding %d to counter %q of %q overflows, or no value satisfies the bounds", delta, counter, key)
 		}
 		merged.Key, merged.Counter = key, counter
