@@ -11,6 +11,7 @@ import (
 
 // A batch takes no advisory lock. If it is refused, its calls run again. One that may have caused
 // maxRefusals falls back to an ordinary transaction of the txn.Engine, which locks, backs off and reports errors (M3).
+// So does one whose first refusal asks for an advisory lock, because clients would hold it during the next attempt too.
 // Later calls on its keys wait for it, so that the queue returns to batches afterwards.
 const maxRefusals = 2
 
@@ -66,10 +67,11 @@ func (q *queue) handleRefusal(b *batch, failure *wire.Failure, cache *txn.Cache)
 	defer q.mutex.Unlock()
 	var requeued, fallbacks []*call
 	for _, c := range slices.Concat(b.members, q.finishBatchLocked(b, false)) {
+		needsLock := false
 		if isCause(c) {
-			c.refusalCount, c.fetched = c.refusalCount+1, nil
+			c.refusalCount, c.fetched, needsLock = c.refusalCount+1, nil, failure.GetNeedsLock()
 		}
-		if c.refusalCount < maxRefusals {
+		if c.refusalCount < maxRefusals && !needsLock {
 			requeued = append(requeued, c)
 		} else {
 			fallbacks = append(fallbacks, c)

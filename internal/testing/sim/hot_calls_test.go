@@ -33,6 +33,8 @@ type hotCallScenario struct {
 	usesIdempotencyKeys  bool
 	maxRunsPerCall       float64
 	maxP99               time.Duration // of calls and updates, each
+	// extraSeedCount covers the sizes of the worker's cache. Without one, calls run as ordinary transactions.
+	extraSeedCount uint64
 }
 
 // hotCallRun is a hotCallScenario in progress.
@@ -74,8 +76,14 @@ func (r *hotCallRun) callIncrement(c *caller, index int, usesIdempotencyKey bool
 }
 
 func (c hotCallScenario) run(t *testing.T) {
+	for offset := range 1 + c.extraSeedCount {
+		c.runSeed(t, *firstSeed+offset)
+	}
+}
+
+func (c hotCallScenario) runSeed(t *testing.T, seed uint64) {
 	const hopLatency = 500 * time.Microsecond
-	r := &hotCallRun{simulation: newSimulation(*firstSeed, nil), results: map[string]bool{}}
+	r := &hotCallRun{simulation: newSimulation(seed, nil), results: map[string]bool{}}
 	r.config = config{
 		serverCount: 5, faultTolerance: 2, shardCount: 64, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20,
 		networkLatency: hopLatency, clientLatency: hopLatency, diskLatency: hopLatency, flushDelay: hopLatency / 20,
@@ -126,7 +134,7 @@ func TestCallsOnAHotObject(t *testing.T) {
 		"alone":            {callRate: 3000, maxRunsPerCall: 1.2, maxP99: 30 * time.Millisecond},
 		"idempotency keys": {callRate: 1000, usesIdempotencyKeys: true, maxRunsPerCall: 1.3, maxP99: 40 * time.Millisecond},
 		"rare updates":     {callRate: 2000, updateRate: 10, maxRunsPerCall: 2, maxP99: 50 * time.Millisecond},
-		"frequent updates": {callRate: 500, updateRate: 500, maxRunsPerCall: 6, maxP99: 100 * time.Millisecond},
+		"frequent updates": {callRate: 500, updateRate: 500, maxRunsPerCall: 6, maxP99: 100 * time.Millisecond, extraSeedCount: 7},
 	} {
 		t.Run(name, scenario.run)
 	}
