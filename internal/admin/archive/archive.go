@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 	"time"
 
@@ -34,6 +35,9 @@ const (
 	encryptedSuffix = ".age"
 )
 
+// anyFormatPattern matches the names that any release gives its files.
+var anyFormatPattern = regexp.MustCompile(`^[0-9a-v]{55}_.*_v[0-9]+(\.age)?$`)
+
 // Archive is the continuous backup of one cluster.
 type Archive struct {
 	Store objectstore.Store
@@ -47,6 +51,11 @@ type Archive struct {
 type cut struct {
 	cursor                string
 	startedAt, finishedAt time.Time
+}
+
+// compare orders cuts as they were taken. Only the clock orders those with one cursor.
+func (c cut) compare(other cut) int {
+	return cmp.Or(strings.Compare(c.cursor, other.cursor), c.finishedAt.Compare(other.finishedAt))
 }
 
 // file is the name of a file. A full backup has the state at its cut, and a file of changes the transactions between
@@ -88,18 +97,19 @@ func getClusterID(cursor string) uint64 {
 	return clusterID
 }
 
-// listFiles returns the files of directory whose cuts are at or after cursor, which may be empty.
+// listFiles returns the files of directory whose cuts are at or after cursor, which may be empty. It ignores the
+// files of other programs, and fails for those of a later format.
 func (a *Archive) listFiles(ctx context.Context, directory, cursor string) (files []file, _ error) {
 	names, err := a.Store.List(ctx, directory, cursor)
 	if err != nil {
 		return nil, fmt.Errorf("list the archive: %w", err)
 	}
 	for _, name := range names {
-		f, err := parseFile(directory, name)
-		if err != nil {
+		if f, err := parseFile(directory, name); err == nil {
+			files = append(files, f)
+		} else if anyFormatPattern.MatchString(name) {
 			return nil, err
 		}
-		files = append(files, f)
 	}
 	return files, nil
 }

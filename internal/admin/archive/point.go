@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
@@ -18,7 +20,10 @@ type Point struct {
 	archive *Archive
 	cut
 	full    file
-	changes []file
+	changes []file // from full through endCursor
+	// earlierFulls may replace full. It is empty once full is known to be intact.
+	earlierFulls []file
+	endCursor    string
 	// extendedTo is set if changes continues past the cut, up to the first transaction with a later time.
 	extendedTo time.Time
 }
@@ -49,8 +54,8 @@ func (p *Point) Describe() string {
 	return text + ", and none begun after " + changefeed.FormatTime(p.finishedAt)
 }
 
-// FindPoint returns the last cut that had finished at asOf or, if that is zero, the last of all. It fails unless the
-// archive has all changes up to asOf.
+// FindPoint returns the cut that had most recently finished at asOf or, if that is zero, the last of all. It fails unless
+// the archive has all changes up to asOf. Cursors give the order of cuts, because the writer's clock may have been set back.
 func (a *Archive) FindPoint(ctx context.Context, asOf time.Time) (*Point, error) {
 	fulls, err := a.listFiles(ctx, fullDirectory, "")
 	if err != nil {
@@ -58,39 +63,123 @@ func (a *Archive) FindPoint(ctx context.Context, asOf time.Time) (*Point, error)
 	} else if len(fulls) == 0 {
 		return nil, errors.New("the archive has no full backup; `qgraph backup --continuous` writes archives")
 	}
-	isLater := func(f file) bool { return !asOf.IsZero() && f.finishedAt.After(asOf) }
-	earlier := slices.DeleteFunc(slices.Clone(fulls), isLater)
-	if len(earlier) == 0 {
+	index := selectCut(fulls, asOf)
+	if index < 0 {
 		return nil, fmt.Errorf("the archive begins at %s, after %s", changefeed.FormatTime(fulls[0].finishedAt), changefeed.FormatTime(asOf))
 	}
-	full := earlier[len(earlier)-1]
-	files, err := a.listFiles(ctx, changesDirectory, full.cursor)
+	first := fulls[max(index-1, 0)] // the clock may have passed asOf before fulls[index] too
+	files, err := a.listFiles(ctx, changesDirectory, first.cursor)
 	if err != nil {
 		return nil, err
 	}
-	p, position, fileCount := &Point{archive: a, cut: full.cut, full: full}, full.cursor, 0
+	cuts := slices.DeleteFunc(slices.Clone(files), func(f file) bool { return f.finishedAt.IsZero() })
+	candidates := []file{fulls[index]}
+	if index := selectCut(cuts, asOf); index >= 0 {
+		candidates = append(candidates, cuts[index])
+		slices.SortStableFunc(candidates, func(a, b file) int { return a.compare(b.cut) })
+	}
+	p := &Point{archive: a, cut: candidates[selectCut(candidates, asOf)].cut}
+	p.endCursor = p.cursor
+	requiredCursor, isPastEnd := p.cursor, false
+	if !asOf.IsZero() && !asOf.Equal(p.finishedAt) {
+		if err := checkUnambiguous(cuts, asOf); err != nil {
+			return nil, err
+		}
+		next := slices.IndexFunc(cuts, func(f file) bool { return f.cursor >= p.cursor && f.finishedAt.After(asOf) })
+		if isPastEnd = next < 0; !isPastEnd {
+			if requiredCursor = cuts[next].cursor; asOf.Sub(p.finishedAt) > maxCutInterval {
+				p.extendedTo, p.endCursor = asOf, requiredCursor
+			}
+		}
+	}
+	fulls = slices.DeleteFunc(fulls, func(f file) bool { return f.cursor > p.cursor })
+	p.full, p.earlierFulls = fulls[len(fulls)-1], fulls[:len(fulls)-1]
+	if _, err := linkChanges(p.full, files, requiredCursor); err != nil {
+		return nil, err
+	} else if isPastEnd {
+		return nil, fmt.Errorf("the archive ends at %s, before %s; use --as-of latest", changefeed.FormatTime(p.finishedAt), changefeed.FormatTime(asOf))
+	}
+	p.changes, err = linkChanges(p.full, files, p.endCursor)
+	return p, err
+}
+
+// selectCut returns the index of the file with the highest time up to asOf, or of the last file if asOf is zero, or -1.
+func selectCut(files []file, asOf time.Time) int {
+	selected := -1
+	for index, f := range files {
+		if asOf.IsZero() || !f.finishedAt.After(asOf) && (selected < 0 || !f.finishedAt.Before(files[selected].finishedAt)) {
+			selected = index
+		}
+	}
+	return selected
+}
+
+// checkUnambiguous fails if the writer's clock passed asOf, was set back by more than maxCutInterval, and passed it again.
+func checkUnambiguous(cuts []file, asOf time.Time) error {
+	var firstTime time.Time
+	isSetBack := false
+	for index := 1; index < len(cuts); index++ {
+		before, after := cuts[index-1].finishedAt, cuts[index].finishedAt
+		switch {
+		case before.Sub(after) > maxCutInterval:
+			isSetBack = !firstTime.IsZero()
+		case before.After(asOf) || !after.After(asOf) || after.Sub(before) > maxCutInterval:
+		case isSetBack:
+			return fmt.Errorf("the clock of the continuous backup was set back, and passed %s twice; --as-of %s selects the earlier state, and --as-of %s the later",
+				changefeed.FormatTime(asOf), changefeed.FormatTime(firstTime), changefeed.FormatTime(before))
+		default:
+			firstTime = before
+		}
+	}
+	return nil
+}
+
+// linkChanges returns those of files that lead from full to endCursor without a gap.
+func linkChanges(full file, files []file, endCursor string) (linked []file, _ error) {
+	position, reachedTime := full.cursor, full.finishedAt
 	for _, f := range files {
-		if f.after > position {
-			continue // a longer file may close the gap
+		if position < endCursor && f.after <= position && position < f.cursor {
+			linked, position = append(linked, f), f.cursor
 		}
-		switch p.changes, position = append(p.changes, f), f.cursor; {
-		case isLater(f) && asOf.Sub(p.finishedAt) > maxCutInterval:
-			p.extendedTo = asOf
-			return p, nil
-		case isLater(f):
-			p.changes = p.changes[:fileCount]
-			return p, nil
-		case f.finishedAt.After(p.finishedAt), asOf.IsZero() && !f.finishedAt.IsZero() && f.cursor > p.cursor: // the clock may have been set back
-			p.cut, fileCount = f.cut, len(p.changes)
+		if f.cursor == position && !f.finishedAt.IsZero() {
+			reachedTime = f.finishedAt
 		}
 	}
-	p.changes = p.changes[:fileCount]
-	switch end := changefeed.FormatTime(p.finishedAt); {
-	case asOf.Equal(p.finishedAt):
-	case len(files) > 0 && files[len(files)-1].cursor > position:
-		return nil, fmt.Errorf("the archive lacks some changes after %s; it can restore that time, and any from its next full backup on", end)
-	case !asOf.IsZero():
-		return nil, fmt.Errorf("the archive ends at %s, before %s; use --as-of latest", end, changefeed.FormatTime(asOf))
+	if position < endCursor {
+		return nil, fmt.Errorf("the archive lacks some changes after %s; it can restore that time, and any from its next full backup on",
+			changefeed.FormatTime(reachedTime))
 	}
-	return p, nil
+	return linked, nil
+}
+
+// selectIntactFull replaces a full backup that cannot be read by the last earlier one that can. It reads each whole,
+// because a replay cannot take back the objects that it has emitted.
+func (p *Point) selectIntactFull(ctx context.Context, progress backup.Progress) error {
+	if len(p.earlierFulls) == 0 {
+		return nil
+	}
+	checkFull := func() error {
+		return p.archive.readFile(ctx, p.full, func(content io.Reader) error {
+			_, err := backup.Check(content, progress)
+			return err
+		})
+	}
+	firstErr := checkFull()
+	for index, err := len(p.earlierFulls)-1, firstErr; err != nil; index, err = index-1, checkFull() {
+		if index < 0 || ctx.Err() != nil {
+			return firstErr
+		}
+		full := p.earlierFulls[index]
+		files, linkErr := p.archive.listFiles(ctx, changesDirectory, full.cursor)
+		if linkErr == nil {
+			files, linkErr = linkChanges(full, files, p.endCursor)
+		}
+		if linkErr != nil {
+			return fmt.Errorf("%w; no earlier full backup can replace it: %w", firstErr, linkErr)
+		}
+		p.full, p.changes = full, files
+		progress.Report(fmt.Sprintf("%v; trying the full backup of %s", err, changefeed.FormatTime(full.finishedAt)))
+	}
+	p.earlierFulls = nil
+	return nil
 }

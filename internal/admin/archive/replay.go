@@ -17,6 +17,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
 const (
@@ -41,6 +42,7 @@ type pass struct {
 	effects             map[string]*effect
 	byteCount, maxBytes int
 	registry            *wire.FeedChange // the last change of the registry of indexes, or nil
+	isRestoring         bool             // the last change has left the cluster partly restored
 }
 
 func (p *pass) containsKey(key string) bool {
@@ -55,6 +57,8 @@ func (e *effect) countBytes(key string) int {
 func (p *pass) addChange(change *wire.FeedChange) {
 	if change.Key == index.RegistryKey {
 		p.registry = change
+	} else if change.Key == backup.RestoreStateKey && (change.IsWritten || change.IsDeleted) {
+		p.isRestoring = change.IsWritten && backup.IsPartlyRestored(change.Content)
 	}
 	if !p.containsKey(change.Key) {
 		return
@@ -145,10 +149,16 @@ type Replay struct {
 
 // ReadObjects passes the objects with keys in [start, end) to visit, in chunks. An empty end is no upper bound.
 func (r *Replay) ReadObjects(ctx context.Context, start, end string, visit func([]*wire.SnapshotObject) error) error {
+	if err := r.selectIntactFull(ctx, r.Progress); err != nil {
+		return err
+	}
 	for firstHash := uint64(0); ; {
 		p := &pass{start: start, end: end, firstHash: firstHash, lastHash: math.MaxUint64, effects: map[string]*effect{}, maxBytes: r.MemoryBytes}
 		if err := r.collectEffects(ctx, p); err != nil {
 			return err
+		} else if p.isRestoring {
+			return fmt.Errorf("at %s the archived cluster had an unfinished restore, and only a part of its objects; choose a time after that restore",
+				changefeed.FormatTime(r.GetTime()))
 		}
 		if err := r.emitObjects(ctx, p, visit); err != nil || p.lastHash == math.MaxUint64 {
 			return err
@@ -243,7 +253,10 @@ func (r *Replay) addDeployment(block *wire.BackupBlock) {
 // readFunctions replaces the deployments of the full backup, if the archive has later ones.
 func (r *Replay) readFunctions(ctx context.Context) error {
 	files, err := r.archive.listFiles(ctx, functionsDirectory, r.full.cursor)
-	files = slices.DeleteFunc(files, func(f file) bool { return f.finishedAt.After(r.GetTime()) || f.finishedAt.Before(r.full.startedAt) })
+	files = slices.DeleteFunc(files, func(f file) bool {
+		isLater := f.compare(r.cut) > 0 && (f.cursor > r.endCursor || f.finishedAt.After(r.extendedTo))
+		return isLater || f.compare(cut{cursor: r.full.cursor, finishedAt: r.full.startedAt}) < 0
+	})
 	if err != nil || len(files) == 0 {
 		return err
 	}

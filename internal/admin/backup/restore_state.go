@@ -7,11 +7,15 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // restoreKey holds a restoreState while a restore is unfinished.
 const restoreKey = keyspace.SystemPrefix + "restore"
+
+// RestoreStateKey is the key of the object for IsPartlyRestored.
+const RestoreStateKey = restoreKey
 
 var (
 	systemOptions       = txn.Options{AllowSystemKeys: true}
@@ -26,6 +30,13 @@ type restoreState struct {
 	IsUnchecked   bool   `json:"is_unchecked"`   // the cluster may have objects of applications
 	RestoredCount uint64 `json:"restored_count"` // the objects at the start of the file that are committed
 	IsComplete    bool   `json:"is_complete"`    // all objects are committed
+}
+
+// IsPartlyRestored reports whether a cluster whose RestoreStateKey has content may lack some objects of its backup.
+func IsPartlyRestored(content []byte) bool {
+	var state restoreState
+	object, err := decodeObject(&wire.SnapshotObject{Key: restoreKey, Content: content})
+	return err != nil || json.Unmarshal(object.Value, &state) != nil || !state.IsUnchecked && !state.IsComplete
 }
 
 // restoreStateStore is one run's access to the restoreState.
