@@ -111,19 +111,44 @@ func (p *identityProvider) loadKeys(ctx context.Context, logger *slog.Logger) er
 			stopRefreshing()
 		}
 	}()
-	keys, err := keyfunc.NewDefaultOverrideCtx(refreshCtx, []string{keysURL}, keyfunc.Override{
-		HTTPTimeout: providerRequestTimeout, NoErrorReturnFirstHTTPReq: new(false), RefreshInterval: keyRefreshInterval,
-		RefreshUnknownKID: rate.NewLimiter(rate.Every(unknownKeyRefreshInterval), 1), RateLimitWaitMax: unknownKeyRefreshTimeout,
-		RefreshErrorHandlerFunc: func(string) func(context.Context, error) {
-			return func(_ context.Context, err error) {
-				logger.Warn("cannot refresh the identity provider's keys; the previous ones stay in use", "error", err)
+	remote, err := jwkset.NewStorageFromHTTP(keysURL, jwkset.HTTPClientStorageOptions{
+		Ctx: refreshCtx, HTTPTimeout: providerRequestTimeout, RefreshInterval: keyRefreshInterval, Storage: nonEmptyKeyStorage{jwkset.NewMemoryStorage()},
+		RefreshErrorHandler: func(ctx context.Context, err error) {
+			if hasRefreshFailed, isForToken := ctx.Value(refreshFailureKey{}).(*bool); isForToken {
+				*hasRefreshFailed = true
 			}
+			logger.Warn("cannot refresh the identity provider's keys; the previous ones stay in use", "error", err)
 		},
 	})
+	if err != nil {
+		return err
+	}
+	client, err := jwkset.NewHTTPClient(jwkset.HTTPClientOptions{
+		HTTPURLs:          map[string]jwkset.Storage{keysURL: remote},
+		RefreshUnknownKID: rate.NewLimiter(rate.Every(unknownKeyRefreshInterval), 1), RateLimitWaitMax: unknownKeyRefreshTimeout,
+	})
+	if err != nil {
+		return err
+	}
+	keys, err := keyfunc.New(keyfunc.Options{Storage: client})
 	if err == nil {
 		p.keys.Store(&keys)
 	}
 	return err
+}
+
+// refreshFailureKey is the context key of a *bool that is set if the refresh for a token's unknown key ID fails.
+// jwkset reports only that the key is not found.
+type refreshFailureKey struct{}
+
+// nonEmptyKeyStorage makes a refresh fail if the response has no usable key, as an error document with status 200 does.
+type nonEmptyKeyStorage struct{ jwkset.Storage }
+
+func (s nonEmptyKeyStorage) KeyReplaceAll(ctx context.Context, keys []jwkset.JWK) error {
+	if len(keys) == 0 {
+		return errors.New("the provider's response has no supported key")
+	}
+	return s.Storage.KeyReplaceAll(ctx, keys)
 }
 
 func (p *identityProvider) discoverKeysURL(ctx context.Context) (string, error) {
@@ -166,10 +191,11 @@ func (p *identityProvider) parseToken(token string) (*Principal, error) {
 	if keys == nil {
 		return nil, ErrProviderUnavailable
 	}
-	claims := jwt.MapClaims{}
-	expiry, err := verifyClaims(token, claims, (*keys).Keyfunc, jwt.WithValidMethods(oidcSigningMethods), jwt.WithAudience(p.Audience), jwt.WithIssuer(p.Issuer))
-	if errors.Is(err, keyfunc.ErrKeyfunc) && !errors.Is(err, jwkset.ErrKeyNotFound) {
-		return nil, ErrProviderUnavailable // other tokens have used up the refreshes
+	claims, hasRefreshFailed := jwt.MapClaims{}, false
+	findKey := (*keys).KeyfuncCtx(context.WithValue(context.Background(), refreshFailureKey{}, &hasRefreshFailed))
+	expiry, err := verifyClaims(token, claims, findKey, jwt.WithValidMethods(oidcSigningMethods), jwt.WithAudience(p.Audience), jwt.WithIssuer(p.Issuer))
+	if hasRefreshFailed || errors.Is(err, keyfunc.ErrKeyfunc) && !errors.Is(err, jwkset.ErrKeyNotFound) {
+		return nil, ErrProviderUnavailable // or other tokens have used up the refreshes
 	} else if err != nil {
 		return nil, err
 	}
