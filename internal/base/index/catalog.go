@@ -93,7 +93,7 @@ func (c *Catalog) CoversKey(key string) bool {
 }
 
 // DeriveChanges returns the effect on all indexes of replacing previous by next. It fails only if next is
-// past MaxEntryBytesPerObject.
+// past MaxEntryBytesPerObject, or adds an entry and fails CheckDeletable.
 func (c *Catalog) DeriveChanges(key string, previous, next wire.Body) (changes Changes, err error) {
 	var before, after *document
 	if previous.Exists {
@@ -106,6 +106,9 @@ func (c *Catalog) DeriveChanges(key string, previous, next wire.Body) (changes C
 		if err == nil && x.CoversKey(key) {
 			err = x.addChanges(&changes, key, before, after)
 		}
+	}
+	if err == nil && len(changes.Added) > 0 {
+		err = c.CheckDeletable(key, next.Content)
 	}
 	return changes, err
 }

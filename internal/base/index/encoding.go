@@ -10,6 +10,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
 // The first bytes of encoded values. No encoded value is a prefix of another. They are part of the disk format.
@@ -24,13 +26,16 @@ const (
 	timeTag      = 't'
 )
 
-// These limits keep an entry's key within keyspace.MaxKeyBytes.
+// These limits keep an entry's key within keyspace.MaxEntryKeyBytes.
 const (
 	orderedStringBytes = 128
-	orderedKeyBytes    = 256
+	orderedKeyBytes    = 2 * keyspace.MaxKeyBytes // any key, with each byte escaped
 	maxDigitCount      = 128
 	maxExponent        = 499
 )
+
+// maxEncodedStringBytes bounds an encoded value: its tag, ordered bytes, last rune, hash and terminator.
+const maxEncodedStringBytes = 1 + orderedStringBytes + utf8.UTFMax + 32 + 1
 
 // encodeScalar returns false if value is an array, an object or out of range.
 func encodeScalar(value gjson.Result) (encoded string, ok bool) {
@@ -104,14 +109,27 @@ func encodeTime(text string) (encoded string, ok bool) {
 	if len(text) == len(time.DateOnly) {
 		layout = time.DateOnly
 	}
-	parsed, err := time.Parse(layout, text)
-	if err != nil {
+	// time.Parse refuses a lower-case T or Z, and a leap second.
+	const secondsStart, secondsEnd = len("2006-01-02T15:04"), len("2006-01-02T15:04:05")
+	isLeapSecond := len(text) > secondsEnd && text[secondsStart:secondsEnd] == ":60"
+	if isLeapSecond {
+		text = text[:secondsStart] + ":59" + text[secondsEnd:]
+	}
+	parsed, err := time.Parse(layout, strings.ToUpper(text))
+	switch {
+	case err != nil:
 		return "", false
+	case isLeapSecond:
+		return encodeUnixTime(parsed.Unix(), parsed.Nanosecond()+int(time.Second)), parsed.UTC().Format(time.TimeOnly) == "23:59:59"
 	}
 	return encodeInstant(parsed), true
 }
 
 func encodeInstant(instant time.Time) string {
+	return encodeUnixTime(instant.Unix(), instant.Nanosecond())
+}
+
+func encodeUnixTime(seconds int64, nanoseconds int) string {
 	const secondsOffset = 1 << 36 // makes the year 0 positive
-	return fmt.Sprintf("%c%010x%08x", timeTag, instant.Unix()+secondsOffset, instant.Nanosecond())
+	return fmt.Sprintf("%c%010x%08x", timeTag, seconds+secondsOffset, nanoseconds)
 }

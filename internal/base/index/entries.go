@@ -10,7 +10,10 @@ import (
 // MaxEntryBytesPerObject bounds the entries of one object in one index. Only a reference field can reach it.
 const MaxEntryBytesPerObject = 16 << 20
 
-// entryOverheadBytes is what an entry counts towards that limit, apart from its values and its object's key.
+// MaxChangedEntryBytes bounds the entries that one commit changes, and so those of one object in all indexes.
+const MaxChangedEntryBytes = 32 << 20
+
+// entryOverheadBytes is what an entry counts towards MaxEntryBytesPerObject, apart from its values and its object's key.
 const entryOverheadBytes = 32
 
 // projection is what an index has of one object. Each target stands for one entry, whose values are
@@ -60,8 +63,43 @@ func (p *projection) sortTargets() {
 	}
 }
 
+func (p *projection) countBytes(key string) int {
+	return len(p.targets) * (entryOverheadBytes + len(p.head) + len(p.tail) + 2*len(key))
+}
+
+// CheckDeletable fails if the deletion of an object, whose content is an encoded wire.Content, could exceed MaxChangedEntryBytes.
+func (c *Catalog) CheckDeletable(key string, content []byte) error {
+	// The partition's prefix and the delimiters of the target and key may exceed entryOverheadBytes by this much.
+	const extraOverheadBytes = 8
+	referenceIndexCount := 0
+	for _, x := range c.ListIndexes() {
+		if x.CoversKey(key) && slices.ContainsFunc(x.fields, func(f field) bool { return f.kind == referenceField }) {
+			referenceIndexCount++
+		}
+	}
+	if referenceIndexCount < 2 { // MaxEntryBytesPerObject is the lower limit
+		return nil
+	}
+	d, byteCount := &document{content: content}, 0
+	for _, x := range c.ListIndexes() {
+		if !x.CoversKey(key) {
+			continue
+		}
+		p := x.projectDocument(d)
+		p.sortTargets()
+		byteCount += p.countBytes(key)
+		for _, target := range p.targets {
+			byteCount += extraOverheadBytes + min(2*len(target), maxEncodedStringBytes)
+		}
+	}
+	if byteCount > MaxChangedEntryBytes {
+		return fmt.Errorf("the entries of %q in all indexes have about %d bytes; the limit is %d", key, byteCount, MaxChangedEntryBytes)
+	}
+	return nil
+}
+
 func (x *Index) checkSize(key string, p *projection) error {
-	byteCount := len(p.targets) * (entryOverheadBytes + len(p.head) + len(p.tail) + 2*len(key))
+	byteCount := p.countBytes(key)
 	if byteCount > MaxEntryBytesPerObject {
 		return fmt.Errorf("the %d entries of %q in index %q have over %d bytes; the limit is %d",
 			len(p.targets), key, x.Definition.Name, byteCount, MaxEntryBytesPerObject)

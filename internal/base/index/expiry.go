@@ -15,7 +15,11 @@ func ConvertLifetime(lifetime time.Duration) (*uint32, error) {
 	return new(uint32((lifetime + time.Second - 1) / time.Second)), nil
 }
 
-// EncodeExpiredRange returns the sort keys [start, end) of the objects that have expired by now. It omits null.
+// firstExpiringTime is above the zero time of Go and .NET, which means "unset", in any zone and with any usual lifetime added.
+var firstExpiringTime = time.Date(1000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// EncodeExpiredRange returns the sort keys [start, end) of the objects that have expired by now. It omits null
+// and unset times.
 func (x *Index) EncodeExpiredRange(now time.Time) (start, end string) {
-	return string(timeTag), encodeInstant(now.Add(-time.Duration(x.Definition.GetExpireAfterSeconds()) * time.Second))
+	return encodeInstant(firstExpiringTime), encodeInstant(now.Add(-time.Duration(x.Definition.GetExpireAfterSeconds()) * time.Second))
 }

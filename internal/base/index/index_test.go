@@ -130,7 +130,7 @@ func TestLongValuesKeepDistinctAndValidKeys(t *testing.T) {
 	long, isSeen := strings.Repeat("🚚", 255), map[string]bool{}
 	for _, suffixes := range []string{"11", "12", "21"} {
 		entryKeys, _ := x.ListEntryKeys("key"+long+suffixes[:1], encodeContent(`{"a":"abc`+long+suffixes[1:]+`"}`))
-		if key := entryKeys[0]; isSeen[key] || len(key) > keyspace.MaxKeyBytes || !utf8.ValidString(key) {
+		if key := entryKeys[0]; isSeen[key] || len(key) > keyspace.MaxEntryKeyBytes || !utf8.ValidString(key) {
 			t.Errorf("entry key %q of %d bytes is repeated or invalid", key, len(key))
 		}
 		isSeen[entryKeys[0]] = true

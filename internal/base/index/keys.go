@@ -11,7 +11,7 @@ import (
 
 const (
 	// EntryPrefix starts the key of every entry.
-	EntryPrefix = keyspace.SystemPrefix + "index/"
+	EntryPrefix = keyspace.EntryPrefix
 	// PrefixEnd is above everything that may follow a partition's prefix or an encoded value.
 	PrefixEnd = "~"
 

@@ -42,6 +42,20 @@ const FirstApplicationKey = "\x01"
 // ConsumerTableKey is the key of the object that has the consumers of the change feed.
 const ConsumerTableKey = SystemPrefix + "consumers"
 
+// EntryPrefix starts the key of every index entry. That has up to MaxEntryKeyBytes, because it ends with its object's whole key.
+const (
+	EntryPrefix      = SystemPrefix + "index/"
+	MaxEntryKeyBytes = 3 * MaxKeyBytes
+)
+
+// GetMaxKeyBytes returns the limit on the size of key.
+func GetMaxKeyBytes(key string) int {
+	if strings.HasPrefix(key, EntryPrefix) {
+		return MaxEntryKeyBytes
+	}
+	return MaxKeyBytes
+}
+
 // FindTag returns the text between the first "{" and the next "}", if there is any.
 func FindTag(key string) (tag string, found bool) {
 	_, rest, found := strings.Cut(key, "{")

@@ -110,7 +110,7 @@ func (c *checker) checkLimit(name string, value, limit int) {
 }
 
 func (c *checker) checkKey(key string) {
-	c.checkLimit("key size in bytes", len(key), keyspace.MaxKeyBytes)
+	c.checkLimit("key size in bytes", len(key), keyspace.GetMaxKeyBytes(key))
 	c.require(key != "" && utf8.ValidString(key), "key is empty or not valid UTF-8")
 }
 
@@ -131,7 +131,9 @@ func (c *checker) checkScan(scan *ScanRequest) {
 
 func (c *checker) checkRange(start, end string) {
 	// A bound may be a key followed by a zero byte.
-	c.checkLimit("range bound size in bytes", max(len(start), len(end)), keyspace.MaxKeyBytes+1)
+	for _, bound := range [...]string{start, end} {
+		c.checkLimit("range bound size in bytes", len(bound), keyspace.GetMaxKeyBytes(bound)+1)
+	}
 	c.require(end == "" || start <= end, "range ends before it starts")
 }
 

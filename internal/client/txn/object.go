@@ -184,5 +184,5 @@ func CheckKey(key string, allowSystemKeys bool) error {
 	if !allowSystemKeys && strings.HasPrefix(key, keyspace.SystemPrefix) {
 		return fmt.Errorf("%w: key %.40q starts with the reserved prefix %q", ErrInvalid, key, keyspace.SystemPrefix)
 	}
-	return checkText("key", key, keyspace.MaxKeyBytes)
+	return checkText("key", key, keyspace.GetMaxKeyBytes(key))
 }

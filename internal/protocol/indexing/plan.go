@@ -17,7 +17,7 @@ const (
 	// maxGuessCount is the most writes of one commit that are guessed. A bulk load changes entries nearly always.
 	maxGuessCount = 16
 	// maxEntryBytes bounds the entries that one commit changes.
-	maxEntryBytes = 32 << 20
+	maxEntryBytes = index.MaxChangedEntryBytes
 )
 
 // Plan has the entry writes of one commit. A nil Plan has none, and needs no read.

@@ -191,7 +191,11 @@ func (p *Plan) encodeCursor(lastSortKey string) string {
 func (p *Plan) applyCursor(cursor string) error {
 	decoded, err := base64.RawURLEncoding.DecodeString(cursor)
 	sortKey, hasHeader := strings.CutPrefix(string(decoded), p.getCursorHeader())
-	if err != nil || !hasHeader || sortKey == "" || len(sortKey) > keyspace.MaxKeyBytes || !utf8.ValidString(sortKey) {
+	maxBytes := keyspace.MaxKeyBytes
+	if p.Index != nil {
+		maxBytes = keyspace.MaxEntryKeyBytes
+	}
+	if err != nil || !hasHeader || sortKey == "" || len(sortKey) > maxBytes || !utf8.ValidString(sortKey) {
 		return fmt.Errorf("cursor %.100q is not that of a page with the same index and direction", cursor)
 	}
 	if p.IsReverse {

@@ -66,9 +66,9 @@ func (b Builder) Step(ctx context.Context) (hadWork bool, err error) {
 	if !registry.IsInstalled() {
 		return true, b.installCatalog(ctx, registry.Catalog)
 	}
-	records := listActiveRecords(registry)
+	records, catalog := listActiveRecords(registry), index.MustCompileCatalog(registry.Catalog)
 	for _, record := range records {
-		if roundErr := b.runRound(ctx, record, registry.FindListed(record.Id) != nil); roundErr != nil {
+		if roundErr := b.runRound(ctx, record, catalog, registry.FindListed(record.Id) != nil); roundErr != nil {
 			err = fmt.Errorf("index %q: %w", record.Definition.Name, roundErr)
 		}
 	}
@@ -109,12 +109,12 @@ func (b Builder) installCatalog(ctx context.Context, catalog *wire.IndexCatalog)
 }
 
 // runRound builds a part of an index, or deletes a part of one that has left the catalog.
-func (b Builder) runRound(ctx context.Context, record *wire.IndexRecord, isListed bool) error {
+func (b Builder) runRound(ctx context.Context, record *wire.IndexRecord, catalog *index.Catalog, isListed bool) error {
 	x, err := index.Compile(&wire.CatalogIndex{Id: record.Id, Definition: record.Definition})
 	if err != nil {
 		return err
 	}
-	r := &round{Builder: b, index: x, record: record.CloneVT(), endsAt: b.Runtime.GetMonotonicTime() + roundDuration}
+	r := &round{Builder: b, index: x, catalog: catalog, record: record.CloneVT(), endsAt: b.Runtime.GetMonotonicTime() + roundDuration}
 	if isListed {
 		err = r.backfill(ctx)
 	} else {

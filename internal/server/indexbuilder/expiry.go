@@ -3,8 +3,10 @@ package indexbuilder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,19 +38,17 @@ func (b Builder) WaitForExpiringIndexes(ctx context.Context) (expiring []*index.
 func (b Builder) DeleteExpired(ctx context.Context, x *index.Index, now time.Time) (deletedCount int, err error) {
 	s := &sweep{Builder: b, index: x}
 	s.start, s.end = x.EncodeExpiredRange(now)
-	prefixes := x.ListPartitionPrefixes()
-	pages, scanErrors := make([][]string, len(prefixes)), make([]error, len(prefixes))
-	_ = b.runTasks(len(prefixes), func(number int) error { // no task fails
-		pages[number], scanErrors[number] = s.listExpiredKeys(ctx, prefixes[number])
-		return nil
-	})
-	batches := s.formBatches(slices.Concat(pages...))
-	batchErrors := make([]error, len(batches))
-	_ = b.runTasks(len(batches), func(number int) error { // no task fails
-		batchErrors[number] = runBatch(batches[number], func(objects batch) error { return s.deleteObjects(ctx, objects) })
-		return nil
-	})
-	if err = cmp.Or(slices.Concat(scanErrors, batchErrors)...); err != nil {
+	var scans []*wire.ScanRequest
+	for _, prefix := range x.ListPartitionPrefixes() {
+		scans = append(scans, &wire.ScanRequest{Shard: keyspace.FindShard(prefix, s.ShardCount), Start: prefix + s.start, End: prefix + s.end})
+	}
+	// The entries that stay after an error may fill the first pages of every sweep, so it goes on while pages have errors.
+	for hasError := true; hasError && len(scans) > 0; {
+		pagesErr := s.sweepNextPages(ctx, scans)
+		err, hasError = cmp.Or(err, pagesErr), pagesErr != nil
+		scans = slices.DeleteFunc(scans, func(scan *wire.ScanRequest) bool { return scan.Start >= scan.End })
+	}
+	if err != nil {
 		err = fmt.Errorf("index %q: %w", x.Definition.Name, err)
 	}
 	return int(s.deletedCount.Load()), err
@@ -57,25 +57,72 @@ func (b Builder) DeleteExpired(ctx context.Context, x *index.Index, now time.Tim
 // sweep is one call of DeleteExpired.
 type sweep struct {
 	Builder
-	index        *index.Index
-	start, end   string // the sort keys of expired objects
-	deletedCount atomic.Int64
+	index             *index.Index
+	start, end        string // the sort keys of expired objects
+	deletedCount      atomic.Int64
+	unavailableShards sync.Map // has uint32 keys
 }
 
-func (s *sweep) listExpiredKeys(ctx context.Context, prefix string) (keys []string, err error) {
-	scan := &wire.ScanRequest{Shard: keyspace.FindShard(prefix, s.ShardCount), Start: prefix + s.start, End: prefix + s.end}
-	for limit := sweptPagesPerPartition * s.PageSize; scan.Start < scan.End && len(keys) < limit; {
-		scan.Limit = uint32(limit - len(keys))
-		page, err := s.sendRequest(ctx, true, &wire.Request{Operation: &wire.Request_Scan{Scan: scan}})
+// sweepNextPages advances scans, and returns the first error.
+func (s *sweep) sweepNextPages(ctx context.Context, scans []*wire.ScanRequest) error {
+	pages, scanErrors := make([][]string, len(scans)), make([]error, len(scans))
+	_ = s.runTasks(len(scans), func(number int) error { // no task fails
+		pages[number], scanErrors[number] = s.listExpiredKeys(ctx, scans[number])
+		return nil
+	})
+	batches := s.formBatches(slices.Concat(pages...))
+	batchErrors := make([]error, len(batches))
+	_ = s.runTasks(len(batches), func(number int) error { // no task fails
+		batchErrors[number] = s.deleteAvailableObjects(ctx, batches[number])
+		return nil
+	})
+	return cmp.Or(slices.Concat(scanErrors, batchErrors)...)
+}
+
+// listExpiredKeys moves remaining.Start past the result, or to remaining.End on an error.
+func (s *sweep) listExpiredKeys(ctx context.Context, remaining *wire.ScanRequest) (keys []string, err error) {
+	for limit := sweptPagesPerPartition * s.PageSize; remaining.Start < remaining.End && len(keys) < limit; {
+		remaining.Limit = uint32(limit - len(keys))
+		page, err := s.sendRequest(ctx, true, &wire.Request{Operation: &wire.Request_Scan{Scan: remaining}})
 		if err != nil {
+			remaining.Start = remaining.End
 			return keys, err
 		}
 		for _, item := range page.Items {
 			keys = append(keys, index.DecodeEntryContent(item.Content))
 		}
-		scan.Start = page.Range.End
+		remaining.Start = page.Range.End
 	}
 	return keys, nil
+}
+
+// deleteAvailableObjects halves a batch that needs an unavailable shard other than its own: that of a moved object, or
+// of an entry in another index.
+func (s *sweep) deleteAvailableObjects(ctx context.Context, objects batch) (unavailableErr error) {
+	err := runBatch(objects, func(part batch) error {
+		if _, isUnavailable := s.unavailableShards.Load(part.shard); isUnavailable {
+			unavailableErr = cmp.Or(unavailableErr, txn.ErrUnavailable)
+			return nil
+		}
+		err := s.deleteObjects(ctx, part)
+		if !errors.Is(err, txn.ErrUnavailable) {
+			return err
+		}
+		if unavailableErr == nil && !s.isDirectoryAvailable(ctx, part) {
+			s.unavailableShards.Store(part.shard, true)
+		}
+		if unavailableErr = err; len(part.keys) > 1 {
+			return errSplitBatch
+		}
+		return nil
+	})
+	return cmp.Or(err, unavailableErr)
+}
+
+func (s *sweep) isDirectoryAvailable(ctx context.Context, objects batch) bool {
+	scan := &wire.ScanRequest{Shard: objects.shard, Start: objects.keys[0], End: objects.keys[0] + "\x00", Limit: 1, ListsDirectory: true}
+	_, err := s.sendRequest(ctx, true, &wire.Request{Operation: &wire.Request_Scan{Scan: scan}})
+	return err == nil
 }
 
 // formBatches gives each directory shard its own transactions.

@@ -24,9 +24,10 @@ const (
 // round is the work on one index between two updates of its record.
 type round struct {
 	Builder
-	index  *index.Index
-	record *wire.IndexRecord // a copy, which takes the progress
-	endsAt time.Duration
+	index   *index.Index
+	catalog *index.Catalog
+	record  *wire.IndexRecord // a copy, which takes the progress
+	endsAt  time.Duration
 }
 
 // advanceCursor passes the pages at cursor to visit, until the round's time is up or visit sets isFull.
@@ -163,7 +164,11 @@ func (r *round) readEntries(tx *txn.Tx, objects batch, maxEntryCount int) (entri
 		return nil, err
 	}
 	for _, object := range slices.DeleteFunc(read, func(object txn.Object) bool { return !object.Exists }) {
-		entryKeys, err := r.index.ListEntryKeys(object.Key, txn.EncodeContent(object.Value, object.Refs))
+		content := txn.EncodeContent(object.Value, object.Refs)
+		entryKeys, err := r.index.ListEntryKeys(object.Key, content)
+		if err == nil && len(entryKeys) > 0 {
+			err = r.catalog.CheckDeletable(object.Key, content)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", txn.ErrTooLarge, err)
 		}
