@@ -68,6 +68,13 @@ func (s *Store) rewriteRange(ctx context.Context, keys storage.KeyRange) error {
 	if keys.IsEmpty() {
 		return nil
 	}
+	// A crash may leave the marker behind, and damage to its file must not affect both a record and its copy.
+	if boundary := []byte{storage.CopyKeyPrefix}; !isCopyKey(keys.Start) && bytes.Compare(keys.End, boundary) > 0 {
+		if err := s.rewriteRange(ctx, storage.KeyRange{Start: keys.Start, End: boundary}); err != nil {
+			return err
+		}
+		keys.Start = boundary
+	}
 	if err := s.ingestRewriteMarker(ctx, keys); err != nil {
 		return err
 	}
