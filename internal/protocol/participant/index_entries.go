@@ -7,11 +7,39 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
 // needsEntryCheck reports whether checkEntries needs the body that a write of key replaces.
 func (l *leader) needsEntryCheck(key string) bool {
 	return l.loggedCatalog.CoversKey(key) || index.IsUniqueEntryKey(key) && l.loggedCatalog.FindByEntryKey(key) != nil
+}
+
+// loadReplacedBody loads what checkEntries needs of o, now or before r runs again. A commit may replace 10,000 bodies of
+// 1 MiB. So past maxUnneededBytes, it checks write against the stored body at once, and keeps only the result and the
+// header. The result holds while the body is not known, because a decision that changes the body makes it known.
+func (l *leader) loadReplacedBody(r *request, write *wire.Write, o *object) {
+	if _, isChecked := r.entryChecks[write]; isChecked || o.Data.isBodyKnown {
+		return
+	}
+	if len(write.RefEdits) > 0 || index.IsEntryKey(o.Key) {
+		l.load(r, o, storage.Bodies)
+	} else if value, isCached := l.partition.Get(storage.Bodies, o.Key); isCached {
+		l.takeReplacedBody(r, write, o, value)
+	} else {
+		l.readStorage(r, storage.Bodies, o.Key, func(value []byte) { l.takeReplacedBody(r, write, o, value) })
+	}
+}
+
+func (l *leader) takeReplacedBody(r *request, write *wire.Write, o *object, value []byte) {
+	if o.Data.setLoadedHeader(r, value); o.Data.isBodyKnown {
+		return
+	}
+	if r.entryChecks == nil {
+		r.entryChecks = map[*wire.Write]bool{}
+	}
+	stored := mustDecodeBody(value)
+	r.entryChecks[write] = l.matchesDigest(write, wire.Body{Content: stored.Content, Exists: !stored.isAbsent()})
 }
 
 // getReplacedBody returns the body of o before the write of a Prepare that has its locks. An undecided write is
@@ -37,7 +65,7 @@ func (l *leader) checkEntries(r *request) bool {
 				l.refuseAfterRead(r, failure)
 				return false
 			}
-		} else if write.Relocation == nil && !l.hasExpectedChanges(write, objects[i]) {
+		} else if write.Relocation == nil && !l.hasExpectedChanges(r, write, objects[i]) {
 			mismatched = append(mismatched, objects[i])
 		}
 		write.Indexing = nil
@@ -48,11 +76,18 @@ func (l *leader) checkEntries(r *request) bool {
 	return len(mismatched) == 0
 }
 
-func (l *leader) hasExpectedChanges(write *wire.Write, o *object) bool {
+func (l *leader) hasExpectedChanges(r *request, write *wire.Write, o *object) bool {
 	if !l.loggedCatalog.CoversKey(write.Key) {
 		return true
 	}
-	changes, err := l.loggedCatalog.DeriveChanges(write.Key, getReplacedBody(o), wire.Body{Content: write.Content, Exists: !write.Delete})
+	if last, _ := o.FindLastWrite(); last == nil && !o.Data.isBodyKnown {
+		return r.entryChecks[write]
+	}
+	return l.matchesDigest(write, getReplacedBody(o))
+}
+
+func (l *leader) matchesDigest(write *wire.Write, replaced wire.Body) bool {
+	changes, err := l.loggedCatalog.DeriveChanges(write.Key, replaced, wire.Body{Content: write.Content, Exists: !write.Delete})
 	return err == nil && bytes.Equal(changes.ComputeDigest(), write.Indexing.GetChangesDigest())
 }
 
@@ -63,7 +98,7 @@ func (l *leader) buildWrongEntriesFailure(r *request, mismatched []*object) *wir
 	failure.HasWrongEntries = true
 	budget := maxRefusalBytes
 	for _, o := range mismatched {
-		if budget -= len(o.Key) + o.Data.body.countBytes(); budget >= 0 && len(r.prepare.Participants) == 1 {
+		if budget -= len(o.Key) + o.Data.body.countBytes(); budget >= 0 && o.Data.isBodyKnown && len(r.prepare.Participants) == 1 {
 			failure.Items = append(failure.Items, l.buildItem(o, "", 0))
 		}
 	}

@@ -57,14 +57,19 @@ func (l *leader) loadValue(r *request, o *object, family storage.ColumnFamily, n
 		r.takeValue(o, family, value, needsOnlyHeader)
 		return
 	}
+	l.readStorage(r, family, o.Key, func(value []byte) { r.takeValue(o, family, value, needsOnlyHeader) })
+}
+
+// readStorage passes a value that is not cached to take before r runs again, or refuses r.
+func (l *leader) readStorage(r *request, family storage.ColumnFamily, key string, take func(value []byte)) {
 	l.executor.Process.Counters.StorageReads++
 	r.loadCount++
-	l.partition.Load(family, o.Key, func(value []byte, err error) {
+	l.partition.Load(family, key, func(value []byte, err error) {
 		if !l.isCurrent() || r.isFinished {
 			return
 		}
 		if err == nil {
-			r.takeValue(o, family, value, needsOnlyHeader)
+			take(value)
 		} else {
 			l.refuse(r, l.buildDamageFailure())
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
 func getPrepareID(prepare *wire.Prepare) wire.AttemptID {
@@ -118,7 +117,7 @@ func (l *leader) loadPart(r *request, part *wire.Part) {
 		switch {
 		case part.Writes[i].Relocation != nil:
 		case l.needsEntryCheck(o.Key):
-			l.load(r, o, storage.Bodies)
+			l.loadReplacedBody(r, part.Writes[i], o)
 		case l.mayHaveMoved(o):
 			l.loadHeader(r, o)
 		}

@@ -24,8 +24,9 @@ type request struct {
 	barrier                  uint64
 	deadline                 time.Duration
 	loadCount                int
-	loadedCount, loadedBytes int // see loadItems
-	unneededBytes            int // see maxUnneededBytes
+	loadedCount, loadedBytes int                  // see loadItems
+	unneededBytes            int                  // see maxUnneededBytes
+	entryChecks              map[*wire.Write]bool // see loadReplacedBody
 	arrivedAt                time.Duration
 	lock                     *advisoryLock // that message asks for, or nil
 	view                     *viewState    // or nil

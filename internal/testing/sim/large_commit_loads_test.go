@@ -101,10 +101,38 @@ func TestDeletionOfLargeObjectsKeepsBoundedContent(t *testing.T) {
 		}
 		return nil
 	}
-	t.Run("not indexed", func(t *testing.T) {
-		if err := checkHeapGrowth(t, "plain/"); err != nil {
-			t.Error(err)
+	for name, prefix := range map[string]string{"not indexed": "plain/", "indexed": "indexed/"} {
+		t.Run(name, func(t *testing.T) {
+			if err := checkHeapGrowth(t, prefix); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// A blind write is first guessed to change no entry. The leader must refuse that guess also for a body that it has not kept.
+func TestBlindWritesOfLargeObjectsChangeTheirEntries(t *testing.T) {
+	s, keys := startClusterWithCache(t, 1<<20), listNumberedKeys("indexed/", 6)
+	definition := &wire.IndexDefinition{Name: "slot", Prefix: "indexed/", Fields: []string{"slot"}}
+	(&indexAdministration{simulation: s, pageSize: 4}).runToCompletion("the build", &wire.IndexRequest{Create: definition})
+	value := fmt.Appendf(nil, `{"slot":1,"padding":%q}`, strings.Repeat("x", 900_000))
+	for changedCount := range 3 {
+		for _, key := range keys {
+			s.mustCommit(t, func(tx *txn.Tx) error { return tx.Put(key, value) })
 		}
-	})
-	t.Run("indexed", func(t *testing.T) { knownbug.ExpectFailure(t, checkHeapGrowth(t, "indexed/")) })
+		s.runFor(time.Second)
+		s.mustCommit(t, applyToKeys(keys, func(tx *txn.Tx, key string) error {
+			if slices.Contains(keys[len(keys)-changedCount:], key) {
+				return putSlot(tx, key, 2)
+			}
+			return putSlot(tx, key, 1)
+		}))
+		s.mustCommit(t, func(tx *txn.Tx) error {
+			count, err := tx.Count(txn.Query{Index: "slot", Equal: []any{1}})
+			if expected := len(keys) - changedCount; err == nil && count != expected {
+				t.Errorf("the index has %d entries of the old value, expected %d", count, expected)
+			}
+			return err
+		})
+	}
 }
