@@ -45,5 +45,8 @@ function renderPage(): void {
 const focusKeeper = new FocusKeeper();
 const store = new Store(renderPage);
 document.addEventListener("keydown", (event) => event.key === "Escape" && store.select(undefined));
+// Browsers send no pointerup once a drag, a scroll or a context menu has begun.
+document.addEventListener("pointerdown", (event) => store.setPressed(event.button === 0));
+for (const type of ["pointerup", "pointercancel", "contextmenu", "blur"]) window.addEventListener(type, () => store.setPressed(false));
 renderPage();
 store.start().catch(store.fail);

@@ -38,6 +38,8 @@ export class Store {
   #client: Client | undefined;
   #freezeTimer: ReturnType<typeof setTimeout> | undefined;
   #isStalled = false;
+  #isDragged = false;
+  #isPressed = false;
 
   constructor(readonly onChange: () => void) {}
 
@@ -85,8 +87,18 @@ export class Store {
 
   /** During a drag the board keeps its content, so that no truck shifts under the pointer. */
   select(shipment: GraphObject | undefined, { isDragged = false } = {}): void {
-    this.selected = shipment;
-    for (const view of [this.fleet, this.due]) view.setPaused(isDragged);
+    [this.selected, this.#isDragged] = [shipment, isDragged];
+    this.#updatePause();
+  }
+
+  /** It also does while a button is down, since the browser drags whatever is at the pressed position when the pointer first moves. */
+  setPressed(isPressed: boolean): void {
+    this.#isPressed = isPressed;
+    this.#updatePause();
+  }
+
+  #updatePause(): void {
+    for (const view of [this.fleet, this.due]) view.setPaused(this.#isDragged || this.#isPressed);
     this.onChange();
   }
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { TestCluster, waitUntil } from "../../../clients/typescript/test/cluster.js";
 import { openWindow } from "./browser.js";
-import { demo, dragShipment, openBoard, saveScreenshot, selectShipment, selectTruck } from "./demo.js";
+import { demo, dragShipment, openBoard, saveScreenshot, selectShipment, selectTruck, waitForMove } from "./demo.js";
 
 test("a dragged load moves in both windows, also after both windows' servers are killed", async () => {
   const windows = await Promise.all([openBoard({ deviceScaleFactor: 1.5, viewport: { width: 1360, height: 1000 } }), openBoard()]);
@@ -23,8 +23,8 @@ test("a dragged load moves in both windows, also after both windows' servers are
   // A move without a mouse drag, and one that the transaction refuses.
   await first.press(selectShipment(13), "Enter");
   await first.click(`${selectTruck(102)} button`);
-  await second.waitForSelector(`${selectTruck(102)} ${selectShipment(13)}`);
-  await first.dragAndDrop(selectShipment(16), `${selectTruck(303)} h3`);
+  await waitForMove(13, 102, windows);
+  await dragShipment(first, 16, 303, windows); // a refusal names the free capacity only if the window shows that it is too low
   await first.dragAndDrop(selectShipment(15), `${selectTruck(303)} h3`);
   await first.waitForSelector(".activity.refused >> text=/Truck 303 has .* free/");
   await first.waitForFunction(() => document.getAnimations().length === 0 && !document.querySelector("[aria-busy=true]"));

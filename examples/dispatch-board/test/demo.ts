@@ -32,9 +32,17 @@ export async function openBoard(options?: Parameters<typeof openWindow>[2]): Pro
   return page;
 }
 
+/** Waits until each viewer shows shipment on truck, and no card is still sliding over others. */
+export async function waitForMove(shipment: number, truck: number, viewers: Page[]): Promise<void> {
+  for (const viewer of viewers) {
+    await viewer.waitForSelector(`${selectTruck(truck)} ${selectShipment(shipment)}`);
+    await viewer.waitForFunction(() => !document.getAnimations().some(({ effect }) => (effect as KeyframeEffect).getKeyframes()[0]?.translate));
+  }
+}
+
 export async function dragShipment(page: Page, shipment: number, truck: number, viewers: Page[]): Promise<void> {
   await page.dragAndDrop(selectShipment(shipment), `${selectTruck(truck)} h3`);
-  for (const viewer of viewers) await viewer.waitForSelector(`${selectTruck(truck)} ${selectShipment(shipment)}`);
+  await waitForMove(shipment, truck, viewers);
 }
 
 export async function moveByClicks(page: Page, shipment: number, truck: number): Promise<void> {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { demo, dragShipment, moveByClicks, openBoard, phone, saveScreenshot, selectShipment, selectTruck } from "./demo.js";
+import { demo, dragShipment, moveByClicks, openBoard, phone, saveScreenshot, selectShipment, selectTruck, waitForMove } from "./demo.js";
 
 const listDueKeys = (page: Page) => page.locator(".due .shipment").evaluateAll((cards) => cards.map((card) => card.dataset.key!));
 
@@ -48,7 +48,6 @@ test("on a phone, a refusal appears in view, and nothing is wider than the scree
   const page = await openBoard(phone);
   await saveScreenshot(page, "phone");
   await moveByClicks(page, 14, 203);
-  await moveByClicks(page, 15, 203);
   const notice = page.locator(".notice", { hasText: /Truck 203 has .* free/ });
   const bounds = (await notice.boundingBox())!;
   assert(bounds.y >= 0 && bounds.y + bounds.height <= phone.viewport.height, JSON.stringify(bounds));
@@ -86,6 +85,20 @@ test("nothing shifts during a drag", async () => {
   await dragger.mouse.up();
   await dragger.waitForSelector(`${selectTruck(104)} ${selectShipment(19)}`);
   await dragger.waitForSelector(`${selectTruck(302)} ${selectShipment(28)}`);
+});
+
+test("the pressed load is the dragged one, although another window moves loads before the pointer does", async () => {
+  const [dragger, mover] = await Promise.all([openBoard(), openBoard()]);
+  await dragger.fill("[type=search]", "DF-4108");
+  await dragger.waitForSelector(".result >> text=Truck 104");
+  await dragger.hover(selectShipment(9));
+  await dragger.mouse.down();
+  await dragShipment(mover, 8, 201, [mover]); // it is above the pressed load
+  await dragger.waitForSelector(".result >> text=Truck 201");
+  for (const target of [102, 103]) await dragger.hover(`${selectTruck(target)} h3`);
+  await dragger.mouse.up();
+  assert.match(await dragger.innerText("aside .activity"), /^DF-4109 to Truck 103/);
+  await waitForMove(9, 103, [dragger, mover]);
 });
 
 test("the simulator keeps to its own loads and out of the user's list, and stays off after a reload", async () => {
