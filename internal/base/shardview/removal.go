@@ -1,6 +1,10 @@
 package shardview
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
 
 // This file has the rule behind every check that precedes stopping, erasing or forgetting a server: a majority of
 // each side of the shard's newest configuration must answer with a replica. A server that does not answer proves
@@ -31,7 +35,14 @@ func (s Shard) IsSilent(server uint32) bool {
 // replica still votes (S14).
 func (s Shard) IsHolder(server uint32) bool {
 	replica := s.FindReplica(server)
-	return replica != nil && !replica.CountsAsEmpty && !s.layout.IsForgotten(server)
+	if replica == nil || replica.CountsAsEmpty || s.layout.IsForgotten(server) {
+		return false
+	}
+	isLogLost := func(voter *wire.Voter) bool {
+		return voter.Server == server && voter.IsLogLost(replica.LogIncarnations)
+	}
+	return !slices.ContainsFunc(s.Newest.GetConfiguration().GetVoters(), isLogLost) &&
+		!slices.ContainsFunc(s.Newest.GetConfiguration().GetOutgoing(), isLogLost)
 }
 
 // HasCurrentUndamagedCopy reports whether one of servers is a holder that can read all the shard's items, and needs no

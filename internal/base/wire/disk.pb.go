@@ -116,14 +116,16 @@ func (x *LogBatch) GetChosenPositions() []*ChosenPosition {
 
 // ChosenPosition is an entry that a server knew to be chosen when it rejoined the shard (S13).
 type ChosenPosition struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Ballot *Ballot                `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	// Without a position: the server has lost its log of the shard, and counts as empty until it has a position (S12).
-	HasLostLog    bool `protobuf:"varint,4,opt,name=has_lost_log,json=hasLostLog,proto3" json:"has_lost_log,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Ballot        *Ballot                `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	IsUnconfirmed bool                   `protobuf:"varint,5,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"` // the leader has not confirmed its ballot, so the server has not rejoined
+	// Until the server has a confirmed position (S12):
+	HasLostLog      bool     `protobuf:"varint,4,opt,name=has_lost_log,json=hasLostLog,proto3" json:"has_lost_log,omitempty"`                      // it has lost its log of the shard, and counts as empty
+	LogIncarnations []uint64 `protobuf:"fixed64,6,rep,packed,name=log_incarnations,json=logIncarnations,proto3" json:"log_incarnations,omitempty"` // processes that have followed a leader since the log was empty
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChosenPosition) Reset() {
@@ -177,11 +179,25 @@ func (x *ChosenPosition) GetBallot() *Ballot {
 	return nil
 }
 
+func (x *ChosenPosition) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 func (x *ChosenPosition) GetHasLostLog() bool {
 	if x != nil {
 		return x.HasLostLog
 	}
 	return false
+}
+
+func (x *ChosenPosition) GetLogIncarnations() []uint64 {
+	if x != nil {
+		return x.LogIncarnations
+	}
+	return nil
 }
 
 // StopRecord is the last record of a process that has stopped cleanly (S11).
@@ -1292,13 +1308,15 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\x04R\x04time\x12;\n" +
 	"\vstop_record\x18\x05 \x01(\v2\x1a.qgraph.wire.v1.StopRecordR\n" +
 	"stopRecord\x12I\n" +
-	"\x10chosen_positions\x18\x06 \x03(\v2\x1e.qgraph.wire.v1.ChosenPositionR\x0fchosenPositions\"\x8e\x01\n" +
+	"\x10chosen_positions\x18\x06 \x03(\v2\x1e.qgraph.wire.v1.ChosenPositionR\x0fchosenPositions\"\xe0\x01\n" +
 	"\x0eChosenPosition\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
-	"\x06ballot\x18\x03 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\x12 \n" +
+	"\x06ballot\x18\x03 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\x12%\n" +
+	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\x12 \n" +
 	"\fhas_lost_log\x18\x04 \x01(\bR\n" +
-	"hasLostLog\"\xca\x02\n" +
+	"hasLostLog\x12)\n" +
+	"\x10log_incarnations\x18\x06 \x03(\x06R\x0flogIncarnations\"\xca\x02\n" +
 	"\n" +
 	"StopRecord\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x04R\x04time\x12\"\n" +

@@ -1181,23 +1181,25 @@ func (x *PrincipalLoad) GetTopClientCores() float64 {
 }
 
 type ReplicaStatus struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Shard               uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	IsLeader            bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`                   // leads and serves
-	IsVoter             bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`                      // this incarnation is in a chosen, final configuration
-	IsDamaged           bool                   `protobuf:"varint,20,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`               // some stored items are unreadable; the replica still votes
-	CountsAsEmpty       bool                   `protobuf:"varint,31,opt,name=counts_as_empty,json=countsAsEmpty,proto3" json:"counts_as_empty,omitempty"` // its process started without the shard's log, and is no voter yet (S12)
-	Leader              uint32                 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`                                       // 0 if unknown
-	Configuration       *Configuration         `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	ConfigurationChosen bool                   `protobuf:"varint,6,opt,name=configuration_chosen,json=configurationChosen,proto3" json:"configuration_chosen,omitempty"`
-	LastIndex           uint64                 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastBallot          *Ballot                `protobuf:"bytes,30,opt,name=last_ballot,json=lastBallot,proto3" json:"last_ballot,omitempty"` // of the entry at last_index; a server of version 1 omits it
-	AppliedIndex        uint64                 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	WaitingFor          []uint32               `protobuf:"varint,9,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`             // without a leader: the servers that do not answer
-	AccessCount         uint64                 `protobuf:"varint,120,opt,name=access_count,json=accessCount,proto3" json:"access_count,omitempty"`               // at the leader: objects read or written since its election
-	Learners            []uint32               `protobuf:"varint,10,rep,packed,name=learners,proto3" json:"learners,omitempty"`                                  // at the leader: servers that are catching up
-	LaggingVoters       []uint32               `protobuf:"varint,70,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`   // at the leader: voters that accept no entry until they have a checkpoint
-	TransferredBytes    uint64                 `protobuf:"varint,11,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"` // at the leader: progress of current checkpoint transfers
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	IsLeader      bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`                   // leads and serves
+	IsVoter       bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`                      // this incarnation is in a chosen, final configuration
+	IsDamaged     bool                   `protobuf:"varint,20,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`               // some stored items are unreadable; the replica still votes
+	CountsAsEmpty bool                   `protobuf:"varint,31,opt,name=counts_as_empty,json=countsAsEmpty,proto3" json:"counts_as_empty,omitempty"` // its process started without the shard's log, and is no voter yet (S12)
+	// Unless empty: only these processes have written the log, so it lacks what any other has acknowledged (S12).
+	LogIncarnations     []uint64       `protobuf:"fixed64,32,rep,packed,name=log_incarnations,json=logIncarnations,proto3" json:"log_incarnations,omitempty"`
+	Leader              uint32         `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"` // 0 if unknown
+	Configuration       *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	ConfigurationChosen bool           `protobuf:"varint,6,opt,name=configuration_chosen,json=configurationChosen,proto3" json:"configuration_chosen,omitempty"`
+	LastIndex           uint64         `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastBallot          *Ballot        `protobuf:"bytes,30,opt,name=last_ballot,json=lastBallot,proto3" json:"last_ballot,omitempty"` // of the entry at last_index; a server of version 1 omits it
+	AppliedIndex        uint64         `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	WaitingFor          []uint32       `protobuf:"varint,9,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`             // without a leader: the servers that do not answer
+	AccessCount         uint64         `protobuf:"varint,120,opt,name=access_count,json=accessCount,proto3" json:"access_count,omitempty"`               // at the leader: objects read or written since its election
+	Learners            []uint32       `protobuf:"varint,10,rep,packed,name=learners,proto3" json:"learners,omitempty"`                                  // at the leader: servers that are catching up
+	LaggingVoters       []uint32       `protobuf:"varint,70,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`   // at the leader: voters that accept no entry until they have a checkpoint
+	TransferredBytes    uint64         `protobuf:"varint,11,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"` // at the leader: progress of current checkpoint transfers
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1265,6 +1267,13 @@ func (x *ReplicaStatus) GetCountsAsEmpty() bool {
 		return x.CountsAsEmpty
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetLogIncarnations() []uint64 {
+	if x != nil {
+		return x.LogIncarnations
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetLeader() uint32 {
@@ -1544,14 +1553,15 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x10background_cores\x18\x04 \x01(\x01R\x0fbackgroundCores\x12\x1d\n" +
 	"\n" +
 	"top_client\x18\x05 \x01(\tR\ttopClient\x12(\n" +
-	"\x10top_client_cores\x18\x06 \x01(\x01R\x0etopClientCores\"\xe5\x04\n" +
+	"\x10top_client_cores\x18\x06 \x01(\x01R\x0etopClientCores\"\x90\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x14 \x01(\bR\tisDamaged\x12&\n" +
-	"\x0fcounts_as_empty\x18\x1f \x01(\bR\rcountsAsEmpty\x12\x16\n" +
+	"\x0fcounts_as_empty\x18\x1f \x01(\bR\rcountsAsEmpty\x12)\n" +
+	"\x10log_incarnations\x18  \x03(\x06R\x0flogIncarnations\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12C\n" +
 	"\rconfiguration\x18\x05 \x01(\v2\x1d.qgraph.wire.v1.ConfigurationR\rconfiguration\x121\n" +
 	"\x14configuration_chosen\x18\x06 \x01(\bR\x13configurationChosen\x12\x1d\n" +

@@ -476,6 +476,11 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.AppliedIndex = m.AppliedIndex
 	r.AccessCount = m.AccessCount
 	r.TransferredBytes = m.TransferredBytes
+	if rhs := m.LogIncarnations; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LogIncarnations = tmpContainer
+	}
 	if rhs := m.WaitingFor; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1309,6 +1314,15 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 	}
 	if this.CountsAsEmpty != that.CountsAsEmpty {
 		return false
+	}
+	if len(this.LogIncarnations) != len(that.LogIncarnations) {
+		return false
+	}
+	for i, vx := range this.LogIncarnations {
+		vy := that.LogIncarnations[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if len(this.LaggingVoters) != len(that.LaggingVoters) {
 		return false
@@ -2632,6 +2646,17 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if len(m.LogIncarnations) > 0 {
+		for iNdEx := len(m.LogIncarnations) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogIncarnations[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LogIncarnations)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.CountsAsEmpty {
 		i--
 		if m.CountsAsEmpty {
@@ -3390,6 +3415,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.CountsAsEmpty {
 		n += 3
+	}
+	if len(m.LogIncarnations) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LogIncarnations)*8)) + len(m.LogIncarnations)*8
 	}
 	if len(m.LaggingVoters) > 0 {
 		l = 0
@@ -7013,6 +7041,58 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CountsAsEmpty = bool(v != 0)
+		case 32:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LogIncarnations = append(m.LogIncarnations, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LogIncarnations) == 0 {
+					m.LogIncarnations = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LogIncarnations = append(m.LogIncarnations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogIncarnations", wireType)
+			}
 		case 70:
 			if wireType == 0 {
 				var v uint32
@@ -10987,6 +11067,58 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CountsAsEmpty = bool(v != 0)
+		case 32:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LogIncarnations = append(m.LogIncarnations, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LogIncarnations) == 0 {
+					m.LogIncarnations = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LogIncarnations = append(m.LogIncarnations, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogIncarnations", wireType)
+			}
 		case 70:
 			if wireType == 0 {
 				var v uint32

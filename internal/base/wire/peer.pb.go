@@ -1101,16 +1101,17 @@ type Election struct {
 	Kind   ElectionKind           `protobuf:"varint,2,opt,name=kind,proto3,enum=qgraph.wire.v1.ElectionKind" json:"kind,omitempty"`
 	Ballot *Ballot                `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	// The candidate's last entry, the configuration entry of a RETIRE, or the chosen entry of a POSITION_REPLY.
-	LastIndex     uint64         `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastBallot    *Ballot        `protobuf:"bytes,5,opt,name=last_ballot,json=lastBallot,proto3" json:"last_ballot,omitempty"`
-	Granted       bool           `protobuf:"varint,6,opt,name=granted,proto3" json:"granted,omitempty"`
-	EmptyLog      bool           `protobuf:"varint,7,opt,name=empty_log,json=emptyLog,proto3" json:"empty_log,omitempty"`
-	Promise       *Ballot        `protobuf:"bytes,8,opt,name=promise,proto3" json:"promise,omitempty"` // in a reply: the acceptor's promise
-	Successor     uint32         `protobuf:"varint,9,opt,name=successor,proto3" json:"successor,omitempty"`
-	Configuration *Configuration `protobuf:"bytes,10,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	HasBetterLog  bool           `protobuf:"varint,11,opt,name=has_better_log,json=hasBetterLog,proto3" json:"has_better_log,omitempty"` // in a refusal: the acceptor's log is better than the candidate's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastIndex       uint64         `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastBallot      *Ballot        `protobuf:"bytes,5,opt,name=last_ballot,json=lastBallot,proto3" json:"last_ballot,omitempty"`
+	Granted         bool           `protobuf:"varint,6,opt,name=granted,proto3" json:"granted,omitempty"`
+	EmptyLog        bool           `protobuf:"varint,7,opt,name=empty_log,json=emptyLog,proto3" json:"empty_log,omitempty"`
+	Promise         *Ballot        `protobuf:"bytes,8,opt,name=promise,proto3" json:"promise,omitempty"` // in a reply: the acceptor's promise
+	Successor       uint32         `protobuf:"varint,9,opt,name=successor,proto3" json:"successor,omitempty"`
+	Configuration   *Configuration `protobuf:"bytes,10,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	HasBetterLog    bool           `protobuf:"varint,11,opt,name=has_better_log,json=hasBetterLog,proto3" json:"has_better_log,omitempty"`                // in a refusal: the acceptor's log is better than the candidate's
+	LogIncarnations []uint64       `protobuf:"fixed64,12,rep,packed,name=log_incarnations,json=logIncarnations,proto3" json:"log_incarnations,omitempty"` // in a reply; see ReplicaStatus
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Election) Reset() {
@@ -1218,6 +1219,13 @@ func (x *Election) GetHasBetterLog() bool {
 		return x.HasBetterLog
 	}
 	return false
+}
+
+func (x *Election) GetLogIncarnations() []uint64 {
+	if x != nil {
+		return x.LogIncarnations
+	}
+	return nil
 }
 
 // Inheritance lets the successor of a cleanly stopped process take over its vote (S11). Its three parts
@@ -2622,7 +2630,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\bR\brejected\x12)\n" +
-	"\x10needs_checkpoint\x18\x06 \x01(\bR\x0fneedsCheckpoint\"\xcc\x03\n" +
+	"\x10needs_checkpoint\x18\x06 \x01(\bR\x0fneedsCheckpoint\"\xf7\x03\n" +
 	"\bElection\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.qgraph.wire.v1.ElectionKindR\x04kind\x12.\n" +
@@ -2637,7 +2645,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\tsuccessor\x18\t \x01(\rR\tsuccessor\x12C\n" +
 	"\rconfiguration\x18\n" +
 	" \x01(\v2\x1d.qgraph.wire.v1.ConfigurationR\rconfiguration\x12$\n" +
-	"\x0ehas_better_log\x18\v \x01(\bR\fhasBetterLog\"\xdd\x01\n" +
+	"\x0ehas_better_log\x18\v \x01(\bR\fhasBetterLog\x12)\n" +
+	"\x10log_incarnations\x18\f \x03(\x06R\x0flogIncarnations\"\xdd\x01\n" +
 	"\vInheritance\x12\x1b\n" +
 	"\tstop_time\x18\x01 \x01(\x04R\bstopTime\x12/\n" +
 	"\x13grantor_incarnation\x18\x02 \x01(\x06R\x12grantorIncarnation\x12\x1c\n" +

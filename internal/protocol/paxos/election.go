@@ -47,6 +47,7 @@ type member struct {
 	isForgotten               bool
 
 	promisedWithEmptyLog bool
+	logIncarnations      []uint64 // of its promise; see recordLogIncarnation
 	progress
 }
 
@@ -186,6 +187,7 @@ func (r *Replica) requestVotes(kind wire.ElectionKind) {
 		r.sendElection(m.server, request)
 	}
 	r.proposer.granted, r.proposer.members[0].promisedWithEmptyLog = 1, r.countsAsEmpty()
+	r.proposer.members[0].logIncarnations = r.getLogIncarnations()
 	r.countVotes()
 }
 
@@ -247,9 +249,10 @@ func (r *Replica) handleElection(from uint32, message *wire.Election) {
 func (r *Replica) buildReply(kind wire.ElectionKind, request *wire.Election) *wire.Election {
 	return &wire.Election{
 		Shard: r.shard, Kind: kind, Ballot: request.Ballot, Promise: r.promise.Encode(),
-		LastIndex:    r.log.getLastIndex(),
-		EmptyLog:     r.countsAsEmpty(),
-		HasBetterLog: r.log.isBetterThan(DecodeBallot(request.LastBallot), request.LastIndex),
+		LastIndex:       r.log.getLastIndex(),
+		EmptyLog:        r.countsAsEmpty(),
+		LogIncarnations: r.getLogIncarnations(),
+		HasBetterLog:    r.log.isBetterThan(DecodeBallot(request.LastBallot), request.LastIndex),
 	}
 }
 
@@ -315,6 +318,7 @@ func (r *Replica) handleVote(from uint32, reply *wire.Election, expectedPhase ph
 		return
 	}
 	m.incarnation, m.promisedWithEmptyLog = r.executor.Links.GetIncarnation(from), reply.EmptyLog
+	m.logIncarnations = slices.Clone(reply.LogIncarnations)
 	if p.phase == phasePreVote {
 		m.incarnationSetIncarnation = m.incarnation
 	}

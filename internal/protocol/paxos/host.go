@@ -178,9 +178,15 @@ func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	}
 	h.recordLeaderVersions(batch.Routes)
 	for _, election := range batch.Elections {
-		if election.Kind == wire.ElectionKind_ELECTION_KIND_POSITION_REPLY {
+		switch election.Kind {
+		case wire.ElectionKind_ELECTION_KIND_POSITION_REPLY:
 			h.handlePositionReply(election) // needs no replica
-		} else {
+		case wire.ElectionKind_ELECTION_KIND_RETIRE:
+			h.storeRetirementPosition(from, election)
+			if r := h.replicas[election.Shard]; r != nil {
+				r.handleElection(from, election)
+			}
+		default:
 			h.OpenReplica(election.Shard).handleElection(from, election)
 		}
 	}

@@ -98,7 +98,7 @@ func (r *Replica) becomeLeader() {
 	r.leader, r.failedCampaignCount = state.Server, 0
 	p.phase, p.electedAt, p.publishedIndex = phaseRecovering, state.Now, r.log.getLastIndex()
 	for _, m := range p.members {
-		m.incarnation, m.promisedWithEmptyLog = r.executor.Links.GetIncarnation(m.server), false
+		m.incarnation, m.promisedWithEmptyLog, m.logIncarnations = r.executor.Links.GetIncarnation(m.server), false, nil
 		if m.sentIndex == 0 || m.sentIndex < r.log.baseIndex { // its promise has not told where its log ends
 			m.sentIndex = p.publishedIndex
 		}

@@ -47,7 +47,7 @@ func buildQuorumSide(voters []*wire.Voter, members []*member) quorumSide {
 		if isVoter {
 			side.voters |= 1 << index
 		}
-		if m.isForgotten || m.promisedWithEmptyLog && !isVoter {
+		if m.isForgotten || (m.promisedWithEmptyLog || voter.IsLogLost(m.logIncarnations)) && !isVoter {
 			lostCount++
 		}
 		if !m.isForgotten {

@@ -17,7 +17,8 @@ func isQuorumOf(voters []*wire.Voter, members []*member, replied []uint32) bool 
 		if hasReplied && isNamed {
 			voterCount++
 		}
-		if m.isForgotten || m.promisedWithEmptyLog && !isNamed {
+		hasOtherLog := m.logIncarnations != nil && m.logIncarnations[0] != voter.Incarnation
+		if m.isForgotten || (m.promisedWithEmptyLog || hasOtherLog) && !isNamed {
 			lostCount++
 		}
 		if !m.isForgotten && (!hasReplied || m.incarnation == 0 || m.incarnation != m.incarnationSetIncarnation) {
@@ -49,6 +50,9 @@ func TestQuorumAgreesWithItsRules(t *testing.T) {
 			m.isForgotten, m.promisedWithEmptyLog = random.IntN(8) == 0, random.IntN(8) == 0
 			if members = append(members, m); random.IntN(6) == 0 {
 				m.inherited = []uint64{2}
+			}
+			if random.IntN(8) == 0 {
+				m.logIncarnations = []uint64{1}
 			}
 			if random.IntN(5) > 0 {
 				replies, replied = replies|1<<index, append(replied, m.server)

@@ -17,6 +17,9 @@ import (
 // positionRequestTimeout is how long a process waits before it asks the same leader again.
 const positionRequestTimeout = 250 * time.Millisecond
 
+// maxLogIncarnationCount bounds shardRejoin.logIncarnations. A replica counts as empty for a dropped one.
+const maxLogIncarnationCount = 64
+
 // rejoinTable is a Host's progress in rejoining. A running executor changes only the elements of its own shards.
 type rejoinTable struct {
 	rejoins          []shardRejoin // by shard
@@ -27,17 +30,23 @@ type rejoinTable struct {
 
 type shardRejoin struct {
 	chosenPosition  position // the highest that any process on this disk has learned
+	isConfirmed     bool     // a process on this disk has learned one that ended its rejoining
 	hasLostLog      bool     // see recordLostLog
+	logIncarnations []uint64 // see recordLogIncarnation; replaced, never changed
 	hasPosition     bool     // this process has learned one
 	hasStartedEmpty bool     // this process has started without a log of the shard
 	hasOldLeader    bool     // the last leader that announced itself does not know position requests
 
 	requestedLeader uint32
 	requestedAt     time.Duration
+	answeringLeader uint32 // the last leader of version 1 that has given this process a position
 }
 
 // isMarkedEmpty reports whether the server is known to have lost the shard's log, and no process has rejoined since.
-func (s *shardRejoin) isMarkedEmpty() bool { return s.hasLostLog && s.chosenPosition.index == 0 }
+func (s *shardRejoin) isMarkedEmpty() bool { return s.hasLostLog && !s.isConfirmed }
+
+// needsPosition reports whether the disk has a record that only a position ends.
+func (s *shardRejoin) needsPosition() bool { return s.isMarkedEmpty() || len(s.logIncarnations) > 0 }
 
 // startRejoining follows the replay.
 func (h *Host) startRejoining() {
@@ -51,7 +60,7 @@ func (h *Host) startRejoining() {
 // hasRejoined does not wait for the sync of a position.
 func (h *Host) hasRejoined(shard uint32) bool {
 	r := h.replicas[shard]
-	return h.rejoins[shard].hasPosition || r != nil && r.IsVoter() && !h.rejoins[shard].isMarkedEmpty()
+	return h.rejoins[shard].hasPosition || r != nil && r.IsVoter() && !h.rejoins[shard].needsPosition()
 }
 
 // CountUnjoinedShards returns the number of shards in which this process has neither become a voter nor synced a
@@ -72,15 +81,19 @@ func (h *Host) CountUnjoinedShards() (count, awaitedCount int) {
 	return count, awaitedCount
 }
 
-// isRejoinAwaited exempts a shard whose leader cannot report a position. It also exempts one without a leader,
+// isRejoinAwaited exempts a shard whose leader cannot confirm a position, once it has given one. It also exempts one without a leader,
 // unless the disk has no record of it: after a power cut, one such shard would leave no server ready.
 func (h *Host) isRejoinAwaited(shard uint32) bool {
 	rejoin := &h.rejoins[shard]
-	if rejoin.hasOldLeader {
+	if rejoin.hasOldLeader && (rejoin.answeringLeader != 0 || h.isDesired(shard)) {
 		return false
 	}
 	isUnknown := rejoin.hasStartedEmpty && rejoin.chosenPosition.index == 0 || rejoin.isMarkedEmpty()
 	return isUnknown || h.owner.FindLeader(shard) != 0 || h.process.Now < h.rejoinStart+timeouts.Outage
+}
+
+func (h *Host) isDesired(shard uint32) bool {
+	return slices.Contains(h.process.Layout.Shards[shard].Servers, h.process.Server)
 }
 
 // recordLeaderVersions notes which leaders run a binary of version 1.
@@ -95,24 +108,31 @@ func (h *Host) recordLeaderVersions(routes []*wire.Route) {
 // requestPositions skips the shards that the layout gives this server, because it is about to vote in them.
 func (h *Host) requestPositions() {
 	h.unjoinedShards = slices.DeleteFunc(h.unjoinedShards, func(shard uint32) bool {
-		if r := h.replicas[shard]; h.rejoins[shard].isMarkedEmpty() && r != nil && r.IsVoter() && !r.isInstalling {
+		if r := h.replicas[shard]; h.rejoins[shard].needsPosition() && r != nil && r.IsVoter() && !r.isInstalling {
 			h.storePosition(shard, position{r.log.getBallot(r.appliedIndex), r.appliedIndex})
 		}
 		h.rejoins[shard].hasStartedEmpty = h.rejoins[shard].hasStartedEmpty && !h.hasRejoined(shard)
 		return h.hasRejoined(shard)
 	})
 	for _, shard := range h.unjoinedShards {
-		if h.rejoins[shard].hasOldLeader || slices.Contains(h.process.Layout.Shards[shard].Servers, h.process.Server) {
+		if h.isDesired(shard) {
 			continue
 		}
 		rejoin, leader := &h.rejoins[shard], h.owner.FindLeader(shard)
 		if leader == 0 || leader == rejoin.requestedLeader && h.process.Now-rejoin.requestedAt < positionRequestTimeout {
 			continue
 		}
+		kind := wire.ElectionKind_ELECTION_KIND_POSITION_REQUEST
+		if rejoin.hasOldLeader {
+			if leader == rejoin.answeringLeader {
+				continue
+			}
+			kind = wire.ElectionKind_ELECTION_KIND_PRE_VOTE // see storeRetirementPosition
+		}
 		rejoin.requestedLeader, rejoin.requestedAt = leader, h.process.Now
 		batch := h.links.Send(leader)
 		batch.Elections = append(batch.Elections, &wire.Election{
-			Shard: shard, Kind: wire.ElectionKind_ELECTION_KIND_POSITION_REQUEST, Ballot: &wire.Ballot{Incarnation: h.process.Incarnation},
+			Shard: shard, Kind: kind, Ballot: &wire.Ballot{Incarnation: h.process.Incarnation}, LastBallot: &wire.Ballot{},
 		})
 	}
 }
@@ -142,11 +162,40 @@ func (h *Host) handlePositionReply(reply *wire.Election) {
 }
 
 func (h *Host) storePosition(shard uint32, chosen position) {
-	learned := []*wire.ChosenPosition{{Shard: shard, Index: chosen.index, Ballot: chosen.ballot.Encode()}}
-	h.RestorePositions(learned)
+	h.logPosition(&wire.ChosenPosition{Shard: shard, Index: chosen.index, Ballot: chosen.ballot.Encode()})
 	h.rejoins[shard].hasPosition, h.rejoins[shard].hasStartedEmpty = true, false
-	executor := h.Executors[h.executorSet.GetIndex(shard)]
-	executor.positions, h.positionSequence = append(executor.positions, learned...), h.issuedSequence+1
+}
+
+// storeRetirementPosition takes a position from a leader of version 1, which answers an outsider's pre-vote with its
+// last chosen configuration. That leader may be deposed, so the server has not rejoined, and asks each later leader too.
+func (h *Host) storeRetirementPosition(from uint32, notice *wire.Election) {
+	if rejoin := &h.rejoins[notice.Shard]; rejoin.hasOldLeader && !h.hasRejoined(notice.Shard) {
+		if rejoin.chosenPosition.isBefore(position{DecodeBallot(notice.LastBallot), notice.LastIndex}) {
+			h.logPosition(&wire.ChosenPosition{
+				Shard: notice.Shard, Index: notice.LastIndex, Ballot: notice.LastBallot.CloneVT(), IsUnconfirmed: true,
+			})
+		}
+		rejoin.answeringLeader = from
+	}
+}
+
+func (h *Host) logPosition(learned *wire.ChosenPosition) {
+	h.RestorePositions([]*wire.ChosenPosition{learned})
+	executor := h.Executors[h.executorSet.GetIndex(learned.Shard)]
+	executor.positions, h.positionSequence = append(executor.positions, learned), h.issuedSequence+1
+}
+
+// recordLogIncarnation precedes a process's first acknowledgement. A log that began empty may be that of a new server,
+// or that of a superseded leader who never knew the server as a voter. Only a later configuration tells which, so the
+// replica reports the processes that have written the log, and counts as empty where a configuration names another.
+func (r *Replica) recordLogIncarnation() {
+	rejoin, incarnation := &r.host.rejoins[r.shard], r.executor.Process.Incarnation
+	hasBegunEmpty := rejoin.hasStartedEmpty || len(rejoin.logIncarnations) > 0
+	if hasBegunEmpty && !rejoin.isConfirmed && !slices.Contains(rejoin.logIncarnations, incarnation) {
+		record := &wire.ChosenPosition{Shard: r.shard, LogIncarnations: []uint64{incarnation}}
+		r.host.RestorePositions([]*wire.ChosenPosition{record})
+		r.executor.positions = append(r.executor.positions, record)
+	}
 }
 
 // recordLostLog follows each new last configuration. If that names another process of a server that has started
@@ -169,25 +218,38 @@ func (r *Replica) recordLostLog() {
 // RestorePositions raises the chosen positions.
 func (h *Host) RestorePositions(positions []*wire.ChosenPosition) {
 	for _, saved := range positions {
-		known, restored := &h.rejoins[saved.Shard].chosenPosition, position{DecodeBallot(saved.Ballot), saved.Index}
+		rejoin := &h.rejoins[saved.Shard]
+		known, restored := &rejoin.chosenPosition, position{DecodeBallot(saved.Ballot), saved.Index}
 		if known.isBefore(restored) {
 			*known = restored
 		}
-		h.rejoins[saved.Shard].hasLostLog = h.rejoins[saved.Shard].hasLostLog || saved.HasLostLog
+		rejoin.isConfirmed = rejoin.isConfirmed || saved.Index > 0 && !saved.IsUnconfirmed
+		rejoin.hasLostLog = rejoin.hasLostLog || saved.HasLostLog
+		for _, incarnation := range saved.LogIncarnations {
+			if kept := rejoin.logIncarnations; !slices.Contains(kept, incarnation) {
+				rejoin.logIncarnations = slices.Concat(kept[max(len(kept)+1-maxLogIncarnationCount, 0):], []uint64{incarnation})
+			}
+		}
+		if rejoin.isConfirmed {
+			rejoin.logIncarnations = nil
+		}
 	}
 }
 
 // CapturePositions returns the chosen positions, which a checkpoint must store.
 func (h *Host) CapturePositions() (positions []*wire.ChosenPosition) {
 	for shard := range h.rejoins {
-		if known := h.rejoins[shard].chosenPosition; known.index > 0 {
-			positions = append(positions, &wire.ChosenPosition{Shard: uint32(shard), Index: known.index, Ballot: known.ballot.Encode()})
-		} else if h.rejoins[shard].hasLostLog {
-			positions = append(positions, &wire.ChosenPosition{Shard: uint32(shard), HasLostLog: true})
+		if rejoin := &h.rejoins[shard]; rejoin.chosenPosition.index > 0 || rejoin.needsPosition() {
+			positions = append(positions, &wire.ChosenPosition{
+				Shard: uint32(shard), Index: rejoin.chosenPosition.index, Ballot: rejoin.chosenPosition.ballot.Encode(),
+				IsUnconfirmed: !rejoin.isConfirmed, HasLostLog: rejoin.isMarkedEmpty(), LogIncarnations: rejoin.logIncarnations,
+			})
 		}
 	}
 	return positions
 }
+
+func (r *Replica) getLogIncarnations() []uint64 { return r.host.rejoins[r.shard].logIncarnations }
 
 func (r *Replica) getChosenPosition() position { return r.host.rejoins[r.shard].chosenPosition }
 

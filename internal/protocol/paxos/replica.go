@@ -63,9 +63,7 @@ func (r *Replica) getDesiredServers() []uint32 {
 	return r.executor.Process.Layout.Shards[r.shard].Servers
 }
 
-func (r *Replica) isDesired() bool {
-	return slices.Contains(r.getDesiredServers(), r.executor.Process.Server)
-}
+func (r *Replica) isDesired() bool { return r.host.isDesired(r.shard) }
 
 func (r *Replica) activate() {
 	if !r.isActive {
@@ -127,7 +125,7 @@ func (r *Replica) GetStatus() *wire.ReplicaStatus {
 		Shard: r.shard, IsLeader: r.IsServing(), IsVoter: r.IsVoter(), Leader: r.leader,
 		Configuration: last.Configuration, ConfigurationChosen: last.index <= r.appliedIndex,
 		LastIndex: r.log.getLastIndex(), AppliedIndex: r.appliedIndex, IsDamaged: r.isAwaitingRepair(),
-		LastBallot: r.log.getLastBallot().Encode(),
+		LastBallot: r.log.getLastBallot().Encode(), LogIncarnations: r.getLogIncarnations(),
 	}
 	self := r.executor.Process
 	status.CountsAsEmpty = r.countsAsEmpty() && findVoter(last.Voters, self.Server).GetIncarnation() != self.Incarnation

@@ -10,6 +10,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/placement"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // formerSet is the replica set that shard 0 had before it moved to other servers.
@@ -24,39 +25,43 @@ func (f formerSet) listServers() []*server { return append(slices.Clone(f.retire
 // runWithFormerSet moves the only shard while its leader is paused and cut off, and then calls script.
 func runWithFormerSet(t *testing.T, script func(*simulation, formerSet)) {
 	for faultTolerance := 1; faultTolerance <= 2; faultTolerance++ {
-		configure := func(c *config) {
-			configureSize(4*faultTolerance+2, faultTolerance, 1)(c)
-			c.firstClusterVersion = wire.Version1 + uint32(faultTolerance-1)
-		}
-		scenario{configure: configure, script: func(s *simulation) {
-			s.waitForConvergence()
-			members, leader := s.listReplicaServers(0), s.waitForLeader(0)
-			f := formerSet{stale: leader.server, current: s.listOtherServers(members...)}
-			f.retired = slices.DeleteFunc(members, func(v *server) bool { return v == f.stale })
-			s.runFor(200 * time.Millisecond)
-			for _, v := range f.retired {
-				v.oldDisks = []*disk{v.disk.clone(s.random)}
-			}
-			leader.pause(time.Hour)
-			s.separateServers([]*server{f.stale}, s.listOtherServers(f.stale))
-			s.layout = s.layout.CloneVT()
-			s.layout.Version, s.layout.Shards[0].Servers = s.layout.Version+1, nil
-			for _, v := range f.current {
-				s.layout.Shards[0].Servers = append(s.layout.Shards[0].Servers, v.id)
-			}
-			s.sendLayout(f.current)
-			s.waitUntil("the move", livenessTimeout, func() (err error) {
-				for _, v := range s.listOtherServers(f.stale) {
-					err = errors.Join(err, s.checkStatus(v.processes[0].getStatus()))
-				}
-				return err
-			})
-			s.expectCommit(f.current, 5*time.Second, 0)
-			script(s, f)
-			s.layout = s.layout.CloneVT() // the final checks need the current cluster version
-			s.layout.Version, s.layout.ClusterVersion = s.layout.Version+1, wire.BinaryVersion
-		}}.run(t)
+		newFormerSetScenario(faultTolerance, script).run(t)
 	}
+}
+
+func newFormerSetScenario(faultTolerance int, script func(*simulation, formerSet)) scenario {
+	configure := func(c *config) {
+		configureSize(4*faultTolerance+2, faultTolerance, 1)(c)
+		c.firstClusterVersion = wire.Version1 + uint32(faultTolerance-1)
+	}
+	return scenario{configure: configure, script: func(s *simulation) {
+		s.waitForConvergence()
+		members, leader := s.listReplicaServers(0), s.waitForLeader(0)
+		f := formerSet{stale: leader.server, current: s.listOtherServers(members...)}
+		f.retired = slices.DeleteFunc(members, func(v *server) bool { return v == f.stale })
+		s.runFor(200 * time.Millisecond)
+		for _, v := range f.retired {
+			v.oldDisks = []*disk{v.disk.clone(s.random)}
+		}
+		leader.pause(time.Hour)
+		s.separateServers([]*server{f.stale}, s.listOtherServers(f.stale))
+		s.layout = s.layout.CloneVT()
+		s.layout.Version, s.layout.Shards[0].Servers = s.layout.Version+1, nil
+		for _, v := range f.current {
+			s.layout.Shards[0].Servers = append(s.layout.Shards[0].Servers, v.id)
+		}
+		s.sendLayout(f.current)
+		s.waitUntil("the move", livenessTimeout, func() (err error) {
+			for _, v := range s.listOtherServers(f.stale) {
+				err = errors.Join(err, s.checkStatus(v.processes[0].getStatus()))
+			}
+			return err
+		})
+		s.expectCommit(f.current, 5*time.Second, 0)
+		script(s, f)
+		s.layout = s.layout.CloneVT() // the final checks need the current cluster version
+		s.layout.Version, s.layout.ClusterVersion = s.layout.Version+1, wire.BinaryVersion
+	}}
 }
 
 func (s *simulation) sendLayout(servers []*server) {
@@ -101,8 +106,15 @@ func (s *simulation) expectNoFormerLeader(f formerSet) {
 	if p := f.stale.processes[0]; p.isPaused() {
 		p.resume()
 	}
+	if s.waitForElection(f.listServers()) {
+		s.failf("the former replica set of shard 0 has elected a leader%s", s.describeProcesses())
+	}
+}
+
+// waitForElection reports whether one of servers wins an election within 4 s.
+func (s *simulation) waitForElection(servers []*server) (isElected bool) {
 	countElections := func() (count uint64) {
-		for _, v := range f.listServers() {
+		for _, v := range servers {
 			for _, p := range v.processes {
 				count += p.getStatus().Counters["elections"]
 			}
@@ -111,9 +123,10 @@ func (s *simulation) expectNoFormerLeader(f formerSet) {
 	}
 	for initialCount, deadline := countElections(), s.now+4*time.Second; s.now < deadline; s.runFor(50 * time.Millisecond) {
 		if countElections() > initialCount {
-			s.failf("the former replica set of shard 0 has elected a leader%s", s.describeProcesses())
+			return true
 		}
 	}
+	return false
 }
 
 func TestFormerLeaderDoesNotLeadDisksThatWereReplacedInTurn(t *testing.T) {
@@ -133,9 +146,8 @@ func TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined(t *testing.T) {
 		}
 		s.expectNoFormerLeader(f)
 		for _, v := range f.retired { // they now have the former leader's log
-			if p := v.processes[0]; s.random.drawBool(0.5) {
-				p.handleInput(localSource, func() { p.node.RequestCheckpoint(func() {}) })
-				s.runFor(200 * time.Millisecond)
+			if s.random.drawBool(0.5) {
+				s.saveCheckpoint(v)
 			}
 			s.restartOnDisk(v, v.disk)
 		}
@@ -153,41 +165,125 @@ func TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined(t *testing.T) {
 }
 
 func TestFormerSetDoesNotRestartAfterAPowerCutWithAnOldDisk(t *testing.T) {
+	runWithFormerSet(t, restartFormerSetWithAnOldDisk)
+}
+
+func TestFormerSetDoesNotRestartAfterDisksWereReplacedUnderALeaderOfVersion1(t *testing.T) {
 	runWithFormerSet(t, func(s *simulation, f formerSet) {
-		for _, v := range f.retired[1:] {
-			s.rejoinOnDisk(v, newDisk(s.layout))
-			if p := v.processes[0]; s.random.drawBool(0.5) { // the checkpoint, and no longer the log, has the position
-				p.handleInput(localSource, func() { p.node.RequestCheckpoint(func() {}) })
-				s.runFor(200 * time.Millisecond)
+		s.editPeerBatch = func(_ *server, batch *wire.PeerBatch) {
+			for _, route := range batch.Routes {
+				route.ReportsPosition = false
 			}
+			batch.Elections = slices.DeleteFunc(batch.Elections, func(election *wire.Election) bool {
+				return election.Kind == wire.ElectionKind_ELECTION_KIND_POSITION_REQUEST
+			})
 		}
-		for _, v := range s.servers {
-			s.killServer(v, true, time.Hour)
-		}
-		f.retired[0].disk = f.retired[0].oldDisks[0]
-		for _, v := range f.listServers() {
-			s.startProcess(v, v.disk)
-		}
-		s.expectNoFormerLeader(f)
+		restartFormerSetWithAnOldDisk(s, f)
+		s.editPeerBatch = nil
 	})
+}
+
+// restartFormerSetWithAnOldDisk first replaces the disks of all other retired servers in turn.
+func restartFormerSetWithAnOldDisk(s *simulation, f formerSet) {
+	for _, v := range f.retired[1:] {
+		s.rejoinOnDisk(v, newDisk(s.layout))
+		if s.random.drawBool(0.5) { // the checkpoint, and no longer the log, has the position
+			s.saveCheckpoint(v)
+		}
+	}
+	for _, v := range s.servers {
+		s.killServer(v, true, time.Hour)
+	}
+	f.retired[0].disk = f.retired[0].oldDisks[0]
+	for _, v := range f.listServers() {
+		s.startProcess(v, v.disk)
+	}
+	s.expectNoFormerLeader(f)
 }
 
 func TestForgottenServerIsNotExcusedInAFormerSet(t *testing.T) {
 	runWithFormerSet(t, func(s *simulation, f formerSet) {
 		s.separateServers(f.retired, f.current)
-		s.layout = s.layout.CloneVT()
-		s.layout.Version++
-		restored, forgotten := f.retired[:s.config.faultTolerance], f.retired[s.config.faultTolerance:]
-		for _, v := range forgotten {
-			s.removeServer(v)
-			placement.AddForgotten(s.layout, v.id)
-			placement.RemoveServer(s.layout, v.id)
-		}
+		restored := f.retired[:s.config.faultTolerance]
+		s.forgetInStaleLayout(f.retired[s.config.faultTolerance:])
 		for _, v := range restored {
 			s.restartOnDisk(v, v.oldDisks[0])
 		}
 		s.sendLayout(slices.Concat(f.current, restored))
 		s.expectNoFormerLeader(f)
+	})
+}
+
+// forgetInStaleLayout forgets servers, and returns a layout that still lists them. The current one does not.
+func (s *simulation) forgetInStaleLayout(servers []*server) (staleLayout *wire.Layout) {
+	staleLayout = s.layout.CloneVT()
+	s.layout = s.layout.CloneVT()
+	s.layout.Version++
+	for _, v := range servers {
+		s.removeServer(v)
+		placement.AddForgotten(staleLayout, v.id)
+		placement.AddForgotten(s.layout, v.id)
+		placement.RemoveServer(s.layout, v.id)
+	}
+	return staleLayout
+}
+
+// F members are forgotten, so the former set has more than F faulty servers.
+func TestFormerSetWithForgottenMembersDoesNotLeadEmptyDisks(t *testing.T) {
+	runWithFormerSet(t, func(s *simulation, f formerSet) {
+		s.separateServers(f.retired, f.current)
+		staleLayout := s.forgetInStaleLayout(f.retired[s.config.faultTolerance:])
+		s.sendLayout(f.current)
+		emptied := f.retired[:s.config.faultTolerance]
+		for _, v := range emptied {
+			s.restartOnDisk(v, newDisk(staleLayout))
+		}
+		s.expectNoFormerLeader(f)
+		for _, v := range emptied {
+			s.restartOnDisk(v, v.disk)
+		}
+		s.expectNoFormerLeader(f)
+	})
+}
+
+// expectFormerLeader runs a script after which the former set cannot know of the move, and expects it to elect a leader.
+func expectFormerLeader(t *testing.T, script func(*simulation, formerSet)) {
+	t.Helper()
+	var hasScriptEnded bool
+	result := newFormerSetScenario(2, func(s *simulation, f formerSet) {
+		s.separateServers(f.retired, f.current)
+		script(s, f)
+		hasScriptEnded = true
+		s.expectNoFormerLeader(f)
+	}).runSeed(1, nil)
+	if !hasScriptEnded {
+		t.Fatal(result.Err)
+	}
+	knownbug.ExpectFailure(t, result.Err)
+}
+
+// The five servers have the state that they would have after a power cut before the move.
+func TestFormerSetOnOldCopiesElectsNoLeader(t *testing.T) {
+	expectFormerLeader(t, func(s *simulation, f formerSet) {
+		for _, v := range f.retired {
+			s.restartOnDisk(v, v.oldDisks[0])
+		}
+	})
+}
+
+// An emptied server of version 1 stores no position, and reports an empty log only until it has received one.
+func TestFormerLeaderDoesNotLeadEmptiedServersOfVersion1(t *testing.T) {
+	expectFormerLeader(t, func(s *simulation, f formerSet) {
+		s.editPeerBatch = func(sender *server, batch *wire.PeerBatch) {
+			for _, election := range batch.Elections {
+				if slices.Contains(f.retired, sender) {
+					election.EmptyLog, election.LogIncarnations = election.EmptyLog && election.LastIndex == 0, nil
+				}
+			}
+		}
+		for _, v := range f.retired {
+			s.restartOnDisk(v, newDisk(v.oldDisks[0].layout))
+		}
 	})
 }
 

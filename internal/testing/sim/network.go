@@ -125,7 +125,9 @@ func (s *simulation) deliverPeerBatch(sender *process, to uint32, data []byte) {
 		return
 	}
 	batch := &wire.PeerBatch{}
-	s.decodeMessage(data, batch)
+	if s.decodeMessage(data, batch); s.editPeerBatch != nil {
+		s.editPeerBatch(sender.server, batch)
+	}
 	receiver.handleInput(int(from), func() { receiver.node.HandlePeerBatch(from, batch) })
 }
 

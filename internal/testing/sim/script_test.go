@@ -26,29 +26,31 @@ type scenario struct {
 // run uses one seed for each 50 of the -seeds flag.
 func (c scenario) run(t *testing.T) {
 	t.Helper()
-	counters := runSeeds(t, max(*seedCount/50, 1), func(seed uint64, trace io.Writer) Result {
-		s := newSimulation(seed, trace)
-		s.config.faults = slices.DeleteFunc(slices.Concat(faultKinds, generatorFaultKinds), func(kind *faultKind) bool { return !slices.Contains(c.faults, kind.name) })
-		// Scripts state time limits, which presume a data centre's latencies and no overload.
-		for _, latency := range []*time.Duration{&s.config.networkLatency, &s.config.clientLatency, &s.config.diskLatency} {
-			*latency = min(*latency, 2*time.Millisecond)
-		}
-		s.config.latencySpread = 1
-		s.config.limits.Requests = 1024
-		s.config.faultPhase, s.config.transactionCount = 3*time.Second, 150
-		if c.configure != nil {
-			c.configure(&s.config)
-		}
-		if c.script == nil {
-			return s.runScript(func() { s.runFor(s.config.faultPhase) })
-		}
-		return s.runScript(func() { c.script(s) })
-	})
+	counters := runSeeds(t, max(*seedCount/50, 1), c.runSeed)
 	for _, name := range c.counters {
 		if counters[name] == 0 && !t.Failed() {
 			t.Errorf("counter %s is zero, so the scenario missed its subject", name)
 		}
 	}
+}
+
+func (c scenario) runSeed(seed uint64, trace io.Writer) Result {
+	s := newSimulation(seed, trace)
+	s.config.faults = slices.DeleteFunc(slices.Concat(faultKinds, generatorFaultKinds), func(kind *faultKind) bool { return !slices.Contains(c.faults, kind.name) })
+	// Scripts state time limits, which presume a data centre's latencies and no overload.
+	for _, latency := range []*time.Duration{&s.config.networkLatency, &s.config.clientLatency, &s.config.diskLatency} {
+		*latency = min(*latency, 2*time.Millisecond)
+	}
+	s.config.latencySpread = 1
+	s.config.limits.Requests = 1024
+	s.config.faultPhase, s.config.transactionCount = 3*time.Second, 150
+	if c.configure != nil {
+		c.configure(&s.config)
+	}
+	if c.script == nil {
+		return s.runScript(func() { s.runFor(s.config.faultPhase) })
+	}
+	return s.runScript(func() { c.script(s) })
 }
 
 func configureSize(serverCount, faultTolerance, shardCount int) func(*config) {

@@ -52,6 +52,8 @@ type simulation struct {
 	digest     *xxhash.Digest
 	counters   map[string]uint64
 	eventCount int
+	// editPeerBatch, unless nil, changes each batch from sender when it arrives.
+	editPeerBatch func(sender *server, batch *wire.PeerBatch)
 
 	layout        *wire.Layout // the newest
 	servers       []*server
