@@ -38,7 +38,7 @@ func (s *state) storePosition(p *process) bool {
 	if s.mutation != noChosenPosition && s.isBefore(p.position, p.reported) {
 		p.position = p.reported
 	}
-	if p.hasStoredPosition, p.hasLostLog = true, false; s.suspect&p.inc != 0 && p != s.duplicate() {
+	if p.hasStoredPosition, p.hasLostLog, p.logIncarnations = true, false, 0; s.suspect&p.inc != 0 && p != s.duplicate() {
 		s.suspect &^= allIncarnations(p.inc.server())
 	}
 	return true
@@ -59,6 +59,23 @@ func (s *state) recordLostLog(p *process) {
 	c := s.entries[p.log].config
 	isNamed := (c.voters|c.outgoing)&allIncarnations(p.inc.server())&^p.inc != 0
 	p.hasLostLog = p.hasLostLog || isNamed && p.position == emptyLog && s.listEmpty(p) != 0
+}
+
+// recordLogIncarnation adds p to the writers of a log that began empty. A chosen configuration that names p ends the record.
+func (s *state) recordLogIncarnation(p *process) {
+	if s.hasChosenVoter(p.log, p.inc) {
+		p.logIncarnations = 0
+	} else if (p.hasStartedEmpty || p.logIncarnations != 0) && p.position == emptyLog && s.mutation != noLogIncarnations {
+		p.logIncarnations |= p.inc
+	}
+}
+
+// listLostLogs returns the processes of the server of p that have not written its log, if that began empty.
+func (p *process) listLostLogs() incSet {
+	if p.logIncarnations == 0 {
+		return 0
+	}
+	return allIncarnations(p.inc.server()) &^ p.logIncarnations
 }
 
 // isBefore compares two logs by (ballot of the last entry, length).

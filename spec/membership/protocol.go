@@ -31,7 +31,7 @@ func (s *state) isQuorumOf(p *process, voters, replies incSet) bool {
 			return false
 		}
 	}
-	empty := p.empty &^ (voters & s.addInheritedVotes(replies)).servers()
+	empty := (p.empty | (voters & p.lostLogs).servers()) &^ (voters & s.addInheritedVotes(replies)).servers()
 	return servers&^replied&^p.forgotten == 0 && (servers&(p.forgotten|empty)).count() <= s.f
 }
 
@@ -75,7 +75,7 @@ func (s *state) startCampaign(p *process, rank uint8, incarnationSet incSet) boo
 	b := ballotID(len(s.ballots))
 	s.ballots = append(s.ballots, ballot{rank: rank, server: uint8(server), log: p.log})
 	p.proposer = proposer{ballot: b, electorate: electorate, incarnationSet: incarnationSet, forgotten: s.forgotten, empty: s.listEmpty(p)}
-	p.promise, p.promises = b, p.inc
+	p.promise, p.promises, p.lostLogs = b, p.inc, p.listLostLogs()
 	return true
 }
 
@@ -99,10 +99,11 @@ func (s *state) handlePrepare(p *process, b ballotID) bool {
 	s.raisePromise(p, b)
 	candidate.promises |= p.inc
 	candidate.empty |= s.listEmpty(p)
+	candidate.lostLogs |= p.listLostLogs()
 	if s.isQuorum(candidate, candidate.electorate, candidate.promises) {
 		bal.elected = true
 		candidate.cold = (candidate.electorate.voters & candidate.promises).count() <= s.f
-		candidate.electorate, candidate.promises, candidate.empty = config{}, 0, 0
+		candidate.electorate, candidate.promises, candidate.empty, candidate.lostLogs = config{}, 0, 0, 0
 		s.appendEntry(candidate, nil)
 		s.checkLeaderLogs()
 	}
@@ -153,6 +154,7 @@ func (s *state) handleAccept(p *process, b ballotID, length uint8) bool {
 		}
 	}
 	s.recordLostLog(p)
+	s.recordLogIncarnation(p)
 	if leader := s.findOwner(b); leader != nil {
 		for e := prefix; s.entries[e].ballot == b; e = s.entries[e].parent {
 			s.entries[e].acks |= p.inc
