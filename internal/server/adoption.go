@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -115,5 +117,28 @@ func (s *Server) adoptPeerLayout(ctx context.Context, hello *wire.PeerHello) *wi
 	if layout == nil || layout.ClusterId != hello.ClusterId || layout.FindServer(hello.TargetServer).GetName() != s.config.Name {
 		return wire.NewFailure(wire.Code_CODE_INVALID, "this server is named %q, which is not server %d of cluster %016x", s.config.Name, hello.TargetServer, hello.ClusterId)
 	}
+	if s.isRemovedAtJoinAddress(ctx, hello) {
+		s.logger.Warn("refused a peer that does not know that this name's former server was removed", "peer_address", hello.Address)
+		return wire.NewFailure(wire.Code_CODE_INVALID, "server %d of cluster %016x has been removed", hello.TargetServer, hello.ClusterId)
+	}
 	return s.adoptLayout(layout, true)
+}
+
+// isRemovedAtJoinAddress reports whether a server at Config.JoinAddresses knows that the ID which a peer has dialled is
+// removed. That peer has missed the removal, and this server has to join with a new ID.
+func (s *Server) isRemovedAtJoinAddress(ctx context.Context, hello *wire.PeerHello) bool {
+	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout/3)
+	defer cancel()
+	var isRemoved atomic.Bool
+	var calls sync.WaitGroup
+	for _, address := range s.config.JoinAddresses {
+		calls.Go(func() {
+			response, _ := s.callAdmin(ctx, address, &wire.AdminRequest{GetLayout: true}) // a silent server knows nothing
+			if layout := response.GetLayout(); layout.GetClusterId() == hello.ClusterId && layout.IsRemoved(hello.TargetServer) {
+				isRemoved.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return isRemoved.Load()
 }

@@ -60,7 +60,7 @@ func (s *Server) startController(ctx context.Context) {
 	store := &controller.ClientStore{ShardCount: uint32(len(s.GetLayout().Shards)), GetSession: s.getMaintenanceSession}
 	running := controller.New(controller.Config{
 		Self: self, Node: s, Store: store, Network: &transport.Pool{IsMaintenance: true, GetOptions: s.getPeerOptions},
-		ReplaceAfter: s.config.ReplaceAfter, Logger: s.logger,
+		ReplaceAfter: s.config.ReplaceAfter, Logger: s.logger, GetDeclaredAddress: s.getDeclaredAddress,
 		ForgetState: s.loadForgetState(), SaveForgetState: s.saveForgetState,
 	})
 	s.controller.Store(running)
@@ -82,6 +82,20 @@ func (s *Server) GetClusterTime() uint64 {
 		return current.clusterTime.Load()
 	}
 	return 0
+}
+
+// SetDeferredForgets implements controller.Node.
+func (s *Server) SetDeferredForgets(servers []uint32) {
+	if current := s.instance.Load(); current != nil {
+		current.call(current.ctx, func() { current.node.SetDeferredForgets(servers) })
+	}
+}
+
+func (s *Server) getDeclaredAddress(server uint32) string {
+	if current := s.instance.Load(); current != nil {
+		return current.mesh.GetDeclaredAddress(server)
+	}
+	return ""
 }
 
 // declaresAddress reports whether the server's own address replaces the one in the layout.

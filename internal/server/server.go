@@ -312,6 +312,7 @@ func (s *Server) GetStatus(ctx context.Context) *wire.NodeStatus {
 	}
 	status = status.CloneVT() // off the event loop, because it takes milliseconds
 	status.Ready = status.Ready && !current.isDraining.Load()
+	status.DirectoryVersion = s.directory.getIdentity().version
 	status.BinaryVersion, status.Release = wire.BinaryVersion, s.config.Release
 	s.metrics.addToStatus(status)
 	maps.Copy(status.Counters, current.store.GetCounters())

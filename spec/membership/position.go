@@ -65,7 +65,7 @@ func (s *state) recordLostLog(p *process) {
 func (s *state) recordLogIncarnation(p *process) {
 	if s.hasChosenVoter(p.log, p.inc) {
 		p.logIncarnations = 0
-	} else if (p.hasStartedEmpty || p.logIncarnations != 0) && p.position == emptyLog && s.mutation != noLogIncarnations {
+	} else if (p.hasStartedEmpty || p.logIncarnations != 0) && p.position == emptyLog {
 		p.logIncarnations |= p.inc
 	}
 }

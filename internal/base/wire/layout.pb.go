@@ -815,8 +815,10 @@ type NodeStatus struct {
 	LayoutVersion            uint64                 `protobuf:"varint,5,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	Replicas                 []*ReplicaStatus       `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	SuspectedServers         []uint32               `protobuf:"varint,7,rep,packed,name=suspected_servers,json=suspectedServers,proto3" json:"suspected_servers,omitempty"`
-	RelayedServers           []uint32               `protobuf:"varint,70,rep,packed,name=relayed_servers,json=relayedServers,proto3" json:"relayed_servers,omitempty"` // reachable only through other servers
-	PendingAttempts          []*PendingAttempt      `protobuf:"bytes,8,rep,name=pending_attempts,json=pendingAttempts,proto3" json:"pending_attempts,omitempty"`       // undecided for over a second; a sample
+	LastBatchTimes           map[uint32]uint64      `protobuf:"bytes,52,rep,name=last_batch_times,json=lastBatchTimes,proto3" json:"last_batch_times,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by server: the cluster time at which it sent its last batch to this process
+	DirectoryVersion         uint32                 `protobuf:"varint,53,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`                                                                        // the lowest binary version that may open the data directory; 0 stands for 1
+	RelayedServers           []uint32               `protobuf:"varint,70,rep,packed,name=relayed_servers,json=relayedServers,proto3" json:"relayed_servers,omitempty"`                                                                       // reachable only through other servers
+	PendingAttempts          []*PendingAttempt      `protobuf:"bytes,8,rep,name=pending_attempts,json=pendingAttempts,proto3" json:"pending_attempts,omitempty"`                                                                             // undecided for over a second; a sample
 	PendingAttemptCount      uint64                 `protobuf:"varint,9,opt,name=pending_attempt_count,json=pendingAttemptCount,proto3" json:"pending_attempt_count,omitempty"`
 	PendingLockedObjectCount uint64                 `protobuf:"varint,10,opt,name=pending_locked_object_count,json=pendingLockedObjectCount,proto3" json:"pending_locked_object_count,omitempty"`
 	HotKeys                  []string               `protobuf:"bytes,11,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
@@ -923,6 +925,20 @@ func (x *NodeStatus) GetSuspectedServers() []uint32 {
 		return x.SuspectedServers
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLastBatchTimes() map[uint32]uint64 {
+	if x != nil {
+		return x.LastBatchTimes
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDirectoryVersion() uint32 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetRelayedServers() []uint32 {
@@ -1506,7 +1522,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\boutgoing\x18\x02 \x03(\v2\x15.qgraph.wire.v1.VoterR\boutgoing\"@\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xeb\b\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xb5\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12%\n" +
@@ -1517,7 +1534,9 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\bdegraded\x18\x04 \x01(\bR\bdegraded\x12%\n" +
 	"\x0elayout_version\x18\x05 \x01(\x04R\rlayoutVersion\x129\n" +
 	"\breplicas\x18\x06 \x03(\v2\x1d.qgraph.wire.v1.ReplicaStatusR\breplicas\x12+\n" +
-	"\x11suspected_servers\x18\a \x03(\rR\x10suspectedServers\x12'\n" +
+	"\x11suspected_servers\x18\a \x03(\rR\x10suspectedServers\x12X\n" +
+	"\x10last_batch_times\x184 \x03(\v2..qgraph.wire.v1.NodeStatus.LastBatchTimesEntryR\x0elastBatchTimes\x12+\n" +
+	"\x11directory_version\x185 \x01(\rR\x10directoryVersion\x12'\n" +
 	"\x0frelayed_servers\x18F \x03(\rR\x0erelayedServers\x12I\n" +
 	"\x10pending_attempts\x18\b \x03(\v2\x1e.qgraph.wire.v1.PendingAttemptR\x0fpendingAttempts\x122\n" +
 	"\x15pending_attempt_count\x18\t \x01(\x04R\x13pendingAttemptCount\x12=\n" +
@@ -1530,7 +1549,10 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x15commit_latency_counts\x18( \x03(\x04R\x13commitLatencyCounts\x12F\n" +
 	"\x0fprincipal_loads\x18x \x03(\v2\x1d.qgraph.wire.v1.PrincipalLoadR\x0eprincipalLoads\x127\n" +
 	"\tconsumers\x18\xaa\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12:\n" +
-	"\tconflicts\x18\xb4\x01 \x03(\v2\x1b.qgraph.wire.v1.KeyConflictR\tconflicts\x1a;\n" +
+	"\tconflicts\x18\xb4\x01 \x03(\v2\x1b.qgraph.wire.v1.KeyConflictR\tconflicts\x1aA\n" +
+	"\x13LastBatchTimesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
@@ -1597,7 +1619,7 @@ func file_qgraph_wire_v1_layout_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_layout_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	(*Layout)(nil),          // 0: qgraph.wire.v1.Layout
 	(*Role)(nil),            // 1: qgraph.wire.v1.Role
@@ -1615,9 +1637,10 @@ var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	(*PrincipalLoad)(nil),   // 13: qgraph.wire.v1.PrincipalLoad
 	(*ReplicaStatus)(nil),   // 14: qgraph.wire.v1.ReplicaStatus
 	(*PendingAttempt)(nil),  // 15: qgraph.wire.v1.PendingAttempt
-	nil,                     // 16: qgraph.wire.v1.NodeStatus.CountersEntry
-	nil,                     // 17: qgraph.wire.v1.NodeStatus.GaugesEntry
-	(*Consumer)(nil),        // 18: qgraph.wire.v1.Consumer
+	nil,                     // 16: qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	nil,                     // 17: qgraph.wire.v1.NodeStatus.CountersEntry
+	nil,                     // 18: qgraph.wire.v1.NodeStatus.GaugesEntry
+	(*Consumer)(nil),        // 19: qgraph.wire.v1.Consumer
 }
 var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	4,  // 0: qgraph.wire.v1.Layout.restore:type_name -> qgraph.wire.v1.Restore
@@ -1631,19 +1654,20 @@ var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	8,  // 8: qgraph.wire.v1.Configuration.voters:type_name -> qgraph.wire.v1.Voter
 	8,  // 9: qgraph.wire.v1.Configuration.outgoing:type_name -> qgraph.wire.v1.Voter
 	14, // 10: qgraph.wire.v1.NodeStatus.replicas:type_name -> qgraph.wire.v1.ReplicaStatus
-	15, // 11: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
-	16, // 12: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
-	17, // 13: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
-	13, // 14: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
-	18, // 15: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
-	12, // 16: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
-	9,  // 17: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
-	10, // 18: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 11: qgraph.wire.v1.NodeStatus.last_batch_times:type_name -> qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
+	15, // 12: qgraph.wire.v1.NodeStatus.pending_attempts:type_name -> qgraph.wire.v1.PendingAttempt
+	17, // 13: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
+	18, // 14: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
+	13, // 15: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
+	19, // 16: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
+	12, // 17: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
+	9,  // 18: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
+	10, // 19: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_layout_proto_init() }
@@ -1658,7 +1682,7 @@ func file_qgraph_wire_v1_layout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_layout_proto_rawDesc), len(file_qgraph_wire_v1_layout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,7 +58,8 @@ type Server struct {
 	Address          string            `json:"address"`
 	HTTPAddress      string            `json:"http_address"`
 	Zone             string            `json:"zone"`
-	Version          uint32            `json:"version,omitempty"` // the highest cluster version that its binary understands
+	Version          uint32            `json:"version,omitempty"`           // the highest cluster version that its binary understands
+	DirectoryVersion uint32            `json:"directory_version,omitempty"` // an older binary refuses its data directory
 	Release          string            `json:"release,omitempty"`
 	State            ServerState       `json:"state"`
 	Error            string            `json:"error,omitempty"`
@@ -202,6 +203,7 @@ func describeServer(layout *wire.Layout, info *wire.ServerInfo, answer Answer, i
 		server.State = ServerRecovering
 	}
 	if status != nil {
+		server.DirectoryVersion = status.DirectoryVersion
 		server.Version, server.Release = max(status.BinaryVersion, wire.Version1), status.Release
 	}
 	if answer.Err != nil {

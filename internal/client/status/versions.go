@@ -31,8 +31,22 @@ func (r *Report) formatClusterVersion() string {
 		}
 	}
 	if len(awaited) == 0 {
-		return fmt.Sprintf("%d, rising to %d", r.ClusterVersion, highestVersion)
+		return fmt.Sprintf("%d, rising to %d%s", r.ClusterVersion, highestVersion, r.formatRaisedDirectories())
 	}
-	return fmt.Sprintf("%d; it rises to %d once these servers are ready with that version, or forgotten: %s",
-		r.ClusterVersion, highestVersion, strings.Join(awaited, ", "))
+	return fmt.Sprintf("%d; it rises to %d once these servers are ready with that version, or forgotten: %s%s",
+		r.ClusterVersion, highestVersion, strings.Join(awaited, ", "), r.formatRaisedDirectories())
+}
+
+// formatRaisedDirectories names the servers that cannot be rolled back, although the cluster version has not risen yet.
+func (r *Report) formatRaisedDirectories() string {
+	var names []string
+	for _, server := range r.Servers {
+		if server.DirectoryVersion > r.ClusterVersion {
+			names = append(names, server.ID)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; a binary of version %d already refuses the data directories of %s", r.ClusterVersion, strings.Join(names, ", "))
 }

@@ -78,6 +78,13 @@ func NewMesh(config MeshConfig) *Mesh {
 	return m
 }
 
+// GetDeclaredAddress returns the address that server has declared and that the layout lacks, or "".
+func (m *Mesh) GetDeclaredAddress(server uint32) string {
+	m.addresses.mutex.Lock()
+	defer m.addresses.mutex.Unlock()
+	return m.addresses.declared[server]
+}
+
 // SetLayout replaces the addresses for later dials, and disconnects the peers whose binary is too old for layout.
 func (m *Mesh) SetLayout(layout *wire.Layout) {
 	m.addresses.setLayout(layout)

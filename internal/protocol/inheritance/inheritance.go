@@ -41,7 +41,9 @@ type Table struct {
 	grantingServers []uint32                  // of the first claim
 	grants          []*wire.InheritanceGrant  // those with the highest stop times of each server
 	announcements   map[uint32][]announcement // by server, this one included; newest first
-	lastGrantors    []*wire.Voter             // the last result of chooseGrantors that was not empty, or the predecessor's
+	lastGrantors    []*wire.Voter             // see updateLastGrantors; at first the predecessor's
+	livePeers       []uint32
+	recentPeers     []uint32 // the servers whose links were alive, in the order of their loss
 }
 
 // announcement says that successor also votes as each of inherited.
@@ -112,15 +114,45 @@ func (t *Table) chooseGrantors() []*wire.Voter {
 	return responsive
 }
 
-// updateLastGrantors keeps the earlier set while no peer is alive, because nobody could grant a record without grantors.
+// chooseRecentGrantors is for a process that reaches no peer, and cannot tell which of them have failed. It returns the
+// 2F-1 replication peers whose links it has lost last, whose majority is the F that a quorum needs anyway. It omits
+// the degraded ones, which may have stopped, and keeps the count odd.
+func (t *Table) chooseRecentGrantors() (grantors []*wire.Voter) {
+	for _, id := range slices.Backward(t.recentPeers) {
+		if t.links.IsReplicationPeer(id) && !t.links.IsDegraded(id) && !t.process.Layout.IsForgotten(id) {
+			grantors = append(grantors, &wire.Voter{Server: id, Incarnation: t.links.GetIncarnation(id)})
+		}
+	}
+	majority := min(int(t.process.Layout.FaultTolerance), (len(grantors)+1)/2)
+	return grantors[:max(2*majority-1, 0)]
+}
+
+func (t *Table) recordLiveness(server uint32) {
+	isServer := func(id uint32) bool { return id == server }
+	switch isAlive, wasAlive := t.links.IsAlive(server), slices.Contains(t.livePeers, server); {
+	case server == t.process.Server:
+	case isAlive && !wasAlive:
+		t.livePeers = append(t.livePeers, server)
+	case wasAlive && !isAlive:
+		t.livePeers = slices.DeleteFunc(t.livePeers, isServer)
+		t.recentPeers = append(slices.DeleteFunc(t.recentPeers, isServer), server)
+	}
+}
+
+// updateLastGrantors keeps the earlier set if it finds none, because nobody could grant a record without grantors.
 func (t *Table) updateLastGrantors() {
-	if grantors := t.chooseGrantors(); len(grantors) > 0 {
+	grantors := t.chooseGrantors()
+	if len(grantors) == 0 {
+		grantors = t.chooseRecentGrantors()
+	}
+	if len(grantors) > 0 {
 		t.lastGrantors = grantors
 	}
 }
 
 // HandleLinkChange sends server this process's request or announcement again.
 func (t *Table) HandleLinkChange(server uint32) {
+	t.recordLiveness(server)
 	t.updateLastGrantors()
 	t.sendRequest(server)
 	t.sendAnnouncement(server)

@@ -27,6 +27,7 @@ type detector struct {
 	roundTrip, retransmissionTimeout time.Duration
 
 	heardAt, pingedAt, changedAt time.Duration
+	lastBatchTime                uint64        // the highest cluster time at which the server has sent a received batch
 	expectingSince               time.Duration // 0 if no reply is due
 	progressAnsweredAt           time.Duration
 	// When the last batch with messages arrived, and the smoothed time between such batches.
@@ -85,6 +86,7 @@ func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
 		l.trafficAt = now
 	}
 	l.heardAt, l.expectingSince, l.isBroken, l.level = now, 0, false, accrual.Responsive
+	l.lastBatchTime = max(l.lastBatchTime, batch.Time)
 	l.isUnreachable, l.isDegraded, l.isCatchingUp = batch.Unreachable, batch.Degraded, batch.CatchingUp
 	if batch.Ping {
 		l.healthScore = health.ComputeScore(time.Duration(batch.NearestRoundTripUs)*time.Microsecond,
@@ -189,6 +191,9 @@ func (t *Table) SetCatchingUp(isCatchingUp bool) { t.get(t.process.Server).isCat
 
 // IsDegraded reports whether server has asked not to be given work.
 func (t *Table) IsDegraded(server uint32) bool { return t.get(server).isDegraded }
+
+// GetLastBatchTime returns the last cluster time at which server is known to have run, or 0.
+func (t *Table) GetLastBatchTime(server uint32) uint64 { return t.get(server).lastBatchTime }
 
 // GetStableDuration returns the time since the link to server last changed.
 func (t *Table) GetStableDuration(server uint32) time.Duration {

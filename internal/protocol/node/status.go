@@ -101,7 +101,7 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 	status := &wire.NodeStatus{
 		Server: state.Server, Incarnation: state.Incarnation, Ready: awaitedCount == 0, Degraded: n.links.IsDegraded(state.Server),
 		LayoutVersion: state.Layout.Version, Counters: n.executors.SumCounters(), RoutableShardCount: uint32(n.routes.CountRoutable()),
-		CommitLatencyCounts: slices.Clone(state.CommitLatency[:]),
+		CommitLatencyCounts: slices.Clone(state.CommitLatency[:]), LastBatchTimes: map[uint32]uint64{},
 		Gauges: map[string]uint64{
 			"led_shards":                uint64(n.CountLedShards()),
 			"attempts_in_progress":      uint64(n.commits.CountRows()),
@@ -126,6 +126,7 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 		}
 	}
 	for _, server := range state.Layout.Servers {
+		status.LastBatchTimes[server.Id] = n.links.GetLastBatchTime(server.Id)
 		if n.links.IsSuspected(server.Id) {
 			status.SuspectedServers = append(status.SuspectedServers, server.Id)
 		}

@@ -84,7 +84,7 @@ func (r *Replica) YieldToIntactReplica() {
 		return
 	}
 	for _, m := range p.members[1:] {
-		if !r.IsDamaged(m.server) && !m.isForgotten && r.isCaughtUp(m) {
+		if !r.IsDamaged(m.server) && !r.isExcused(m.server) && r.isCaughtUp(m) {
 			r.stepDown(m.server)
 			r.postponeCampaign(3)
 			return

@@ -79,13 +79,20 @@ func (r *Replica) openProposer(phase phase) *proposer {
 				p.inlineMembers[index] = *m
 				m = &p.inlineMembers[index]
 			}
-			// A forgotten server leaves the layout once no current configuration names it, so it excuses no former one.
-			m.incarnationSetIncarnation, m.isForgotten = m.incarnation, state.Layout.IsForgotten(server) && state.Layout.FindServer(server) != nil
+			m.incarnationSetIncarnation, m.isForgotten = m.incarnation, r.isExcused(server)
 			p.members = append(p.members, m)
 		}
 	}
 	r.proposer = p
 	return p
+}
+
+// isExcused reports whether a unanimous restart quorum may lack server (S12). A forgotten server leaves the layout once
+// no current configuration names it, so it excuses no former one.
+func (r *Replica) isExcused(server uint32) bool {
+	state := r.executor.Process
+	isAbsent := server != state.Server && slices.Contains(state.DeferredForgets, server) && !r.executor.Links.IsAlive(server)
+	return (isAbsent || state.Layout.IsForgotten(server)) && state.Layout.FindServer(server) != nil
 }
 
 func (r *Replica) rebuildQuorum() {

@@ -44,6 +44,8 @@ var ErrStoreUnavailable = fmt.Errorf("%w, because its transaction on shard 0 fai
 type Node interface {
 	GetLayout() *wire.Layout
 	MergeLayout(layout *wire.Layout)
+	// SetDeferredForgets lets elections excuse servers while they do not answer.
+	SetDeferredForgets(servers []uint32)
 	IsLeader(shard uint32) bool
 	// GetClusterTime returns the cluster time in microseconds.
 	GetClusterTime() uint64
@@ -70,6 +72,8 @@ type Config struct {
 	Node    Node
 	Network Network
 	Store   Store
+	// GetDeclaredAddress, unless nil, returns the address that a server has declared and that the layout lacks, or "".
+	GetDeclaredAddress func(server uint32) string
 	// Runtime of nil means the system clock and goroutines.
 	Runtime Runtime
 	// ReplaceAfter is how long a server may be down before its replicas are rebuilt on others.
@@ -102,7 +106,9 @@ func New(config Config) *Controller {
 	}
 	state := cmp.Or(config.ForgetState, &wire.ForgetState{}).CloneVT()
 	state.Deferred = nil // the servers may have run while this one was down
-	return &Controller{Config: config, acceptor: forgetAcceptor{save: config.SaveForgetState, state: state}}
+	return &Controller{Config: config, acceptor: forgetAcceptor{
+		save: config.SaveForgetState, state: state, deferralTimes: map[uint32]uint64{},
+	}}
 }
 
 // GetStatus returns the progress of rebalancing, or nil if another server is in charge of it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,7 @@ type fakeCluster struct {
 	stored    []byte
 	voters    [][]uint32
 	downNames map[string]bool
+	stopTimes map[uint32]uint64 // by server: the cluster time of its last stop
 	// votingLimits has, by name, restarted servers that vote again only in the shards below the limit.
 	votingLimits     map[string]int
 	transferredBytes atomic.Uint64 // that each replica reports
@@ -52,6 +54,8 @@ func (f *fakeCluster) MergeLayout(layout *wire.Layout) {
 	placement.AddForgotten(merged, slices.Concat(layout.Forgotten, f.layout.Forgotten)...)
 	f.layout = merged
 }
+
+func (f *fakeCluster) SetDeferredForgets([]uint32) {}
 
 func (f *fakeCluster) IsLeader(uint32) bool { return true }
 
@@ -102,6 +106,7 @@ func (f *fakeCluster) CallAdmin(
 		return &wire.AdminResponse{ServerName: f.layout.Servers[index].Name, Layout: f.layout, ForgetState: state}, err
 	}
 	status := &wire.NodeStatus{Server: id, Incarnation: uint64(id), LayoutVersion: f.layout.Version}
+	status.LastBatchTimes = maps.Clone(f.stopTimes)
 	for shard, set := range f.layout.Shards {
 		live := slices.DeleteFunc(slices.Clone(f.voters[shard]), f.isDownLocked)
 		if added := placement.Subtract(set.Servers, f.voters[shard]); len(live) >= 3 && !slices.ContainsFunc(added, f.isDownLocked) {
@@ -129,7 +134,7 @@ func (f *fakeCluster) stopServers(names ...string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, name := range names {
-		f.downNames[name] = true
+		f.downNames[name], f.stopTimes[f.layout.FindServerByName(name).GetId()] = true, f.GetClusterTime()
 	}
 }
 
@@ -170,7 +175,7 @@ func startCluster(t *testing.T, serverCount int) (*fakeCluster, *Controller) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fakeCluster{layout: layout, downNames: map[string]bool{}, controllers: map[uint32]*Controller{}}
+	f := &fakeCluster{layout: layout, downNames: map[string]bool{}, stopTimes: map[uint32]uint64{}, controllers: map[uint32]*Controller{}}
 	for _, set := range layout.Shards {
 		f.voters = append(f.voters, set.Servers)
 	}

@@ -22,8 +22,12 @@ import (
 //
 // With no majority of the servers, another part of the cluster might be forgetting others. And a server that
 // does not answer might have lost its disk. The request is then deferred: the servers that answer store it, and
-// propose it again once enough servers answer. The request is void once its server has run, which a holder can miss
-// while it is down, paused or partitioned. So a holder drops it when it restarts, and when another holder has.
+// propose it again once enough servers answer. Meanwhile their elections excuse the server, which is not final (S12).
+// The request is void once its server has run, which a holder can miss while it is down, paused or partitioned. So a holder
+// drops it when it restarts, when another holder has, and when any server has received a later batch from that one.
+
+// maxClusterTimeLag is how far a holder's cluster time may be behind that of a server which has just stopped.
+const maxClusterTimeLag = time.Second
 
 // maxForgetBackoff is the longest wait after a ballot that another proposer has preempted.
 const maxForgetBackoff = 200 * time.Millisecond
@@ -53,44 +57,48 @@ func (c *Controller) forgetServer(ctx context.Context, name string) (*wire.Layou
 func (c *Controller) resumeCollection(ctx context.Context, holders requestHolders) {
 	ctx, cancel := c.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	state, proposer := c.acceptor.getState(), c.newForgetProposer()
+	state, requests, proposer := c.acceptor.getState(), c.acceptor.listDeferredRequests(), c.newForgetProposer()
 	c.learnForgotten(state.Accepted.GetForgotten()...)
 	if isUnfinished(c.Node.GetLayout(), state.Accepted) && proposer.canReachMajority(ctx) {
 		_ = proposer.runBallots(ctx, 0) // the next call tries again
 	}
-	for _, id := range state.Deferred {
-		isStillDeferred := proposer.isStillDeferred(ctx, id)
-		err := holders.checkReports(id, proposer.survey.reports)
+	maps.DeleteFunc(holders, func(request deferredRequest, _ []uint32) bool { return !slices.Contains(requests, request) })
+	for _, request := range requests {
+		isStillDeferred := proposer.isStillDeferred(ctx, request.server)
+		err := holders.checkReports(request, proposer.survey.reports)
 		if err == nil && isStillDeferred {
 			continue
 		} else if err == nil {
-			err = proposer.runBallots(ctx, id)
+			err = proposer.runBallots(ctx, request.server)
 		}
 		if errors.Is(err, errDeferred) || errors.Is(err, ErrUnavailable) {
 			continue
 		}
-		delete(holders, id)
-		if err != nil && !c.Node.GetLayout().IsForgotten(id) {
+		if err != nil && !c.Node.GetLayout().IsForgotten(request.server) {
 			c.Logger.Warn("dropping a deferred request to forget a server", "error", err)
 		}
-		// After an error the request stays, and the next call drops it.
-		_, _ = c.acceptor.editState(func(state *wire.ForgetState) {
-			state.Deferred = placement.Subtract(state.Deferred, []uint32{id})
-		})
+		c.acceptor.dropRequest(request)
+	}
+	if len(requests) > 0 { // only this function drops a request
+		c.Node.SetDeferredForgets(c.acceptor.getState().Deferred)
 	}
 }
 
-// requestHolders has, by the server that a deferred request names, the servers that have reported that request.
-type requestHolders map[uint32][]uint32
+// requestHolders has, for each deferred request, the servers that have reported one for the same server.
+type requestHolders map[deferredRequest][]uint32
 
-// checkReports records the holders of the request for target, and fails if an earlier one has dropped it.
-func (h requestHolders) checkReports(target uint32, reports map[uint32]*wire.AdminResponse) error {
+// checkReports records the holders of request. It fails if an earlier one has dropped it, or its server has run since.
+func (h requestHolders) checkReports(request deferredRequest, reports map[uint32]*wire.AdminResponse) error {
+	target, maxBatchTime := request.server, request.time+uint64(maxClusterTimeLag.Microseconds())
 	for _, id := range slices.Sorted(maps.Keys(reports)) {
 		state := reports[id].GetForgetState()
-		switch isHolder, wasHolder := slices.Contains(state.GetDeferred(), target), slices.Contains(h[target], id); {
-		case !isRunning(reports, id) || state == nil:
+		switch isHolder, wasHolder := slices.Contains(state.GetDeferred(), target), slices.Contains(h[request], id); {
+		case !isRunning(reports, id):
+		case reports[id].Status.LastBatchTimes[target] > maxBatchTime:
+			return fmt.Errorf("server %d has heard server %d since the request", id, target)
+		case state == nil:
 		case isHolder && !wasHolder:
-			h[target] = append(h[target], id)
+			h[request] = append(h[request], id)
 		case wasHolder && !isHolder:
 			return fmt.Errorf("server %d has dropped the request for server %d, or has restarted", id, target)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/placement"
 	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -14,6 +15,32 @@ type forgetAcceptor struct {
 
 	mutex sync.Mutex
 	state *wire.ForgetState // replaced, never changed
+	// deferralTimes has, for each of state.Deferred, the cluster time at which its last request arrived.
+	deferralTimes map[uint32]uint64
+}
+
+// deferredRequest is one request to forget server. A repeated command makes another.
+type deferredRequest struct {
+	server uint32
+	time   uint64
+}
+
+func (a *forgetAcceptor) listDeferredRequests() (requests []deferredRequest) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, server := range a.state.Deferred {
+		requests = append(requests, deferredRequest{server, a.deferralTimes[server]})
+	}
+	return requests
+}
+
+// dropRequest keeps a later request for the same server. After an error the request stays too.
+func (a *forgetAcceptor) dropRequest(request deferredRequest) {
+	_, _ = a.editState(func(state *wire.ForgetState) {
+		if a.deferralTimes[request.server] == request.time {
+			state.Deferred = placement.Subtract(state.Deferred, []uint32{request.server})
+		}
+	})
 }
 
 func (a *forgetAcceptor) getState() *wire.ForgetState {
@@ -40,6 +67,7 @@ func (a *forgetAcceptor) editState(edit func(*wire.ForgetState)) (*wire.ForgetSt
 // HandleForgetProposal promises or accepts proposal, unless this server has promised a higher ballot. It
 // returns the resulting state, whose promise equals the proposal's ballot if the proposal was granted.
 func (c *Controller) HandleForgetProposal(proposal *wire.ForgetProposal) (*wire.ForgetState, error) {
+	now := c.Node.GetClusterTime()
 	return c.acceptor.editState(func(state *wire.ForgetState) {
 		if shardview.CompareBallots(proposal.Ballot, state.Promise) < 0 {
 			return
@@ -49,8 +77,11 @@ func (c *Controller) HandleForgetProposal(proposal *wire.ForgetProposal) (*wire.
 		case proposal.Server == 0:
 		case !proposal.IsDeferred:
 			state.Accepted = proposal.CloneVT()
-		case !slices.Contains(state.Deferred, proposal.Server):
-			state.Deferred = append(state.Deferred, proposal.Server)
+		default:
+			c.acceptor.deferralTimes[proposal.Server] = max(now, c.acceptor.deferralTimes[proposal.Server]+1)
+			if !slices.Contains(state.Deferred, proposal.Server) {
+				state.Deferred = append(state.Deferred, proposal.Server)
+			}
 		}
 	})
 }

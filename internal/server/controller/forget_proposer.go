@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,27 @@ type forgetProposer struct {
 }
 
 func (c *Controller) newForgetProposer() *forgetProposer {
-	return &forgetProposer{Controller: c, survey: c.newSurvey(), highestRound: c.acceptor.getState().Promise.GetRound()}
+	p := &forgetProposer{Controller: c, survey: c.newSurvey(), highestRound: c.acceptor.getState().Promise.GetRound()}
+	p.survey.callServers = p.callServers
+	return p
+}
+
+// callServers calls each server at its latest address, which the layout cannot record while shard 0 is down.
+func (p *forgetProposer) callServers(
+	ctx context.Context, servers []*wire.ServerInfo, request *wire.AdminRequest,
+) map[uint32]*wire.AdminResponse {
+	servers = slices.Clone(servers)
+	for index, server := range servers {
+		servers[index] = &wire.ServerInfo{Id: server.Id, Address: p.getLatestAddress(server)}
+	}
+	return p.Controller.callServers(ctx, servers, request)
+}
+
+func (p *forgetProposer) getLatestAddress(server *wire.ServerInfo) string {
+	if p.GetDeclaredAddress == nil {
+		return server.Address
+	}
+	return cmp.Or(p.GetDeclaredAddress(server.Id), server.Address)
 }
 
 // fetchNewestLayout brings the local layout up to the highest version that any server reports, and returns it.
@@ -31,8 +52,9 @@ func (p *forgetProposer) fetchNewestLayout(ctx context.Context) *wire.Layout {
 		if reports[server.Id].GetStatus().GetLayoutVersion() <= p.Node.GetLayout().Version {
 			continue
 		}
-		if response, _ := p.callServer(ctx, server, &wire.AdminRequest{GetLayout: true}); response.GetLayout() != nil {
-			p.Node.MergeLayout(response.Layout)
+		responses := p.callServers(ctx, []*wire.ServerInfo{server}, &wire.AdminRequest{GetLayout: true})
+		if newer := responses[server.Id].GetLayout(); newer != nil {
+			p.Node.MergeLayout(newer)
 		}
 	}
 	return p.Node.GetLayout()
@@ -65,7 +87,7 @@ func (p *forgetProposer) runBallot(ctx context.Context, id uint32) error {
 		return nil
 	}
 	if reports := p.survey.collectReports(ctx, layout); id != 0 && isRunning(reports, id) {
-		return fmt.Errorf("server %s is running at %s: drain it instead, or stop it first", server.Name, server.Address)
+		return fmt.Errorf("server %s is running at %s: drain it instead, or stop it first", server.Name, p.getLatestAddress(server))
 	}
 	p.highestRound++
 	proposal := &wire.ForgetProposal{

@@ -10,7 +10,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // newReplica returns the status of a replica whose log ends at lastIndex, with a ballot of the given round.
@@ -165,10 +164,32 @@ func TestSoleHolderDropsADeferredForgetAfterAPartition(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.stopServers("s7")
 		holder.resumeCollection(t.Context(), requestHolders{})
-		var violation error
-		if f.GetLayout().IsForgotten(7) {
-			violation = errors.New("s7 is forgotten, although it has run since the request")
+		if forgotten, state := f.GetLayout().Forgotten, holder.GetForgetState(); len(forgotten)+len(state.Deferred) > 0 {
+			t.Fatalf("%v is forgotten and %v deferred, although s7 has run since the request", forgotten, state.Deferred)
 		}
-		knownbug.ExpectFailure(t, violation)
+	})
+}
+
+func TestRepeatedForgetOutlivesTheDropOfAnEarlierOne(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, _ := startCluster(t, 7)
+		holder, other, holders := f.controllers[3], f.controllers[4], requestHolders{}
+		holder.Network = &reportingNetwork{fakeCluster: f}
+		f.stopServers("s1", "s5", "s6", "s7")
+		request := &wire.ForgetProposal{Ballot: &wire.Ballot{Round: 1}, Server: 7, IsDeferred: true}
+		storeRequest := func(controller *Controller) {
+			if _, err := controller.HandleForgetProposal(request); err != nil {
+				t.Fatal(err)
+			}
+		}
+		storeRequest(holder)
+		storeRequest(other)
+		holder.resumeCollection(t.Context(), holders)
+		other.acceptor.dropRequest(other.acceptor.listDeferredRequests()[0]) // as in a restart
+		storeRequest(holder)                                                 // the repeated request has yet to reach the other server
+		holder.resumeCollection(t.Context(), holders)
+		if deferred := holder.GetForgetState().Deferred; len(deferred) != 1 {
+			t.Fatalf("the deferred servers are %v, expected 7", deferred)
+		}
 	})
 }

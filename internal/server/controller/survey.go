@@ -9,19 +9,19 @@ import (
 // survey asks each server for its status at most once. A request that checks its precondition again, on a
 // newer layout, therefore does not wait again for a server that is silent.
 type survey struct {
-	controller *Controller
-	reports    map[uint32]*wire.AdminResponse // by server ID; nil if the server has not answered
-	addresses  map[uint32]string              // by server ID: where it was asked
+	callServers func(context.Context, []*wire.ServerInfo, *wire.AdminRequest) map[uint32]*wire.AdminResponse
+	reports     map[uint32]*wire.AdminResponse // by server ID; nil if the server has not answered
+	addresses   map[uint32]string              // by server ID: where it was asked
 }
 
 func (c *Controller) newSurvey() *survey {
-	return &survey{controller: c, reports: map[uint32]*wire.AdminResponse{}, addresses: map[uint32]string{}}
+	return &survey{callServers: c.callServers, reports: map[uint32]*wire.AdminResponse{}, addresses: map[uint32]string{}}
 }
 
 // collectReports returns the reports of the members of layout.
 func (s *survey) collectReports(ctx context.Context, layout *wire.Layout) map[uint32]*wire.AdminResponse {
 	unasked := filterMembers(layout, func(id uint32) bool { return s.addresses[id] != layout.FindServer(id).Address })
-	responses := s.controller.callServers(ctx, unasked, &wire.AdminRequest{GetStatus: true})
+	responses := s.callServers(ctx, unasked, &wire.AdminRequest{GetStatus: true})
 	for _, server := range unasked {
 		s.addresses[server.Id] = server.Address
 		s.reports[server.Id] = responses[server.Id]

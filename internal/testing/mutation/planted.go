@@ -62,6 +62,7 @@ var Bugs = []Bug{
 	{"checkpoint_omits_positions", "protocol/node/checkpoint.go", "n.paxos.CapturePositions()", "nil"},
 	{"refilled_disk_is_not_empty", "protocol/paxos/rejoin.go", "r == nil || r.log.getLastIndex() == 0", "false && r == nil"},
 	{"restart_clears_lost_log", "protocol/paxos/rejoin.go", " || saved.HasLostLog", ""},
+	{"refilled_learner_is_intact", "protocol/paxos/acceptor.go", "r.recordLogIncarnation()", ""},
 	{"former_set_excuses_forgotten", "protocol/paxos/election.go", " && state.Layout.FindServer(server) != nil", ""},
 	{"reply_after_stop_record", "protocol/node/clean_stop.go", "n.env = stoppedEnvironment{live}", ""},
 	{"half_of_witnesses", "protocol/inheritance/inheritance.go", "> len(t.claims[0].Grantors)", ">= len(t.claims[0].Grantors)"},

@@ -165,7 +165,7 @@ func TestMajorityCommitsAfterAPowerCutWhileTwoServersStayDown(t *testing.T) {
 	}}.run(t)
 }
 
-// The stop record names only the peer on its side of the partition, which has crashed.
+// The last peer that the restarted server has heard was on its side of the partition, and has crashed.
 func TestCleanStopInAMinorityKeepsTheVote(t *testing.T) {
 	scenario{configure: configureSize(5, 2, 1), script: func(s *simulation) {
 		s.waitForConvergence()
@@ -178,10 +178,6 @@ func TestCleanStopInAMinorityKeepsTheVote(t *testing.T) {
 		s.waitForCleanStop(restarted)
 		s.startProcess(restarted, restarted.disk)
 		s.runFor(5 * time.Second)
-		err := s.runTransaction(s.servers[:2], 5*time.Second, s.putValue("new", 0))
-		if err != nil && !errors.Is(err, txn.ErrUnavailable) {
-			s.failf("got %w, expected a commit or ErrUnavailable", err)
-		}
-		knownbug.ExpectFailure(t, err)
+		s.expectCommit(s.servers[:2], 5*time.Second, 0)
 	}}.run(t)
 }

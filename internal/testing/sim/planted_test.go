@@ -24,6 +24,7 @@ var quickerTests = map[string]string{
 	"checkpoint_omits_positions":   "TestFormerSetDoesNotRestartAfterAPowerCutWithAnOldDisk",
 	"refilled_disk_is_not_empty":   "TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined",
 	"restart_clears_lost_log":      "TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined",
+	"refilled_learner_is_intact":   "TestRefilledLearnerAndTwoEmptyDisksElectNoLeader",
 	"former_set_excuses_forgotten": "TestForgottenServerIsNotExcusedInAFormerSet",
 
 	"forget_without_agreement": "TestConcurrentForgetsLeaveAQuorum",

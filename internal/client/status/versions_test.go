@@ -1,0 +1,21 @@
+package status
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// s4 has failed between the two steps that raise the cluster version.
+func TestClusterVersionNamesTheDirectoriesThatCannotBeRolledBack(t *testing.T) {
+	layout, answers := newHealthyCluster()
+	delete(answers, 4)
+	for id, answer := range answers {
+		answer.Status.BinaryVersion, answer.Status.DirectoryVersion = wire.Version2, min(id, wire.Version2)
+	}
+	const expected = "s4; a binary of version 1 already refuses the data directories of s2, s3"
+	if text := Aggregate(layout, answers).formatClusterVersion(); !strings.HasSuffix(text, expected) {
+		t.Errorf("the cluster version is %q, expected the suffix %q", text, expected)
+	}
+}
