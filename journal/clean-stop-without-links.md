@@ -9,8 +9,12 @@
 **Fix.** The record then names the last peers that were alive, or the predecessor's grantors. Any set is safe. Naming all replication peers would have
 needed a grant from one of the two that are down.
 
-**Still open.** An independent test of the fix cut a server off together with a peer, crashed that peer, and then restarted the server, with a third one down. The record names
-only the crashed peer. Naming the last set that was a majority was considered and not built: if three servers stop cleanly in turn and a fourth restarts, the third
-and the fourth would then wait for each other's grant. A fix has to tell peers that have stopped from peers that are cut off.
+An independent test of the fix cut a server off together with a peer, crashed that peer, and then restarted the server, with a third one down. The record named
+only the crashed peer. It now names the 2F-1 peers whose links were lost last, so with F=2 any one of them may have crashed. Peers that were last seen degraded are omitted: they may have stopped
+cleanly, and two records that name each other can wait for each other's grant.
 
-**Tests.** `TestCleanStopWithoutALiveLinkKeepsTheVote` in the simulator, and `TestCleanStopInAMinorityKeepsTheVote`, which is marked as expected to fail.
+Ordering the peers by their last batch, or by the last change of their link, failed: both can rank a peer that crashed just before the partition above one that was only cut off.
+
+**Cost.** No set is best for all faults. If two of those three have crashed, the vote is lost even if the last one runs.
+
+**Tests.** `TestCleanStopWithoutALiveLinkKeepsTheVote` and `TestCleanStopInAMinorityKeepsTheVote` in the simulator.

@@ -12,14 +12,11 @@ Without a leader it checked the configuration of every replica, so a replaced se
 must answer with a replica. The newest is that of the log with the highest last ballot, which `ReplicaStatus` now reports; the longest log is wrong, because a
 deposed leader can have a long suffix that was never chosen. A request that cannot be proved safe yet is stored, like one without a majority of the servers.
 
-**Cost.** `forget` has no effect while any shard has fewer than F+1 replicas that answer, unless that shard is known to be lost and does not have the server.
+**Cost.** `forget` is not final while any shard has fewer than F+1 replicas that answer, unless that shard is known to be lost and does not have the server.
 
 **Rejected.** Refusing an unproved request. The released procedure forgets servers before it starts the others, and expects exit status 0.
 
 **Tests.** `TestForgetNeedsAMajorityOfTheNewestConfiguration`, `TestForgetWaitsUntilMostReplicasOfEachShardAnswer`. Two older tests expected a request to take
 effect with a minority of a shard answering, and now expect it to wait.
 
-**A lost shard.** An independent test of this fix found that with three of a shard's machines gone for good, no request ever takes effect, so after a power cut the intact
-shards stay down. No rule can accept it: the servers that answer see the same as when two of the three disks are intact, which is the first case above. Empty servers
-under the lost names restart those shards from any machine, and destroy nothing. The command, the status and the runbook now say so
-(`TestEmptyServersOnOtherMachinesRestartTheIntactShards`).
+This fix [kept intact shards down](lost-shard-blocked-forget.md) beside a lost one.

@@ -37,10 +37,21 @@ An independent test of the fix found three faults in its first form:
 - After a power cut, one leaderless shard failed `/healthz` on every server, which is the readiness probe on Kubernetes. Now only a disk without any record of that shard waits for it.
   A server with data may be an old copy, so it has not rejoined yet, and `unjoined_shards` says so.
 
-**What remains.** A server cannot rejoin a foreign shard while it or that shard's leader runs the first release. More than F servers of a former set that run on old copies at the same time, cut off from the rest, have exactly the state that they had after a power cut before the move.
-They had to proceed then, so no rule can stop them now. The same holds for an old copy whose layout still lists a forgotten member.
+**The bound.** For a while the documents counted every former set, forgotten members included, which was weaker than the first release's bound. A review found that no schedule needs it.
+More than F empty or forgotten servers void the restart quorum. With fewer, F+1 of the set's disks are intact, and one of them has accepted the move, unless it is an old copy or a clone.
+The model now has the first release's exemptions again, and exempts every former set without an old copy or a clone too. That argument needed [a fix](refilled-learner.md) of the mark.
+
+One schedule within the bound was left: disks replaced under a leader of the first release, which reports no position, and then one old copy. Such a leader answers an outsider's pre-vote
+with its last chosen configuration, so the server now stores that as an unconfirmed position before `/healthz` succeeds. It counts as empty until a new leader confirms one.
+
+**What remains**, each with a test that is expected to fail:
+
+- `TestFormerLeaderDoesNotLeadEmptiedServersOfVersion1`. An emptied server that runs the first release stores no position, and reports an intact log once a stale leader has refilled it.
+  Its promise is then that of a server which has only crashed, so no candidate can tell them apart. The test emulates that reply.
+- `TestFormerSetOnOldCopiesElectsNoLeader`. If every server of a former set is stale, an old copy, or forgotten in their layout, and they are cut off from the rest, they have exactly the state
+  that they had after a power cut before the move. They had to proceed then, so no rule can stop them now. The first release's bound excludes this too.
 
 **Cost.** One request and one ballot confirmation per foreign shard at each start, and about 25 bytes per such shard in each checkpoint. A server with an empty disk fails `/healthz` while any shard has no leader;
 it still votes and serves.
 
-**Tests.** `former_set_test.go` in the simulator, with five planted bugs; `TestRulesHoldWithDisksThatAreReplacedAfterMoves` and four mutations in `spec/membership`.
+**Tests.** `former_set_test.go` in the simulator, with six planted bugs; `TestRulesHoldWithDisksThatAreReplacedAfterMoves` and four mutations in `spec/membership`.

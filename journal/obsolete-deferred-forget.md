@@ -10,7 +10,11 @@
 
 **Cost.** The operator repeats the command if a holder restarts before it takes effect.
 
-**Not covered.** If every holder is paused or partitioned while the server returns and stops again, the request survives. It is still checked, so no data is lost
-(`TestSoleHolderDropsADeferredForgetAfterAPartition`, expected to fail). A fix needs each server to report when it last heard that one.
+That missed a request whose holders were all cut off while the server returned and stopped again. Each status now has the cluster time of the last batch from every server,
+and a holder drops a request that is more than a second older. The time is the sender's, because a server that resumes from a pause receives old batches.
+The request still survives if every server that heard the return has restarted since. It is checked as usual, so no data is lost.
 
-**Tests.** `TestRestartDropsADeferredForget`, `TestPartitionedServerDropsADeferredForgetThatAnotherHasDropped`.
+A review found that the first fix could drop a repeated command on all holders: one of them compared the new request with its record of who held the old one. Each request now has its own record.
+
+**Tests.** `TestRestartDropsADeferredForget`, `TestPartitionedServerDropsADeferredForgetThatAnotherHasDropped`, `TestSoleHolderDropsADeferredForgetAfterAPartition`,
+`TestRepeatedForgetOutlivesTheDropOfAnEarlierOne`.
