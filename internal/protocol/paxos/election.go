@@ -256,10 +256,9 @@ func (r *Replica) handleElection(from uint32, message *wire.Election) {
 func (r *Replica) buildReply(kind wire.ElectionKind, request *wire.Election) *wire.Election {
 	return &wire.Election{
 		Shard: r.shard, Kind: kind, Ballot: request.Ballot, Promise: r.promise.Encode(),
-		LastIndex:       r.log.getLastIndex(),
-		EmptyLog:        r.countsAsEmpty(),
-		LogIncarnations: r.getLogIncarnations(),
-		HasBetterLog:    r.log.isBetterThan(DecodeBallot(request.LastBallot), request.LastIndex),
+		LastIndex: r.log.getLastIndex(),
+		EmptyLog:  r.countsAsEmpty(), LogIncarnations: r.getLogIncarnations(),
+		HasBetterLog: r.log.isBetterThan(DecodeBallot(request.LastBallot), request.LastIndex),
 	}
 }
 
