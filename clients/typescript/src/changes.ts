@@ -134,7 +134,7 @@ export class ChangeFeed {
     checkCount("waitMs", options.waitMs ?? 0);
     const waitMs = Math.min(options.waitMs ?? 0, maxWaitMs);
     const read = { after: options.after, prefixes: checkPrefixes(options.prefixes), limit: convertLimit(options.limit), waitMs };
-    const page = fromBinary(wire.FeedPageSchema, (await this.#send({ read }, options, waitMs)).page);
+    const page = fromBinary(wire.FeedPageSchema, (await this.#send({ read }, options, read)).page);
     return { transactions: decodeTransactions(page), cursor: page.cursor, hasMore: page.hasMore };
   }
 
@@ -175,10 +175,14 @@ export class ChangeFeed {
     const { signal } = options;
     for (;;) {
       const receipt = drawRandom() | 1n;
-      const receive = { consumer: name, limit: convertLimit(options.limit), waitMs: pollWaitMs, leaseMs, receipt };
+      const limit = convertLimit(options.limit);
+      const sendReceive = () => {
+        const receive = { consumer: name, limit, waitMs: pollWaitMs, leaseMs, receipt };
+        return this.#send({ receive }, { signal }, receive);
+      };
       let renewal: ReturnType<typeof setInterval> | undefined;
       try {
-        const page = fromBinary(wire.FeedPageSchema, (await this.#outlastOutages(signal, () => this.#send({ receive }, { signal }, pollWaitMs))).page);
+        const page = fromBinary(wire.FeedPageSchema, (await this.#outlastOutages(signal, sendReceive)).page);
         if (page.transactions.length === 0) continue;
         const settleLease = (settlement: wire.Settlement) => this.#send({ settle: { consumer: name, lease: page.lease, settlement } }, {});
         renewal = setInterval(() => void settleLease(wire.Settlement.RENEW).catch(() => {}), leaseMs / 4);
@@ -210,9 +214,9 @@ export class ChangeFeed {
     }
   }
 
-  #send(operation: FeedOperation, options: CallOptions, waitMs = 0): Promise<wire.FeedResponse> {
-    return this.#runWithDeadline(options.timeoutMs ?? this.#timeoutMs + waitMs, options.signal, async (deadline) => {
-      const response = await new Requester(this.#router, deadline, this.#budget).call({ case: "feed", value: operation });
+  #send(operation: FeedOperation, options: CallOptions, poll = { waitMs: 0 }): Promise<wire.FeedResponse> {
+    return this.#runWithDeadline(options.timeoutMs ?? this.#timeoutMs + poll.waitMs, options.signal, async (deadline) => {
+      const response = await new Requester(this.#router, deadline, this.#budget).call({ case: "feed", value: operation }, poll);
       return response.feed ?? create(wire.FeedResponseSchema);
     });
   }

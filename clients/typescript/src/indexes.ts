@@ -2,7 +2,7 @@ import type { MessageInitShape } from "@bufbuild/protobuf";
 import { drawDelayMs } from "./deadline.js";
 import { hasCode, QGraphError, UniqueViolationError } from "./errors.js";
 import { checkText, limits } from "./keyspace.js";
-import type { Requester } from "./requester.js";
+import { Requester } from "./requester.js";
 import * as wire from "./wire.js";
 
 /** An index on the objects whose keys start with `prefix`. Every writer maintains it, in the transaction that changes the object. */
@@ -55,7 +55,8 @@ async function pollIndex(requester: Requester, { id, indexes }: wire.IndexRespon
     if (status?.state !== state) return status;
     await requester.deadline.sleep(drawDelayMs(pollBackoff, pollCount >> 2));
     try {
-      indexes = (await sendRequest(requester, {})).indexes;
+      // A requester that has used up its outage limit sends nothing more.
+      indexes = (await sendRequest(new Requester(requester.router, requester.deadline, requester.budget), {})).indexes;
     } catch (error) {
       if (!hasCode(error, "unavailable", "overloaded")) throw error;
     }

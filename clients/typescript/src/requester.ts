@@ -177,24 +177,31 @@ export class Requester {
     return this.slot?.releaseDuring(promise) ?? promise;
   }
 
-  /** Sends a request that may be repeated, until it succeeds or fails for good. */
-  async call(operation: NonNullable<MessageInitShape<typeof RequestSchema>["operation"]>): Promise<Response> {
+  /**
+   * Sends a request that may be repeated, until it succeeds or fails for good. poll is the part of operation that lets
+   * a server hold the request. That time is no outage, and each repetition waits only for the rest of it.
+   */
+  async call(operation: NonNullable<MessageInitShape<typeof RequestSchema>["operation"]>, poll = { waitMs: 0 }): Promise<Response> {
+    const pollEndMs = performance.now() + poll.waitMs;
     for (;;) {
       const sessionServer = await this.getSessionServer();
       const sentAtMs = performance.now();
+      poll.waitMs = Math.ceil(Math.max(pollEndMs - sentAtMs, 0));
+      const getOutageStartMs = () => Math.max(sentAtMs, Math.min(pollEndMs, performance.now()));
       const connection = this.chooseConnection(sessionServer);
       this.lock?.renew();
       let response: Response;
       try {
-        response = await this.outage.limitWait(this.send(connection, create(RequestSchema, { operation }), sessionServer));
+        const sending = this.send(connection, create(RequestSchema, { operation }), sessionServer);
+        response = await (poll.waitMs > 0 ? sending : this.outage.limitWait(sending));
       } catch (error) {
         if (error !== connectionLostSignal) throw error;
-        this.outage.record(sentAtMs);
+        this.outage.record(getOutageStartMs());
         await this.backOffAfterFailover();
         continue;
       }
       this.totalCallMs += this.lastCallMs = performance.now() - sentAtMs;
-      this.recordResponse(response, sentAtMs);
+      this.recordResponse(response, getOutageStartMs());
       if (!response.failure) return response;
       await this.handleFailure(response.failure, connection);
     }

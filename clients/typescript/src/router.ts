@@ -197,7 +197,11 @@ export class Router {
 
   async #getToken(): Promise<string> {
     const { token = "" } = this.#options;
-    return typeof token === "string" ? token : token();
+    try {
+      return typeof token === "string" ? token : await token();
+    } catch (cause) {
+      throw new QGraphError("unavailable", `the token function failed: ${String(cause)}`, { cause });
+    }
   }
 
   /** Returns a connection to the first usable server at urls. It does not dial excluded. */

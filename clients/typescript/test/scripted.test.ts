@@ -5,12 +5,12 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { Client, type WatchOptions } from "@dalmoor-freight/qgraph";
-import { type WebSocket, WebSocketServer } from "ws";
+import { WebSocket, WebSocketServer } from "ws";
 import * as wire from "../dist/wire.js";
 import { waitUntil } from "./cluster.js";
 
 type Batch = MessageInitShape<typeof wire.ResponseBatchSchema>;
-type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "failure" | "items" | "range">>;
+type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "failure" | "items" | "range" | "indexes">>;
 
 /** Starts a server with one shard. openSession is called for each connection, and returns what answers its requests. */
 async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void, socket: WebSocket) => Answer) {
@@ -160,4 +160,38 @@ test("the locations of moved objects outlast a connection", async (context) => {
   await waitUntil(() => !isConnected || sockets.length > 1);
   await client.view((tx) => tx.get("moved"));
   assert.deepEqual(hints, [[], [1]]);
+});
+
+test("createIndex returns after an outage during the build", async (context) => {
+  const describeIndex = (state: wire.IndexState) => ({ indexes: create(wire.IndexResponseSchema, { id: 1n, indexes: [{ id: 1n, state }] }) });
+  let outageEndMs: number | undefined;
+  const { address } = await startServer(context, (_, socket) => () => {
+    if (outageEndMs === undefined) return ((outageEndMs = performance.now() + 5000), describeIndex(wire.IndexState.BUILDING));
+    if (performance.now() < outageEndMs) socket.terminate();
+    return describeIndex(wire.IndexState.READY);
+  });
+  const client = await connect(context, address, { pingTimeoutMs: 2000 });
+  await client.createIndex({ name: "built", fields: ["field"] }, { timeoutMs: 30_000 });
+});
+
+test("a watch survives a failure of the token function", async (context) => {
+  let [sessionCount, tokenCount] = [0, 0];
+  const { address } = await startServer(context, (send, socket) => (++sessionCount === 1 ? () => (socket.terminate(), {}) : createHub(send, { pageCount: 0 })));
+  const token = async () => (++tokenCount === 2 ? Promise.reject(new Error("fetch failed")) : "token");
+  const { value } = await (await connect(context, address, { token })).watch({ keys: ["a"] })[Symbol.asyncIterator]().next();
+  assert.deepEqual([value?.objects.length, tokenCount], [1, 3]);
+});
+
+test("the wait of a read of changes is no outage, and its repeat waits only for the rest", async (context) => {
+  const waitsMs: number[] = [];
+  const { address } = await startServer(context, (_, socket) => (operation) => {
+    if (waitsMs.push((operation.value as wire.FeedRequest).read!.waitMs) > 1) return {};
+    socket.send = () => {};
+    const heartbeat = setInterval(() => WebSocket.prototype.send.call(socket, new Uint8Array(), {}), 200);
+    setTimeout(() => (clearInterval(heartbeat), socket.terminate()), 4500);
+    return {};
+  });
+  const client = await connect(context, address, { pingTimeoutMs: 2000 });
+  await client.changes.read({ after: "latest", waitMs: 20_000 });
+  assert(waitsMs.length === 2 && waitsMs[1]! <= 16_000, `the requests wait for ${waitsMs} ms`);
 });

@@ -398,7 +398,7 @@ export type FeedPage = Message<"qgraph.wire.v1.FeedPage"> & {
   cursor: string;
 
   /**
-   * for read: transactions that were acknowledged before the request may follow cursor
+   * transactions that were acknowledged before the request may follow cursor, or an empty receive
    *
    * @generated from field: bool has_more = 3;
    */
