@@ -76,7 +76,10 @@ func (p *sessionPool) acquire(ctx context.Context, principal *auth.Principal) (*
 		return pooled, err
 	}
 	// Each call has been authenticated, so the session may outlive the credential of the first.
-	opened, err := openSession(ctx, p.backend, &auth.Principal{Name: principal.Name, Rights: principal.Rights}, sessionCacheBytes)
+	if principal != auth.Anonymous { // which is compared by address
+		principal = &auth.Principal{Name: principal.Name, Rights: principal.Rights}
+	}
+	opened, err := openSession(ctx, p.backend, principal, sessionCacheBytes)
 	if err != nil {
 		return nil, err
 	}
