@@ -74,7 +74,7 @@ func (c *Client) Consume(ctx context.Context, name string, options ConsumeOption
 		})
 		if len(page.GetTransactions()) > 0 {
 			err = consumeBatch(ctx, feed, name, page, handle)
-		} else if options.StopWhenIdle {
+		} else if options.StopWhenIdle && !page.GetHasMore() {
 			break
 		}
 	}

@@ -357,7 +357,8 @@ func (x *ReceiveRequest) GetLeaseMs() uint32 {
 type ReceiveResponse struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Transactions  []*CommittedTransaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	Lease         string                  `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"` // empty without transactions
+	Lease         string                  `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`                     // empty without transactions
+	HasMore       bool                    `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"` // without transactions: the consumer is still skipping other keys' changes, so ask again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +405,13 @@ func (x *ReceiveResponse) GetLease() string {
 		return x.Lease
 	}
 	return ""
+}
+
+func (x *ReceiveResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 type AcknowledgeRequest struct {
@@ -1082,10 +1090,11 @@ const file_qgraph_v1_changes_proto_rawDesc = "" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12\x19\n" +
-	"\blease_ms\x18\x04 \x01(\rR\aleaseMs\"l\n" +
+	"\blease_ms\x18\x04 \x01(\rR\aleaseMs\"\x87\x01\n" +
 	"\x0fReceiveResponse\x12C\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1f.qgraph.v1.CommittedTransactionR\ftransactions\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\tR\x05lease\"F\n" +
+	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"F\n" +
 	"\x12AcknowledgeRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\"\x15\n" +

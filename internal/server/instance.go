@@ -253,6 +253,14 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 	}
 }
 
+// GetClientQueueBytes implements node.Environment.
+func (i *instance) GetClientQueueBytes(client uint32) int {
+	if session := i.sessions[client]; session != nil {
+		return session.conn.GetQueuedBytes()
+	}
+	return 0
+}
+
 // AppendLog implements node.Environment.
 func (i *instance) AppendLog(batch *wire.LogBatch) {
 	// The sync starts after the flush's sends, because the other acceptors' syncs end later than this one.

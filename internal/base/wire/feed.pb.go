@@ -730,7 +730,7 @@ type FeedPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transactions  []*FeedTransaction     `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                   // for read: at or after the last transaction
-	HasMore       bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"` // for read: transactions that were acknowledged before the request may follow cursor
+	HasMore       bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"` // transactions that were acknowledged before the request may follow cursor, or an empty receive
 	Lease         uint64                 `protobuf:"fixed64,4,opt,name=lease,proto3" json:"lease,omitempty"`                   // for receive, with transactions
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -105,7 +105,8 @@ func (c *consumer) answerReceives(failure *wire.Failure, isSelected func(*receiv
 		if !isSelected(r) {
 			return false
 		}
-		r.reply(&wire.Response{Failure: failure, Feed: &wire.FeedResponse{}})
+		page := &wire.FeedPage{HasMore: c.isReading && !r.hasSeenEnd}
+		r.reply(&wire.Response{Failure: failure, Feed: &wire.FeedResponse{Page: wire.Encode(page)}})
 		return true
 	})
 }

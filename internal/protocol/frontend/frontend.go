@@ -91,12 +91,15 @@ type session struct {
 	isClosed         bool
 
 	deferredInvalidations
+	outgoingFrameBytes int // of the watches' items in outgoing
 	// confirmedEmptyRanges counts the watches of an empty range that were sent back after a fetch of the catalog.
 	confirmedEmptyRanges int
 }
 
-// New returns a Frontend with no session.
-func New(state *nodestate.State, links *link.Table, routes *route.Table, commits *coordinator.Table, limits Limits) *Frontend {
+// New returns a Frontend with no session. getQueueBytes returns the flushed output that waits for a client.
+func New(
+	state *nodestate.State, links *link.Table, routes *route.Table, commits *coordinator.Table, getQueueBytes func(client uint32) int, limits Limits,
+) *Frontend {
 	h := &Frontend{
 		process: state, links: links, routes: routes, commits: commits, limits: limits, sessions: map[uint32]*session{},
 		forwardTable: forwardTable{forwards: map[uint64]*forward{}},
@@ -109,7 +112,7 @@ func New(state *nodestate.State, links *link.Table, routes *route.Table, commits
 	h.placer = affinity.NewPlacer(state, (*placementEnvironment)(h), limits.MovesPerSecond)
 	h.waits = waits.NewTable(limits.WatchBytes, h.sumRouteEpochs, h.sendWakeUp)
 	h.interest = subscription.NewQueue(limits.SubscriptionEntries, h.sendInvalidation)
-	h.Watches = h.newWatchHub()
+	h.Watches = h.newWatchHub(getQueueBytes)
 	return h
 }
 
@@ -171,7 +174,7 @@ func (h *Frontend) Flush(send func(client uint32, batch *wire.ResponseBatch)) {
 			s.outgoing.Time = h.process.GetClusterTime()
 			send(s.client, s.outgoing)
 		}
-		s.outgoing = nil
+		s.outgoing, s.outgoingFrameBytes = nil, 0
 	}
 	clear(h.unflushed)
 	h.unflushed = h.unflushed[:0]

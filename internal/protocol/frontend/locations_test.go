@@ -17,7 +17,7 @@ func TestBoundRefusalOfAMoveWaitsForTheValidationOfItsCounters(t *testing.T) {
 	} {
 		state := nodestate.NewState(server, 1, &wire.Layout{Shards: []*wire.ReplicaSet{{}}})
 		links := link.NewTable(state, nil)
-		h := New(state, links, route.NewTable(state, links), nil, Limits{})
+		h := New(state, links, route.NewTable(state, links), nil, nil, Limits{})
 		h.routes.HandleRoute(server, &wire.Route{Leader: server, Round: 1})
 		h.OpenSession(client, Identity{})
 		s, reads := h.sessions[client], []*wire.Part{{Reads: []*wire.Read{{Key: "a", Counter: wire.WholeObject}}}}

@@ -7,15 +7,26 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/watch"
 )
 
-func (h *Frontend) newWatchHub() *watch.Hub {
+// maxWatchQueueBytes is the waiting output from which a client's watches wait. Each has a window of its own, so
+// together they could overflow the connection's queue.
+const maxWatchQueueBytes = 4 << 20
+
+func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub {
 	scanner := &session{} // many clients may share a live query, so its scans belong to none
 	return watch.NewHub(watch.HubConfig{
 		Process: h.process, Links: h.links, Routes: h.routes,
 		TargetBytes: h.limits.WatchBytes, BacklogBytes: h.limits.WatchBytes, QueryBytes: h.limits.LiveQueryBytes,
 		SpareEntries: h.limits.LiveSpareEntries, StarvationTimeout: h.limits.LiveStarvationTimeout,
 		SendFrame: func(client uint32, frame *wire.WatchFrame) {
-			batch := h.openBatch(h.sessions[client])
+			s := h.sessions[client]
+			batch := h.openBatch(s)
 			batch.WatchFrames = append(batch.WatchFrames, frame)
+			for _, item := range frame.Items {
+				s.outgoingFrameBytes += len(item.Key) + len(item.Content)
+			}
+		},
+		IsCongested: func(client uint32) bool {
+			return h.sessions[client].outgoingFrameBytes+getQueueBytes(client) >= maxWatchQueueBytes
 		},
 		IsLoading: func(client uint32) bool { return h.sessions[client] != nil && h.sessions[client].watchLoadCount > 0 },
 		CanRead: func(client uint32, key string) bool {

@@ -20,6 +20,8 @@ type Environment interface {
 	SendToServer(server uint32, batch *wire.PeerBatch)
 	// SendToClient delivers batch in order, or ends the session.
 	SendToClient(client uint32, batch *wire.ResponseBatch)
+	// GetClientQueueBytes returns the size of the batches that still wait for client's connection.
+	GetClientQueueBytes(client uint32) int
 	// AppendLog writes batch to the write-ahead log. Once it is synced, the environment calls
 	// Node.HandleLogSynced with its sequence or a later one.
 	AppendLog(batch *wire.LogBatch)

@@ -95,7 +95,7 @@ func New(config Config, env Environment) (*Node, error) {
 		BarrierInterval: limits.BarrierInterval,
 		UsageEntries:    limits.UsageEntries,
 	})
-	n.frontend = frontend.New(state, n.links, n.routes, n.commits, frontend.Limits{
+	n.frontend = frontend.New(state, n.links, n.routes, n.commits, env.GetClientQueueBytes, frontend.Limits{
 		Requests: limits.Requests, RequestBytes: limits.RequestBytes, RequestsPerClient: limits.RequestsPerClient, SubscriptionEntries: limits.SubscriptionEntries,
 		WatchBytes: limits.WatchBytes, LiveQueryBytes: limits.LiveQueryBytes, LiveSpareEntries: limits.LiveSpareEntries,
 		LiveStarvationTimeout: limits.LiveStarvationTimeout, MovesPerSecond: limits.MovesPerSecond,

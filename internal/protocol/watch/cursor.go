@@ -63,8 +63,8 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	if !w.isBlocked() {
 		q.advance(h)
 	}
-	failure := q.failure
-	if failure == nil && c.sending == nil && !w.isBlocked() && q.result.cut >= c.minCut && q.result.revision > c.revision {
+	failure, canSend := q.failure, func() bool { return !w.isBlocked() && !h.IsCongested(w.client) }
+	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && q.result.revision > c.revision {
 		c.sending, c.sentCount = q.result.findUpdate(c.revision, c.list, q.definition.Counters), 0
 		failure = h.checkRights(w.client, c.sending.edit)
 	}
@@ -76,7 +76,7 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	if c.revision == 0 || c.sending != nil {
 		w.dueAt = 0 // each tick can load another level, or send another window
 	}
-	for c.sending != nil && !w.isBlocked() {
+	for c.sending != nil && canSend() {
 		h.continueUpdate(w)
 	}
 	if h.Process.Now-c.sentAt > updateTimeout {

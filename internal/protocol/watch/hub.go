@@ -26,6 +26,8 @@ type HubConfig struct {
 	Routes  *route.Table
 	// SendFrame queues frame for a client.
 	SendFrame func(client uint32, frame *wire.WatchFrame)
+	// IsCongested reports whether so much output waits for a client that its watches must wait.
+	IsCongested func(client uint32) bool
 	// TargetBytes bounds the keys and prefixes of all watches, and BacklogBytes their unsent changes.
 	TargetBytes, BacklogBytes int
 	// QueryBytes bounds the objects and changes that all live queries hold.

@@ -255,5 +255,8 @@ func (q *liveQuery) findProgress(h *Hub) (time uint64, limitingShard uint32) {
 	if h.Process.Now-q.inspectedAt > pushInterval { // each of many watchers asks once a second
 		q.inspectSources(h)
 	}
+	if h.Process.Now-q.nextAdvanceAt > maxFrontierLag/2 { // no watcher is due, so a held cut waits for no shard
+		return q.frontier, q.limitingShard
+	}
 	return cmp.Or(q.heldSince, q.frontier), q.limitingShard
 }

@@ -72,7 +72,7 @@ func newHarness(limitBytes int) *harness {
 		Process: state, Links: links, Routes: route.NewTable(state, links), TargetBytes: limitBytes, BacklogBytes: limitBytes,
 		QueryBytes: limitBytes, CanRead: func(uint32, string) bool { return true },
 		SendFrame: func(_ uint32, frame *wire.WatchFrame) { h.frames = append(h.frames, frame) },
-		IsLoading: func(uint32) bool { return false },
+		IsLoading: func(uint32) bool { return false }, IsCongested: func(uint32) bool { return false },
 	})
 	for shard := range layout.Shards {
 		h.Routes.HandleRoute(testServer, &wire.Route{Shard: uint32(shard), Leader: testServer, Round: 1})

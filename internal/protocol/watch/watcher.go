@@ -205,7 +205,9 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 	if w.isBlocked() {
 		return false // until the client reports its position
 	}
-	w.dueAt = h.getRecheckTime()
+	if w.dueAt = h.getRecheckTime(); h.IsCongested(w.client) {
+		return true
+	}
 	frontier, needsReload := uint64(0), true
 	if !w.isWaitingToLoad || h.hasFreeSlot() {
 		frontier, _, needsReload = h.findFrontier(w)

@@ -78,7 +78,7 @@ func (s changeService) Receive(ctx context.Context, request *qgraphv1.ReceiveReq
 	response := &qgraphv1.ReceiveResponse{}
 	return response, s.withFeed(ctx, request.WaitMs, func(ctx context.Context, feed changefeed.Client, versions epoch) error {
 		page, err := feed.ReceiveBatch(ctx, &wire.ReceiveRequest{Consumer: request.Consumer, Limit: request.Limit, WaitMs: request.WaitMs, LeaseMs: request.LeaseMs})
-		if page.GetLease() != 0 {
+		if response.HasMore = page.GetHasMore(); page.GetLease() != 0 {
 			response.Lease = strconv.FormatUint(page.Lease, 36)
 			response.Transactions, err = versions.convertTransactions(page)
 		}

@@ -154,6 +154,8 @@ func (s *server) SendToServer(target uint32, batch *wire.PeerBatch) {
 	s.cluster.sendBatch(s, s.cluster.servers[target-1], batch)
 }
 
+func (*server) GetClientQueueBytes(uint32) int { return 0 }
+
 func (s *server) SendToClient(_ uint32, batch *wire.ResponseBatch) {
 	for _, response := range batch.Responses {
 		for _, item := range response.Items {

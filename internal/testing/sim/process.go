@@ -195,6 +195,9 @@ func (p *process) SendToClient(client uint32, batch *wire.ResponseBatch) {
 	}
 }
 
+// GetClientQueueBytes implements node.Environment. The simulated connections have no queue.
+func (*process) GetClientQueueBytes(uint32) int { return 0 }
+
 // AppendLog implements node.Environment.
 func (p *process) AppendLog(batch *wire.LogBatch) {
 	for _, encoded := range batch.Accepts {
