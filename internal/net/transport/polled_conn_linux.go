@@ -268,6 +268,8 @@ func (p *polledConn) deliverInput() {
 // getDeliveryTime returns when deliverInput has work, or never.
 func (p *polledConn) getDeliveryTime() time.Duration {
 	switch line := p.conn.incomingLine; {
+	case p.hasProgress:
+		return 0
 	case len(p.inbox) == 0 || !p.mayDeliver:
 		return never
 	case line == nil:
