@@ -112,3 +112,20 @@ more than the cluster tolerates. The test now matches a whole line, and no help 
 memory of one shard's leader, so a failover repeats it, as documented. That cause is inferred: the failure did not recur in 78 runs under load, but
 temporary logging showed the leader dropping its consumers six times in them, with no fault injected. The test now waits until every server leads a shard. It
 requires the same exact deliveries. A version that repeated the scenario after an election was withdrawn, because it reran the test until it passed.
+
+## Commits whose outcome nobody could know
+
+`TestTokenSourceKeepsTheConnection` and `TestClientFollowsOnlyAClusterRestoredFromItsOwn` required `ErrUnavailable` of an update around the end of
+the client's only usable connection. If the commit had been sent, the client rightly reported an unknown outcome, after the whole timeout. The first
+test failed twice in about ten runs on busy cores, the second once. In both, a view now meets the end of the connection, and the updates follow it.
+
+## Large commits under the race detector
+
+Two tests of `internal/server` timed out in their set-up, a commit of 4 MiB on one server. The earlier guess, that the crashable in-memory file system copies a file on each
+sync, was a small part: its `WriteAt` extends a file by one byte at a time, and the detector checks each. The tests' file system now extends it in one write.
+Ten such commits at once on overloaded cores all timed out after 45 s before, and took 9 to 14 s after.
+
+## A hangup under `nohup`
+
+`TestInterruptedCommandsLeaveNothingBehind` failed in every run under `nohup`, because `qgraph dev` inherited the ignored `SIGHUP` and rightly kept it.
+The test now handles the signal itself, so that its child starts with the default action.

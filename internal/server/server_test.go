@@ -60,7 +60,7 @@ func (s *testServer) start(t *testing.T) {
 	// A process that another test has just forked holds the previous run's listeners until its exec.
 	waitUntil(t, func() error { return devcluster.CheckPorts(s.port, 2) })
 	config := s.config
-	config.FS = errorfs.Wrap(linkLockingFS{s.disk, &s.linkMutex}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	config.FS = errorfs.Wrap(linkLockingFS{bulkExtendingFS{s.disk}, &s.linkMutex}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if fault := s.fault.Load(); fault != nil {
 			return (*fault)(op)
 		}

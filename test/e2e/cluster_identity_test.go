@@ -24,6 +24,8 @@ func TestClientFollowsOnlyAClusterRestoredFromItsOwn(t *testing.T) {
 
 	unrelated := startClusterAt(t, addresses[1:2])
 	own.kill()
+	// A commit that is sent before the client has seen the connection end would have an unknown outcome.
+	expectErrorIs(t, client.View(newStepContext(t), func(tx *qgraph.Tx) error { _, err := tx.Get("key"); return err }), qgraph.ErrUnavailable)
 	for start := time.Now(); time.Since(start) < 4*time.Second; time.Sleep(50 * time.Millisecond) {
 		err := client.Update(newStepContext(t), func(tx *qgraph.Tx) error { return tx.Put("key", []byte("misdirected")) })
 		if !errors.Is(err, qgraph.ErrUnavailable) {

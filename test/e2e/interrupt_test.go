@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
@@ -69,6 +70,10 @@ func TestInterruptedCommandsLeaveNothingBehind(t *testing.T) {
 	requireNoError(t, output.Close())
 	expectCleanExit(t, command, closedPipeStatus, directory)
 
+	// Under nohup, the command would inherit an ignored SIGHUP. It gets the default action if this process has a handler.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
 	command, _, output = startPipedCommand(t, directory, devArguments...)
 	_, err = bufio.NewReader(output).ReadString('\n')
 	requireNoError(t, errors.Join(err, command.Process.Signal(syscall.SIGHUP)))

@@ -46,13 +46,16 @@ func TestTokenSourceKeepsTheConnection(t *testing.T) {
 	}
 	waitUntil(t, writeDepot)
 
+	// Only reads are in progress when the server closes the connection. The outcome of a commit would be unknown without a token.
 	isSourceDown.Store(true)
 	waitUntil(t, func() error {
-		if err := writeDepot(); !errors.Is(err, qgraph.ErrUnavailable) {
-			return fmt.Errorf("got %v without a token, expected ErrUnavailable", err)
+		err := client.View(newStepContext(t), func(tx *qgraph.Tx) error { _, err := tx.Get("depot/1"); return err })
+		if !errors.Is(err, qgraph.ErrUnavailable) {
+			return fmt.Errorf("a view returned %v without a token, expected ErrUnavailable", err)
 		}
 		return nil
 	})
+	expectError(t, writeDepot(), qgraph.ErrUnavailable)
 	isSourceDown.Store(false)
 	waitUntil(t, writeDepot)
 }
