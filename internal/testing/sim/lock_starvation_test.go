@@ -6,7 +6,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/advisory"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Each lock has the oldest priority and the longest lease, and is granted before the previous one expires.
@@ -32,5 +31,7 @@ func TestSeriesOfLocksWithReadsDoesNotStarveAWriter(t *testing.T) {
 		requestLock()
 	}
 	s.mustCommit(t, s.putValue("after the last lock", 0))
-	knownbug.ExpectFailure(t, err)
+	if err != nil {
+		t.Errorf("the writer got %v during the series of locks", err)
+	}
 }

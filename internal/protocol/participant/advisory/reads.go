@@ -1,10 +1,20 @@
 package advisory
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
+
+// A writer yields only to the Reads that are requested within starvationPeriod after its transaction has started. A client
+// chooses its priority, so a series of such locks could otherwise block the writer forever.
+const starvationPeriod = 2 * MaxLease
+
+// isRequestedLongAfter reports whether l.Reads came too late to block a writer with priority.
+func (l *Lock[W]) isRequestedLongAfter(priority uint64) bool {
+	return l.RequestedAt-min(l.RequestedAt, priority) > uint64(starvationPeriod.Microseconds())
+}
 
 // readsKeyOf reports whether l.Reads has a key that other locks exclusively.
 func (l *Lock[W]) readsKeyOf(other *Lock[W]) bool {
@@ -19,7 +29,7 @@ func (t *Table[W]) checkReadConflicts(lock *Lock[W]) Status {
 		for _, other := range others {
 			switch {
 			case other.Transaction == lock.Transaction || !other.isAheadOf(lock):
-			case !lock.readsKeyOf(other) && !other.readsKeyOf(lock):
+			case !lock.readsKeyOf(other) && (!other.readsKeyOf(lock) || other.isRequestedLongAfter(lock.Priority)):
 			case lock.HasOtherLocks && !other.hasLease && other.isOlderThan(lock.Owner):
 				status = Refused
 			case status == Granted:
@@ -60,7 +70,8 @@ func (t *Table[W]) wakeReadWaiters(changed *Lock[W]) {
 // what the others read. The oldest of those passes, or else each would refuse the others forever.
 func (t *Table[W]) isReadByOther(writer Writer[W], write *wire.Write) bool {
 	return slices.ContainsFunc(t.readers, func(lock *Lock[W]) bool {
-		passes := writer.LockPriority != 0 && Owner{writer.Transaction, writer.LockPriority}.isOlderThan(lock.Owner)
+		passes := writer.LockPriority != 0 && Owner{writer.Transaction, writer.LockPriority}.isOlderThan(lock.Owner) ||
+			lock.isRequestedLongAfter(cmp.Or(writer.LockPriority, writer.Priority))
 		return !passes && lock.refusesWrite(writer, write) && lock.Reads.HasBody(write.Key)
 	})
 }
