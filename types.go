@@ -21,7 +21,8 @@ type Object struct {
 }
 
 // Version returns a number that grows with each committed write of the key. It is 0 for an absent
-// object, and for one that the reading transaction has written.
+// object, and for one that the reading transaction has written. For a hot object, a first call after the
+// transaction has ended also returns 0 if the version is unknown, because the reply to the commit was lost.
 func (o Object) Version() uint64 { return txn.Reinterpret[txn.Object](o).Version() }
 
 // Clock returns the vector clock of the transaction that wrote this version.

@@ -16,6 +16,6 @@ versions. It now lists them by key for every batch.
 
 **Cost.** One more run for the losers of a compare-and-set on a hot object.
 
-**Left.** If the batch's reply is lost and its outcome is resolved, the client never learns the version. An object that is asked only after its function has returned then keeps the invented one.
+If the batch's reply is lost, the client never learns the version: see [the version after a lost reply](version-after-a-lost-reply.md).
 
 **Tests.** `TestBatchShowsOneVersionPerWrite` in the simulator, and "a write has one version" in `clients/typescript/test/transactions.test.ts`.

@@ -236,6 +236,8 @@ export class Batch implements Committable {
 
   async #commit(): Promise<void> {
     clearTimeout(this.#expiryTimer);
+    // The versions that the commit replaces are unknown until the response arrives, and stay 0 if that is lost.
+    for (const provisional of this.#versions.values()) provisional.version = 0n;
     try {
       await (this.writes.changes.size > 0 ? commitRun(this) : this.reads.validate(true));
       this.#finish("committed");

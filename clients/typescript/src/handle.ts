@@ -1,7 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { BoundError, leftBatchSignal, QGraphError, waitSignal } from "./errors.js";
 import { encodeJson, modifyJsonText } from "./json.js";
-import { checkCount, checkKey, checkName, checkPrefix, checkText, compareKeys, encodeText, findPrefixEnd, findShard, isSystemKey, limits, quote } from "./keyspace.js";
+import { checkCount, checkKey, checkName, checkPrefix, checkText, compareKeys, encodeText, findPrefixEnd, findShard, isMovable, isSystemKey, limits, quote } from "./keyspace.js";
 import { decodeItem, encodeContent, GraphObject, newNotFoundError, type Ref } from "./object.js";
 import { encodeQuery, type Page, type Query } from "./query.js";
 import type { ReadSet } from "./reads.js";
@@ -284,7 +284,9 @@ export class TransactionHandle implements Transaction {
       const earlier = this.#reads.batch?.writes.getChange(key);
       const isStored = this.#reads.items.get(key)?.absent === false;
       const next = scope.writes.getChange(key)!;
-      if (earlier && (hidesOperation(earlier, next, isStored) || this.#reads.batch!.memberChanges.hidesWrite(earlier, next))) throw leftBatchSignal;
+      // As one write, an earlier member's deletion and a put would keep the group of the stored object.
+      const keepsGroup = earlier?.isDelete && next.content && isMovable(key) && !this.#reads.items.get(key)?.absent;
+      if (earlier && (keepsGroup || hidesOperation(earlier, next, isStored) || this.#reads.batch!.memberChanges.hidesWrite(earlier, next))) throw leftBatchSignal;
     } catch (error) {
       if (this.#reads.batch) {
         // The earlier members' writes may be the cause.

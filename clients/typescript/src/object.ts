@@ -18,7 +18,10 @@ export class GraphObject {
     readonly exists: boolean,
     readonly value: Uint8Array = new Uint8Array(),
     readonly refs: Ref[] = [],
-    /** Grows with each committed write. It is 0 if the object is absent or the transaction wrote it. */
+    /**
+     * Grows with each committed write. It is 0 if the object is absent or the transaction wrote it. For a hot object, a
+     * first use after the transaction has ended also gives 0 if the version is unknown, because the commit's reply was lost.
+     */
     readonly version = 0n,
   ) {}
 

@@ -93,6 +93,7 @@ func (t *Tx) cancelBatch(runError error) error {
 func (t *Tx) commitBatch(b *batch) {
 	t.run, t.lock, t.committedBatch = b.run, b.lock, b
 	t.runError = nil
+	t.clearProvisionalVersions()
 	conflictCount := t.retries.conflictCount
 	var err error
 	if t.writtenObjects > 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -40,7 +41,7 @@ func (t *Tx) markChangesInherited() {
 }
 
 // hidesInheritedOperation reports whether next, as the change of e, could keep a leader from refusing an earlier
-// member's add, reference edit or group change.
+// member's add, reference edit or group change, or hides its deletion.
 func (e *entry) hidesInheritedOperation(next *change) bool {
 	if e.inherited == nil {
 		return false
@@ -51,6 +52,8 @@ func (e *entry) hidesInheritedOperation(next *change) bool {
 	case earlier.groupChange != nil && (next.groupChange.GetGroup() != earlier.groupChange.Group ||
 		next.groupChange.GetIsDeclared() != earlier.groupChange.IsDeclared):
 		return true
+	case e.hidesInheritedDeletion(next):
+		return true
 	case next.kind == changeDelete:
 		return needsObject || earlier.kind == changeEdit
 	case next.kind == changePut:
@@ -60,6 +63,13 @@ func (e *entry) hidesInheritedOperation(next *change) bool {
 	// An added reference may have made the object too large.
 	return len(next.edits) > len(earlier.edits) && next.edits[len(next.edits)-1].Remove &&
 		slices.ContainsFunc(earlier.edits, func(edit *wire.RefEdit) bool { return !edit.Remove })
+}
+
+// hidesInheritedDeletion reports whether next, as the change of e, creates an object again that an earlier member has
+// deleted. As one write, both would keep the group of the stored object.
+func (e *entry) hidesInheritedDeletion(next *change) bool {
+	return e.inherited.kind == changeDelete && next.kind == changePut &&
+		keyspace.IsMovable(e.key) && (!e.needsRead() || !e.body.absent)
 }
 
 // leaveBatch ends the run of a member whose write fails or is unsafe after the earlier members' writes.

@@ -30,6 +30,16 @@ func (t *Tx) hasUsedReplaceableVersion(keepsWrites bool) (hasUsed bool) {
 	return hasUsed
 }
 
+// clearProvisionalVersions follows the last turn of a batch. The versions that its commit replaces are unknown until
+// the response arrives, and stay 0 if that is lost.
+func (t *Tx) clearProvisionalVersions() {
+	for i := range t.entries {
+		if e := &t.entries[i]; e.inherited != nil && e.inherited.version != nil {
+			e.inherited.version.version.Store(0)
+		}
+	}
+}
+
 // replaceProvisionalVersions gives the objects that members still hold the versions of the batch's commit.
 func (t *Tx) replaceProvisionalVersions(commit *wire.Commit, response *wire.Response) {
 	for _, item := range response.Items { // the front end has changed the parts
