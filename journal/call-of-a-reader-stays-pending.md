@@ -4,6 +4,6 @@ An independent test of the functions killed a server under calls of a token with
 
 **Cause.** A read right allows a call, and a client resolves every call whose reply is lost, but `Resolve` needed a write or call right.
 
-**Fix.** Any right that allows a call allows `Resolve`. It needs the attempt's random ID, so it gives a reader no access to other clients' calls.
+**Fix.** Any right that allows a call allows `Resolve` of a call. The first fix allowed it for [every attempt](reader-could-resolve-transactions.md).
 
-**Test.** The case "resolve by a reader" in `internal/net/auth/request_test.go`, and `TestEveryOperationAgainstEveryRight`. Both used to expect a denial.
+**Test.** `TestOnlyWritersResolveTransactionsAndEveryCallerResolvesCalls` in `internal/net/auth`.

@@ -17,13 +17,20 @@ so the attempt has not committed. And only the retaining shard shows the whole I
 The first part alone was the first plan. It fails if the ID comes from a shard that the front end has added, or from a deposed leader whose vote is never chosen:
 the other commit can then have exactly the attempt's shards.
 
-A secret in the vote, the record and the attempt's text was rejected. It changes three formats, does nothing for released clients, and is as open to a holder of the text.
-That holder is an open bug. If the owner gives the text to a faulty client, and the attempt has reached no shard, that client can still commit under its ID.
-A fix would store a hash of the principal with each vote and record, and put it in the text. That has not been built.
+That left a faulty client that is given the attempt's text. A secret in the vote, the record and the text was rejected, because a holder of the text has it too.
+A hash of the principal would not separate two clients of one principal, and would change the same three formats.
 
-There is no cost in speed or format. Some messages show only a prefix of the ID.
+So the nonce is now a hash of a secret that only the request carries, and the front end checks it. Votes, records and the text are unchanged. A faulty client could pose as a released
+one, which sends no secret, so the nonce itself says that it needs one, by a 16-bit checksum. An idle shard never raises its low watermark, so the front end also refuses
+such an ID after 2 minutes, which bounds the search for a 48-bit preimage.
+
+**Cost.** One SHA-256 block per attempt on the client and on the server, 9 bytes per request, and the dependency `@noble/hashes` in TypeScript, because a browser's own hash is asynchronous.
+A released client retries one attempt in 32,768. Some messages show only a prefix of the ID.
+
+**Limit.** The attempts of a released client stay open to a holder of their text, and no server can change that. If such an attempt is lost on its way, the cluster sees exactly
+what it would if the holder had drawn that ID itself. A released server does not check secrets either.
 
 ## Tests
 
-`reused_attempt_id.txt` in `internal/protocol/coordinator/testdata`, and `attempt_id_disclosure.txt` in `internal/protocol/participant/testdata`.
-The simulator's `TestHolderOfAnAttemptCannotCommitInItsName` is expected to fail.
+`reused_attempt_id.txt` in `internal/protocol/coordinator/testdata`, `attempt_id_disclosure.txt` in `internal/protocol/participant/testdata`, and
+the simulator's `TestHolderOfAnAttemptCannotCommitInItsName` and `TestCommitNeedsTheSecretOfARecentID`.

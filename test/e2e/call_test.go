@@ -94,6 +94,40 @@ func testCallIdempotency(t *testing.T, c *securedCluster, client *qgraph.Client)
 	expectResult(t, c.connectAs(t, "other", auth.Rights{Call: []string{"*"}}), "2", "increment", "once", first)
 }
 
+func TestIdempotencyKeyOutlivesItsFunction(t *testing.T) {
+	c := startSecuredCluster(t)
+	addressFlag := "--address=" + c.servers[0].address
+	expectSuccess(t, c.addCredentials("function", "deploy", "testdata/calls", addressFlag)...)
+	rights := auth.Rights{Call: []string{"increment"}}
+	client, committedKey := c.connectAs(t, "caller", rights), qgraph.WithIdempotencyKey("committed")
+	expectResult(t, client, "1", "increment", "key", committedKey)
+	expectSuccess(t, c.addCredentials("function", "remove", "increment", addressFlag)...)
+	unknownFunction := &function.Error{Code: function.CodeUnknownFunction}
+	for ctx := newStepContext(t); ; { // until the key's leader has learned of the removal
+		if _, err := client.Call(ctx, "increment", "key", []byte("key")); errors.Is(err, unknownFunction) {
+			break
+		} else if err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectResult(t, client, "1", "increment", "key", committedKey)
+	expectCallError(t, client, unknownFunction, "increment", "key", qgraph.WithIdempotencyKey("unused"))
+
+	token, err := c.issuer.IssueToken("caller", rights, time.Hour)
+	requireNoError(t, err)
+	transport := &http.Transport{TLSClientConfig: c.clientTLS.Clone()}
+	defer transport.CloseIdleConnections()
+	api := qgraphv1.NewGraphServiceClient(&http.Client{Transport: transport}, "https://"+c.servers[0].httpAddress)
+	for key, isCommitted := range map[string]bool{"committed": true, "unused": false} {
+		ctx, info := connectrpc.NewClientContext(newStepContext(t))
+		info.RequestHeader().Set("Authorization", "Bearer "+token)
+		response, err := api.Resolve(ctx, &qgraphv1.ResolveRequest{Subject: &qgraphv1.ResolveRequest_IdempotencyKey{IdempotencyKey: key}})
+		if err != nil || response.GetCommitted() != isCommitted {
+			t.Errorf("with only a call right, the key %q resolves to %v and %v, expected committed=%t", key, response, err, isCommitted)
+		}
+	}
+}
+
 func testCallRights(t *testing.T, c *securedCluster, writer *qgraph.Client) {
 	browser := c.connectAs(t, "browser", auth.Rights{Call: []string{"increment", "get-c*"}})
 	expectResult(t, browser, "browser", "get-caller", "key")

@@ -1,14 +1,29 @@
 import { create } from "@bufbuild/protobuf";
+import { sha256 } from "@noble/hashes/sha2.js";
 import type { Connection } from "./connection.js";
 import { base64Decode, base64Encode, BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
 import { type Deadline, drawDelayMs } from "./deadline.js";
 import { connectionLostSignal, convertFailure, hasCode, QGraphError } from "./errors.js";
 import { quote } from "./keyspace.js";
+import { drawRandom } from "./random.js";
 import { newClusterChangedError, type Router } from "./router.js";
 import { Code, type Commit, RequestSchema, type Response } from "./wire.js";
 
 const resolveBackoff = { firstMs: 4, limitMs: 500 };
 const attemptPattern = /^([0-9a-f]{1,16})-([0-9a-f]{16})\.([0-9a-f]{16})\.([\w-]+)$/;
+
+/** The XOR of the four 16-bit words of a nonce that is derived from a secret. */
+const nonceChecksums = { commit: 0x9e37, call: 0x79b9 };
+const hashInput = new DataView(new ArrayBuffer(16));
+
+/** Returns the fields that identify a new attempt. Only a request with its secret may use its ID (S16). */
+export function createAttemptId(kind: keyof typeof nonceChecksums, attemptTime: bigint, attemptSecret = drawRandom()) {
+  hashInput.setBigUint64(0, attemptTime);
+  hashInput.setBigUint64(8, attemptSecret);
+  const digest = new DataView(sha256(new Uint8Array(hashInput.buffer)).buffer);
+  const highWord = nonceChecksums[kind] ^ digest.getUint16(0) ^ digest.getUint16(2) ^ digest.getUint16(4);
+  return { attemptTime, attemptNonce: (BigInt(highWord) << 48n) | (digest.getBigUint64(0) >> 16n), attemptSecret };
+}
 
 /** Returns the text form of an attempt, which the Go client and the HTTP API accept too. */
 export function formatAttempt(clusterId: bigint, commit: Commit): string {

@@ -1,9 +1,8 @@
 import { create } from "@bufbuild/protobuf";
-import { fetchOutcome, formatAttempt } from "./attempt.js";
+import { createAttemptId, fetchOutcome, formatAttempt } from "./attempt.js";
 import type { Connection } from "./connection.js";
 import { conflictSignal, FunctionError, PendingError, QGraphError } from "./errors.js";
 import { checkKey, checkName, findShard, limits } from "./keyspace.js";
-import { drawRandom } from "./random.js";
 import type { Requester } from "./requester.js";
 import * as wire from "./wire.js";
 
@@ -69,8 +68,7 @@ export class FunctionCaller {
     this.#priority ??= sessionServer.getClusterTime();
     return create(wire.CallRequestSchema, {
       ...this.input,
-      attemptTime: sessionServer.getClusterTime() + BigInt(Math.ceil(this.requester.timestampOffsetMs * 1000)),
-      attemptNonce: drawRandom(),
+      ...createAttemptId("call", sessionServer.getClusterTime() + BigInt(Math.ceil(this.requester.timestampOffsetMs * 1000))),
       priority: this.#priority,
       shard: this.#shard,
       timeoutMs: this.requester.deadline.getTimeoutMs(),

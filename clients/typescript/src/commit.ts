@@ -1,9 +1,8 @@
 import { create } from "@bufbuild/protobuf";
-import { formatAttempt, resolveAttempt } from "./attempt.js";
+import { createAttemptId, formatAttempt, resolveAttempt } from "./attempt.js";
 import type { Connection } from "./connection.js";
 import { conflictSignal, convertFailure, PendingError } from "./errors.js";
 import { IndexingBuilder } from "./indexing.js";
-import { drawRandom } from "./random.js";
 import type { ReadSet } from "./reads.js";
 import { isLargeCommit } from "./requester.js";
 import * as wire from "./wire.js";
@@ -47,8 +46,7 @@ function buildCommit({ reads, writes, retainingShard, isBatch, overwritten }: Co
   const schedulerWaitMs = requester.isBackground || isLargeCommit(parts) ? (requester.slot?.admission.backgroundLatencyMs ?? 0) : 0;
   const leadMicroseconds = Math.round((requester.timestampOffsetMs + 2 * schedulerWaitMs) * 1000) + (byteCount > 65_536 ? byteCount : 0);
   return create(wire.CommitSchema, {
-    attemptTime: sessionServer.getClusterTime() + BigInt(leadMicroseconds),
-    attemptNonce: drawRandom(),
+    ...createAttemptId("commit", sessionServer.getClusterTime() + BigInt(leadMicroseconds)),
     transaction: requester.lock?.id ?? id,
     priority,
     retryCount: Math.max(requester.failoverCount, Math.min(requester.wrongEntryCount, 1)),

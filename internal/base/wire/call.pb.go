@@ -24,9 +24,10 @@ const (
 // CallRequest runs a deployed function at the leader of shard. Like a commit, it is sent once, and Resolve
 // finds its outcome (C1). It needs cluster version 2.
 type CallRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	AttemptTime  uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
-	AttemptNonce uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AttemptTime   uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
+	AttemptNonce  uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	AttemptSecret uint64                 `protobuf:"fixed64,12,opt,name=attempt_secret,json=attemptSecret,proto3" json:"attempt_secret,omitempty"` // as in Commit
 	// Retains the outcome. If key is on another shard, the call fails with CODE_STALE and a redirect.
 	Shard           uint32  `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Name            string  `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
@@ -82,6 +83,13 @@ func (x *CallRequest) GetAttemptTime() uint64 {
 func (x *CallRequest) GetAttemptNonce() uint64 {
 	if x != nil {
 		return x.AttemptNonce
+	}
+	return 0
+}
+
+func (x *CallRequest) GetAttemptSecret() uint64 {
+	if x != nil {
+		return x.AttemptSecret
 	}
 	return 0
 }
@@ -472,10 +480,11 @@ var File_qgraph_wire_v1_call_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/call.proto\x12\x0eqgraph.wire.v1\"\x85\x03\n" +
+	"\x19qgraph/wire/v1/call.proto\x12\x0eqgraph.wire.v1\"\xac\x03\n" +
 	"\vCallRequest\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
-	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x14\n" +
+	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12%\n" +
+	"\x0eattempt_secret\x18\f \x01(\x06R\rattemptSecret\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12\x1a\n" +

@@ -28,6 +28,7 @@ func (m *CallRequest) CloneVT() *CallRequest {
 	r := new(CallRequest)
 	r.AttemptTime = m.AttemptTime
 	r.AttemptNonce = m.AttemptNonce
+	r.AttemptSecret = m.AttemptSecret
 	r.Shard = m.Shard
 	r.Name = m.Name
 	r.Key = m.Key
@@ -205,6 +206,9 @@ func (this *CallRequest) EqualVT(that *CallRequest) bool {
 		return false
 	}
 	if this.Priority != that.Priority {
+		return false
+	}
+	if this.AttemptSecret != that.AttemptSecret {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -389,6 +393,12 @@ func (m *CallRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AttemptSecret != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttemptSecret))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.Priority != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Priority))
@@ -807,6 +817,9 @@ func (m *CallRequest) SizeVT() (n int) {
 	}
 	if m.Priority != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Priority))
+	}
+	if m.AttemptSecret != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1229,6 +1242,16 @@ func (m *CallRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptSecret", wireType)
+			}
+			m.AttemptSecret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttemptSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2267,6 +2290,16 @@ func (m *CallRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptSecret", wireType)
+			}
+			m.AttemptSecret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttemptSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1491,6 +1491,7 @@ type Commit struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	AttemptTime      uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
 	AttemptNonce     uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	AttemptSecret    uint64                 `protobuf:"fixed64,11,opt,name=attempt_secret,json=attemptSecret,proto3" json:"attempt_secret,omitempty"`            // from which attempt_nonce is derived (S16); the front end removes it
 	Transaction      uint64                 `protobuf:"fixed64,3,opt,name=transaction,proto3" json:"transaction,omitempty"`                                      // random, nonzero, the same in every attempt
 	Priority         uint64                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`                                             // the time of the first attempt; lower is older
 	RetryCount       uint32                 `protobuf:"varint,5,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`                       // earlier attempts that failed with CODE_RETRY; extends the timeouts
@@ -1556,6 +1557,13 @@ func (x *Commit) GetAttemptTime() uint64 {
 func (x *Commit) GetAttemptNonce() uint64 {
 	if x != nil {
 		return x.AttemptNonce
+	}
+	return 0
+}
+
+func (x *Commit) GetAttemptSecret() uint64 {
+	if x != nil {
+		return x.AttemptSecret
 	}
 	return 0
 }
@@ -2063,10 +2071,11 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\vBatchMember\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12-\n" +
 	"\x06writes\x18\x02 \x03(\v2\x15.qgraph.wire.v1.WriteR\x06writes\x12'\n" +
-	"\x04adds\x18\x03 \x03(\v2\x13.qgraph.wire.v1.AddR\x04adds\"\xd6\x06\n" +
+	"\x04adds\x18\x03 \x03(\v2\x13.qgraph.wire.v1.AddR\x04adds\"\xfd\x06\n" +
 	"\x06Commit\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
-	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12 \n" +
+	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12%\n" +
+	"\x0eattempt_secret\x18\v \x01(\x06R\rattemptSecret\x12 \n" +
 	"\vtransaction\x18\x03 \x01(\x06R\vtransaction\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x04R\bpriority\x12\x1f\n" +
 	"\vretry_count\x18\x05 \x01(\rR\n" +

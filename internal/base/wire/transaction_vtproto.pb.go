@@ -514,6 +514,7 @@ func (m *Commit) CloneVT() *Commit {
 	r := new(Commit)
 	r.AttemptTime = m.AttemptTime
 	r.AttemptNonce = m.AttemptNonce
+	r.AttemptSecret = m.AttemptSecret
 	r.Transaction = m.Transaction
 	r.Priority = m.Priority
 	r.RetryCount = m.RetryCount
@@ -1420,6 +1421,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 		}
 	}
 	if p, q := this.RetainingShard, that.RetainingShard; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.AttemptSecret != that.AttemptSecret {
 		return false
 	}
 	if this.IsMaintenance != that.IsMaintenance {
@@ -3035,6 +3039,12 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.AttemptSecret != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttemptSecret))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.RetainingShard != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RetainingShard))
 		i--
@@ -3978,6 +3988,9 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.RetainingShard != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RetainingShard))
+	}
+	if m.AttemptSecret != 0 {
+		n += 9
 	}
 	if m.IsMaintenance {
 		n += 3
@@ -7491,6 +7504,16 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RetainingShard = &v
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptSecret", wireType)
+			}
+			m.AttemptSecret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttemptSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsMaintenance", wireType)
@@ -11893,6 +11916,16 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RetainingShard = &v
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptSecret", wireType)
+			}
+			m.AttemptSecret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttemptSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsMaintenance", wireType)

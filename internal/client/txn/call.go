@@ -96,8 +96,8 @@ func (t *Tx) prepareCall(request *wire.CallRequest) error {
 	runtime := t.engine.runtime
 	t.sessionServer = sessionServer
 	request.Priority = cmp.Or(request.Priority, runtime.GetClusterTime())
-	request.AttemptTime = runtime.GetClusterTime() + uint64(t.retries.timestampOffset.Microseconds())
-	request.AttemptNonce, request.TimeoutMs = runtime.DrawRandom(), t.getTimeoutMs()
+	request.SetAttemptID(runtime.GetClusterTime()+uint64(t.retries.timestampOffset.Microseconds()), runtime.DrawRandom())
+	request.TimeoutMs = t.getTimeoutMs()
 	request.IgnoresLocation = t.retries.redirectCount >= maxCallRedirects ||
 		time.Duration(t.engine.fastestCall.Load()) >= highLatencyRoundTrip
 	if failure := wire.CheckCall(request, sessionServer.ShardCount); failure != nil {

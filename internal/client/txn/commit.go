@@ -78,14 +78,13 @@ func (t *Tx) commit() error {
 	runtime := t.engine.runtime
 	commit := &t.memory.commit
 	*commit = wire.Commit{
-		AttemptNonce: runtime.DrawRandom(),
 		RetryCount:   uint32(max(t.retries.failoverCount, min(t.retries.wrongEntryCount, 1))),
 		Parts:        t.buildParts(true),
 		GroupChanges: t.listGroupChanges(),
 		SkipsCache:   t.skipsCache || t.sequence.hasReads,
 		IsDirect:     t.lockLocation != 0,
 	}
-	commit.AttemptTime = runtime.GetClusterTime() + uint64(t.getTimestampOffset(commit).Microseconds())
+	commit.SetAttemptID(runtime.GetClusterTime()+uint64(t.getTimestampOffset(commit).Microseconds()), runtime.DrawRandom())
 	commit.Transaction, commit.Priority = t.getLockOwner()
 	t.describeIndexedWrites(commit)
 	commit.Principal = t.options.Caller

@@ -88,7 +88,7 @@ func (p *Principal) CanWrite(key string) bool {
 	case p.Admin:
 		return true
 	case strings.HasPrefix(key, keyspace.SystemPrefix):
-		return len(p.Write) > 0 && strings.HasPrefix(key, p.GetIdempotencyPrefix())
+		return len(p.Write)+len(p.Call) > 0 && strings.HasPrefix(key, p.GetIdempotencyPrefix())
 	default:
 		return hasAnyPrefix(key, p.Write)
 	}

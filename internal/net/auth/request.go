@@ -57,10 +57,7 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	case *wire.Request_Call:
 		return p.checkCall(operation.Call.Name)
 	case *wire.Request_Resolve:
-		if len(p.Read)+len(p.Write)+len(p.Call) == 0 { // whoever may call a function must be able to resolve the call
-			return p.deny("resolve attempts: that needs a read, write or call right")
-		}
-		return nil
+		return p.checkResolve(operation.Resolve)
 	case *wire.Request_Indexes: // the list has only the indexes with readable prefixes
 		if operation.Indexes.Create != nil || operation.Indexes.Drop != nil {
 			return p.deny("create or drop indexes: that needs the admin right")
@@ -77,6 +74,19 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	}
 }
 
+// checkResolve leaves the attempts of transactions to writers, because resolving can abort them. Whoever may call a
+// function must be able to resolve the call.
+func (p *Principal) checkResolve(resolve *wire.ResolveRequest) *wire.Failure {
+	isCall := wire.AttemptID{Nonce: resolve.AttemptNonce}.GetKind() == wire.CallAttempt
+	switch {
+	case isCall && len(p.Read)+len(p.Write)+len(p.Call) == 0:
+		return p.deny("resolve calls: that needs a read, write or call right")
+	case !isCall && len(p.Write) == 0:
+		return p.deny("resolve attempts: that needs a write right")
+	}
+	return nil
+}
+
 func (p *Principal) checkWatch(watch *wire.WatchRequest) *wire.Failure {
 	for _, prefix := range slices.Concat(watch.Prefixes, watch.Query.GetPrefixes()) {
 		if !p.CanRead(prefix) { // then every key that starts with it is readable too
@@ -87,7 +97,9 @@ func (p *Principal) checkWatch(watch *wire.WatchRequest) *wire.Failure {
 }
 
 func (p *Principal) checkParts(parts []*wire.Part) *wire.Failure {
-	if len(p.Read)+len(p.Write) == 0 { // parts without keys would still be logged
+	// Parts without keys would still be logged. A call right covers only the principal's idempotency keys.
+	isEmpty := func(part *wire.Part) bool { return len(part.GetReads())+len(part.GetWrites()) == 0 }
+	if len(p.Read)+len(p.Write) == 0 && (len(p.Call) == 0 || len(parts) == 0 || slices.ContainsFunc(parts, isEmpty)) {
 		return p.deny("run transactions: that needs a read right or a write right")
 	}
 	for _, part := range parts {

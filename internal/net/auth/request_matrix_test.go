@@ -40,7 +40,7 @@ func TestEveryOperationAgainstEveryRight(t *testing.T) {
 		"validate":    {`{parts {reads {key: "a"}}}`, "read write"},
 		"lock":        {`{parts {writes {key: "a"}}}`, "write"},
 		"call":        {`{name: "f"}`, "read write read-elsewhere write-elsewhere call"}, // the worker checks each key
-		"resolve":     {`{}`, "read write read-elsewhere write-elsewhere call call-elsewhere"},
+		"resolve":     {`{}`, "write write-elsewhere"},
 		"scan":        {`{start: "a" end: "b"}`, "read write"},
 		"traverse":    {`{keys: "a"}`, "read write"},
 		"query":       {`{}`, "read write read-elsewhere write-elsewhere"}, // the front end checks the prefix

@@ -14,3 +14,29 @@ func TestCommitWithoutKeysNeedsARightToKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWritersResolveTransactionsAndEveryCallerResolvesCalls(t *testing.T) {
+	for kind, rightNames := range map[wire.AttemptKind]string{
+		wire.CommitAttempt: "write write-elsewhere",
+		wire.CallAttempt:   "read write read-elsewhere write-elsewhere call call-elsewhere",
+	} {
+		resolve := &wire.ResolveRequest{AttemptTime: 1, AttemptNonce: wire.DeriveNonce(kind, 1, 2)}
+		checkAllowedRights(t, &wire.Request{Operation: &wire.Request_Resolve{Resolve: resolve}}, rightNames)
+	}
+}
+
+func TestCallRightAllowsResolvingOwnIdempotencyKeys(t *testing.T) {
+	caller := &Principal{Name: "bob", Rights: Rights{Call: []string{"f"}}}
+	for key, isAllowed := range map[string]bool{"\x00idempotency/bob/k": true, "\x00idempotency/alice/k": false, "\x00layout": false, "a": false} {
+		reads := []*wire.Read{{Key: key}}
+		for _, request := range []*wire.Request{
+			{Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{key}}}},
+			{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: []*wire.Part{{Reads: reads}}}}},
+			{Operation: &wire.Request_Commit{Commit: &wire.Commit{Parts: []*wire.Part{{Reads: reads, Writes: []*wire.Write{{Key: key}}}}}}},
+		} {
+			if failure := caller.CheckRequest(request); (failure == nil) != isAllowed {
+				t.Errorf("%v: failure is %v, expected allowed=%v", request, failure, isAllowed)
+			}
+		}
+	}
+}

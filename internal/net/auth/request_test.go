@@ -56,7 +56,7 @@ func TestCheckRequest(t *testing.T) {
 		"idempotency key of a reader": {reader, write("\x00idempotency/reader/k"), false},
 		"system key":                  {reader, read("\x00layout"), false},
 		"resolve":                     {alice, &wire.Request{Operation: &wire.Request_Resolve{Resolve: &wire.ResolveRequest{}}}, true},
-		"resolve by a reader":         {reader, &wire.Request{Operation: &wire.Request_Resolve{Resolve: &wire.ResolveRequest{}}}, true},
+		"resolve by a reader":         {reader, &wire.Request{Operation: &wire.Request_Resolve{Resolve: &wire.ResolveRequest{}}}, false},
 		"resolve by a monitor":        {&Principal{Rights: Rights{Monitor: true}}, &wire.Request{Operation: &wire.Request_Resolve{Resolve: &wire.ResolveRequest{}}}, false},
 		"status":                      {reader, &wire.Request{Operation: &wire.Request_Admin{Admin: &wire.AdminRequest{GetStatus: true}}}, false},
 		"unknown kind":                {reader, &wire.Request{}, false},

@@ -165,8 +165,10 @@ func (t *consumerTable) storeTable(item *wire.Item, stored *wire.ConsumerTable, 
 		return
 	}
 	parts[0].Writes = []*wire.Write{{Key: keyspace.ConsumerTableKey, Content: content}}
-	now, nonce := t.Process.GetClusterTime(), t.Process.DrawID()
-	commit := &wire.Commit{AttemptTime: now, AttemptNonce: nonce, Transaction: t.Process.DrawID(), Priority: now, Parts: parts, SkipsCache: true}
+	now, secret := t.Process.GetClusterTime(), t.Process.DrawID()
+	commit := &wire.Commit{Transaction: t.Process.DrawID(), Priority: now, Parts: parts, SkipsCache: true}
+	commit.SetAttemptID(now, secret)
+	nonce := commit.AttemptNonce
 	t.Session.Submit(&wire.Request{Operation: &wire.Request_Commit{Commit: commit}}, t.deferReply(func(response *wire.Response) {
 		if response.Failure == nil {
 			t.Session.Acknowledge(&wire.Acknowledge{AttemptTime: now, AttemptNonce: nonce, Shard: shard})

@@ -140,11 +140,19 @@ func (h *Frontend) startRequest(op operation, request *wire.Request) {
 	case request.GetRead() != nil:
 		h.read(op, request.GetRead())
 	case request.GetCommit() != nil:
-		h.commit(op, request.GetCommit())
+		if failure := h.checkCommitSecret(request.GetCommit()); failure != nil {
+			h.refuseCommit(op, request.GetCommit(), failure)
+		} else {
+			h.commit(op, request.GetCommit())
+		}
 	case request.GetValidate() != nil:
 		h.validate(op, request.GetValidate())
 	case request.GetCall() != nil:
-		h.callFunction(op, request.GetCall())
+		if failure := h.checkCallSecret(request.GetCall()); failure != nil {
+			h.finish(op, &wire.Response{Failure: failure})
+		} else {
+			h.callFunction(op, request.GetCall())
+		}
 	case request.GetScan() != nil:
 		h.scan(op, request.GetScan())
 	case request.GetInstallCatalog() != nil:

@@ -139,11 +139,12 @@ func computeDeadline(predecessors []*batch, openedAt time.Duration) (deadline ti
 // buildCommit lists each member that writes, with its result, in the part for the queue's shard (C1).
 func (q *queue) buildCommit(b *batch, parts []*wire.Part, groupChanges []*wire.GroupChange) *wire.Commit {
 	runtime := q.worker.runtime
-	now := runtime.GetClusterTime()
+	now, secret := runtime.GetClusterTime(), runtime.DrawRandom()
 	commit := &wire.Commit{
-		AttemptTime: now, AttemptNonce: runtime.DrawRandom(), Transaction: runtime.DrawRandom() | 1, Priority: now,
+		Transaction: runtime.DrawRandom() | 1, Priority: now,
 		Parts: parts, GroupChanges: groupChanges, RetainingShard: new(q.shard), SkipsCache: true, ReturnsVersions: true,
 	}
+	commit.SetAttemptID(now, secret)
 	part := wire.OpenPart(&commit.Parts, q.shard)
 	for _, c := range b.members {
 		if c.request.Priority != 0 {

@@ -90,8 +90,15 @@ func (w *Worker) runTransaction(ctx context.Context, c *call, sequence txn.Seque
 	if c.function == nil {
 		c.function, err = w.acquire(ctx, c.request)
 	}
-	if c.stats = (txn.Stats{}); err == nil {
-		err = w.engine.Run(ctx, c.buildOptions(sequence), func(tx *txn.Tx) error { return w.runOnce(ctx, tx, c) })
+	// The repeat of a committed call gets its result also if the function has been removed.
+	acquireError := err
+	if c.stats = (txn.Stats{}); err == nil || errors.Is(err, txn.ErrNotFound) && c.request.IdempotencyKey != nil {
+		err = w.engine.Run(ctx, c.buildOptions(sequence), func(tx *txn.Tx) error {
+			if acquireError != nil {
+				return acquireError
+			}
+			return w.runOnce(ctx, tx, c)
+		})
 	}
 	c.runCount += c.stats.Attempts
 	if isTaken = errors.Is(err, txn.ErrSequenced); !isTaken {

@@ -200,7 +200,8 @@ func (g *requestGenerator) sendRequest() {
 		g.client.PostRelease(release)
 	}
 	if call := request.GetCall(); call != nil {
-		call.AttemptNonce, call.Caller = g.random.Uint64(), restrictedPrincipal.BuildCaller(call.Name)
+		call.SetAttemptID(call.AttemptTime, g.random.Uint64())
+		call.Caller = restrictedPrincipal.BuildCaller(call.Name)
 		g.runningTask.calledFunction = g.runFunction
 		g.recordSentCall(request, wire.AttemptID{})
 	}

@@ -66,10 +66,10 @@ func TestCallDoesNotRevealTheShardOfAForbiddenObject(t *testing.T) {
 		key := fmt.Sprint("b/", index)
 		s.mustCommit(t, func(tx *txn.Tx) error { return errors.Join(tx.Put(key, nil), tx.SetGroup(key, "group")) })
 		call := &wire.CallRequest{
-			AttemptTime: c.GetClusterTime(), AttemptNonce: s.random.Uint64(),
 			Shard: keyspace.FindShard(key, uint32(s.config.shardCount)),
 			Name:  "x", Key: key, Caller: restrictedPrincipal.BuildCaller("x"), IgnoresLocation: index%2 == 0,
 		}
+		call.SetAttemptID(c.GetClusterTime(), s.random.Uint64())
 		response := s.exchangeRequest(t, c, &wire.Request{Operation: &wire.Request_Call{Call: call}})
 		if response.Failure != nil || len(response.Redirects) > 0 {
 			t.Errorf("the call with key %q gave %v, expected a result without a redirect", key, response)

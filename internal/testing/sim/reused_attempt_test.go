@@ -2,12 +2,12 @@ package sim
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // The owner's commit is lost with its session server. A client that is given the attempt then commits another write under its ID.
@@ -33,19 +33,46 @@ func TestHolderOfAnAttemptCannotCommitInItsName(t *testing.T) {
 	s.killServer(s.servers[2], false, time.Hour)
 
 	holder, id := s.addClient(0), txn.GetAttemptID(pending.Attempt)
-	holder.sessionServers = s.servers[:1]
+	holder.sessionServers, s.sentCalls = s.servers[:1], map[uint64]*sentCall{}
 	part := &wire.Part{Shard: 0, Writes: []*wire.Write{{Key: s.findKey(0), Delete: true}}}
 	commit := &wire.Commit{AttemptTime: id.Time, AttemptNonce: id.Nonce, Transaction: 1, Parts: []*wire.Part{part}}
-	s.exchangeRequest(t, holder, &wire.Request{Operation: &wire.Request_Commit{Commit: commit}})
+	call := &wire.CallRequest{AttemptTime: id.Time, AttemptNonce: id.Nonce, Name: "x", Key: s.findKey(0)}
+	if failure := s.exchangeRequest(t, holder, &wire.Request{Operation: &wire.Request_Commit{Commit: commit}}).Failure; failure.GetCode() != wire.Code_CODE_RETRY {
+		t.Errorf("the commit without the secret gave %v, expected CODE_RETRY", failure)
+	}
+	if failure := s.exchangeRequest(t, holder, &wire.Request{Operation: &wire.Request_Call{Call: call}}).Failure; failure.GetCode() != wire.Code_CODE_INVALID {
+		t.Errorf("the call without the secret gave %v, expected CODE_INVALID", failure)
+	}
 
 	var isCommitted bool
 	runTask(func(running *task) { isCommitted, err = holder.engine.Resolve(running, pending.Attempt) })
-	if err != nil {
-		t.Fatal(err)
+	if isCommitted || err != nil {
+		t.Fatalf("an attempt that reached no shard resolves to %v, %v; expected false, nil", isCommitted, err)
 	}
-	var violation error
-	if isCommitted {
-		violation = errors.New("an attempt that reached no shard resolves as committed")
+}
+
+func TestCommitNeedsTheSecretOfARecentID(t *testing.T) {
+	s := startSingleLeaderCluster(t)
+	c := s.addClient(0)
+	s.runFor(wire.MaxTimestampOffset + 2*time.Second)
+	now := s.maxClusterTime
+	old := now - uint64((wire.MaxTimestampOffset + time.Second).Microseconds())
+	for _, test := range []struct {
+		name                string
+		time, nonce, secret uint64
+		expected            wire.Code
+	}{
+		{"random nonce", now, 1, 0, wire.Code_CODE_UNSPECIFIED},
+		{"own secret", now, wire.DeriveNonce(wire.CommitAttempt, now, 1), 1, wire.Code_CODE_UNSPECIFIED},
+		{"other secret", now, wire.DeriveNonce(wire.CommitAttempt, now, 2), 3, wire.Code_CODE_RETRY},
+		{"ID of a call", now, wire.DeriveNonce(wire.CallAttempt, now, 4), 4, wire.Code_CODE_RETRY},
+		{"old ID", old, wire.DeriveNonce(wire.CommitAttempt, old, 5), 5, wire.Code_CODE_ATTEMPT_TIME},
+	} {
+		part := &wire.Part{Shard: 0, Writes: []*wire.Write{{Key: s.findKey(0), Delete: true}}}
+		commit := &wire.Commit{AttemptTime: test.time, AttemptNonce: test.nonce, AttemptSecret: test.secret, Transaction: 1, Parts: []*wire.Part{part}}
+		failure := s.exchangeRequest(t, c, &wire.Request{Operation: &wire.Request_Commit{Commit: commit}}).Failure
+		if failure.GetCode() != test.expected || strings.Contains(failure.GetMessage(), "low watermark") {
+			t.Errorf("%s: got %v, expected %v from the front end", test.name, failure, test.expected)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }
