@@ -39,6 +39,9 @@ func (s *Server) openRevocations() error {
 		List: list, ServerName: s.config.Name, GetLayout: s.GetLayout, Logger: s.logger,
 		ListFileNames: authenticator.ListFileRevocations,
 		CallAdmin: func(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+			if err := s.fetchRoles(ctx, address); err != nil {
+				return nil, err
+			}
 			return transport.CallAdmin(ctx, address, "", s.getPeerOptions(), request)
 		},
 	}

@@ -62,6 +62,7 @@ type Server struct {
 	adopted chan struct{} // closed once the directory has an identity
 	started chan struct{} // closed once the first instance runs
 
+	peerLayout     atomic.Pointer[wire.Layout]           // see fetchRoles
 	instance       atomic.Pointer[instance]              // nil while none runs
 	controller     atomic.Pointer[controller.Controller] // nil until the first instance runs
 	foreignCluster atomic.Uint64                         // the last other cluster of which a server has dialled this one
@@ -90,7 +91,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s.startFunctions(lifetime)
 	if config.Authenticator != nil {
-		config.Authenticator.SetRoleSource(func() []*wire.Role { return s.GetLayout().GetRoles() })
 		s.tasks.Go(func() { config.Authenticator.RunOIDC(lifetime, s.logger) })
 		s.tasks.Go(func() { config.Authenticator.RunReloader(lifetime, config.ReloadSignals, s.logger) })
 		s.tasks.Go(func() { s.revocations.Run(lifetime) })
@@ -116,6 +116,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	case <-s.adopted:
 		if s.revocations != nil {
 			s.revocations.CatchUp(ctx)
+			config.Authenticator.SetRoleSource(s.listRoles)
 		}
 		return s.runInstances(lifetime, ctx.Done())
 	case <-lifetime.Done():
