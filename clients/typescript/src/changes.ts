@@ -1,6 +1,6 @@
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { type CallOptions, Deadline } from "./deadline.js";
-import { hasCode } from "./errors.js";
+import { hasCode, QGraphError } from "./errors.js";
 import { checkCount, checkText, limits } from "./keyspace.js";
 import { decodeObject, type GraphObject } from "./object.js";
 import { drawRandom } from "./random.js";
@@ -106,6 +106,7 @@ function decodeConsumer({ name, owner, prefixes, isShared, cursor, lagMs, isExpi
 }
 
 function checkPrefixes(prefixes: string[] = []): string[] {
+  if (!Array.isArray(prefixes)) throw new QGraphError("invalid", "prefixes is not an array");
   for (const prefix of prefixes) checkText("prefix", prefix, limits.keyBytes);
   return prefixes;
 }

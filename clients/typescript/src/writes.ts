@@ -121,6 +121,9 @@ function convertInteger(name: string, value: number | bigint): bigint {
 export function withAdd(key: string, change: Change, counter: string, amount: number | bigint, bounds: Bounds): Change {
   checkName("counter name", counter, limits.counterNameBytes);
   checkNotDeleted(key, change);
+  const unknownName = Object.keys(bounds).find((name) => name !== "min" && name !== "max");
+  if (unknownName !== undefined) throw new QGraphError("invalid", `the bounds have the unknown option ${unknownName}`);
+  if (typeof bounds !== "object") throw new QGraphError("invalid", `the bounds are ${String(bounds)}, expected an object with min or max`);
   let delta = convertInteger("delta", amount);
   let min = convertInteger("min", bounds.min ?? minInt64);
   let max = convertInteger("max", bounds.max ?? maxInt64);

@@ -72,3 +72,10 @@ test("cacheBytes may be fractional, and connect refuses one that is no size", as
   }
   for (const cacheBytes of [NaN, "1000" as never]) await assert.rejects(Client.connect({ urls: cluster.listUrls(), cacheBytes }), { code: "invalid" });
 });
+
+test("a misnamed bound, and a string for a list of prefixes, are refused", async () => {
+  for (const bounds of [{ minimum: 0 }, 0]) {
+    await assert.rejects(client.update((tx) => (tx.put("depot", ""), tx.add("depot", "free", -1, bounds as never))), { code: "invalid" });
+  }
+  await assert.rejects(client.changes.createConsumer("orders", { prefixes: "o/" as never }), /prefixes is not an array/);
+});
