@@ -22,3 +22,13 @@ func TestOnlyReadsAreDeferred(t *testing.T) {
 		t.Errorf("the session still has the reads %v", s.unansweredReads)
 	}
 }
+
+func TestPagesOfTheFeedAreDeferredBeyondTheQueueLimit(t *testing.T) {
+	s, page := new(session), &wire.FeedResponse{Page: make([]byte, maxReadQueueBytes)}
+	s.recordReads([]*wire.Request{{Id: 1, Operation: &wire.Request_Feed{}}, {Id: 2, Operation: &wire.Request_Feed{}}})
+	responses := []*wire.Response{{Id: 1, Feed: page}, {Id: 2, Feed: page}}
+	s.deferLargeReads(responses, func() int { return 0 })
+	if responses[0].Feed != page || responses[1].Failure.GetCode() != wire.Code_CODE_RETRY || !responses[1].Feed.GetIsDeferred() {
+		t.Errorf("the failures are %v and %v, expected only the second page to be deferred", responses[0].Failure, responses[1].Failure)
+	}
+}

@@ -30,7 +30,7 @@ func (s *session) confirmProgress() {
 func (s *session) recordReads(requests []*wire.Request) {
 	for _, request := range requests {
 		switch request.Operation.(type) {
-		case *wire.Request_Read, *wire.Request_Scan, *wire.Request_Traverse, *wire.Request_Query:
+		case *wire.Request_Read, *wire.Request_Scan, *wire.Request_Traverse, *wire.Request_Query, *wire.Request_Feed:
 			if s.unansweredReads == nil {
 				s.unansweredReads = map[uint64]bool{}
 			}
@@ -48,7 +48,7 @@ func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes fun
 		if delete(s.unansweredReads, response.Id); !isRead || response.Refresh != nil { // a refresh changes the server's state
 			continue
 		}
-		size := 0
+		size := len(response.Feed.GetPage()) // a repeated receive gets the same lease
 		for _, item := range response.Items {
 			size += len(item.Key) + len(item.Content)
 		}
@@ -63,6 +63,9 @@ func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes fun
 		} else if s.deferredReadCount < maxDeferredReads {
 			s.deferredReadCount++
 			responses[index] = &wire.Response{Id: response.Id, Failure: deferredReadFailure}
+			if response.Feed != nil {
+				responses[index].Feed = &wire.FeedResponse{IsDeferred: true}
+			}
 		}
 	}
 }

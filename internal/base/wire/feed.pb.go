@@ -654,6 +654,7 @@ type FeedResponse struct {
 	Page        []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`                                     // for read and receive: an encoded FeedPage
 	Consumers   []*Consumer            `protobuf:"bytes,2,rep,name=consumers,proto3" json:"consumers,omitempty"`                           // for put_consumer and list_consumers
 	IsLeaseLost bool                   `protobuf:"varint,3,opt,name=is_lease_lost,json=isLeaseLost,proto3" json:"is_lease_lost,omitempty"` // for settle: the transactions have been or will be delivered again
+	IsDeferred  bool                   `protobuf:"varint,6,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`      // with CODE_RETRY: the page exists, but the client has yet to receive earlier responses
 	// Between servers:
 	ShardChanges  *ShardChangesResponse `protobuf:"bytes,4,opt,name=shard_changes,json=shardChanges,proto3" json:"shard_changes,omitempty"`
 	Copy          *ChangeCopyResponse   `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
@@ -708,6 +709,13 @@ func (x *FeedResponse) GetConsumers() []*Consumer {
 func (x *FeedResponse) GetIsLeaseLost() bool {
 	if x != nil {
 		return x.IsLeaseLost
+	}
+	return false
+}
+
+func (x *FeedResponse) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
 	}
 	return false
 }
@@ -1137,11 +1145,13 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12\x1d\n" +
 	"\n" +
-	"is_expired\x18\a \x01(\bR\tisExpired\"\x81\x02\n" +
+	"is_expired\x18\a \x01(\bR\tisExpired\"\xa2\x02\n" +
 	"\fFeedResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x126\n" +
 	"\tconsumers\x18\x02 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12\"\n" +
-	"\ris_lease_lost\x18\x03 \x01(\bR\visLeaseLost\x12I\n" +
+	"\ris_lease_lost\x18\x03 \x01(\bR\visLeaseLost\x12\x1f\n" +
+	"\vis_deferred\x18\x06 \x01(\bR\n" +
+	"isDeferred\x12I\n" +
 	"\rshard_changes\x18\x04 \x01(\v2$.qgraph.wire.v1.ShardChangesResponseR\fshardChanges\x126\n" +
 	"\x04copy\x18\x05 \x01(\v2\".qgraph.wire.v1.ChangeCopyResponseR\x04copy\"\x98\x01\n" +
 	"\bFeedPage\x12C\n" +

@@ -208,6 +208,7 @@ func (m *FeedResponse) CloneVT() *FeedResponse {
 	}
 	r := new(FeedResponse)
 	r.IsLeaseLost = m.IsLeaseLost
+	r.IsDeferred = m.IsDeferred
 	r.ShardChanges = m.ShardChanges.CloneVT()
 	r.Copy = m.Copy.CloneVT()
 	if rhs := m.Page; rhs != nil {
@@ -659,6 +660,9 @@ func (this *FeedResponse) EqualVT(that *FeedResponse) bool {
 		return false
 	}
 	if !this.Copy.EqualVT(that.Copy) {
+		return false
+	}
+	if this.IsDeferred != that.IsDeferred {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1427,6 +1431,16 @@ func (m *FeedResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDeferred {
+		i--
+		if m.IsDeferred {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Copy != nil {
 		size, err := m.Copy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2063,6 +2077,9 @@ func (m *FeedResponse) SizeVT() (n int) {
 	if m.Copy != nil {
 		l = m.Copy.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDeferred {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3695,6 +3712,26 @@ func (m *FeedResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferred = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6102,6 +6139,26 @@ func (m *FeedResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferred = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -141,7 +141,10 @@ func (c Client) sendRequest(ctx context.Context, feed *wire.FeedRequest) (_ *wir
 		case failure.Code != wire.Code_CODE_RETRY:
 			return nil, isRepeated, txn.ConvertFailure(failure)
 		}
-		if now := c.Runtime.GetMonotonicTime(); !isRepeated {
+		if now := c.Runtime.GetMonotonicTime(); response.GetFeed().GetIsDeferred() {
+			// The link is busy with other pages. The jitter keeps their readers from returning together.
+			firstFailureAt, delay = now, delay/2+time.Duration(c.Runtime.DrawRandom()%uint64(delay))
+		} else if !isRepeated {
 			firstFailureAt = now
 		} else if now-firstFailureAt > retryTimeout {
 			return nil, true, fmt.Errorf("%w: %s", txn.ErrUnavailable, failure.Message)
