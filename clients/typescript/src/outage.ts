@@ -30,6 +30,11 @@ export class Outage {
     this.isOngoing = true;
   }
 
+  /** Forgets the time that has been counted. */
+  reset(): void {
+    [this.#totalMs, this.isOngoing] = [0, false];
+  }
+
   /** Is record for the wait for a commit's outcome, which has no limit. The outcome ends the outage. */
   recordPendingTime(startMs: number): void {
     const limitMs = Math.max(this.#totalMs, this.limitMs - rerunAllowanceMs);

@@ -187,6 +187,7 @@ export class Runner<T> implements TransactionState {
     sessionServer.waits.set(wait, () => {});
     try {
       const response = await requester.call({ case: "validate", value: { parts: reads.buildParts().build(), wait } });
+      requester.outage.reset(); // a wait may outlast any number of failovers
       const hasWait = response.hasWait && !requester.detour; // only the loss of the session server would be noticed
       if (validationCount > 0 || !hasWait) await requester.deadline.sleep(drawDelayMs(waitBackoff, validationCount));
       while (hasWait && sessionServer === (await requester.getSessionServer()) && sessionServer.waits.has(wait)) {

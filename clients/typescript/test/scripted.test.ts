@@ -195,3 +195,15 @@ test("the wait of a read of changes is no outage, and its repeat waits only for 
   await client.changes.read({ after: "latest", waitMs: 20_000 });
   assert(waitsMs.length === 2 && waitsMs[1]! <= 16_000, `the requests wait for ${waitsMs} ms`);
 });
+
+test("the failovers during one wait do not add up to an outage", async (context) => {
+  let [validationCount, outageEndMs] = [0, 0];
+  const { address } = await startServer(context, (_, socket) => (operation) => {
+    if (operation.case !== "validate" || operation.value.wait === 0n) return answerRead(operation);
+    if (performance.now() < (outageEndMs ||= performance.now() + 800)) return (socket.terminate(), {});
+    outageEndMs = 0;
+    return ++validationCount > 6 ? createFailure(wire.Code.STALE) : {};
+  });
+  const client = await connect(context, address, { pingTimeoutMs: 2000, cacheBytes: 0 });
+  await client.update(async (tx) => (await tx.get("a"), validationCount > 6 || tx.wait()));
+});

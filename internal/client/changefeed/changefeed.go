@@ -144,7 +144,7 @@ func (c Client) sendRequest(ctx context.Context, feed *wire.FeedRequest) (_ *wir
 		if now := c.Runtime.GetMonotonicTime(); response.GetFeed().GetIsDeferred() {
 			// The link is busy with other pages. The jitter keeps their readers from returning together.
 			firstFailureAt, delay = now, delay/2+time.Duration(c.Runtime.DrawRandom()%uint64(delay))
-		} else if !isRepeated {
+		} else if hasPolled := feed.GetWait() > 0 && failure.Code == wire.Code_CODE_RETRY && now-sentAt > retryTimeout; !isRepeated || hasPolled {
 			firstFailureAt = now
 		} else if now-firstFailureAt > retryTimeout {
 			return nil, true, fmt.Errorf("%w: %s", txn.ErrUnavailable, failure.Message)

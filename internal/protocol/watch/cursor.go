@@ -64,7 +64,7 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 		q.advance(h)
 	}
 	failure, canSend := q.failure, func() bool { return !w.isBlocked() && !h.IsCongested(w.client) }
-	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && q.result.revision > c.revision {
+	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && q.result.revision > c.revision && !q.isResultOutdated(h) {
 		c.sending, c.sentCount = q.result.findUpdate(c.revision, c.list, q.definition.Counters), 0
 		failure = h.checkRights(w.client, c.sending.edit)
 	}

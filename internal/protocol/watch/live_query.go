@@ -174,6 +174,12 @@ func (q *liveQuery) advance(h *Hub) {
 	}
 }
 
+// isResultOutdated reports whether the published cut is old, as after a long interval, and a current one is about to follow.
+func (q *liveQuery) isResultOutdated(h *Hub) bool {
+	now := h.Process.GetClusterTime()
+	return q.result.cut+uint64(maxFrontierLag.Microseconds()) < now && q.heldSince+uint64(holdTimeout.Microseconds()) > now && q.heldSince != 0
+}
+
 func (q *liveQuery) raiseCut(h *Hub, cut uint64) {
 	q.cut, q.cutChosenAt = max(q.cut, cut), h.Process.Now
 	q.heldSince = cmp.Or(q.heldSince, h.Process.GetClusterTime())

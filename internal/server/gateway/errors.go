@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"errors"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
@@ -83,9 +85,25 @@ func convertCommitError(err error, failure *qgraphv1.Failure) error {
 			code = connect.CodeFailedPrecondition
 		}
 	}
-	converted := connect.NewError(code, err)
+	converted := connect.NewError(code, limitMessage(err, proto.Size(failure)))
 	if detail, err := connect.NewErrorDetail(failure); err == nil { // without the detail, the outcome counts as unknown
 		converted.AddDetail(detail)
 	}
 	return converted
+}
+
+// limitMessage shortens err's message until it fits in gRPC's trailers beside a detail of detailBytes. The message
+// travels twice: percent-encoded, and with the detail in base64.
+func limitMessage(err error, detailBytes int) error {
+	const maxTrailerBytes = 7 << 10 // of the 8 KiB that clients accept by default
+	message, escapedBytes := err.Error(), 0
+	for index, character := range message {
+		if escapedBytes++; character < ' ' || character > '~' || character == '%' {
+			escapedBytes += 3*utf8.RuneLen(character) - 1
+		}
+		if escapedBytes+(index+detailBytes)*4/3 > maxTrailerBytes {
+			return errors.New(message[:index] + "...")
+		}
+	}
+	return err
 }

@@ -13,6 +13,7 @@ func TestLiveQueryWithALongIntervalStaysCurrent(t *testing.T) {
 	const expectedFrameCount = 3
 	newLiveIndexScenario(func(s *simulation, _ *indexAdministration) {
 		frameCount, reader, writer := 0, s.addClient(0), s.addClient(0)
+		writtenAt := map[string]time.Duration{}
 		reader.startTask(func(t *task) {
 			query := txn.Query{Index: "slot", Start: 0, Reverse: true, Limit: 5}
 			watcher, err := reader.engine.Watch(t, txn.WatchOptions{Query: &query, Interval: 6 * time.Second})
@@ -23,8 +24,10 @@ func TestLiveQueryWithALongIntervalStaysCurrent(t *testing.T) {
 			defer watcher.Close()
 			for frameCount < expectedFrameCount && !t.isStopped {
 				t.deadline = s.now + 100*time.Millisecond
-				if _, err := watcher.Next(t); err == nil {
-					frameCount++
+				if frame, err := watcher.Next(t); err == nil {
+					if frameCount++; frameCount > 1 && s.now-writtenAt[frame.Members[0]] > 2*time.Second {
+						s.failf("the newest member of frame %d was written at %v", frameCount, writtenAt[frame.Members[0]])
+					}
 				} else if frameCount > 0 && !watcher.IsCurrent() {
 					s.failf("the watcher is not current after frame %d: %w", frameCount, err)
 					return
@@ -34,6 +37,7 @@ func TestLiveQueryWithALongIntervalStaysCurrent(t *testing.T) {
 		writer.startTask(func(t *task) {
 			for number := 0; frameCount < expectedFrameCount && !t.isStopped; number++ {
 				put := func(tx *txn.Tx) error {
+					writtenAt[fmt.Sprint("slot/", number)] = s.now
 					return tx.Put(fmt.Sprint("slot/", number), fmt.Appendf(nil, `{"slot":%d}`, number))
 				}
 				if err := writer.engine.Run(t, txn.Options{}, put); err != nil && !t.isStopped {
