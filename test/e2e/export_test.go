@@ -36,22 +36,28 @@ func TestExportOfIntactShards(t *testing.T) {
 	expectSuccess(t, "export", address) // waits until each shard has applied its commits
 
 	// Shard 0 is among the lost ones, because a consistent snapshot needs it.
-	servers, err := local.GetCaller().FetchShardServers(newStepContext(t), 0, local.GetAddresses()...)
+	layout, err := local.GetCaller().FetchLayout(newStepContext(t), local.GetAddresses()...)
 	requireNoError(t, err)
-	for index, server := range local.GetServers() {
-		if slices.Contains(servers.Replicas[:2], server.ID) {
-			requireNoError(t, local.Kill(index))
-		}
+	killed := layout.Shards[0].Servers[:2]
+	for _, id := range killed {
+		requireNoError(t, local.Kill(int(id)-1))
 	}
 	var lostShards []uint32
+	for shard, replicas := range layout.Shards {
+		if slices.Contains(replicas.Servers, killed[0]) && slices.Contains(replicas.Servers, killed[1]) {
+			lostShards = append(lostShards, uint32(shard))
+		}
+	}
+	// A survivor that has won an election between the kills leads its shard for a moment.
 	waitForReport(t, local, func(report *status.Report) bool {
-		lostShards = nil
+		var reported []uint32
 		for _, problem := range report.Shards.Problems {
 			if problem.State == status.ShardUnavailable && len(problem.WaitingFor) == 2 {
-				lostShards = append(lostShards, problem.Shards...)
+				reported = append(reported, problem.Shards...)
 			}
 		}
-		return slices.Contains(lostShards, 0) && len(lostShards) == report.Shards.Unavailable
+		slices.Sort(reported)
+		return slices.Equal(reported, lostShards) && len(lostShards) == report.Shards.Unavailable
 	})
 	for _, shard := range lostShards {
 		linesByShard[shard] = nil

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"slices"
 	"strings"
@@ -193,13 +194,27 @@ func (c securedCluster) testIdempotencyKeys(t *testing.T, alice, bob caller) {
 	requireNoError(t, client.Update(t.Context(), func(*qgraph.Tx) error { return errors.New("the function ran again") }, qgraph.WithIdempotencyKey("k")))
 }
 
+// waitForPage waits until path has the status 200 and contains part. On a busy machine, an election can make
+// a cluster unready at any time. Any status other than 200 and 503 fails the test at once.
+func (c caller) waitForPage(t *testing.T, path, part string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		statusCode, text := c.send(t, path, "")
+		if statusCode == http.StatusOK && strings.Contains(text, part) {
+			return
+		} else if statusCode != http.StatusOK && statusCode != http.StatusServiceUnavailable || time.Now().After(deadline) {
+			t.Fatalf("%s: got %d %.500s, expected 200 with %q", path, statusCode, text, part)
+		}
+	}
+}
+
 func (c securedCluster) testMonitor(t *testing.T) {
 	monitor := c.issueToken(t, "prometheus", auth.Rights{Monitor: true})
-	monitor.expect(t, "/metrics", "", 200, "qgraph_ready 1")
-	monitor.expect(t, "/v1/status", "", 200, `"ready": true`)
+	monitor.waitForPage(t, "/metrics", "\nqgraph_ready 1\n")
+	monitor.waitForPage(t, "/v1/status", `"ready":true`)
 	monitor.expect(t, "/v1/get", `{"keys": ["own/1"]}`, 403, "")
 	monitor.expect(t, "/debug/pprof/", "", 403, "")
-	c.anonymous.expect(t, "/healthz", "", 200, "ready")
+	c.anonymous.waitForPage(t, "/healthz", "ready")
 	c.anonymous.expect(t, "/", "", 200, "<title>")
 }
 
