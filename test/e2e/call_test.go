@@ -52,6 +52,7 @@ func TestCalls(t *testing.T) {
 		"errors":          testCallErrors,
 		"idempotency":     testCallIdempotency,
 		"rights":          testCallRights,
+		"refusals":        testCallRefusalsOmitUnreadableObjects,
 		"moving hot key":  testCallsOnAMovingHotKey,
 		"versions":        testConcurrentCallsSeeValidVersions,
 		"many reads":      testCallWithManyReads,
@@ -156,6 +157,26 @@ func testCallRights(t *testing.T, c *securedCluster, writer *qgraph.Client) {
 	requireNoError(t, c.issuer.IssueClient("kiosk", auth.Rights{Call: []string{"get-caller"}}, time.Hour))
 	expectOutput(t, "kiosk\n", "call", "get-caller", "key", "--address", c.servers[0].address,
 		"--tls-ca", c.issuer.GetTrustPath(), "--tls-cert", c.issuer.GetClientPath("kiosk"))
+}
+
+func testCallRefusalsOmitUnreadableObjects(t *testing.T, c *securedCluster, writer *qgraph.Client) {
+	admin := c.connectAs(t, "admin", auth.Rights{Admin: true})
+	requireNoError(t, admin.CreateIndex(newStepContext(t), qgraph.Index{Name: "email", Prefix: "user/", Fields: []string{"email"}, Unique: true}))
+	putObject(t, writer, "user/carol", `{"email":"ann"}`)
+	for _, readPrefixes := range [][]string{nil, {"user/"}} {
+		caller := c.connectAs(t, "caller", auth.Rights{Call: []string{"*"}, Read: readPrefixes})
+		mayRead := len(readPrefixes) > 0
+		_, err := caller.Call(newStepContext(t), "put-email", "user/bob", []byte("user/bob"))
+		if violation, found := errors.AsType[*qgraph.UniqueViolationError](err); !found ||
+			(violation.ExistingKey != "") != mayRead || strings.Contains(err.Error(), "carol") != mayRead {
+			t.Errorf("with the read prefixes %q, a duplicate value gave %#v", readPrefixes, err)
+		}
+		_, err = caller.Call(newStepContext(t), "take", "user/carol", []byte("user/carol"))
+		if bound, found := errors.AsType[*qgraph.BoundError](err); !found ||
+			(bound.Key != "") != mayRead || strings.Contains(err.Error(), "which is 0") != mayRead {
+			t.Errorf("with the read prefixes %q, a failed bound gave %#v", readPrefixes, err)
+		}
+	}
 }
 
 // expectConsecutiveResults checks that each committed increment of key has returned its own number.

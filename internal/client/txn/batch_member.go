@@ -54,7 +54,7 @@ func (t *Tx) finishMember(result error, keepsWrites bool) error {
 	}
 	var carried *Member
 	if runError == nil {
-		carried = &Member{Tag: t.options.Tag, HasWrites: len(t.undoLog) > 0, Err: result, caller: t.options.Caller}
+		carried = &Member{Tag: t.options.Tag, HasWrites: len(t.undoLog) > 0, Err: result, caller: t.options.Principal}
 		if carried.HasWrites && m.batch.listsChanges {
 			carried.changes = t.listMemberChanges()
 		}

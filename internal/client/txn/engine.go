@@ -21,6 +21,8 @@ type Options struct {
 	MinQueueLength int
 	// Caller is the result of GetCaller. It grants no right.
 	Caller string
+	// Principal is the author of the writes in the change feed. Only a server's call worker may set it.
+	Principal string
 	// AllowSystemKeys permits keys that start with keyspace.SystemPrefix.
 	AllowSystemKeys bool
 	// IdempotencyKey is used if HasIdempotencyKey is set.

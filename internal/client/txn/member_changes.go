@@ -11,7 +11,7 @@ import (
 
 // listMemberChanges returns the difference between the run and the start of the running member.
 func (t *Tx) listMemberChanges() *wire.BatchMember {
-	listed := &wire.BatchMember{Principal: t.options.Caller}
+	listed := &wire.BatchMember{Principal: t.options.Principal}
 	records := slices.Clone(t.undoLog)
 	slices.SortStableFunc(records, func(a, b undoRecord) int { return a.index - b.index })
 	for len(records) > 0 {

@@ -33,7 +33,7 @@ type Ref struct{ Label, Key string }
 type Clock []vclock.Entry
 
 // Version returns a number that grows with each committed write of the key. It is 0 for an absent
-// object, and for one that the reading transaction has written.
+// object, for one that the reading transaction has written, and if the reply to its batch was lost (M1).
 func (o Object) Version() uint64 {
 	if o.provisional != nil {
 		return o.provisional.use()

@@ -23,6 +23,9 @@ func (h *Frontend) callFunction(op operation, request *wire.CallRequest) {
 		if hidesLocation {
 			response.Redirects = nil
 		}
+		if response.Failure != nil && op.session.canRead != nil {
+			response.Failure = hideUnreadableObject(response.Failure, op.session.canRead)
+		}
 		h.finish(op, response)
 	}
 	switch leader, failure := h.routeFunctionCall(request); {
@@ -36,6 +39,15 @@ func (h *Frontend) callFunction(op operation, request *wire.CallRequest) {
 		h.forwards[id].deadline += request.GetTimeout()
 		batch.ForwardedCalls = append(batch.ForwardedCalls, &wire.ForwardedCall{Id: id, Call: request})
 	}
+}
+
+// hideUnreadableObject redacts the refusal of a call's commit. A call right lets a function use objects that its caller
+// may not read, and the function cannot catch that refusal.
+func hideUnreadableObject(failure *wire.Failure, canRead func(key string) bool) *wire.Failure {
+	if failure.Code == wire.Code_CODE_BOUND && !canRead(failure.Key) {
+		return wire.NewFailure(wire.Code_CODE_BOUND, "an add to a counter that the caller may not read leaves its bounds")
+	}
+	return failure.HideExistingKey(canRead)
 }
 
 func (h *Frontend) routeFunctionCall(request *wire.CallRequest) (leader uint32, failure *wire.Failure) {

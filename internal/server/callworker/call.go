@@ -62,7 +62,7 @@ func (c *call) buildOptions(sequence txn.Sequence) txn.Options {
 	request := c.request
 	options := txn.Options{
 		Tag: c, Stats: &c.stats, Caller: request.Caller.GetName(), Sequence: sequence, Priority: request.Priority,
-		Slot: &c.slot,
+		Slot: &c.slot, Principal: request.Caller.GetName(),
 	}
 	if request.Caller.GetIsRestricted() {
 		options.Rights = auth.ConvertCaller(request.Caller)
