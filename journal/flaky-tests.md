@@ -129,3 +129,16 @@ Ten such commits at once on overloaded cores all timed out after 45 s before, an
 
 `TestInterruptedCommandsLeaveNothingBehind` failed in every run under `nohup`, because `qgraph dev` inherited the ignored `SIGHUP` and rightly kept it.
 The test now handles the signal itself, so that its child starts with the default action.
+
+## Random values that a table compressed
+
+`TestDeletedValuesLeaveEveryFile` searches the files for three random values. If two neighbours in the index began with the same character, in about 6% of runs, the table held
+neither whole, and the set-up timed out. Forcing that character failed at once. The values are now fixed.
+
+It also failed once because an index entry was the bound of a table, which the `MANIFEST` keeps until the second restart, as security.md says. The test now
+requires that of manifests, and erasure without a restart of all other files.
+
+## Elections without a fault
+
+A busy machine can cause an election at any time, and `TestSecuredCluster/monitor` required a ready cluster at one instant. It now waits for that, and still fails at once on a refusal.
+`TestExportOfIntactShards` took the lost shards from a status in which a survivor, probably elected between the two kills, still led two of them. It now takes them from the layout, and requires the status to agree.

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,7 +29,9 @@ func findFilesWith(directory, text string) (paths []string) {
 
 func TestDeletedValuesLeaveEveryFile(t *testing.T) {
 	local := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 8, ServerArguments: []string{"--erasure-interval=1s"}})
-	client, deleted, overwritten, kept := connectTo(t, local, 0), rand.Text(), rand.Text(), rand.Text()
+	// The values share no prefix and no run of four characters, which a table would compress.
+	const deleted, overwritten, kept = "DNBJ3HMXVD5B7AZJGTJ5UC3MX5", "ZLG22SJISZAPOZCBNAYUGJM4U3", "Q7WKE4RFT6YHP2VNC5XLO3IABM"
+	client := connectTo(t, local, 0)
 	requireNoError(t, client.CreateIndex(newStepContext(t), qgraph.Index{Name: "name", Fields: []string{"name"}}))
 	for key, name := range map[string]string{"deleted": deleted, "overwritten": overwritten, "kept": kept} {
 		putObject(t, client, key, fmt.Sprintf(`{"name":%q}`, name))
@@ -48,15 +49,24 @@ func TestDeletedValuesLeaveEveryFile(t *testing.T) {
 	requireNoError(t, local.Kill(2)) // it erases once it has caught up
 	requireNoError(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) error { return errors.Join(tx.Delete("deleted"), tx.Put("overwritten", nil)) }))
 	requireNoError(t, local.Restart(2))
-	waitUntil(t, func() error {
-		if paths := slices.Concat(findFilesWith(local.GetDirectory(), deleted), findFilesWith(local.GetDirectory(), overwritten)); len(paths) > 0 {
-			return fmt.Errorf("old values are still in %v", paths)
-		}
-		return nil
-	})
-	applyToServers(t, local.Kill, 0, 1, 2)
-	applyToServers(t, local.Restart, 0, 1, 2)
-	requireNoError(t, local.WaitUntilReady(newStepContext(t)))
+	waitForErasure := func(isExempt func(path string) bool) {
+		t.Helper()
+		waitUntil(t, func() error {
+			paths := slices.Concat(findFilesWith(local.GetDirectory(), deleted), findFilesWith(local.GetDirectory(), overwritten))
+			if paths = slices.DeleteFunc(paths, isExempt); len(paths) > 0 {
+				return fmt.Errorf("old values are still in %v", paths)
+			}
+			return nil
+		})
+	}
+	// An index entry may have been the first or last key of a table, which a manifest keeps until the second restart.
+	waitForErasure(func(path string) bool { return strings.Contains(filepath.Base(path), "MANIFEST-") })
+	for range 2 {
+		applyToServers(t, local.Kill, 0, 1, 2)
+		applyToServers(t, local.Restart, 0, 1, 2)
+		requireNoError(t, local.WaitUntilReady(newStepContext(t)))
+	}
+	waitForErasure(func(string) bool { return false })
 	expectText(t, expectSuccess(t, "get", "kept", formatAddressFlag(local)), kept)
 	expectText(t, expectSuccess(t, "verify", formatAddressFlag(local)), "checked 1 indexes, with 2 entries: 0 differ")
 }
