@@ -66,6 +66,9 @@ func (c *Connection) recordPartialBatch() {
 // HandleBatch takes an encoded wire.ResponseBatch, and does not retain payload. After an error, the caller must close
 // the stream.
 func (c *Connection) HandleBatch(payload []byte) (err error) {
+	if c.sessionServer.Cache == nil { // the dial was cancelled before HandleWelcome, and the stream is closing
+		return nil
+	}
 	p, batch := c.pool, &c.received
 	if c.responses, err = splitBatch(payload, c.responses[:0], batch); err != nil {
 		return err
