@@ -54,8 +54,13 @@ func (b *backfill) getOldestTime() committime.Time {
 	return committime.FromMicroseconds(now - min(now, maxAge))
 }
 
+// copySpanCount is the number of segments per retention age among which copies are divided. A segment expires with its
+// newest change, and copies of all ages arrive together.
+const copySpanCount = 100
+
 func (b *backfill) advance() {
 	oldestTime := b.getOldestTime()
+	b.Log.CopySpan = committime.FromMicroseconds(uint64(b.Process.Layout.ChangeRetention.GetMaxAge().Microseconds())) / copySpanCount
 	b.Log.EnforceRetention(oldestTime, b.Process.Layout.ChangeRetention.GetMaxBytes())
 	gaps := b.Log.ListGaps()
 	if len(gaps)+b.copyCount == 0 {

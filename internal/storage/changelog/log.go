@@ -58,6 +58,8 @@ type Log struct {
 	expiredTime    committime.Time
 	expiredKeys    []storage.KeyRange // still to be deleted
 	retentionBytes uint64
+	// CopySpan, unless 0, divides time into the intervals whose copies may share a segment, and so expire together.
+	CopySpan committime.Time
 
 	isWriting, isRepairing, isWritingCopies bool
 	requestedFlushCount, flushCount         uint64
@@ -182,13 +184,28 @@ func (l *Log) runWrite(work func() error, done func()) {
 func (l *Log) writeSegment(from source) {
 	l.lastNumber++
 	builder, flushCount := segmentBuilder{number: l.lastNumber, expiredTime: l.expiredTime}, l.requestedFlushCount
+	isDeferred := func(block) bool { return false }
+	if from == copied && l.CopySpan > 0 {
+		span := l.findLargestCopySpan()
+		isDeferred = func(b block) bool { return b.end.highestTime/l.CopySpan != span }
+	}
+	deferredBytes := 0
 	for number := range l.shards {
-		if s := &l.shards[number]; len(s.buffered[from]) > 0 {
-			s.writing, s.buffered[from] = s.buffered[from], nil
+		s := &l.shards[number]
+		blocks := s.buffered[from]
+		s.buffered[from] = nil
+		for _, b := range blocks {
+			if isDeferred(b) {
+				s.buffered[from], deferredBytes = append(s.buffered[from], b), deferredBytes+len(b.changes)
+			} else {
+				s.writing = append(s.writing, b)
+			}
+		}
+		if len(s.writing) > 0 {
 			builder.shards = append(builder.shards, shardBlocks{s.number, slices.Clone(s.writing)})
 		}
 	}
-	l.bufferedBytes[from].Store(0)
+	l.bufferedBytes[from].Store(int64(deferredBytes))
 	l.isWritingCopies = from == copied
 	var written *segment
 	l.runWrite(func() (err error) {
@@ -203,6 +220,20 @@ func (l *Log) writeSegment(from source) {
 		l.flushCount, l.isWritingCopies = flushCount, false
 		l.HandleFlush()
 	})
+}
+
+// findLargestCopySpan returns the number of the CopySpan with the most buffered copies.
+func (l *Log) findLargestCopySpan() (largest committime.Time) {
+	byteCounts := map[committime.Time]int{}
+	for number := range l.shards {
+		for _, b := range l.shards[number].buffered[copied] {
+			span := b.end.highestTime / l.CopySpan
+			if byteCounts[span] += len(b.changes); byteCounts[span] > byteCounts[largest] {
+				largest = span
+			}
+		}
+	}
+	return largest
 }
 
 // repair deletes the segments that have unreadable keys, which leaves gaps.
