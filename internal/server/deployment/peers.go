@@ -29,6 +29,14 @@ func (r *Registry) listPeers() []*wire.ServerInfo {
 	return peers
 }
 
+// selectReplicaHolders returns those of peers that the layout gives a replica.
+func (r *Registry) selectReplicaHolders(peers []*wire.ServerInfo) []*wire.ServerInfo {
+	shards := r.config.GetLayout().GetShards()
+	return slices.DeleteFunc(slices.Clone(peers), func(peer *wire.ServerInfo) bool {
+		return !slices.ContainsFunc(shards, func(set *wire.ReplicaSet) bool { return slices.Contains(set.Servers, peer.Id) })
+	})
+}
+
 // computeWriteQuorum returns how many of peers make a majority with this server.
 func computeWriteQuorum(peers []*wire.ServerInfo) int { return (len(peers) + 1) / 2 }
 

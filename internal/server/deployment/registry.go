@@ -222,10 +222,11 @@ func (r *Registry) executeRequest(ctx context.Context, request *wire.FunctionReq
 	return nil, errors.New("the function request names no operation that this server knows")
 }
 
-// listFunctions returns a catalog with every confirmed change.
+// listFunctions returns a catalog with every confirmed change. It asks all servers, but does without those that have
+// no replica: they have been replaced, and backups must not depend on them.
 func (r *Registry) listFunctions(ctx context.Context) (*wire.FunctionResponse, error) {
 	peers := r.listPeers()
-	quorum := computeReadQuorum(peers)
-	err := cmp.Or(r.waitForFetch(ctx), r.exchangeWithPeers(ctx, peers, quorum).requireCount(quorum, "list their functions"))
+	requiredCount := computeReadQuorum(r.selectReplicaHolders(peers))
+	err := cmp.Or(r.waitForFetch(ctx), r.exchangeWithPeers(ctx, peers, computeReadQuorum(peers)).requireCount(requiredCount, "list their functions"))
 	return &wire.FunctionResponse{Catalog: r.catalog.state.Load()}, err
 }

@@ -258,3 +258,20 @@ func TestCallsDoNotWaitWhileAServerIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestFunctionsAreListedWithoutReplacedServers(t *testing.T) {
+	for holderCount, isListed := range map[int]bool{3: true, serverCount: false} {
+		runWithCluster(t, func(t *testing.T, c *testCluster) {
+			c.deployCode(0, "v1 f")
+			synctest.Wait()
+			c.layout.Shards = []*wire.ReplicaSet{{Servers: []uint32{1, 2, 3, 4, 5}[:holderCount]}}
+			for _, index := range []int{2, 3, 4} {
+				c.isolated.Store(index, true)
+			}
+			response, failure := c.getServer(0).HandleRequest(t.Context(), &wire.FunctionRequest{Operation: &wire.FunctionRequest_List{List: true}})
+			if (failure == nil) != isListed || isListed && len(response.Catalog.Entries) != 1 {
+				t.Errorf("two of %d holders gave %v and %v, expected the function: %t", holderCount, response, failure, isListed)
+			}
+		})
+	}
+}

@@ -1,0 +1,8 @@
+# A backup needed servers that had been replaced
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** Of seven servers, two had been replaced and two more were down. Every shard served, but `backup` failed, although no function was deployed.
+- **Cause.** Listing the functions needed half of all members.
+- **Fix.** It still waits for as many, but succeeds with half of those that hold replicas.
+- **Limit.** `function deploy` and `certs revoke` still count replaced servers until they are forgotten.
+- **Test.** `TestFunctionsAreListedWithoutReplacedServers`.
