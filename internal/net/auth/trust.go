@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 )
@@ -105,7 +106,8 @@ func (t *trust) refuseRevokedServer(connection tls.ConnectionState) error {
 }
 
 // LoadClientTLS returns a TLS configuration that trusts the authorities in caPath, and presents
-// the certificate and key in certificatePath unless that is empty. It refuses the servers that caPath revokes.
+// the certificate and key in certificatePath unless that is empty. Once that has expired, each connection reads the
+// file again. It refuses the servers that caPath revokes.
 func LoadClientTLS(caPath, certificatePath string) (*tls.Config, error) {
 	loaded, err := loadTrust(caPath)
 	if err != nil {
@@ -120,6 +122,15 @@ func LoadClientTLS(caPath, certificatePath string) (*tls.Config, error) {
 			return nil, err
 		}
 		config.Certificates = []tls.Certificate{*certificate}
+		config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (current *tls.Certificate, err error) {
+			if current = certificate; time.Now().After(certificate.Leaf.NotAfter) {
+				current, err = loadCertificate(certificatePath)
+			}
+			if err == nil && request.SupportsCertificate(current) != nil {
+				current = new(tls.Certificate) // as package tls does for Certificates
+			}
+			return current, err
+		}
 	}
 	return config, nil
 }

@@ -135,3 +135,16 @@ func TestServerCertificateMayComeFromAnIntermediate(t *testing.T) {
 		t.Errorf("got the principal %v and the error %v, expected a server", principal, err)
 	}
 }
+
+func TestClientReadsItsRenewedCertificateOnceTheFirstHasExpired(t *testing.T) {
+	issuer, _ := createAuthority(t)
+	requireNoError(t, issuer.IssueClient("backup", Rights{Admin: true}, time.Nanosecond))
+	config, err := LoadClientTLS(issuer.GetTrustPath(), issuer.GetClientPath("backup"))
+	requireNoError(t, err)
+	requireNoError(t, issuer.IssueClient("backup", Rights{Admin: true}, time.Hour))
+	request := &tls.CertificateRequestInfo{Version: tls.VersionTLS13, SignatureSchemes: []tls.SignatureScheme{tls.ECDSAWithP256AndSHA256, tls.Ed25519}}
+	certificate, err := config.GetClientCertificate(request)
+	if requireNoError(t, err); certificate.Leaf.NotAfter.Before(time.Now()) {
+		t.Errorf("the client presents a certificate that expired at %v", certificate.Leaf.NotAfter)
+	}
+}
