@@ -156,22 +156,30 @@ func TestRunbookRepairsDamagedObjects(t *testing.T) {
 			return nil
 		})
 	}
-	putObject(t, client, "shipment/1", "first")
+	const key = "shipment/a\\b"
+	putObject(t, client, key, "first")
 	startBackground(t, exec.Command(clustertest.BuildBinary(t), "backup", "--continuous", location, address))
 	waitForArchive("first")
-	putObject(t, client, "shipment/1", "legitimate")
+	timeBeforeFeed := "2020-01-01T00:00:00Z"
+	putObject(t, client, key, "legitimate")
 	expected := getSortedExport(t, address)
 	damageTime := time.Now().UTC().Format("2006-01-02T15:04:05.000000Z")
-	putObject(t, client, "shipment/1", "damaged")
+	putObject(t, client, key, "damaged")
 	waitForArchive("damaged")
 
 	runbook, err := os.ReadFile("../../docs/runbook.md")
 	requireNoError(t, err)
 	commands := regexp.MustCompile("(?s)### Repair damaged objects.*?```sh\n(.*?)```").FindStringSubmatch(string(runbook))[1]
-	commands = strings.NewReplacer("2027-03-01T14:03:20Z", damageTime, "s3://backups/fleet", location, `"pricing"`, `"-"`).Replace(commands)
-	shell := exec.CommandContext(newStepContext(t), "sh", "-ec", `qgraph() { "$0" "$@"; }`+"\n"+commands, clustertest.BuildBinary(t))
-	shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "QGRAPH_ADDRESS="+local.GetAddresses()[0])
-	if output, err := shell.CombinedOutput(); err != nil {
+	runRepair := func(time string) ([]byte, error) {
+		commands := strings.NewReplacer("2027-03-01T14:03:20Z", time, "s3://backups/fleet", location, `"pricing"`, `"-"`).Replace(commands)
+		shell := exec.CommandContext(newStepContext(t), "sh", "-ec", `qgraph() { "$0" "$@"; }`+"\n"+commands, clustertest.BuildBinary(t))
+		shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "QGRAPH_ADDRESS="+local.GetAddresses()[0])
+		return shell.CombinedOutput()
+	}
+	if output, err := runRepair(timeBeforeFeed); err == nil || !strings.Contains(string(output), "does not reach back") {
+		t.Fatalf("for a time before the feed's first change, the runbook's commands returned %v:\n%s", err, output)
+	}
+	if output, err := runRepair(damageTime); err != nil {
 		t.Fatalf("the runbook's commands returned %v:\n%s", err, output)
 	}
 	expectSameText(t, getSortedExport(t, "--prefix=shipment/", address), expected)
