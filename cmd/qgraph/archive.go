@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/archive"
+	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
@@ -138,4 +139,16 @@ func (s *asOfFlags) openBackup(command *cobra.Command, location string) (*os.Fil
 		return nil, err
 	}
 	return replay.WriteTemporaryBackup(command.Context())
+}
+
+// openLatestBackup is openBackup for --as-of latest. An interrupted restore continues with the state that was latest then.
+func (s *asOfFlags) openLatestBackup(command *cobra.Command, target *session.Session, location string) (*os.File, error) {
+	asOf, err := backup.FindInterruptedTime(command.Context(), target.Engine)
+	if err != nil {
+		return nil, err
+	} else if !asOf.IsZero() {
+		s.timeText = changefeed.FormatTime(asOf)
+		command.PrintErrf("the cluster has an unfinished restore of the state as of %s, which this run continues\n", s.timeText)
+	}
+	return s.openBackup(command, location)
 }

@@ -100,12 +100,21 @@ func newRestoreCommand() *cobra.Command {
 	checksOnly := command.Flags().Bool("check", false, "only check that FILE is intact, which needs no cluster")
 	source := addAsOfFlags(command)
 	var file *os.File
-	setDataAction(command, func(ctx context.Context, connected *session.Session, _ []string, progress *progressPrinter) (string, error) {
+	setDataAction(command, func(ctx context.Context, connected *session.Session, arguments []string, progress *progressPrinter) (_ string, err error) {
+		if file == nil {
+			if file, err = source.openLatestBackup(command, connected, arguments[0]); err != nil {
+				return "", err
+			}
+			defer file.Close()
+		}
 		summary, err := backup.Restore(ctx, connected, file, progress)
 		return "restored " + describeBackup(summary), err
 	})
 	restore := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if source.timeText == "latest" && !*checksOnly { // its meaning depends on the cluster
+			return restore(command, arguments)
+		}
 		if file, err = source.openBackup(command, arguments[0]); err != nil {
 			return err
 		}

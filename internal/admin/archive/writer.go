@@ -204,6 +204,8 @@ func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
 			written, err := w.writeFullBackup(ctx)
 			if err == nil {
 				last = written
+			} else {
+				w.enforceRetention(ctx) // the archive's disk may be full
 			}
 			return err
 		}

@@ -167,11 +167,14 @@ func TestRestoreRefusesDamageAndContinuesAfterAnInterruption(t *testing.T) {
 		t.Fatalf("after a refused restore: got %v and %q, expected an empty cluster", err, lines)
 	}
 
-	interrupted := newRestorer(target, &wire.BackupSummary{Snapshot: 1, ObjectCount: objectCount}, SilentProgress{})
+	interrupted := newRestorer(target, &wire.BackupSummary{Snapshot: 1, ObjectCount: objectCount, AsOfUs: 7}, SilentProgress{})
 	interrupted.checkpointBytes = 100
 	expectError(t, interrupted.run(ctx, io.MultiReader(bytes.NewReader(file[:blockEnds[25]]), iotest.ErrReader(os.ErrClosed))), "again to continue")
 	if state, err := interrupted.begin(ctx); err != nil || state.RestoredCount == 0 {
 		t.Fatalf("got %v and %v, expected a checkpoint", state, err)
+	}
+	if asOf, err := FindInterruptedTime(ctx, target.Engine); err != nil || asOf.UnixMicro() != 7 {
+		t.Fatalf("the interrupted restore has the time %v (%v), expected that of its backup", asOf, err)
 	}
 	_, err = Backup(ctx, target, Destination{Stream: io.Discard}, SilentProgress{})
 	expectError(t, err, "unfinished restore")

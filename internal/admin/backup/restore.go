@@ -73,7 +73,7 @@ type restorer struct {
 func newRestorer(connected *session.Session, summary *wire.BackupSummary, progress Progress) *restorer {
 	return &restorer{
 		session: connected, summary: summary, progress: progress, checkpointBytes: checkpointBytes,
-		states: restoreStateStore{engine: connected.Engine, snapshot: summary.Snapshot, owner: connected.DrawRandom()},
+		states: restoreStateStore{engine: connected.Engine, snapshot: summary.Snapshot, asOfUs: summary.AsOfUs, owner: connected.DrawRandom()},
 	}
 }
 

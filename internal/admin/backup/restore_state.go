@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -25,11 +26,12 @@ var (
 // restoreState is the progress of a restore.
 type restoreState struct {
 	Snapshot      uint64 `json:"snapshot"`
-	ID            uint64 `json:"id"`             // as in wire.Restore; the same in all runs
-	Owner         uint64 `json:"owner"`          // the latest run, and the only one that may write
-	IsUnchecked   bool   `json:"is_unchecked"`   // the cluster may have objects of applications
-	RestoredCount uint64 `json:"restored_count"` // the objects at the start of the file that are committed
-	IsComplete    bool   `json:"is_complete"`    // all objects are committed
+	AsOfUs        int64  `json:"as_of_us,omitempty"` // as in wire.BackupSummary
+	ID            uint64 `json:"id"`                 // as in wire.Restore; the same in all runs
+	Owner         uint64 `json:"owner"`              // the latest run, and the only one that may write
+	IsUnchecked   bool   `json:"is_unchecked"`       // the cluster may have objects of applications
+	RestoredCount uint64 `json:"restored_count"`     // the objects at the start of the file that are committed
+	IsComplete    bool   `json:"is_complete"`        // all objects are committed
 }
 
 // IsPartlyRestored reports whether a cluster whose RestoreStateKey has content may lack some objects of its backup.
@@ -39,10 +41,27 @@ func IsPartlyRestored(content []byte) bool {
 	return err != nil || json.Unmarshal(object.Value, &state) != nil || !state.IsUnchecked && !state.IsComplete
 }
 
+// FindInterruptedTime returns the time of the archive's state whose restore is unfinished, or else the zero time.
+func FindInterruptedTime(ctx context.Context, engine *txn.Engine) (asOf time.Time, _ error) {
+	var state restoreState
+	err := restoreStateStore{engine: engine}.runTransaction(ctx, func(tx *txn.Tx) error {
+		objects, err := tx.GetMany(restoreKey)
+		if state = (restoreState{}); err != nil || !objects[0].Exists {
+			return err
+		}
+		return json.Unmarshal(objects[0].Value, &state)
+	})
+	if state.AsOfUs != 0 {
+		asOf = time.UnixMicro(state.AsOfUs)
+	}
+	return asOf, err
+}
+
 // restoreStateStore is one run's access to the restoreState.
 type restoreStateStore struct {
 	engine   *txn.Engine
 	snapshot uint64 // of the backup
+	asOfUs   int64  // of the backup
 	owner    uint64 // a random ID of this run
 }
 
@@ -107,7 +126,7 @@ func (s restoreStateStore) claimState(ctx context.Context) (claimed restoreState
 		if err != nil {
 			return err
 		}
-		claimed = restoreState{Snapshot: s.snapshot, ID: s.owner, IsUnchecked: true}
+		claimed = restoreState{Snapshot: s.snapshot, AsOfUs: s.asOfUs, ID: s.owner, IsUnchecked: true}
 		if stored != nil {
 			claimed = *stored
 		}

@@ -8,22 +8,30 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/atomicfile"
 )
 
-// directoryStore is the path of a directory. Its files are readable only by their owner.
-type directoryStore string
-
-func (d directoryStore) getPath(name string) string {
-	return filepath.Join(string(d), filepath.FromSlash(name))
+// directoryStore is a directory. Its files are readable only by their owner.
+type directoryStore struct {
+	path string
+	// createdPaths has the subdirectories that have existed. If one vanishes with its mount, files must not go to the mount point.
+	createdPaths sync.Map
 }
 
-func (d directoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) error {
+func (d *directoryStore) getPath(name string) string {
+	return filepath.Join(d.path, filepath.FromSlash(name))
+}
+
+func (d *directoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) error {
 	path := d.getPath(name)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
+	if _, isCreated := d.createdPaths.Load(filepath.Dir(path)); !isCreated {
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+		d.createdPaths.Store(filepath.Dir(path), true)
 	}
 	return atomicfile.Write(path, 0o600, func(output io.Writer) error {
 		_, err := io.Copy(output, content)
@@ -31,12 +39,12 @@ func (d directoryStore) Put(_ context.Context, name string, content io.Reader, _
 	})
 }
 
-func (d directoryStore) Open(_ context.Context, name string) (io.ReadCloser, error) {
+func (d *directoryStore) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(d.getPath(name))
 }
 
 // List omits the temporary files of Put, whose names start with a dot.
-func (d directoryStore) List(_ context.Context, directory, startAfter string) (names []string, _ error) {
+func (d *directoryStore) List(_ context.Context, directory, startAfter string) (names []string, _ error) {
 	entries, err := os.ReadDir(d.getPath(directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -49,11 +57,11 @@ func (d directoryStore) List(_ context.Context, directory, startAfter string) (n
 	return names, err
 }
 
-func (d directoryStore) Delete(_ context.Context, name string) error {
+func (d *directoryStore) Delete(_ context.Context, name string) error {
 	return os.Remove(d.getPath(name))
 }
 
-func (d directoryStore) DeleteUnfinished(_ context.Context, directory, substring string, before time.Time) error {
+func (d *directoryStore) DeleteUnfinished(_ context.Context, directory, substring string, before time.Time) error {
 	entries, err := os.ReadDir(d.getPath(directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

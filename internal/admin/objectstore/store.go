@@ -32,7 +32,7 @@ func IsURL(location string) bool { return strings.Contains(location, "://") }
 // Open returns the store at location: a directory's path, file:///PATH or s3://BUCKET/PREFIX. It contacts nothing.
 func Open(location string) (Store, error) {
 	if location != "" && !IsURL(location) {
-		return directoryStore(location), nil
+		return &directoryStore{path: location}, nil
 	}
 	parsed, err := url.Parse(location)
 	switch {
@@ -41,7 +41,7 @@ func Open(location string) (Store, error) {
 	case err == nil && parsed.Scheme == "s3":
 		return openS3(parsed)
 	case err == nil && parsed.Scheme == "file" && parsed.Host == "" && parsed.Path != "" && parsed.RawQuery+parsed.Fragment == "":
-		return directoryStore(parsed.Path), nil
+		return &directoryStore{path: parsed.Path}, nil
 	}
 	return nil, fmt.Errorf("the archive is %q, expected a directory, file:///PATH or s3://BUCKET/PREFIX", location)
 }

@@ -279,6 +279,7 @@ func (m *BackupSummary) CloneVT() *BackupSummary {
 	r.ClusterId = m.ClusterId
 	r.StartedAt = m.StartedAt
 	r.ObjectCount = m.ObjectCount
+	r.AsOfUs = m.AsOfUs
 	if rhs := m.AncestorClusterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -691,6 +692,9 @@ func (this *BackupSummary) EqualVT(that *BackupSummary) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AsOfUs != that.AsOfUs {
+		return false
 	}
 	if len(this.Indexes) != len(that.Indexes) {
 		return false
@@ -1435,6 +1439,13 @@ func (m *BackupSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.AsOfUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsOfUs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.AncestorClusterIds) > 0 {
 		for iNdEx := len(m.AncestorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1763,6 +1774,9 @@ func (m *BackupSummary) SizeVT() (n int) {
 	}
 	if len(m.AncestorClusterIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AncestorClusterIds)*8)) + len(m.AncestorClusterIds)*8
+	}
+	if m.AsOfUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsOfUs))
 	}
 	if len(m.Indexes) > 0 {
 		for _, e := range m.Indexes {
@@ -3634,6 +3648,25 @@ func (m *BackupSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorClusterIds", wireType)
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsOfUs", wireType)
+			}
+			m.AsOfUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsOfUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 50:
 			if wireType != 2 {
@@ -5567,6 +5600,25 @@ func (m *BackupSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorClusterIds", wireType)
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsOfUs", wireType)
+			}
+			m.AsOfUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsOfUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 50:
 			if wireType != 2 {

@@ -1,0 +1,51 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
+)
+
+// fullStore refuses every new file.
+type fullStore struct {
+	objectstore.Store
+	handlePut, handleDelete func()
+}
+
+func (s fullStore) Put(context.Context, string, io.Reader, int64) error {
+	s.handlePut()
+	return errors.New("no space left on device")
+}
+
+func (s fullStore) DeleteUnfinished(context.Context, string, string, time.Time) error {
+	s.handleDelete()
+	return nil
+}
+
+func TestRetentionIsEnforcedWhileFullBackupsFail(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	store, err := objectstore.Open(t.TempDir())
+	requireNoError(t, err)
+	w := &Writer{Archive: &Archive{Store: store}, Session: startSmallCluster(t), Report: func(message string) { t.Log(message) }}
+	w.feed.Runtime = w.Session
+	_, _, err = w.findStart(ctx)
+	requireNoError(t, err)
+	var failureCount, cleanUpCount int
+	w.Archive.Store = fullStore{store, func() {
+		if failureCount++; failureCount == 2 {
+			cancel()
+		}
+	}, func() {
+		if failureCount > 0 && ctx.Err() == nil {
+			cleanUpCount++
+		}
+	}}
+	if w.writeFullBackups(ctx, file{}); cleanUpCount == 0 {
+		t.Error("nothing was deleted between two failed full backups")
+	}
+}

@@ -1,0 +1,23 @@
+package objectstore
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestPutFailsOnceItsDirectoryHasVanished(t *testing.T) {
+	mountPoint := t.TempDir()
+	store := &directoryStore{path: mountPoint}
+	putFile := func(name string) error { return store.Put(t.Context(), name, strings.NewReader(""), 0) }
+	if err := putFile("changes/1"); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.RemoveAll(filepath.Join(mountPoint, "changes")); err != nil {
+		t.Fatal(err)
+	}
+	if putFile("changes/2") == nil {
+		t.Error("Put wrote to the empty mount point")
+	}
+}
