@@ -124,6 +124,7 @@ test failed twice in about ten runs on busy cores, the second once. In both, a v
 Two tests of `internal/server` timed out in their set-up, a commit of 4 MiB on one server. The earlier guess, that the crashable in-memory file system copies a file on each
 sync, was a small part: its `WriteAt` extends a file by one byte at a time, and the detector checks each. The tests' file system now extends it in one write.
 Ten such commits at once on overloaded cores all timed out after 45 s before, and took 9 to 14 s after.
+That was not enough beside the package's other tests, so the two tests, whose subject is reads, now write the same objects one by one.
 
 ## A hangup under `nohup`
 

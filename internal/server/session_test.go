@@ -152,7 +152,7 @@ func TestIncompleteFramesShareOneBudget(t *testing.T) {
 func TestSlowReaderIsDisconnected(t *testing.T) {
 	servers, addresses := startCluster(t, 1, server.Config{})
 	data := dataset{valueBytes: 128 << 10}
-	requireSuccess(t, data.write(newTestContext(t), addresses))
+	data.writeSeparately(t, addresses)
 	conn, _, _ := openSession(t, addresses[0])
 	waitUntil(t, func() error {
 		for range 20 {

@@ -25,7 +25,7 @@ func TestServerAnswersWhileAFrameIsArriving(t *testing.T) {
 func TestReadsThatExceedTheOutputQueueAreDeferred(t *testing.T) {
 	const readCount = 100 // of 1 MiB each, which is three times the queue
 	_, addresses := startCluster(t, 1, server.Config{})
-	requireSuccess(t, dataset{valueBytes: 128 << 10}.write(newTestContext(t), addresses))
+	dataset{valueBytes: 128 << 10}.writeSeparately(t, addresses)
 	conn, _, _ := openSession(t, addresses[0])
 	for index := range readCount {
 		request := newReadRequest()
