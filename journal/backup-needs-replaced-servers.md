@@ -3,6 +3,7 @@
 - **Found by** an independent test of the operator's tools.
 - **Symptom.** Of seven servers, two had been replaced and two more were down. Every shard served, but `backup` failed, although no function was deployed.
 - **Cause.** Listing the functions needed half of all members.
-- **Fix.** It still waits for as many, but succeeds with half of those that hold replicas.
+- **Fix.** It still waits for as many, but succeeds with half of those that hold replicas. A change needs most of those too.
+- **Failed attempt.** The first fix changed only the listing. An independent test of it had replaced servers return and confirm a deployment, which a later backup lacked.
 - **Limit.** `function deploy` and `certs revoke` still count replaced servers until they are forgotten.
-- **Test.** `TestFunctionsAreListedWithoutReplacedServers`.
+- **Tests.** `TestFunctionsAreListedWithoutReplacedServers`, `TestServersWithoutReplicasCannotConfirmADeployment`.

@@ -89,7 +89,7 @@ func (r *Registry) remove(ctx context.Context, name string) (*wire.FunctionRespo
 func (r *Registry) findReachablePeers(ctx context.Context) ([]*wire.ServerInfo, error) {
 	peers := r.listPeers()
 	result := r.exchangeWithPeers(ctx, peers, len(peers))
-	return result.confirmed, result.requireCount(computeWriteQuorum(peers), "answer")
+	return result.confirmed, r.requireMajority(result, peers, "answer")
 }
 
 // stageOnPeers returns nil if a majority has stored the module with digest, and none of peers has refused it.
@@ -130,7 +130,7 @@ func (r *Registry) publishEntries(ctx context.Context, entries []*wire.FunctionE
 	}
 	peers := r.listPeers()
 	result := r.exchangeWithPeers(ctx, peers, len(peers))
-	if err := result.requireCount(computeWriteQuorum(peers), "store the change"); err != nil {
+	if err := r.requireMajority(result, peers, "store the change"); err != nil {
 		return nil, fmt.Errorf("%w; it may still take effect", err)
 	}
 	return &wire.FunctionResponse{

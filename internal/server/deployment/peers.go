@@ -29,12 +29,29 @@ func (r *Registry) listPeers() []*wire.ServerInfo {
 	return peers
 }
 
-// selectReplicaHolders returns those of peers that the layout gives a replica.
-func (r *Registry) selectReplicaHolders(peers []*wire.ServerInfo) []*wire.ServerInfo {
-	shards := r.config.GetLayout().GetShards()
-	return slices.DeleteFunc(slices.Clone(peers), func(peer *wire.ServerInfo) bool {
-		return !slices.ContainsFunc(shards, func(set *wire.ReplicaSet) bool { return slices.Contains(set.Servers, peer.Id) })
-	})
+// countReplicaHolders returns how many servers the layout gives a replica, and how many of those are this one or in confirmed.
+func (r *Registry) countReplicaHolders(confirmed []*wire.ServerInfo) (confirmedCount, holderCount int) {
+	layout := r.config.GetLayout()
+	for _, server := range layout.GetServers() {
+		isHolder := slices.ContainsFunc(layout.Shards, func(set *wire.ReplicaSet) bool { return slices.Contains(set.Servers, server.Id) })
+		if !isHolder || layout.IsForgotten(server.Id) {
+			continue
+		}
+		holderCount++
+		if server.Name == r.config.ServerName || slices.ContainsFunc(confirmed, func(peer *wire.ServerInfo) bool { return peer.Id == server.Id }) {
+			confirmedCount++
+		}
+	}
+	return confirmedCount, holderCount
+}
+
+// requireMajority returns an error unless result has a majority of peers, and of the servers that hold replicas.
+func (r *Registry) requireMajority(result pollResult, peers []*wire.ServerInfo, action string) error {
+	err := result.requireCount(computeWriteQuorum(peers), action)
+	if confirmedCount, holderCount := r.countReplicaHolders(result.confirmed); err == nil && holderCount > 0 && 2*confirmedCount <= holderCount {
+		return fmt.Errorf("%w: most of the %d servers with replicas must %s, but only %d did", txn.ErrUnavailable, holderCount, action, confirmedCount)
+	}
+	return err
 }
 
 // computeWriteQuorum returns how many of peers make a majority with this server.

@@ -222,11 +222,15 @@ func (r *Registry) executeRequest(ctx context.Context, request *wire.FunctionReq
 	return nil, errors.New("the function request names no operation that this server knows")
 }
 
-// listFunctions returns a catalog with every confirmed change. It asks all servers, but does without those that have
-// no replica: they have been replaced, and backups must not depend on them.
+// listFunctions returns a catalog with every confirmed change. Half of the servers with replicas suffice for that,
+// so that backups do not depend on replaced servers.
 func (r *Registry) listFunctions(ctx context.Context) (*wire.FunctionResponse, error) {
 	peers := r.listPeers()
-	requiredCount := computeReadQuorum(r.selectReplicaHolders(peers))
-	err := cmp.Or(r.waitForFetch(ctx), r.exchangeWithPeers(ctx, peers, computeReadQuorum(peers)).requireCount(requiredCount, "list their functions"))
-	return &wire.FunctionResponse{Catalog: r.catalog.state.Load()}, err
+	quorum := computeReadQuorum(peers)
+	fetchErr, result := r.waitForFetch(ctx), r.exchangeWithPeers(ctx, peers, quorum)
+	err := result.requireCount(quorum, "list their functions")
+	if confirmedCount, holderCount := r.countReplicaHolders(result.confirmed); holderCount > 0 && 2*confirmedCount >= holderCount {
+		err = nil
+	}
+	return &wire.FunctionResponse{Catalog: r.catalog.state.Load()}, cmp.Or(fetchErr, err)
 }

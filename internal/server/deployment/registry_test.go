@@ -275,3 +275,15 @@ func TestFunctionsAreListedWithoutReplacedServers(t *testing.T) {
 		})
 	}
 }
+
+func TestServersWithoutReplicasCannotConfirmADeployment(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		synctest.Wait()
+		c.layout.Shards = []*wire.ReplicaSet{{Servers: []uint32{1, 2, 3}}}
+		c.isolated.Store(1, true)
+		c.isolated.Store(2, true)
+		if failure := c.deployCode(0, "v1 f"); failure.GetCode() != wire.Code_CODE_UNAVAILABLE {
+			t.Errorf("a deployment with one of three replica holders returned %v, expected unavailable", failure)
+		}
+	})
+}
