@@ -294,6 +294,7 @@ func (r *Replay) WriteBackup(ctx context.Context, output io.Writer) error {
 	}
 	// An interrupted restore continues only with the same objects in the same order.
 	r.summary.Snapshot = keyspace.HashKey(fmt.Sprint(r.summary.Snapshot, r.cursor, r.extendedTo.UnixMicro(), r.MemoryBytes))
+	r.summary.StateId = keyspace.HashKey(fmt.Sprint(r.cursor, r.extendedTo.UnixMicro()))
 	r.summary.StartedAt, r.summary.AsOfUs = r.GetTime().Unix(), r.GetTime().UnixMicro()
 	return file.WriteSummary(r.summary)
 }

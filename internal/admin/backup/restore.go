@@ -73,7 +73,9 @@ type restorer struct {
 func newRestorer(connected *session.Session, summary *wire.BackupSummary, progress Progress) *restorer {
 	return &restorer{
 		session: connected, summary: summary, progress: progress, checkpointBytes: checkpointBytes,
-		states: restoreStateStore{engine: connected.Engine, snapshot: summary.Snapshot, asOfUs: summary.AsOfUs, owner: connected.DrawRandom()},
+		states: restoreStateStore{
+			engine: connected.Engine, snapshot: summary.Snapshot, asOfUs: summary.AsOfUs, stateID: summary.StateId, owner: connected.DrawRandom(),
+		},
 	}
 }
 

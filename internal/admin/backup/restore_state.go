@@ -27,6 +27,7 @@ var (
 type restoreState struct {
 	Snapshot      uint64 `json:"snapshot"`
 	AsOfUs        int64  `json:"as_of_us,omitempty"` // as in wire.BackupSummary
+	StateID       uint64 `json:"state_id,omitempty"` // as in wire.BackupSummary
 	ID            uint64 `json:"id"`                 // as in wire.Restore; the same in all runs
 	Owner         uint64 `json:"owner"`              // the latest run, and the only one that may write
 	IsUnchecked   bool   `json:"is_unchecked"`       // the cluster may have objects of applications
@@ -62,6 +63,7 @@ type restoreStateStore struct {
 	engine   *txn.Engine
 	snapshot uint64 // of the backup
 	asOfUs   int64  // of the backup
+	stateID  uint64 // of the backup
 	owner    uint64 // a random ID of this run
 }
 
@@ -78,7 +80,7 @@ func (s restoreStateStore) readState(tx *txn.Tx) (*restoreState, error) {
 		return nil, err
 	}
 	state := new(restoreState)
-	if err := json.Unmarshal(object.Value, state); err != nil || state.Snapshot != s.snapshot {
+	if err := json.Unmarshal(object.Value, state); err != nil || state.Snapshot != s.snapshot && (s.stateID == 0 || state.StateID != s.stateID) {
 		return nil, errors.New("the cluster has an unfinished restore of another backup; " +
 			"finish that, or create a new cluster")
 	}
@@ -126,11 +128,13 @@ func (s restoreStateStore) claimState(ctx context.Context) (claimed restoreState
 		if err != nil {
 			return err
 		}
-		claimed = restoreState{Snapshot: s.snapshot, AsOfUs: s.asOfUs, ID: s.owner, IsUnchecked: true}
+		claimed = restoreState{Snapshot: s.snapshot, AsOfUs: s.asOfUs, StateID: s.stateID, ID: s.owner, IsUnchecked: true}
 		if stored != nil {
 			claimed = *stored
 		}
-		claimed.Owner = s.owner
+		if claimed.Owner = s.owner; claimed.Snapshot != s.snapshot { // the same objects in another order
+			claimed.Snapshot, claimed.RestoredCount = s.snapshot, 0
+		}
 		return writeState(tx, &claimed)
 	})
 	return claimed, err

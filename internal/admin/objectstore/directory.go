@@ -49,6 +49,7 @@ func (d *directoryStore) List(_ context.Context, directory, startAfter string) (
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
+	d.createdPaths.Store(d.getPath(directory), true)
 	for _, entry := range entries {
 		if entry.Name() > startAfter && !strings.HasPrefix(entry.Name(), ".") {
 			names = append(names, entry.Name())

@@ -14,10 +14,14 @@ func TestPutFailsOnceItsDirectoryHasVanished(t *testing.T) {
 	if err := putFile("changes/1"); err != nil {
 		t.Fatal(err)
 	}
+	restarted := &directoryStore{path: mountPoint}
+	if _, err := restarted.List(t.Context(), "changes", ""); err != nil {
+		t.Fatal(err)
+	}
 	if err := os.RemoveAll(filepath.Join(mountPoint, "changes")); err != nil {
 		t.Fatal(err)
 	}
-	if putFile("changes/2") == nil {
+	if putFile("changes/2") == nil || restarted.Put(t.Context(), "changes/2", strings.NewReader(""), 0) == nil {
 		t.Error("Put wrote to the empty mount point")
 	}
 }

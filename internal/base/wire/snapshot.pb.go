@@ -857,6 +857,7 @@ type BackupSummary struct {
 	ObjectCount        uint64                 `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	AncestorClusterIds []uint64               `protobuf:"fixed64,40,rep,packed,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"` // see Layout
 	AsOfUs             int64                  `protobuf:"varint,41,opt,name=as_of_us,json=asOfUs,proto3" json:"as_of_us,omitempty"`                                             // if it was replayed from an archive: the Unix time that selects its state again
+	StateId            uint64                 `protobuf:"fixed64,42,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`                                           // with as_of_us: equal in all backups of that state, whose objects may differ in order
 	Indexes            []*CatalogIndex        `protobuf:"bytes,50,rep,name=indexes,proto3" json:"indexes,omitempty"`                                                            // a restore builds their entries again
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -930,6 +931,13 @@ func (x *BackupSummary) GetAncestorClusterIds() []uint64 {
 func (x *BackupSummary) GetAsOfUs() int64 {
 	if x != nil {
 		return x.AsOfUs
+	}
+	return 0
+}
+
+func (x *BackupSummary) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
 	}
 	return 0
 }
@@ -1011,7 +1019,7 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fforwarded_to\x18\x05 \x01(\rR\vforwardedTo\";\n" +
 	"\x0fSnapshotCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value\"\x90\x02\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value\"\xab\x02\n" +
 	"\rBackupSummary\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -1020,7 +1028,8 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"started_at\x18\x03 \x01(\x03R\tstartedAt\x12!\n" +
 	"\fobject_count\x18\x04 \x01(\x04R\vobjectCount\x120\n" +
 	"\x14ancestor_cluster_ids\x18( \x03(\x06R\x12ancestorClusterIds\x12\x18\n" +
-	"\bas_of_us\x18) \x01(\x03R\x06asOfUs\x126\n" +
+	"\bas_of_us\x18) \x01(\x03R\x06asOfUs\x12\x19\n" +
+	"\bstate_id\x18* \x01(\x06R\astateId\x126\n" +
 	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes*\x96\x02\n" +
 	"\fSnapshotStep\x12\x15\n" +
 	"\x11SNAPSHOT_STEP_PIN\x10\x00\x12\x19\n" +

@@ -280,6 +280,7 @@ func (m *BackupSummary) CloneVT() *BackupSummary {
 	r.StartedAt = m.StartedAt
 	r.ObjectCount = m.ObjectCount
 	r.AsOfUs = m.AsOfUs
+	r.StateId = m.StateId
 	if rhs := m.AncestorClusterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -694,6 +695,9 @@ func (this *BackupSummary) EqualVT(that *BackupSummary) bool {
 		}
 	}
 	if this.AsOfUs != that.AsOfUs {
+		return false
+	}
+	if this.StateId != that.StateId {
 		return false
 	}
 	if len(this.Indexes) != len(that.Indexes) {
@@ -1439,6 +1443,14 @@ func (m *BackupSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.StateId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StateId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd1
+	}
 	if m.AsOfUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsOfUs))
 		i--
@@ -1777,6 +1789,9 @@ func (m *BackupSummary) SizeVT() (n int) {
 	}
 	if m.AsOfUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsOfUs))
+	}
+	if m.StateId != 0 {
+		n += 10
 	}
 	if len(m.Indexes) > 0 {
 		for _, e := range m.Indexes {
@@ -3668,6 +3683,16 @@ func (m *BackupSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateId", wireType)
+			}
+			m.StateId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)
@@ -5620,6 +5645,16 @@ func (m *BackupSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateId", wireType)
+			}
+			m.StateId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)
