@@ -143,3 +143,4 @@ requires that of manifests, and erasure without a restart of all other files.
 
 A busy machine can cause an election at any time, and `TestSecuredCluster/monitor` required a ready cluster at one instant. It now waits for that, and still fails at once on a refusal.
 `TestExportOfIntactShards` took the lost shards from a status in which a survivor, probably elected between the two kills, still led two of them. It now takes them from the layout, and requires the status to agree.
+`TestCommitInvolvesOnlyItsCoordinatorAndReplicas` failed once because its client left a late session server. The client now knows only that server.

@@ -99,7 +99,8 @@ func TestCommitInvolvesOnlyItsCoordinatorAndReplicas(t *testing.T) {
 	var caller status.Caller
 	layout, err := caller.FetchLayout(newStepContext(t), local.GetAddresses()...)
 	requireNoError(t, err)
-	client := connectTo(t, local, sessionServer-1)
+	// With discovery, the client would leave a session server that is late on a busy machine.
+	client := connect(t, qgraph.Config{Addresses: local.GetAddresses()[sessionServer-1 : sessionServer], DisableDiscovery: true})
 
 	var keysWithoutSessionServer []string
 	hasSingleAttempt := false
