@@ -144,3 +144,9 @@ requires that of manifests, and erasure without a restart of all other files.
 A busy machine can cause an election at any time, and `TestSecuredCluster/monitor` required a ready cluster at one instant. It now waits for that, and still fails at once on a refusal.
 `TestExportOfIntactShards` took the lost shards from a status in which a survivor, probably elected between the two kills, still led two of them. It now takes them from the layout, and requires the status to agree.
 `TestCommitInvolvesOnlyItsCoordinatorAndReplicas` failed once because its client left a late session server. The client now knows only that server.
+
+## The controller's sockets
+
+`TestOverloadServerDiesWithManyTransactionsInFlight/few_clients` exceeded its limit of 18 more sockets in 3 of 80 runs on busy cores. It kills the controller, whose successor
+opens about 9 connections that the baseline had counted for the killed server. The counts are now compared by rank, with the same limit. No run of about 200 then failed, but one
+reached 18: for a moment after the kill, all servers have about 10 more sockets, probably the cancelled dials of searches for a session server.

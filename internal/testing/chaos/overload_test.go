@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -46,9 +47,20 @@ func (f *fixture) measureUsage() map[int]usage {
 	return usages
 }
 
+// sortSocketCounts returns the socket counts of usages in descending order.
+func sortSocketCounts(usages map[int]usage) (counts []int64) {
+	for _, next := range usages {
+		counts = append(counts, next.socketCount)
+	}
+	slices.Sort(counts)
+	slices.Reverse(counts)
+	return counts
+}
+
 // watchUsage returns a function that checks the largest growth of any running server since this call.
 func (f *fixture) watchUsage() (check func()) {
 	baseline := f.measureUsage()
+	initialSocketCounts := sortSocketCounts(baseline)
 	var growth usage
 	var memoryTrend []int64
 	ctx, cancel := context.WithCancel(f.Context())
@@ -58,11 +70,15 @@ func (f *fixture) watchUsage() (check func()) {
 			if sampleCount%150 == 25 {
 				memoryTrend = append(memoryTrend, growth.residentMiB)
 			}
-			for pid, current := range f.measureUsage() {
-				if initial, found := baseline[pid]; found {
-					growth.residentMiB = max(growth.residentMiB, current.residentMiB-initial.residentMiB)
-					growth.socketCount = max(growth.socketCount, current.socketCount-initial.socketCount)
-				}
+			usages := f.measureUsage()
+			maps.DeleteFunc(usages, func(pid int, _ usage) bool { _, found := baseline[pid]; return !found })
+			for pid, current := range usages {
+				growth.residentMiB = max(growth.residentMiB, current.residentMiB-baseline[pid].residentMiB)
+			}
+			// The controller has connections to all servers, and moves with the leadership of shard 0. So the
+			// counts are compared by rank: the largest with the largest of the baseline, and so on.
+			for rank, count := range sortSocketCounts(usages) {
+				growth.socketCount = max(growth.socketCount, count-initialSocketCounts[rank])
 			}
 		}
 	})
