@@ -26,15 +26,33 @@ func (c *Controller) newForgetProposer() *forgetProposer {
 	return p
 }
 
-// callServers calls each server at its latest address, which the layout cannot record while shard 0 is down.
+// callServers calls each server at the layout's address and at its declared one, and prefers the answer that is its own.
+// The layout cannot record an address while shard 0 is down, and a declared address may be obsolete.
 func (p *forgetProposer) callServers(
 	ctx context.Context, servers []*wire.ServerInfo, request *wire.AdminRequest,
 ) map[uint32]*wire.AdminResponse {
-	servers = slices.Clone(servers)
-	for index, server := range servers {
-		servers[index] = &wire.ServerInfo{Id: server.Id, Address: p.getLatestAddress(server)}
+	var declared []*wire.ServerInfo
+	for _, server := range servers {
+		if address := p.getLatestAddress(server); address != server.Address {
+			declared = append(declared, &wire.ServerInfo{Id: server.Id, Name: server.Name, Address: address})
+		}
 	}
-	return p.Controller.callServers(ctx, servers, request)
+	if len(declared) == 0 {
+		return p.Controller.callServers(ctx, servers, request)
+	}
+	var declaredResponses map[uint32]*wire.AdminResponse
+	wait := p.Runtime.StartTask(ctx, func(ctx context.Context) {
+		declaredResponses = p.Controller.callServers(ctx, declared, request)
+	})
+	responses := p.Controller.callServers(ctx, servers, request)
+	wait()
+	for _, server := range declared {
+		response := declaredResponses[server.Id]
+		if isRunning(declaredResponses, server.Id) || response.GetServerName() == server.Name && !isRunning(responses, server.Id) {
+			responses[server.Id] = response
+		}
+	}
+	return responses
 }
 
 func (p *forgetProposer) getLatestAddress(server *wire.ServerInfo) string {
