@@ -105,7 +105,8 @@ func (s Shard) IsAvailableWithout(stopped ...uint32) bool {
 
 // IsConfigurationKnown reports whether no configuration that could still form a quorum is later than that of
 // s.Newest: either a majority of that one answers, or too few servers are silent to hide a majority. absent are
-// forgotten servers that count as silent.
+// forgotten servers that count as silent. Beside a silent server, so does each voter that is emptied or removed,
+// unless an absent server is a voter too: the caller must then require IsIntactWithout.
 func (s Shard) IsConfigurationKnown(absent ...uint32) bool {
 	if s.IsIntactWithout() {
 		return true
@@ -113,6 +114,16 @@ func (s Shard) IsConfigurationKnown(absent ...uint32) bool {
 	silentCount := len(absent)
 	for _, server := range s.layout.Servers {
 		if s.IsSilent(server.Id) {
+			silentCount++
+		}
+	}
+	voters := slices.Compact(slices.Sorted(slices.Values(s.ListNewestVoters())))
+	isAbsent := func(server uint32) bool { return slices.Contains(absent, server) }
+	if silentCount == 0 || s.Newest == nil || slices.ContainsFunc(voters, isAbsent) {
+		return silentCount <= int(s.layout.FaultTolerance)
+	}
+	for _, server := range voters {
+		if !s.IsHolder(server) && !s.IsSilent(server) {
 			silentCount++
 		}
 	}

@@ -54,7 +54,15 @@ func findMissingVoters(layout *wire.Layout, shard shardview.Shard, answers map[u
 		}
 	} else {
 		missing = findAwaitedVoters(shard, answers)
-		missing = slices.DeleteFunc(missing, func(voter missingVoter) bool { return layout.IsForgotten(voter.server) })
+		isRemoved := func(voter missingVoter) bool { return layout.IsRemoved(voter.server) }
+		if slices.ContainsFunc(missing, isRemoved) { // the configuration may be stale, and a desired server have a later one
+			for _, server := range shard.Desired {
+				if answers[server].Status == nil {
+					missing = append(missing, missingVoter{server, shardview.Down})
+				}
+			}
+		}
+		missing = slices.DeleteFunc(missing, isRemoved)
 	}
 	slices.SortStableFunc(missing, func(a, b missingVoter) int { return cmp.Compare(a.server, b.server) })
 	return slices.CompactFunc(missing, func(a, b missingVoter) bool { return a.server == b.server })

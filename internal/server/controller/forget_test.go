@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,6 +50,8 @@ func TestForgetNeedsAMajorityOfTheNewestConfiguration(t *testing.T) {
 		"only a stale replica answers": {
 			replicas: replicas{1: newReplica(1, 5, 1, 2, 3)}, silent: []uint32{5, 6}, expected: deferred,
 		},
+		"an emptied voter hides a later configuration": {replicas: replicas{5: newReplica(1, 5, 1, 5, 6)}, expected: deferred},
+
 		"a deposed leader answers":            {replicas: replicas{1: deposed, 2: stale, 5: current}, expected: refused},
 		"the undamaged copy is current":       {replicas: replicas{5: damaged, 6: current}, expected: accepted},
 		"the undamaged copy lags":             {replicas: replicas{5: damaged, 6: lagging}, expected: refused},
@@ -190,6 +193,19 @@ func TestRepeatedForgetOutlivesTheDropOfAnEarlierOne(t *testing.T) {
 		holder.resumeCollection(t.Context(), holders)
 		if deferred := holder.GetForgetState().Deferred; len(deferred) != 1 {
 			t.Fatalf("the deferred servers are %v, expected 7", deferred)
+		}
+	})
+}
+
+func TestForgetRefusesARunningServerWithAnObsoleteDeclaredAddress(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		f, _ := startCluster(t, 7)
+		controller := f.controllers[3]
+		for _, address := range []string{"unreachable:1", f.GetLayout().FindServer(6).Address} {
+			controller.GetDeclaredAddress = func(server uint32) string { return map[uint32]string{7: address}[server] }
+			if _, err := controller.forgetServer(t.Context(), "s7"); err == nil || !strings.Contains(err.Error(), "is running") {
+				t.Fatalf("with the declared address %s, got %v, expected a refusal", address, err)
+			}
 		}
 	})
 }
