@@ -177,7 +177,7 @@ func (o *clusterOperation) forgetServers(ctx context.Context, names []string) er
 		if server := layout.FindServerByName(name); server != nil && !layout.IsForgotten(server.Id) {
 			format = "%s is not forgotten yet, so keep its data directory. It will be once most servers and most " +
 				"replicas of each shard run, unless it runs by then, a shard needs it or a running server restarts. " +
-				"Meanwhile the shards with enough other replicas do not wait for it. If too many machines are gone for that, " +
+				"If too many machines are gone for that, " +
 				"start each lost server on any machine, with its name, an empty data directory and --join\n"
 		}
 		if _, err := fmt.Fprintf(o.output, format, name); err != nil {

@@ -84,13 +84,6 @@ func (s *Server) GetClusterTime() uint64 {
 	return 0
 }
 
-// SetDeferredForgets implements controller.Node.
-func (s *Server) SetDeferredForgets(servers []uint32) {
-	if current := s.instance.Load(); current != nil {
-		current.call(current.ctx, func() { current.node.SetDeferredForgets(servers) })
-	}
-}
-
 func (s *Server) getDeclaredAddress(server uint32) string {
 	if current := s.instance.Load(); current != nil {
 		return current.mesh.GetDeclaredAddress(server)

@@ -41,12 +41,6 @@ func (n *Node) MergeLayout(layout *wire.Layout) {
 	}
 }
 
-// SetDeferredForgets replaces nodestate.State.DeferredForgets. The caller must not change servers afterwards.
-func (n *Node) SetDeferredForgets(servers []uint32) {
-	n.joinExecutors()
-	n.process.DeferredForgets = servers
-}
-
 func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 	current := n.process.Layout
 	if other.ClusterId != current.ClusterId || len(other.Shards) != len(current.Shards) {

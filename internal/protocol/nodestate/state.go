@@ -18,8 +18,6 @@ type State struct {
 	Layout        *wire.Layout
 	Counters      Counters
 	CommitLatency wire.LatencyHistogram
-	// DeferredForgets has the servers that an operator has declared lost, but that cannot be forgotten yet (S15).
-	DeferredForgets []uint32
 	// Now is the local monotonic time. It is positive, so zero can stand for "never".
 	Now time.Duration
 	// WallTimeOffset is the Unix time at which Now was 0. It only labels changes: no rule depends on it.

@@ -91,8 +91,7 @@ func (r *Replica) openProposer(phase phase) *proposer {
 // no current configuration names it, so it excuses no former one.
 func (r *Replica) isExcused(server uint32) bool {
 	state := r.executor.Process
-	isAbsent := server != state.Server && slices.Contains(state.DeferredForgets, server) && !r.executor.Links.IsAlive(server)
-	return (isAbsent || state.Layout.IsForgotten(server)) && state.Layout.FindServer(server) != nil
+	return state.Layout.IsForgotten(server) && state.Layout.FindServer(server) != nil
 }
 
 func (r *Replica) rebuildQuorum() {

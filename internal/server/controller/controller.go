@@ -44,8 +44,6 @@ var ErrStoreUnavailable = fmt.Errorf("%w, because its transaction on shard 0 fai
 type Node interface {
 	GetLayout() *wire.Layout
 	MergeLayout(layout *wire.Layout)
-	// SetDeferredForgets lets elections excuse servers while they do not answer.
-	SetDeferredForgets(servers []uint32)
 	IsLeader(shard uint32) bool
 	// GetClusterTime returns the cluster time in microseconds.
 	GetClusterTime() uint64

@@ -55,8 +55,6 @@ func (f *fakeCluster) MergeLayout(layout *wire.Layout) {
 	f.layout = merged
 }
 
-func (f *fakeCluster) SetDeferredForgets([]uint32) {}
-
 func (f *fakeCluster) IsLeader(uint32) bool { return true }
 
 func (f *fakeCluster) GetClusterTime() uint64 { return uint64(time.Now().UnixMicro()) }

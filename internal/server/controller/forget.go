@@ -22,7 +22,7 @@ import (
 //
 // With no majority of the servers, another part of the cluster might be forgetting others. And a server that
 // does not answer might have lost its disk. The request is then deferred: the servers that answer store it, and
-// propose it again once enough servers answer. Meanwhile their elections excuse the server, which is not final (S12).
+// propose it again once enough servers answer. Elections still wait for the server, which may be a former set's only witness (S12).
 // The request is void once its server has run, which a holder can miss while it is down, paused or partitioned. So a holder
 // drops it when it restarts, when another holder has, and when any server has received a later batch from that one.
 
@@ -78,9 +78,6 @@ func (c *Controller) resumeCollection(ctx context.Context, holders requestHolder
 			c.Logger.Warn("dropping a deferred request to forget a server", "error", err)
 		}
 		c.acceptor.dropRequest(request)
-	}
-	if len(requests) > 0 { // only this function drops a request
-		c.Node.SetDeferredForgets(c.acceptor.getState().Deferred)
 	}
 }
 

@@ -87,13 +87,6 @@ func (c *processController) MergeLayout(layout *wire.Layout) {
 	}
 }
 
-// SetDeferredForgets implements controller.Node.
-func (c *processController) SetDeferredForgets(servers []uint32) {
-	if p := c.process; !errors.Is(c.waitWhilePaused(), context.Canceled) {
-		p.handleInput(localSource, func() { p.node.SetDeferredForgets(servers) })
-	}
-}
-
 // IsLeader implements controller.Node.
 func (c *processController) IsLeader(shard uint32) (isLeader bool) {
 	_ = c.waitWhilePaused() // a dead process leads nothing
