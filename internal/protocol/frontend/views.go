@@ -55,11 +55,39 @@ func (h *Frontend) validateReads(op operation, request *wire.ValidateRequest, ev
 			return view.NewRefresh(h.process.DrawID(), request, locateKey, group.staleShards, startedAt, h.process.Now)
 		})
 	}
+	h.deferRelease(request, group)
 	calls := splitValidation(request)
 	if canRefresh {
 		markMainShard(calls)
 	}
 	h.startGroup(group, calls)
+}
+
+// deferRelease moves the end of request's advisory locks to the end of group, if a read names its directory although its
+// object has moved. That read reaches its shard only after a redirect, and so after the call that would end the locks there.
+func (h *Frontend) deferRelease(request *wire.ValidateRequest, group *callGroup) {
+	if request.Transaction == 0 {
+		return
+	}
+	release := &wire.Release{Transaction: request.Transaction}
+	for _, part := range request.Parts {
+		for _, read := range part.Reads {
+			if shard, found := h.locations.FindShard(read.Key); found && shard != part.Shard && part.Shard == h.getShard(read.Key) {
+				release.Shards = append(release.Shards, shard)
+			}
+		}
+	}
+	if len(release.Shards) == 0 {
+		return
+	}
+	for _, part := range request.Parts {
+		release.Shards = append(release.Shards, part.Shard)
+	}
+	done := group.done
+	request.Transaction, group.done = 0, func(response *wire.Response) {
+		h.forwardRelease(release)
+		done(response)
+	}
 }
 
 // splitValidation returns one call for each slice of request. A leader handles other requests between the slices.
