@@ -174,10 +174,11 @@ export class ViewRun {
 
   /** Validates parts, and returns all pages of their refresh. result is undefined if they were current. */
   async #fetchChanges(parts: wire.Part[], queries: AnsweredQuery[], isFinal: boolean): Promise<{ result?: wire.RefreshResult | undefined; changes: wire.Item[] }> {
-    const { requester } = this.reads.state;
+    const { requester, holdCount, id } = this.reads.state;
+    const transaction = isFinal && holdCount ? id : 0n; // ends the hold
     if (parts.length === 0) return { changes: [] };
     if (queries.length > limits.refreshedQueries) {
-      await requester.call({ case: "validate", value: { parts } });
+      await requester.call({ case: "validate", value: { parts, transaction } });
       return { changes: [] };
     }
     let refresh: wire.RefreshOptions = {
@@ -188,7 +189,7 @@ export class ViewRun {
       followedLabels: this.#followedKeyCount === 0 ? this.#listFollowedLabels() : [],
     };
     for (let changes: wire.Item[] = []; ; ) {
-      const { items, refresh: result } = await requester.call({ case: "validate", value: { parts, refresh } });
+      const { items, refresh: result } = await requester.call({ case: "validate", value: { parts, refresh, transaction } });
       if (!result && refresh.continuation !== 0n) throw conflictSignal; // a server of an earlier release
       changes = changes.concat(items);
       if (!result?.continuation) return { result, changes };

@@ -207,3 +207,15 @@ test("the failovers during one wait do not add up to an outage", async (context)
   const client = await connect(context, address, { pingTimeoutMs: 2000, cacheBytes: 0 });
   await client.update(async (tx) => (await tx.get("a"), validationCount > 6 || tx.wait()));
 });
+
+test("without advisory locks, a starving transaction holds its reads", async (context) => {
+  let isHeld = false;
+  const { address } = await startServer(context, () => (operation) => {
+    if (operation.case === "read") isHeld = operation.value.mode === wire.ReadMode.HOLD && operation.value.transaction !== 0n;
+    if (operation.case === "lock") return createFailure(wire.Code.INVALID);
+    return operation.case === "validate" && !(isHeld && operation.value.transaction !== 0n) ? createFailure(wire.Code.STALE) : answerRead(operation);
+  });
+  const client = await connect(context, address, { cacheBytes: 0, timeoutMs: 20_000 });
+  assert((await client.view((tx) => tx.get("a"))).exists);
+  assert((await client.update((tx) => tx.get("a"))).exists);
+});

@@ -243,6 +243,7 @@ type Welcome struct {
 	IsRestoring        bool                   `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`                                // a restore is unfinished, so this session gets answers only to AdminRequest
 	// For PeerHello.target_server 0: the latest known addresses, by server ID. The sender's own is set only if declared.
 	ServerAddresses          map[uint32]string `protobuf:"bytes,43,rep,name=server_addresses,json=serverAddresses,proto3" json:"server_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	HasAdvisoryLocks         bool              `protobuf:"varint,44,opt,name=has_advisory_locks,json=hasAdvisoryLocks,proto3" json:"has_advisory_locks,omitempty"`                           // and refreshes; otherwise a starving transaction needs READ_MODE_HOLD
 	IsUnhealthySessionServer bool              `protobuf:"varint,12,opt,name=is_unhealthy_session_server,json=isUnhealthySessionServer,proto3" json:"is_unhealthy_session_server,omitempty"` // see ResponseBatch
 	HttpAddresses            []string          `protobuf:"bytes,7,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`                                        // the same, for a client that connects by WebSocket
 	Server                   uint32            `protobuf:"varint,90,opt,name=server,proto3" json:"server,omitempty"`                                                                         // the ID of this server
@@ -350,6 +351,13 @@ func (x *Welcome) GetServerAddresses() map[uint32]string {
 		return x.ServerAddresses
 	}
 	return nil
+}
+
+func (x *Welcome) GetHasAdvisoryLocks() bool {
+	if x != nil {
+		return x.HasAdvisoryLocks
+	}
+	return false
 }
 
 func (x *Welcome) GetIsUnhealthySessionServer() bool {
@@ -1934,7 +1942,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
 	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\x12%\n" +
 	"\x0ebinary_version\x18( \x01(\rR\rbinaryVersion\x12.\n" +
-	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\xd6\x05\n" +
+	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\x84\x06\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1d\n" +
@@ -1947,7 +1955,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x0ebinary_version\x18( \x01(\rR\rbinaryVersion\x120\n" +
 	"\x14ancestor_cluster_ids\x18) \x03(\x06R\x12ancestorClusterIds\x12!\n" +
 	"\fis_restoring\x18* \x01(\bR\visRestoring\x12W\n" +
-	"\x10server_addresses\x18+ \x03(\v2,.qgraph.wire.v1.Welcome.ServerAddressesEntryR\x0fserverAddresses\x12=\n" +
+	"\x10server_addresses\x18+ \x03(\v2,.qgraph.wire.v1.Welcome.ServerAddressesEntryR\x0fserverAddresses\x12,\n" +
+	"\x12has_advisory_locks\x18, \x01(\bR\x10hasAdvisoryLocks\x12=\n" +
 	"\x1bis_unhealthy_session_server\x18\f \x01(\bR\x18isUnhealthySessionServer\x12%\n" +
 	"\x0ehttp_addresses\x18\a \x03(\tR\rhttpAddresses\x12\x16\n" +
 	"\x06server\x18Z \x01(\rR\x06server\x12-\n" +

@@ -77,6 +77,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	r.Time = m.Time
 	r.BinaryVersion = m.BinaryVersion
 	r.IsRestoring = m.IsRestoring
+	r.HasAdvisoryLocks = m.HasAdvisoryLocks
 	r.IsUnhealthySessionServer = m.IsUnhealthySessionServer
 	r.Server = m.Server
 	r.IdempotencyPrefix = m.IdempotencyPrefix
@@ -863,6 +864,9 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasAdvisoryLocks != that.HasAdvisoryLocks {
+		return false
 	}
 	if this.Server != that.Server {
 		return false
@@ -2251,6 +2255,18 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.HasAdvisoryLocks {
+		i--
+		if m.HasAdvisoryLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.ServerAddresses) > 0 {
 		for k := range m.ServerAddresses {
@@ -4232,6 +4248,9 @@ func (m *Welcome) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.HasAdvisoryLocks {
+		n += 3
+	}
 	if m.Server != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Server))
 	}
@@ -5758,6 +5777,26 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ServerAddresses[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAdvisoryLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAdvisoryLocks = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Server", wireType)
@@ -10870,6 +10909,26 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ServerAddresses[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAdvisoryLocks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAdvisoryLocks = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Server", wireType)

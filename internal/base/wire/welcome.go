@@ -4,7 +4,7 @@ package wire
 func (l *Layout) NewWelcome(server uint32) *Welcome {
 	welcome := &Welcome{
 		ClusterId: l.ClusterId, AncestorClusterIds: l.AncestorClusterIds, ShardCount: uint32(len(l.Shards)), Server: server,
-		BinaryVersion: BinaryVersion,
+		BinaryVersion: BinaryVersion, HasAdvisoryLocks: l.HasVersion(Version2),
 	}
 	for _, member := range l.Servers {
 		if !member.Draining && !l.IsForgotten(member.Id) {

@@ -144,10 +144,11 @@ func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) er
 func (t *Tx) prepareRerun() error {
 	t.releaseLock()
 	if t.shouldLockAfterConflict() {
-		if err := t.requestLock(); !errors.Is(err, errGranted) && !errors.Is(err, errConflict) {
+		if err := t.requestLock(); err != nil && !errors.Is(err, errGranted) && !errors.Is(err, errConflict) {
 			return err
 		}
 	}
+	t.planHold()
 	return nil
 }
 
@@ -286,7 +287,7 @@ func (t *Tx) beginRun() error {
 	if t.lock != nil {
 		t.beginLockedRun()
 	}
-	return nil
+	return t.holdReads()
 }
 
 // NewClusterChangedError reports that a request for one cluster met a server of another.

@@ -85,6 +85,9 @@ func (t *Tx) extendSet() error {
 func (t *Tx) refreshSet(isFinal bool) error {
 	set, request := t.view.set, &wire.ValidateRequest{Refresh: t.buildRefreshOptions(isFinal)}
 	t.view.set = consistentSet{}
+	if isFinal && t.hold.count > 0 {
+		request.Transaction = t.id
+	}
 	if len(set.items)+len(set.ranges)+t.readObjects+len(t.newRanges) > keyspace.MaxReadObjects {
 		set = consistentSet{}
 	}

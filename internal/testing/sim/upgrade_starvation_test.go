@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+)
+
+func TestWideTransactionsFinishBesideWritersDuringAnUpgrade(t *testing.T) {
+	const keyCount, duration = 200, 3 * time.Second
+	s := newSimulation(*firstSeed, nil)
+	s.config = config{
+		serverCount: 3, faultTolerance: 1, shardCount: 8, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20, firstClusterVersion: wire.Version1,
+		networkLatency: 5 * time.Millisecond, clientLatency: 5 * time.Millisecond, diskLatency: dataCenterSync, flushDelay: hotRoundTrip / 40,
+	}
+	t.Cleanup(s.stopTasks)
+	s.startCluster()
+	c := &depotCluster{simulation: s, t: t, loadClients: []*client{s.addClient(0), s.addClient(0)}}
+	keys := make([]string, keyCount)
+	for index := range keys {
+		keys[index] = fmt.Sprint("object/", index)
+	}
+	c.advance(time.Second)
+	writes := c.startStream("writes", 500, duration, func() func(*txn.Tx) error {
+		key := drawElement(c.random, keys...)
+		return func(tx *txn.Tx) error { return tx.Put(key, nil) }
+	})
+	for _, isReadOnly := range []bool{true, false} {
+		c.advance(duration / 10)
+		wide := c.startOnce(fmt.Sprint("read-only ", isReadOnly), func(tx *txn.Tx) error {
+			if _, err := tx.GetMany(keys...); err != nil || isReadOnly {
+				return err
+			}
+			return tx.Put("sum", nil)
+		})
+		wide.options.ReadOnly = isReadOnly
+		c.advance(duration / 3)
+		c.expectCommits(wide, duration/3)
+	}
+	c.advance(duration)
+	c.expectCommits(writes, time.Second)
+}

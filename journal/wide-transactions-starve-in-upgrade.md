@@ -1,0 +1,9 @@
+# Wide transactions starved during an upgrade
+
+- **Found by** an independent test of the operator's tools.
+- **Symptom.** While one server ran 141b739, a view or update of 200 objects beside 500 writes a second never finished, in the new Go client and over HTTP on upgraded servers. The released client took 70 ms.
+- **Cause.** Advisory locks and refreshes had replaced held reads, and both need cluster version 2.
+- **Fix.** `Welcome.has_advisory_locks` says whether the cluster has them. If not, both clients hold the last run's reads after three conflicts, or after one if it read 32 objects.
+- **Failed attempt.** The first version helped only views: a denied lock returned before the hold was planned.
+- **Cost.** As in 141b739, a held read makes younger writers wait for up to a second.
+- **Tests.** `TestWideTransactionsFinishBesideWritersDuringAnUpgrade`, and `scripted.test.ts`, "without advisory locks".
