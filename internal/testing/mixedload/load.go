@@ -42,6 +42,8 @@ type Config struct {
 	CoversAllShards bool
 	// FocusesOnFeature always limits the statements to those of one feature, instead of only sometimes.
 	FocusesOnFeature bool
+	// FocusesOnExistence makes that feature the creation and deletion of objects, and prefers toggles and wide reads.
+	FocusesOnExistence bool
 	// MaxValueBytes is the size of the largest values. Most values have a few bytes.
 	MaxValueBytes int
 	// UsesSizeLimits allows keys, counter names and numbers of counters at their limits.

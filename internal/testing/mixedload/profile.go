@@ -69,7 +69,7 @@ func drawProfile(r random, config Config) profile {
 			return k.features == counterFeature || k.name == "scan" || k.name == "edit_ref"
 		})
 	} else if r.drawBool(0.4) || config.FocusesOnFeature {
-		selected := p.focusOnFeature(r)
+		selected := p.focusOnFeature(r, config)
 		kinds = slices.DeleteFunc(kinds, func(k statementKind) bool { return k.features&selected == 0 })
 	}
 	p.Reads = drawKinds(r, kinds, readClass, drawElement(r, 1, 2, 3, 8))
@@ -78,6 +78,11 @@ func drawProfile(r random, config Config) profile {
 	}
 	p.Writes = drawKinds(r, kinds, createClass, drawElement(r, 1, 1, 2, 5))
 	p.Writes = append(p.Writes, drawKinds(r, kinds, writeClass, r.IntN(5))...)
+	if config.FocusesOnExistence { // a worker that repeats a toggle creates and deletes one object
+		p.Writes = append(p.Writes, slices.Repeat(selectKinds(kinds, "toggle"), 2*len(p.Writes))...)
+		p.Reads = append(p.Reads, slices.Repeat(selectKinds(kinds, "get_many"), 2*len(p.Reads))...)
+		p.AllKeysProbability = 0.5
+	}
 	if config.MovesObjects {
 		p.Writes = append(p.Writes, drawKinds(r, kinds, moveClass, 1+r.IntN(len(p.Writes)))...)
 	}
@@ -88,8 +93,11 @@ func drawProfile(r random, config Config) profile {
 }
 
 // focusOnFeature draws the only feature of a run, and adjusts p so that its statements interact often.
-func (p *profile) focusOnFeature(r random) feature {
+func (p *profile) focusOnFeature(r random, config Config) feature {
 	selected := drawElement(r, existenceFeature, existenceFeature, counterFeature, counterFeature, refFeature)
+	if config.FocusesOnExistence {
+		selected = existenceFeature
+	}
 	p.MaxStatementCount, p.TagCount = min(p.MaxStatementCount, 2), 2
 	switch selected {
 	case existenceFeature: // transactions on different keys share versions
@@ -102,6 +110,10 @@ func (p *profile) focusOnFeature(r random) feature {
 		p.KeyCount = min(p.KeyCount, 6)
 	}
 	return selected
+}
+
+func selectKinds(kinds []statementKind, name string) []statementKind {
+	return slices.DeleteFunc(slices.Clone(kinds), func(k statementKind) bool { return k.name != name })
 }
 
 // drawKinds draws count of those kinds that have class, with repetition. It returns nil if there is none.

@@ -76,6 +76,16 @@ func (c *config) enableGenerator(r random) {
 	if r.drawBool(0.4) {
 		c.clientCount, c.extraWorkerCount, c.alignsBursts = 1+r.IntN(3), 3+r.IntN(8), true
 	}
+	if c.mixedLoad.FocusesOnFeature && c.faultTolerance == 1 && c.shardCount == 3 {
+		c.focusOnStalledDeletions()
+	}
+}
+
+// focusOnStalledDeletions follows enableGenerator. New leaders then inherit deletions again and again, while random
+// transactions read, create and delete the other keys of the same deletion bucket.
+func (c *config) focusOnStalledDeletions() {
+	c.faults, c.faultPhase = []*faultKind{stalledAttemptFault}, max(c.faultPhase, 10*time.Second)
+	c.mixedLoad.FocusesOnFeature, c.mixedLoad.FocusesOnExistence = true, true
 }
 
 // widenCluster makes reads span the 16 servers from which ballot confirmations are deferred.

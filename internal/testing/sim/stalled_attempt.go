@@ -43,7 +43,11 @@ var partFilters = []func(*wire.Part) bool{
 // injectStalledAttempt replaces a fault that has not started, because the workload may never match its filter.
 func (s *simulation) injectStalledAttempt() {
 	if s.stalled == nil || s.stalled.id == (wire.AttemptID{}) {
-		s.armStall(drawElement(s.random, partFilters...), s.random.IntN(12))
+		isEligible := drawElement(s.random, partFilters...)
+		if s.config.mixedLoad.FocusesOnExistence {
+			isEligible = hasDeletion
+		}
+		s.armStall(isEligible, s.random.IntN(12))
 	}
 }
 
