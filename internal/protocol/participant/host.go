@@ -164,6 +164,7 @@ func (h *Host) Tick() {
 			l.tickRequests()
 			l.hotKeys.RemoveExpired(h.process.Now)
 			l.trackers.RemoveExpired(h.process.Now)
+			l.advisoryLocks.RemoveBlockedWriters(h.process.GetClusterTime())
 			l.garbageCollector.tick()
 			l.runRequests()
 		}

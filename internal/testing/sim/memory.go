@@ -21,7 +21,7 @@ var selfLimitedTables = []string{
 	"hashtable.Table[github.com/dalmoor-freight/qgraph/internal/storage.ColumnFamily,",
 	"index.Index.partitionPrefixes", "paxos.member.inherited",
 	"btree.", "inheritance.", "paxos.shardLog.entries",
-	"advisory.blockedWriters.", "versions.Budget.", "versions.Ranges.", "wire.",
+	"versions.Budget.", "versions.Ranges.", "wire.",
 }
 
 // checkMemoryIsReleased disconnects the clients and moves the clocks past every retention period. The servers must

@@ -21,11 +21,19 @@ type blockedWriters struct {
 	nextPruneAt uint64
 }
 
-func (b *blockedWriters) recordWriter(transaction, clusterTime uint64) {
-	if retention := uint64(blockedRetention.Microseconds()); clusterTime >= b.nextPruneAt {
-		maps.DeleteFunc(b.blockedAt, func(_, blockedAt uint64) bool { return blockedAt+retention < clusterTime })
-		b.nextPruneAt = clusterTime + retention
+// RemoveBlockedWriters frees the memory of the writers that were first blocked over blockedRetention before clusterTime.
+func (t *Table[W]) RemoveBlockedWriters(clusterTime uint64) {
+	b, retention := &t.blocked, uint64(blockedRetention.Microseconds())
+	if b.blockedAt == nil || clusterTime < b.nextPruneAt {
+		return
 	}
+	maps.DeleteFunc(b.blockedAt, func(_, blockedAt uint64) bool { return blockedAt+retention < clusterTime })
+	if b.nextPruneAt = clusterTime + retention; len(b.blockedAt) == 0 {
+		b.blockedAt = nil
+	}
+}
+
+func (b *blockedWriters) recordWriter(transaction, clusterTime uint64) {
 	if b.blockedAt == nil {
 		b.blockedAt = map[uint64]uint64{}
 	}
