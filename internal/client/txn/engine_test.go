@@ -212,14 +212,16 @@ func TestIntermediateValidationIsLinear(t *testing.T) {
 		}
 		return err
 	})
-	validatedCount := 0
+	// The last validation is that of the error (S8), and has each read once.
+	intermediateCount, lastCount := 0, 0
 	for _, validate := range collectRequests(runtime, (*wire.Request).GetValidate) {
+		intermediateCount, lastCount = intermediateCount+lastCount, 0
 		for _, part := range validate.Parts {
-			validatedCount += len(part.Reads)
+			lastCount += len(part.Reads)
 		}
 	}
-	if !errors.Is(err, ErrTooLarge) || validatedCount == 0 || validatedCount > 3*keyspace.MaxReadObjects { // two for the doublings, one for the error
-		t.Fatalf("got %v after validating %d reads", err, validatedCount)
+	if !errors.Is(err, ErrTooLarge) || intermediateCount == 0 || intermediateCount > 2*keyspace.MaxReadObjects || lastCount != keyspace.MaxReadObjects {
+		t.Fatalf("got %v after validating %d reads during the run and %d at its end", err, intermediateCount, lastCount)
 	}
 }
 

@@ -109,6 +109,24 @@ var anomalies = []struct {
 		h.commit(4, 5, read("x", AnyAbsent))
 		h.commit(6, 7, read("x", AnyAbsent), write("x"))
 	}},
+	{"stale absence after a pending deletion and a creation", StaleRead, func(h *History) {
+		h.commit(0, 1, read("x", AnyAbsent), write("x"))
+		h.start(2, read("x", 1), remove("x"))
+		h.commit(4, 5, read("x", AnyAbsent), write("x"))
+		h.commit(6, 7, read("x", AnyAbsent))
+	}},
+	{"stale absence after a pending deletion has lost to an update", StaleRead, func(h *History) {
+		h.commit(0, 1, read("x", AnyAbsent), write("x"))
+		h.start(2, read("x", 1), remove("x"))
+		h.commit(4, 5, read("x", 1), write("x"))
+		h.commit(6, 7, read("x", AnyAbsent))
+	}},
+	{"absence after a pending blind deletion and an update", "", func(h *History) {
+		h.commit(0, 1, read("x", AnyAbsent), write("x"))
+		h.start(2, remove("x"))
+		h.commit(4, 5, read("x", 1), write("x"))
+		h.commit(6, 7, read("x", AnyAbsent))
+	}},
 	{"stale absence before a pending deletion", StaleRead, func(h *History) {
 		h.commit(0, 1, read("x", AnyAbsent), write("x"))
 		h.commit(2, 3, read("x", AnyAbsent))

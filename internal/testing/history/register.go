@@ -13,10 +13,13 @@ type register struct {
 	reads     []registerRead
 	writes    []registerWrite
 	hasDelete bool
-	// hasPendingDelete: an attempt with no outcome may have deleted the key, and no read can name it.
-	hasPendingDelete bool
-	// pendingDeleteTime is the earliest start time of those attempts.
-	pendingDeleteTime time.Duration
+	// pendingDeletes are the attempts with no outcome that may have deleted the key. No read can name them.
+	pendingDeletes []pendingDelete
+}
+
+// pendingDelete bounds the time in which the absence that an attempt may have caused can be read.
+type pendingDelete struct {
+	startTime, replacedTime time.Duration
 }
 
 type registerRead struct {
@@ -76,21 +79,39 @@ func (c *checker) checkRegisters() {
 
 func (c *checker) markPendingDeletes(registers *keyTable[register]) {
 	for _, t := range c.transactions {
-		for _, operation := range t.Operations {
+		for index, operation := range t.Operations {
 			if t.status == pending && operation.Kind == Delete {
 				r := registers.getOrCreate(operation.Key)
-				if !r.hasPendingDelete || t.StartTime < r.pendingDeleteTime {
-					r.hasPendingDelete, r.pendingDeleteTime = true, t.StartTime
-				}
+				r.pendingDeletes = append(r.pendingDeletes, pendingDelete{t.StartTime, c.findReplacedTime(r, operation.Key, t.Operations[:index])})
 			}
 		}
 	}
 }
 
+// findReplacedTime returns when a write that must follow a deletion of key was first acknowledged, or never. operations
+// precede the deletion in its attempt. If they read a version, the deletion is its direct successor or has aborted.
+func (c *checker) findReplacedTime(r *register, key string, operations []Operation) time.Duration {
+	replacedTime := never
+	for _, read := range r.writes {
+		isRead := func(o Operation) bool { return o.Kind == Read && o.Key == key && o.Writer == c.transactions[read.writer].ID }
+		if !slices.ContainsFunc(operations, isRead) {
+			continue
+		}
+		for _, later := range r.writes {
+			if c.precedes(read.writer, later.writer) {
+				replacedTime = min(replacedTime, c.transactions[later.writer].endTime)
+			}
+		}
+	}
+	return replacedTime
+}
+
 // mayHaveReadPendingDelete reports whether reader's read of writer has no known order, because it is
-// of an absence that an attempt with no outcome may have caused before reader ended.
+// of an absence that an attempt with no outcome may have caused while reader ran.
 func (c *checker) mayHaveReadPendingDelete(r *register, reader node, writer ID) bool {
-	return writer == AnyAbsent && r.hasPendingDelete && c.transactions[reader].endTime >= r.pendingDeleteTime
+	return writer == AnyAbsent && slices.ContainsFunc(r.pendingDeletes, func(deletion pendingDelete) bool {
+		return c.transactions[reader].endTime >= deletion.startTime && c.transactions[reader].StartTime <= deletion.replacedTime
+	})
 }
 
 // expandScans adds a read of AnyAbsent for each register that a scan covered and did not return.

@@ -172,7 +172,7 @@ func (o *serialOrder) checkReadsAreCurrent(t *Transaction, replayed replay, vali
 // findProvisionalReads returns the bodies whose values step has read from one of later, before that had committed
 // (C3). Each value is unique to its Put, so an earlier commit cannot have made such a read stale. If t has read such a
 // value, the counters that the same commit has cleared on that object are provisional too, unless step had
-// returned before that commit began.
+// returned before that commit's function did. The members of a batch run in turn.
 func findProvisionalReads(t *Transaction, step Step, later []commit) (items itemSet) {
 	for _, c := range later {
 		for _, written := range c.Steps {
@@ -183,7 +183,7 @@ func findProvisionalReads(t *Transaction, step Step, later []commit) (items item
 				items[existenceItem].Add(put.Key)
 			}
 			hasReadValue := func(s Step) bool { return slices.ContainsFunc(s.Result.Copies, isRead) }
-			if isPut && c.StartTime <= step.Time && slices.ContainsFunc(t.Steps, hasReadValue) {
+			if isPut && c.ReturnTime <= step.Time && slices.ContainsFunc(t.Steps, hasReadValue) {
 				for kind := firstCounterItem; kind < len(items); kind++ {
 					if c.accesses.writes[kind].Contains(put.Key) {
 						items[kind].Add(put.Key)

@@ -159,6 +159,17 @@ func TestCheckRejectsACounterReadThatPrecedesTheBatch(t *testing.T) {
 	}}, "stale read")
 }
 
+// The same, but the batch's function has begun before the read, and clears the counter only afterwards.
+func TestCheckRejectsACounterReadThatPrecedesTheEndOfTheWritersFunction(t *testing.T) {
+	reader := buildView(10, 30, Step{Operation: GetCounter{}}, buildGet(0, 2))
+	reader.IsUpdate, reader.Steps[1].Time, reader.ReturnTime = true, 15, 15
+	writer := buildCommit(9, 20, 21, Step{Operation: Delete{0}}, buildPut(0, 2))
+	writer.Steps[0].Time, writer.Steps[1].Time, writer.ReturnTime = 14, 14, 14
+	expectResult(t, &History{KeyCount: 1, Transactions: []*Transaction{
+		buildCommit(1, 2, 3, buildPut(0, 1)), buildCommit(11, 12, 13, buildAdd(0, 5)), writer, reader,
+	}}, "stale read")
+}
+
 // The watch covers the keys 0 to 3. The write of key 3 depends on that of key 0 through key 4.
 func TestCheckJudgesWatches(t *testing.T) {
 	transactions := []*Transaction{

@@ -35,14 +35,20 @@ func (o *operator) hasRunningCommands() bool {
 // sendCommand has a random server handle request after delay. A join is repeated until it succeeds.
 func (s *simulation) sendCommand(delay time.Duration, request *wire.AdminRequest) {
 	s.administration.commands = append(s.administration.commands, s.startTask(func(t *task) {
-		for t.sleep(delay) == nil {
+		for isRepeated := false; t.sleep(delay) == nil; isRepeated = true {
 			err := s.runCommand(t, request)
 			s.tracef("the command %v returns: %v", request, err)
 			if err != nil && strings.Contains(err.Error(), "without a quorum for good") {
 				s.counters["sim_forgets_refused"]++
 			}
-			// A server that runs after an earlier, unanswered request ignores that refusal, as package server does.
-			if err == nil || request.Join == nil || strings.Contains(err.Error(), "is running at") {
+			if err == nil || request.Join == nil {
+				return
+			}
+			// Only an earlier request can have admitted the server. It then runs, and package server stops joining.
+			if strings.Contains(err.Error(), "is running at") {
+				if !isRepeated || s.administration.serversByAddress[request.Join.Address] == nil {
+					s.failf("the join of %s, which has never run, was refused: %w", request.Join.Name, err)
+				}
 				return
 			}
 			delay = pollInterval
