@@ -2,18 +2,20 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
-// offerCalls makes calls that each increment a depot and write 16 KiB to one of its trucks, on another shard. One in twenty
+// offerCalls makes calls that each increment a depot and write valueBytes to one of its trucks, on another shard. One in twenty
 // uses one of five hot depots. It returns the number of calls that end with an unknown outcome.
-func (c *saturableCluster) offerCalls(load float64, duration time.Duration) (pendingCount *int) {
+func (c *saturableCluster) offerCalls(load float64, duration time.Duration, valueBytes int) (pendingCount *int) {
 	const depotCount, hotDepotCount = 2000, 5
 	c.sentCalls, pendingCount = map[uint64]*sentCall{}, new(int)
 	clients, probe := c.addClients(30, nil), c.recorder.NewProbe("calls")
@@ -26,7 +28,7 @@ func (c *saturableCluster) offerCalls(load float64, duration time.Duration) (pen
 		_, err := (&caller{drawElement(c.random, clients...), t, 3 * time.Second}).Call(options, depotKey,
 			func(tx *txn.Tx, _ mixedload.Client, _ wire.AttemptID) ([]byte, error) {
 				result, err := incrementKeys(tx, depotKey)
-				return result, errors.Join(err, tx.Put(formatTruckKey(depotKey, truck), make([]byte, 16<<10)))
+				return result, errors.Join(err, tx.Put(formatTruckKey(depotKey, truck), make([]byte, valueBytes)))
 			})
 		if _, isPending := errors.AsType[*txn.PendingError](err); isPending {
 			*pendingCount++
@@ -41,10 +43,35 @@ func TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly(t *testing.T) {
 	t.Parallel()
 	const seconds, minGoodput, maxRefusalMs = 4, 1000, 100
 	var pendingCount *int
-	results := runSaturable(t, seconds, func(c *saturableCluster) { pendingCount = c.offerCalls(0.6, seconds*time.Second) })
+	results := runSaturable(t, seconds, func(c *saturableCluster) { pendingCount = c.offerCalls(0.6, seconds*time.Second, 16<<10) })
 	logTimeline(t, results, "calls")
 	if calls := results["calls"]; *pendingCount > 0 || calls.PerSecond < minGoodput || calls.ErrorP99 > maxRefusalMs {
 		t.Errorf("got %d unknown outcomes, %.0f commits a second and refusals within %v ms, expected 0, at least %d and at most %d",
 			*pendingCount, calls.PerSecond, calls.ErrorP99, minGoodput, maxRefusalMs)
 	}
+}
+
+// Small calls at this rate are within the capacity. Large ones are 7.5 times that, and their first refusals are late.
+func TestTenThousandCallsPerSecondCommitOrAreRefusedEarly(t *testing.T) {
+	const seconds, load, maxRefusalMs = 3, 10_000.0 / saturableCapacity, 100
+	checkCalls := func(t *testing.T, valueBytes int, minGoodput float64) error {
+		t.Parallel()
+		var pendingCount *int
+		calls := runSaturable(t, seconds, func(c *saturableCluster) {
+			pendingCount = c.offerCalls(load, seconds*time.Second, valueBytes)
+		})["calls"]
+		if t.Logf("%.0f commits a second", calls.PerSecond); calls.PerSecond < minGoodput {
+			t.Errorf("expected at least %v commits a second", minGoodput)
+		}
+		if *pendingCount > 0 || calls.ErrorP99 > maxRefusalMs {
+			return fmt.Errorf("got %d unknown outcomes and refusals within %v ms, expected 0 and at most %d", *pendingCount, calls.ErrorP99, maxRefusalMs)
+		}
+		return nil
+	}
+	t.Run("small", func(t *testing.T) {
+		if err := checkCalls(t, 0, 6000); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("large", func(t *testing.T) { knownbug.ExpectFailure(t, checkCalls(t, 16<<10, 1000)) })
 }

@@ -11,17 +11,22 @@ import (
 // runQuietScript runs script on three servers without random faults, once they have converged.
 func runQuietScript(t *testing.T, shardCount int, configureLimits func(*node.Limits), script func(*simulation)) {
 	runSeeds(t, 2, func(seed uint64, trace io.Writer) Result {
-		s := newSimulation(seed, trace)
-		c := &s.config
-		configureSize(3, 1, shardCount)(c)
-		c.faults, c.limits, c.transactionCount, c.latencySpread = nil, node.DefaultLimits(64<<20), 10, 1
-		c.networkLatency, c.clientLatency, c.diskLatency = time.Millisecond, time.Millisecond, time.Millisecond
-		configureLimits(&c.limits)
+		s := newQuietSimulation(seed, trace, shardCount)
+		configureLimits(&s.config.limits)
 		return s.runScript(func() {
 			s.waitForConvergence()
 			script(s)
 		})
 	})
+}
+
+func newQuietSimulation(seed uint64, trace io.Writer, shardCount int) *simulation {
+	s := newSimulation(seed, trace)
+	c := &s.config
+	configureSize(3, 1, shardCount)(c)
+	c.faults, c.limits, c.transactionCount, c.latencySpread = nil, node.DefaultLimits(64<<20), 10, 1
+	c.networkLatency, c.clientLatency, c.diskLatency = time.Millisecond, time.Millisecond, time.Millisecond
+	return s
 }
 
 func TestOneFaultyClockDoesNotShortenRetention(t *testing.T) {

@@ -304,7 +304,7 @@ func TestOverloadedHotObjectKeepsItsGoodputAndSparesColdTransactions(t *testing.
 	goodput := float64(len(hot.latencies)) / duration.Seconds()
 	c.advance(hotTimeout)
 	c.expectCommits(cold, 10*hotRoundTrip)
-	t.Logf("hot: %d commits; %d errors after a median of %v, p99 %v: %v", len(hot.latencies), len(hot.errorLatencies),
+	t.Logf("hot: %.0f commits a second; %d errors after a median of %v, p99 %v: %v", goodput, len(hot.errorLatencies),
 		findPercentile(hot.errorLatencies, 50), findPercentile(hot.errorLatencies, 99), hot.lastError)
 	if refusalTime := findPercentile(hot.errorLatencies, 95); goodput < 295 || refusalTime > 10*time.Millisecond {
 		t.Errorf("%.0f commits a second and refusals within %v, expected at least 295 and at most 10ms", goodput, refusalTime)

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
+)
+
+// These are the chaos runs of a lost majority, in which no transaction on healthy shards may fail.
+func TestNoHealthyTransactionFailsWhileAShardLosesItsMajority(t *testing.T) {
+	const duration, depotCount = 4 * time.Second, 50
+	for name, test := range map[string]struct {
+		burstCount   int
+		sharesDepots bool
+	}{
+		"burst":      {burstCount: 2000},
+		"hot depots": {sharesDepots: true},
+	} {
+		for _, isKilled := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", killed ", isKilled), func(t *testing.T) {
+				t.Parallel()
+				c := startClusterWithSeparateShards(t)
+				c.addLoadClients(40)
+				for index, client := range c.loadClients {
+					client.sessionServers = []*server{c.servers[[]int{0, 1, 2, 6}[index%4]]}
+				}
+				drawUpdates := func(shard uint32) func() func(*txn.Tx) error {
+					return func() func(*txn.Tx) error {
+						depot := c.random.Uint64()
+						if test.sharesDepots {
+							depot %= depotCount
+						}
+						return rewriteObjects([]string{
+							c.findKeyWithPrefix(fmt.Sprint("shipment", c.random.Uint64()), shard), c.findKeyWithPrefix(fmt.Sprint("depot", depot), 0),
+						})
+					}
+				}
+				healthy := c.startStream("healthy", 400, duration, drawUpdates(0))
+				lost := c.startStream("lost", 100, duration, drawUpdates(1))
+				c.advance(time.Second)
+				c.pauseMajority(time.Hour)
+				for range test.burstCount {
+					c.startOnce("burst", drawUpdates(1)())
+				}
+				if c.advance(10 * time.Millisecond); isKilled {
+					c.killServer(c.servers[4], false, time.Hour)
+					c.killServer(c.servers[5], false, time.Hour)
+				}
+				c.advance(duration + hotTimeout)
+				if len(healthy.latencies) == 0 || len(lost.errorLatencies) == 0 {
+					t.Fatal("expected commits on the healthy shard, and errors on the lost one")
+				}
+				var violation error
+				if healthy.lastError != nil {
+					violation = fmt.Errorf("%d transactions failed on the healthy shard, expected none: %w", len(healthy.errorLatencies), healthy.lastError)
+				}
+				if test.burstCount > 0 && !isKilled { // as in TestRequestsForALostShardCauseNoRefusalOnAHealthyShard
+					knownbug.ExpectFailure(t, violation)
+				} else if violation != nil {
+					t.Error(violation)
+				}
+			})
+		}
+	}
+}
