@@ -93,7 +93,9 @@ func (c *checker) markPendingDeletes(registers *keyTable[register]) {
 func (c *checker) findReplacedTime(r *register, key string, operations []Operation) time.Duration {
 	replacedTime := never
 	for _, read := range r.writes {
-		isRead := func(o Operation) bool { return o.Kind == Read && o.Key == key && o.Writer == c.transactions[read.writer].ID }
+		isRead := func(o Operation) bool {
+			return o.Kind == Read && o.Key == key && o.Writer == c.transactions[read.writer].ID
+		}
 		if !slices.ContainsFunc(operations, isRead) {
 			continue
 		}

@@ -21,7 +21,9 @@ func listLargeKeys() (keys []string) {
 	return keys
 }
 
-func buildLargeValue(generation byte) []byte { return bytes.Repeat([]byte{generation}, largeValueBytes) }
+func buildLargeValue(generation byte) []byte {
+	return bytes.Repeat([]byte{generation}, largeValueBytes)
+}
 
 func writeLargeDataset(generation byte) func(*txn.Tx) error {
 	return applyToKeys(listLargeKeys(), func(tx *txn.Tx, key string) error { return tx.Put(key, buildLargeValue(generation)) })
