@@ -4,6 +4,6 @@
 - **Symptom.** Of seven servers, two had been replaced and two more were down. Every shard served, but `backup` failed, although no function was deployed.
 - **Cause.** Listing the functions needed half of all members.
 - **Fix.** It still waits for as many, but succeeds with half of those that hold replicas. A change needs most of those too.
-- **Failed attempt.** The first fix changed only the listing. An independent test of it had replaced servers return and confirm a deployment, which a later backup lacked.
+- **Failed attempt.** The first fix changed only the listing. An independent test of it had replaced servers return and confirm a deployment, which a later listing lacked.
 - **Limit.** `function deploy` and `certs revoke` still count replaced servers until they are forgotten.
 - **Tests.** `TestFunctionsAreListedWithoutReplacedServers`, `TestServersWithoutReplicasCannotConfirmADeployment`.

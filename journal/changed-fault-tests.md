@@ -35,22 +35,35 @@ in the history, so those are judged from the journal.
 | The audit's availability | It excuses probes that span a split, and no longer a shard whose majority was lost to a clean stop that has ended. | No server can coordinate the former. Stricter for all other faults. |
 | The tests of the throttles, load shedding, the lag detector, the pacer and the core monitor; `spec/read` and `spec/snapshot`; the planted bugs `atomic_read_*` and three `snapshot_*` | Deleted with their mechanisms. | The successors have their own: the tests of `scheduler` and `health`, `spec/view` and `spec/history`, and the planted bugs `copy_*`, `barrier_*` and `snapshot_ignores_cut`. Their coverage was not compared rule by rule. |
 
+## Strict versions that were added
+
+The eased tests stay, and these make their original demands.
+
+| eased test | change | strict version |
+|---|---|---|
+| `TestRareStallsOfContendedMachinesCauseNoElection` (new) | Its first stalls went from 58 to 38 ms. | `TestFirstStallsOf58MillisecondsCauseNoElection`, expected to fail |
+| `TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly` (new) | 2,400 large calls a second, instead of 10,000 small ones. | `TestTenThousandCallsPerSecondCommitOrAreRefusedEarly`, expected to fail with large calls |
+| The limits of 1.1 attempts per commit | The run before an advisory lock no longer counts. | `TestUpdatesOfAHotObjectRunTheirFunctionOnce`, expected to fail |
+| `TestLargeReadsAreSpreadOverIterations` | A read that is refused with `CODE_RETRY` is sent again. | `TestLargeReadsOfOneConnectionAreNotRefused`, in the simulator, whose connections have no queue |
+| `TestShortRunKeepsEveryPromise` | 64 shards instead of 1,024. | `TestDefaultShardCountUnderCrashesAndPauses`, in the simulator |
+| The chaos runs of a lost majority (141b739) | Some healthy transactions may fail. | `TestNoHealthyTransactionFailsWhileAShardLosesItsMajority`, expected to fail in one of four cases |
+| The tests of power cuts and failed checkpoints (141b739) | They dropped their transactions of 8 MB. | `TestCommitsOfEightMebibytesSurvivePowerCutsAndDiskErrors` |
+
+These excuses were narrowed in place: the history checker's for absent reads after an unresolved deletion, the model's for provisional counter reads, the simulated join's for
+"is running at", the memory check's for blocked writers, and the limit of `TestIntermediateValidationIsLinear`.
+
 ## Still weaker
 
 None of these hides lost data or a wrong answer.
 
 | test | change | why it is not restored |
 |---|---|---|
-| `TestRareStallsOfContendedMachinesCauseNoElection` (new) | Its first stalls went from 58 to 38 ms. | With 58 ms its two seeds pass, but 5 of 60 have needless elections. With 38 ms none has. Failovers start earlier in exchange. |
 | `TestOverloadedHotObjectKeepsItsGoodputAndSparesColdTransactions` (new) | 295 commits a second during the load, instead of 1,500 in all. | The total is 1,343 to 1,446 with seeds 1 to 20. The old total counted a queue of 2 s that drained after the load, which the new limit of 10 ms for refusals forbids. So the old limit is not marked as an open bug. |
-| `TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly` (new) | 2,400 large calls a second, instead of 10,000 small ones. | The old load passes, but causes no refusal any more. With 14,000 small calls, one of six seeds left one call with an unknown outcome. With 10,000 large calls, 7.5 times the capacity, refusals took up to 1.4 s at p99. |
-| `TestLargeReadsAreSpreadOverIterations` | A read that is refused with `CODE_RETRY` is sent again. | Servers now refuse reads that have waited too long or whose client is behind, which depends on the machine's speed. The size limit is the released one. |
-| `TestShortRunKeepsEveryPromise` | 64 shards instead of 1,024, with a wider workload and more checks. | It depends on real time, and was not shown to be reliable with 1,024 on a busy machine. The audits of splits above had 1,024. |
 | `TestNoCallRunsAnOlderVersionAfterDeployReturns` (new), now `TestOnlyIsolatedServersRunAnOlderVersionAfterDeployReturns` | A server that is cut off may run its older version. | The unreleased promise was weakened with it (docs/functions.md). Otherwise a partition would stop calls on healthy shards. |
 | The simulator's bound of F | With the change feed on, a server that lost its disk counts until it has copied its changes. | That is the documented bound (docs/changes.md). Runs without the feed, or whose cursors may expire, have the released bound. |
 | The simulator's limits of transfers | No run has transfers of 64 KiB a second. | The setting no longer exists. |
-| The limits of 1.1 attempts per commit | The run before an advisory lock no longer counts. | By design: they bound sent commits, and allow 2.1 runs of the function. |
 | The dispatch board's test | It waits until both windows are equal. | Two watches may differ for a moment. |
+| `TestDeletedValuesLeaveEveryFile` (new) | A `MANIFEST` may keep a value until the second restart. | That is the promise of docs/security.md. |
+| The simulator's `expectCommit` (141b739) | It retries `ErrOverloaded`. | Not examined. |
 
-One unchanged test passes narrowly. `TestCallsOnAHotObject/frequent_updates` allows 6 runs per call, and measures about 5.8 to 6.3: 8 of the seeds 1 to 20 fail.
-It is deterministic, but any change to the protocol's timing can move its one seed across the limit.
+[Flaky tests](flaky-tests.md) has the tests whose races were removed.
