@@ -8,8 +8,8 @@ import (
 )
 
 // maxWatchQueueBytes is the waiting output from which a client's watches wait. Each has a window of its own, so
-// together they could overflow the connection's queue.
-const maxWatchQueueBytes = 4 << 20
+// together they could overflow the connection's queue. It exceeds the limit for reads, which could otherwise stop them.
+const maxWatchQueueBytes = 12 << 20
 
 func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub {
 	scanner := &session{} // many clients may share a live query, so its scans belong to none

@@ -1,6 +1,12 @@
 package watch
 
-import "testing"
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
 
 func TestWatchesOfACongestedClientWaitAndThenResume(t *testing.T) {
 	h, isCongested := startWatches(t), true
@@ -11,4 +17,20 @@ func TestWatchesOfACongestedClientWaitAndThenResume(t *testing.T) {
 	h.expectFrames(t, "2:b=edit 2:consistent")
 	isCongested = false
 	h.expectFrames(t, "3:{q}=page 3:consistent 1:b=edit 1:consistent")
+}
+
+func TestSlowClientGetsEachItemOfAnUnchangedResultOnce(t *testing.T) {
+	h := newHarness(64 << 20)
+	h.isSlowClient, h.pageValue = true, strings.Repeat("x", 600<<10)
+	roots := []string{"{a}", "{b}", "{c}", "{d}"}
+	h.startLiveQuery(1, roots...)
+	for range roots {
+		for range 2 * time.Minute / tickInterval {
+			h.tick()
+		}
+		h.HandleRequest(1, &wire.WatchRequest{Id: 1, Position: h.frames[len(h.frames)-1].Position})
+	}
+	if h.sentItemCount != len(roots) || !h.frames[len(h.frames)-1].Consistent {
+		t.Errorf("%d items were sent, expected a complete result of %d", h.sentItemCount, len(roots))
+	}
 }

@@ -12,8 +12,9 @@ const (
 	cursorBytes = 512
 	// maxFrameBytes is the size at which an update continues in another frame.
 	maxFrameBytes = 256 << 10
-	// An update that its client has stopped consuming is dropped after updateTimeout, because it pins old objects.
-	updateTimeout = 10 * time.Second
+	// An outdated update is dropped if no frame of it could be sent for updateTimeout, because it pins old objects.
+	// On a slow link, a window waits behind those of the client's other watches.
+	updateTimeout = time.Minute
 )
 
 // queryCursor is what a watcher's client has of a live query's result.
@@ -66,6 +67,7 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	failure, canSend := q.failure, func() bool { return !w.isBlocked() && !h.IsCongested(w.client) }
 	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && q.result.revision > c.revision && !q.isResultOutdated(h) {
 		c.sending, c.sentCount = q.result.findUpdate(c.revision, c.list, q.definition.Counters), 0
+		c.sentAt = h.Process.Now
 		failure = h.checkRights(w.client, c.sending.edit)
 	}
 	if failure != nil {
@@ -79,7 +81,7 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	for c.sending != nil && canSend() {
 		h.continueUpdate(w)
 	}
-	if h.Process.Now-c.sentAt > updateTimeout {
+	if c.sending != nil && c.sending.revision != q.result.revision && h.Process.Now-c.sentAt > updateTimeout {
 		c.sending = nil // the next update starts at the same revision
 	}
 	staysScheduled = c.sending != nil || !w.isBlocked() && (q.hasWork() || q.result.revision > c.revision)
