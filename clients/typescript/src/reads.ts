@@ -17,6 +17,7 @@ import * as wire from "./wire.js";
 export interface TransactionState {
   /** The runs that have held their reads. */
   holdCount?: number;
+  heldKeys?: Set<string>;
   readonly id: bigint;
   readonly isReadOnly: boolean;
   readonly stats: Stats;

@@ -5,7 +5,7 @@ import { conflictSignal, grantSignal, hasCode, leftBatchSignal, PendingError, QG
 import { checkName, encodeText, limits, quote } from "./keyspace.js";
 import { Locker, type LockTable } from "./lock.js";
 import { decodeItem, encodeContent } from "./object.js";
-import { holdReads } from "./hold.js";
+import { holdReads, releaseHolds } from "./hold.js";
 import type { Stats } from "./options.js";
 import { drawRandom } from "./random.js";
 import { ReadSet, type TransactionState } from "./reads.js";
@@ -61,6 +61,7 @@ export class Runner<T> implements TransactionState {
     } finally {
       this.locker.releaseLock();
       this.view?.releaseLease();
+      releaseHolds(this);
     }
   }
 

@@ -296,6 +296,7 @@ func NewClusterChangedError(expected, actual uint64) error {
 }
 
 func (t *Tx) finish() {
+	t.releaseHolds()
 	if t.sequence.isDetached {
 		return
 	}

@@ -3,8 +3,10 @@ package txn
 import (
 	"errors"
 	"math/bits"
+	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -22,6 +24,7 @@ type holdState struct {
 	names    []itemName // for the next run
 	duration time.Duration
 	count    int
+	heldKeys []string
 }
 
 // planHold follows a conflict of a run, and decides whether the next one holds its reads.
@@ -30,10 +33,14 @@ func (t *Tx) planHold() {
 	if !t.sessionServer.NeedsHolds || t.lock != nil || count == 0 || count < conflictsBeforeHold && t.readObjects < wideLockedReads {
 		return
 	}
+	if !t.view.set.isEmpty() { // it has been refreshed, so the upgrade has finished
+		return
+	}
 	t.hold.duration = min(max(2*(t.engine.runtime.GetMonotonicTime()-t.startedAt), minHoldTime), maxHoldTime)
 	for i := range t.entries {
 		e := &t.entries[i]
-		if e.hasBody() {
+		// Small updates that all hold a key which they write only refuse each other.
+		if e.hasBody() && (e.change.kind == changeNone || t.readObjects >= wideLockedReads) {
 			t.hold.names = append(t.hold.names, itemName{key: e.key})
 		}
 		for _, item := range e.counters {
@@ -56,10 +63,21 @@ func (t *Tx) holdReads() error {
 		}
 		t.startedAt = runtime.GetMonotonicTime()
 	}
+	for _, name := range names {
+		t.hold.heldKeys = append(t.hold.heldKeys, name.key)
+	}
 	var items []*wire.Item
 	err := t.fetchItems(names, readOptions{holdTime: t.hold.duration}, func(item *wire.Item) { items = append(items, item) })
 	if t.prefetched.addAll(items); errors.Is(err, errConflict) {
 		return nil
 	}
 	return err
+}
+
+// releaseHolds ends the holds on shards that the transaction's last request did not reach.
+func (t *Tx) releaseHolds() {
+	slices.Sort(t.hold.heldKeys)
+	for keys := range slices.Chunk(slices.Compact(t.hold.heldKeys), keyspace.MaxKeysPerRead) {
+		t.engine.runtime.PostRelease(&wire.Release{Transaction: t.id, Keys: keys})
+	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,8 +11,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
-func TestWideTransactionsFinishBesideWritersDuringAnUpgrade(t *testing.T) {
-	const keyCount, duration = 200, 3 * time.Second
+func startClusterOfVersion1(t *testing.T) *depotCluster {
 	s := newSimulation(*firstSeed, nil)
 	s.config = config{
 		serverCount: 3, faultTolerance: 1, shardCount: 8, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20, firstClusterVersion: wire.Version1,
@@ -19,7 +19,12 @@ func TestWideTransactionsFinishBesideWritersDuringAnUpgrade(t *testing.T) {
 	}
 	t.Cleanup(s.stopTasks)
 	s.startCluster()
-	c := &depotCluster{simulation: s, t: t, loadClients: []*client{s.addClient(0), s.addClient(0)}}
+	return &depotCluster{simulation: s, t: t, loadClients: []*client{s.addClient(0), s.addClient(0)}}
+}
+
+func TestWideTransactionsFinishBesideWritersDuringAnUpgrade(t *testing.T) {
+	const keyCount, duration = 200, 3 * time.Second
+	c := startClusterOfVersion1(t)
 	keys := make([]string, keyCount)
 	for index := range keys {
 		keys[index] = fmt.Sprint("object/", index)
@@ -43,4 +48,32 @@ func TestWideTransactionsFinishBesideWritersDuringAnUpgrade(t *testing.T) {
 	}
 	c.advance(duration)
 	c.expectCommits(writes, time.Second)
+}
+
+// The run with the hold reads nothing, so no validation ends the hold.
+func TestFinishedViewKeepsNoHold(t *testing.T) {
+	c := startClusterOfVersion1(t)
+	c.advance(time.Second)
+	runCount, putKey := 0, func(tx *txn.Tx) error { return tx.Put("held", nil) }
+	c.startTask(func(running *task) {
+		err := (&caller{c.loadClients[0], running, hotTimeout}).Run(txn.Options{ReadOnly: true}, func(tx *txn.Tx) error {
+			if runCount++; runCount > 3 {
+				return nil
+			}
+			_, err := tx.GetMany("held", "other")
+			c.startOnce("conflict", putKey)
+			return errors.Join(err, running.sleep(400*time.Millisecond))
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	for start := c.now; runCount <= 3 && c.now < start+10*time.Second; {
+		c.advance(time.Millisecond)
+	}
+	write := c.startOnce("write", putKey)
+	c.advance(2 * time.Second)
+	if c.expectCommits(write, 100*time.Millisecond); runCount != 4 {
+		t.Errorf("the view ran %d times, expected 4", runCount)
+	}
 }
