@@ -26,7 +26,7 @@ in the history, so those are judged from the journal.
 | `TestDamagedManifestDeletesNoTable` (new) | It writes 7/8 of its data. | With more, a second checkpoint sometimes made the damage harmless, so the fault was not injected. The assertions are the same. |
 | `TestRandomRequests` (new) | Each client stays with one server. | The test grants the restricted rights to one session, and injects no fault. Another session would have all rights. |
 | The two tests that `-race` skips | | They run without it. The release ran no test with `-race` in CI. |
-| The log's tests: `TestMissingSegmentIsCorruption`, `TestLateWriteOfAKilledProcessIsIgnored`, the asynchronous writes, `TestFlippedBitInSyncedDataIsCorruption` | Counts and offsets follow the page per sync. | The same three segments and faults. A changed byte must now be corrected. |
+| The log's tests: `TestMissingSegmentIsCorruption`, `TestLateWriteOfAKilledProcessIsIgnored`, the asynchronous writes, the successors of `TestFlippedBitInSyncedDataIsCorruption` | Counts and offsets follow the page per sync. | The same three segments and faults. A changed byte must now be corrected. |
 | `TestFlippedBitIsNeverServed`, `TestWatchStaysConsistentThroughServerFailure`, `TestEveryWorkloadKeepsItsInvariants` | Fewer excuses, more watches, more workloads. | Stricter. |
 | `TestForgetWorksWithoutShardZeroAndRefusesHarm`, `TestOnlyOneOfTwoConcurrentForgetsSucceeds`, `TestForgettingNeedsTheConfigurationOfEveryShard` | A forget waits for a majority, and more are refused. | The earlier effect [lost shards](forget-agreement.md). The refusals and the final states are still checked. |
 | `TestCallOnADirectConnectionEndsWhenItsServerIsCutOff`, `TestWorkerPoolThatStartsSlowlyIsNotRefused`, the tests of lock queues | Ported to the connection pool, granted limits and advisory locks. | The same faults and results. The call must end at once, instead of within 1 s. |
@@ -64,6 +64,9 @@ None of these hides lost data or a wrong answer.
 | The simulator's limits of transfers | No run has transfers of 64 KiB a second. | The setting no longer exists. |
 | The dispatch board's test | It waits until both windows are equal. | Two watches may differ for a moment. |
 | `TestDeletedValuesLeaveEveryFile` (new) | A `MANIFEST` may keep a value until the second restart. | That is the promise of docs/security.md. |
-| The simulator's `expectCommit` (141b739) | It retries `ErrOverloaded`. | Not examined. |
+| The simulator's `expectCommit` (141b739) | It retries `ErrOverloaded` within its deadline, if a limit on memory is at most 64 KiB. | Without that, two scenarios with slow disks fail. |
+| The chaos runs with `-long` (141b739) | 5% or 20% of healthy transactions may fail. | They depend on real time. The simulator has the strict version. |
+| The overload runs' limit on sockets | Counts are compared by rank, so a survivor may also grow by the spread of the baseline. | A killed controller's successor rightly opens its connections. |
+| `TestDeferredForgetRestartsTheIntactShards` (new) | It is expected to fail. | Its fix [lost data](lost-shard-blocked-forget.md), and was undone. |
 
 [Flaky tests](flaky-tests.md) has the tests whose races were removed.
