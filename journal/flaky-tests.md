@@ -150,3 +150,8 @@ A busy machine can cause an election at any time, and `TestSecuredCluster/monito
 `TestOverloadServerDiesWithManyTransactionsInFlight/few_clients` exceeded its limit of 18 more sockets in 3 of 80 runs on busy cores. It kills the controller, whose successor
 opens about 9 connections that the baseline had counted for the killed server. The counts are now compared by rank, with the same limit. No run of about 200 then failed, but one
 reached 18: for a moment after the kill, all servers have about 10 more sockets, probably the cancelled dials of searches for a session server.
+
+## An expected failure that depended on the schedule
+
+The burst of `TestNoHealthyTransactionFailsWhileAShardLosesItsMajority` showed its open bug with 7 refusals, and with none under three other seeds, so any change of the
+schedule could have made it pass. The case now also runs with 4 and with 2 clients, which gave 37 to 86 refusals under each of the four seeds. The bug counts as fixed when all three runs pass.

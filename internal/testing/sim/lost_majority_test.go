@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -20,10 +21,9 @@ func TestNoHealthyTransactionFailsWhileAShardLosesItsMajority(t *testing.T) {
 		"hot depots": {sharesDepots: true},
 	} {
 		for _, isKilled := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", killed ", isKilled), func(t *testing.T) {
-				t.Parallel()
+			checkHealthyShard := func(t *testing.T, clientCount int) error {
 				c := startClusterWithSeparateShards(t)
-				c.addLoadClients(40)
+				c.addLoadClients(clientCount)
 				for index, client := range c.loadClients {
 					client.sessionServers = []*server{c.servers[[]int{0, 1, 2, 6}[index%4]]}
 				}
@@ -53,12 +53,18 @@ func TestNoHealthyTransactionFailsWhileAShardLosesItsMajority(t *testing.T) {
 				if len(healthy.latencies) == 0 || len(lost.errorLatencies) == 0 {
 					t.Fatal("expected commits on the healthy shard, and errors on the lost one")
 				}
-				var violation error
 				if healthy.lastError != nil {
-					violation = fmt.Errorf("%d transactions failed on the healthy shard, expected none: %w", len(healthy.errorLatencies), healthy.lastError)
+					return fmt.Errorf("%d transactions of %d clients failed on the healthy shard, expected none: %w",
+						len(healthy.errorLatencies), clientCount, healthy.lastError)
 				}
+				return nil
+			}
+			t.Run(fmt.Sprint(name, ", killed ", isKilled), func(t *testing.T) {
+				t.Parallel()
+				violation := checkHealthyShard(t, 40)
 				if test.burstCount > 0 && !isKilled { // as in TestRequestsForALostShardCauseNoRefusalOnAHealthyShard
-					knownbug.ExpectFailure(t, violation)
+					// With 40 clients the bug depends on the schedule. With fewer, each has more of the burst in its queue.
+					knownbug.ExpectFailure(t, errors.Join(violation, checkHealthyShard(t, 4), checkHealthyShard(t, 2)))
 				} else if violation != nil {
 					t.Error(violation)
 				}

@@ -18,7 +18,8 @@ var quickerTests = map[string]string{
 	"unretained_commit_keeps_cursors": "TestCursorBeforeAMissingCommitExpires",
 	"expiry_keeps_cursors":            "TestCursorBeforeAMissingCommitExpires",
 
-	"forwarding_removal_is_no_deletion": "TestAbsenceIsStaleAfterACreationInAGroupAndADeletion",
+	"forwarding_removal_is_no_deletion":   "TestAbsenceIsStaleAfterACreationInAGroupAndADeletion",
+	"inherited_deletion_restores_version": "TestGeneratedLoadAroundStalledDeletions",
 
 	"rejoin_keeps_no_position":     "TestFormerLeaderDoesNotLeadDisksThatWereReplacedInTurn",
 	"checkpoint_omits_positions":   "TestFormerSetDoesNotRestartAfterAPowerCutWithAnOldDisk",
