@@ -32,6 +32,7 @@ in the history, so those are judged from the journal.
 | `TestCallOnADirectConnectionEndsWhenItsServerIsCutOff`, `TestWorkerPoolThatStartsSlowlyIsNotRefused`, the tests of lock queues | Ported to the connection pool, granted limits and advisory locks. | The same faults and results. The call must end at once, instead of within 1 s. |
 | `spec/membership`: the first seeds of the mutations | They follow the model's new steps. | They only say where the search for a counterexample starts. The searches for violations of the real rules grew. |
 | The simulator's workers, and its bound of F in runs that move replicas | A shorter pause at the end; a rejoined server no longer counts as faulty. | The timeouts and the 300 seeds are the same, and more faults are injected. |
+| The simulator's index audit (new) | It replays no aborted vote. | [No replica applies one](index-audit-replayed-aborted-votes.md). |
 | The audit's availability | It excuses probes that span a split, and no longer a shard whose majority was lost to a clean stop that has ended. | No server can coordinate the former. Stricter for all other faults. |
 | The tests of the throttles, load shedding, the lag detector, the pacer and the core monitor; `spec/read` and `spec/snapshot`; the planted bugs `atomic_read_*` and three `snapshot_*` | Deleted with their mechanisms. | The successors have their own: the tests of `scheduler` and `health`, `spec/view` and `spec/history`, and the planted bugs `copy_*`, `barrier_*` and `snapshot_ignores_cut`. Their coverage was not compared rule by rule. |
 

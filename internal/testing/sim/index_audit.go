@@ -95,14 +95,23 @@ func (a *indexAudit) checkState(catalogs ...*index.Catalog) (checkedCount uint64
 	return uint64(len(checkedIDs)), err
 }
 
-// auditIndexes replays the commits in their serial order, and checks each state and each snapshot.
-func (s *simulation) auditIndexes(finalLogs []*shardAudit, lockPoints map[wire.AttemptID]model.LockPoint) {
+// collectCommittedWrites omits aborted votes. An attempt that is sent twice can have one, from a run with an added
+// participant (P7), although another run commits.
+func collectCommittedWrites(finalLogs []*shardAudit) map[wire.AttemptID][]*wire.Write {
 	writes := map[wire.AttemptID][]*wire.Write{}
 	for _, shard := range finalLogs {
 		for _, v := range shard.votes {
-			writes[v.getAttemptID()] = append(writes[v.getAttemptID()], v.Part.Writes...)
+			if v.decision == commitEntry {
+				writes[v.getAttemptID()] = append(writes[v.getAttemptID()], v.Part.Writes...)
+			}
 		}
 	}
+	return writes
+}
+
+// auditIndexes replays the commits in their serial order, and checks each state and each snapshot.
+func (s *simulation) auditIndexes(finalLogs []*shardAudit, lockPoints map[wire.AttemptID]model.LockPoint) {
+	writes := collectCommittedWrites(finalLogs)
 	audit, catalogs := newIndexAudit(), make([]*index.Catalog, len(finalLogs))
 	for _, id := range slices.SortedFunc(maps.Keys(lockPoints), func(a, b wire.AttemptID) int {
 		return cmp.Or(cmp.Compare(lockPoints[a].Rank, lockPoints[b].Rank), cmp.Compare(a.Nonce, b.Nonce))
