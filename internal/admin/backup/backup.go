@@ -56,7 +56,9 @@ func (c *Capture) WriteBackup(ctx context.Context, output io.Writer, progress Pr
 	file := NewFileWriter(output)
 	summary := &wire.BackupSummary{Snapshot: c.ID, ClusterId: c.ClusterID, StartedAt: c.StartedAt.Unix(), AncestorClusterIds: c.connected.GetAncestorClusterIDs()}
 	err := readCapturedShards(ctx, c.Snapshot, progress, func(_ int, objects []*wire.SnapshotObject) error {
-		if slices.ContainsFunc(objects, func(object *wire.SnapshotObject) bool { return object.Key == restoreKey }) {
+		if slices.ContainsFunc(objects, func(object *wire.SnapshotObject) bool {
+			return object.Key == restoreKey && IsPartlyRestored(object.Content)
+		}) {
 			return errRestoreUnfinished
 		}
 		if registry, found, err := FindIndexRegistry(objects); err != nil {

@@ -88,7 +88,7 @@ func (r *restorer) run(ctx context.Context, input io.Reader) error {
 		r.progress.Start("restoring objects", int64(r.summary.ObjectCount-state.RestoredCount))
 		err = r.writeObjects(ctx, input, state.RestoredCount)
 	}
-	if err == nil {
+	if err == nil && !state.IsComplete { // after step 6, an operator may have dropped an index
 		err = r.restoreIndexes(ctx, r.summary.Indexes)
 	}
 	if err == nil {

@@ -32,7 +32,7 @@ type restoreState struct {
 	Owner         uint64 `json:"owner"`              // the latest run, and the only one that may write
 	IsUnchecked   bool   `json:"is_unchecked"`       // the cluster may have objects of applications
 	RestoredCount uint64 `json:"restored_count"`     // the objects at the start of the file that are committed
-	IsComplete    bool   `json:"is_complete"`        // all objects are committed
+	IsComplete    bool   `json:"is_complete"`        // all objects are committed, and all indexes built
 }
 
 // IsPartlyRestored reports whether a cluster whose RestoreStateKey has content may lack some objects of its backup.
