@@ -49,3 +49,19 @@ func TestRetentionIsEnforcedWhileFullBackupsFail(t *testing.T) {
 		t.Error("nothing was deleted between two failed full backups")
 	}
 }
+
+func TestFullBackupWithAFutureTimeDoesNotDelayTheNext(t *testing.T) {
+	store, err := objectstore.Open(t.TempDir())
+	requireNoError(t, err)
+	w := &Writer{Archive: &Archive{Store: store}, Session: startSmallCluster(t), FullInterval: time.Millisecond, Report: func(message string) { t.Log(message) }}
+	w.feed.Runtime = w.Session
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, _, err = w.findStart(ctx)
+	requireNoError(t, err)
+	w.Archive.Store = fullStore{store, cancel, func() {}}
+	w.writeFullBackups(ctx, file{cut: cut{finishedAt: time.Now().AddDate(1, 0, 0)}})
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		t.Errorf("no full backup started, with a FullInterval of %v", w.FullInterval)
+	}
+}

@@ -190,6 +190,10 @@ func (w *Writer) repeatUntilSuccess(ctx context.Context, action string, maxDelay
 
 // writeFullBackups returns the last complete one when ctx ends.
 func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
+	dueAt := last.finishedAt.Add(w.FullInterval)
+	if now := time.Now(); last.finishedAt.After(now) { // the clock has been set back, so the age of last is unknown
+		dueAt = now
+	}
 	for {
 		nextExpiry := w.enforceRetention(ctx)
 		select {
@@ -198,12 +202,12 @@ func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
 		case <-nextExpiry:
 			continue
 		case <-w.fullRequests:
-		case <-time.After(time.Until(last.finishedAt.Add(w.FullInterval))):
+		case <-time.After(time.Until(dueAt)):
 		}
 		writeFull := func() error {
 			written, err := w.writeFullBackup(ctx)
 			if err == nil {
-				last = written
+				last, dueAt = written, written.finishedAt.Add(w.FullInterval)
 			} else {
 				w.enforceRetention(ctx) // the archive's disk may be full
 			}
