@@ -12,6 +12,10 @@ import (
 // The constants come from journal/advisory-locks.md.
 const (
 	maxBatchMembers = 64
+	// A batch locks the keys of all its members while they run in turn, and saves each about a round trip. So their
+	// run times add up to at most maxBatchRunTime, or maxBatchRoundTrips of the client if that is longer.
+	maxBatchRunTime    = 10 * time.Millisecond
+	maxBatchRoundTrips = 8
 	// A transaction with more items, run time or failed grants would delay or fail the others, so it runs alone.
 	maxMemberItems   = 256
 	maxMemberRunTime = 20 * time.Millisecond
@@ -58,9 +62,23 @@ func (r *lockRequest) getRemainingMs(now time.Duration) uint32 {
 	return uint32(max(int64(r.TimeoutMs)-(now-r.arrivedAt).Milliseconds(), 1))
 }
 
+func (r *lockRequest) getRunTime() time.Duration { return time.Duration(r.RunUs) * time.Microsecond }
+
 func (r *lockRequest) canShareLock() bool {
 	return !r.RunsAlone && r.itemCount <= maxMemberItems && r.GrantCount < maxMemberGrants &&
-		time.Duration(r.RunUs)*time.Microsecond <= maxMemberRunTime
+		r.getRunTime() <= maxMemberRunTime
+}
+
+// countNextMembers returns how many of q.requests form the next batch.
+func (q *lockQueue) countNextMembers() int {
+	candidates, runTime := q.requests[:min(len(q.requests), maxBatchMembers)], time.Duration(0)
+	for index, r := range candidates {
+		runTime += r.getRunTime()
+		if index > 0 && runTime > max(maxBatchRunTime, maxBatchRoundTrips*time.Duration(r.RoundTripUs)*time.Microsecond) {
+			return index
+		}
+	}
+	return len(candidates)
 }
 
 func (h *Frontend) requestLock(s *session, request *wire.Request) {

@@ -6,24 +6,33 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// After maxYieldTime a request waits in the order of age, so that it cannot starve.
-const maxYieldTime = 2 * time.Second
+// After maxYieldTime a request waits in the order of age, so that it cannot starve. A slow one does after
+// maxYieldRunTimes times its run time, if that is shorter.
+const (
+	maxYieldTime     = 2 * time.Second
+	maxYieldRunTimes = 10
+)
 
 // isSlow reports whether the function of r spends its time on something else than many objects.
 func (r *lockRequest) isSlow() bool {
-	return time.Duration(r.RunUs)*time.Microsecond > maxMemberRunTime && r.itemCount <= maxMemberItems
+	return r.getRunTime() > maxMemberRunTime && r.itemCount <= maxMemberItems
 }
 
 // mayYield reports whether a lock for r should restart instead of waiting behind a slow one. That is too expensive for
 // a request with many items.
 func (r *lockRequest) mayYield(now time.Duration) bool {
-	return r.itemCount <= maxMemberItems && now-r.arrivedAt < maxYieldTime
+	yieldTime := maxYieldTime
+	if r.isSlow() {
+		yieldTime = min(yieldTime, maxYieldRunTimes*r.getRunTime())
+	}
+	return r.itemCount <= maxMemberItems && now-r.arrivedAt < yieldTime
 }
 
-// chooseLockPriority makes a slow request younger than all that have arrived during an earlier slow lock.
+// chooseLockPriority makes a slow request younger than all that have arrived before it. A restart keeps that priority,
+// as wait-die requires.
 func (h *Frontend) chooseLockPriority(oldest *lockRequest) uint64 {
 	if oldest.isSlow() && oldest.mayYield(h.process.Now) {
-		return h.process.GetClusterTime()
+		return h.process.GetClusterTime() - uint64((h.process.Now - oldest.arrivedAt).Microseconds())
 	}
 	return oldest.Priority
 }

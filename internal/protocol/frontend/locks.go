@@ -149,7 +149,7 @@ func (h *Frontend) chooseMembers(lock *advisoryLock, oldest *lockRequest) {
 		return
 	}
 	h.refuseLateRequests(q)
-	lock.members = slices.Clone(q.requests[:min(len(q.requests), maxBatchMembers)])
+	lock.members = slices.Clone(q.requests[:q.countNextMembers()])
 	switch isAlone := len(lock.members) == 1 && lock.members[0] == oldest; {
 	case len(lock.members) == 0:
 		h.startLock(q, 0)

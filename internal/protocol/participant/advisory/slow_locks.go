@@ -11,6 +11,17 @@ import (
 // slowLockGap separates two slow locks of one shard. It covers the restart of the requests that the first has refused.
 const slowLockGap = 30 * time.Millisecond
 
+// A slow request yields only within fastLockPeriod after a request of an update that is not slow. Otherwise no
+// transaction gains from it: the keys stay idle, and the restarts lose the order of age.
+const fastLockPeriod = time.Second
+
+// recordFastRequest starts a fastLockPeriod, unless lock is slow or a view's.
+func (t *Table[W]) recordFastRequest(lock *Lock[W], now time.Duration) {
+	if !lock.IsSlow && (len(lock.Keys) > 0 || lock.Reads != nil) {
+		t.slowLocksYieldUntil = now + fastLockPeriod
+	}
+}
+
 func (l *Lock[W]) conflictsWith(other *Lock[W]) bool {
 	isLockedByOther := func(key string) bool { return slices.Contains(other.queuedKeys, key) }
 	return l.Transaction != other.Transaction &&
@@ -19,7 +30,7 @@ func (l *Lock[W]) conflictsWith(other *Lock[W]) bool {
 
 // shouldYield reports whether lock should release its other parts and start again later, instead of waiting.
 func (t *Table[W]) shouldYield(lock *Lock[W], now time.Duration) bool {
-	if !lock.MayYield {
+	if !lock.MayYield || lock.IsSlow && now >= t.slowLocksYieldUntil {
 		return false
 	}
 	if lock.IsSlow && (now < t.nextSlowLockAt || t.overtakesWriter(lock)) {

@@ -57,6 +57,8 @@ type Table[W comparable] struct {
 	blocked        blockedWriters
 	nextExpiry     time.Duration // no lock expires before it
 	nextSlowLockAt time.Duration
+	// slowLocksYieldUntil is fastLockPeriod after the last request for a lock that is not slow.
+	slowLocksYieldUntil time.Duration
 }
 
 // NewTable returns an empty table. wake must not call the table.
@@ -122,6 +124,7 @@ func (t *Table[W]) EstimateWait(lock *Lock[W]) (aheadCount int, wait time.Durati
 // TryGrant grants lock if no conflicting lock is ahead of it, and no older writer waits to change its shared items.
 // It refuses a lock that was released while it waited, or whose wait could deadlock.
 func (t *Table[W]) TryGrant(lock *Lock[W], now time.Duration) Status {
+	t.recordFastRequest(lock, now)
 	switch {
 	case lock.isGranted:
 		return Granted
