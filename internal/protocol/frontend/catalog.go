@@ -54,6 +54,10 @@ func (h *Frontend) fetchCatalog(s *session, done func(*wire.Response)) {
 	for i := uint32(0); i < shardCount && h.routes.FindLeader(shard) == 0; i++ {
 		shard = (shard + 1) % shardCount
 	}
+	h.fetchCatalogFrom(s, shard, done)
+}
+
+func (h *Frontend) fetchCatalogFrom(s *session, shard uint32, done func(*wire.Response)) {
 	calls := make([]call, 1)
 	calls[0].request.Shard, calls[0].request.Catalog = shard, &wire.CatalogRequest{KnownVersion: h.catalog.GetVersion()}
 	h.startCalls(s, calls, false, done)

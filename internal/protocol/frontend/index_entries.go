@@ -18,6 +18,8 @@ type indexedCommit struct {
 
 var wrongGuess = &wire.Failure{Code: wire.Code_CODE_RETRY, HasWrongEntries: true, Message: "a blind write may release a unique value"}
 
+var outdatedCatalog = &wire.Failure{Code: wire.Code_CODE_RETRY, HasWrongEntries: true, Message: "an index is being created or dropped"}
+
 // indexAndCommit adds the index entries that commit changes (H10), and starts it.
 func (h *Frontend) indexAndCommit(op operation, commit *wire.Commit, plan relocation.Result) {
 	indexed := indexedCommit{entries: h.planEntries(&op, commit)}
@@ -66,15 +68,29 @@ func (h *Frontend) startIndexedCommit(op operation, commit *wire.Commit, plan re
 	switch failure := indexed.entries.FindFailure(commit); {
 	case failure == nil:
 		h.startCommit(op, commit, plan, indexed)
-	case failure.UniqueViolation != nil:
+	case failure.UniqueViolation != nil || failure.Code == wire.Code_CODE_TOO_LARGE:
 		h.endLock(h.findGrantedLock(commit.Transaction), nil)
-		h.reportViolation(op, plan, indexed.entries, failure)
-	case failure.Code == wire.Code_CODE_TOO_LARGE:
-		h.endLock(h.findGrantedLock(commit.Transaction), nil)
-		h.refuseAfterValidation(op, slices.Concat(plan.MoveReads, indexed.entries.GetBodyReads()), failure)
+		h.refuseEntries(op, commit, plan, indexed.entries, failure)
 	default:
 		h.refuseCommit(op, commit, failure)
 	}
+}
+
+// refuseEntries reports a failure that the front end has derived from its catalog, if that is current. No leader
+// receives a Prepare of commit, so none would notice that an index has been dropped (H9).
+func (h *Frontend) refuseEntries(op operation, commit *wire.Commit, plan relocation.Result, entries *indexing.Plan, failure *wire.Failure) {
+	h.fetchCatalogFrom(op.session, commit.Parts[0].Shard, func(response *wire.Response) {
+		switch {
+		case response.Failure != nil:
+			h.finish(op, &wire.Response{Failure: response.Failure})
+		case commit.CatalogVersion != h.catalog.GetVersion():
+			h.finish(op, &wire.Response{Failure: outdatedCatalog})
+		case failure.UniqueViolation != nil:
+			h.reportViolation(op, plan, entries, failure)
+		default:
+			h.refuseAfterValidation(op, slices.Concat(plan.MoveReads, entries.GetBodyReads()), failure)
+		}
+	})
 }
 
 // refuseCommit also ends the commit's advisory lock, as its Prepares would have.
