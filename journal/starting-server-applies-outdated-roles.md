@@ -7,5 +7,4 @@
 - **Fix.** With an identity provider, the catch-up of revocations also fetches the peers' layouts. Until it has ended, the provider's users get "unavailable".
 - **Cost.** One more request per peer at a start.
 - **Test.** `TestStartingServerAppliesNoOutdatedRoles`.
-- **Still open.** A server that starts before its peers has nobody to ask, and applies its own roles until they run. An independent test of the fix committed requests that waited meanwhile.
-  Refusing all users until most servers run would stop healthy shards. `TestServerThatStartsFirstAppliesNoOutdatedRoles` is expected to fail.
+- **Not covered.** [A server that starts before its peers](first-server-applied-outdated-rights.md).

@@ -66,6 +66,9 @@ func (s *Server) findUnreadyReason(ctx context.Context, check shardCheck) string
 			return "the server is starting, stopping or not responding"
 		}
 		reason := check(layout, status)
+		if reason == "" && !s.hasCurrentRights() {
+			reason = "the server " + outdatedRightsMessage
+		}
 		if reason == "" {
 			return ""
 		}

@@ -7,8 +7,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
-// fetchRoles takes the layout of the server at address during the catch-up of revocations that precedes serving. Roles
-// may have changed while this server was down, and its node learns that only once it already serves.
+// fetchRoles takes the layout of the server at address during the catch-up of revocations after a start or pause.
+// Roles may have changed meanwhile, and the node learns that only once it already serves.
 func (s *Server) fetchRoles(ctx context.Context, address string) error {
 	if !s.config.Authenticator.NeedsRoles() {
 		return nil

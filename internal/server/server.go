@@ -56,6 +56,8 @@ type Server struct {
 	maintenance  maintenanceSession
 	voteSurvey   voteSurvey
 
+	rightsFreshness revocation.Freshness // unused without TLS
+
 	isNew            bool // the directory had no identity at process start
 	hasMemberAddress bool // isAtMemberAddress held at process start, so the other servers can dial the listener
 
@@ -116,7 +118,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	case <-s.adopted:
 		if s.revocations != nil {
 			s.revocations.CatchUp(ctx)
-			config.Authenticator.SetRoleSource(s.listRoles)
+			config.Authenticator.SetRoleSource(s.listRoles, s.hasCurrentRights)
+			s.tasks.Go(func() { s.rightsFreshness.Run(lifetime, s.fetchRights) })
 		}
 		return s.runInstances(lifetime, ctx.Done())
 	case <-lifetime.Done():

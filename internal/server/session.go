@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -28,7 +29,8 @@ type session struct {
 	isMaintenance    bool                        // see wire.Hello
 	id               uint32                      // 0 until the first request for the node
 	actor            audit.Actor
-	auditedSnapshot  uint64 // one more than the ID of the last snapshot that was logged
+	auditedSnapshot  uint64        // one more than the ID of the last snapshot that was logged
+	rightsEpoch      atomic.Uint64 // the last of Server.rightsFreshness in which principal was valid
 
 	// Only the session's goroutine uses these.
 	credential             *auth.Principal // principal, with the expiry of its latest token
@@ -174,6 +176,9 @@ func (s *session) answerLocally(ctx context.Context, request *wire.Request, shar
 }
 
 func (s *session) checkRequest(request *wire.Request, shardCount uint32) *wire.Failure {
+	if failure := s.checkCurrentRights(request); failure != nil {
+		return failure
+	}
 	switch {
 	case request.GetAdmin() != nil:
 		// A revoked administrator must not undo the revocation before its connection is closed.

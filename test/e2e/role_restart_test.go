@@ -3,12 +3,15 @@ package e2e
 import (
 	"errors"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
 // changeRoleWhileServerIsDown leaves the third server stopped, and returns tokens for the role's former and current group.
@@ -19,10 +22,10 @@ func changeRoleWhileServerIsDown(t *testing.T) (c tlsCluster, former, current st
 		return provider.issueToken(t, jwt.MapClaims{"realm": map[string]any{"groups": group}})
 	}
 	former, current = issueToken("former"), issueToken("current")
-	expectSuccess(t, c.addAdminFlags("role", "set", "reader", "--group", "former", "--read", "")...)
+	expectSuccess(t, c.addAdminFlags("role", "set", "operator", "--group", "former", "--admin")...)
 	waitUntil(t, func() error { return c.checkHTTPRead(t, 2, former, "200 OK") })
 	requireNoError(t, c.Kill(2))
-	expectSuccess(t, c.addAdminFlags("role", "set", "reader", "--group", "current", "--read", "")...)
+	expectSuccess(t, c.addAdminFlags("role", "set", "operator", "--group", "current", "--admin")...)
 	for index := range 2 {
 		waitUntil(t, func() error { return c.checkHTTPRead(t, index, current, "200 OK") })
 	}
@@ -45,14 +48,73 @@ func TestStartingServerAppliesNoOutdatedRoles(t *testing.T) {
 	requireNoError(t, c.checkHTTPRead(t, 2, current, "503 Service Unavailable"))
 }
 
-func TestServerThatStartsFirstAppliesNoOutdatedRoles(t *testing.T) {
-	c, _, current := changeRoleWhileServerIsDown(t)
-	requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
-	var violation error
-	for deadline := time.Now().Add(time.Minute); violation == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if c.checkHTTPRead(t, 2, current, "no role has a group") == nil {
-			violation = errors.New("the server judges users by the roles that it had before")
+// dialThirdServer returns a connection on which the third server has answered a status request.
+func dialThirdServer(t *testing.T, c tlsCluster, token string) (conn *transport.Conn) {
+	address := c.GetAddresses()[2]
+	waitUntil(t, func() (err error) {
+		conn, _, err = transport.Dial(t.Context(), address, token, transport.Options{TLS: c.trustOnly})
+		return err
+	})
+	t.Cleanup(conn.Close)
+	_, err := conn.Call(newStepContext(t), address, &wire.Request{Id: 1, Operation: &wire.Request_Admin{Admin: &wire.AdminRequest{GetStatus: true}}})
+	requireNoError(t, err)
+	return conn
+}
+
+// expectRefusalsUntilClose reads on conn until the server closes it, and fails if a read succeeds.
+func expectRefusalsUntilClose(t *testing.T, conn *transport.Conn) {
+	ctx := newStepContext(t)
+	for id := uint64(2); ; id++ {
+		_, err := conn.Call(ctx, "", &wire.Request{Id: id, Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{"truck/1"}}}})
+		if _, isRefused := errors.AsType[*transport.RefusedError](err); !isRefused {
+			if err == nil || ctx.Err() != nil {
+				t.Errorf("a read with withdrawn rights ended with the error %v, expected a refusal or a closed connection", err)
+			}
+			return
 		}
+		time.Sleep(5 * time.Millisecond)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+// issueRevocableToken returns an administrator's token, and a function that revokes it through the first server.
+func issueRevocableToken(t *testing.T, c tlsCluster) (token string, revokeToken func()) {
+	issuer := c.GetIssuer()
+	token, err := issuer.IssueToken("carol", auth.Rights{Admin: true}, time.Hour)
+	requireNoError(t, err)
+	directory := t.TempDir() // all servers read the issuer's CA file
+	copyPEMFile(t, (&auth.Issuer{Directory: directory}).GetTrustPath(), issuer.GetTrustPath())
+	return token, func() { expectSuccess(t, c.addAdminFlags("certs", "revoke", "carol", "--dir", directory)...) }
+}
+
+func TestServerThatStartsFirstAppliesNoOutdatedRoles(t *testing.T) {
+	c, former, current := changeRoleWhileServerIsDown(t)
+	revoked, revokeToken := issueRevocableToken(t, c)
+	revokeToken()
+	requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for _, token := range []string{former, revoked} {
+		conn := dialThirdServer(t, c, token)
+		readers.Go(func() { expectRefusalsUntilClose(t, conn) })
+	}
+	requireNoError(t, c.checkHTTPRead(t, 2, current, "503 Service Unavailable"))
+	requireNoError(t, errors.Join(c.Restart(0), c.Restart(1)))
+	waitUntil(t, func() error { return c.checkHTTPRead(t, 2, current, "200 OK") })
+}
+
+func TestResumedServerAppliesNoOutdatedRights(t *testing.T) {
+	c, _, current := changeRoleWhileServerIsDown(t)
+	requireNoError(t, c.Restart(2))
+	waitUntil(t, func() error { return c.checkHTTPRead(t, 2, current, "200 OK") })
+	revoked, revokeToken := issueRevocableToken(t, c)
+	conns := []*transport.Conn{dialThirdServer(t, c, current), dialThirdServer(t, c, revoked)}
+	requireNoError(t, c.Pause(2))
+	revokeToken()
+	expectSuccess(t, c.addAdminFlags("role", "set", "operator", "--group", "other", "--admin")...)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for _, conn := range conns {
+		readers.Go(func() { expectRefusalsUntilClose(t, conn) })
+	}
+	requireNoError(t, c.Resume(2))
 }

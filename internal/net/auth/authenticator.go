@@ -35,7 +35,7 @@ type Authenticator struct {
 	state              atomic.Pointer[credentials]
 	isRevokedInCluster atomic.Pointer[func(name string) bool]
 	provider           *identityProvider // nil without EnableOIDC
-	listRoles          atomic.Pointer[func() []*wire.Role]
+	roles              atomic.Pointer[roleSource]
 }
 
 type credentials struct {

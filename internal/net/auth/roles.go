@@ -10,20 +10,32 @@ import (
 // maxReportedGroupCount keeps the refusal of a user with many groups short.
 const maxReportedGroupCount = 20
 
-// SetRoleSource names the cluster's roles, which give rights to the groups of the identity provider. Until it is called,
-// the provider's users get ErrProviderUnavailable.
-func (a *Authenticator) SetRoleSource(listRoles func() []*wire.Role) { a.listRoles.Store(&listRoles) }
+var errRolesUnavailable = fmt.Errorf("%w, or the cluster's roles", ErrProviderUnavailable)
 
-// NeedsRoles reports whether there is an identity provider, and SetRoleSource has not been called.
-func (a *Authenticator) NeedsRoles() bool { return a.provider != nil && a.listRoles.Load() == nil }
+type roleSource struct {
+	listRoles func() []*wire.Role
+	isCurrent func() bool
+}
+
+// SetRoleSource names the cluster's roles, which give rights to the groups of the identity provider. Until it is called,
+// the provider's users get ErrProviderUnavailable. So do those without a role while isCurrent returns false.
+func (a *Authenticator) SetRoleSource(listRoles func() []*wire.Role, isCurrent func() bool) {
+	a.roles.Store(&roleSource{listRoles, isCurrent})
+}
+
+// NeedsRoles reports whether there is an identity provider, and the roles are unknown or may be outdated.
+func (a *Authenticator) NeedsRoles() bool {
+	source := a.roles.Load()
+	return a.provider != nil && (source == nil || !source.isCurrent())
+}
 
 // findRights returns the union of the roles that have one of groups.
 func (a *Authenticator) findRights(groups []string) (rights Rights) {
-	listRoles := a.listRoles.Load()
-	if listRoles == nil {
+	source := a.roles.Load()
+	if source == nil {
 		return rights
 	}
-	for _, role := range (*listRoles)() {
+	for _, role := range source.listRoles() {
 		if slices.ContainsFunc(role.Groups, func(group string) bool { return slices.Contains(groups, group) }) {
 			rights.Read, rights.Write = append(rights.Read, role.Read...), append(rights.Write, role.Write...)
 			rights.Call = append(rights.Call, role.Call...)
@@ -35,10 +47,11 @@ func (a *Authenticator) findRights(groups []string) (rights Rights) {
 
 // applyRoles returns a copy of a user of the identity provider, with the rights that its groups have now.
 func (a *Authenticator) applyRoles(user Principal) (*Principal, error) {
-	if a.NeedsRoles() {
-		return nil, fmt.Errorf("%w, or the cluster's roles", ErrProviderUnavailable)
-	}
+	needsRoles := a.NeedsRoles()
 	if user.Rights = a.findRights(user.Groups); user.Equal(Rights{}) {
+		if needsRoles {
+			return nil, errRolesUnavailable
+		}
 		return nil, fmt.Errorf("no role has a group of %q, whose groups are %q; see `qgraph role`",
 			user.Name, user.Groups[:min(len(user.Groups), maxReportedGroupCount)])
 	}

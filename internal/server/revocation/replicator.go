@@ -48,6 +48,14 @@ func (r *Replicator) CatchUp(ctx context.Context) {
 	}
 }
 
+// FetchChanges reports whether it has merged the lists of F peers, where F is the cluster's fault tolerance. At most F
+// servers miss a change, so this server or one of those has each. A healthy shard has enough servers for that.
+func (r *Replicator) FetchChanges(ctx context.Context) bool {
+	peers := r.listPeers()
+	requiredCount := min(int(r.GetLayout().GetFaultTolerance()), len(peers))
+	return len(peers)-len(r.exchangeWithPeers(ctx, peers, max(requiredCount, 1))) >= requiredCount
+}
+
 // Run adds the names of the CA file to the list, and exchanges it with random servers, until ctx ends.
 func (r *Replicator) Run(ctx context.Context) {
 	for {
