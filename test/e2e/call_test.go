@@ -176,6 +176,12 @@ func testCallRefusalsOmitUnreadableObjects(t *testing.T, c *securedCluster, writ
 			(bound.Key != "") != mayRead || strings.Contains(err.Error(), "which is 0") != mayRead {
 			t.Errorf("with the read prefixes %q, a failed bound gave %#v", readPrefixes, err)
 		}
+		for name, expected := range map[string]error{"take": qgraph.ErrNotFound, "put-email": qgraph.ErrUniqueViolation} {
+			_, err = caller.Call(newStepContext(t), name, "key", []byte("user/dave"))
+			if !errors.Is(err, expected) || strings.Contains(fmt.Sprintf("%v %#v", err, err), "dave") != mayRead {
+				t.Errorf("with the read prefixes %q, %s gave %v", readPrefixes, name, err)
+			}
+		}
 	}
 }
 

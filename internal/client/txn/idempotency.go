@@ -82,10 +82,18 @@ func (t *Tx) findOrWriteRecord(key string, cancels bool) (Object, error) {
 // cancels the key, so that none that is still on its way can. After an error, call it again.
 // result is what a committed call has stored with the key.
 func (e *Engine) ResolveIdempotencyKey(ctx context.Context, key string) (result []byte, committed bool, err error) {
-	err = e.Run(ctx, Options{}, func(t *Tx) error {
-		record, err := t.findOrWriteRecord(key, true)
-		result, committed = decodeStoredResult(record), len(record.Value) == committedRecordBytes
-		return t.endRunOnError(err)
-	})
-	return result, committed && err == nil, err
+	for retryCount := 0; ; retryCount++ {
+		err = e.Run(ctx, Options{}, func(t *Tx) error {
+			record, err := t.findOrWriteRecord(key, true)
+			result, committed = decodeStoredResult(record), len(record.Value) == committedRecordBytes
+			return t.endRunOnError(err)
+		})
+		// A call right does not allow resolving the attempt of the cancellation, which is safe to repeat.
+		if pending, isPending := errors.AsType[*PendingError](err); !isPending || !errors.Is(pending.Cause, ErrPermissionDenied) {
+			return result, committed && err == nil, err
+		}
+		if err := e.backOff(ctx, throttledBackoff, retryCount); err != nil {
+			return nil, false, err
+		}
+	}
 }

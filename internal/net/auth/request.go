@@ -1,11 +1,15 @@
 package auth
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
+
+// cancellationContentBytes is the size of the encoded content of a cancelled idempotency key's record.
+const cancellationContentBytes = 11
 
 // CheckHello returns a failure if the principal may not open the connection that hello describes.
 func (p *Principal) CheckHello(hello *wire.Hello) *wire.Failure {
@@ -31,7 +35,7 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 				return p.deny("write key %q", change.Key)
 			}
 		}
-		return p.checkParts(operation.Commit.Parts)
+		return cmp.Or(p.checkParts(operation.Commit.Parts), p.checkStoredData(operation.Commit))
 	case *wire.Request_Validate:
 		for _, scan := range operation.Validate.GetRefresh().GetLimitedScans() {
 			if failure := p.checkRange(scan.GetScannedEnd(), scan.GetEnd()); failure != nil {
@@ -83,6 +87,19 @@ func (p *Principal) checkResolve(resolve *wire.ResolveRequest) *wire.Failure {
 		return p.deny("resolve calls: that needs a read, write or call right")
 	case !isCall && len(p.Write) == 0:
 		return p.deny("resolve attempts: that needs a write right")
+	}
+	return nil
+}
+
+// checkStoredData limits a principal without a write right to what the cancellation of an idempotency key stores.
+func (p *Principal) checkStoredData(commit *wire.Commit) *wire.Failure {
+	storesData := func(part *wire.Part) bool {
+		return len(part.GetAdds()) > 0 || slices.ContainsFunc(part.GetWrites(), func(write *wire.Write) bool {
+			return len(write.GetContent()) > cancellationContentBytes || len(write.GetRefEdits()) > 0
+		})
+	}
+	if len(p.Write) == 0 && (len(commit.GroupChanges) > 0 || slices.ContainsFunc(commit.Parts, storesData)) {
+		return p.deny("store data: that needs a write right")
 	}
 	return nil
 }

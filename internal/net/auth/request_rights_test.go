@@ -40,3 +40,23 @@ func TestCallRightAllowsResolvingOwnIdempotencyKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestCallRightStoresOnlyCancellations(t *testing.T) {
+	const key = "\x00idempotency/bob/k"
+	newCommit := func(write *wire.Write) *wire.Commit {
+		return &wire.Commit{Parts: []*wire.Part{{Writes: []*wire.Write{write}}}}
+	}
+	reads := []*wire.Read{{Key: key}}
+	for commit, isAllowed := range map[*wire.Commit]bool{
+		newCommit(&wire.Write{Key: key, Content: wire.Encode(&wire.Content{Value: make([]byte, 9)})}):  true,
+		newCommit(&wire.Write{Key: key, Content: wire.Encode(&wire.Content{Value: make([]byte, 10)})}): false,
+		newCommit(&wire.Write{Key: key, RefEdits: []*wire.RefEdit{{}}}):                                false,
+		{Parts: []*wire.Part{{Reads: reads, Adds: []*wire.Add{{Key: key}}}}}:                           false,
+		{Parts: []*wire.Part{{Reads: reads}}, GroupChanges: []*wire.GroupChange{{Key: key}}}:           false,
+	} {
+		caller := &Principal{Name: "bob", Rights: Rights{Call: []string{"f"}}}
+		if failure := caller.CheckRequest(&wire.Request{Operation: &wire.Request_Commit{Commit: commit}}); (failure == nil) != isAllowed {
+			t.Errorf("%v: failure is %v, expected allowed=%v", commit, failure, isAllowed)
+		}
+	}
+}

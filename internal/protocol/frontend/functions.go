@@ -25,6 +25,7 @@ func (h *Frontend) callFunction(op operation, request *wire.CallRequest) {
 		}
 		if response.Failure != nil && op.session.canRead != nil {
 			response.Failure = hideUnreadableObject(response.Failure, op.session.canRead)
+			response.Failure = hideUnreadableKeys(response.Failure, request, op.session.canRead)
 		}
 		h.finish(op, response)
 	}
