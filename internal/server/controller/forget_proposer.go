@@ -18,23 +18,32 @@ type forgetProposer struct {
 	*Controller
 	survey       *survey
 	highestRound uint64 // of any ballot that this proposer has seen
+	// obsoleteAddresses has, by server ID, the other address of a server that has answered at one of its two.
+	obsoleteAddresses map[uint32]string
 }
 
 func (c *Controller) newForgetProposer() *forgetProposer {
 	p := &forgetProposer{Controller: c, survey: c.newSurvey(), highestRound: c.acceptor.getState().Promise.GetRound()}
-	p.survey.callServers = p.callServers
+	p.survey.callServers, p.obsoleteAddresses = p.callServers, map[uint32]string{}
 	return p
 }
 
 // callServers calls each server at the layout's address and at its declared one, and prefers the answer that is its own.
 // The layout cannot record an address while shard 0 is down, and a declared address may be obsolete.
+// Each call to an obsolete address can take callTimeout, so a proposer makes only one.
 func (p *forgetProposer) callServers(
 	ctx context.Context, servers []*wire.ServerInfo, request *wire.AdminRequest,
 ) map[uint32]*wire.AdminResponse {
 	var declared []*wire.ServerInfo
-	for _, server := range servers {
-		if address := p.getLatestAddress(server); address != server.Address {
-			declared = append(declared, &wire.ServerInfo{Id: server.Id, Name: server.Name, Address: address})
+	servers = slices.Clone(servers)
+	for index, server := range servers {
+		latest := &wire.ServerInfo{Id: server.Id, Name: server.Name, Address: p.getLatestAddress(server)}
+		switch obsolete := p.obsoleteAddresses[server.Id]; {
+		case latest.Address == server.Address || latest.Address == obsolete:
+		case server.Address == obsolete:
+			servers[index] = latest
+		default:
+			declared = append(declared, latest)
 		}
 	}
 	if len(declared) == 0 {
@@ -47,8 +56,13 @@ func (p *forgetProposer) callServers(
 	responses := p.Controller.callServers(ctx, servers, request)
 	wait()
 	for _, server := range declared {
-		response := declaredResponses[server.Id]
-		if isRunning(declaredResponses, server.Id) || response.GetServerName() == server.Name && !isRunning(responses, server.Id) {
+		switch response := declaredResponses[server.Id]; {
+		case isRunning(responses, server.Id):
+			p.obsoleteAddresses[server.Id] = server.Address
+		case isRunning(declaredResponses, server.Id):
+			index := slices.IndexFunc(servers, func(listed *wire.ServerInfo) bool { return listed.Id == server.Id })
+			responses[server.Id], p.obsoleteAddresses[server.Id] = response, servers[index].Address
+		case response.GetServerName() == server.Name:
 			responses[server.Id] = response
 		}
 	}

@@ -209,3 +209,39 @@ func TestForgetRefusesARunningServerWithAnObsoleteDeclaredAddress(t *testing.T) 
 		}
 	})
 }
+
+// droppingNetwork lets each call to droppedAddress time out. The address "declared" is a second one of s6.
+type droppingNetwork struct {
+	*fakeCluster
+	droppedAddress string
+}
+
+func (n droppingNetwork) CallAdmin(
+	ctx context.Context, address string, request *wire.AdminRequest,
+) (*wire.AdminResponse, error) {
+	switch address {
+	case n.droppedAddress:
+		<-ctx.Done()
+		return nil, ctx.Err()
+	case "declared":
+		address = "host6"
+	}
+	return n.fakeCluster.CallAdmin(ctx, address, request)
+}
+
+func TestForgetWaitsOnceForAnObsoleteAddress(t *testing.T) {
+	for _, obsoleteAddress := range []string{"declared", "host6"} {
+		bubble.Run(t, func(t *testing.T) {
+			f, _ := startCluster(t, 7)
+			controller := f.controllers[3]
+			controller.Network = droppingNetwork{f, obsoleteAddress}
+			controller.GetDeclaredAddress = func(server uint32) string { return map[uint32]string{6: "declared"}[server] }
+			f.stopServers("s7")
+			startedAt := time.Now()
+			requireResult(t, controller, &wire.AdminRequest{Forget: "s7"}, "")
+			if elapsed, layout := time.Since(startedAt), f.GetLayout(); elapsed > callTimeout || !layout.IsForgotten(7) {
+				t.Errorf("with %q obsolete, %v is forgotten after %v, expected 7 within %v", obsoleteAddress, layout.Forgotten, elapsed, callTimeout)
+			}
+		})
+	}
+}
