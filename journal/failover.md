@@ -85,7 +85,7 @@ With `--loss 0.01 --latency 0.25ms` at 2,000 txn/s there was no suspicion and no
 With the emulator forced to an older kernel's 200 ms, that load collapses. Before these changes it had a p50 of 1.5 s and no error, and with
 them 1.8 to 2.0 s and a few dozen `ErrUnavailable` from the 4 s limit. With client admission too, two thirds were refused as overloaded.
 The emulator stalls a stream for a whole timeout at every loss, where TCP repairs a busy one within a few round trips, so this is an upper bound.
-Real loss on such a kernel was not measured.
+Real loss on such a kernel was not measured. `TestOnePercentPacketLossFailsNoTransaction` shows the collapse in the simulator, with the same model.
 
 ## Slow disks and CPUs
 

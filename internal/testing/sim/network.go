@@ -18,7 +18,10 @@ type link struct {
 }
 
 // linkNoise is the probability of each mishap, per message.
-type linkNoise struct{ loss, duplication, reordering, delaySpike float64 }
+type linkNoise struct{ loss, duplication, reordering, delaySpike, retransmission float64 }
+
+// retransmissionTimeout is the lowest of TCP before Linux 6.15. A retransmitted message delays the later ones of its link.
+const retransmissionTimeout = 200 * time.Millisecond
 
 // delaySpikeFactor multiplies the latency of a message that has a delay spike.
 const delaySpikeFactor = 8
@@ -73,6 +76,9 @@ func (s *simulation) drawArrival(l *link) (time.Duration, bool) {
 	delay := s.random.drawAround(l.latency + l.extraLatency)
 	if s.noise.delaySpike > 0 && s.random.drawBool(s.noise.delaySpike) {
 		delay *= delaySpikeFactor
+	}
+	if s.noise.retransmission > 0 && s.random.drawBool(s.noise.retransmission) {
+		delay += retransmissionTimeout
 	}
 	l.lastArrival = max(l.lastArrival, max(s.now, l.blockedUntil)+delay)
 	return l.lastArrival, true
