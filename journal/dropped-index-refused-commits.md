@@ -14,6 +14,7 @@ version has changed, the client runs the transaction again.
 
 **Cost.** One round trip and a confirmation of the leader's ballot, for these refusals only.
 
-**Failed attempt.** The first test used blind writes, and passed without the fix: the front end guesses that they change no entry, so they reach a leader.
+**Failed attempt.** The first test passed without the fix. Its new clients sent no replaced bodies, and for a few such writes the front end guesses that
+no entry changes, so they reach a leader.
 
 **Test.** `TestDroppedIndexRefusesNoCommit`.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -16,22 +17,25 @@ func TestDroppedIndexRefusesNoCommit(t *testing.T) {
 	for _, target := range listNumberedKeys("target/", 20000) {
 		refs = append(refs, txn.Ref{Label: "to", Key: target})
 	}
+	// With fewer blind writes, the front end would guess that no entry changes, and send a Prepare.
+	putPadding := applyToKeys(listNumberedKeys("padding/", 32), func(tx *txn.Tx, key string) error { return tx.Put(key, nil) })
 	for _, test := range []struct {
 		definition  *wire.IndexDefinition
-		write       func(*txn.Tx) error
+		write       func(tx *txn.Tx, prefix string) error
 		expectedErr error
 	}{
 		{
 			&wire.IndexDefinition{Name: "unique", Fields: []string{"slot"}, IsUnique: true},
-			func(tx *txn.Tx) error {
-				_, err := tx.GetMany("slot/a", "slot/b")
-				return errors.Join(err, putSlot(tx, "slot/a", 1), putSlot(tx, "slot/b", 1))
+			func(tx *txn.Tx, prefix string) error {
+				return errors.Join(putSlot(tx, prefix+"a", 1), putSlot(tx, prefix+"b", 1))
 			},
 			txn.ErrUniqueViolation,
 		},
 		{
 			&wire.IndexDefinition{Name: "large", Fields: []string{"to:ref"}},
-			func(tx *txn.Tx) error { return tx.Put(strings.Repeat("\x01", keyspace.MaxKeyBytes), nil, refs...) },
+			func(tx *txn.Tx, prefix string) error {
+				return tx.Put(prefix+strings.Repeat("\x01", keyspace.MaxKeyBytes-len(prefix)), nil, refs...)
+			},
 			txn.ErrTooLarge,
 		},
 	} {
@@ -39,13 +43,17 @@ func TestDroppedIndexRefusesNoCommit(t *testing.T) {
 			s := startClusterWithCache(t, 64<<20)
 			indexes := &indexAdministration{simulation: s, pageSize: 4}
 			indexes.runToCompletion("the build", &wire.IndexRequest{Create: test.definition})
-			if err := s.runTransaction(s.servers[:1], 0, test.write); !errors.Is(err, test.expectedErr) {
-				t.Fatalf("the commit with the index returned %v, expected %v", err, test.expectedErr)
+			commitThroughEachServer := func(expectedErr error) {
+				for i := range s.servers {
+					err := s.runTransaction(s.servers[i:i+1], 0, func(tx *txn.Tx) error { return errors.Join(putPadding(tx), test.write(tx, strconv.Itoa(i))) })
+					if !errors.Is(err, expectedErr) {
+						t.Fatalf("the commit through server %d returned %.200q, expected %v", i+1, err, expectedErr)
+					}
+				}
 			}
+			commitThroughEachServer(test.expectedErr)
 			indexes.runToCompletion("the drop", &wire.IndexRequest{Drop: &test.definition.Name})
-			if err := s.runTransaction(s.servers[:1], 0, test.write); err != nil {
-				t.Errorf("the commit after the drop returned %.200q", err)
-			}
+			commitThroughEachServer(nil)
 		})
 	}
 }
