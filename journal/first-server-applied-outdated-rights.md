@@ -11,3 +11,4 @@
 - **Limits.** `status`, `forget` and `revoke` use the server's own rights, because a lone server cannot tell lost peers from late ones.
   A change that more than F servers missed, or one that a partition hid, still applies only within seconds of the next contact.
 - **Tests.** `TestServerThatStartsFirstAppliesNoOutdatedRoles`, `TestResumedServerAppliesNoOutdatedRights`, `TestRightsAreOutdatedAfterStartAndPause`.
+  `TestLoneServerRefusesTheStatusRequestOfARevokedToken` shows the first limit, and is expected to fail.

@@ -12,6 +12,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // changeRoleWhileServerIsDown leaves the third server stopped, and returns tokens for the role's former and current group.
@@ -48,6 +49,10 @@ func TestStartingServerAppliesNoOutdatedRoles(t *testing.T) {
 	requireNoError(t, c.checkHTTPRead(t, 2, current, "503 Service Unavailable"))
 }
 
+func buildStatusRequest() *wire.Request {
+	return &wire.Request{Id: 1, Operation: &wire.Request_Admin{Admin: &wire.AdminRequest{GetStatus: true}}}
+}
+
 // dialThirdServer returns a connection on which the third server has answered a status request.
 func dialThirdServer(t *testing.T, c tlsCluster, token string) (conn *transport.Conn) {
 	address := c.GetAddresses()[2]
@@ -56,7 +61,7 @@ func dialThirdServer(t *testing.T, c tlsCluster, token string) (conn *transport.
 		return err
 	})
 	t.Cleanup(conn.Close)
-	_, err := conn.Call(newStepContext(t), address, &wire.Request{Id: 1, Operation: &wire.Request_Admin{Admin: &wire.AdminRequest{GetStatus: true}}})
+	_, err := conn.Call(newStepContext(t), address, buildStatusRequest())
 	requireNoError(t, err)
 	return conn
 }
@@ -117,4 +122,25 @@ func TestResumedServerAppliesNoOutdatedRights(t *testing.T) {
 		readers.Go(func() { expectRefusalsUntilClose(t, conn) })
 	}
 	requireNoError(t, c.Resume(2))
+}
+
+func TestLoneServerRefusesTheStatusRequestOfARevokedToken(t *testing.T) {
+	c := startTLSCluster(t)
+	revoked, revokeToken := issueRevocableToken(t, c)
+	requireNoError(t, c.Kill(2))
+	revokeToken()
+	requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
+	valid, err := c.GetIssuer().IssueToken("operator", auth.Rights{Admin: true}, time.Hour)
+	requireNoError(t, err)
+	dialThirdServer(t, c, valid)
+
+	var bug error
+	address := c.GetAddresses()[2]
+	if conn, _, err := transport.Dial(newStepContext(t), address, revoked, transport.Options{TLS: c.trustOnly}); err == nil {
+		defer conn.Close()
+		if _, err := conn.Call(newStepContext(t), address, buildStatusRequest()); err == nil {
+			bug = errors.New("the restarted server answers the status request of a revoked token")
+		}
+	}
+	knownbug.ExpectFailure(t, bug)
 }
