@@ -206,12 +206,14 @@ export class Connection {
     }
     this.#clusterTime = batch.time || this.getClusterTime();
     this.#receivedAtMs = performance.now();
+    for (const { highestCommitTime } of [...batch.responses, ...batch.watchFrames]) {
+      if (highestCommitTime > this.clientTime.highest) this.clientTime.highest = highestCommitTime;
+    }
     for (const response of batch.responses) {
       const call = this.#pendingCalls.get(response.id);
       if (!call) continue;
       this.#pendingCalls.delete(response.id);
       if (response.retainsChanges || response.highestCommitTime !== 0n) this.retainsChanges = response.retainsChanges;
-      if (response.highestCommitTime > this.clientTime.highest) this.clientTime.highest = response.highestCommitTime;
       if (call.cache === this.cache) this.cache.applyResponse(call.request, response);
       else call.cache.dropChangedCopies(call.request, response);
       call.resolve(response);

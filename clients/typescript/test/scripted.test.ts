@@ -219,3 +219,21 @@ test("without advisory locks, a starving transaction holds its reads", async (co
   assert((await client.view((tx) => tx.get("a"))).exists);
   assert((await client.update((tx) => tx.get("a"))).exists);
 });
+
+test("a live query starts after the frames that its client has seen", async (context) => {
+  const highestCommitTime = 1n << 40n;
+  const clientTimes: bigint[] = [];
+  const { address } = await startServer(context, (send, socket) => {
+    socket.on("message", (data: Buffer) => {
+      for (const { operation, clientTime } of fromBinary(wire.RequestBatchSchema, data).requests) {
+        if (operation.case !== "watch" || !operation.value.query) continue;
+        clientTimes.push(clientTime);
+        send({ watchFrames: [{ id: operation.value.id, position: 1n, consistent: true, members: {}, highestCommitTime }] });
+      }
+    });
+    return () => ({});
+  });
+  const client = await connect(context, address);
+  for (const key of ["a", "b"]) for await (const _ of client.watch({ keys: [key], counters: ["load"] })) break;
+  assert.deepEqual(clientTimes, [0n, highestCommitTime]);
+});

@@ -222,10 +222,11 @@ type WatchFrame struct {
 	// for those keys and reads them again. The first frame of a watch names all its shards.
 	ReloadShards []uint32 `protobuf:"varint,5,rep,packed,name=reload_shards,json=reloadShards,proto3" json:"reload_shards,omitempty"`
 	// Only for a live query:
-	Members       *MemberEdit `protobuf:"bytes,6,opt,name=members,proto3" json:"members,omitempty"` // set in the first consistent frame, and in each one whose members differ from the last
-	Failure       *Failure    `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // the watch has ended
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members           *MemberEdit `protobuf:"bytes,6,opt,name=members,proto3" json:"members,omitempty"`                                                 // set in the first consistent frame, and in each one whose members differ from the last
+	Failure           *Failure    `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`                                                 // the watch has ended
+	HighestCommitTime uint64      `protobuf:"varint,8,opt,name=highest_commit_time,json=highestCommitTime,proto3" json:"highest_commit_time,omitempty"` // in a consistent frame; like Response.highest_commit_time (H3)
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchFrame) Reset() {
@@ -305,6 +306,13 @@ func (x *WatchFrame) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *WatchFrame) GetHighestCommitTime() uint64 {
+	if x != nil {
+		return x.HighestCommitTime
+	}
+	return 0
 }
 
 // MemberEdit builds a live query's list of members from the previous list.
@@ -895,7 +903,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bprefixes\x18\x05 \x03(\tR\bprefixes\x12\x1a\n" +
 	"\bcounters\x18\x06 \x03(\tR\bcounters\x12+\n" +
-	"\x05range\x18\a \x01(\v2\x15.qgraph.wire.v1.QueryR\x05range\"\x92\x02\n" +
+	"\x05range\x18\a \x01(\v2\x15.qgraph.wire.v1.QueryR\x05range\"\xc2\x02\n" +
 	"\n" +
 	"WatchFrame\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
@@ -906,7 +914,8 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"consistent\x12#\n" +
 	"\rreload_shards\x18\x05 \x03(\rR\freloadShards\x124\n" +
 	"\amembers\x18\x06 \x01(\v2\x1a.qgraph.wire.v1.MemberEditR\amembers\x121\n" +
-	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\";\n" +
+	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12.\n" +
+	"\x13highest_commit_time\x18\b \x01(\x04R\x11highestCommitTime\";\n" +
 	"\n" +
 	"MemberEdit\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.qgraph.wire.v1.MemberRunR\x04runs\"h\n" +

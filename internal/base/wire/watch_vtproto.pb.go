@@ -101,6 +101,7 @@ func (m *WatchFrame) CloneVT() *WatchFrame {
 	r.Consistent = m.Consistent
 	r.Members = m.Members.CloneVT()
 	r.Failure = m.Failure.CloneVT()
+	r.HighestCommitTime = m.HighestCommitTime
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -490,6 +491,9 @@ func (this *WatchFrame) EqualVT(that *WatchFrame) bool {
 		return false
 	}
 	if !this.Failure.EqualVT(that.Failure) {
+		return false
+	}
+	if this.HighestCommitTime != that.HighestCommitTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1040,6 +1044,11 @@ func (m *WatchFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HighestCommitTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestCommitTime))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Failure != nil {
 		size, err := m.Failure.MarshalToSizedBufferVT(dAtA[:i])
@@ -1812,6 +1821,9 @@ func (m *WatchFrame) SizeVT() (n int) {
 	if m.Failure != nil {
 		l = m.Failure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HighestCommitTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestCommitTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2775,6 +2787,25 @@ func (m *WatchFrame) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestCommitTime", wireType)
+			}
+			m.HighestCommitTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestCommitTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4981,6 +5012,25 @@ func (m *WatchFrame) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestCommitTime", wireType)
+			}
+			m.HighestCommitTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestCommitTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,6 +41,13 @@ func (r *clientTimeRuntime) Call(
 	return response, sent, err
 }
 
+// observeFrame keeps a live query that is opened later from starting before frame.
+func (r *clientTimeRuntime) observeFrame(clusterID uint64, frame *wire.WatchFrame) {
+	if current := r.current.Load(); current != nil && current.clusterID == clusterID {
+		current.observeTime(frame.HighestCommitTime)
+	}
+}
+
 func (r *clientTimeRuntime) getClientTime(clusterID uint64) *clientTime {
 	for {
 		current := r.current.Load()

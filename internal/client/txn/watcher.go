@@ -398,6 +398,7 @@ func (w *Watcher) applyFrame(frame *wire.WatchFrame) error {
 	}
 	w.cacheItems(frame.Items)
 	if w.query != nil {
+		w.engine.clientTimes.observeFrame(w.clusterID, frame)
 		return w.members.applyFrame(frame)
 	}
 	w.copies.applyFrame(frame)

@@ -43,3 +43,27 @@ func TestStalledWatcherChangesItsSessionServerLessAndLessOften(t *testing.T) {
 		t.Errorf("the session server was changed %d times in a minute, expected about every 12 s", changeCount)
 	}
 }
+
+func TestLiveQueryStartsAfterTheFramesThatItsClientHasSeen(t *testing.T) {
+	const commitTime = 1 << 40
+	engine, runtime := newScriptedEngine(t)
+	var clientTime uint64
+	runtime.intercept = func(request *wire.Request) (*wire.Response, error) {
+		clientTime = request.ClientTime
+		return &wire.Response{}, nil
+	}
+	for range 2 {
+		watcher, err := engine.Watch(t.Context(), WatchOptions{Keys: []string{"a"}, Counters: []string{"load"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		frame := &wire.WatchFrame{Id: watcher.id, Position: 1, Consistent: true, HighestCommitTime: commitTime}
+		engine.DeliverWatchFrames(&wire.ResponseBatch{WatchFrames: []*wire.WatchFrame{frame}})
+		if _, err := watcher.Next(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if clientTime != commitTime {
+		t.Errorf("the second live query has the client time %d, expected %d", clientTime, commitTime)
+	}
+}

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -24,6 +25,8 @@ type queryCursor struct {
 	minCut   uint64
 	revision uint64
 	list     *memberList
+	// skippedCut is that of the result that has been withheld since the last update, or 0.
+	skippedCut uint64
 
 	sending   *update // or nil
 	sentCount int     // of sending.items
@@ -65,9 +68,9 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 		q.advance(h)
 	}
 	failure, canSend := q.failure, func() bool { return !w.isBlocked() && !h.IsCongested(w.client) }
-	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && q.result.revision > c.revision && !q.isResultOutdated(h) {
+	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && q.result.revision > c.revision && !c.skipOutdatedResult(h) {
 		c.sending, c.sentCount = q.result.findUpdate(c.revision, c.list, q.definition.Counters), 0
-		c.sentAt = h.Process.Now
+		c.sentAt, c.skippedCut = h.Process.Now, 0
 		failure = h.checkRights(w.client, c.sending.edit)
 	}
 	if failure != nil {
@@ -87,6 +90,16 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	staysScheduled = c.sending != nil || !w.isBlocked() && (q.hasWork() || q.result.revision > c.revision)
 	q.isAwake = q.isAwake && (staysScheduled || w.isBlocked())
 	return staysScheduled
+}
+
+// skipOutdatedResult reports whether c should wait for the next result. It skips at most one between two updates,
+// because every result is outdated if each cut takes long.
+func (c *queryCursor) skipOutdatedResult(h *Hub) bool {
+	if !c.query.isResultOutdated(h) {
+		return false
+	}
+	c.skippedCut = cmp.Or(c.skippedCut, c.query.result.cut)
+	return c.skippedCut == c.query.result.cut
 }
 
 // checkRights names only the first forbidden member, which a readable object refers to.
@@ -111,6 +124,7 @@ func (h *Hub) continueUpdate(w *watcher) {
 	frame := &wire.WatchFrame{Items: u.items[start:c.sentCount]}
 	if c.sentAt = h.Process.Now; c.sentCount == len(u.items) {
 		frame.Members, frame.Consistent = u.edit, true
+		frame.HighestCommitTime = h.Process.CommitClock.GetHighestCommitTime()
 		size += u.edit.SizeVT()
 		c.revision, c.list, c.sending = u.revision, u.list, nil
 		w.dueAt, w.stalledSince = h.Process.Now+w.interval, 0

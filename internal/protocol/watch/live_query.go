@@ -16,7 +16,9 @@ const (
 	// maxPagesPerTick keeps the loads of a hub's live queries from delaying other work, as maxLoadingTargets does.
 	maxPagesPerTick = 1024
 	// A cut that is incomplete for holdTimeout is given up, because a later one may not need the missing member.
-	holdTimeout = time.Second
+	// The timeout grows up to maxHoldTimeout while none is published, since each cut may need that long.
+	holdTimeout    = time.Second
+	maxHoldTimeout = 4 * time.Second
 )
 
 // queryName is equal for the watchers that share a live query.
@@ -161,7 +163,7 @@ func (q *liveQuery) advance(h *Hub) {
 	case q.cut == 0:
 		q.openSources(h)
 		q.raiseCut(h, q.minCut)
-	case q.heldSince != 0 && h.Process.Now-q.cutChosenAt > holdTimeout && !q.tryCut(h):
+	case q.heldSince != 0 && h.Process.Now-q.cutChosenAt > q.computeHoldTimeout(h) && !q.tryCut(h):
 		q.raiseCut(h, h.readClock())
 	}
 	if q.heldSince != 0 && !q.tryCut(h) {
@@ -172,6 +174,12 @@ func (q *liveQuery) advance(h *Hub) {
 		q.raiseCut(h, q.frontier)
 		q.tryCut(h)
 	}
+}
+
+// computeHoldTimeout doubles with each cut that is given up after the first. q.heldSince must not be 0.
+func (q *liveQuery) computeHoldTimeout(h *Hub) time.Duration {
+	heldTime := time.Duration(h.Process.GetClusterTime()-q.heldSince) * time.Microsecond
+	return min(max(holdTimeout, heldTime/2), maxHoldTimeout)
 }
 
 // isResultOutdated reports whether the published cut is old, as after a long interval, and a current one is about to follow.

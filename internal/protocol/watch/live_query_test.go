@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -69,4 +70,34 @@ func TestLiveQueryOfABlockedClientDropsItsChangesAndLoadsAgain(t *testing.T) {
 	h.expectFrames(t, "")
 	h.HandleRequest(1, &wire.WatchRequest{Id: 1, Position: position})
 	h.expectFrames(t, "1:{a}=current 1:consistent")
+}
+
+// Each cut waits a round trip for a new member, so its result is over maxFrontierLag old when it is published.
+// The longest of the round trips also exceed holdTimeout.
+func TestLiveQueryWithSlowCutsKeepsSendingFrames(t *testing.T) {
+	const duration, minFrameCount = 20 * time.Second, 4
+	for delay := 250 * time.Millisecond; delay <= 600*time.Millisecond; delay += 50 * time.Millisecond {
+		h := newHarness(16 << 20)
+		h.linkDelay = delay
+		h.startWatch(1, &wire.WatchRequest{Query: &wire.LiveQuery{Roots: []string{"{a}"}, Depth: 1}})
+		for version := uint64(2); h.Process.Now < duration; version++ {
+			content := &wire.Content{Refs: []*wire.Ref{{Label: "child", Key: fmt.Sprint("{a}/", version)}}}
+			h.publishVersion("{a}", string(wire.Encode(content)), version)
+			h.tick()
+		}
+		if len(h.frames) < minFrameCount {
+			t.Errorf("got %d frames in %v with a link delay of %v, expected at least %d", len(h.frames), duration, delay, minFrameCount)
+		}
+	}
+}
+
+func TestFrameOfALiveQueryHasTheHighestCommitTime(t *testing.T) {
+	const commitTime = 1000
+	h := newHarness(1 << 20)
+	h.Process.CommitClock.ObserveCommit(commitTime)
+	h.startLiveQuery(1, "{a}")
+	h.expectFrames(t, "1:{a}= 1:consistent")
+	if actual := h.frames[0].HighestCommitTime; actual != commitTime {
+		t.Errorf("got the commit time %d, expected %d", actual, commitTime)
+	}
 }

@@ -31,6 +31,24 @@ type harness struct {
 	sentItemCount int
 	pageValue     string // of every key
 	pageCount     int
+	linkDelay     time.Duration // each way between the hub and the leaders
+	sentBatches   []sentBatch
+}
+
+type sentBatch struct {
+	*wire.PeerBatch
+	sentAt time.Duration
+}
+
+// takeArrivedBatch returns the next batch that was sent at least linkDelay ago, or nil.
+func (h *harness) takeArrivedBatch() (batch *wire.PeerBatch) {
+	if sent := h.Links.TakeLocalBatch(); sent != nil {
+		h.sentBatches = append(h.sentBatches, sentBatch{sent.CloneVT(), h.Process.Now})
+	}
+	if len(h.sentBatches) > 0 && h.Process.Now-h.sentBatches[0].sentAt >= h.linkDelay {
+		batch, h.sentBatches = h.sentBatches[0].PeerBatch, h.sentBatches[1:]
+	}
+	return batch
 }
 
 func (*harness) HandleLinkChange(uint32, bool)             {}
@@ -92,7 +110,7 @@ func (h *harness) tick() {
 	h.publisher.Tick()
 	h.Tick()
 	h.Flush()
-	for batch := h.Links.TakeLocalBatch(); batch != nil; batch = h.Links.TakeLocalBatch() {
+	for batch := h.takeArrivedBatch(); batch != nil; batch = h.takeArrivedBatch() {
 		h.publisher.HandleBatch(testServer, batch)
 		h.HandleBatch(testServer, batch)
 	}
