@@ -32,3 +32,28 @@ func TestPagesOfTheFeedAreDeferredBeyondTheQueueLimit(t *testing.T) {
 		t.Errorf("the failures are %v and %v, expected only the second page to be deferred", responses[0].Failure, responses[1].Failure)
 	}
 }
+
+// The link carries 256 KiB per step. Watches fill the queue as package frontend lets them, and reads ask for more than the link carries.
+func TestWatchesAndReadsShareASaturatedLink(t *testing.T) {
+	const stepCount, stepBytes, itemBytes, watchQueueBytes = 1000, 256 << 10, 64 << 10, 12 << 20
+	s, items := new(session), []*wire.Item{{Content: make([]byte, itemBytes)}}
+	queuedBytes, readBytes, watchBytes := watchQueueBytes, 0, 0
+	for range stepCount {
+		for queuedBytes -= stepBytes; queuedBytes < watchQueueBytes; watchBytes += itemBytes {
+			queuedBytes += s.addReadCredit([]*wire.WatchFrame{{Items: items}})
+		}
+		for range 2 * stepBytes / itemBytes {
+			s.recordReads([]*wire.Request{{Id: 1, Operation: &wire.Request_Read{}}})
+			responses := []*wire.Response{{Id: 1, Items: items}}
+			if s.deferLargeReads(responses, func() int { return queuedBytes }); responses[0].Failure == nil {
+				queuedBytes, readBytes = queuedBytes+itemBytes, readBytes+itemBytes
+			}
+		}
+		if queuedBytes > maxClientQueueBytes/2 {
+			t.Fatalf("the queue has %d bytes, which leaves no room for a frame of 16 MiB", queuedBytes)
+		}
+	}
+	if minBytes := stepCount * stepBytes / 3; readBytes < minBytes || watchBytes < minBytes {
+		t.Errorf("reads got %d bytes and watches %d, expected at least %d each", readBytes, watchBytes, minBytes)
+	}
+}

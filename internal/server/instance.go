@@ -247,7 +247,8 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 		session.requestCount -= len(batch.Responses)
 		batch.IsUnhealthySessionServer = i.isUnhealthySessionServer.Load()
 		session.acknowledgements.ObserveResponses(batch)
-		session.deferLargeReads(batch.Responses, session.conn.GetQueuedBytes)
+		frameBytes := session.addReadCredit(batch.WatchFrames)
+		session.deferLargeReads(batch.Responses, func() int { return session.conn.GetQueuedBytes() + frameBytes })
 		// An error has closed the connection, which ends the session.
 		session.isEvicted = errors.Is(session.conn.Send(batch), transport.ErrQueueFull)
 	}

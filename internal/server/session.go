@@ -40,6 +40,7 @@ type session struct {
 
 	// Only the event loop uses these.
 	unansweredReads   map[uint64]bool // by request ID
+	readCreditBytes   int             // see maxSharedQueueBytes; negative after a large read
 	deferredReadCount int             // see deferLargeReads
 	requestCount      int             // requests that the node has not answered
 	isEvicted         bool            // the server has closed the connection, so the queued requests are dropped

@@ -11,6 +11,10 @@ const (
 	// While maxReadQueueBytes wait for a client, it gets no further result of over smallReadBytes.
 	maxReadQueueBytes = maxClientQueueBytes / 4
 	smallReadBytes    = 16 << 10
+	// Watches refill the queue to 12 MiB. So each byte of their frames admits one byte of reads, up to
+	// maxSharedQueueBytes. At most maxReadCreditBytes of that credit accumulate.
+	maxSharedQueueBytes = 14 << 20
+	maxReadCreditBytes  = 2 << 20
 	// maxDeferredReads bounds the work for a client that sends reads and takes no response.
 	maxDeferredReads = 1024
 )
@@ -39,6 +43,15 @@ func (s *session) recordReads(requests []*wire.Request) {
 	}
 }
 
+// addReadCredit returns the size of frames, which are about to be sent.
+func (s *session) addReadCredit(frames []*wire.WatchFrame) (frameBytes int) {
+	for _, frame := range frames {
+		frameBytes += frame.SizeVT()
+	}
+	s.readCreditBytes = min(s.readCreditBytes+frameBytes, maxReadCreditBytes)
+	return frameBytes
+}
+
 // deferLargeReads replaces the results of reads that would overflow the connection's queue. The client repeats them
 // once it has received all that precedes their refusal, and so at the speed of its link.
 func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes func() int) {
@@ -60,6 +73,8 @@ func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes fun
 		}
 		if queuedBytes < maxReadQueueBytes {
 			queuedBytes, s.deferredReadCount = queuedBytes+size, 0
+		} else if s.readCreditBytes > 0 && queuedBytes < maxSharedQueueBytes {
+			queuedBytes, s.deferredReadCount, s.readCreditBytes = queuedBytes+size, 0, s.readCreditBytes-size
 		} else if s.deferredReadCount < maxDeferredReads {
 			s.deferredReadCount++
 			responses[index] = &wire.Response{Id: response.Id, Failure: deferredReadFailure}
