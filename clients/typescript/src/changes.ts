@@ -134,6 +134,13 @@ export class ChangeFeed {
     checkText("after", options.after, limits.keyBytes);
     checkCount("waitMs", options.waitMs ?? 0);
     const waitMs = Math.min(options.waitMs ?? 0, maxWaitMs);
+    // A repetition during the wait would start at a later position.
+    if (options.after === "latest" && waitMs > 0) {
+      const startMs = performance.now();
+      const first = await this.read({ ...options, waitMs: 0 });
+      const timeoutMs = options.timeoutMs && Math.max(Math.ceil(options.timeoutMs - (performance.now() - startMs)), 1);
+      return first.transactions.length > 0 ? first : this.read({ ...options, after: first.cursor, timeoutMs });
+    }
     const read = { after: options.after, prefixes: checkPrefixes(options.prefixes), limit: convertLimit(options.limit), waitMs };
     const page = fromBinary(wire.FeedPageSchema, (await this.#send({ read }, options, read)).page);
     return { transactions: decodeTransactions(page), cursor: page.cursor, hasMore: page.hasMore };

@@ -192,8 +192,20 @@ test("the wait of a read of changes is no outage, and its repeat waits only for 
     return {};
   });
   const client = await connect(context, address, { pingTimeoutMs: 2000 });
-  await client.changes.read({ after: "latest", waitMs: 20_000 });
+  await client.changes.read({ after: "earliest", waitMs: 20_000 });
   assert(waitsMs.length === 2 && waitsMs[1]! <= 16_000, `the requests wait for ${waitsMs} ms`);
+});
+
+test("a read of the feed after latest waits at a fixed cursor", async (context) => {
+  const reads: [string, boolean][] = [];
+  const { address } = await startServer(context, () => (operation) => {
+    if (operation.case !== "feed") return {};
+    reads.push([operation.value.read!.after, operation.value.read!.waitMs > 0]);
+    return { feed: { page: toBinary(wire.FeedPageSchema, create(wire.FeedPageSchema, { cursor: "cursor" })) } };
+  });
+  const client = await connect(context, address, { pingTimeoutMs: 20_000 });
+  await client.changes.read({ after: "latest", waitMs: 20_000 });
+  assert.deepEqual(reads, [["latest", false], ["cursor", true]]);
 });
 
 test("the failovers during one wait do not add up to an outage", async (context) => {

@@ -11,6 +11,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -37,6 +38,16 @@ func ConvertDuration(duration time.Duration) uint32 {
 
 // ReadPage returns the transactions after request.After.
 func (c Client) ReadPage(ctx context.Context, request *wire.ReadFeedRequest) (*wire.FeedPage, error) {
+	if request.After == feedcursor.Latest && request.WaitMs > 0 { // a repetition during the wait would start at a later position
+		first := request.CloneVT()
+		first.WaitMs = 0
+		page, err := c.ReadPage(ctx, first)
+		if err != nil || len(page.Transactions) > 0 {
+			return page, err
+		}
+		request = request.CloneVT()
+		request.After = page.Cursor
+	}
 	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{Read: request})
 	return decodePage(response, err)
 }

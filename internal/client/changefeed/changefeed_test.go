@@ -2,6 +2,8 @@ package changefeed
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,8 +51,28 @@ func TestOnlyALastingFailureEndsAPoll(t *testing.T) {
 	} {
 		failure := &wire.Response{Failure: retry, Feed: &wire.FeedResponse{IsDeferred: test.isDeferred}}
 		client := Client{&failingRuntime{callDuration: test.callDuration, failure: failure, failureCount: 5}}
-		if _, err := client.ReadPage(t.Context(), &wire.ReadFeedRequest{After: "latest", WaitMs: 20_000}); (err != nil) != test.isEnded {
+		if _, err := client.ReadPage(t.Context(), &wire.ReadFeedRequest{After: "earliest", WaitMs: 20_000}); (err != nil) != test.isEnded {
 			t.Errorf("%s: the read returned %v, expected an error: %t", name, err, test.isEnded)
 		}
+	}
+}
+
+// recordingRuntime answers each read with an empty page.
+type recordingRuntime struct {
+	failingRuntime
+	reads []string
+}
+
+func (r *recordingRuntime) Call(_ context.Context, request *wire.Request, _ txn.CallOptions) (*wire.Response, bool, error) {
+	read := request.GetFeed().Read
+	r.reads = append(r.reads, fmt.Sprint(read.After, " ", read.WaitMs))
+	return &wire.Response{Feed: &wire.FeedResponse{Page: wire.Encode(&wire.FeedPage{Cursor: "cursor"})}}, true, nil
+}
+
+func TestReadAfterLatestWaitsAtAFixedCursor(t *testing.T) {
+	runtime := new(recordingRuntime)
+	_, err := Client{runtime}.ReadPage(t.Context(), &wire.ReadFeedRequest{After: "latest", WaitMs: 20_000})
+	if expected := []string{"latest 0", "cursor 20000"}; err != nil || !slices.Equal(runtime.reads, expected) {
+		t.Errorf("ReadPage returned %v after the requests %q, expected %q", err, runtime.reads, expected)
 	}
 }
