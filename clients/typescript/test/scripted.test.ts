@@ -10,7 +10,7 @@ import * as wire from "../dist/wire.js";
 import { waitUntil } from "./cluster.js";
 
 type Batch = MessageInitShape<typeof wire.ResponseBatchSchema>;
-type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "failure" | "items" | "range" | "indexes">>;
+type Answer = (operation: wire.Request["operation"]) => Partial<Pick<wire.Response, "feed" | "failure" | "items" | "range" | "indexes">>;
 
 /** Starts a server with one shard. openSession is called for each connection, and returns what answers its requests. */
 async function startServer(context: TestContext, openSession: (send: (batch: Batch) => void, socket: WebSocket) => Answer) {
@@ -201,7 +201,7 @@ test("a read of the feed after latest waits at a fixed cursor", async (context) 
   const { address } = await startServer(context, () => (operation) => {
     if (operation.case !== "feed") return {};
     reads.push([operation.value.read!.after, operation.value.read!.waitMs > 0]);
-    return { feed: { page: toBinary(wire.FeedPageSchema, create(wire.FeedPageSchema, { cursor: "cursor" })) } };
+    return { feed: create(wire.FeedResponseSchema, { page: toBinary(wire.FeedPageSchema, create(wire.FeedPageSchema, { cursor: "cursor" })) }) };
   });
   const client = await connect(context, address, { pingTimeoutMs: 20_000 });
   await client.changes.read({ after: "latest", waitMs: 20_000 });
