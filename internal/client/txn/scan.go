@@ -118,7 +118,7 @@ func (t *Tx) scanPage(request *wire.ScanRequest) (objects []Object, end string, 
 	if t.writtenObjects > 0 {
 		for index := range t.entries {
 			if e := &t.entries[index]; e.change.kind == changePut && request.Start <= e.key && e.key < end {
-				indexes = append(indexes, index)
+				indexes = append(indexes, t.findOrAddEntry(e.key)) // which records it in touchedIndexes
 			}
 		}
 		slices.SortFunc(indexes, func(a, b int) int { return strings.Compare(t.entries[a].key, t.entries[b].key) })
