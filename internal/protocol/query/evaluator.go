@@ -89,8 +89,9 @@ func (e *Evaluator) ApplyWrites(writes []*wire.Write) error {
 }
 
 func (e *Evaluator) addOwnEntry(sortKey, objectKey string) {
-	if e.containsSortKey(sortKey) {
-		e.entries.ReplaceOrInsert(entry{sortKey: sortKey, objectKey: objectKey, isOwn: true})
+	own := entry{sortKey: sortKey, objectKey: objectKey, isOwn: true}
+	if e.containsSortKey(sortKey) && !e.isOnEarlierPage(own) {
+		e.entries.ReplaceOrInsert(own)
 	}
 }
 
@@ -159,7 +160,7 @@ func (e *Evaluator) planCountScans() (scans []*wire.ScanRequest) {
 		}
 	}
 	for _, scan := range scans {
-		if scan.CountsOnly = len(e.writtenKeys) == 0; missingCount < len(scans)*keyspace.MaxKeysPerRead {
+		if scan.CountsOnly = len(e.writtenKeys) == 0 && e.cursorEntry == nil; missingCount < len(scans)*keyspace.MaxKeysPerRead {
 			scan.Limit = e.estimateShare(missingCount, len(scans))
 		}
 	}
@@ -193,6 +194,7 @@ func (e *Evaluator) AddPage(scan *wire.ScanRequest, response *wire.ShardResponse
 		}
 		switch {
 		case e.writtenKeys[next.objectKey]:
+		case e.isOnEarlierPage(next):
 		case e.CountsOnly:
 			pending.segment.count++
 		default:
@@ -224,7 +226,7 @@ func (e *Evaluator) ApplyChange(shard uint32, item *wire.Item) (isScanned bool) 
 		case e.CountsOnly:
 			s.read, s.count = nil, 0
 		case e.writtenKeys[changed.objectKey]:
-		case item.Absent:
+		case item.Absent || e.isOnEarlierPage(changed):
 			e.entries.Delete(changed)
 		default:
 			e.entries.ReplaceOrInsert(changed)
@@ -272,7 +274,7 @@ func (e *Evaluator) BuildResult() *wire.QueryResult {
 		}
 		if len(page) == e.Limit {
 			last := page[len(page)-1].sortKey
-			if result.Cursor = e.encodeCursor(last); e.IsReverse {
+			if result.Cursor = e.encodeCursor(page[len(page)-1], len(e.writtenKeys) > 0); e.IsReverse {
 				start = last
 			} else {
 				end = last + "\x00"

@@ -20,6 +20,9 @@ import (
 // firstApplicationKey is above every system key.
 const firstApplicationKey = "\x01"
 
+// cursorSeparator precedes the object key of a cursor. No sort key contains it, because it is not valid UTF-8.
+const cursorSeparator = "\xff"
+
 // Partition is the keys on Shard that start with Prefix. The rest of each is its sort key.
 type Partition struct {
 	Shard  uint32
@@ -41,6 +44,8 @@ type Plan struct {
 	IsReverse, CountsOnly, OmitsObjects bool
 
 	shardCount uint32
+	// cursorEntry is the last entry of the previous page, if duplicates of it may follow. Its sort key then stays in the range.
+	cursorEntry *entry
 }
 
 // FindIndex returns the readable index that query needs, or nil if catalog has none or the query needs none.
@@ -184,24 +189,46 @@ func (p *Plan) getCursorHeader() string {
 	return string(binary.AppendUvarint(nil, header))
 }
 
-func (p *Plan) encodeCursor(lastSortKey string) string {
-	return base64.RawURLEncoding.EncodeToString([]byte(p.getCursorHeader() + lastSortKey))
+// encodeCursor includes the object key if a transaction's writes may have duplicated the sort key of last.
+func (p *Plan) encodeCursor(last entry, hasWrites bool) string {
+	cursor := p.getCursorHeader() + last.sortKey
+	if hasWrites && p.isUnique() {
+		cursor += cursorSeparator + last.objectKey
+	}
+	return base64.RawURLEncoding.EncodeToString([]byte(cursor))
+}
+
+func (p *Plan) isUnique() bool { return p.Index != nil && p.Index.Definition.IsUnique }
+
+// isOnEarlierPage reports whether the cursor excludes an entry whose sort key is in the range.
+func (p *Plan) isOnEarlierPage(e entry) bool {
+	last := p.cursorEntry
+	return last != nil && e.sortKey == last.sortKey && (e.objectKey == last.objectKey || e.objectKey < last.objectKey != p.IsReverse)
 }
 
 func (p *Plan) applyCursor(cursor string) error {
 	decoded, err := base64.RawURLEncoding.DecodeString(cursor)
 	sortKey, hasHeader := strings.CutPrefix(string(decoded), p.getCursorHeader())
+	var objectKey string
+	if p.isUnique() {
+		sortKey, objectKey, _ = strings.Cut(sortKey, cursorSeparator)
+	}
 	maxBytes := keyspace.MaxKeyBytes
 	if p.Index != nil {
 		maxBytes = keyspace.MaxEntryKeyBytes
 	}
-	if err != nil || !hasHeader || sortKey == "" || len(sortKey) > maxBytes || !utf8.ValidString(sortKey) {
+	if err != nil || !hasHeader || sortKey == "" || len(sortKey) > maxBytes || len(objectKey) > keyspace.MaxKeyBytes || !utf8.ValidString(sortKey) {
 		return fmt.Errorf("cursor %.100q is not that of a page with the same index and direction", cursor)
 	}
+	start, end := sortKey+"\x00", sortKey
+	if objectKey != "" {
+		start, end = sortKey, sortKey+"\x00"
+		p.cursorEntry = &entry{sortKey: sortKey, objectKey: objectKey}
+	}
 	if p.IsReverse {
-		p.lowerEnd(sortKey)
+		p.lowerEnd(end)
 	} else {
-		p.Start = max(p.Start, sortKey+"\x00")
+		p.Start = max(p.Start, start)
 	}
 	return nil
 }
