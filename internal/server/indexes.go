@@ -35,7 +35,7 @@ func (s *session) startIndexRequest(ctx context.Context, request *wire.Request) 
 		defer server.indexRequestCount.Add(-1)
 		change := request.GetIndexes()
 		response := server.handleIndexRequest(ctx, s.principal, change)
-		if change.SizeVT() > 0 {
+		if change.ExpectedChangeCount = nil; change.SizeVT() > 0 && !response.Indexes.GetIsOutdated() {
 			server.audit.RecordAction(s.actor, audit.DescribeRequest(&wire.Request{Operation: request.Operation}), response.Failure)
 		}
 		sendResponse(response)

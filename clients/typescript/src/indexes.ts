@@ -44,8 +44,19 @@ const statusMembers = ["state", "progress", "objectCount", "error"];
 
 const pollBackoff = { firstMs: 10, limitMs: 250 };
 
-async function sendRequest(requester: Requester, value: MessageInitShape<typeof wire.IndexRequestSchema>): Promise<wire.IndexResponse> {
+type IndexRequest = MessageInitShape<typeof wire.IndexRequestSchema> & { $typeName?: never };
+
+async function sendRequest(requester: Requester, value: IndexRequest): Promise<wire.IndexResponse> {
   return (await requester.call({ case: "indexes", value })).indexes!;
+}
+
+/** sendRequest for a creation or a drop. No copy of `change` takes effect after a later change. */
+async function sendChange(requester: Requester, change: IndexRequest): Promise<wire.IndexResponse> {
+  // A failover of the list must not count as a repetition of `change`.
+  let response = await sendRequest(new Requester(requester.router, requester.deadline, requester.budget), {});
+  do response = await sendRequest(requester, { ...change, expectedChangeCount: response.changeCount });
+  while (response.isOutdated);
+  return response;
 }
 
 /** Returns the first status of the index of response that is not in `state`, or undefined once the index is gone. */
@@ -82,7 +93,7 @@ export async function createIndex(requester: Requester, index: Index): Promise<v
   checkText("prefix", prefix, limits.keyBytes);
   const texts = { fields: checkTexts("fields", fields), conditions: checkTexts("where", where) };
   const counts = { partitionCount: checkCount("partitions", partitions), expireAfterSeconds: checkCount("expireAfterSeconds", expireAfterSeconds) };
-  const response = await sendRequest(requester, { create: { name, prefix, ...texts, ...counts, isUnique: Boolean(unique) } });
+  const response = await sendChange(requester, { create: { name, prefix, ...texts, ...counts, isUnique: Boolean(unique) } });
   const status = await pollIndex(requester, response, wire.IndexState.BUILDING);
   if (status?.violation) throw new UniqueViolationError(status.violation, status.error);
   if (status?.error) throw new QGraphError("too_large", `too large: ${status.error}`);
@@ -100,7 +111,7 @@ export async function listIndexes(requester: Requester): Promise<IndexStatus[]> 
 export async function dropIndex(requester: Requester, name: string): Promise<void> {
   checkText("index name", name, limits.keyBytes);
   try {
-    await pollIndex(requester, await sendRequest(requester, { drop: name }), wire.IndexState.DROPPING);
+    await pollIndex(requester, await sendChange(requester, { drop: name }), wire.IndexState.DROPPING);
   } catch (error) {
     // An earlier copy of the request may have dropped the index.
     if (!hasCode(error, "not_found") || requester.failoverCount === 0) throw error;

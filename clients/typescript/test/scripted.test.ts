@@ -165,13 +165,30 @@ test("the locations of moved objects outlast a connection", async (context) => {
 test("createIndex returns after an outage during the build", async (context) => {
   const describeIndex = (state: wire.IndexState) => ({ indexes: create(wire.IndexResponseSchema, { id: 1n, indexes: [{ id: 1n, state }] }) });
   let outageEndMs: number | undefined;
-  const { address } = await startServer(context, (_, socket) => () => {
+  const { address } = await startServer(context, (_, socket) => (operation) => {
+    if (outageEndMs === undefined && operation.case === "indexes" && !operation.value.create) return { indexes: create(wire.IndexResponseSchema) };
     if (outageEndMs === undefined) return ((outageEndMs = performance.now() + 5000), describeIndex(wire.IndexState.BUILDING));
     if (performance.now() < outageEndMs) socket.terminate();
     return describeIndex(wire.IndexState.READY);
   });
   const client = await connect(context, address, { pingTimeoutMs: 2000 });
   await client.createIndex({ name: "built", fields: ["field"] }, { timeoutMs: 30_000 });
+});
+
+test("createIndex and dropIndex are conditional on the latest change count", async (context) => {
+  const expectedCounts: (bigint | undefined)[] = [];
+  const { address } = await startServer(context, () => (operation) => {
+    if (operation.case !== "indexes") return {};
+    const { create: definition, drop, expectedChangeCount } = operation.value;
+    if (!definition && !drop) return { indexes: create(wire.IndexResponseSchema, { changeCount: 3n }) };
+    expectedCounts.push(expectedChangeCount);
+    if (expectedChangeCount === 3n) return { indexes: create(wire.IndexResponseSchema, { changeCount: 4n, isOutdated: true }) };
+    return { indexes: create(wire.IndexResponseSchema, { id: 1n, indexes: [{ id: 1n, state: wire.IndexState.READY }] }) };
+  });
+  const client = await connect(context, address);
+  await client.createIndex({ name: "built", fields: ["field"] });
+  await client.dropIndex("built");
+  assert.deepEqual(expectedCounts, [3n, 4n, 3n, 4n]);
 });
 
 test("a watch survives a failure of the token function", async (context) => {

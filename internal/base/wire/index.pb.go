@@ -665,6 +665,7 @@ type IndexRegistry struct {
 	InstalledVersion uint64                 `protobuf:"varint,2,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"` // every shard has logged this version
 	LastId           uint64                 `protobuf:"varint,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
 	Records          []*IndexRecord         `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	ChangeCount      uint64                 `protobuf:"varint,5,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // of the requests that have created or dropped an index
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -725,6 +726,13 @@ func (x *IndexRegistry) GetRecords() []*IndexRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *IndexRegistry) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
 }
 
 // IndexRecord lasts from the request to create an index until it is dropped and has no entries.
@@ -891,11 +899,13 @@ func (x *IndexCursor) GetStart() string {
 
 // IndexRequest changes nothing unless one field is set. Its response lists the indexes.
 type IndexRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Create        *IndexDefinition       `protobuf:"bytes,1,opt,name=create,proto3" json:"create,omitempty"`
-	Drop          *string                `protobuf:"bytes,2,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Create *IndexDefinition       `protobuf:"bytes,1,opt,name=create,proto3" json:"create,omitempty"`
+	Drop   *string                `protobuf:"bytes,2,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
+	// If set, the request applies only at this IndexRegistry.change_count, so that a delayed copy undoes no later request.
+	ExpectedChangeCount *uint64 `protobuf:"varint,3,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IndexRequest) Reset() {
@@ -942,10 +952,19 @@ func (x *IndexRequest) GetDrop() string {
 	return ""
 }
 
+func (x *IndexRequest) GetExpectedChangeCount() uint64 {
+	if x != nil && x.ExpectedChangeCount != nil {
+		return *x.ExpectedChangeCount
+	}
+	return 0
+}
+
 type IndexResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // of the index that is being created or dropped
 	Indexes       []*IndexStatus         `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	ChangeCount   uint64                 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // as in IndexRegistry
+	IsOutdated    bool                   `protobuf:"varint,4,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`    // the request had no effect, because of its expected_change_count
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +1011,20 @@ func (x *IndexResponse) GetIndexes() []*IndexStatus {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *IndexResponse) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *IndexResponse) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
 }
 
 type IndexStatus struct {
@@ -1135,12 +1168,13 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\x0fUniqueViolation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12!\n" +
-	"\fexisting_key\x18\x03 \x01(\tR\vexistingKey\"\xc4\x01\n" +
+	"\fexisting_key\x18\x03 \x01(\tR\vexistingKey\"\xe7\x01\n" +
 	"\rIndexRegistry\x126\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1c.qgraph.wire.v1.IndexCatalogR\acatalog\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x12\x17\n" +
 	"\alast_id\x18\x03 \x01(\x04R\x06lastId\x125\n" +
-	"\arecords\x18\x04 \x03(\v2\x1b.qgraph.wire.v1.IndexRecordR\arecords\"\xd5\x02\n" +
+	"\arecords\x18\x04 \x03(\v2\x1b.qgraph.wire.v1.IndexRecordR\arecords\x12!\n" +
+	"\fchange_count\x18\x05 \x01(\x04R\vchangeCount\"\xd5\x02\n" +
 	"\vIndexRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
@@ -1156,14 +1190,19 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\vIndexCursor\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x1b\n" +
 	"\tend_range\x18\x02 \x01(\rR\bendRange\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\tR\x05start\"i\n" +
+	"\x05start\x18\x03 \x01(\tR\x05start\"\xbc\x01\n" +
 	"\fIndexRequest\x127\n" +
 	"\x06create\x18\x01 \x01(\v2\x1f.qgraph.wire.v1.IndexDefinitionR\x06create\x12\x17\n" +
-	"\x04drop\x18\x02 \x01(\tH\x00R\x04drop\x88\x01\x01B\a\n" +
-	"\x05_drop\"V\n" +
+	"\x04drop\x18\x02 \x01(\tH\x00R\x04drop\x88\x01\x01\x127\n" +
+	"\x15expected_change_count\x18\x03 \x01(\x04H\x01R\x13expectedChangeCount\x88\x01\x01B\a\n" +
+	"\x05_dropB\x18\n" +
+	"\x16_expected_change_count\"\x9a\x01\n" +
 	"\rIndexResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
-	"\aindexes\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.IndexStatusR\aindexes\"\xa4\x02\n" +
+	"\aindexes\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.IndexStatusR\aindexes\x12!\n" +
+	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x1f\n" +
+	"\vis_outdated\x18\x04 \x01(\bR\n" +
+	"isOutdated\"\xa4\x02\n" +
 	"\vIndexStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +

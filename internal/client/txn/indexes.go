@@ -36,6 +36,19 @@ func (e *Engine) sendIndexRequest(ctx context.Context, request *wire.IndexReques
 	return result, isRepeated, err
 }
 
+// sendIndexChange is sendIndexRequest for a creation or a drop. No copy of request takes effect after a later change.
+func (e *Engine) sendIndexChange(ctx context.Context, request *wire.IndexRequest) (response *wire.IndexResponse, isRepeated bool, err error) {
+	response, _, err = e.sendIndexRequest(ctx, new(wire.IndexRequest))
+	for isOutdated := true; err == nil && isOutdated; isOutdated = response.GetIsOutdated() {
+		var hasCopies bool
+		conditional := request.CloneVT()
+		conditional.ExpectedChangeCount = &response.ChangeCount
+		response, hasCopies, err = e.sendIndexRequest(ctx, conditional)
+		isRepeated = isRepeated || hasCopies
+	}
+	return response, isRepeated, err
+}
+
 // ListIndexes returns the indexes whose prefixes the client may read, in order of creation.
 func (e *Engine) ListIndexes(ctx context.Context) ([]*wire.IndexStatus, error) {
 	response, _, err := e.sendIndexRequest(ctx, new(wire.IndexRequest))
@@ -47,7 +60,7 @@ func (e *Engine) ListIndexes(ctx context.Context) ([]*wire.IndexStatus, error) {
 func (e *Engine) CreateIndex(
 	ctx context.Context, definition *wire.IndexDefinition, keepWaiting func(*wire.IndexStatus) bool,
 ) (*wire.IndexStatus, error) {
-	response, _, err := e.sendIndexRequest(ctx, &wire.IndexRequest{Create: definition})
+	response, _, err := e.sendIndexChange(ctx, &wire.IndexRequest{Create: definition})
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +89,7 @@ func (e *Engine) AwaitIndex(
 
 // DropIndex removes an index, and waits until no writer maintains it. Its entries are deleted afterwards.
 func (e *Engine) DropIndex(ctx context.Context, name string) error {
-	response, isRepeated, err := e.sendIndexRequest(ctx, &wire.IndexRequest{Drop: &name})
+	response, isRepeated, err := e.sendIndexChange(ctx, &wire.IndexRequest{Drop: &name})
 	if isRepeated && errors.Is(err, ErrNotFound) {
 		return nil
 	} else if err != nil {

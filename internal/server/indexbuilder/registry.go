@@ -35,7 +35,12 @@ func updateRegistry(ctx context.Context, engine *txn.Engine, edit func(*txn.Tx, 
 func HandleRequest(ctx context.Context, engine *txn.Engine, shardCount uint32, request *wire.IndexRequest) (*wire.IndexResponse, error) {
 	response := new(wire.IndexResponse)
 	registry, err := updateRegistry(ctx, engine, func(_ *txn.Tx, registry index.Registry) error {
+		*response = wire.IndexResponse{IsOutdated: request.ExpectedChangeCount != nil && *request.ExpectedChangeCount != registry.ChangeCount}
+		if response.IsOutdated {
+			return nil
+		}
 		var failure *wire.Failure
+		previousLastID := registry.LastId
 		if request.Create != nil {
 			response.Id, failure = registry.CreateIndex(request.Create)
 		} else if request.Drop != nil {
@@ -44,11 +49,14 @@ func HandleRequest(ctx context.Context, engine *txn.Engine, shardCount uint32, r
 		if failure != nil {
 			return txn.ConvertFailure(failure)
 		}
+		if request.Drop != nil || registry.LastId != previousLastID {
+			registry.ChangeCount++
+		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	response.Indexes = registry.ListStatuses(shardCount)
+	response.Indexes, response.ChangeCount = registry.ListStatuses(shardCount), registry.ChangeCount
 	return response, nil
 }
