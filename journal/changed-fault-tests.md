@@ -33,6 +33,8 @@ in the history, so those are judged from the journal.
 | `spec/membership`: the first seeds of the mutations | They follow the model's new steps. | They only say where the search for a counterexample starts. The searches for violations of the real rules grew. |
 | The simulator's workers, and its bound of F in runs that move replicas | A shorter pause at the end; a rejoined server no longer counts as faulty. | The timeouts and the 300 seeds are the same, and more faults are injected. |
 | The simulator's index audit (new) | It replays no aborted vote. | [No replica applies one](index-audit-replayed-aborted-votes.md). |
+| `TestServerThatStartsFirstAppliesNoOutdatedRoles` (new) | It is no longer expected to fail, and its role has the admin right. | It also checks a revoked token. |
+| `TestOnlyALastingFailureEndsAPoll`, and the scripted TypeScript tests of a poll's remaining wait and of `createIndex` in an outage (new) | The polls read after `earliest`; the outage starts after the fetch of the change count. | The clients now send [a](latest-cursor-moved-during-a-wait.md) [request](delayed-index-requests.md) before the one that the fault is aimed at. The assertions are the same. |
 | The audit's availability | It excuses probes that span a split, and no longer a shard whose majority was lost to a clean stop that has ended. | No server can coordinate the former. Stricter for all other faults. |
 | The tests of the throttles, load shedding, the lag detector, the pacer and the core monitor; `spec/read` and `spec/snapshot`; the planted bugs `atomic_read_*` and three `snapshot_*` | Deleted with their mechanisms. | The successors have their own: the tests of `scheduler` and `health`, `spec/view` and `spec/history`, and the planted bugs `copy_*`, `barrier_*` and `snapshot_ignores_cut`. Their coverage was not compared rule by rule. |
 
