@@ -10,6 +10,10 @@ the first copy arrived and created the index again, which deleted 100 of 100 new
 **Fix.** The registry counts creations and drops. The Go and TypeScript clients, and so the gateway, fetch that count and send it with the request, which applies
 only at that count. Otherwise the client repeats it with the new count. An abandoned copy has no client to do that.
 
+**A variant,** found by an independent test of that fix: the first copy applies, its response is lost, and another client undoes the change. The repetition with the new count
+then applied it again. So if the count has changed after a lost response, a drop succeeds once the index that it had listed is gone, and a creation
+whose index is absent fails as unavailable. `TestIndexRequestWithALostResponseAppliesOnce` and a scripted TypeScript test show it.
+
 **Cost.** One more round trip per call, and four fields in the protocol and the registry.
 
 **Limits.** An HTTP or gRPC request that is delayed before it reaches the gateway is a new call there. A call that has returned an error, or has found its index

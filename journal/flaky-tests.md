@@ -149,7 +149,9 @@ A busy machine can cause an election at any time, and `TestSecuredCluster/monito
 
 `TestOverloadServerDiesWithManyTransactionsInFlight/few_clients` exceeded its limit of 18 more sockets in 3 of 80 runs on busy cores. It kills the controller, whose successor
 opens about 9 connections that the baseline had counted for the killed server. The counts are now compared by rank, with the same limit. No run of about 200 then failed, but one
-reached 18: for a moment after the kill, all servers have about 10 more sockets, probably the cancelled dials of searches for a session server.
+reached 18: for a moment after the kill, all servers have about 10 more sockets, which I first took for the cancelled dials of searches for a session server.
+A trace of the dials showed five servers that each dialled all seven within 25 ms. That matches their surveys of votes, which all began 2 s after their start. The first
+delay is now drawn from 0.2 to 2 s. The growth was 9 or more in 13 of 105 runs before, and at most 8 in 160 runs afterwards.
 
 ## An expected failure that depended on the schedule
 

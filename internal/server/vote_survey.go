@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -70,11 +71,16 @@ func (s *Server) describeAwaitingShards(layout *wire.Layout, own *wire.NodeStatu
 	return ""
 }
 
+// drawFirstVoteSurveyDelay spreads the surveys of servers that start together, each of which dials every server.
+func drawFirstVoteSurveyDelay() time.Duration {
+	return minVoteSurveyInterval + rand.N(backgroundVoteSurveyInterval-minVoteSurveyInterval)
+}
+
 // runVoteSurvey completes the survey while the other servers run, so that a later outage does not fail /healthz.
 func (s *Server) runVoteSurvey(ctx context.Context) {
-	for {
+	for delay := drawFirstVoteSurveyDelay(); ; delay = backgroundVoteSurveyInterval {
 		select {
-		case <-time.After(backgroundVoteSurveyInterval):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return
 		}

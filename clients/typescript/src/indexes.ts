@@ -54,9 +54,25 @@ async function sendRequest(requester: Requester, value: IndexRequest): Promise<w
 async function sendChange(requester: Requester, change: IndexRequest): Promise<wire.IndexResponse> {
   // A failover of the list must not count as a repetition of `change`.
   let response = await sendRequest(new Requester(requester.router, requester.deadline, requester.budget), {});
-  do response = await sendRequest(requester, { ...change, expectedChangeCount: response.changeCount });
-  while (response.isOutdated);
-  return response;
+  for (;;) {
+    const [previous, failoverCount] = [response, requester.failoverCount];
+    response = await sendRequest(requester, { ...change, expectedChangeCount: previous.changeCount });
+    if (!response.isOutdated) return response;
+    if (requester.failoverCount === failoverCount) continue;
+    // An earlier copy may have applied, and another client may have undone it. A new request would apply it twice.
+    const name = change.drop ?? change.create?.name;
+    const [previousId, id] = [findIndexId(previous, name), findIndexId(response, name)];
+    if (change.drop !== undefined && id !== previousId) return { ...response, id: previousId };
+    if (change.create && id === 0n) {
+      const cause = `a response was lost while other clients changed the indexes, so index ${JSON.stringify(name)} may have been created and dropped`;
+      throw new QGraphError("unavailable", `unavailable: ${cause}`);
+    }
+  }
+}
+
+/** Returns 0 unless the response lists an index with `name` that is not being dropped. */
+function findIndexId({ indexes }: wire.IndexResponse, name: string | undefined): bigint {
+  return indexes.find(({ definition, state }) => definition?.name === name && state !== wire.IndexState.DROPPING)?.id ?? 0n;
 }
 
 /** Returns the first status of the index of response that is not in `state`, or undefined once the index is gone. */

@@ -191,6 +191,24 @@ test("createIndex and dropIndex are conditional on the latest change count", asy
   assert.deepEqual(expectedCounts, [3n, 4n, 3n, 4n]);
 });
 
+test("createIndex and dropIndex apply once if a response is lost and another client undoes the change", async (context) => {
+  for (const isDrop of [false, true]) {
+    const expectedCounts: (bigint | undefined)[] = [];
+    const listIndex = (id: bigint) => (isDrop ? [{ id, definition: { name: "built" }, state: wire.IndexState.READY }] : []);
+    const { address } = await startServer(context, (_, socket) => (operation) => {
+      if (operation.case !== "indexes") return {};
+      const { expectedChangeCount } = operation.value;
+      if (expectedChangeCount === undefined) return { indexes: create(wire.IndexResponseSchema, { changeCount: 3n, indexes: listIndex(1n) }) };
+      if (expectedCounts.push(expectedChangeCount) === 1) return (socket.terminate(), {});
+      return { indexes: create(wire.IndexResponseSchema, { changeCount: 5n, isOutdated: expectedChangeCount !== 5n, indexes: listIndex(2n) }) };
+    });
+    const client = await connect(context, address, { pingTimeoutMs: 20_000 });
+    if (isDrop) await client.dropIndex("built");
+    else await assert.rejects(client.createIndex({ name: "built", fields: ["field"] }), /may have been created and dropped/);
+    assert.deepEqual(expectedCounts, [3n, 3n]);
+  }
+});
+
 test("a watch survives a failure of the token function", async (context) => {
   let [sessionCount, tokenCount] = [0, 0];
   const { address } = await startServer(context, (send, socket) => (++sessionCount === 1 ? () => (socket.terminate(), {}) : createHub(send, { pageCount: 0 })));

@@ -41,12 +41,32 @@ func (e *Engine) sendIndexChange(ctx context.Context, request *wire.IndexRequest
 	response, _, err = e.sendIndexRequest(ctx, new(wire.IndexRequest))
 	for isOutdated := true; err == nil && isOutdated; isOutdated = response.GetIsOutdated() {
 		var hasCopies bool
-		conditional := request.CloneVT()
+		previous, conditional := response, request.CloneVT()
 		conditional.ExpectedChangeCount = &response.ChangeCount
 		response, hasCopies, err = e.sendIndexRequest(ctx, conditional)
 		isRepeated = isRepeated || hasCopies
+		if err != nil || !hasCopies || !response.IsOutdated {
+			continue
+		}
+		// An earlier copy may have applied, and another client may have undone it. A new request would apply it twice.
+		if request.Create != nil && findIndexID(response, request.Create.Name) == 0 {
+			return nil, true, fmt.Errorf("%w: a response was lost while other clients changed the indexes, so index %q may have been created and dropped",
+				ErrUnavailable, request.Create.Name)
+		} else if id := findIndexID(previous, request.GetDrop()); request.Drop != nil && id != findIndexID(response, *request.Drop) {
+			return &wire.IndexResponse{Id: id, Indexes: response.Indexes}, true, nil
+		}
 	}
 	return response, isRepeated, err
+}
+
+// findIndexID returns 0 unless response lists an index with name that is not being dropped.
+func findIndexID(response *wire.IndexResponse, name string) uint64 {
+	for _, status := range response.Indexes {
+		if status.Definition.Name == name && status.State != wire.IndexState_INDEX_STATE_DROPPING {
+			return status.Id
+		}
+	}
+	return 0
 }
 
 // ListIndexes returns the indexes whose prefixes the client may read, in order of creation.

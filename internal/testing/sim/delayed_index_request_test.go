@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -13,6 +14,8 @@ import (
 type indexRequestRecorder struct {
 	*client
 	requests []*wire.IndexRequest
+	// undo, unless it is nil, follows the next change, whose response is then lost.
+	undo *wire.IndexRequest
 }
 
 func (r *indexRequestRecorder) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
@@ -25,7 +28,12 @@ func (r *indexRequestRecorder) Call(ctx context.Context, request *wire.Request, 
 	}
 	r.requests = append(r.requests, request.GetIndexes().CloneVT())
 	response, err := indexbuilder.HandleRequest(ctx, r.engine, sessionServer.ShardCount, request.GetIndexes())
-	if err == nil && request.GetIndexes().Drop != nil {
+	if undo := r.undo; err == nil && undo != nil && request.GetIndexes().ExpectedChangeCount != nil {
+		r.undo = nil
+		_, err = indexbuilder.HandleRequest(ctx, r.engine, sessionServer.ShardCount, undo)
+		return &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "the response was lost")}, true, err
+	}
+	if err == nil && request.GetIndexes().Drop != nil && !response.IsOutdated {
 		response.Indexes = nil // no builder runs, so DropIndex must not wait for one
 	}
 	return &wire.Response{Indexes: response}, true, err
@@ -54,5 +62,27 @@ func TestDelayedIndexRequestsUndoNoLaterOne(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestIndexRequestWithALostResponseAppliesOnce(t *testing.T) {
+	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
+		recorder := &indexRequestRecorder{client: c}
+		engine, definition := txn.NewEngine(recorder), &wire.IndexDefinition{Name: "slot", Fields: []string{"slot"}}
+		createIndex := func() error {
+			_, err := engine.CreateIndex(running, definition, func(*wire.IndexStatus) bool { return false })
+			return err
+		}
+		checkResult := func(err, expectedErr error, expectedCount uint64) {
+			listed, listErr := indexbuilder.HandleRequest(running, c.engine, 1, new(wire.IndexRequest))
+			if !errors.Is(err, expectedErr) || listErr != nil || listed.ChangeCount != expectedCount {
+				t.Errorf("got %v, %v and %d changes, expected %v and %d changes", err, listErr, listed.GetChangeCount(), expectedErr, expectedCount)
+			}
+		}
+		recorder.undo = &wire.IndexRequest{Drop: &definition.Name}
+		checkResult(createIndex(), txn.ErrUnavailable, 2)
+		checkResult(createIndex(), nil, 3)
+		recorder.undo = &wire.IndexRequest{Create: definition}
+		checkResult(engine.DropIndex(running, definition.Name), nil, 5)
 	})
 }
