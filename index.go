@@ -14,6 +14,9 @@ import (
 // CreateIndex declares an index, and returns once it is ready. Writers go on meanwhile, and the build continues
 // if ctx ends. It changes nothing if an equal index exists, and fails with ErrInvalid if a different one has the name.
 // If existing objects violate a unique index, the error is a *UniqueViolationError. It needs the admin right.
+//
+// If the request gets no answer, the error's message says that the outcome is unknown. The request may then take effect
+// until another CreateIndex or DropIndex succeeds, or a DropIndex returns ErrNotFound.
 func (c *Client) CreateIndex(ctx context.Context, declared Index) (err error) {
 	definition := &wire.IndexDefinition{
 		Name: declared.Name, Prefix: declared.Prefix, Fields: declared.Fields, Conditions: declared.Where,
@@ -50,7 +53,7 @@ func exportIndex(d *wire.IndexDefinition) Index {
 }
 
 // DropIndex removes an index, and returns once no writer maintains it. The error is ErrNotFound if there is none.
-// It needs the admin right.
+// It needs the admin right. Its outcome can be unknown, like that of CreateIndex.
 func (c *Client) DropIndex(ctx context.Context, name string) error {
 	return c.session.Engine.DropIndex(ctx, name)
 }

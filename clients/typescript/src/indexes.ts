@@ -42,6 +42,9 @@ export interface IndexStatus extends Required<Omit<Index, "expireAfterSeconds">>
 /** What an IndexStatus has beyond an Index. createIndex accepts one. */
 const statusMembers = ["state", "progress", "objectCount", "error"];
 
+/** The refusals of a creation or drop that also fence its other copies. */
+const fencingCodes = ["not_found", "invalid", "too_large"];
+
 const pollBackoff = { firstMs: 10, limitMs: 250 };
 
 type IndexRequest = MessageInitShape<typeof wire.IndexRequestSchema> & { $typeName?: never };
@@ -50,24 +53,34 @@ async function sendRequest(requester: Requester, value: IndexRequest): Promise<w
   return (await requester.call({ case: "indexes", value })).indexes!;
 }
 
-/** sendRequest for a creation or a drop. No copy of `change` takes effect after a later change. */
+/** sendRequest for a creation or a drop. No copy of `change` takes effect after the server's answer to this call or to a later one. */
 async function sendChange(requester: Requester, change: IndexRequest): Promise<wire.IndexResponse> {
   // A failover of the list must not count as a repetition of `change`.
   let response = await sendRequest(new Requester(requester.router, requester.deadline, requester.budget), {});
   for (;;) {
-    const [previous, failoverCount] = [response, requester.failoverCount];
-    response = await sendRequest(requester, { ...change, expectedChangeCount: previous.changeCount });
+    const previous = response;
+    response = await sendRequest(requester, { ...change, expectedChangeCount: previous.changeCount }).catch((error: unknown) => {
+      throw markUnknownOutcome(error, requester.failoverCount > 0);
+    });
     if (!response.isOutdated) return response;
-    if (requester.failoverCount === failoverCount) continue;
+    if (requester.failoverCount === 0) continue;
     // An earlier copy may have applied, and another client may have undone it. A new request would apply it twice.
     const name = change.drop ?? change.create?.name;
     const [previousId, id] = [findIndexId(previous, name), findIndexId(response, name)];
     if (change.drop !== undefined && id !== previousId) return { ...response, id: previousId };
     if (change.create && id === 0n) {
-      const cause = `a response was lost while other clients changed the indexes, so index ${JSON.stringify(name)} may have been created and dropped`;
-      throw new QGraphError("unavailable", `unavailable: ${cause}`);
+      const cause = `a response was lost during other calls to create or drop indexes, so index ${JSON.stringify(name)} may have been created and dropped`;
+      throw new QGraphError("unavailable", `unavailable: the outcome is unknown: ${cause}`);
     }
   }
+}
+
+/** Returns `error` itself if it shows that no copy of a creation or drop can take effect. */
+function markUnknownOutcome(error: unknown, isRepeated: boolean): unknown {
+  const finalCodes = isRepeated ? fencingCodes : [...fencingCodes, "permission_denied", "overloaded"];
+  if (!(error instanceof QGraphError) || finalCodes.includes(error.code)) return error;
+  const outcome = "the outcome is unknown: the request may take effect until another call to create or drop an index succeeds";
+  return new QGraphError(error.code, `${error.message.replace(/^qgraph: /, "")}; ${outcome}`, { cause: error });
 }
 
 /** Returns 0 unless the response lists an index with `name` that is not being dropped. */

@@ -209,6 +209,25 @@ test("createIndex and dropIndex apply once if a response is lost and another cli
   }
 });
 
+test("createIndex and dropIndex say that the outcome is unknown only if a request got no answer", async (context) => {
+  let outcomes: (wire.Code | "disconnect")[] = [];
+  const { address } = await startServer(context, (_, socket) => (operation) => {
+    if (operation.case !== "indexes") return {};
+    if (operation.value.expectedChangeCount === undefined) return { indexes: create(wire.IndexResponseSchema) };
+    const outcome = outcomes.shift()!;
+    return outcome === "disconnect" ? (socket.terminate(), {}) : createFailure(outcome);
+  });
+  const client = await connect(context, address, { pingTimeoutMs: 20_000 });
+  for (const call of [() => client.createIndex({ name: "built", fields: ["field"] }), () => client.dropIndex("built")]) {
+    outcomes = ["disconnect", wire.Code.PERMISSION_DENIED];
+    await assert.rejects(call(), { code: "permission_denied", message: /the outcome is unknown/ });
+    outcomes = [wire.Code.PERMISSION_DENIED];
+    await assert.rejects(call(), { code: "permission_denied", message: "qgraph: permission denied: " });
+    outcomes = ["disconnect", wire.Code.INVALID];
+    await assert.rejects(call(), { code: "invalid", message: "qgraph: invalid: " });
+  }
+});
+
 test("a watch survives a failure of the token function", async (context) => {
   let [sessionCount, tokenCount] = [0, 0];
   const { address } = await startServer(context, (send, socket) => (++sessionCount === 1 ? () => (socket.terminate(), {}) : createHub(send, { pageCount: 0 })));

@@ -12,6 +12,9 @@ import (
 
 var indexPollBackoff = backoff{10 * time.Millisecond, 250 * time.Millisecond}
 
+// ErrIndexOutcomeUnknown accompanies the cause of a failed CreateIndex or DropIndex whose request may have been applied, or may still be.
+var ErrIndexOutcomeUnknown = errors.New("the outcome is unknown")
+
 // SendRequest sends a request that may be repeated, with the retries of a read. It adds nothing to the read set.
 func SendRequest(t *Tx, request *wire.Request) (*wire.Response, error) {
 	response, err := t.call(request)
@@ -30,13 +33,14 @@ func ExpectShard(t *Tx, shard uint32) { t.nearbyLocation = wire.EncodeLocation(s
 func (e *Engine) sendIndexRequest(ctx context.Context, request *wire.IndexRequest) (result *wire.IndexResponse, isRepeated bool, err error) {
 	err = e.Run(ctx, Options{ReadOnly: true}, func(t *Tx) error {
 		response, err := SendRequest(t, &wire.Request{Operation: &wire.Request_Indexes{Indexes: request}})
-		result, isRepeated = response.GetIndexes(), t.retries.failoverCount > 0 || t.retries.changedSessionServer
+		result, isRepeated = response.GetIndexes(), t.retries.failoverCount > 0
 		return err
 	})
 	return result, isRepeated, err
 }
 
-// sendIndexChange is sendIndexRequest for a creation or a drop. No copy of request takes effect after a later change.
+// sendIndexChange is sendIndexRequest for a creation or a drop. No copy of request takes effect after the server's
+// answer to this call or to a later one.
 func (e *Engine) sendIndexChange(ctx context.Context, request *wire.IndexRequest) (response *wire.IndexResponse, isRepeated bool, err error) {
 	response, _, err = e.sendIndexRequest(ctx, new(wire.IndexRequest))
 	for isOutdated := true; err == nil && isOutdated; isOutdated = response.GetIsOutdated() {
@@ -45,18 +49,30 @@ func (e *Engine) sendIndexChange(ctx context.Context, request *wire.IndexRequest
 		conditional.ExpectedChangeCount = &response.ChangeCount
 		response, hasCopies, err = e.sendIndexRequest(ctx, conditional)
 		isRepeated = isRepeated || hasCopies
-		if err != nil || !hasCopies || !response.IsOutdated {
+		if err != nil && !isFinalIndexError(err, isRepeated) {
+			return nil, isRepeated, fmt.Errorf("%w; %w: the request may take effect until another call to create or drop an index succeeds",
+				err, ErrIndexOutcomeUnknown)
+		} else if err != nil || !isRepeated || !response.IsOutdated {
 			continue
 		}
 		// An earlier copy may have applied, and another client may have undone it. A new request would apply it twice.
 		if request.Create != nil && findIndexID(response, request.Create.Name) == 0 {
-			return nil, true, fmt.Errorf("%w: a response was lost while other clients changed the indexes, so index %q may have been created and dropped",
-				ErrUnavailable, request.Create.Name)
+			return nil, true, fmt.Errorf("%w: %w: a response was lost during other calls to create or drop indexes, so index %q may have been created and dropped",
+				ErrUnavailable, ErrIndexOutcomeUnknown, request.Create.Name)
 		} else if id := findIndexID(previous, request.GetDrop()); request.Drop != nil && id != findIndexID(response, *request.Drop) {
 			return &wire.IndexResponse{Id: id, Indexes: response.Indexes}, true, nil
 		}
 	}
 	return response, isRepeated, err
+}
+
+// isFinalIndexError reports whether err shows that no copy of a creation or drop can take effect.
+func isFinalIndexError(err error, isRepeated bool) bool {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid) || errors.Is(err, ErrTooLarge) {
+		return true // the refusal has fenced the other copies
+	}
+	isRefused := errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable)
+	return isRefused && !isRepeated && !errors.Is(err, errOutageLimit)
 }
 
 // findIndexID returns 0 unless response lists an index with name that is not being dropped.

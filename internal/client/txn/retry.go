@@ -108,6 +108,7 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
 			err = t.backOffAfterFailover()
 		case errors.Is(err, errOutageLimit) && t.retries.outage.total < outageLimit: // the time was spent on downloads
 			err, t.retries.outage.isOngoing = nil, false
+			t.retries.failoverCount++ // the abandoned copy may still arrive
 		case err != nil:
 		case response.Failure == nil:
 			return response, t.chargeResponse(response)

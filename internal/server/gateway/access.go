@@ -82,7 +82,7 @@ func (g *Gateway) runWhileValid(ctx context.Context, principal *auth.Principal, 
 	defer cancel(nil)
 	defer g.authenticator.WatchValidity(principal, func(err error) { cancel(convertInvalidity(err, invalidSentinel)) })()
 	err := run(ctx)
-	if _, isPending := errors.AsType[*txn.PendingError](err); err == nil || isPending {
+	if _, isPending := errors.AsType[*txn.PendingError](err); err == nil || isPending || errors.Is(err, txn.ErrIndexOutcomeUnknown) {
 		return err
 	}
 	if invalidity := g.authenticator.CheckValidity(principal); invalidity != nil { // it may have closed the session first

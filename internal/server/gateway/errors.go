@@ -23,6 +23,7 @@ var errorCodes = []struct {
 	sentinel error
 	code     connect.Code
 }{
+	{txn.ErrIndexOutcomeUnknown, connect.CodeUnknown}, // precedes its causes, because proxies retry "unavailable"
 	{errConditionFailed, connect.CodeAborted},
 	{errUnauthenticated, connect.CodeUnauthenticated},
 	{txn.ErrBound, connect.CodeFailedPrecondition},
@@ -62,7 +63,7 @@ func convertError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return connect.NewError(findErrorCode(err), err)
+	return connect.NewError(findErrorCode(err), limitMessage(err, 0))
 }
 
 // convertCommitError is convertError with a detail that states the outcome. failure holds the

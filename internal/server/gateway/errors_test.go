@@ -3,11 +3,14 @@ package gateway
 import (
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/url"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 func TestErrorOfACommitFitsInTheTrailersOfGRPC(t *testing.T) {
@@ -21,5 +24,19 @@ func TestErrorOfACommitFitsInTheTrailersOfGRPC(t *testing.T) {
 	message := getMessage(strings.Repeat("積", 682))
 	if size := len(url.PathEscape(message)) + base64.RawStdEncoding.EncodedLen(len(message)); size > 7500 || !strings.HasPrefix(message, "積積") {
 		t.Errorf("the message %.20q needs %d bytes of trailers, expected a prefix of the original within 7500", message, size)
+	}
+}
+
+func TestErrorOfAReadFitsInTheTrailersOfGRPC(t *testing.T) {
+	converted, _ := errors.AsType[*connect.Error](convertError(fmt.Errorf("%w: %s", txn.ErrPermissionDenied, strings.Repeat("積", 682))))
+	message := converted.Message()
+	if size := len(url.PathEscape(message)) + base64.RawStdEncoding.EncodedLen(len(message)); size > 7500 || converted.Code() != connect.CodePermissionDenied {
+		t.Errorf("the error has the code %v and needs %d bytes of trailers, expected permission_denied within 7500", converted.Code(), size)
+	}
+}
+
+func TestUnknownOutcomeOfAnIndexRequestHasTheCodeUnknown(t *testing.T) {
+	if code := connect.CodeOf(convertError(errors.Join(txn.ErrUnavailable, txn.ErrIndexOutcomeUnknown))); code != connect.CodeUnknown {
+		t.Errorf("the code is %v, expected unknown", code)
 	}
 }

@@ -33,30 +33,53 @@ func updateRegistry(ctx context.Context, engine *txn.Engine, edit func(*txn.Tx, 
 
 // HandleRequest records that an index is to be created or dropped, and lists the indexes. A Builder does the rest.
 func HandleRequest(ctx context.Context, engine *txn.Engine, shardCount uint32, request *wire.IndexRequest) (*wire.IndexResponse, error) {
+	var failure *wire.Failure
 	response := new(wire.IndexResponse)
 	registry, err := updateRegistry(ctx, engine, func(_ *txn.Tx, registry index.Registry) error {
-		*response = wire.IndexResponse{IsOutdated: request.ExpectedChangeCount != nil && *request.ExpectedChangeCount != registry.ChangeCount}
-		if response.IsOutdated {
+		*response, failure = wire.IndexResponse{}, nil
+		isConditional, previousLastID := request.ExpectedChangeCount != nil, registry.LastId
+		switch {
+		case isConditional && *request.ExpectedChangeCount != registry.ChangeCount:
+			// The count has changed during this call, so earlier calls are fenced. If the index exists, the call needs no
+			// write, and programs that declare it at the same time do not repeat their requests.
+			response.Id = findEqualIndex(registry, request.Create)
+			response.IsOutdated = response.Id == 0
+			return nil
+		case request.Create != nil:
+			// A refused creation must not drop a failed index of its name.
+			edited := index.Registry{IndexRegistry: registry.CloneVT()}
+			if response.Id, failure = edited.CreateIndex(request.Create); failure == nil {
+				registry.LastId, registry.Records = edited.LastId, edited.Records
+			}
+		case request.Drop != nil:
+			response.Id, failure = registry.DropIndex(*request.Drop)
+		default:
 			return nil
 		}
-		var failure *wire.Failure
-		previousLastID := registry.LastId
-		if request.Create != nil {
-			response.Id, failure = registry.CreateIndex(request.Create)
-		} else if request.Drop != nil {
-			response.Id, failure = registry.DropIndex(*request.Drop)
-		}
-		if failure != nil {
+		if failure != nil && !isConditional {
 			return txn.ConvertFailure(failure)
 		}
-		if request.Drop != nil || registry.LastId != previousLastID {
+		// A conditional request counts even if it changes nothing or is refused. That fences its own copies and earlier calls.
+		if isConditional || request.Drop != nil || registry.LastId != previousLastID {
 			registry.ChangeCount++
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
+	} else if failure != nil {
+		return nil, txn.ConvertFailure(failure)
 	}
 	response.Indexes, response.ChangeCount = registry.ListStatuses(shardCount), registry.ChangeCount
 	return response, nil
+}
+
+// findEqualIndex returns the ID of the index that makes the creation of definition a no-op, or 0. definition may be nil.
+func findEqualIndex(registry index.Registry, definition *wire.IndexDefinition) uint64 {
+	if definition != nil {
+		if id, _ := (index.Registry{IndexRegistry: registry.CloneVT()}).CreateIndex(definition); id <= registry.LastId {
+			return id
+		}
+	}
+	return 0
 }

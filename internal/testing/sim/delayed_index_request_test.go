@@ -3,6 +3,8 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -16,6 +18,8 @@ type indexRequestRecorder struct {
 	requests []*wire.IndexRequest
 	// undo, unless it is nil, follows the next change, whose response is then lost.
 	undo *wire.IndexRequest
+	// results replace the responses to the next conditional requests, which are only recorded.
+	results []error
 }
 
 func (r *indexRequestRecorder) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
@@ -27,6 +31,13 @@ func (r *indexRequestRecorder) Call(ctx context.Context, request *wire.Request, 
 		return nil, false, err
 	}
 	r.requests = append(r.requests, request.GetIndexes().CloneVT())
+	if len(r.results) > 0 && request.GetIndexes().ExpectedChangeCount != nil {
+		err, r.results = r.results[0], r.results[1:]
+		if failure := txn.ConvertError(err); failure != nil {
+			return &wire.Response{Failure: failure}, true, nil
+		}
+		return nil, true, err
+	}
 	response, err := indexbuilder.HandleRequest(ctx, r.engine, sessionServer.ShardCount, request.GetIndexes())
 	if undo := r.undo; err == nil && undo != nil && request.GetIndexes().ExpectedChangeCount != nil {
 		r.undo = nil
@@ -84,5 +95,82 @@ func TestIndexRequestWithALostResponseAppliesOnce(t *testing.T) {
 		checkResult(createIndex(), nil, 3)
 		recorder.undo = &wire.IndexRequest{Create: definition}
 		checkResult(engine.DropIndex(running, definition.Name), nil, 5)
+	})
+}
+
+func TestIndexErrorStatesWhetherTheOutcomeIsUnknown(t *testing.T) {
+	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
+		recorder := &indexRequestRecorder{client: c}
+		engine := txn.NewEngine(recorder)
+		for _, test := range []struct {
+			results   []error
+			isUnknown bool
+		}{
+			{[]error{context.DeadlineExceeded}, true},
+			{[]error{txn.ErrClosed}, true},
+			{[]error{txn.ErrConnectionLost, txn.ErrPermissionDenied}, true},
+			{[]error{txn.ErrConnectionLost, txn.ErrUnavailable, txn.ErrUnavailable}, true},
+			{[]error{txn.ErrConnectionLost, txn.ErrInvalid}, false},
+			{[]error{txn.ErrPermissionDenied}, false},
+			{[]error{txn.ErrUnavailable, txn.ErrUnavailable}, false},
+		} {
+			recorder.results = test.results
+			_, createErr := engine.CreateIndex(running, &wire.IndexDefinition{Name: "slot", Fields: []string{"slot"}}, nil)
+			recorder.results = test.results
+			for _, err := range []error{createErr, engine.DropIndex(running, "slot")} {
+				if !errors.Is(err, test.results[len(test.results)-1]) || strings.Contains(err.Error(), "the outcome is unknown") != test.isUnknown {
+					t.Errorf("after %v, the error is %v, expected the last cause with isUnknown=%v", test.results, err, test.isUnknown)
+				}
+			}
+		}
+	})
+}
+
+func TestCallWithoutEffectFencesAnAbandonedIndexRequest(t *testing.T) {
+	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
+		recorder := &indexRequestRecorder{client: c}
+		engine := txn.NewEngine(recorder)
+		createIndex := func(field string) func() error {
+			return func() error {
+				_, err := engine.CreateIndex(running, &wire.IndexDefinition{Name: "slot", Fields: []string{field}}, func(*wire.IndexStatus) bool { return false })
+				return err
+			}
+		}
+		dropIndex := func() error { return engine.DropIndex(running, "slot") }
+		for step, test := range []struct {
+			abandonedCall, laterCall func() error
+			expectedErr              error
+			expectedIndexCount       int
+		}{
+			{createIndex("a"), dropIndex, txn.ErrNotFound, 0},
+			{createIndex("a"), createIndex("a"), nil, 1},
+			{dropIndex, createIndex("a"), nil, 1},
+			{dropIndex, createIndex("b"), txn.ErrInvalid, 1},
+		} {
+			recorder.results = []error{context.DeadlineExceeded}
+			abandonedErr := test.abandonedCall()
+			abandoned := recorder.requests[len(recorder.requests)-1]
+			if err := test.laterCall(); abandonedErr == nil || !errors.Is(err, test.expectedErr) {
+				t.Errorf("step %d: the calls returned %v and %v, expected a timeout and %v", step, abandonedErr, err, test.expectedErr)
+				return
+			}
+			response, err := indexbuilder.HandleRequest(running, c.engine, 1, abandoned)
+			isDropping := func(status *wire.IndexStatus) bool { return status.State == wire.IndexState_INDEX_STATE_DROPPING }
+			if err != nil || len(response.Indexes) != test.expectedIndexCount || slices.ContainsFunc(response.Indexes, isDropping) {
+				t.Errorf("step %d: the delayed %v returned %v and %v, expected %d declared indexes", step, abandoned, response, err, test.expectedIndexCount)
+				return
+			}
+		}
+	})
+}
+
+func TestOutdatedCreationOfAnExistingIndexNeedsNoRepetition(t *testing.T) {
+	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
+		request := &wire.IndexRequest{Create: &wire.IndexDefinition{Name: "slot", Fields: []string{"slot"}}, ExpectedChangeCount: new(uint64)}
+		for range 2 {
+			if response, err := indexbuilder.HandleRequest(running, c.engine, 1, request); err != nil || response.IsOutdated || response.Id != 1 || response.ChangeCount != 1 {
+				t.Errorf("got %v and %v, expected index 1 at change count 1", response, err)
+			}
+		}
 	})
 }
