@@ -30,7 +30,7 @@ type Object struct {
 	Counters         []*wire.SnapshotCounter
 	// Group is declared for the object. If it is empty, an existing object keeps its group.
 	Group string
-	// IsDeleted deletes the object and its counters. Only Key applies.
+	// IsDeleted deletes the object, with its counters and its group. Only Key applies.
 	IsDeleted bool
 }
 
@@ -41,10 +41,12 @@ type queuedObject struct {
 	isDeleted        bool
 }
 
-func (o queuedObject) write(tx *txn.Tx) error {
+// write gets the group that the earlier objects of tx have set for each key in groupChanges, and updates it.
+func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChange) error {
 	var object wire.SnapshotObject
 	err := object.UnmarshalVTUnsafe(o.encoded)
 	if o.isDeleted {
+		delete(groupChanges, object.Key)
 		return cmp.Or(err, tx.Delete(object.Key))
 	}
 	if o.replacesCounters {
@@ -55,9 +57,31 @@ func (o queuedObject) write(tx *txn.Tx) error {
 		err = cmp.Or(err, tx.Add(object.Key, counter.Name, counter.Value))
 	}
 	if placement := object.Placement; placement.GetGroup() != 0 {
-		err = cmp.Or(err, tx.ChangeGroup(&wire.GroupChange{Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared}))
+		groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared}
+	}
+	if change := groupChanges[object.Key]; change != nil { // tx.Delete discards an earlier call
+		err = cmp.Or(err, tx.ChangeGroup(change))
 	}
 	return err
+}
+
+// findSupersededDeletions returns a deletion for each key that objects delete and then create again.
+func findSupersededDeletions(objects []queuedObject) (superseded []queuedObject) {
+	deletions := map[string]queuedObject{}
+	for _, o := range objects {
+		if !o.isDeleted && len(deletions) == 0 {
+			continue
+		}
+		var object wire.SnapshotObject
+		wire.MustDecode(o.encoded, &object)
+		if o.isDeleted {
+			deletions[object.Key] = o
+		} else if deletion, found := deletions[object.Key]; found {
+			delete(deletions, object.Key)
+			superseded = append(superseded, deletion)
+		}
+	}
+	return superseded
 }
 
 // Loader writes objects concurrently. Of two objects with the same key the later one wins.
@@ -108,6 +132,12 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 }
 
 func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []queuedObject) error {
+	// An object keeps its group if one transaction deletes it and creates it again.
+	if deletions := findSupersededDeletions(objects); len(deletions) > 0 {
+		if err := l.writeBatch(engine, options, deletions); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(l.ctx, retryTimeout)
 	defer cancel()
 	err := Retry(func() error {
@@ -117,8 +147,9 @@ func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []q
 					return err
 				}
 			}
+			groupChanges := map[string]*wire.GroupChange{}
 			for i := range objects {
-				if err := objects[i].write(tx); err != nil {
+				if err := objects[i].write(tx, groupChanges); err != nil {
 					return err
 				}
 			}
