@@ -56,10 +56,9 @@ func (r *restorer) restoreIndexes(ctx context.Context, indexes []*wire.CatalogIn
 	return nil
 }
 
-// declareIndex adds definition to the registry, in a transaction that fails unless this run owns the restore.
-func (r *restorer) declareIndex(ctx context.Context, definition *wire.IndexDefinition) (*wire.IndexResponse, error) {
-	response := new(wire.IndexResponse)
-	err := r.states.runTransaction(ctx, func(tx *txn.Tx) error {
+// editRegistry changes the registry of indexes, in a transaction that fails unless this run owns the restore.
+func (r *restorer) editRegistry(ctx context.Context, edit func(index.Registry) *wire.Failure) error {
+	return r.states.runTransaction(ctx, func(tx *txn.Tx) error {
 		if _, err := r.states.readOwnState(tx); err != nil {
 			return err
 		}
@@ -71,11 +70,26 @@ func (r *restorer) declareIndex(ctx context.Context, definition *wire.IndexDefin
 		if err != nil {
 			return err
 		}
-		var failure *wire.Failure
-		if response.Id, failure = registry.CreateIndex(definition); failure != nil {
+		if failure := edit(registry); failure != nil {
 			return txn.ConvertFailure(failure)
 		}
 		return tx.Put(index.RegistryKey, wire.Encode(registry.IndexRegistry))
+	})
+}
+
+// invalidateIndexRequests makes the ExpectedChangeCount of every request in flight outdated.
+func (r *restorer) invalidateIndexRequests(ctx context.Context) error {
+	return r.editRegistry(ctx, func(registry index.Registry) *wire.Failure {
+		registry.ChangeCount++
+		return nil
+	})
+}
+
+func (r *restorer) declareIndex(ctx context.Context, definition *wire.IndexDefinition) (*wire.IndexResponse, error) {
+	response := new(wire.IndexResponse)
+	err := r.editRegistry(ctx, func(registry index.Registry) (failure *wire.Failure) {
+		response.Id, failure = registry.CreateIndex(definition)
+		return failure
 	})
 	if err == nil {
 		response.Indexes, err = r.session.Engine.ListIndexes(ctx)

@@ -22,6 +22,7 @@ import (
 //  3. Set Layout.Restore, which makes servers refuse applications, and leaders their commits.
 //  4. Check again that the cluster is empty. If it is not, undo steps 3 and 2. Every leader knows of step 3
 //     when it answers this snapshot's barrier, so no application's transaction can commit after the snapshot.
+//     Servers change indexes in maintenance sessions, so the requests that they have admitted are invalidated first.
 //  5. Write the objects. A transaction does so only if this run owns the state. Then build the indexes.
 //  6. Mark the state complete, mark Layout.Restore finished, and delete the state.
 
@@ -119,7 +120,10 @@ func (r *restorer) begin(ctx context.Context) (restoreState, error) {
 	if err := r.sendStep(ctx, wire.RestoreStep_RESTORE_STEP_BEGIN, state.ID); err != nil || !state.IsUnchecked {
 		return state, err
 	}
-	switch err := r.checkEmpty(ctx); {
+	if err := r.invalidateIndexRequests(ctx); err != nil {
+		return state, err
+	}
+	switch err := r.checkUnused(ctx); {
 	case errors.Is(err, errNotEmpty):
 		return state, errors.Join(err, r.cancel(ctx, state.ID))
 	case err != nil:
@@ -174,6 +178,11 @@ func (r *restorer) checkNewTarget(ctx context.Context) error {
 	if !response.GetLayout().HasVersion(wire.Version2) {
 		return fmt.Errorf("a restore needs cluster version %d; upgrade every server first", wire.Version2)
 	}
+	return r.checkUnused(ctx)
+}
+
+// checkUnused returns errNotEmpty if the cluster has an object or an index.
+func (r *restorer) checkUnused(ctx context.Context) error {
 	if err := r.checkEmpty(ctx); err != nil {
 		return err
 	}
