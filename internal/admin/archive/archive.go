@@ -24,9 +24,10 @@ import (
 
 // The directories of an archive. Full backups and sets of functions have the format of a backup file.
 const (
-	fullDirectory      = "full"
-	changesDirectory   = "changes"
-	functionsDirectory = "functions"
+	fullDirectory       = "full"
+	changesDirectory    = "changes"
+	functionsDirectory  = "functions"
+	recipientsDirectory = "recipients"
 )
 
 const (
@@ -63,7 +64,7 @@ func (c cut) compare(other cut) int {
 type file struct {
 	directory string
 	cut
-	after       string
+	after       string // in recipientsDirectory, the hash of the recipients
 	isEncrypted bool
 }
 

@@ -29,7 +29,7 @@ func (w *Writer) enforceRetention(ctx context.Context) (nextExpiry <-chan time.T
 
 // deleteAbandonedUploads deletes the partial files that a crashed Writer has left before oldest.
 func (a *Archive) deleteAbandonedUploads(ctx context.Context, oldest time.Time) error {
-	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory} {
+	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory, recipientsDirectory} {
 		if err := a.Store.DeleteUnfinished(ctx, directory, "_"+formatSuffix, oldest); err != nil {
 			return err
 		}

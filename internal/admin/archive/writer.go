@@ -83,7 +83,7 @@ func (w *Writer) Run(ctx context.Context) error {
 }
 
 // findStart checks that the archive suits the cluster, starts the cluster's change feed if necessary, and finds where the
-// archive ends. lastFull is zero if it has no full backup.
+// archive ends. lastFull is zero unless it has a full backup from which the Writer's recipients can restore.
 func (w *Writer) findStart(ctx context.Context) (_ *tail, lastFull file, _ error) {
 	response, err := w.Session.CallAdmin(ctx, &wire.AdminRequest{GetLayout: true})
 	if err != nil {
@@ -99,8 +99,12 @@ func (w *Writer) findStart(ctx context.Context) (_ *tail, lastFull file, _ error
 	if err != nil {
 		return nil, lastFull, err
 	}
+	records, err := w.Archive.listFiles(ctx, recipientsDirectory, "")
+	if err != nil {
+		return nil, lastFull, err
+	}
 	w.clusterID = response.Layout.GetClusterId()
-	for _, f := range slices.Concat(files, changes) {
+	for _, f := range slices.Concat(files, changes, records) {
 		if err := checkSameCluster(getClusterID(f.cursor), w.clusterID); err != nil {
 			return nil, lastFull, err
 		} else if f.isEncrypted && len(w.Archive.Recipients) == 0 {
@@ -122,6 +126,15 @@ func (w *Writer) findStart(ctx context.Context) (_ *tail, lastFull file, _ error
 		}
 	}
 	t.readPosition = t.position
+	if len(w.Archive.Recipients) > 0 {
+		since, err := w.recordRecipients(ctx, records)
+		if err != nil {
+			return nil, lastFull, fmt.Errorf("record the keys of --encrypt-to: %w", err)
+		} else if lastFull.cursor != "" && lastFull.compare(since) < 0 {
+			w.Report("the keys of --encrypt-to have changed since the last full backup; starting another, before which a restore needs a former key too")
+			lastFull = file{}
+		}
+	}
 	return t, lastFull, nil
 }
 

@@ -1,0 +1,37 @@
+package archive
+
+import (
+	"testing"
+
+	"filippo.io/age"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
+)
+
+func TestFullBackupForNewRecipientsStaysDueAcrossRestarts(t *testing.T) {
+	store, err := objectstore.Open(t.TempDir())
+	requireNoError(t, err)
+	w := &Writer{Archive: &Archive{Store: store}, Session: startSmallCluster(t), Report: func(message string) { t.Log(message) }}
+	w.feed.Runtime = w.Session
+	expectStart := func(identity *age.X25519Identity, isFullDue bool) {
+		t.Helper()
+		w.Archive.Recipients = []age.Recipient{identity.Recipient()}
+		if _, lastFull, err := w.findStart(t.Context()); err != nil || (lastFull.cursor == "") != isFullDue {
+			t.Fatalf("got %v and the full backup %q, expected that another is due: %t", err, lastFull.cursor, isFullDue)
+		}
+	}
+	oldIdentity, err := age.GenerateX25519Identity()
+	requireNoError(t, err)
+	newIdentity, err := age.GenerateX25519Identity()
+	requireNoError(t, err)
+	expectStart(oldIdentity, true)
+	_, err = w.writeFullBackup(t.Context())
+	requireNoError(t, err)
+	expectStart(oldIdentity, false)
+	expectStart(newIdentity, true)
+	expectStart(newIdentity, true)
+	expectStart(oldIdentity, true) // it cannot read the changes that the last two runs may have written
+	_, err = w.writeFullBackup(t.Context())
+	requireNoError(t, err)
+	expectStart(oldIdentity, false)
+}
