@@ -16,9 +16,11 @@ const (
 	// maxPagesPerTick keeps the loads of a hub's live queries from delaying other work, as maxLoadingTargets does.
 	maxPagesPerTick = 1024
 	// A cut that is incomplete for holdTimeout is given up, because a later one may not need the missing member.
-	// The timeout grows up to maxHoldTimeout while none is published, since each cut may need that long.
+	// The timeout grows while none is published, since each cut may need that long. It grows up to maxHoldTimeout, plus
+	// the time for which the cut has waited for requested pages, up to maxLoadTime.
 	holdTimeout    = time.Second
 	maxHoldTimeout = 4 * time.Second
+	maxLoadTime    = time.Minute
 )
 
 // queryName is equal for the watchers that share a live query.
@@ -72,6 +74,7 @@ type liveQuery struct {
 	frontier      uint64 // as of inspectedAt
 	limitingShard uint32
 	inspectedAt   time.Duration
+	loadingAt     time.Duration // the last inspectSources that found a page requested, and not yet received
 	nextAdvanceAt time.Duration
 	starvesUntil  time.Duration
 	// isAwake is set while no watcher has been left unscheduled since the last wakeWatchers.
@@ -179,7 +182,8 @@ func (q *liveQuery) advance(h *Hub) {
 // computeHoldTimeout doubles with each cut that is given up after the first. q.heldSince must not be 0.
 func (q *liveQuery) computeHoldTimeout(h *Hub) time.Duration {
 	heldTime := time.Duration(h.Process.GetClusterTime()-q.heldSince) * time.Microsecond
-	return min(max(holdTimeout, heldTime/2), maxHoldTimeout)
+	loadTime := min(max(q.loadingAt-q.cutChosenAt, 0), maxLoadTime)
+	return min(max(holdTimeout, heldTime/2), maxHoldTimeout+loadTime)
 }
 
 // isResultOutdated reports whether the published cut is old, as after a long interval, and a current one is about to follow.
@@ -247,7 +251,10 @@ func (q *liveQuery) inspectSources(h *Hub) (pageTime uint64) {
 	if len(q.ranges)+len(q.memberSources) == 0 {
 		q.frontier = h.readClock()
 	}
-	addSource := func(s *source, hasPage bool, frontier uint64) {
+	addSource := func(s *source, hasPage, isLoading bool, frontier uint64) {
+		if isLoading {
+			q.loadingAt = h.Process.Now
+		}
 		pageTime, q.lacksPages = max(pageTime, s.pageTime), q.lacksPages || !hasPage
 		if frontier < q.frontier {
 			q.frontier, q.limitingShard = frontier, s.shard
@@ -255,11 +262,11 @@ func (q *liveQuery) inspectSources(h *Hub) (pageTime uint64) {
 	}
 	for _, s := range q.ranges {
 		s.requestPage(h)
-		addSource(&s.source, s.hasPage, s.findFrontier(h))
+		addSource(&s.source, s.hasPage, s.load != nil, s.findFrontier(h))
 	}
 	for _, s := range q.memberSources {
 		s.requestPage(h)
-		addSource(&s.source, s.hasPage, s.findFrontier(h))
+		addSource(&s.source, s.hasPage, s.pageSequence != 0, s.findFrontier(h))
 	}
 	return pageTime
 }

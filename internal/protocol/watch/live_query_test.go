@@ -81,13 +81,55 @@ func TestLiveQueryWithSlowCutsKeepsSendingFrames(t *testing.T) {
 		h.linkDelay = delay
 		h.startWatch(1, &wire.WatchRequest{Query: &wire.LiveQuery{Roots: []string{"{a}"}, Depth: 1}})
 		for version := uint64(2); h.Process.Now < duration; version++ {
-			content := &wire.Content{Refs: []*wire.Ref{{Label: "child", Key: fmt.Sprint("{a}/", version)}}}
-			h.publishVersion("{a}", string(wire.Encode(content)), version)
+			h.publishVersion("{a}", encodeChildReference(fmt.Sprint("{a}/", version)), version)
 			h.tick()
 		}
 		if len(h.frames) < minFrameCount {
 			t.Errorf("got %d frames in %v with a link delay of %v, expected at least %d", len(h.frames), duration, delay, minFrameCount)
 		}
+	}
+}
+
+func encodeChildReference(key string) string {
+	return string(wire.Encode(&wire.Content{Refs: []*wire.Ref{{Label: "child", Key: key}}}))
+}
+
+func TestLiveQueryWhoseMembersLoadForOverFourSecondsSendsFrames(t *testing.T) {
+	const duration, minFrameCount = 5 * time.Minute, 4
+	for _, loadTime := range []time.Duration{4100 * time.Millisecond, 6 * time.Second, 15 * time.Second} {
+		h := newHarness(16 << 20)
+		h.pageLoadTime, h.pageReadyAt = loadTime, map[string]time.Duration{}
+		h.startWatch(1, &wire.WatchRequest{Query: &wire.LiveQuery{Roots: []string{"{a}"}, Depth: 1}})
+		for version := uint64(2); h.Process.Now < duration; version++ {
+			h.publishVersion("{a}", encodeChildReference(fmt.Sprint("{a}/", version)), version)
+			for range 10 {
+				h.tick()
+			}
+		}
+		if len(h.frames) < minFrameCount {
+			t.Errorf("got %d frames in %v with a load time of %v, expected at least %d", len(h.frames), duration, loadTime, minFrameCount)
+		}
+	}
+}
+
+func TestLiveQueryResumesSoonAfterItDropsAnUnreachableMember(t *testing.T) {
+	const outageDuration, maxDelay = time.Minute, 5 * time.Second
+	h := newHarness(16 << 20)
+	h.Routes.HandleNotLeader(testServer, h.findShard("{b}"))
+	h.startWatch(1, &wire.WatchRequest{Query: &wire.LiveQuery{Roots: []string{"{a}"}, Depth: 1}})
+	h.expectFrames(t, "1:{a}= 1:consistent")
+	h.frames = nil
+	for h.publishVersion("{a}", encodeChildReference("{b}"), 2); h.Process.Now < outageDuration; {
+		h.tick()
+	}
+	if len(h.frames) > 0 {
+		t.Fatalf("got the frames %v, expected none while a member has no leader", h.frames)
+	}
+	for h.publishVersion("{a}", "", 3); h.Process.Now < outageDuration+maxDelay; {
+		h.tick()
+	}
+	if len(h.frames) == 0 {
+		t.Errorf("got no frame within %v of the member's removal", maxDelay)
 	}
 }
 

@@ -18,6 +18,9 @@ type movedObject struct {
 
 func (h *harness) ReadWatchedKey(shard uint32, key string, detail Detail, _ func(error)) (*wire.WatchChange, bool) {
 	if detail >= Page {
+		if h.isPageLoading(key) {
+			return nil, false
+		}
 		h.pageCount++
 		return &wire.WatchChange{Item: &wire.Item{Key: key, Version: 1, Content: []byte(h.pageValue)}, Page: &wire.WatchPage{}}, false
 	}

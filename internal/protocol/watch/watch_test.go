@@ -33,6 +33,16 @@ type harness struct {
 	pageCount     int
 	linkDelay     time.Duration // each way between the hub and the leaders
 	sentBatches   []sentBatch
+	pageLoadTime  time.Duration
+	pageReadyAt   map[string]time.Duration // by key; needed if pageLoadTime is set
+}
+
+// isPageLoading reports whether the first request for the page of key is more recent than pageLoadTime.
+func (h *harness) isPageLoading(key string) bool {
+	if _, isRequested := h.pageReadyAt[key]; !isRequested && h.pageLoadTime > 0 {
+		h.pageReadyAt[key] = h.Process.Now + h.pageLoadTime
+	}
+	return h.Process.Now < h.pageReadyAt[key]
 }
 
 type sentBatch struct {
