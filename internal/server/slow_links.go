@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
@@ -11,15 +12,22 @@ const (
 	// While maxReadQueueBytes wait for a client, it gets no further result of over smallReadBytes.
 	maxReadQueueBytes = maxClientQueueBytes / 4
 	smallReadBytes    = 16 << 10
+	// One client's small results can exceed the queue too. From maxSmallReadQueueBytes on, only those up to tinyReadBytes are sent.
+	maxSmallReadQueueBytes = maxClientQueueBytes / 2
+	tinyReadBytes          = 1 << 10
 	// Watches refill the queue to 12 MiB. So each byte of their frames admits one byte of reads, up to
 	// maxSharedQueueBytes. At most maxReadCreditBytes of that credit accumulate.
 	maxSharedQueueBytes = 14 << 20
 	maxReadCreditBytes  = 2 << 20
-	// maxDeferredReads bounds the work for a client that sends reads and takes no response.
-	maxDeferredReads = 1024
+	// maxDeferredReads bounds the work for a client that sends reads and takes no response. It exceeds the
+	// number of requests that a client may have in progress.
+	maxDeferredReads = 16 << 10
 )
 
-var deferredReadFailure = wire.NewFailure(wire.Code_CODE_RETRY, "the client has yet to receive its earlier responses")
+var (
+	deferredReadFailure = wire.NewFailure(wire.Code_CODE_RETRY, "the client has yet to receive its earlier responses")
+	deferredCallFailure = wire.NewFailure(wire.Code_CODE_IN_DOUBT, "%s", deferredReadFailure.Message)
+)
 
 // confirmProgress sends an empty batch while a frame is arriving, since the client's ping waits behind that frame.
 // Only the reader of the connection calls it.
@@ -52,35 +60,58 @@ func (s *session) addReadCredit(frames []*wire.WatchFrame) (frameBytes int) {
 	return frameBytes
 }
 
-// deferLargeReads replaces the results of reads that would overflow the connection's queue. The client repeats them
-// once it has received all that precedes their refusal, and so at the speed of its link.
+// deferLargeReads replaces the results that would overflow the connection's queue. The client asks for them again
+// once it has received all that precedes their replacement, and so at the speed of its link.
 func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes func() int) {
 	queuedBytes := -1
 	for index, response := range responses {
 		isRead := s.unansweredReads[response.Id]
-		if delete(s.unansweredReads, response.Id); !isRead || response.Refresh != nil { // a refresh changes the server's state
+		delete(s.unansweredReads, response.Id)
+		if !isRead && response.Refresh == nil && response.Call == nil && len(response.Failure.GetItems()) == 0 {
 			continue
 		}
-		size := len(response.Feed.GetPage()) // a repeated receive gets the same lease
-		for _, item := range response.Items {
-			size += len(item.Key) + len(item.Content)
-		}
-		if size <= smallReadBytes {
+		size := response.SizeVT()
+		if size <= tinyReadBytes || response.Feed != nil && len(response.Feed.Page) == 0 { // it may have changed a consumer
 			continue
 		}
 		if queuedBytes < 0 {
 			queuedBytes = getQueuedBytes()
 		}
-		if queuedBytes < maxReadQueueBytes {
+		switch {
+		case queuedBytes < maxReadQueueBytes, size <= smallReadBytes && queuedBytes < maxSmallReadQueueBytes:
 			queuedBytes, s.deferredReadCount = queuedBytes+size, 0
-		} else if s.readCreditBytes > 0 && queuedBytes < maxSharedQueueBytes {
+		case s.readCreditBytes > 0 && queuedBytes < maxSharedQueueBytes:
 			queuedBytes, s.deferredReadCount, s.readCreditBytes = queuedBytes+size, 0, s.readCreditBytes-size
-		} else if s.deferredReadCount < maxDeferredReads {
+		case s.deferredReadCount < maxDeferredReads:
 			s.deferredReadCount++
-			responses[index] = &wire.Response{Id: response.Id, Failure: deferredReadFailure}
-			if response.Feed != nil {
-				responses[index].Feed = &wire.FeedResponse{IsDeferred: true}
-			}
+			responses[index] = s.deferResponse(response)
 		}
 	}
+}
+
+// deferResponse returns a small replacement of response.
+func (s *session) deferResponse(response *wire.Response) *wire.Response {
+	replacement := &wire.Response{Id: response.Id, Failure: deferredReadFailure}
+	switch {
+	case response.Failure != nil:
+		response.Failure = dropCopies(response.Failure)
+		return response
+	case response.Refresh != nil:
+		return cmp.Or(s.instance.node.DeferRefresh(s.id, response), replacement)
+	case response.Feed != nil: // a repeated receive gets the same lease
+		replacement.Feed = &wire.FeedResponse{IsDeferred: true}
+	case response.Call.GetIsCommitted(): // it must not run again (C1); Resolve returns its result
+		replacement.Failure = deferredCallFailure
+	}
+	return replacement
+}
+
+// dropCopies returns failure with only the keys of its items, which the client then reads again.
+func dropCopies(failure *wire.Failure) *wire.Failure {
+	failure = failure.CloneVT()
+	for _, item := range failure.Items {
+		failure.StaleKeys = append(failure.StaleKeys, item.Key)
+	}
+	failure.Items = nil
+	return failure
 }

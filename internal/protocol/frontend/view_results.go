@@ -57,6 +57,23 @@ func (h *Frontend) takeFirstPage(s *session, response *wire.Response) *wire.Resp
 	if count == len(response.Items) {
 		return response
 	}
+	return h.splitResponse(s, response, count)
+}
+
+// DeferRefresh keeps response, a page of a refresh that is not sent yet, and returns an empty page that continues with it.
+// It returns nil if refreshes have no memory left.
+func (h *Frontend) DeferRefresh(client uint32, response *wire.Response) *wire.Response {
+	s := h.sessions[client]
+	if s == nil || h.refreshBytes+response.SizeVT() > h.limits.RequestBytes {
+		return nil
+	}
+	page := h.splitResponse(s, response, 0)
+	page.Id, page.HasWait, page.HighestCommitTime, page.RetainsChanges = response.Id, response.HasWait, response.HighestCommitTime, response.RetainsChanges
+	return page
+}
+
+// splitResponse returns a page with the first count items of response, and keeps the rest as its continuation.
+func (h *Frontend) splitResponse(s *session, response *wire.Response, count int) *wire.Response {
 	page := &wire.Response{
 		Items: slices.Clone(response.Items[:count]), Refresh: &wire.RefreshResult{Continuation: cmp.Or(h.process.DrawID(), 1)},
 	}

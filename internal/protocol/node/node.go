@@ -194,6 +194,11 @@ func (n *Node) CloseSession(client uint32) {
 	n.frontend.CloseSession(client)
 }
 
+// DeferRefresh is frontend.Frontend.DeferRefresh. Only Environment.SendToClient may call it.
+func (n *Node) DeferRefresh(client uint32, response *wire.Response) *wire.Response {
+	return n.frontend.DeferRefresh(client, response)
+}
+
 // Bootstrap creates the first log of each shard that the layout gives this server. Only the creation
 // of a cluster may call it.
 func (n *Node) Bootstrap() {

@@ -74,6 +74,15 @@ var functions = map[string]func(tx *qgraph.Tx, key string) (any, error){
 	"get-largest-result": func(*qgraph.Tx, string) (any, error) {
 		return strings.Repeat("\xff", function.MaxResultBytes), nil
 	},
+	// "count-with-padding" returns the incremented value of key, in half of the largest result.
+	"count-with-padding": func(tx *qgraph.Tx, key string) (any, error) {
+		objects, err := tx.GetMany(key)
+		if err != nil {
+			return nil, err
+		}
+		value := append(objects[0].Value, 'x')
+		return fmt.Sprintf("%*d", function.MaxResultBytes/2, len(value)), tx.Put(key, value)
+	},
 	"put-email":   func(tx *qgraph.Tx, key string) (any, error) { return nil, tx.Put(key, []byte(`{"email":"ann"}`)) },
 	"scan":        func(tx *qgraph.Tx, key string) (any, error) { return tx.Scan(key, qgraph.ScanOptions{}) },
 	"get-counter": func(tx *qgraph.Tx, key string) (any, error) { return tx.GetCounter(key, "n") },
