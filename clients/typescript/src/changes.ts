@@ -166,7 +166,7 @@ export class ChangeFeed {
   }
 
   async deleteConsumer(name: string, options: CallOptions = {}): Promise<void> {
-    await this.#send({ deleteConsumer: name }, options);
+    await this.#sendChange({ deleteConsumer: name }, options); // with a currentState too, the consumer that it had found is gone
   }
 
   /** Returns the consumers that the client may use, by name. */
@@ -208,7 +208,30 @@ export class ChangeFeed {
 
   async #putConsumer(name: string, options: ConsumerOptions, replaces: boolean): Promise<Consumer> {
     const consumer = { name, owner: options.owner, prefixes: checkPrefixes(options.prefixes), isShared: options.shared, cursor: options.after };
-    return decodeConsumer((await this.#send({ putConsumer: { consumer, replaces } }, options)).consumers[0]!);
+    const response = await this.#sendChange({ putConsumer: { consumer, replaces, requestId: drawRandom() | 1n } }, options);
+    if (response.currentState === 0n) return decodeConsumer(response.consumers[0]!);
+    const cause = `a response was lost during other changes of consumers, so consumer ${JSON.stringify(name)} may have been stored and changed again`;
+    throw new QGraphError("unavailable", `unavailable: the outcome is unknown: ${cause}`);
+  }
+
+  /**
+   * Repeats `operation` with the current state of its consumer until it applies. It stops if an earlier copy may have
+   * applied, because a new one would then undo what other clients have done since.
+   */
+  #sendChange(operation: Pick<FeedOperation, "putConsumer" | "deleteConsumer">, options: CallOptions): Promise<wire.FeedResponse> {
+    return this.#runWithDeadline(options.timeoutMs ?? this.#timeoutMs, options.signal, async (deadline) => {
+      for (let expectedState = 0n; ; ) {
+        const requester = new Requester(this.#router, deadline, this.#budget);
+        const mayHaveApplied = () => expectedState !== 0n && requester.failoverCount > 0;
+        const value = create(wire.FeedRequestSchema, { ...operation, expectedState });
+        const response = await requester.call({ case: "feed", value }).catch((error: unknown) => {
+          if (!operation.deleteConsumer || !mayHaveApplied() || !hasCode(error, "not_found")) throw error;
+        });
+        const feed = response?.feed ?? create(wire.FeedResponseSchema);
+        if (feed.currentState === 0n || mayHaveApplied()) return feed;
+        expectedState = feed.currentState;
+      }
+    });
   }
 
   async #outlastOutages<T>(signal: AbortSignal | undefined, call: () => Promise<T>): Promise<T> {

@@ -303,3 +303,19 @@ test("a live query starts after the frames that its client has seen", async (con
   for (const key of ["a", "b"]) for await (const _ of client.watch({ keys: [key], counters: ["load"] })) break;
   assert.deepEqual(clientTimes, [0n, highestCommitTime]);
 });
+
+test("a change of a consumer names its state, and is not sent with a newer one after a lost response", async (context) => {
+  for (const isDeletion of [false, true]) {
+    const expectedStates: bigint[] = [];
+    const { address } = await startServer(context, (_, socket) => (operation) => {
+      if (operation.case !== "feed") return {};
+      const requestCount = expectedStates.push(operation.value.expectedState);
+      if (requestCount === 3) return (socket.terminate(), {});
+      return { feed: create(wire.FeedResponseSchema, { currentState: BigInt(requestCount) }) };
+    });
+    const client = await connect(context, address, { pingTimeoutMs: 20_000 });
+    if (isDeletion) await client.changes.deleteConsumer("jobs");
+    else await assert.rejects(client.changes.resetConsumer("jobs"), /may have been stored and changed again/);
+    assert.deepEqual(expectedStates, [0n, 1n, 2n, 2n]);
+  }
+});

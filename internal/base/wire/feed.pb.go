@@ -83,8 +83,11 @@ type FeedRequest struct {
 	DeleteConsumer string                 `protobuf:"bytes,5,opt,name=delete_consumer,json=deleteConsumer,proto3" json:"delete_consumer,omitempty"` // a name
 	ListConsumers  bool                   `protobuf:"varint,6,opt,name=list_consumers,json=listConsumers,proto3" json:"list_consumers,omitempty"`
 	Caller         *FeedCaller            `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"` // set by the front end
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// put_consumer and delete_consumer change a consumer only if this is its FeedResponse.current_state, so that a delayed
+	// copy undoes no later request. A client first sends 0, which never is.
+	ExpectedState uint64 `protobuf:"fixed64,8,opt,name=expected_state,json=expectedState,proto3" json:"expected_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -164,6 +167,13 @@ func (x *FeedRequest) GetCaller() *FeedCaller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *FeedRequest) GetExpectedState() uint64 {
+	if x != nil {
+		return x.ExpectedState
+	}
+	return 0
 }
 
 type FeedCaller struct {
@@ -455,7 +465,8 @@ type PutConsumerRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Consumer *Consumer              `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"` // its cursor may be "earliest" or "latest"
 	// Replace an existing consumer. Otherwise that keeps its cursor, and must have the same prefixes and is_shared.
-	Replaces      bool `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces      bool   `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // random and nonzero; the same in each copy of one request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,10 +515,18 @@ func (x *PutConsumerRequest) GetReplaces() bool {
 	return false
 }
 
+func (x *PutConsumerRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 // ConsumerTable is the value of a system object. Its consumers lack the fields after cursor.
 type ConsumerTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consumers     []*Consumer            `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"` // ascending by name
+	DeletionCount uint64                 `protobuf:"varint,2,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,9 +568,17 @@ func (x *ConsumerTable) GetConsumers() []*Consumer {
 	return nil
 }
 
+func (x *ConsumerTable) GetDeletionCount() uint64 {
+	if x != nil {
+		return x.DeletionCount
+	}
+	return 0
+}
+
 type Consumer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"` // random; a replacement has another
+	Id            uint64                 `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`                                // random; a replacement has another
+	RequestId     uint64                 `protobuf:"fixed64,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // of the PutConsumerRequest that has stored it
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"` // the principal that may use it, beside administrators
 	Prefixes      []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
@@ -596,6 +623,13 @@ func (*Consumer) Descriptor() ([]byte, []int) {
 func (x *Consumer) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Consumer) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
 	}
 	return 0
 }
@@ -655,6 +689,9 @@ type FeedResponse struct {
 	Consumers   []*Consumer            `protobuf:"bytes,2,rep,name=consumers,proto3" json:"consumers,omitempty"`                           // for put_consumer and list_consumers
 	IsLeaseLost bool                   `protobuf:"varint,3,opt,name=is_lease_lost,json=isLeaseLost,proto3" json:"is_lease_lost,omitempty"` // for settle: the transactions have been or will be delivered again
 	IsDeferred  bool                   `protobuf:"varint,6,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`      // with CODE_RETRY: the page exists, but the client has yet to receive earlier responses
+	// Unless it is 0, nothing has changed, because FeedRequest.expected_state was another. It is the consumer's ID or, if
+	// that is absent, one more than the table's deletion_count.
+	CurrentState uint64 `protobuf:"fixed64,7,opt,name=current_state,json=currentState,proto3" json:"current_state,omitempty"`
 	// Between servers:
 	ShardChanges  *ShardChangesResponse `protobuf:"bytes,4,opt,name=shard_changes,json=shardChanges,proto3" json:"shard_changes,omitempty"`
 	Copy          *ChangeCopyResponse   `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
@@ -718,6 +755,13 @@ func (x *FeedResponse) GetIsDeferred() bool {
 		return x.IsDeferred
 	}
 	return false
+}
+
+func (x *FeedResponse) GetCurrentState() uint64 {
+	if x != nil {
+		return x.CurrentState
+	}
+	return 0
 }
 
 func (x *FeedResponse) GetShardChanges() *ShardChangesResponse {
@@ -1097,7 +1141,7 @@ var File_qgraph_wire_v1_feed_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/feed.proto\x12\x0eqgraph.wire.v1\x1a\x1fqgraph/wire/v1/change_log.proto\"\xfe\x02\n" +
+	"\x19qgraph/wire/v1/feed.proto\x12\x0eqgraph.wire.v1\x1a\x1fqgraph/wire/v1/change_log.proto\"\xa5\x03\n" +
 	"\vFeedRequest\x123\n" +
 	"\x04read\x18\x01 \x01(\v2\x1f.qgraph.wire.v1.ReadFeedRequestR\x04read\x128\n" +
 	"\areceive\x18\x02 \x01(\v2\x1e.qgraph.wire.v1.ReceiveRequestR\areceive\x125\n" +
@@ -1105,7 +1149,8 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\fput_consumer\x18\x04 \x01(\v2\".qgraph.wire.v1.PutConsumerRequestR\vputConsumer\x12'\n" +
 	"\x0fdelete_consumer\x18\x05 \x01(\tR\x0edeleteConsumer\x12%\n" +
 	"\x0elist_consumers\x18\x06 \x01(\bR\rlistConsumers\x122\n" +
-	"\x06caller\x18\a \x01(\v2\x1a.qgraph.wire.v1.FeedCallerR\x06caller\"h\n" +
+	"\x06caller\x18\a \x01(\v2\x1a.qgraph.wire.v1.FeedCallerR\x06caller\x12%\n" +
+	"\x0eexpected_state\x18\b \x01(\x06R\rexpectedState\"h\n" +
 	"\n" +
 	"FeedCaller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -1130,14 +1175,19 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"settlement\x18\x02 \x01(\x0e2\x1a.qgraph.wire.v1.SettlementR\n" +
 	"settlement\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x06R\x05lease\x12\x18\n" +
-	"\areceipt\x18\x04 \x01(\x06R\areceipt\"f\n" +
+	"\areceipt\x18\x04 \x01(\x06R\areceipt\"\x85\x01\n" +
 	"\x12PutConsumerRequest\x124\n" +
 	"\bconsumer\x18\x01 \x01(\v2\x18.qgraph.wire.v1.ConsumerR\bconsumer\x12\x1a\n" +
-	"\breplaces\x18\x02 \x01(\bR\breplaces\"G\n" +
+	"\breplaces\x18\x02 \x01(\bR\breplaces\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"n\n" +
 	"\rConsumerTable\x126\n" +
-	"\tconsumers\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\"\xcb\x01\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12%\n" +
+	"\x0edeletion_count\x18\x02 \x01(\x04R\rdeletionCount\"\xea\x01\n" +
 	"\bConsumer\x12\x0e\n" +
-	"\x02id\x18\b \x01(\x06R\x02id\x12\x12\n" +
+	"\x02id\x18\b \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\t \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x03(\tR\bprefixes\x12\x1b\n" +
@@ -1145,13 +1195,14 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12\x1d\n" +
 	"\n" +
-	"is_expired\x18\a \x01(\bR\tisExpired\"\xa2\x02\n" +
+	"is_expired\x18\a \x01(\bR\tisExpired\"\xc7\x02\n" +
 	"\fFeedResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x126\n" +
 	"\tconsumers\x18\x02 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12\"\n" +
 	"\ris_lease_lost\x18\x03 \x01(\bR\visLeaseLost\x12\x1f\n" +
 	"\vis_deferred\x18\x06 \x01(\bR\n" +
-	"isDeferred\x12I\n" +
+	"isDeferred\x12#\n" +
+	"\rcurrent_state\x18\a \x01(\x06R\fcurrentState\x12I\n" +
 	"\rshard_changes\x18\x04 \x01(\v2$.qgraph.wire.v1.ShardChangesResponseR\fshardChanges\x126\n" +
 	"\x04copy\x18\x05 \x01(\v2\".qgraph.wire.v1.ChangeCopyResponseR\x04copy\"\x98\x01\n" +
 	"\bFeedPage\x12C\n" +

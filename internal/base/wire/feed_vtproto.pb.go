@@ -33,6 +33,7 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 	r.DeleteConsumer = m.DeleteConsumer
 	r.ListConsumers = m.ListConsumers
 	r.Caller = m.Caller.CloneVT()
+	r.ExpectedState = m.ExpectedState
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -140,6 +141,7 @@ func (m *PutConsumerRequest) CloneVT() *PutConsumerRequest {
 	r := new(PutConsumerRequest)
 	r.Consumer = m.Consumer.CloneVT()
 	r.Replaces = m.Replaces
+	r.RequestId = m.RequestId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -156,6 +158,7 @@ func (m *ConsumerTable) CloneVT() *ConsumerTable {
 		return (*ConsumerTable)(nil)
 	}
 	r := new(ConsumerTable)
+	r.DeletionCount = m.DeletionCount
 	if rhs := m.Consumers; rhs != nil {
 		tmpContainer := make([]*Consumer, len(rhs))
 		for k, v := range rhs {
@@ -180,6 +183,7 @@ func (m *Consumer) CloneVT() *Consumer {
 	}
 	r := new(Consumer)
 	r.Id = m.Id
+	r.RequestId = m.RequestId
 	r.Name = m.Name
 	r.Owner = m.Owner
 	r.IsShared = m.IsShared
@@ -209,6 +213,7 @@ func (m *FeedResponse) CloneVT() *FeedResponse {
 	r := new(FeedResponse)
 	r.IsLeaseLost = m.IsLeaseLost
 	r.IsDeferred = m.IsDeferred
+	r.CurrentState = m.CurrentState
 	r.ShardChanges = m.ShardChanges.CloneVT()
 	r.Copy = m.Copy.CloneVT()
 	if rhs := m.Page; rhs != nil {
@@ -389,6 +394,9 @@ func (this *FeedRequest) EqualVT(that *FeedRequest) bool {
 	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
+	if this.ExpectedState != that.ExpectedState {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -538,6 +546,9 @@ func (this *PutConsumerRequest) EqualVT(that *PutConsumerRequest) bool {
 	if this.Replaces != that.Replaces {
 		return false
 	}
+	if this.RequestId != that.RequestId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -570,6 +581,9 @@ func (this *ConsumerTable) EqualVT(that *ConsumerTable) bool {
 				return false
 			}
 		}
+	}
+	if this.DeletionCount != that.DeletionCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -615,6 +629,9 @@ func (this *Consumer) EqualVT(that *Consumer) bool {
 		return false
 	}
 	if this.Id != that.Id {
+		return false
+	}
+	if this.RequestId != that.RequestId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -663,6 +680,9 @@ func (this *FeedResponse) EqualVT(that *FeedResponse) bool {
 		return false
 	}
 	if this.IsDeferred != that.IsDeferred {
+		return false
+	}
+	if this.CurrentState != that.CurrentState {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -892,6 +912,12 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedState != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpectedState))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
@@ -1239,6 +1265,12 @@ func (m *PutConsumerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Replaces {
 		i--
 		if m.Replaces {
@@ -1292,6 +1324,11 @@ func (m *ConsumerTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeletionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionCount))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Consumers) > 0 {
 		for iNdEx := len(m.Consumers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Consumers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1336,6 +1373,12 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.Id != 0 {
 		i -= 8
@@ -1430,6 +1473,12 @@ func (m *FeedResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CurrentState != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CurrentState))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.IsDeferred {
 		i--
@@ -1873,6 +1922,9 @@ func (m *FeedRequest) SizeVT() (n int) {
 		l = m.Caller.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExpectedState != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1991,6 +2043,9 @@ func (m *PutConsumerRequest) SizeVT() (n int) {
 	if m.Replaces {
 		n += 2
 	}
+	if m.RequestId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2006,6 +2061,9 @@ func (m *ConsumerTable) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DeletionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2047,6 +2105,9 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 9
 	}
+	if m.RequestId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2080,6 +2141,9 @@ func (m *FeedResponse) SizeVT() (n int) {
 	}
 	if m.IsDeferred {
 		n += 2
+	}
+	if m.CurrentState != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2481,6 +2545,16 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedState", wireType)
+			}
+			m.ExpectedState = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedState = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3168,6 +3242,16 @@ func (m *PutConsumerRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replaces = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3253,6 +3337,25 @@ func (m *ConsumerTable) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionCount", wireType)
+			}
+			m.DeletionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3501,6 +3604,16 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3732,6 +3845,16 @@ func (m *FeedResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeferred = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentState", wireType)
+			}
+			m.CurrentState = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CurrentState = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4871,6 +4994,16 @@ func (m *FeedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedState", wireType)
+			}
+			m.ExpectedState = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedState = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5582,6 +5715,16 @@ func (m *PutConsumerRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Replaces = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5667,6 +5810,25 @@ func (m *ConsumerTable) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionCount", wireType)
+			}
+			m.DeletionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5931,6 +6093,16 @@ func (m *Consumer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestId", wireType)
+			}
+			m.RequestId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6159,6 +6331,16 @@ func (m *FeedResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDeferred = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentState", wireType)
+			}
+			m.CurrentState = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CurrentState = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

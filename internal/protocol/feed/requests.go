@@ -15,11 +15,12 @@ func (t *consumerTable) handleRequest(request *wire.FeedRequest, reply replyFunc
 	case !t.isLeader():
 		reply(&wire.Response{Failure: notTableLeader})
 	case request.PutConsumer != nil:
-		t.putConsumer(request.PutConsumer, request.Caller, reply)
+		t.putConsumer(request, reply)
 	case request.DeleteConsumer != "":
+		response := new(wire.FeedResponse)
 		t.queueEdit(func(stored *wire.ConsumerTable) *wire.Failure {
-			return deleteConsumer(stored, request.DeleteConsumer, request.Caller)
-		}, func(failure *wire.Failure) { reply(&wire.Response{Failure: failure}) })
+			return deleteConsumer(stored, request, response)
+		}, replyUnlessFailed(reply, func() { reply(&wire.Response{Feed: response}) }))
 	case request.ListConsumers:
 		t.serveList(request.Caller, reply)
 	case t.findConsumer(request.GetConsumerName()) != nil:
@@ -77,22 +78,38 @@ func searchConsumer(stored *wire.ConsumerTable, name string) (index int, found b
 	return slices.BinarySearchFunc(stored.Consumers, name, func(c *wire.Consumer, name string) int { return strings.Compare(c.Name, name) })
 }
 
-func deleteConsumer(stored *wire.ConsumerTable, name string, caller *wire.FeedCaller) *wire.Failure {
-	index, found := searchConsumer(stored, name)
-	if !found {
-		return newNotFoundFailure(name)
+// checkExpectedState reports whether request may change its consumer. Otherwise it sets response.CurrentState.
+func checkExpectedState(stored *wire.ConsumerTable, request *wire.FeedRequest, response *wire.FeedResponse) bool {
+	state := stored.DeletionCount + 1
+	if index, found := searchConsumer(stored, request.GetConsumerName()); found {
+		state = max(stored.Consumers[index].Id, 1)
 	}
-	if failure := checkOwner(stored.Consumers[index], caller); failure != nil {
+	if state != request.ExpectedState {
+		response.CurrentState = state
+	}
+	return state == request.ExpectedState
+}
+
+func deleteConsumer(stored *wire.ConsumerTable, request *wire.FeedRequest, response *wire.FeedResponse) *wire.Failure {
+	index, found := searchConsumer(stored, request.DeleteConsumer)
+	if !found {
+		return newNotFoundFailure(request.DeleteConsumer)
+	}
+	if failure := checkOwner(stored.Consumers[index], request.Caller); failure != nil {
 		return failure
 	}
-	stored.Consumers = slices.Delete(stored.Consumers, index, index+1)
+	if checkExpectedState(stored, request, response) {
+		stored.Consumers = slices.Delete(stored.Consumers, index, index+1)
+		stored.DeletionCount++
+	}
 	return nil
 }
 
-func (t *consumerTable) putConsumer(request *wire.PutConsumerRequest, caller *wire.FeedCaller, reply replyFunc) {
-	requested := request.Consumer
+func (t *consumerTable) putConsumer(request *wire.FeedRequest, reply replyFunc) {
+	put, caller, response := request.PutConsumer, request.Caller, new(wire.FeedResponse)
+	requested := put.Consumer
 	added := &wire.Consumer{
-		Id: t.Process.DrawID(), Name: requested.Name, Owner: cmp.Or(requested.Owner, caller.GetName()),
+		Id: t.Process.DrawID(), RequestId: put.RequestId, Name: requested.Name, Owner: cmp.Or(requested.Owner, caller.GetName()),
 		Prefixes: slices.Compact(slices.Sorted(slices.Values(requested.Prefixes))), IsShared: requested.IsShared,
 	}
 	if failure := cmp.Or(checkOwner(added, caller), checkPrefixes(caller, listPrefixes(added))); failure != nil {
@@ -103,16 +120,23 @@ func (t *consumerTable) putConsumer(request *wire.PutConsumerRequest, caller *wi
 		added.Cursor = t.formatCursor(cursor)
 		t.queueEdit(func(stored *wire.ConsumerTable) *wire.Failure {
 			index, found := searchConsumer(stored, added.Name)
+			replaceConsumers := func(end int) *wire.Failure {
+				if !checkExpectedState(stored, request, response) {
+					return nil
+				}
+				return insertConsumer(stored, index, end, added, caller, cursorFailure)
+			}
 			if !found {
-				return insertConsumer(stored, index, index, added, caller, cursorFailure)
+				return replaceConsumers(index)
 			}
 			existing := stored.Consumers[index]
 			switch failure := checkOwner(existing, caller); {
 			case failure != nil:
 				return failure
-			case request.Replaces:
+			case put.RequestId != 0 && existing.RequestId == put.RequestId: // another copy has applied
+			case put.Replaces:
 				added.Owner = cmp.Or(requested.Owner, existing.Owner)
-				return insertConsumer(stored, index, index+1, added, caller, cursorFailure)
+				return replaceConsumers(index + 1)
 			case existing.IsShared != added.IsShared || !slices.Equal(existing.Prefixes, added.Prefixes):
 				return wire.NewFailure(wire.Code_CODE_INVALID, "consumer %q exists, with the prefixes %q and shared=%t", added.Name, existing.Prefixes, existing.IsShared)
 			}
@@ -121,7 +145,10 @@ func (t *consumerTable) putConsumer(request *wire.PutConsumerRequest, caller *wi
 			if c := t.findConsumer(added.Name); c != nil {
 				added = c.describe()
 			}
-			reply(&wire.Response{Feed: &wire.FeedResponse{Consumers: []*wire.Consumer{added}}})
+			if response.CurrentState == 0 {
+				response.Consumers = []*wire.Consumer{added}
+			}
+			reply(&wire.Response{Feed: response})
 		}))
 	})
 }

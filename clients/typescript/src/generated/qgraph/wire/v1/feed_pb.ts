@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/feed.proto.
  */
 export const file_qgraph_wire_v1_feed: GenFile = /*@__PURE__*/
-  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9mZWVkLnByb3RvEg5xZ3JhcGgud2lyZS52MSKzAgoLRmVlZFJlcXVlc3QSLQoEcmVhZBgBIAEoCzIfLnFncmFwaC53aXJlLnYxLlJlYWRGZWVkUmVxdWVzdBIvCgdyZWNlaXZlGAIgASgLMh4ucWdyYXBoLndpcmUudjEuUmVjZWl2ZVJlcXVlc3QSLQoGc2V0dGxlGAMgASgLMh0ucWdyYXBoLndpcmUudjEuU2V0dGxlUmVxdWVzdBI4CgxwdXRfY29uc3VtZXIYBCABKAsyIi5xZ3JhcGgud2lyZS52MS5QdXRDb25zdW1lclJlcXVlc3QSFwoPZGVsZXRlX2NvbnN1bWVyGAUgASgJEhYKDmxpc3RfY29uc3VtZXJzGAYgASgIEioKBmNhbGxlchgHIAEoCzIaLnFncmFwaC53aXJlLnYxLkZlZWRDYWxsZXIiRwoKRmVlZENhbGxlchIMCgRuYW1lGAEgASgJEhAKCGlzX2FkbWluGAIgASgIEhkKEXJlYWRhYmxlX3ByZWZpeGVzGAMgAygJImcKD1JlYWRGZWVkUmVxdWVzdBINCgVhZnRlchgBIAEoCRIQCghwcmVmaXhlcxgCIAMoCRINCgVsaW1pdBgDIAEoDRIPCgd3YWl0X21zGAQgASgNEhMKC2lzX2NvbXBsZXRlGAUgASgIImUKDlJlY2VpdmVSZXF1ZXN0EhAKCGNvbnN1bWVyGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEAoIbGVhc2VfbXMYBCABKA0SDwoHcmVjZWlwdBgFIAEoBiJxCg1TZXR0bGVSZXF1ZXN0EhAKCGNvbnN1bWVyGAEgASgJEi4KCnNldHRsZW1lbnQYAiABKA4yGi5xZ3JhcGgud2lyZS52MS5TZXR0bGVtZW50Eg0KBWxlYXNlGAMgASgGEg8KB3JlY2VpcHQYBCABKAYiUgoSUHV0Q29uc3VtZXJSZXF1ZXN0EioKCGNvbnN1bWVyGAEgASgLMhgucWdyYXBoLndpcmUudjEuQ29uc3VtZXISEAoIcmVwbGFjZXMYAiABKAgiPAoNQ29uc3VtZXJUYWJsZRIrCgljb25zdW1lcnMYASADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lciKMAQoIQ29uc3VtZXISCgoCaWQYCCABKAYSDAoEbmFtZRgBIAEoCRINCgVvd25lchgCIAEoCRIQCghwcmVmaXhlcxgDIAMoCRIRCglpc19zaGFyZWQYBCABKAgSDgoGY3Vyc29yGAUgASgJEg4KBmxhZ19tcxgGIAEoBBISCgppc19leHBpcmVkGAcgASgIIuQBCgxGZWVkUmVzcG9uc2USDAoEcGFnZRgBIAEoDBIrCgljb25zdW1lcnMYAiADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchIVCg1pc19sZWFzZV9sb3N0GAMgASgIEhMKC2lzX2RlZmVycmVkGAYgASgIEjsKDXNoYXJkX2NoYW5nZXMYBCABKAsyJC5xZ3JhcGgud2lyZS52MS5TaGFyZENoYW5nZXNSZXNwb25zZRIwCgRjb3B5GAUgASgLMiIucWdyYXBoLndpcmUudjEuQ2hhbmdlQ29weVJlc3BvbnNlInIKCEZlZWRQYWdlEjUKDHRyYW5zYWN0aW9ucxgBIAMoCzIfLnFncmFwaC53aXJlLnYxLkZlZWRUcmFuc2FjdGlvbhIOCgZjdXJzb3IYAiABKAkSEAoIaGFzX21vcmUYAyABKAgSDQoFbGVhc2UYBCABKAYidwoPRmVlZFRyYW5zYWN0aW9uEg4KBmN1cnNvchgBIAEoCRIUCgx3YWxsX3RpbWVfdXMYAiABKAMSEQoJcHJpbmNpcGFsGAMgASgJEisKB2NoYW5nZXMYBCADKAsyGi5xZ3JhcGgud2lyZS52MS5GZWVkQ2hhbmdlIrQBCgpGZWVkQ2hhbmdlEgsKA2tleRgBIAEoCRISCgppc19kZWxldGVkGAIgASgIEhIKCmlzX3dyaXR0ZW4YAyABKAgSDwoHY29udGVudBgEIAEoDBIPCgd2ZXJzaW9uGAUgASgEEioKBGFkZHMYBiADKAsyHC5xZ3JhcGgud2lyZS52MS5Db3VudGVyRGVsdGESEQoJcGxhY2VtZW50GAcgASgMEhAKCGlzX21vdmVkGAggASgIIi4KDENvdW50ZXJEZWx0YRIPCgdjb3VudGVyGAEgASgJEg0KBWRlbHRhGAIgASgSIrMBCg9QZWVyRmVlZFJlcXVlc3QSCgoCaWQYASABKAYSOgoNc2hhcmRfY2hhbmdlcxgCIAEoCzIjLnFncmFwaC53aXJlLnYxLlNoYXJkQ2hhbmdlc1JlcXVlc3QSKQoEY29weRgDIAEoCzIbLnFncmFwaC53aXJlLnYxLkNoYW5nZVJhbmdlEi0KCGNvbnN1bWVyGAQgASgLMhsucWdyYXBoLndpcmUudjEuRmVlZFJlcXVlc3QqcgoKU2V0dGxlbWVudBIaChZTRVRUTEVNRU5UX1VOU1BFQ0lGSUVEEAASGgoWU0VUVExFTUVOVF9BQ0tOT1dMRURHRRABEhYKElNFVFRMRU1FTlRfUkVMRUFTRRACEhQKEFNFVFRMRU1FTlRfUkVORVcQA0I2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_change_log]);
+  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9mZWVkLnByb3RvEg5xZ3JhcGgud2lyZS52MSLLAgoLRmVlZFJlcXVlc3QSLQoEcmVhZBgBIAEoCzIfLnFncmFwaC53aXJlLnYxLlJlYWRGZWVkUmVxdWVzdBIvCgdyZWNlaXZlGAIgASgLMh4ucWdyYXBoLndpcmUudjEuUmVjZWl2ZVJlcXVlc3QSLQoGc2V0dGxlGAMgASgLMh0ucWdyYXBoLndpcmUudjEuU2V0dGxlUmVxdWVzdBI4CgxwdXRfY29uc3VtZXIYBCABKAsyIi5xZ3JhcGgud2lyZS52MS5QdXRDb25zdW1lclJlcXVlc3QSFwoPZGVsZXRlX2NvbnN1bWVyGAUgASgJEhYKDmxpc3RfY29uc3VtZXJzGAYgASgIEioKBmNhbGxlchgHIAEoCzIaLnFncmFwaC53aXJlLnYxLkZlZWRDYWxsZXISFgoOZXhwZWN0ZWRfc3RhdGUYCCABKAYiRwoKRmVlZENhbGxlchIMCgRuYW1lGAEgASgJEhAKCGlzX2FkbWluGAIgASgIEhkKEXJlYWRhYmxlX3ByZWZpeGVzGAMgAygJImcKD1JlYWRGZWVkUmVxdWVzdBINCgVhZnRlchgBIAEoCRIQCghwcmVmaXhlcxgCIAMoCRINCgVsaW1pdBgDIAEoDRIPCgd3YWl0X21zGAQgASgNEhMKC2lzX2NvbXBsZXRlGAUgASgIImUKDlJlY2VpdmVSZXF1ZXN0EhAKCGNvbnN1bWVyGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEAoIbGVhc2VfbXMYBCABKA0SDwoHcmVjZWlwdBgFIAEoBiJxCg1TZXR0bGVSZXF1ZXN0EhAKCGNvbnN1bWVyGAEgASgJEi4KCnNldHRsZW1lbnQYAiABKA4yGi5xZ3JhcGgud2lyZS52MS5TZXR0bGVtZW50Eg0KBWxlYXNlGAMgASgGEg8KB3JlY2VpcHQYBCABKAYiZgoSUHV0Q29uc3VtZXJSZXF1ZXN0EioKCGNvbnN1bWVyGAEgASgLMhgucWdyYXBoLndpcmUudjEuQ29uc3VtZXISEAoIcmVwbGFjZXMYAiABKAgSEgoKcmVxdWVzdF9pZBgDIAEoBiJUCg1Db25zdW1lclRhYmxlEisKCWNvbnN1bWVycxgBIAMoCzIYLnFncmFwaC53aXJlLnYxLkNvbnN1bWVyEhYKDmRlbGV0aW9uX2NvdW50GAIgASgEIqABCghDb25zdW1lchIKCgJpZBgIIAEoBhISCgpyZXF1ZXN0X2lkGAkgASgGEgwKBG5hbWUYASABKAkSDQoFb3duZXIYAiABKAkSEAoIcHJlZml4ZXMYAyADKAkSEQoJaXNfc2hhcmVkGAQgASgIEg4KBmN1cnNvchgFIAEoCRIOCgZsYWdfbXMYBiABKAQSEgoKaXNfZXhwaXJlZBgHIAEoCCL7AQoMRmVlZFJlc3BvbnNlEgwKBHBhZ2UYASABKAwSKwoJY29uc3VtZXJzGAIgAygLMhgucWdyYXBoLndpcmUudjEuQ29uc3VtZXISFQoNaXNfbGVhc2VfbG9zdBgDIAEoCBITCgtpc19kZWZlcnJlZBgGIAEoCBIVCg1jdXJyZW50X3N0YXRlGAcgASgGEjsKDXNoYXJkX2NoYW5nZXMYBCABKAsyJC5xZ3JhcGgud2lyZS52MS5TaGFyZENoYW5nZXNSZXNwb25zZRIwCgRjb3B5GAUgASgLMiIucWdyYXBoLndpcmUudjEuQ2hhbmdlQ29weVJlc3BvbnNlInIKCEZlZWRQYWdlEjUKDHRyYW5zYWN0aW9ucxgBIAMoCzIfLnFncmFwaC53aXJlLnYxLkZlZWRUcmFuc2FjdGlvbhIOCgZjdXJzb3IYAiABKAkSEAoIaGFzX21vcmUYAyABKAgSDQoFbGVhc2UYBCABKAYidwoPRmVlZFRyYW5zYWN0aW9uEg4KBmN1cnNvchgBIAEoCRIUCgx3YWxsX3RpbWVfdXMYAiABKAMSEQoJcHJpbmNpcGFsGAMgASgJEisKB2NoYW5nZXMYBCADKAsyGi5xZ3JhcGgud2lyZS52MS5GZWVkQ2hhbmdlIrQBCgpGZWVkQ2hhbmdlEgsKA2tleRgBIAEoCRISCgppc19kZWxldGVkGAIgASgIEhIKCmlzX3dyaXR0ZW4YAyABKAgSDwoHY29udGVudBgEIAEoDBIPCgd2ZXJzaW9uGAUgASgEEioKBGFkZHMYBiADKAsyHC5xZ3JhcGgud2lyZS52MS5Db3VudGVyRGVsdGESEQoJcGxhY2VtZW50GAcgASgMEhAKCGlzX21vdmVkGAggASgIIi4KDENvdW50ZXJEZWx0YRIPCgdjb3VudGVyGAEgASgJEg0KBWRlbHRhGAIgASgSIrMBCg9QZWVyRmVlZFJlcXVlc3QSCgoCaWQYASABKAYSOgoNc2hhcmRfY2hhbmdlcxgCIAEoCzIjLnFncmFwaC53aXJlLnYxLlNoYXJkQ2hhbmdlc1JlcXVlc3QSKQoEY29weRgDIAEoCzIbLnFncmFwaC53aXJlLnYxLkNoYW5nZVJhbmdlEi0KCGNvbnN1bWVyGAQgASgLMhsucWdyYXBoLndpcmUudjEuRmVlZFJlcXVlc3QqcgoKU2V0dGxlbWVudBIaChZTRVRUTEVNRU5UX1VOU1BFQ0lGSUVEEAASGgoWU0VUVExFTUVOVF9BQ0tOT1dMRURHRRABEhYKElNFVFRMRU1FTlRfUkVMRUFTRRACEhQKEFNFVFRMRU1FTlRfUkVORVcQA0I2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_change_log]);
 
 /**
  * FeedRequest uses the change feed. Exactly one of its operations is set, and each may be repeated.
@@ -58,6 +58,14 @@ export type FeedRequest = Message<"qgraph.wire.v1.FeedRequest"> & {
    * @generated from field: qgraph.wire.v1.FeedCaller caller = 7;
    */
   caller?: FeedCaller | undefined;
+
+  /**
+   * put_consumer and delete_consumer change a consumer only if this is its FeedResponse.current_state, so that a delayed
+   * copy undoes no later request. A client first sends 0, which never is.
+   *
+   * @generated from field: fixed64 expected_state = 8;
+   */
+  expectedState: bigint;
 };
 
 /**
@@ -242,6 +250,13 @@ export type PutConsumerRequest = Message<"qgraph.wire.v1.PutConsumerRequest"> & 
    * @generated from field: bool replaces = 2;
    */
   replaces: boolean;
+
+  /**
+   * random and nonzero; the same in each copy of one request
+   *
+   * @generated from field: fixed64 request_id = 3;
+   */
+  requestId: bigint;
 };
 
 /**
@@ -263,6 +278,11 @@ export type ConsumerTable = Message<"qgraph.wire.v1.ConsumerTable"> & {
    * @generated from field: repeated qgraph.wire.v1.Consumer consumers = 1;
    */
   consumers: Consumer[];
+
+  /**
+   * @generated from field: uint64 deletion_count = 2;
+   */
+  deletionCount: bigint;
 };
 
 /**
@@ -282,6 +302,13 @@ export type Consumer = Message<"qgraph.wire.v1.Consumer"> & {
    * @generated from field: fixed64 id = 8;
    */
   id: bigint;
+
+  /**
+   * of the PutConsumerRequest that has stored it
+   *
+   * @generated from field: fixed64 request_id = 9;
+   */
+  requestId: bigint;
 
   /**
    * @generated from field: string name = 1;
@@ -367,6 +394,14 @@ export type FeedResponse = Message<"qgraph.wire.v1.FeedResponse"> & {
    * @generated from field: bool is_deferred = 6;
    */
   isDeferred: boolean;
+
+  /**
+   * Unless it is 0, nothing has changed, because FeedRequest.expected_state was another. It is the consumer's ID or, if
+   * that is absent, one more than the table's deletion_count.
+   *
+   * @generated from field: fixed64 current_state = 7;
+   */
+  currentState: bigint;
 
   /**
    * Between servers:
