@@ -166,9 +166,10 @@ func (h *Frontend) answerLockRequest(q *lockQueue, r *lockRequest, response *wir
 // refuseLateRequests removes the requests of q that have no time left to commit, or no client.
 func (h *Frontend) refuseLateRequests(q *lockQueue) {
 	const roundTripsPerCommit = 3
+	memberCount := q.countNextMembers()
 	for index := 0; index < min(len(q.requests), maxBatchMembers); {
 		r := q.requests[index]
-		batchTime := time.Duration(min(len(q.requests), maxBatchMembers)) * q.statistics.memberTime
+		batchTime := time.Duration(min(len(q.requests), memberCount)) * q.statistics.memberTime
 		commitTime := batchTime + roundTripsPerCommit*time.Duration(r.RoundTripUs)*time.Microsecond
 		// Only a grant corrects these estimates. After a stall, they must not refuse every request for good.
 		commitTime = max(min(commitTime, time.Duration(r.TimeoutMs)*time.Millisecond/2), time.Millisecond)

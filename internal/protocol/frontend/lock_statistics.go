@@ -16,7 +16,8 @@ const (
 	maxLateReads         = 64
 	maxTrackedKeys       = 4096
 	requestCountHalfLife = time.Second
-	// A smaller batch's time is mostly the round trip, which says nothing about what a larger one would need.
+	// A smaller batch's time is mostly the round trip, which says nothing about what a larger one would need, unless
+	// its functions are so long that it cannot grow.
 	minMeasuredMembers = 8
 )
 
@@ -117,8 +118,8 @@ func (s *keyStatistics) hasBacklog(now time.Duration) bool {
 }
 
 // recordRunTime takes the time from a grant to its commit, less the round trip, which a larger batch needs only once too.
-func (s *keyStatistics) recordRunTime(runTime time.Duration, memberCount int) {
-	if memberCount >= minMeasuredMembers {
+func (s *keyStatistics) recordRunTime(runTime time.Duration, memberCount int, isFull bool) {
+	if memberCount >= minMeasuredMembers || isFull {
 		sample := max(runTime/time.Duration(memberCount), time.Microsecond)
 		s.memberTime = cmp.Or(s.memberTime, sample)
 		s.memberTime += (sample - s.memberTime) * time.Duration(memberCount) / maxBatchMembers

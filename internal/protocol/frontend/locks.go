@@ -55,6 +55,7 @@ type advisoryLock struct {
 
 	lease, roundTrip, grantedAt, expiresAt time.Duration // 0 until the grant
 	isEnded, needsRestart                  bool
+	isFull                                 bool // requests had to wait for the next batch
 	// usesCopies is set if the contended object has a backlog, and this front end leads it and so sees its commits.
 	usesCopies bool
 }
@@ -150,6 +151,7 @@ func (h *Frontend) chooseMembers(lock *advisoryLock, oldest *lockRequest) {
 	}
 	h.refuseLateRequests(q)
 	lock.members = slices.Clone(q.requests[:q.countNextMembers()])
+	lock.isFull = len(lock.members) < len(q.requests)
 	switch isAlone := len(lock.members) == 1 && lock.members[0] == oldest; {
 	case len(lock.members) == 0:
 		h.startLock(q, 0)
@@ -283,7 +285,7 @@ func (h *Frontend) endLock(lock *advisoryLock, parts []*wire.Part) {
 		h.lockRequestBytes -= lock.requestBytes
 	}
 	if len(parts) > 0 {
-		lock.queue.statistics.recordRunTime(h.process.Now-lock.grantedAt-lock.roundTrip, lock.memberCount)
+		lock.queue.statistics.recordRunTime(h.process.Now-lock.grantedAt-lock.roundTrip, lock.memberCount, lock.isFull)
 		lock.queue.statistics.recordMissingKeys(lock.missingKeys, parts)
 	}
 	for _, shard := range lock.shards {
