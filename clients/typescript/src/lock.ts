@@ -16,6 +16,8 @@ const fullQueueBackoff = { firstMs: 1000, limitMs: 1000 };
 const conflictsBeforeLock = 2;
 const wideLockedReads = 32;
 const immediateGrantCount = 2;
+// A transaction that has left this many batches runs alone, instead of once for each transaction ahead of it.
+const maxLeaveCount = 2;
 // After maxLockRedirects of one request, the client follows none for lockRedirectPauseMs.
 const maxLockRedirects = 4;
 const lockRedirectPauseMs = 10_000;
@@ -78,12 +80,19 @@ export class Locker {
   lastRun: Run | undefined;
   readonly #contendedKeys = new Set<string>();
   #wasDenied = false;
+  #leaveCount = 0;
 
   constructor(
     readonly state: TransactionState,
     readonly table: LockTable,
   ) {
     state.requester.skipsBackoff = () => this.replacesBackoff();
+  }
+
+  /** Follows a run that could not follow the earlier members of its batch. */
+  recordLeave(): void {
+    this.grantCount = 1; // it needs no longer lease
+    this.runsAlone ||= ++this.#leaveCount >= maxLeaveCount;
   }
 
   #listWrittenKeys(): string[] {

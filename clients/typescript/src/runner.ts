@@ -88,7 +88,7 @@ export class Runner<T> implements TransactionState {
     run.runError ??= error;
     member.skipTurn(run);
     if (error === waitSignal) this.#forgetFailures(); // a run outside the batch finds what to wait for
-    else if (error === leftBatchSignal) this.locker.grantCount = 1; // it needs no longer lease
+    else if (error === leftBatchSignal) this.locker.recordLeave();
     else if (error !== conflictSignal) this.locker.runsAlone = true;
   }
 

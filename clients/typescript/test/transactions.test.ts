@@ -317,6 +317,24 @@ test("an earlier member of a batch hides no overflow of a transaction's deltas",
   for (let round = 0; round < 20; round++) await Promise.all(Array.from({ length: 8 }, (_, index) => addOrSubtract(index)));
 });
 
+test("updates that cannot share a batch run a few times each", async () => {
+  const workerCount = 64, updateCount = 4;
+  let runCount = 0;
+  const appendEntries = async (worker: number) => {
+    for (let index = 0; index < updateCount; index++) {
+      await client.update(async (tx) => {
+        runCount++;
+        const previous = await tx.get((await tx.get("log-head")).text());
+        tx.put(`log/${worker}/${index}`, `${previous.version}`);
+        tx.put("log-head", `log/${worker}/${index}`);
+      });
+    }
+  };
+  await client.update((tx) => { tx.put("log-head", "log/first"); tx.put("log/first", ""); });
+  await Promise.all(Array.from({ length: workerCount }, (_, worker) => appendEntries(worker)));
+  assert.ok(runCount < 12 * workerCount * updateCount, `${runCount} runs for ${workerCount * updateCount} commits`);
+});
+
 test("a write has one version, also for the members of its batch", async () => {
   await client.update((tx) => tx.put("versioned", "0"));
   const versionByText = new Map<string, bigint>();

@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// A transaction that has left maxLeaveCount batches runs alone. If only the first member of each batch can commit, the
+// others would otherwise run once for each transaction ahead of them.
+const maxLeaveCount = 2
+
 var (
 	// errLeftBatch ends the run of a member that cannot follow the earlier ones (M1).
 	errLeftBatch = errors.New("qgraph: the transaction cannot share an attempt with others and will be rerun")
@@ -48,6 +52,9 @@ func (t *Tx) finishMember(result error, keepsWrites bool) error {
 	}
 	if runError == nil {
 		t.saveMemberRun()
+	} else if errors.Is(runError, errLeftBatch) {
+		t.locking.leaveCount++
+		t.locking.runsAlone = t.locking.runsAlone || t.locking.leaveCount >= maxLeaveCount
 	}
 	if !keepsWrites {
 		t.undoChanges(0)

@@ -32,6 +32,7 @@ type lockState struct {
 	// refusals has the keys that the last refusal named, and whether each is contended.
 	refusals   map[string]bool
 	grantCount int
+	leaveCount int // of the runs that have ended with errLeftBatch
 	runsAlone  bool
 	wasDenied  bool // the last request got no lock
 }

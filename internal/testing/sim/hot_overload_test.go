@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// Updates arrive at 1.5 times the rate at which their functions can run in turn.
+func TestOverloadedHotObjectKeepsCommittingFunctionsOfAnyRunTime(t *testing.T) {
+	t.Parallel()
+	const settlingTime, measuredTime, minUtilization = 4 * hotTimeout, 2 * hotTimeout, 0.85
+	for _, runTime := range []time.Duration{2, 6, 15, 25, 100} {
+		for _, clientCount := range []int{1, 8} {
+			runTime := runTime * time.Millisecond
+			t.Run(fmt.Sprintf("%v and %d clients", runTime, clientCount), func(t *testing.T) {
+				t.Parallel()
+				c := startDepotClusterWith(t, hotRoundTrip, 5, clientCount)
+				updates := c.startStream("hot", 1.5/runTime.Seconds(), settlingTime+measuredTime, func() func(*txn.Tx) error {
+					return func(tx *txn.Tx) error {
+						return errors.Join(rewriteObjects([]string{"hot"})(tx), c.runningTask.sleep(runTime))
+					}
+				})
+				c.advance(settlingTime)
+				earlierCount := len(updates.latencies)
+				c.advance(measuredTime)
+				utilization := float64(len(updates.latencies)-earlierCount) * runTime.Seconds() / measuredTime.Seconds()
+				c.advance(hotTimeout)
+				t.Logf("utilization %.2f; %d errors after a median of %v: %v",
+					utilization, len(updates.errorLatencies), findPercentile(updates.errorLatencies, 50), updates.lastError)
+				if utilization < minUtilization {
+					t.Errorf("committed functions ran for %.2f of the time, expected at least %v", utilization, minUtilization)
+				}
+			})
+		}
+	}
+}
+
+// Each update appends an entry that has the version of the previous one, so only the first member of a batch can commit.
+func TestUpdatesThatCannotShareABatchRunAFewTimes(t *testing.T) {
+	t.Parallel()
+	const workerCount, duration, maxRunsPerCommit = 64, 2 * time.Second, 5
+	c := startDepotClusterWith(t, hotRoundTrip, 5, 1)
+	runCount := 0
+	workers := c.startWorkers(workerCount, duration, func() func(*txn.Tx) error {
+		key := fmt.Appendf(nil, "entry/%d", c.random.Uint64())
+		return func(tx *txn.Tx) error {
+			runCount++
+			heads, err := tx.GetMany("head")
+			if err != nil {
+				return err
+			}
+			previous, err := tx.GetMany("log/" + string(heads[0].Value))
+			if err != nil {
+				return err
+			}
+			return errors.Join(tx.Put("log/"+string(key), fmt.Append(nil, previous[0].Version())), tx.Put("head", key))
+		}
+	})
+	c.advance(duration + hotTimeout)
+	c.expectCommits(workers, time.Second)
+	if runCount > maxRunsPerCommit*len(workers.latencies) {
+		t.Errorf("got %d runs for %d commits, expected at most %d per commit", runCount, len(workers.latencies), maxRunsPerCommit)
+	}
+}

@@ -1,0 +1,9 @@
+# Updates that left their batches ran 55 times each
+
+- **Found by** an independent test of the core, on real servers.
+- **Symptom.** 64 workers appended to a log under a hot object, and each stored the previous entry's version. They committed 110 a second with 55 runs per commit; 141b739 committed 420.
+- **Cause.** A member [leaves its batch](provisional-versions.md) if it uses a version that the commit would replace. So only the first member committed, and the other 63 ran again in the next batch. Leaving
+  did not count as a failed grant, so they never ran alone.
+- **Fix,** in Go and TypeScript. A transaction that has left two batches, for any reason, runs alone. The case then commits 475 a second with 4 runs per commit (one run).
+- **Rejected.** Running alone after the first time would serialize the losers of one compare-and-set, which all finish in the next batch.
+- **Tests.** `TestUpdatesThatCannotShareABatchRunAFewTimes`, and "updates that cannot share a batch run a few times each" in `clients/typescript/test/transactions.test.ts`.
