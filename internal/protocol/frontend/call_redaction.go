@@ -12,9 +12,8 @@ var quotedTextPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 // hideUnreadableKeys removes the keys that the caller has not sent and may not read from the refusal of request.
 // Messages quote every key, and the call's worker passes on only their text.
 func hideUnreadableKeys(failure *wire.Failure, request *wire.CallRequest, canRead func(key string) bool) *wire.Failure {
-	code := failure.Code
-	if request.Caller.GetIsRestricted() ||
-		code != wire.Code_CODE_NOT_FOUND && code != wire.Code_CODE_TOO_LARGE && code != wire.Code_CODE_UNIQUE_VIOLATION {
+	// hideUnreadableObject has checked a bound's key, and a reused idempotency key is the caller's own.
+	if code := failure.Code; request.Caller.GetIsRestricted() || code == wire.Code_CODE_BOUND || code == wire.Code_CODE_IDEMPOTENCY_KEY_REUSED {
 		return failure
 	}
 	isVisible := func(key string) bool { return key == request.Key || canRead(key) }
@@ -24,7 +23,7 @@ func hideUnreadableKeys(failure *wire.Failure, request *wire.CallRequest, canRea
 		violation.Key = ""
 	}
 	failure.Message = quotedTextPattern.ReplaceAllStringFunc(failure.Message, func(quoted string) string {
-		if text, err := strconv.Unquote(quoted); err == nil && (isVisible(text) || text == violation.GetIndex()) {
+		if text, err := strconv.Unquote(quoted); err == nil && (isVisible(text) || text == request.Name || text == violation.GetIndex()) {
 			return quoted
 		}
 		return "(hidden)"
