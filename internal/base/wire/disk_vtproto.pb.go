@@ -422,6 +422,13 @@ func (m *AcceptorState) CloneVT() *AcceptorState {
 		}
 		r.Suffix = tmpContainer
 	}
+	if rhs := m.BallotEnds; rhs != nil {
+		tmpContainer := make([]*LogPosition, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.BallotEnds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1105,6 +1112,23 @@ func (this *AcceptorState) EqualVT(that *AcceptorState) bool {
 	}
 	if this.Tombstone != that.Tombstone {
 		return false
+	}
+	if len(this.BallotEnds) != len(that.BallotEnds) {
+		return false
+	}
+	for i, vx := range this.BallotEnds {
+		vy := that.BallotEnds[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LogPosition{}
+			}
+			if q == nil {
+				q = &LogPosition{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2166,6 +2190,20 @@ func (m *AcceptorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BallotEnds) > 0 {
+		for iNdEx := len(m.BallotEnds) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.BallotEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.Tombstone {
 		i--
 		if m.Tombstone {
@@ -2869,6 +2907,12 @@ func (m *AcceptorState) SizeVT() (n int) {
 	}
 	if m.Tombstone {
 		n += 2
+	}
+	if len(m.BallotEnds) > 0 {
+		for _, e := range m.BallotEnds {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5686,6 +5730,40 @@ func (m *AcceptorState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Tombstone = bool(v != 0)
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BallotEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BallotEnds = append(m.BallotEnds, &LogPosition{})
+			if err := m.BallotEnds[len(m.BallotEnds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8908,6 +8986,40 @@ func (m *AcceptorState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Tombstone = bool(v != 0)
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BallotEnds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BallotEnds = append(m.BallotEnds, &LogPosition{})
+			if err := m.BallotEnds[len(m.BallotEnds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1110,6 +1110,7 @@ type Election struct {
 	Configuration   *Configuration `protobuf:"bytes,10,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	HasBetterLog    bool           `protobuf:"varint,11,opt,name=has_better_log,json=hasBetterLog,proto3" json:"has_better_log,omitempty"`                // in a refusal: the acceptor's log is better than the candidate's
 	LogIncarnations []uint64       `protobuf:"fixed64,12,rep,packed,name=log_incarnations,json=logIncarnations,proto3" json:"log_incarnations,omitempty"` // in a reply; see ReplicaStatus
+	BallotEnds      []*LogPosition `protobuf:"bytes,170,rep,name=ballot_ends,json=ballotEnds,proto3" json:"ballot_ends,omitempty"`                        // in a RETIRE; see AcceptorState
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1228,6 +1229,66 @@ func (x *Election) GetLogIncarnations() []uint64 {
 	return nil
 }
 
+func (x *Election) GetBallotEnds() []*LogPosition {
+	if x != nil {
+		return x.BallotEnds
+	}
+	return nil
+}
+
+// LogPosition identifies an entry of a shard's log.
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Ballot        *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogPosition) GetBallot() *Ballot {
+	if x != nil {
+		return x.Ballot
+	}
+	return nil
+}
+
 // Inheritance lets the successor of a cleanly stopped process take over its vote (S11). Its three parts
 // are independent.
 type Inheritance struct {
@@ -1247,7 +1308,7 @@ type Inheritance struct {
 
 func (x *Inheritance) Reset() {
 	*x = Inheritance{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1320,7 @@ func (x *Inheritance) String() string {
 func (*Inheritance) ProtoMessage() {}
 
 func (x *Inheritance) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1333,7 @@ func (x *Inheritance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
 func (*Inheritance) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Inheritance) GetStopTime() uint64 {
@@ -1324,7 +1385,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1397,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1410,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1411,7 +1472,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1484,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1497,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Prepare) GetAttemptTime() uint64 {
@@ -1563,7 +1624,7 @@ type VoteReply struct {
 
 func (x *VoteReply) Reset() {
 	*x = VoteReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1636,7 @@ func (x *VoteReply) String() string {
 func (*VoteReply) ProtoMessage() {}
 
 func (x *VoteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1649,7 @@ func (x *VoteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteReply.ProtoReflect.Descriptor instead.
 func (*VoteReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VoteReply) GetRun() uint64 {
@@ -1680,7 +1741,7 @@ type DecisionRequest struct {
 
 func (x *DecisionRequest) Reset() {
 	*x = DecisionRequest{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1753,7 @@ func (x *DecisionRequest) String() string {
 func (*DecisionRequest) ProtoMessage() {}
 
 func (x *DecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1766,7 @@ func (x *DecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRequest.ProtoReflect.Descriptor instead.
 func (*DecisionRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecisionRequest) GetId() uint64 {
@@ -1798,7 +1859,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1871,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1884,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1914,7 +1975,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1987,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2000,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardRequest) GetId() uint64 {
@@ -2069,7 +2130,7 @@ type ShardResponse struct {
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2142,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2155,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardResponse) GetId() uint64 {
@@ -2206,7 +2267,7 @@ type ShardRelease struct {
 
 func (x *ShardRelease) Reset() {
 	*x = ShardRelease{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2279,7 @@ func (x *ShardRelease) String() string {
 func (*ShardRelease) ProtoMessage() {}
 
 func (x *ShardRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2292,7 @@ func (x *ShardRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRelease.ProtoReflect.Descriptor instead.
 func (*ShardRelease) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardRelease) GetShard() uint32 {
@@ -2267,7 +2328,7 @@ type ForwardedCommit struct {
 
 func (x *ForwardedCommit) Reset() {
 	*x = ForwardedCommit{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2340,7 @@ func (x *ForwardedCommit) String() string {
 func (*ForwardedCommit) ProtoMessage() {}
 
 func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2353,7 @@ func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCommit.ProtoReflect.Descriptor instead.
 func (*ForwardedCommit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForwardedCommit) GetId() uint64 {
@@ -2333,7 +2394,7 @@ type CheckpointChunk struct {
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2406,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2419,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckpointChunk) GetShard() uint32 {
@@ -2427,7 +2488,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2500,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2513,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{18}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DamageReport) GetShards() []uint32 {
@@ -2474,7 +2535,7 @@ type CheckpointReply struct {
 
 func (x *CheckpointReply) Reset() {
 	*x = CheckpointReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2547,7 @@ func (x *CheckpointReply) String() string {
 func (*CheckpointReply) ProtoMessage() {}
 
 func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2560,7 @@ func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReply.ProtoReflect.Descriptor instead.
 func (*CheckpointReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckpointReply) GetShard() uint32 {
@@ -2630,7 +2691,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\bR\brejected\x12)\n" +
-	"\x10needs_checkpoint\x18\x06 \x01(\bR\x0fneedsCheckpoint\"\xf7\x03\n" +
+	"\x10needs_checkpoint\x18\x06 \x01(\bR\x0fneedsCheckpoint\"\xb6\x04\n" +
 	"\bElection\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.qgraph.wire.v1.ElectionKindR\x04kind\x12.\n" +
@@ -2646,7 +2707,12 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\rconfiguration\x18\n" +
 	" \x01(\v2\x1d.qgraph.wire.v1.ConfigurationR\rconfiguration\x12$\n" +
 	"\x0ehas_better_log\x18\v \x01(\bR\fhasBetterLog\x12)\n" +
-	"\x10log_incarnations\x18\f \x03(\x06R\x0flogIncarnations\"\xdd\x01\n" +
+	"\x10log_incarnations\x18\f \x03(\x06R\x0flogIncarnations\x12=\n" +
+	"\vballot_ends\x18\xaa\x01 \x03(\v2\x1b.qgraph.wire.v1.LogPositionR\n" +
+	"ballotEnds\"S\n" +
+	"\vLogPosition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
+	"\x06ballot\x18\x02 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\"\xdd\x01\n" +
 	"\vInheritance\x12\x1b\n" +
 	"\tstop_time\x18\x01 \x01(\x04R\bstopTime\x12/\n" +
 	"\x13grantor_incarnation\x18\x02 \x01(\x06R\x12grantorIncarnation\x12\x1c\n" +
@@ -2807,7 +2873,7 @@ func file_qgraph_wire_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_qgraph_wire_v1_peer_proto_goTypes = []any{
 	(ElectionKind)(0),                // 0: qgraph.wire.v1.ElectionKind
 	(DecisionRequestKind)(0),         // 1: qgraph.wire.v1.DecisionRequestKind
@@ -2819,116 +2885,119 @@ var file_qgraph_wire_v1_peer_proto_goTypes = []any{
 	(*Accept)(nil),                   // 7: qgraph.wire.v1.Accept
 	(*Accepted)(nil),                 // 8: qgraph.wire.v1.Accepted
 	(*Election)(nil),                 // 9: qgraph.wire.v1.Election
-	(*Inheritance)(nil),              // 10: qgraph.wire.v1.Inheritance
-	(*Route)(nil),                    // 11: qgraph.wire.v1.Route
-	(*Prepare)(nil),                  // 12: qgraph.wire.v1.Prepare
-	(*VoteReply)(nil),                // 13: qgraph.wire.v1.VoteReply
-	(*DecisionRequest)(nil),          // 14: qgraph.wire.v1.DecisionRequest
-	(*Answer)(nil),                   // 15: qgraph.wire.v1.Answer
-	(*ShardRequest)(nil),             // 16: qgraph.wire.v1.ShardRequest
-	(*ShardResponse)(nil),            // 17: qgraph.wire.v1.ShardResponse
-	(*ShardRelease)(nil),             // 18: qgraph.wire.v1.ShardRelease
-	(*ForwardedCommit)(nil),          // 19: qgraph.wire.v1.ForwardedCommit
-	(*CheckpointChunk)(nil),          // 20: qgraph.wire.v1.CheckpointChunk
-	(*DamageReport)(nil),             // 21: qgraph.wire.v1.DamageReport
-	(*CheckpointReply)(nil),          // 22: qgraph.wire.v1.CheckpointReply
-	(*ForwardedCall)(nil),            // 23: qgraph.wire.v1.ForwardedCall
-	(*Response)(nil),                 // 24: qgraph.wire.v1.Response
-	(*WatchSubscription)(nil),        // 25: qgraph.wire.v1.WatchSubscription
-	(*WatchPush)(nil),                // 26: qgraph.wire.v1.WatchPush
-	(*ForwardedSnapshotRequest)(nil), // 27: qgraph.wire.v1.ForwardedSnapshotRequest
-	(*BarrierRequest)(nil),           // 28: qgraph.wire.v1.BarrierRequest
-	(*BarrierReply)(nil),             // 29: qgraph.wire.v1.BarrierReply
-	(*PeerFeedRequest)(nil),          // 30: qgraph.wire.v1.PeerFeedRequest
-	(*Layout)(nil),                   // 31: qgraph.wire.v1.Layout
-	(*Acknowledge)(nil),              // 32: qgraph.wire.v1.Acknowledge
-	(*Ballot)(nil),                   // 33: qgraph.wire.v1.Ballot
-	(*Configuration)(nil),            // 34: qgraph.wire.v1.Configuration
-	(*Part)(nil),                     // 35: qgraph.wire.v1.Part
-	(*Failure)(nil),                  // 36: qgraph.wire.v1.Failure
-	(*ReadRequest)(nil),              // 37: qgraph.wire.v1.ReadRequest
-	(*ScanRequest)(nil),              // 38: qgraph.wire.v1.ScanRequest
-	(*ShardLock)(nil),                // 39: qgraph.wire.v1.ShardLock
-	(*UsageRequest)(nil),             // 40: qgraph.wire.v1.UsageRequest
-	(*CatalogRequest)(nil),           // 41: qgraph.wire.v1.CatalogRequest
-	(*ShardView)(nil),                // 42: qgraph.wire.v1.ShardView
-	(*Marker)(nil),                   // 43: qgraph.wire.v1.Marker
-	(*Item)(nil),                     // 44: qgraph.wire.v1.Item
-	(*RangeRead)(nil),                // 45: qgraph.wire.v1.RangeRead
-	(*UsageReport)(nil),              // 46: qgraph.wire.v1.UsageReport
-	(*IndexCatalog)(nil),             // 47: qgraph.wire.v1.IndexCatalog
-	(*Redirect)(nil),                 // 48: qgraph.wire.v1.Redirect
-	(*ShardViewResult)(nil),          // 49: qgraph.wire.v1.ShardViewResult
-	(*Release)(nil),                  // 50: qgraph.wire.v1.Release
-	(*Commit)(nil),                   // 51: qgraph.wire.v1.Commit
+	(*LogPosition)(nil),              // 10: qgraph.wire.v1.LogPosition
+	(*Inheritance)(nil),              // 11: qgraph.wire.v1.Inheritance
+	(*Route)(nil),                    // 12: qgraph.wire.v1.Route
+	(*Prepare)(nil),                  // 13: qgraph.wire.v1.Prepare
+	(*VoteReply)(nil),                // 14: qgraph.wire.v1.VoteReply
+	(*DecisionRequest)(nil),          // 15: qgraph.wire.v1.DecisionRequest
+	(*Answer)(nil),                   // 16: qgraph.wire.v1.Answer
+	(*ShardRequest)(nil),             // 17: qgraph.wire.v1.ShardRequest
+	(*ShardResponse)(nil),            // 18: qgraph.wire.v1.ShardResponse
+	(*ShardRelease)(nil),             // 19: qgraph.wire.v1.ShardRelease
+	(*ForwardedCommit)(nil),          // 20: qgraph.wire.v1.ForwardedCommit
+	(*CheckpointChunk)(nil),          // 21: qgraph.wire.v1.CheckpointChunk
+	(*DamageReport)(nil),             // 22: qgraph.wire.v1.DamageReport
+	(*CheckpointReply)(nil),          // 23: qgraph.wire.v1.CheckpointReply
+	(*ForwardedCall)(nil),            // 24: qgraph.wire.v1.ForwardedCall
+	(*Response)(nil),                 // 25: qgraph.wire.v1.Response
+	(*WatchSubscription)(nil),        // 26: qgraph.wire.v1.WatchSubscription
+	(*WatchPush)(nil),                // 27: qgraph.wire.v1.WatchPush
+	(*ForwardedSnapshotRequest)(nil), // 28: qgraph.wire.v1.ForwardedSnapshotRequest
+	(*BarrierRequest)(nil),           // 29: qgraph.wire.v1.BarrierRequest
+	(*BarrierReply)(nil),             // 30: qgraph.wire.v1.BarrierReply
+	(*PeerFeedRequest)(nil),          // 31: qgraph.wire.v1.PeerFeedRequest
+	(*Layout)(nil),                   // 32: qgraph.wire.v1.Layout
+	(*Acknowledge)(nil),              // 33: qgraph.wire.v1.Acknowledge
+	(*Ballot)(nil),                   // 34: qgraph.wire.v1.Ballot
+	(*Configuration)(nil),            // 35: qgraph.wire.v1.Configuration
+	(*Part)(nil),                     // 36: qgraph.wire.v1.Part
+	(*Failure)(nil),                  // 37: qgraph.wire.v1.Failure
+	(*ReadRequest)(nil),              // 38: qgraph.wire.v1.ReadRequest
+	(*ScanRequest)(nil),              // 39: qgraph.wire.v1.ScanRequest
+	(*ShardLock)(nil),                // 40: qgraph.wire.v1.ShardLock
+	(*UsageRequest)(nil),             // 41: qgraph.wire.v1.UsageRequest
+	(*CatalogRequest)(nil),           // 42: qgraph.wire.v1.CatalogRequest
+	(*ShardView)(nil),                // 43: qgraph.wire.v1.ShardView
+	(*Marker)(nil),                   // 44: qgraph.wire.v1.Marker
+	(*Item)(nil),                     // 45: qgraph.wire.v1.Item
+	(*RangeRead)(nil),                // 46: qgraph.wire.v1.RangeRead
+	(*UsageReport)(nil),              // 47: qgraph.wire.v1.UsageReport
+	(*IndexCatalog)(nil),             // 48: qgraph.wire.v1.IndexCatalog
+	(*Redirect)(nil),                 // 49: qgraph.wire.v1.Redirect
+	(*ShardViewResult)(nil),          // 50: qgraph.wire.v1.ShardViewResult
+	(*Release)(nil),                  // 51: qgraph.wire.v1.Release
+	(*Commit)(nil),                   // 52: qgraph.wire.v1.Commit
 }
 var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	9,  // 0: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
-	19, // 1: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
-	23, // 2: qgraph.wire.v1.PeerBatch.forwarded_calls:type_name -> qgraph.wire.v1.ForwardedCall
-	24, // 3: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
-	18, // 4: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
-	11, // 5: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
-	25, // 6: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
-	26, // 7: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
-	27, // 8: qgraph.wire.v1.PeerBatch.snapshot_requests:type_name -> qgraph.wire.v1.ForwardedSnapshotRequest
-	28, // 9: qgraph.wire.v1.PeerBatch.barrier_requests:type_name -> qgraph.wire.v1.BarrierRequest
-	29, // 10: qgraph.wire.v1.PeerBatch.barrier_replies:type_name -> qgraph.wire.v1.BarrierReply
-	30, // 11: qgraph.wire.v1.PeerBatch.feed_requests:type_name -> qgraph.wire.v1.PeerFeedRequest
-	20, // 12: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
-	22, // 13: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
-	21, // 14: qgraph.wire.v1.PeerBatch.damage_report:type_name -> qgraph.wire.v1.DamageReport
-	31, // 15: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
+	20, // 1: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
+	24, // 2: qgraph.wire.v1.PeerBatch.forwarded_calls:type_name -> qgraph.wire.v1.ForwardedCall
+	25, // 3: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
+	19, // 4: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
+	12, // 5: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
+	26, // 6: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
+	27, // 7: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
+	28, // 8: qgraph.wire.v1.PeerBatch.snapshot_requests:type_name -> qgraph.wire.v1.ForwardedSnapshotRequest
+	29, // 9: qgraph.wire.v1.PeerBatch.barrier_requests:type_name -> qgraph.wire.v1.BarrierRequest
+	30, // 10: qgraph.wire.v1.PeerBatch.barrier_replies:type_name -> qgraph.wire.v1.BarrierReply
+	31, // 11: qgraph.wire.v1.PeerBatch.feed_requests:type_name -> qgraph.wire.v1.PeerFeedRequest
+	21, // 12: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
+	23, // 13: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
+	22, // 14: qgraph.wire.v1.PeerBatch.damage_report:type_name -> qgraph.wire.v1.DamageReport
+	32, // 15: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
 	6,  // 16: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
-	10, // 17: qgraph.wire.v1.PeerBatch.inheritance:type_name -> qgraph.wire.v1.Inheritance
+	11, // 17: qgraph.wire.v1.PeerBatch.inheritance:type_name -> qgraph.wire.v1.Inheritance
 	7,  // 18: qgraph.wire.v1.Messages.accepts:type_name -> qgraph.wire.v1.Accept
 	8,  // 19: qgraph.wire.v1.Messages.accepteds:type_name -> qgraph.wire.v1.Accepted
-	12, // 20: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
-	13, // 21: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
-	14, // 22: qgraph.wire.v1.Messages.decision_requests:type_name -> qgraph.wire.v1.DecisionRequest
-	15, // 23: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
-	16, // 24: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
-	17, // 25: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
+	13, // 20: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
+	14, // 21: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
+	15, // 22: qgraph.wire.v1.Messages.decision_requests:type_name -> qgraph.wire.v1.DecisionRequest
+	16, // 23: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
+	17, // 24: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
+	18, // 25: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
 	5,  // 26: qgraph.wire.v1.Messages.invalidations:type_name -> qgraph.wire.v1.Invalidation
-	32, // 27: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	33, // 27: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
 	3,  // 28: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
-	33, // 29: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
-	33, // 30: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
+	34, // 29: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
+	34, // 30: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
 	0,  // 31: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
-	33, // 32: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
-	33, // 33: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	33, // 34: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
-	34, // 35: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
-	35, // 36: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
-	36, // 37: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
-	1,  // 38: qgraph.wire.v1.DecisionRequest.kind:type_name -> qgraph.wire.v1.DecisionRequestKind
-	2,  // 39: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
-	37, // 40: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
-	35, // 41: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
-	38, // 42: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
-	39, // 43: qgraph.wire.v1.ShardRequest.lock:type_name -> qgraph.wire.v1.ShardLock
-	40, // 44: qgraph.wire.v1.ShardRequest.usage:type_name -> qgraph.wire.v1.UsageRequest
-	41, // 45: qgraph.wire.v1.ShardRequest.catalog:type_name -> qgraph.wire.v1.CatalogRequest
-	35, // 46: qgraph.wire.v1.ShardRequest.measure:type_name -> qgraph.wire.v1.Part
-	42, // 47: qgraph.wire.v1.ShardRequest.view:type_name -> qgraph.wire.v1.ShardView
-	43, // 48: qgraph.wire.v1.ShardRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
-	36, // 49: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
-	44, // 50: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
-	45, // 51: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
-	46, // 52: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
-	47, // 53: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	44, // 54: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
-	44, // 55: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
-	48, // 56: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
-	49, // 57: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
-	50, // 58: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
-	51, // 59: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
-	33, // 60: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	34, // 32: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
+	34, // 33: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	34, // 34: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
+	35, // 35: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
+	10, // 36: qgraph.wire.v1.Election.ballot_ends:type_name -> qgraph.wire.v1.LogPosition
+	34, // 37: qgraph.wire.v1.LogPosition.ballot:type_name -> qgraph.wire.v1.Ballot
+	36, // 38: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
+	37, // 39: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
+	1,  // 40: qgraph.wire.v1.DecisionRequest.kind:type_name -> qgraph.wire.v1.DecisionRequestKind
+	2,  // 41: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
+	38, // 42: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
+	36, // 43: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
+	39, // 44: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
+	40, // 45: qgraph.wire.v1.ShardRequest.lock:type_name -> qgraph.wire.v1.ShardLock
+	41, // 46: qgraph.wire.v1.ShardRequest.usage:type_name -> qgraph.wire.v1.UsageRequest
+	42, // 47: qgraph.wire.v1.ShardRequest.catalog:type_name -> qgraph.wire.v1.CatalogRequest
+	36, // 48: qgraph.wire.v1.ShardRequest.measure:type_name -> qgraph.wire.v1.Part
+	43, // 49: qgraph.wire.v1.ShardRequest.view:type_name -> qgraph.wire.v1.ShardView
+	44, // 50: qgraph.wire.v1.ShardRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
+	37, // 51: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
+	45, // 52: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
+	46, // 53: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
+	47, // 54: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
+	48, // 55: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	45, // 56: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
+	45, // 57: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
+	49, // 58: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
+	50, // 59: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
+	51, // 60: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
+	52, // 61: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
+	34, // 62: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_peer_proto_init() }
@@ -2947,14 +3016,14 @@ func file_qgraph_wire_v1_peer_proto_init() {
 	file_qgraph_wire_v1_snapshot_proto_init()
 	file_qgraph_wire_v1_view_proto_init()
 	file_qgraph_wire_v1_watch_proto_init()
-	file_qgraph_wire_v1_peer_proto_msgTypes[9].OneofWrappers = []any{}
+	file_qgraph_wire_v1_peer_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_peer_proto_rawDesc), len(file_qgraph_wire_v1_peer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

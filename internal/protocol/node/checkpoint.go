@@ -99,7 +99,8 @@ func (n *Node) considerCheckpoint() {
 
 // considerSavingInstalls makes installed replicas durable without a checkpoint of all the others.
 // Their items are in the Store already, so their records suffice, each with the position in the
-// write-ahead log from which it continues. Their old generations go with the next checkpoint.
+// write-ahead log from which it continues. Replay then skips their earlier entries, so the changes of
+// those are saved first (H7). Their old generations go with the next checkpoint.
 func (n *Node) considerSavingInstalls() {
 	if len(n.next.installs) == 0 || n.process.Now-n.installedAt < installInterval {
 		return
@@ -107,6 +108,7 @@ func (n *Node) considerSavingInstalls() {
 	captured := &checkpoint{logSequence: n.GetLogSequence(), installs: n.next.installs, isPartial: true}
 	for _, pending := range captured.installs {
 		captured.records = append(captured.records, pending.data.captureRecord(captured.logSequence))
+		captured.changeFlush = n.changes.GetShard(pending.data.replica.GetShard()).RequestFlush()
 	}
 	n.isCheckpointing, n.captured, n.next.installs, n.installedAt = true, captured, nil, n.process.Now
 	n.writeCheckpointOnceSynced()

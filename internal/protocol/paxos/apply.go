@@ -80,8 +80,12 @@ func (r *Replica) applyBacklog() {
 
 func (r *Replica) applyChosen(chosenIndex uint64) {
 	for r.appliedIndex < chosenIndex {
+		next := r.log.getEntry(r.appliedIndex + 1)
+		if next.ballot != r.log.getEntry(r.appliedIndex).ballot {
+			r.recordBallotEnd()
+		}
 		r.appliedIndex++
-		data := r.log.getEntry(r.appliedIndex).data
+		data := next.data
 		if data[0] == configurationEntry {
 			r.applyConfiguration()
 		}

@@ -34,6 +34,8 @@ type Replica struct {
 
 	damagedServers []uint32 // see damage.go
 
+	ballotEnds []*wire.LogPosition // see ballot_ends.go
+
 	// While there is no leader:
 	campaignAt          time.Duration
 	failedCampaignCount int

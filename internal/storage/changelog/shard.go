@@ -74,6 +74,14 @@ func (s *Shard) openBlock(start position, size int) *block {
 	return &s.buffered[applied][len(blocks)]
 }
 
+// RequestFlush is Log.RequestFlush, but starts no write unless this shard has a change that needs one.
+func (s *Shard) RequestFlush() (flushCount uint64) {
+	if len(s.buffered[applied]) > 0 {
+		return s.log.RequestFlush()
+	}
+	return s.log.requestedFlushCount
+}
+
 // GetUnretainedTime returns the highest time of a commit that this server cannot ever return.
 func (s *Shard) GetUnretainedTime() committime.Time { return max(s.unretainedTime, s.log.expiredTime) }
 

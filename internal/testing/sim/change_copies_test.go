@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+)
+
+// feedScript commits keys on four servers without other load. They have one shard and F=1, keep almost no applied
+// entries, and write only the checkpoints that are requested.
+type feedScript struct {
+	*simulation
+	committedKeys []string
+}
+
+func newRetention(maxAge time.Duration, maxBytes uint64) *wire.ChangeRetention {
+	return &wire.ChangeRetention{MaxAgeMs: uint64(maxAge.Milliseconds()), MaxBytes: maxBytes}
+}
+
+func runFeedScript(t *testing.T, retention *wire.ChangeRetention, script func(*feedScript)) {
+	runSeeds(t, max(*seedCount/50, 1), func(seed uint64, trace io.Writer) (result Result) {
+		s := newSimulation(seed, trace)
+		configureSize(4, 1, 1)(&s.config)
+		s.config.limits, s.config.feed.retention = node.DefaultLimits(64<<20), retention
+		s.config.limits.LogBytes, s.config.limits.CheckpointInterval = 256, time.Hour
+		s.config.networkLatency, s.config.clientLatency, s.config.diskLatency = time.Millisecond, time.Millisecond, time.Millisecond
+		s.config.latencySpread = 1
+		defer func() {
+			if s.err != nil {
+				_ = recover() // errRunFailed
+			}
+			s.stopTasks()
+			result.Err = s.err
+		}()
+		s.startCluster()
+		script(&feedScript{simulation: s})
+		return result
+	})
+}
+
+// commitKey commits a log entry that exceeds Limits.LogBytes.
+func (s *feedScript) commitKey(sessionServer *server) {
+	key := fmt.Sprint("key/", len(s.committedKeys))
+	if err := s.runTransaction([]*server{sessionServer}, livenessTimeout, func(tx *txn.Tx) error { return tx.Put(key, make([]byte, 1<<10)) }); err != nil {
+		s.failf("committing %s: %w", key, err)
+	}
+	s.committedKeys = append(s.committedKeys, key)
+}
+
+// expectCommittedKeys fails the run unless the feed after cursor has exactly committedKeys.
+func (s *feedScript) expectCommittedKeys(cursor string) {
+	page, err := s.readFeedPage(cursor)
+	var keys []string
+	for _, transaction := range page.GetTransactions() {
+		keys = append(keys, transaction.Changes[0].Key)
+	}
+	if err != nil || !slices.Equal(keys, s.committedKeys) {
+		s.failf("the feed has the keys %v and the error %s, expected %v", keys, fmt.Sprint(err), s.committedKeys)
+	}
+}
+
+func (s *feedScript) getLatestCursor() string {
+	page, err := s.readFeedPage(feedcursor.Latest)
+	if err != nil {
+		s.failf("reading the latest cursor: %w", err)
+	}
+	return page.GetCursor()
+}
+
+func (s *feedScript) waitForCounter(v *server, name string) {
+	s.waitUntil("an increment of "+name, livenessTimeout, func() error {
+		if v.processes[0].getStatus().Counters[name] == 0 {
+			return fmt.Errorf("the counter is 0 on server %d", v.id)
+		}
+		return nil
+	})
+}
+
+func (s *feedScript) findRoles() (leader *server, followers []*server) {
+	leader = s.waitForLeader(0).server
+	return leader, slices.DeleteFunc(s.listReplicaServers(0), func(v *server) bool { return v == leader })
+}
+
+func dropCopyRequests(_ *server, batch *wire.PeerBatch) {
+	batch.FeedRequests = slices.DeleteFunc(batch.FeedRequests, func(request *wire.PeerFeedRequest) bool { return request.Copy != nil })
+}
+
+// Only the leader and one follower accept a commit. That follower then discards its log and crashes, and the leader's
+// disk is lost before any server has copied the change.
+func TestChangeSurvivesOneLostDiskAfterItsAcceptorDiscardsItsLog(t *testing.T) {
+	for name, c := range map[string]struct{ isApplied, changesBallot, isRetired bool }{
+		"install/applied":                {isApplied: true},
+		"install/unapplied":              {},
+		"install/unapplied_older_ballot": {changesBallot: true},
+		"retirement/older_ballot":        {changesBallot: true, isRetired: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
+				cursor := s.getLatestCursor()
+				leader, followers := s.findRoles()
+				acceptor, absent := followers[0], followers[1]
+				s.editPeerBatch = dropCopyRequests
+				s.separateServers([]*server{absent}, s.listOtherServers(absent))
+				s.commitKey(leader)
+				s.runFor(time.Second)
+				if s.commitKey(leader); c.isApplied {
+					s.runFor(time.Second) // replay would leave the last entry unapplied, so the acceptor keeps running
+				} else {
+					s.killServer(acceptor, false, time.Hour)
+				}
+				s.separateServers([]*server{acceptor}, s.listOtherServers(acceptor))
+				s.connectServers(s.listOtherServers(acceptor)...)
+				s.waitForCounter(absent, "checkpoints_installed")
+				if c.changesBallot {
+					p := leader.processes[0]
+					p.handleInput(localSource, func() { p.node.SetDegraded(true) })
+					s.runFor(3 * time.Second)
+					if s.waitForLeader(0) == p {
+						s.failf("the degraded server %d still leads", leader.id)
+					}
+				}
+				s.commitKey(leader)
+				if c.isRetired {
+					s.replaceReplica(0, acceptor)
+				}
+				s.runFor(3 * time.Second)
+
+				if s.connectServers(s.servers...); !c.isApplied {
+					s.startProcess(acceptor, acceptor.disk)
+				}
+				if c.isRetired {
+					s.waitForCounter(acceptor, "replicas_retired")
+					s.saveCheckpoint(acceptor)
+				} else {
+					s.waitForCounter(acceptor, "checkpoints_installed")
+				}
+				s.waitForConvergence()
+				s.restartOnDisk(acceptor, acceptor.disk)
+				s.waitForConvergence()
+				s.restartOnDisk(leader, newDisk(s.layout))
+				s.editPeerBatch = nil
+				s.expectCommittedKeys(cursor)
+			})
+		})
+	}
+}
