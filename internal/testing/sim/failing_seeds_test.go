@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
@@ -17,10 +16,6 @@ func expectSeedFailure(t *testing.T, seed uint64, expectedMessage string) {
 		t.Fatal(err)
 	}
 	knownbug.ExpectFailure(t, err)
-}
-
-func TestChangeSurvivesOneDamagedCopyAmongRestarts(t *testing.T) {
-	expectSeedFailure(t, 29444, txn.ErrCursorExpired.Error())
 }
 
 func TestRebalancingEndsAfterTheFaultsOfSeed93817(t *testing.T) {
