@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -17,6 +16,10 @@ const (
 	// A gap is abandoned after these many sweeps in which every server has said that it lacks the changes. In one
 	// sweep, they could pass from a server that is asked later to one that has been asked.
 	conclusiveSweepCount = 2
+	// disabledMaxAge is the retention under a layout without one. It covers the time that a new layout takes to spread.
+	disabledMaxAge = time.Second
+	// maxConfirmationAge is how long after its last confirmation a layout's size limit applies.
+	maxConfirmationAge = 10 * time.Second
 )
 
 // backfill enforces the retention, and fills the gaps in this server's change log from other servers. A replica that
@@ -45,13 +48,20 @@ func (b *backfill) countGaps() int {
 	return gapCount
 }
 
-// getOldestTime returns the time below which changes have expired.
+// getOldestTime returns the time below which changes have expired. Ages count only up to the layout's confirmation,
+// because a later layout may retain more.
 func (b *backfill) getOldestTime() committime.Time {
-	if !b.Process.Layout.RetainsChanges() {
-		return math.MaxUint64
+	maxAge := disabledMaxAge
+	if b.Process.Layout.RetainsChanges() {
+		maxAge = b.Process.Layout.ChangeRetention.GetMaxAge()
 	}
-	now, maxAge := b.Process.GetClusterTime(), uint64(b.Process.Layout.ChangeRetention.GetMaxAge().Microseconds())
-	return committime.FromMicroseconds(now - min(now, maxAge))
+	confirmedTime := b.GetLayoutConfirmedTime()
+	return committime.FromMicroseconds(confirmedTime - min(confirmedTime, uint64(maxAge.Microseconds())))
+}
+
+// isLayoutRecent reports whether the layout's size limit may be enforced.
+func (b *backfill) isLayoutRecent() bool {
+	return b.Process.GetClusterTime() <= b.GetLayoutConfirmedTime()+uint64(maxConfirmationAge.Microseconds())
 }
 
 // copySpanCount is the number of segments per retention age among which copies are divided. A segment expires with its
@@ -61,7 +71,7 @@ const copySpanCount = 100
 func (b *backfill) advance() {
 	oldestTime := b.getOldestTime()
 	b.Log.CopySpan = committime.FromMicroseconds(uint64(b.Process.Layout.ChangeRetention.GetMaxAge().Microseconds())) / copySpanCount
-	b.Log.EnforceRetention(oldestTime, b.Process.Layout.ChangeRetention.GetMaxBytes())
+	b.Log.EnforceRetention(oldestTime, b.Process.Layout.ChangeRetention.GetMaxBytes(), b.Process.Layout.RetainsChanges() && b.isLayoutRecent())
 	gaps := b.Log.ListGaps()
 	if len(gaps)+b.copyCount == 0 {
 		clear(b.searches)

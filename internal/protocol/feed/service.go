@@ -54,6 +54,8 @@ type Config struct {
 	RunAsync    storage.RunAsync
 	// RunExclusively calls function once no replica runs concurrently. Log and Leaders need that.
 	RunExclusively func(function func())
+	// GetLayoutConfirmedTime returns a cluster time at which Process.Layout is known to have been current, or 0.
+	GetLayoutConfirmedTime func() uint64
 	// PageBytes is the size at which a page is full.
 	PageBytes int
 	// CacheBytes bounds each of: the transactions kept for further reads, and those of all consumers.

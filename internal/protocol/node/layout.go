@@ -12,6 +12,8 @@ import (
 type layoutGossip struct {
 	layoutDigest uint64
 	layoutSentAt map[uint32]time.Duration
+	// layoutConfirmations has at most F elements, the oldest first.
+	layoutConfirmations []layoutConfirmation
 	// informedIncarnations has, by server and only during a restore, the process known to have this layout.
 	informedIncarnations map[uint32]uint64
 	// announceAt is when to tell every server the digest; 0 if nothing is due.
@@ -92,7 +94,10 @@ func (n *Node) handleLayout(from uint32, batch *wire.PeerBatch) {
 		n.mergeLayout(batch.Layout)
 	}
 	n.confirmRestoreLayout(from, batch)
-	if batch.LayoutDigest == 0 || batch.LayoutDigest == n.layoutDigest {
+	if batch.LayoutDigest == 0 {
+		return
+	}
+	if n.recordLayoutConfirmation(from, batch); batch.LayoutDigest == n.layoutDigest {
 		return
 	}
 	sentAt, wasSent := n.layoutSentAt[from]

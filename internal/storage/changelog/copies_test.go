@@ -38,7 +38,7 @@ func TestOldCopiesExpireWithoutTheNewOnes(t *testing.T) {
 	}
 	rebuilt.ListGaps()
 	rebuilt.StartWrites()
-	if rebuilt.EnforceRetention(2000, 1<<30); rebuilt.GetExpiredTime() != 100 || len(rebuilt.segments) != 1 {
+	if rebuilt.EnforceRetention(2000, 1<<30, true); rebuilt.GetExpiredTime() != 100 || len(rebuilt.segments) != 1 {
 		t.Errorf("changes through %d have expired and %d segments remain, expected 100 and 1", rebuilt.GetExpiredTime(), len(rebuilt.segments))
 	}
 }

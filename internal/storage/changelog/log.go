@@ -125,10 +125,11 @@ func (l *Log) ExpireThrough(commitTime committime.Time) {
 	l.expiredTime = max(l.expiredTime, commitTime)
 }
 
-// EnforceRetention drops the segments whose changes are all below oldestTime, and the oldest of those beyond maxBytes.
-func (l *Log) EnforceRetention(oldestTime committime.Time, maxBytes uint64) {
+// EnforceRetention drops the segments whose changes are all below oldestTime, and if limitsSize, the oldest of those
+// beyond maxBytes. In any case maxBytes bounds the size of new segments.
+func (l *Log) EnforceRetention(oldestTime committime.Time, maxBytes uint64, limitsSize bool) {
 	l.retentionBytes = maxBytes
-	for len(l.segments) > 0 && (l.segments[0].highestTime < oldestTime || l.storedBytes > maxBytes) && !l.isRepairing {
+	for len(l.segments) > 0 && (l.segments[0].highestTime < oldestTime || limitsSize && l.storedBytes > maxBytes) && !l.isRepairing {
 		oldest := l.segments[0]
 		l.segments, l.storedBytes = l.segments[1:], l.storedBytes-oldest.byteCount
 		l.ExpireThrough(oldest.highestTime)
