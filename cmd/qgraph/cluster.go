@@ -63,15 +63,15 @@ func newClusterCommand() *cobra.Command {
 	addSubcommand(&cobra.Command{
 		Use:   "wait",
 		Short: "Return when rebalancing has finished",
-		Long: "Return when rebalancing has finished and every shard has all its replicas, and say which failures the\n" +
-			"cluster would survive. The command fails if too few servers remain for that.",
+		Long: "Return when rebalancing has finished and every shard has all its replicas with their change logs, and say\n" +
+			"which failures the cluster would survive. The command fails if too few servers remain for that.",
 		Args: cobra.NoArgs,
 	}, (*clusterOperation).waitUntilBalanced)
 	addSubcommand(&cobra.Command{
 		Use:   "can-stop ID...",
 		Short: "Succeed only if every shard would keep its quorum without these servers",
-		Long: "Succeed only if every shard would keep its quorum with all these servers stopped. The answer describes\n" +
-			"the present and reserves nothing, so stop servers from one script at a time.",
+		Long: "Succeed only if every shard would keep its quorum and a complete change log with all these servers stopped.\n" +
+			"The answer describes the present and reserves nothing, so stop servers from one script at a time.",
 		Args: cobra.MinimumNArgs(1),
 	}, (*clusterOperation).checkCanStop)
 	return command
@@ -199,7 +199,7 @@ func (o *clusterOperation) waitUntilBalanced(ctx context.Context, _ []string) er
 		if report.Rebalancing.MissingServerCount == 0 || report.Rebalancing.HasWork() {
 			blockedSince = time.Now()
 		}
-		return report.Rebalancing.IsBalanced || time.Since(blockedSince) >= missingServerTimeout
+		return report.HasFinishedRebalancing() || time.Since(blockedSince) >= missingServerTimeout
 	})
 	if err != nil {
 		return err

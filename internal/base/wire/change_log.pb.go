@@ -568,6 +568,7 @@ type ChangeCopyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Blocks        []*ChangeBlock         `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	IsUnapplied   bool                   `protobuf:"varint,2,opt,name=is_unapplied,json=isUnapplied,proto3" json:"is_unapplied,omitempty"` // the sender's replica has yet to reach the range's end
+	IsExpired     bool                   `protobuf:"varint,3,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`       // the sender is a replica, and its retention has passed the range's end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +613,13 @@ func (x *ChangeCopyResponse) GetBlocks() []*ChangeBlock {
 func (x *ChangeCopyResponse) GetIsUnapplied() bool {
 	if x != nil {
 		return x.IsUnapplied
+	}
+	return false
+}
+
+func (x *ChangeCopyResponse) GetIsExpired() bool {
+	if x != nil {
+		return x.IsExpired
 	}
 	return false
 }
@@ -662,10 +670,12 @@ const file_qgraph_wire_v1_change_log_proto_rawDesc = "" +
 	"\rslowest_shard\x18\x06 \x01(\rR\fslowestShard\">\n" +
 	"\fShardChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\achanges\x18\x02 \x01(\fR\achanges\"l\n" +
+	"\achanges\x18\x02 \x01(\fR\achanges\"\x8b\x01\n" +
 	"\x12ChangeCopyResponse\x123\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1b.qgraph.wire.v1.ChangeBlockR\x06blocks\x12!\n" +
-	"\fis_unapplied\x18\x02 \x01(\bR\visUnappliedB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
+	"\fis_unapplied\x18\x02 \x01(\bR\visUnapplied\x12\x1d\n" +
+	"\n" +
+	"is_expired\x18\x03 \x01(\bR\tisExpiredB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_change_log_proto_rawDescOnce sync.Once

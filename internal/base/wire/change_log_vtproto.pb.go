@@ -225,6 +225,7 @@ func (m *ChangeCopyResponse) CloneVT() *ChangeCopyResponse {
 	}
 	r := new(ChangeCopyResponse)
 	r.IsUnapplied = m.IsUnapplied
+	r.IsExpired = m.IsExpired
 	if rhs := m.Blocks; rhs != nil {
 		tmpContainer := make([]*ChangeBlock, len(rhs))
 		for k, v := range rhs {
@@ -550,6 +551,9 @@ func (this *ChangeCopyResponse) EqualVT(that *ChangeCopyResponse) bool {
 		}
 	}
 	if this.IsUnapplied != that.IsUnapplied {
+		return false
+	}
+	if this.IsExpired != that.IsExpired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1082,6 +1086,16 @@ func (m *ChangeCopyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExpired {
+		i--
+		if m.IsExpired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsUnapplied {
 		i--
 		if m.IsUnapplied {
@@ -1315,6 +1329,9 @@ func (m *ChangeCopyResponse) SizeVT() (n int) {
 		}
 	}
 	if m.IsUnapplied {
+		n += 2
+	}
+	if m.IsExpired {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2597,6 +2614,26 @@ func (m *ChangeCopyResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnapplied = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3886,6 +3923,26 @@ func (m *ChangeCopyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnapplied = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1202,6 +1202,7 @@ type ReplicaStatus struct {
 	IsLeader      bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`                   // leads and serves
 	IsVoter       bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`                      // this incarnation is in a chosen, final configuration
 	IsDamaged     bool                   `protobuf:"varint,20,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`               // some stored items are unreadable; the replica still votes
+	LacksChanges  bool                   `protobuf:"varint,170,opt,name=lacks_changes,json=lacksChanges,proto3" json:"lacks_changes,omitempty"`     // its server has not saved all the shard's retained changes
 	CountsAsEmpty bool                   `protobuf:"varint,31,opt,name=counts_as_empty,json=countsAsEmpty,proto3" json:"counts_as_empty,omitempty"` // its process started without the shard's log, and is no voter yet (S12)
 	// Unless empty: only these processes have written the log, so it lacks what any other has acknowledged (S12).
 	LogIncarnations     []uint64       `protobuf:"fixed64,32,rep,packed,name=log_incarnations,json=logIncarnations,proto3" json:"log_incarnations,omitempty"`
@@ -1274,6 +1275,13 @@ func (x *ReplicaStatus) GetIsVoter() bool {
 func (x *ReplicaStatus) GetIsDamaged() bool {
 	if x != nil {
 		return x.IsDamaged
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetLacksChanges() bool {
+	if x != nil {
+		return x.LacksChanges
 	}
 	return false
 }
@@ -1575,13 +1583,14 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x10background_cores\x18\x04 \x01(\x01R\x0fbackgroundCores\x12\x1d\n" +
 	"\n" +
 	"top_client\x18\x05 \x01(\tR\ttopClient\x12(\n" +
-	"\x10top_client_cores\x18\x06 \x01(\x01R\x0etopClientCores\"\x90\x05\n" +
+	"\x10top_client_cores\x18\x06 \x01(\x01R\x0etopClientCores\"\xb6\x05\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x14 \x01(\bR\tisDamaged\x12&\n" +
+	"is_damaged\x18\x14 \x01(\bR\tisDamaged\x12$\n" +
+	"\rlacks_changes\x18\xaa\x01 \x01(\bR\flacksChanges\x12&\n" +
 	"\x0fcounts_as_empty\x18\x1f \x01(\bR\rcountsAsEmpty\x12)\n" +
 	"\x10log_incarnations\x18  \x03(\x06R\x0flogIncarnations\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12C\n" +

@@ -475,6 +475,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.IsLeader = m.IsLeader
 	r.IsVoter = m.IsVoter
 	r.IsDamaged = m.IsDamaged
+	r.LacksChanges = m.LacksChanges
 	r.CountsAsEmpty = m.CountsAsEmpty
 	r.Leader = m.Leader
 	r.Configuration = m.Configuration.CloneVT()
@@ -1357,6 +1358,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		}
 	}
 	if this.AccessCount != that.AccessCount {
+		return false
+	}
+	if this.LacksChanges != that.LacksChanges {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2664,6 +2668,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksChanges {
+		i--
+		if m.LacksChanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.AccessCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessCount))
 		i--
@@ -3486,6 +3502,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.AccessCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccessCount))
+	}
+	if m.LacksChanges {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7364,6 +7383,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksChanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11508,6 +11547,26 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksChanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -50,6 +50,11 @@ func summarizeChanges(layout *wire.Layout, answers map[uint32]Answer) *Changes {
 	return changes
 }
 
+// HasFinishedRebalancing reports whether the cluster is balanced, and its replicas have copied their change logs.
+func (r *Report) HasFinishedRebalancing() bool {
+	return r.Rebalancing.IsBalanced && (r.Changes == nil || r.Changes.CopyingReplicaCount == 0)
+}
+
 func formatSeconds(seconds float64) string {
 	return time.Duration(seconds * float64(time.Second)).Round(time.Millisecond).String()
 }

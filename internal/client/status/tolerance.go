@@ -92,8 +92,8 @@ func countSurvivedFailures(domainSizes []int, spareCount int) (failureCount int)
 	return failureCount
 }
 
-// CheckCanStop returns nil if every shard would have a quorum without the named servers. r must come from
-// Aggregate.
+// CheckCanStop returns nil if every shard would have a quorum and a complete change log without the named servers.
+// r must come from Aggregate.
 func (r *Report) CheckCanStop(names ...string) error {
 	var stopped []uint32
 	for _, name := range names {
@@ -103,17 +103,23 @@ func (r *Report) CheckCanStop(names ...string) error {
 		}
 		stopped = append(stopped, server.Id)
 	}
-	lostCount := 0
+	lostCount, incompleteCount := 0, 0
 	for _, shard := range r.shards {
 		if !shard.IsAvailableWithout(stopped...) {
 			lostCount++
+		} else if !shard.HasCompleteChangeLogWithout(stopped...) {
+			incompleteCount++
 		}
 	}
-	if lostCount == 0 {
-		return nil
+	switch {
+	case lostCount > 0:
+		return fmt.Errorf("without %s, %d of %d shards would have no quorum; %d are degraded and %d unavailable now",
+			strings.Join(names, ", "), lostCount, r.Shards.Total, r.Shards.Degraded, r.Shards.Unavailable)
+	case incompleteCount > 0:
+		return fmt.Errorf("without %s, %d of %d shards would have no complete change log; their other replicas are still copying it",
+			strings.Join(names, ", "), incompleteCount, r.Shards.Total)
 	}
-	return fmt.Errorf("without %s, %d of %d shards would have no quorum; %d are degraded and %d unavailable now",
-		strings.Join(names, ", "), lostCount, r.Shards.Total, r.Shards.Degraded, r.Shards.Unavailable)
+	return nil
 }
 
 // FormatTolerance describes r.Tolerance in one or more complete lines.

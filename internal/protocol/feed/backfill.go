@@ -35,6 +35,8 @@ type search struct {
 	servers         []uint32 // that the sweep has yet to ask
 	isRequesting    bool
 	isInconclusive  bool // a server of this sweep may have the changes
+	hasSkipped      bool // this sweep has not asked a suspected server
+	isExpired       bool // a replica of this sweep no longer retains the changes, so no suspected server is awaited
 	emptySweepCount int
 	resumesAt       time.Duration
 	endCount        uint64 // of the gap
@@ -99,11 +101,11 @@ func (b *backfill) continueSearch(gap *wire.ChangeRange) {
 		s.endCount, s.emptySweepCount, s.isInconclusive = gap.End.Count, 0, true
 	}
 	if len(s.servers) == 0 {
-		s.servers, s.isInconclusive = b.listServers(gap.Shard), false
+		s.servers, s.isInconclusive, s.hasSkipped, s.isExpired = b.listServers(gap.Shard), false, false, false
 	}
 	for len(s.servers) > 0 && b.Links.IsSuspected(s.servers[0]) {
 		b.Links.Ping(s.servers[0]) // its answer would end the suspicion
-		s.servers, s.isInconclusive = s.servers[1:], true
+		s.servers, s.hasSkipped = s.servers[1:], true
 	}
 	if len(s.servers) == 0 {
 		b.finishSweep(s, gap)
@@ -138,6 +140,7 @@ func (b *backfill) handleCopy(s *search, gap *wire.ChangeRange, response *wire.R
 		b.Process.Counters.CopiedChangeBytes += uint64(addedBytes)
 		s.emptySweepCount, s.isInconclusive = 0, true
 	} else {
+		s.isExpired = s.isExpired || copied.GetIsExpired()
 		s.isInconclusive = s.isInconclusive || response.Failure != nil || copied.GetIsUnapplied() || len(copied.GetBlocks()) > 0
 		if s.servers = s.servers[1:]; len(s.servers) == 0 {
 			b.finishSweep(s, gap)
@@ -148,6 +151,7 @@ func (b *backfill) handleCopy(s *search, gap *wire.ChangeRange, response *wire.R
 
 func (b *backfill) finishSweep(s *search, gap *wire.ChangeRange) {
 	s.resumesAt = b.Process.Now + sweepInterval
+	s.isInconclusive = s.isInconclusive || s.hasSkipped && !s.isExpired
 	if s.emptySweepCount++; s.isInconclusive {
 		s.emptySweepCount = 0
 	}
@@ -162,9 +166,10 @@ func (b *backfill) serveCopy(gap *wire.ChangeRange, reply replyFunc) {
 	b.Process.Scheduler.Repair.SubmitCopy(func(finish scheduler.FinishCopy) {
 		b.RunExclusively(func() {
 			changes := b.Log.GetShard(gap.Shard)
-			isUnapplied := !changes.HasApplied(gap.End) && slices.Contains(b.Process.Layout.Shards[gap.Shard].Servers, b.Process.Server)
+			isReplica := slices.Contains(b.Process.Layout.Shards[gap.Shard].Servers, b.Process.Server)
+			isUnapplied, isExpired := isReplica && !changes.HasApplied(gap.End), isReplica && b.Log.GetExpiredTime() >= gap.End.GetHighestTime()
 			b.Log.ReadRange(gap, b.PageBytes, func(blocks []*wire.ChangeBlock, err error) {
-				copied := &wire.ChangeCopyResponse{Blocks: blocks, IsUnapplied: isUnapplied}
+				copied := &wire.ChangeCopyResponse{Blocks: blocks, IsUnapplied: isUnapplied, IsExpired: isExpired}
 				if finish(len(blocks), copied.SizeVT()); err != nil {
 					reply(newRefusal(wire.Code_CODE_RETRY, "server %d is repairing its change log", b.Process.Server))
 				} else {

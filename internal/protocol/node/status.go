@@ -148,7 +148,7 @@ func (n *Node) getReplicaStatus(data *replicaData) *wire.ReplicaStatus {
 	}
 	status := data.replica.GetStatus()
 	if status != nil {
-		status.AccessCount = data.shard.GetAccessCount()
+		status.AccessCount, status.LacksChanges = data.shard.GetAccessCount(), n.changes.GetShard(status.Shard).LacksChanges()
 	}
 	for _, t := range n.outgoing {
 		if t.data == data && status != nil {

@@ -120,7 +120,8 @@ func isUnfinished(layout *wire.Layout, accepted *wire.ForgetProposal) bool {
 // checkQuorums returns nil if reports prove that each shard keeps a quorum without forgotten, which layout already
 // lists as such (S15). It returns errDeferred if that depends on servers that do not answer.
 func checkQuorums(layout *wire.Layout, forgotten *wire.ServerInfo, reports map[uint32]*wire.AdminResponse) (err error) {
-	for number, shard := range collectShards(layout, reports) {
+	shards := collectShards(layout, reports)
+	for number, shard := range shards {
 		switch shardErr := checkShardQuorum(layout, forgotten, number, shard); {
 		case errors.Is(shardErr, errDeferred):
 			err = shardErr
@@ -128,7 +129,10 @@ func checkQuorums(layout *wire.Layout, forgotten *wire.ServerInfo, reports map[u
 			return shardErr
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return checkChangeLogs(forgotten, shards)
 }
 
 func checkShardQuorum(layout *wire.Layout, forgotten *wire.ServerInfo, number int, shard shardview.Shard) error {

@@ -3,7 +3,9 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/shardview"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -35,4 +37,19 @@ func (o *observation) isCopyingChanges() bool {
 		}
 	}
 	return false
+}
+
+// checkChangeLogs fails if forgotten may have the last copy of a retained change. It passes while a shard has no leader,
+// since that shard may be waiting for forgotten.
+func checkChangeLogs(forgotten *wire.ServerInfo, shards []shardview.Shard) error {
+	if slices.ContainsFunc(shards, func(shard shardview.Shard) bool { return shard.Leader == 0 }) {
+		return nil
+	}
+	for number, shard := range shards {
+		if !shard.HasCompleteChangeLogWithout(forgotten.Id) {
+			return fmt.Errorf("%s may have the last complete change log of shard %d: start it again, with an empty data directory "+
+				"if its disk is lost, and wait until no replica is copying changes", forgotten.Name, number)
+		}
+	}
+	return nil
 }

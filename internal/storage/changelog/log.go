@@ -110,9 +110,8 @@ func (l *Log) ListGaps() (gaps []*wire.ChangeRange) {
 		return nil
 	}
 	for number := range l.shards {
-		s := &l.shards[number]
-		if gap := s.findLastGap(); gap.end.highestTime > s.GetUnretainedTime() {
-			gaps = append(gaps, gap.encode(s.number))
+		if s := &l.shards[number]; s.hasRetainedGap() {
+			gaps = append(gaps, s.findLastGap().encode(s.number))
 		}
 	}
 	l.mayHaveGaps.Store(len(gaps) > 0)

@@ -94,6 +94,13 @@ func (s *Shard) HasChangesAfter(after committime.Time) bool {
 	return !s.log.isRepairing && !s.isRetired && s.findLastGap().end.highestTime <= after
 }
 
+// LacksChanges reports whether the shard has a gap, or would have one after a restart.
+func (s *Shard) LacksChanges() bool {
+	return s.hasRetainedGap() || s.log.isRepairing || len(s.buffered[copied]) > 0 || s.log.isWritingCopies && len(s.writing) > 0
+}
+
+func (s *Shard) hasRetainedGap() bool { return s.findLastGap().end.highestTime > s.GetUnretainedTime() }
+
 // findLastGap returns the last interval before s.position that is not present, or an empty one.
 func (s *Shard) findLastGap() interval {
 	gap := interval{end: s.position}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -44,4 +45,25 @@ func TestServerWithAStaleLayoutExpiresNoChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The replicas have dropped the oldest changes for their size. A server that is down must not keep a rebuilt replica
+// searching for those, since its /healthz waits for that.
+func TestGapBeyondTheRetentionEndsWhileAServerIsDown(t *testing.T) {
+	runFeedScript(t, newRetention(time.Hour, 8<<10), func(s *feedScript) {
+		leader, followers := s.findRoles()
+		for range 20 {
+			s.commitKey(leader)
+			s.runFor(300 * time.Millisecond)
+		}
+		s.runFor(time.Second)
+		s.killServer(s.listOtherServers(s.listReplicaServers(0)...)[0], false, time.Hour)
+		s.rejoinOnDisk(followers[0], newDisk(s.layout))
+		s.waitUntil("the end of the search", livenessTimeout, func() error {
+			if gapCount := followers[0].processes[0].getStatus().Gauges[wire.ChangeGapsGauge]; gapCount > 0 {
+				return fmt.Errorf("server %d has %d gaps", followers[0].id, gapCount)
+			}
+			return nil
+		})
+	})
 }
