@@ -17,7 +17,7 @@ import (
 const pageObjectCount = 1024
 
 // checkReferences reports the references of the shard's objects that lead to no object. It reads one
-// page at a time without validation, and confirms each suspect in a transaction.
+// page at a time without validation, and confirms the suspects in transactions.
 func (v *verifier) checkReferences(ctx context.Context, shard uint32) error {
 	for start, hasMore := "", true; hasMore; {
 		var sources map[string][]string // by referenced key
@@ -37,12 +37,18 @@ func (v *verifier) checkReferences(ctx context.Context, shard uint32) error {
 		if err != nil {
 			return err
 		}
+		suspects := map[string][]string{} // the absent keys, by the key that refers to them
 		for target, keys := range sources {
 			v.record(func(s *Summary) { s.ReferenceCount += len(keys) })
 			if _, isAbsent := slices.BinarySearch(absent, target); isAbsent {
-				if err := v.reportDangling(ctx, slices.Compact(keys), target); err != nil {
-					return err
+				for _, source := range slices.Compact(keys) {
+					suspects[source] = append(suspects[source], target)
 				}
+			}
+		}
+		for source, targets := range suspects {
+			if err := v.reportDangling(ctx, source, targets); err != nil {
+				return err
 			}
 		}
 		start, hasMore = page.Range.End, page.Truncated
@@ -91,19 +97,23 @@ func (v *verifier) findAbsentKeys(ctx context.Context, view *clusterView, server
 	return absent, nil
 }
 
-// reportDangling reports each reference from sources to target that exists while target does not.
-func (v *verifier) reportDangling(ctx context.Context, sources []string, target string) error {
-	for _, source := range sources {
+// reportDangling reports each reference from source to one of targets that exists while its target does not.
+func (v *verifier) reportDangling(ctx context.Context, source string, targets []string) error {
+	for chunk := range slices.Chunk(targets, pageObjectCount) {
 		var findings []string
 		viewCtx, cancel := context.WithTimeout(ctx, time.Minute)
 		err := v.Session.Engine.Run(viewCtx, txn.Options{ReadOnly: true, IsBackground: true}, func(tx *txn.Tx) error {
-			objects, err := tx.GetMany(source, target)
-			if findings = nil; err != nil || objects[1].Exists {
+			objects, err := tx.GetMany(append([]string{source}, chunk...)...)
+			if findings = nil; err != nil {
 				return err
 			}
+			isAbsent := make(map[string]bool, len(chunk))
+			for index, target := range chunk {
+				isAbsent[target] = !objects[1+index].Exists
+			}
 			for _, ref := range objects[0].Refs {
-				if ref.Key == target {
-					findings = append(findings, fmt.Sprintf("dangling reference %q from %q to %q", ref.Label, source, target))
+				if isAbsent[ref.Key] {
+					findings = append(findings, fmt.Sprintf("dangling reference %q from %q to %q", ref.Label, source, ref.Key))
 				}
 			}
 			return nil

@@ -149,8 +149,11 @@ func (v *verifier) getView(ctx context.Context, notBefore time.Time) (*clusterVi
 		return v.view, nil
 	}
 	caller, view := status.Caller{Token: v.Pool.Token, Options: v.Pool.GetOptions()}, &clusterView{fetchedAt: time.Now(), leaders: map[uint32]leader{}}
-	var err error
-	if view.layout, err = caller.FetchLayout(ctx, v.Session.GetAddress()); err != nil {
+	sessionServer, err := v.Session.GetSessionServerConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if view.layout, err = caller.FetchLayout(ctx, sessionServer.GetAddress()); err != nil {
 		return nil, err
 	}
 	view.answers = caller.FetchStatuses(ctx, view.layout)
