@@ -15,6 +15,8 @@ const idlePingMs = 2000;
 const acknowledgementDelayMs = 5;
 /** The operations that can end a transaction, and so must follow all that the client has seen. */
 const orderedOperations = new Set<wire.Request["operation"]["case"]>(["commit", "call", "validate", "traverse", "query"]);
+/** A server of the first release would call these invalid, although another server may run them. */
+const version2Operations = new Set<wire.Request["operation"]["case"]>(["feed", "indexes", "query", "call"]);
 
 /** A server's URL. ip selects one server if the URL's host name has several IP addresses. */
 export interface Endpoint {
@@ -119,6 +121,10 @@ export class Connection {
     if (request.operation.case === "commit" && request.operation.value.groupChanges.length > 0 && this.welcome.binaryVersion < 2) {
       // That server would commit without the groups.
       const message = "objects cannot have groups until every server has been upgraded";
+      return Promise.resolve(create(wire.ResponseSchema, { failure: { code: wire.Code.UNAVAILABLE, message } }));
+    }
+    if (this.welcome.binaryVersion < 2 && version2Operations.has(request.operation.case)) {
+      const message = "the server has no change feed, indexes, queries or functions until it has been upgraded";
       return Promise.resolve(create(wire.ResponseSchema, { failure: { code: wire.Code.UNAVAILABLE, message } }));
     }
     request.id = ++this.#lastId;

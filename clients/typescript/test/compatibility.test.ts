@@ -39,3 +39,12 @@ test("a group is refused if the server tells no binary version", async (context)
   });
   await assert.rejects(client.update((tx) => tx.setGroup("truck/1", "depot")), { code: "unavailable", message: /until every server has been upgraded/ });
 });
+
+test("an operation of version 2 is unavailable if the server tells no binary version", async (context) => {
+  const { call } = Connection.prototype;
+  context.mock.method(Connection.prototype, "call", function (this: Connection, request: Request) {
+    this.welcome.binaryVersion = 0;
+    return call.call(this, request);
+  });
+  await assert.rejects(client.listIndexes(), { code: "unavailable", message: /until it has been upgraded/ });
+});

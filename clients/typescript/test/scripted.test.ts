@@ -18,7 +18,7 @@ async function startServer(context: TestContext, openSession: (send: (batch: Bat
   await once(server, "listening");
   server.on("connection", async (socket) => {
     await once(socket, "message");
-    socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1 })));
+    socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1, binaryVersion: 2 })));
     const send = (batch: Batch) => socket.send(toBinary(wire.ResponseBatchSchema, create(wire.ResponseBatchSchema, batch)));
     const answer = openSession(send, socket);
     socket.on("message", (data: Buffer) => {

@@ -42,10 +42,6 @@ func FetchFunctionCatalog(ctx context.Context, connected *session.Session) (*wir
 
 // fetchDeployments is one attempt of FetchDeployments.
 func fetchDeployments(ctx context.Context, connected *session.Session) (deployments []*wire.FunctionDeployment, err error) {
-	response, err := connected.CallAdmin(ctx, &wire.AdminRequest{GetLayout: true})
-	if err != nil || !response.GetLayout().HasVersion(wire.Version2) {
-		return nil, err
-	}
 	catalog, err := FetchFunctionCatalog(ctx, connected)
 	if err != nil {
 		return nil, err
@@ -57,7 +53,8 @@ func fetchDeployments(ctx context.Context, connected *session.Session) (deployme
 		deployment := byDigest[entry.ModuleDigest]
 		if deployment == nil {
 			request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_FindModule{FindModule: entry.ModuleDigest}}
-			if response, err = connected.CallAdmin(ctx, &wire.AdminRequest{Functions: request}); err != nil {
+			response, err := connected.CallAdmin(ctx, &wire.AdminRequest{Functions: request})
+			if err != nil {
 				return nil, err
 			}
 			deployment = &wire.FunctionDeployment{ImportPath: entry.ImportPath, Module: response.GetFunctions().GetModule()}
