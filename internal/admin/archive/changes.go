@@ -65,6 +65,7 @@ func (a *Archive) readChanges(ctx context.Context, f file) ([]*wire.FeedTransact
 }
 
 // visitChanges passes the transactions of each of files to visit, in order, and reads the next files meanwhile.
+// It returns the first error in that order.
 func (a *Archive) visitChanges(ctx context.Context, files []file, visit func([]*wire.FeedTransaction) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(prefetchedFileCount)
@@ -75,15 +76,15 @@ func (a *Archive) visitChanges(ctx context.Context, files []file, visit func([]*
 		previous = visited
 		group.Go(func() error {
 			transactions, err := a.readChanges(ctx, f)
-			if err != nil {
-				return err
-			}
 			select {
 			case <-turn:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			if err = visit(transactions); err == nil {
+			if err == nil {
+				err = visit(transactions)
+			}
+			if err == nil {
 				close(visited)
 			}
 			return err

@@ -20,7 +20,7 @@ type Point struct {
 	archive *Archive
 	cut
 	full    file
-	changes []file // from full through endCursor
+	changes []file // from full through endCursor, and up to the first gap if extendedTo is set
 	// earlierFulls may replace full. It is empty once full is known to be intact.
 	earlierFulls []file
 	endCursor    string
@@ -99,7 +99,7 @@ func (a *Archive) FindPoint(ctx context.Context, asOf time.Time) (*Point, error)
 	} else if isPastEnd {
 		return nil, fmt.Errorf("the archive ends at %s, before %s; use --as-of latest", changefeed.FormatTime(p.finishedAt), changefeed.FormatTime(asOf))
 	}
-	p.changes, err = linkChanges(p.full, files, p.endCursor)
+	p.changes, err = p.selectChanges(p.full, files)
 	return p, err
 }
 
@@ -132,6 +132,18 @@ func checkUnambiguous(cuts []file, asOf time.Time) error {
 		}
 	}
 	return nil
+}
+
+// selectChanges returns those of files that a replay from full may need. An extension can continue past endCursor,
+// because that cut's time follows extendedTo too if the writer's clock has jumped ahead.
+func (p *Point) selectChanges(full file, files []file) ([]file, error) {
+	endCursor := p.endCursor
+	for _, f := range files {
+		if !p.extendedTo.IsZero() && f.after <= endCursor {
+			endCursor = max(endCursor, f.cursor)
+		}
+	}
+	return linkChanges(full, files, endCursor)
 }
 
 // linkChanges returns those of files that lead from full to endCursor without a gap.
@@ -172,7 +184,7 @@ func (p *Point) selectIntactFull(ctx context.Context, progress backup.Progress) 
 		full := p.earlierFulls[index]
 		files, linkErr := p.archive.listFiles(ctx, changesDirectory, full.cursor)
 		if linkErr == nil {
-			files, linkErr = linkChanges(full, files, p.endCursor)
+			files, linkErr = p.selectChanges(full, files)
 		}
 		if linkErr != nil {
 			return fmt.Errorf("%w; no earlier full backup can replace it: %w", firstErr, linkErr)

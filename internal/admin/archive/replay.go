@@ -169,10 +169,12 @@ func (r *Replay) ReadObjects(ctx context.Context, start, end string, visit func(
 
 func (r *Replay) collectEffects(ctx context.Context, p *pass) error {
 	r.Progress.Start("reading files of changes", int64(len(r.changes)))
-	position, isEnded := r.full.cursor, false
-	return r.archive.visitChanges(ctx, r.changes, func(transactions []*wire.FeedTransaction) error {
+	position, errEnded := r.full.cursor, errors.New("the transaction follows the point")
+	err := r.archive.visitChanges(ctx, r.changes, func(transactions []*wire.FeedTransaction) error {
 		for _, t := range transactions {
-			if isEnded = isEnded || !r.ContainsTransaction(t.Cursor, time.UnixMicro(t.WallTimeUs)); isEnded || t.Cursor <= position {
+			if !r.ContainsTransaction(t.Cursor, time.UnixMicro(t.WallTimeUs)) {
+				return errEnded
+			} else if t.Cursor <= position {
 				continue
 			}
 			position = t.Cursor
@@ -183,6 +185,10 @@ func (r *Replay) collectEffects(ctx context.Context, p *pass) error {
 		r.Progress.Advance(1)
 		return nil
 	})
+	if errors.Is(err, errEnded) {
+		return nil
+	}
+	return err
 }
 
 // emitObjects passes the objects of the full backup with their effects to visit, and then those created since.
