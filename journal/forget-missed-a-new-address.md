@@ -8,4 +8,7 @@
 
 **Fix.** Its calls use the declared address too. `qgraph status` still shows the server as unreachable until shard 0 returns.
 
-**Test.** `TestForgetRefusesAServerAtAnAddressThatTheLayoutLacks`.
+**Second find.** An independent test of the operator's tools then moved the server that handles the request. That server knew only its peers' declared addresses, and called itself at its old one.
+So it forgot itself on request, and with two of five servers lost it never had a majority. It now calls itself at its own address. The first test had a stub for the addresses.
+
+**Tests.** `TestForgetRefusesAServerAtAnAddressThatTheLayoutLacks`, and `TestForgetWorksOnServersAtAddressesThatTheLayoutLacks` on real processes.

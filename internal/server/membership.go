@@ -85,6 +85,9 @@ func (s *Server) GetClusterTime() uint64 {
 }
 
 func (s *Server) getDeclaredAddress(server uint32) string {
+	if server == s.GetID() { // the mesh has only the addresses of peers
+		return s.getPeerAddress()
+	}
 	if current := s.instance.Load(); current != nil {
 		return current.mesh.GetDeclaredAddress(server)
 	}
