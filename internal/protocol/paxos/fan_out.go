@@ -138,3 +138,21 @@ func (r *Replica) excludeDeferredEntries(lastDropped uint64) uint64 {
 	}
 	return lastDropped
 }
+
+// excludeUnacknowledgedEntries lowers lastDropped below the entries that a live follower has not acknowledged, and
+// subtracts their size from spareBytes. A follower whose disk is behind discards entries, and needs them again.
+func (r *Replica) excludeUnacknowledgedEntries(lastDropped uint64, spareBytes *int) uint64 {
+	if !r.isLeader() {
+		return lastDropped
+	}
+	for _, m := range r.proposer.members[1:] {
+		if m.matchIndex < r.log.baseIndex || m.matchIndex >= lastDropped || !r.executor.Links.IsAlive(m.server) {
+			continue
+		}
+		if keptBytes := r.log.countBytes(m.matchIndex, lastDropped); keptBytes <= *spareBytes {
+			lastDropped = m.matchIndex
+			*spareBytes -= keptBytes
+		}
+	}
+	return lastDropped
+}

@@ -270,6 +270,7 @@ func (h *Host) TrimLogs() {
 	}
 	keptBytes := h.limits.LogBytes * 9 / 10
 	keptFollowerBytes := min(followerBytes, max(keptBytes-leaderBytes, keptBytes/10))
+	spareBytes := max(h.limits.LogBytes/4, maxAcceptBytes)
 	for r := range h.AllReplicas {
 		keptFraction := float64(keptFollowerBytes) / float64(max(followerBytes, 1))
 		if r.isLeader() {
@@ -277,7 +278,8 @@ func (h *Host) TrimLogs() {
 		}
 		if !r.isLogNeededByTransfer() || r.log.countBytes(0, r.appliedIndex) > max(h.limits.LogBytes, maxInflightBytes) {
 			keptCount := uint64(keptFraction * float64(r.appliedIndex-r.log.baseIndex))
-			r.log.dropPrefix(r.excludeDeferredEntries(r.appliedIndex - keptCount))
+			lastDropped := r.excludeDeferredEntries(r.appliedIndex - keptCount)
+			r.log.dropPrefix(r.excludeUnacknowledgedEntries(lastDropped, &spareBytes))
 		}
 	}
 }
