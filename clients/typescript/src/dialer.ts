@@ -5,6 +5,8 @@ import type { ClientOptions } from "./options.js";
 
 /** A silent server delays the next dial by this much. */
 const dialStaggerMs = 250;
+/** A server that has failed is dialed again after this delay, while another is still silent. */
+const redialDelayMs = 400;
 /** How long a silent server delays checkSingleCluster, beyond the time of two handshakes. */
 const clusterCheckTimeoutMs = 400;
 
@@ -21,34 +23,44 @@ export function rotateRandomly<T>(items: T[]): T[] {
 
 /**
  * Returns the first connection that open returns for one of candidates. Each call starts
- * when another fails, or after dialStaggerMs.
+ * when another fails, or after dialStaggerMs. It rejects once open has failed for every candidate, and repeats
+ * the failed calls until then, so that a silent server does not hide one that has returned.
  */
 export function openFirst<T>(candidates: T[], open: (candidate: T) => Promise<Connection>): Promise<Connection> {
   if (candidates.length === 0) return Promise.reject(new QGraphError("unavailable", "no other server is known"));
   const remaining = [...candidates];
   const reasons: string[] = [];
   let timer: ReturnType<typeof setTimeout> | undefined;
+  const redialTimers: ReturnType<typeof setTimeout>[] = [];
   let isSettled = false;
   return new Promise<Connection>((resolve, reject) => {
-    const openNext = async () => {
-      clearTimeout(timer);
-      const candidate = remaining.shift();
-      if (candidate === undefined || isSettled) return;
-      timer = setTimeout(openNext, dialStaggerMs);
+    const openCandidate = async (candidate: T, isRedial: boolean) => {
       try {
         const connection = await open(candidate);
         if (isSettled) connection.close();
         resolve(connection);
       } catch (error) {
-        reasons.push((error as Error).message.replaceAll("qgraph: ", ""));
+        if (isSettled) return;
+        if (!isRedial) reasons.push((error as Error).message.replaceAll("qgraph: ", ""));
         if (hasCode(error, "closed", "permission_denied", "invalid")) reject(error);
-        else if (reasons.length < candidates.length) return void openNext();
-        else reject(new QGraphError("unavailable", reasons.slice(0, 3).join("; ")));
+        else if (reasons.length === candidates.length) reject(new QGraphError("unavailable", reasons.slice(0, 3).join("; ")));
+        else {
+          redialTimers.push(setTimeout(() => void openCandidate(candidate, true), redialDelayMs));
+          if (!isRedial) openNext();
+          return;
+        }
       }
       isSettled = true;
     };
-    void openNext();
-  }).finally(() => clearTimeout(timer));
+    const openNext = () => {
+      clearTimeout(timer);
+      const candidate = remaining.shift();
+      if (candidate === undefined || isSettled) return;
+      timer = setTimeout(openNext, dialStaggerMs);
+      void openCandidate(candidate, false);
+    };
+    openNext();
+  }).finally(() => [timer, ...redialTimers].forEach((each) => clearTimeout(each)));
 }
 
 /**

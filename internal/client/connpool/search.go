@@ -128,7 +128,31 @@ func (p *Pool) advanceSearchLocked() {
 	} else if p.environment.GetMonotonicTime()-s.passStartedAt > transport.HandshakeTimeout {
 		// A long pass ends soon after its last dial has begun, so that the next one finds a server that has returned.
 		p.scheduleStepLocked(transport.MaxStagger, p.failPassLocked)
+	} else if !s.target.rejectsUnhealthySessionServer {
+		p.scheduleRedialLocked()
 	}
+}
+
+// scheduleRedialLocked repeats the failed dials of a pass that waits for silent servers. Otherwise one of those would
+// hide a server that has returned for transport.HandshakeTimeout.
+func (p *Pool) scheduleRedialLocked() {
+	s := p.search
+	p.scheduleStepLocked(timeouts.Stall+p.drawDelay(timeouts.Stall), func() {
+		addresses := slices.DeleteFunc(p.listAddressesLocked(s.leaving), p.isDialingLocked)
+		switch {
+		case p.environment.GetMonotonicTime()-s.passStartedAt >= transport.HandshakeTimeout:
+			p.scheduleStepLocked(transport.MaxStagger, p.failPassLocked)
+		case len(addresses) == 0 || isDenied(s.err):
+			p.scheduleRedialLocked()
+		default:
+			s.addresses, s.dialCount = addresses, 0
+			p.advanceSearchLocked()
+		}
+	})
+}
+
+func (p *Pool) isDialingLocked(address string) bool {
+	return slices.ContainsFunc(p.connections, func(c *Connection) bool { return c.isSearchDialLocked() && c.address == address })
 }
 
 func (c *Connection) isSearchDialLocked() bool { return c.state == stateDialing && !c.IsDirect() }
@@ -153,6 +177,7 @@ func (p *Pool) failPassLocked() {
 	p.cancelSearchDialsLocked()
 	switch {
 	case p.environment.GetMonotonicTime() < s.repeatsUntil:
+		s.addresses = p.listAddressesLocked(s.leaving) // a redial has omitted some
 		p.scheduleStepLocked(p.drawDelay(timeouts.Stall), p.startPassLocked)
 	case s.leaving == nil:
 		p.failedSearch = s
