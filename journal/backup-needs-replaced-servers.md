@@ -5,5 +5,6 @@
 - **Cause.** Listing the functions needed half of all members.
 - **Fix.** It still waits for as many, but succeeds with half of those that hold replicas. A change needs most of those too.
 - **Failed attempt.** The first fix changed only the listing. An independent test of it had replaced servers return and confirm a deployment, which a later listing lacked.
-- **Limit.** `function deploy` and `certs revoke` still count replaced servers until they are forgotten.
+- **Limit.** `function deploy` and `certs revoke` still count replaced servers until they are forgotten (`TestDeploymentNeedsNoReplacedServer` and `TestRevocationNeedsNoReplacedServer`, expected to fail).
+  With a smaller write quorum, a server that catches up from replaced servers could miss a confirmed change.
 - **Tests.** `TestFunctionsAreListedWithoutReplacedServers`, `TestServersWithoutReplicasCannotConfirmADeployment`.
