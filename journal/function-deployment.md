@@ -22,7 +22,7 @@ could not renew either, and had to hand over its shards. Each busy server of 120
 while a server is down, or "no call runs the old version". We weakened the last, only for servers that `deploy` names as unconfirmed, and only
 until they hear from any server with the change. A lease per replica set has the same exception, and still needs clocks and direct connections.
 
-The generation is the sum of the entries' versions, and costs about 3 bytes per batch. A returning server hears it before it can win an election. Calls wait once per generation,
+The generation is the sum of the entries' [sequences](interrupted-deployment.md), and costs about 3 bytes per batch. A returning server hears it before it can win an election. Calls wait once per generation,
 for at most 4 s, so a change that only a dead server has blocks nothing. With a silent server, `deploy` takes 4 s longer instead of 9.25 s.
 `TestOnlyIsolatedServersRunAnOlderVersionAfterDeployReturns` runs 40 deployments with random partitions and restarts.
 

@@ -50,7 +50,7 @@ func newFunctionDeployCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			response, err := sendFunctionRequest(command, connection, request)
+			response, err := sendFunctionChange(command, connection, request)
 			if err != nil {
 				return err
 			}
@@ -107,7 +107,7 @@ func newFunctionRemoveCommand(connection *connectionFlags) *cobra.Command {
 		RunE: func(command *cobra.Command, names []string) error {
 			for _, name := range names {
 				request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_Remove{Remove: name}}
-				if _, err := sendFunctionRequest(command, connection, request); err != nil {
+				if _, err := sendFunctionChange(command, connection, request); err != nil {
 					return err
 				}
 				if _, err := fmt.Fprintln(command.OutOrStdout(), "removed", name); err != nil {
@@ -117,6 +117,19 @@ func newFunctionRemoveCommand(connection *connectionFlags) *cobra.Command {
 			return nil
 		},
 	}
+}
+
+// sendFunctionChange gives request a reserved sequence, because a server may complete it after the command has ended.
+func sendFunctionChange(
+	command *cobra.Command, connection *connectionFlags, request *wire.FunctionRequest,
+) (*wire.FunctionResponse, error) {
+	reservation := &wire.FunctionRequest{Operation: &wire.FunctionRequest_ReserveSequence{ReserveSequence: true}}
+	response, err := sendFunctionRequest(command, connection, reservation)
+	if err != nil {
+		return nil, err
+	}
+	request.Sequence = response.GetSequence()
+	return sendFunctionRequest(command, connection, request)
 }
 
 // sendFunctionRequest tries each address until a server completes request, or refuses it for a lasting cause.

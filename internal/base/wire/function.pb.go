@@ -34,8 +34,12 @@ type FunctionRequest struct {
 	//	*FunctionRequest_GetModule
 	//	*FunctionRequest_Exchange
 	//	*FunctionRequest_Stage
-	Operation     isFunctionRequest_Operation `protobuf_oneof:"operation"`
-	RestoreId     uint64                      `protobuf:"fixed64,8,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"` // if set, the request is refused unless this Restore is unfinished
+	//	*FunctionRequest_ReserveSequence
+	Operation isFunctionRequest_Operation `protobuf_oneof:"operation"`
+	// For deploy and remove: a reserved sequence, so that an abandoned request replaces no later change.
+	// 0: the change follows all that the server knows when it has compiled the module.
+	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	RestoreId     uint64 `protobuf:"fixed64,8,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"` // if set, the request is refused unless this Restore is unfinished
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +144,22 @@ func (x *FunctionRequest) GetStage() *ModuleSource {
 	return nil
 }
 
+func (x *FunctionRequest) GetReserveSequence() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*FunctionRequest_ReserveSequence); ok {
+			return x.ReserveSequence
+		}
+	}
+	return false
+}
+
+func (x *FunctionRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 func (x *FunctionRequest) GetRestoreId() uint64 {
 	if x != nil {
 		return x.RestoreId
@@ -180,6 +200,10 @@ type FunctionRequest_Stage struct {
 	Stage *ModuleSource `protobuf:"bytes,6,opt,name=stage,proto3,oneof"` // between servers: fetch, compile and store this module
 }
 
+type FunctionRequest_ReserveSequence struct {
+	ReserveSequence bool `protobuf:"varint,9,opt,name=reserve_sequence,json=reserveSequence,proto3,oneof"` // the response has a sequence above those of all confirmed changes and reservations
+}
+
 func (*FunctionRequest_Deploy) isFunctionRequest_Operation() {}
 
 func (*FunctionRequest_Remove) isFunctionRequest_Operation() {}
@@ -194,12 +218,15 @@ func (*FunctionRequest_Exchange) isFunctionRequest_Operation() {}
 
 func (*FunctionRequest_Stage) isFunctionRequest_Operation() {}
 
+func (*FunctionRequest_ReserveSequence) isFunctionRequest_Operation() {}
+
 type FunctionResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Catalog            *FunctionCatalog       `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	Module             []byte                 `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
 	Version            uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	UnconfirmedServers []string               `protobuf:"bytes,4,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"` // for deploy and remove: a server's name and the cause
+	Sequence           uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`                                              // for reserve_sequence
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -260,6 +287,13 @@ func (x *FunctionResponse) GetUnconfirmedServers() []string {
 		return x.UnconfirmedServers
 	}
 	return nil
+}
+
+func (x *FunctionResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // FunctionDeployment is also a block of a backup.
@@ -438,12 +472,14 @@ func (x *FunctionCatalog) GetEntries() []*FunctionEntry {
 
 // Of two entries with one name, the higher (version, module_digest, deployed_at, import_path) wins.
 type FunctionEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	ModuleDigest  string                 `protobuf:"bytes,3,opt,name=module_digest,json=moduleDigest,proto3" json:"module_digest,omitempty"` // empty if the function is removed
-	ImportPath    string                 `protobuf:"bytes,4,opt,name=import_path,json=importPath,proto3" json:"import_path,omitempty"`
-	DeployedAt    int64                  `protobuf:"varint,5,opt,name=deployed_at,json=deployedAt,proto3" json:"deployed_at,omitempty"` // Unix time in seconds
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version      uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	ModuleDigest string                 `protobuf:"bytes,3,opt,name=module_digest,json=moduleDigest,proto3" json:"module_digest,omitempty"` // empty if the function is removed
+	ImportPath   string                 `protobuf:"bytes,4,opt,name=import_path,json=importPath,proto3" json:"import_path,omitempty"`
+	DeployedAt   int64                  `protobuf:"varint,5,opt,name=deployed_at,json=deployedAt,proto3" json:"deployed_at,omitempty"` // Unix time in seconds
+	// Orders the entries of one name; 0: version. The entry with an empty name has the last reserved one.
+	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,11 +549,18 @@ func (x *FunctionEntry) GetDeployedAt() int64 {
 	return 0
 }
 
+func (x *FunctionEntry) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 var File_qgraph_wire_v1_function_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_function_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqgraph/wire/v1/function.proto\x12\x0eqgraph.wire.v1\"\xe4\x02\n" +
+	"\x1dqgraph/wire/v1/function.proto\x12\x0eqgraph.wire.v1\"\xad\x03\n" +
 	"\x0fFunctionRequest\x12<\n" +
 	"\x06deploy\x18\x01 \x01(\v2\".qgraph.wire.v1.FunctionDeploymentH\x00R\x06deploy\x12\x18\n" +
 	"\x06remove\x18\x02 \x01(\tH\x00R\x06remove\x12\x14\n" +
@@ -527,15 +570,19 @@ const file_qgraph_wire_v1_function_proto_rawDesc = "" +
 	"\n" +
 	"get_module\x18\x04 \x01(\tH\x00R\tgetModule\x12=\n" +
 	"\bexchange\x18\x05 \x01(\v2\x1f.qgraph.wire.v1.FunctionCatalogH\x00R\bexchange\x124\n" +
-	"\x05stage\x18\x06 \x01(\v2\x1c.qgraph.wire.v1.ModuleSourceH\x00R\x05stage\x12\x1d\n" +
+	"\x05stage\x18\x06 \x01(\v2\x1c.qgraph.wire.v1.ModuleSourceH\x00R\x05stage\x12+\n" +
+	"\x10reserve_sequence\x18\t \x01(\bH\x00R\x0freserveSequence\x12\x1a\n" +
+	"\bsequence\x18\n" +
+	" \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\b \x01(\x06R\trestoreIdB\v\n" +
-	"\toperation\"\xb0\x01\n" +
+	"\toperation\"\xcc\x01\n" +
 	"\x10FunctionResponse\x129\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1f.qgraph.wire.v1.FunctionCatalogR\acatalog\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\fR\x06module\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
-	"\x13unconfirmed_servers\x18\x04 \x03(\tR\x12unconfirmedServers\"\x84\x01\n" +
+	"\x13unconfirmed_servers\x18\x04 \x03(\tR\x12unconfirmedServers\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\"\x84\x01\n" +
 	"\x12FunctionDeployment\x12\x1f\n" +
 	"\vimport_path\x18\x01 \x01(\tR\n" +
 	"importPath\x12\x16\n" +
@@ -549,7 +596,7 @@ const file_qgraph_wire_v1_function_proto_rawDesc = "" +
 	"serverName\"b\n" +
 	"\x0fFunctionCatalog\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x127\n" +
-	"\aentries\x18\x02 \x03(\v2\x1d.qgraph.wire.v1.FunctionEntryR\aentries\"\xa4\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x1d.qgraph.wire.v1.FunctionEntryR\aentries\"\xc0\x01\n" +
 	"\rFunctionEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -557,7 +604,9 @@ const file_qgraph_wire_v1_function_proto_rawDesc = "" +
 	"\vimport_path\x18\x04 \x01(\tR\n" +
 	"importPath\x12\x1f\n" +
 	"\vdeployed_at\x18\x05 \x01(\x03R\n" +
-	"deployedAtB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
+	"deployedAt\x12\x1a\n" +
+	"\bsequence\x18\n" +
+	" \x01(\x04R\bsequenceB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_function_proto_rawDescOnce sync.Once
@@ -606,6 +655,7 @@ func file_qgraph_wire_v1_function_proto_init() {
 		(*FunctionRequest_GetModule)(nil),
 		(*FunctionRequest_Exchange)(nil),
 		(*FunctionRequest_Stage)(nil),
+		(*FunctionRequest_ReserveSequence)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

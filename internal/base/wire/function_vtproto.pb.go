@@ -26,6 +26,7 @@ func (m *FunctionRequest) CloneVT() *FunctionRequest {
 		return (*FunctionRequest)(nil)
 	}
 	r := new(FunctionRequest)
+	r.Sequence = m.Sequence
 	r.RestoreId = m.RestoreId
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
@@ -106,6 +107,15 @@ func (m *FunctionRequest_Stage) CloneVT() isFunctionRequest_Operation {
 	return r
 }
 
+func (m *FunctionRequest_ReserveSequence) CloneVT() isFunctionRequest_Operation {
+	if m == nil {
+		return (*FunctionRequest_ReserveSequence)(nil)
+	}
+	r := new(FunctionRequest_ReserveSequence)
+	r.ReserveSequence = m.ReserveSequence
+	return r
+}
+
 func (m *FunctionResponse) CloneVT() *FunctionResponse {
 	if m == nil {
 		return (*FunctionResponse)(nil)
@@ -113,6 +123,7 @@ func (m *FunctionResponse) CloneVT() *FunctionResponse {
 	r := new(FunctionResponse)
 	r.Catalog = m.Catalog.CloneVT()
 	r.Version = m.Version
+	r.Sequence = m.Sequence
 	if rhs := m.Module; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -218,6 +229,7 @@ func (m *FunctionEntry) CloneVT() *FunctionEntry {
 	r.ModuleDigest = m.ModuleDigest
 	r.ImportPath = m.ImportPath
 	r.DeployedAt = m.DeployedAt
+	r.Sequence = m.Sequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -248,6 +260,9 @@ func (this *FunctionRequest) EqualVT(that *FunctionRequest) bool {
 		}
 	}
 	if this.RestoreId != that.RestoreId {
+		return false
+	}
+	if this.Sequence != that.Sequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -403,6 +418,23 @@ func (this *FunctionRequest_FindModule) EqualVT(thatIface isFunctionRequest_Oper
 	return true
 }
 
+func (this *FunctionRequest_ReserveSequence) EqualVT(thatIface isFunctionRequest_Operation) bool {
+	that, ok := thatIface.(*FunctionRequest_ReserveSequence)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ReserveSequence != that.ReserveSequence {
+		return false
+	}
+	return true
+}
+
 func (this *FunctionResponse) EqualVT(that *FunctionResponse) bool {
 	if this == that {
 		return true
@@ -426,6 +458,9 @@ func (this *FunctionResponse) EqualVT(that *FunctionResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Sequence != that.Sequence {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -550,6 +585,9 @@ func (this *FunctionEntry) EqualVT(that *FunctionEntry) bool {
 	if this.DeployedAt != that.DeployedAt {
 		return false
 	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -598,6 +636,11 @@ func (m *FunctionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.RestoreId != 0 {
 		i -= 8
@@ -724,6 +767,23 @@ func (m *FunctionRequest_FindModule) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	dAtA[i] = 0x3a
 	return len(dAtA) - i, nil
 }
+func (m *FunctionRequest_ReserveSequence) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FunctionRequest_ReserveSequence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.ReserveSequence {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x48
+	return len(dAtA) - i, nil
+}
 func (m *FunctionResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -753,6 +813,11 @@ func (m *FunctionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.UnconfirmedServers) > 0 {
 		for iNdEx := len(m.UnconfirmedServers) - 1; iNdEx >= 0; iNdEx-- {
@@ -978,6 +1043,11 @@ func (m *FunctionEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.DeployedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeployedAt))
 		i--
@@ -1023,6 +1093,9 @@ func (m *FunctionRequest) SizeVT() (n int) {
 	}
 	if m.RestoreId != 0 {
 		n += 9
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1103,6 +1176,15 @@ func (m *FunctionRequest_FindModule) SizeVT() (n int) {
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *FunctionRequest_ReserveSequence) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2
+	return n
+}
 func (m *FunctionResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1125,6 +1207,9 @@ func (m *FunctionResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1218,6 +1303,9 @@ func (m *FunctionEntry) SizeVT() (n int) {
 	}
 	if m.DeployedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeployedAt))
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1502,6 +1590,46 @@ func (m *FunctionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReserveSequence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Operation = &FunctionRequest_ReserveSequence{ReserveSequence: b}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1674,6 +1802,25 @@ func (m *FunctionResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnconfirmedServers = append(m.UnconfirmedServers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2261,6 +2408,25 @@ func (m *FunctionEntry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2574,6 +2740,46 @@ func (m *FunctionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReserveSequence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Operation = &FunctionRequest_ReserveSequence{ReserveSequence: b}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2747,6 +2953,25 @@ func (m *FunctionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnconfirmedServers = append(m.UnconfirmedServers, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3352,6 +3577,25 @@ func (m *FunctionEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeployedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

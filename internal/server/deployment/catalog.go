@@ -13,21 +13,27 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-const catalogFileName = "catalog"
+const (
+	catalogFileName = "catalog"
+	// reservationName is that of the entry with the last reserved sequence. No function has it.
+	reservationName = ""
+)
 
 // catalog is one server's list of functions. Copies can be merged in any order. It is safe for concurrent use.
 type catalog struct {
 	files      Files
 	writeMutex sync.Mutex
 	state      atomic.Pointer[wire.FunctionCatalog] // immutable
-	// generation is the sum of the entries' versions. So a catalog with a higher one has an entry that this one lacks.
+	// generation is the sum of the functions' sequences. So a catalog with a higher one has an entry that this one lacks.
 	generation atomic.Uint64
 }
 
 func (c *catalog) setState(state *wire.FunctionCatalog) {
 	var generation uint64
 	for _, entry := range state.Entries {
-		generation += entry.Version
+		if entry.Name != reservationName {
+			generation += getSequence(entry)
+		}
 	}
 	c.state.Store(state)
 	c.generation.Store(generation)
@@ -56,15 +62,18 @@ func (c *catalog) load() error {
 }
 
 // findModuleDigest returns "" unless a function with name is deployed.
-func (c *catalog) findModuleDigest(name string) string {
+func (c *catalog) findModuleDigest(name string) string { return c.findEntry(name).GetModuleDigest() }
+
+// findEntry returns nil if the catalog has never had name.
+func (c *catalog) findEntry(name string) *wire.FunctionEntry {
 	entries := c.state.Load().Entries
 	index, found := slices.BinarySearchFunc(entries, name, func(entry *wire.FunctionEntry, name string) int {
 		return strings.Compare(entry.Name, name)
 	})
 	if !found {
-		return ""
+		return nil
 	}
-	return entries[index].ModuleDigest
+	return entries[index]
 }
 
 // collectModuleDigests returns the set of modules that deployed functions use, apart from excludedNames.
@@ -85,9 +94,20 @@ func (c *catalog) getHighestVersion() (version uint64) {
 	return version
 }
 
+func getSequence(entry *wire.FunctionEntry) uint64 {
+	return cmp.Or(entry.GetSequence(), entry.GetVersion())
+}
+
+func (c *catalog) getHighestSequence() (sequence uint64) {
+	for _, entry := range c.state.Load().Entries {
+		sequence = max(sequence, getSequence(entry))
+	}
+	return sequence
+}
+
 func compareEntries(a, b *wire.FunctionEntry) int {
 	return cmp.Or(
-		strings.Compare(a.GetName(), b.GetName()), cmp.Compare(a.GetVersion(), b.GetVersion()),
+		strings.Compare(a.GetName(), b.GetName()), cmp.Compare(getSequence(a), getSequence(b)), cmp.Compare(a.GetVersion(), b.GetVersion()),
 		strings.Compare(a.GetModuleDigest(), b.GetModuleDigest()), cmp.Compare(a.GetDeployedAt(), b.GetDeployedAt()),
 		strings.Compare(a.GetImportPath(), b.GetImportPath()))
 }

@@ -21,7 +21,7 @@ const (
 
 // deploy installs a module in two phases. All reachable servers first compile and store it, and only then does
 // the catalog name it. So a module that a server refuses changes nothing, and no call waits for a compilation.
-func (r *Registry) deploy(ctx context.Context, request *wire.FunctionDeployment) (*wire.FunctionResponse, error) {
+func (r *Registry) deploy(ctx context.Context, request *wire.FunctionDeployment, sequence uint64) (*wire.FunctionResponse, error) {
 	module := slices.Clone(request.GetModule()) // the load may outlast the request's frame
 	if len(module) > maxModuleBytes {
 		return nil, fmt.Errorf("the compressed module has %d bytes; the limit is %d", len(module), maxModuleBytes)
@@ -50,6 +50,33 @@ func (r *Registry) deploy(ctx context.Context, request *wire.FunctionDeployment)
 			Name: name, Version: version, ModuleDigest: digest, ImportPath: request.ImportPath, DeployedAt: time.Now().Unix(),
 		}
 	}
+	return r.publishChange(ctx, entries, sequence)
+}
+
+// reserveSequence returns a sequence once a majority has stored it, so that each later reservation exceeds it.
+func (r *Registry) reserveSequence(ctx context.Context) (*wire.FunctionResponse, error) {
+	if _, err := r.findReachablePeers(ctx); err != nil {
+		return nil, err
+	}
+	reservation := &wire.FunctionEntry{Name: reservationName, Sequence: r.catalog.getHighestSequence() + 1}
+	if err := r.mergeEntries([]*wire.FunctionEntry{reservation}); err != nil {
+		return nil, err
+	}
+	_, err := r.findReachablePeers(ctx)
+	return &wire.FunctionResponse{Sequence: reservation.Sequence}, err
+}
+
+// publishChange is publishEntries with the sequence of a wire.FunctionRequest. A later change that this server has missed
+// prevails when the catalogs are merged.
+func (r *Registry) publishChange(ctx context.Context, entries []*wire.FunctionEntry, sequence uint64) (*wire.FunctionResponse, error) {
+	sequence = cmp.Or(sequence, r.catalog.getHighestSequence()+1)
+	for _, entry := range entries {
+		entry.Sequence = sequence
+		current := r.catalog.findEntry(entry.Name)
+		if getSequence(current) > sequence || getSequence(current) == sequence && current.ModuleDigest != entry.ModuleDigest {
+			return nil, fmt.Errorf("another deployment or removal has changed the function %q since this one began", entry.Name)
+		}
+	}
 	return r.publishEntries(ctx, entries)
 }
 
@@ -73,16 +100,16 @@ func (r *Registry) selectNames(registered, requested []string, digest string) ([
 	return names, nil
 }
 
-func (r *Registry) remove(ctx context.Context, name string) (*wire.FunctionResponse, error) {
+func (r *Registry) remove(ctx context.Context, name string, sequence uint64) (*wire.FunctionResponse, error) {
 	if _, err := r.findReachablePeers(ctx); err != nil {
 		return nil, err
 	}
 	// A removed function is removed again, so that repeating an interrupted command completes it.
-	if !slices.ContainsFunc(r.catalog.state.Load().Entries, func(e *wire.FunctionEntry) bool { return e.Name == name }) {
+	if name == reservationName || r.catalog.findEntry(name) == nil {
 		return nil, newUnknownFunctionError(name)
 	}
 	entry := &wire.FunctionEntry{Name: name, Version: r.catalog.getHighestVersion() + 1, DeployedAt: time.Now().Unix()}
-	return r.publishEntries(ctx, []*wire.FunctionEntry{entry})
+	return r.publishChange(ctx, []*wire.FunctionEntry{entry}, sequence)
 }
 
 // findReachablePeers fails without a majority. Afterwards, the catalog has the version of every confirmed change.

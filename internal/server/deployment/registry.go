@@ -213,9 +213,11 @@ func (r *Registry) executeRequest(ctx context.Context, request *wire.FunctionReq
 	}
 	switch operation := request.Operation.(type) {
 	case *wire.FunctionRequest_Deploy:
-		return r.deploy(ctx, operation.Deploy)
+		return r.deploy(ctx, operation.Deploy, request.Sequence)
 	case *wire.FunctionRequest_Remove:
-		return r.remove(ctx, operation.Remove)
+		return r.remove(ctx, operation.Remove, request.Sequence)
+	case *wire.FunctionRequest_ReserveSequence:
+		return r.reserveSequence(ctx)
 	case *wire.FunctionRequest_List:
 		return r.listFunctions(ctx)
 	}

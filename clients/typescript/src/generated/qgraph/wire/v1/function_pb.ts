@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/function.proto.
  */
 export const file_qgraph_wire_v1_function: GenFile = /*@__PURE__*/
-  fileDesc("Ch1xZ3JhcGgvd2lyZS92MS9mdW5jdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEimwIKD0Z1bmN0aW9uUmVxdWVzdBI0CgZkZXBsb3kYASABKAsyIi5xZ3JhcGgud2lyZS52MS5GdW5jdGlvbkRlcGxveW1lbnRIABIQCgZyZW1vdmUYAiABKAlIABIOCgRsaXN0GAMgASgISAASFQoLZmluZF9tb2R1bGUYByABKAlIABIUCgpnZXRfbW9kdWxlGAQgASgJSAASMwoIZXhjaGFuZ2UYBSABKAsyHy5xZ3JhcGgud2lyZS52MS5GdW5jdGlvbkNhdGFsb2dIABItCgVzdGFnZRgGIAEoCzIcLnFncmFwaC53aXJlLnYxLk1vZHVsZVNvdXJjZUgAEhIKCnJlc3RvcmVfaWQYCCABKAZCCwoJb3BlcmF0aW9uIoIBChBGdW5jdGlvblJlc3BvbnNlEjAKB2NhdGFsb2cYASABKAsyHy5xZ3JhcGgud2lyZS52MS5GdW5jdGlvbkNhdGFsb2cSDgoGbW9kdWxlGAIgASgMEg8KB3ZlcnNpb24YAyABKAQSGwoTdW5jb25maXJtZWRfc2VydmVycxgEIAMoCSJdChJGdW5jdGlvbkRlcGxveW1lbnQSEwoLaW1wb3J0X3BhdGgYASABKAkSDgoGbW9kdWxlGAIgASgMEg0KBW5hbWVzGAMgAygJEhMKC21pbl92ZXJzaW9uGAQgASgEIjMKDE1vZHVsZVNvdXJjZRIOCgZkaWdlc3QYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkiUQoPRnVuY3Rpb25DYXRhbG9nEg4KBmRpZ2VzdBgBIAEoDBIuCgdlbnRyaWVzGAIgAygLMh0ucWdyYXBoLndpcmUudjEuRnVuY3Rpb25FbnRyeSJvCg1GdW5jdGlvbkVudHJ5EgwKBG5hbWUYASABKAkSDwoHdmVyc2lvbhgCIAEoBBIVCg1tb2R1bGVfZGlnZXN0GAMgASgJEhMKC2ltcG9ydF9wYXRoGAQgASgJEhMKC2RlcGxveWVkX2F0GAUgASgDQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw");
+  fileDesc("Ch1xZ3JhcGgvd2lyZS92MS9mdW5jdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEiyQIKD0Z1bmN0aW9uUmVxdWVzdBI0CgZkZXBsb3kYASABKAsyIi5xZ3JhcGgud2lyZS52MS5GdW5jdGlvbkRlcGxveW1lbnRIABIQCgZyZW1vdmUYAiABKAlIABIOCgRsaXN0GAMgASgISAASFQoLZmluZF9tb2R1bGUYByABKAlIABIUCgpnZXRfbW9kdWxlGAQgASgJSAASMwoIZXhjaGFuZ2UYBSABKAsyHy5xZ3JhcGgud2lyZS52MS5GdW5jdGlvbkNhdGFsb2dIABItCgVzdGFnZRgGIAEoCzIcLnFncmFwaC53aXJlLnYxLk1vZHVsZVNvdXJjZUgAEhoKEHJlc2VydmVfc2VxdWVuY2UYCSABKAhIABIQCghzZXF1ZW5jZRgKIAEoBBISCgpyZXN0b3JlX2lkGAggASgGQgsKCW9wZXJhdGlvbiKUAQoQRnVuY3Rpb25SZXNwb25zZRIwCgdjYXRhbG9nGAEgASgLMh8ucWdyYXBoLndpcmUudjEuRnVuY3Rpb25DYXRhbG9nEg4KBm1vZHVsZRgCIAEoDBIPCgd2ZXJzaW9uGAMgASgEEhsKE3VuY29uZmlybWVkX3NlcnZlcnMYBCADKAkSEAoIc2VxdWVuY2UYBSABKAQiXQoSRnVuY3Rpb25EZXBsb3ltZW50EhMKC2ltcG9ydF9wYXRoGAEgASgJEg4KBm1vZHVsZRgCIAEoDBINCgVuYW1lcxgDIAMoCRITCgttaW5fdmVyc2lvbhgEIAEoBCIzCgxNb2R1bGVTb3VyY2USDgoGZGlnZXN0GAEgASgJEhMKC3NlcnZlcl9uYW1lGAIgASgJIlEKD0Z1bmN0aW9uQ2F0YWxvZxIOCgZkaWdlc3QYASABKAwSLgoHZW50cmllcxgCIAMoCzIdLnFncmFwaC53aXJlLnYxLkZ1bmN0aW9uRW50cnkigQEKDUZ1bmN0aW9uRW50cnkSDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgEEhUKDW1vZHVsZV9kaWdlc3QYAyABKAkSEwoLaW1wb3J0X3BhdGgYBCABKAkSEwoLZGVwbG95ZWRfYXQYBSABKAMSEAoIc2VxdWVuY2UYCiABKARCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z");
 
 /**
  * FunctionRequest is AdminRequest.functions. A module is WebAssembly, compressed with Zstandard, and its digest
@@ -78,7 +78,23 @@ export type FunctionRequest = Message<"qgraph.wire.v1.FunctionRequest"> & {
      */
     value: ModuleSource;
     case: "stage";
+  } | {
+    /**
+     * the response has a sequence above those of all confirmed changes and reservations
+     *
+     * @generated from field: bool reserve_sequence = 9;
+     */
+    value: boolean;
+    case: "reserveSequence";
   } | { case: undefined; value?: undefined };
+
+  /**
+   * For deploy and remove: a reserved sequence, so that an abandoned request replaces no later change.
+   * 0: the change follows all that the server knows when it has compiled the module.
+   *
+   * @generated from field: uint64 sequence = 10;
+   */
+  sequence: bigint;
 
   /**
    * if set, the request is refused unless this Restore is unfinished
@@ -120,6 +136,13 @@ export type FunctionResponse = Message<"qgraph.wire.v1.FunctionResponse"> & {
    * @generated from field: repeated string unconfirmed_servers = 4;
    */
   unconfirmedServers: string[];
+
+  /**
+   * for reserve_sequence
+   *
+   * @generated from field: uint64 sequence = 5;
+   */
+  sequence: bigint;
 };
 
 /**
@@ -249,6 +272,13 @@ export type FunctionEntry = Message<"qgraph.wire.v1.FunctionEntry"> & {
    * @generated from field: int64 deployed_at = 5;
    */
   deployedAt: bigint;
+
+  /**
+   * Orders the entries of one name; 0: version. The entry with an empty name has the last reserved one.
+   *
+   * @generated from field: uint64 sequence = 10;
+   */
+  sequence: bigint;
 };
 
 /**
