@@ -35,13 +35,14 @@ type column struct {
 type tableReader struct {
 	*reader
 	dialect
-	columns         []column
-	templateIndexes []int // of the columns of the key template's fields
-	keyIndex        int   // of the column with keyName
-	groupIndex      int   // of the group's column, if there is one
-	nullTexts       []string
-	isHeaderQuoted  bool // at least one name is
-	hasEscapedCells bool // the last column is escapedCellsColumn
+	columns           []column
+	templateIndexes   []int // of the columns of the key template's fields
+	keyIndex          int   // of the column with keyName
+	groupIndex        int   // of the group's column, if there is one
+	nullTexts         []string
+	isHeaderQuoted    bool // at least one name is
+	hasEscapedCells   bool // a column is escapedCellsColumn
+	escapedCellsIndex int
 }
 
 // findHeader finds the first line with the key's column name, and the dialect that makes it so.
@@ -156,8 +157,8 @@ func (t *tableReader) parseHeader(header record) error {
 				next.field = named
 			}
 		}
-		if index == len(header.cells)-1 && name == escapedCellsColumn {
-			t.hasEscapedCells, next.kind = true, ignoredField
+		if normalizeName(name) == escapedCellsColumn {
+			t.hasEscapedCells, t.escapedCellsIndex, next.kind = true, index, ignoredField
 		}
 		if _, isRepeated := indexes[normalizeName(name)]; isRepeated && name != "" && next.kind != refField {
 			return fmt.Errorf("the header has the column %q twice", name)
@@ -196,7 +197,7 @@ func (t *tableReader) parseRecord(current record, parsed *row) error {
 		return fmt.Errorf("the row has %d cells, but the header has %d", len(cells), len(t.columns))
 	}
 	if t.hasEscapedCells {
-		t.unescapeCells(cells[:len(t.columns)])
+		t.unescapeCells(cells[:min(len(cells), len(t.columns))])
 	}
 	for index, c := range cells {
 		switch {
@@ -225,9 +226,9 @@ func (t *tableReader) parseRecord(current record, parsed *row) error {
 }
 
 func (t *tableReader) unescapeCells(cells []cell) {
-	names := strings.Fields(cells[len(cells)-1].text)
+	names := strings.Fields(cells[t.escapedCellsIndex].text)
 	for index, c := range cells {
-		if slices.Contains(names, t.columns[index].header) {
+		if slices.Contains(names, normalizeName(t.columns[index].header)) {
 			cells[index] = cell{text: strings.TrimPrefix(c.text, "'"), isQuoted: true}
 		}
 	}
