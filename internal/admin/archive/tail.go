@@ -30,6 +30,7 @@ type tail struct {
 	lastCutAt              time.Time // of the last file
 	gapEnd                 string    // the cursor to which the tail has last skipped
 	lastFullCursor         string    // when the Writer started
+	listedFullCursor       string    // the last one that canRestore has found
 }
 
 type queuedCut struct {
@@ -63,15 +64,22 @@ func (t *tail) takeCuts(ctx context.Context, stop <-chan struct{}) {
 // writeChanges returns after the last cut, or once ctx has ended.
 func (t *tail) writeChanges(ctx context.Context) {
 	positions := make(chan string, 1)
+	if t.canRestore(ctx) {
+		positions <- t.position
+	} else { // a consumer that exists keeps its lag
+		_, _ = t.feed.PutConsumer(ctx, &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: t.ConsumerName, Cursor: t.position}})
+	}
 	published := make(chan struct{})
 	go func() {
 		defer close(published)
 		t.publishPositions(ctx, positions)
 	}()
-	positions <- t.position
 	for next := range t.cuts {
 		if !t.repeatUntilSuccess(ctx, "archive changes", maxRetryDelay, func() error { return t.writeThrough(ctx, next) }) {
 			break
+		}
+		if !t.canRestore(ctx) {
+			continue
 		}
 		select {
 		case <-positions:
@@ -81,6 +89,21 @@ func (t *tail) writeChanges(ctx context.Context) {
 	}
 	close(positions)
 	<-published
+}
+
+// canRestore reports whether the archive has a full backup with no gap after it. Until then, its changes restore nothing.
+func (t *tail) canRestore(ctx context.Context) bool {
+	if cursor := max(t.lastFullCursor, t.listedFullCursor); cursor != "" && cursor >= t.gapEnd {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	fulls, err := t.Archive.listFiles(ctx, fullDirectory, t.gapEnd)
+	if err != nil || len(fulls) == 0 { // a failure only makes the lag look longer
+		return false
+	}
+	t.listedFullCursor = fulls[len(fulls)-1].cursor
+	return true
 }
 
 // publishPositions moves the consumer's cursor. A failure only makes the lag look longer, until the next position.
