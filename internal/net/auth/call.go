@@ -23,9 +23,13 @@ func (p *Principal) hasCallRight(name string) bool {
 	})
 }
 
-func (p *Principal) checkCall(name string) *wire.Failure {
-	if len(p.Read)+len(p.Write) == 0 && !p.hasCallRight(name) {
-		return p.deny("call function %q: that needs a call right for it, or rights to keys", name)
+func (p *Principal) checkCall(call *wire.CallRequest) *wire.Failure {
+	switch {
+	case len(p.Write) > 0 || p.hasCallRight(call.Name):
+	case len(p.Read) == 0:
+		return p.deny("call function %q: that needs a call right for it, or rights to keys", call.Name)
+	case call.IdempotencyKey != nil: // the key's record stores the result
+		return p.deny("call function %q with an idempotency key: that needs a call right for it, or a write right", call.Name)
 	}
 	return nil
 }

@@ -59,7 +59,7 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	case *wire.Request_Watch:
 		return p.checkWatch(operation.Watch)
 	case *wire.Request_Call:
-		return p.checkCall(operation.Call.Name)
+		return p.checkCall(operation.Call)
 	case *wire.Request_Resolve:
 		return p.checkResolve(operation.Resolve)
 	case *wire.Request_Indexes: // the list has only the indexes with readable prefixes
