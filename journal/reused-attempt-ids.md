@@ -34,3 +34,4 @@ what it would if the holder had drawn that ID itself. A released server does not
 
 `reused_attempt_id.txt` in `internal/protocol/coordinator/testdata`, `attempt_id_disclosure.txt` in `internal/protocol/participant/testdata`, and
 the simulator's `TestHolderOfAnAttemptCannotCommitInItsName` and `TestCommitNeedsTheSecretOfARecentID`.
+`TestHolderOfAReleasedClientsAttemptCannotCommitInItsName` shows the limit, and is expected to fail.
