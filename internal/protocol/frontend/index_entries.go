@@ -103,11 +103,19 @@ func (h *Frontend) refuseCommit(op operation, commit *wire.Commit, failure *wire
 func (h *Frontend) handleIndexRefusal(pending *pendingCommit, failure *wire.Failure) bool {
 	h.reconcileCatalogs(failure)
 	commit := pending.indexed.repeatable
-	switch {
+	switch entries := pending.indexed.entries; {
+	case entries.IsAddedShardUnavailable(failure) && h.routes.FindLeader(entries.GetRetainingShard()) != 0:
+		// No leader may have received a Prepare, and noticed that the index on that shard has been dropped (H9).
+		h.fetchCatalogFrom(pending.session, entries.GetRetainingShard(), func(*wire.Response) {
+			if entries.GetCatalogVersion() != h.catalog.GetVersion() {
+				failure = outdatedCatalog
+			}
+			h.finish(pending.operation, &wire.Response{Failure: failure})
+		})
 	case failure.UniqueViolation != nil:
-		h.reportViolation(pending.operation, pending.plan, pending.indexed.entries, failure)
+		h.reportViolation(pending.operation, pending.plan, entries, failure)
 	case failure.HasWrongEntries && commit != nil:
-		entries := h.planEntries(&pending.operation, commit)
+		entries = h.planEntries(&pending.operation, commit)
 		if entries != nil {
 			entries.StopGuessing()
 			entries.AddBodies(failure.Items)

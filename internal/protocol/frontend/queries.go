@@ -58,13 +58,29 @@ func (h *Frontend) runQuery(op operation, request *wire.QueryRequest) {
 			h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_TOO_LARGE, "%v", err)})
 			return
 		}
+		catalogVersion := h.catalog.GetVersion()
 		h.scanQueries(op.session, []*query.Evaluator{e}, func(failure *wire.Failure) {
-			if failure != nil {
-				h.finish(op, &wire.Response{Failure: failure})
-			} else {
+			switch {
+			case failure == nil:
 				h.readQueryObjects(op, e, request.PrefersAtomic)
+			case failure.Code == wire.Code_CODE_UNAVAILABLE && !failure.IsTotalOutage && request.Query.NeedsIndex():
+				h.refuseUnavailableQuery(op, request, catalogVersion, failure)
+			default:
+				h.finish(op, &wire.Response{Failure: failure})
 			}
 		})
+	})
+}
+
+// refuseUnavailableQuery reports failure, unless the query's partitions came from an outdated catalog. If one of them is
+// unavailable, no leader receives a scan, so none would notice that.
+func (h *Frontend) refuseUnavailableQuery(op operation, request *wire.QueryRequest, catalogVersion uint64, failure *wire.Failure) {
+	h.fetchCatalog(op.session, func(*wire.Response) {
+		if catalogVersion != h.catalog.GetVersion() {
+			h.runQuery(op, request)
+		} else {
+			h.finish(op, &wire.Response{Failure: failure})
+		}
 	})
 }
 

@@ -37,6 +37,8 @@ type Plan struct {
 	uniqueWrites map[string]*wire.Write // the same messages, by key
 	// addedPartIndexes has the ascending positions of the commit's parts that only entries need.
 	addedPartIndexes []int
+	addedShards      []uint32 // of those parts
+	retainingShard   uint32
 }
 
 type unknownWrite struct {
@@ -210,6 +212,7 @@ func (p *Plan) AddWrites(commit *wire.Commit) int {
 	}
 	named := commit.Parts
 	commit.RetainingShard = cmp.Or(commit.RetainingShard, new(named[0].Shard))
+	p.retainingShard = *commit.RetainingShard
 	commit.Parts = append(make([]*wire.Part, 0, len(named)+2), named...)
 	for _, write := range p.entryWrites {
 		part := wire.OpenPart(&commit.Parts, keyspace.FindShard(write.Key, p.shardCount))
@@ -217,11 +220,23 @@ func (p *Plan) AddWrites(commit *wire.Commit) int {
 	}
 	for i, part := range commit.Parts {
 		if _, isNamed := wire.FindPart(named, part.Shard); !isNamed {
-			p.addedPartIndexes = append(p.addedPartIndexes, i)
+			p.addedPartIndexes, p.addedShards = append(p.addedPartIndexes, i), append(p.addedShards, part.Shard)
 		}
 	}
 	return len(p.entryWrites)
 }
+
+// IsAddedShardUnavailable reports whether failure names an unavailable shard that only entries need.
+func (p *Plan) IsAddedShardUnavailable(failure *wire.Failure) bool {
+	return p != nil && failure.Code == wire.Code_CODE_UNAVAILABLE && failure.UnavailableShard != nil &&
+		slices.Contains(p.addedShards, *failure.UnavailableShard)
+}
+
+// GetRetainingShard returns a shard that the commit had before AddWrites added to it.
+func (p *Plan) GetRetainingShard() uint32 { return p.retainingShard }
+
+// GetCatalogVersion returns the version from which the entries were derived.
+func (p *Plan) GetCatalogVersion() uint64 { return p.catalog.GetVersion() }
 
 // RemoveAddedVersions makes versions, which has one element per part, parallel to the parts before AddWrites.
 func (p *Plan) RemoveAddedVersions(versions []uint64) []uint64 {
