@@ -26,7 +26,7 @@ func (s *session) watchCredential(credential *auth.Principal) {
 	if s.stopWatchingCredential != nil {
 		s.stopWatchingCredential()
 	}
-	s.credential = credential
+	s.credential.Store(credential)
 	s.stopWatchingCredential = s.server.config.Authenticator.WatchValidity(credential, func(error) { s.conn.Close() })
 }
 

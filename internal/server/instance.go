@@ -244,6 +244,11 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 	if client == i.calls.session.id {
 		i.calls.session.handleResponses(batch)
 	} else if session := i.sessions[client]; session != nil && !session.isEvicted && i.ctx.Err() == nil {
+		if !session.maySendBatch(batch) {
+			session.isEvicted = true
+			session.conn.Close()
+			return
+		}
 		session.requestCount -= len(batch.Responses)
 		batch.IsUnhealthySessionServer = i.isUnhealthySessionServer.Load()
 		session.acknowledgements.ObserveResponses(batch)

@@ -37,7 +37,7 @@ func (s *Server) openRevocations() error {
 	authenticator.SetRevocationList(list.IsRevoked)
 	s.revocations = &revocation.Replicator{
 		List: list, ServerName: s.config.Name, GetLayout: s.GetLayout, Logger: s.logger,
-		ListFileNames: authenticator.ListFileRevocations,
+		ListFileNames: authenticator.ListFileRevocations, GetDeclaredAddress: s.getDeclaredAddress,
 		CallAdmin: func(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminResponse, error) {
 			if err := s.fetchRoles(ctx, address); err != nil {
 				return nil, err

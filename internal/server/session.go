@@ -31,10 +31,10 @@ type session struct {
 	actor            audit.Actor
 	auditedSnapshot  uint64        // one more than the ID of the last snapshot that was logged
 	rightsEpoch      atomic.Uint64 // the last of Server.rightsFreshness in which principal was valid
+	// credential is principal, with the expiry and the groups of its latest token.
+	credential atomic.Pointer[auth.Principal]
 
-	// Only the session's goroutine uses these.
-	credential             *auth.Principal // principal, with the expiry of its latest token
-	stopWatchingCredential func()
+	stopWatchingCredential func() // only the session's goroutine uses it
 
 	confirmedAt time.Time // see confirmProgress
 
@@ -55,7 +55,7 @@ func (s *session) run(ctx context.Context) error {
 	}
 	welcome.IsRestoring = s.isBlockedByRestore()
 	welcome.IdempotencyPrefix = s.principal.GetIdempotencyPrefix()
-	welcome.CredentialLifetimeMs = s.credential.GetLifetimeMs()
+	welcome.CredentialLifetimeMs = s.credential.Load().GetLifetimeMs()
 	if !s.principal.Admin {
 		s.acknowledgements = new(auth.AcknowledgementFilter)
 	}
@@ -183,7 +183,7 @@ func (s *session) checkRequest(request *wire.Request, shardCount uint32) *wire.F
 	switch {
 	case request.GetAdmin() != nil:
 		// A revoked administrator must not undo the revocation before its connection is closed.
-		if err := s.server.config.Authenticator.CheckValidity(s.credential); err != nil {
+		if err := s.server.config.Authenticator.CheckValidity(s.credential.Load()); err != nil {
 			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%v", err)
 		}
 	case s.instance == nil:

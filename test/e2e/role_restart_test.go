@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -53,32 +54,75 @@ func buildStatusRequest() *wire.Request {
 	return &wire.Request{Id: 1, Operation: &wire.Request_Admin{Admin: &wire.AdminRequest{GetStatus: true}}}
 }
 
-// dialThirdServer returns a connection on which the third server has answered a status request.
-func dialThirdServer(t *testing.T, c tlsCluster, token string) (conn *transport.Conn) {
-	address := c.GetAddresses()[2]
+func connectToThirdServer(t *testing.T, c tlsCluster, token string) (conn *transport.Conn) {
 	waitUntil(t, func() (err error) {
-		conn, _, err = transport.Dial(t.Context(), address, token, transport.Options{TLS: c.trustOnly})
+		conn, _, err = transport.Dial(t.Context(), c.GetAddresses()[2], token, transport.Options{TLS: c.trustOnly})
 		return err
 	})
 	t.Cleanup(conn.Close)
-	_, err := conn.Call(newStepContext(t), address, buildStatusRequest())
+	return conn
+}
+
+// dialThirdServer returns a connection on which the third server has answered a status request.
+func dialThirdServer(t *testing.T, c tlsCluster, token string) *transport.Conn {
+	conn := connectToThirdServer(t, c, token)
+	_, err := conn.Call(newStepContext(t), "", buildStatusRequest())
 	requireNoError(t, err)
 	return conn
 }
 
-// expectRefusalsUntilClose reads on conn until the server closes it, and fails if a read succeeds.
-func expectRefusalsUntilClose(t *testing.T, conn *transport.Conn) {
-	ctx := newStepContext(t)
-	for id := uint64(2); ; id++ {
-		_, err := conn.Call(ctx, "", &wire.Request{Id: id, Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{"truck/1"}}}})
-		if _, isRefused := errors.AsType[*transport.RefusedError](err); !isRefused {
-			if err == nil || ctx.Err() != nil {
-				t.Errorf("a read with withdrawn rights ended with the error %v, expected a refusal or a closed connection", err)
-			}
+func buildReadRequest() *wire.Request {
+	return &wire.Request{Id: 1, Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{"truck/1"}}}}
+}
+
+// withdrawnCredential is a token that has lost its right to read "truck/1", with a connection to the third server.
+type withdrawnCredential struct {
+	token           string
+	expectedRefusal string
+	conn            *transport.Conn
+}
+
+// expectRefusals reads on the connection until the server closes it, and then on new ones until it gets the
+// expected refusal. It fails if a read succeeds.
+func (w withdrawnCredential) expectRefusals(t *testing.T, c tlsCluster) {
+	ctx, conn := newStepContext(t), w.conn
+	var err error
+	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		if conn == nil {
+			conn, _, err = transport.Dial(ctx, c.GetAddresses()[2], w.token, transport.Options{TLS: c.trustOnly})
+		}
+		if conn != nil {
+			t.Cleanup(conn.Close)
+			_, err = conn.Call(ctx, "", buildReadRequest())
+		}
+		switch refusal, isRefused := errors.AsType[*transport.RefusedError](err); {
+		case err == nil:
+			t.Errorf("a read with withdrawn rights succeeded, expected the refusal %q", w.expectedRefusal)
+			return
+		case !isRefused:
+			conn = nil
+		case conn != w.conn && refusal.Failure.Code == wire.Code_CODE_PERMISSION_DENIED && strings.Contains(err.Error(), w.expectedRefusal):
 			return
 		}
-		time.Sleep(5 * time.Millisecond)
 	}
+	t.Errorf("the last error is %v, expected the refusal %q on a new connection", err, w.expectedRefusal)
+}
+
+// expectRead repeats a read on conn until it succeeds, and fails if the server closes conn or denies the read.
+func expectRead(t *testing.T, conn *transport.Conn) {
+	waitUntil(t, func() error {
+		_, err := conn.Call(newStepContext(t), "", buildReadRequest())
+		if refusal, isRefused := errors.AsType[*transport.RefusedError](err); err != nil && (!isRefused || refusal.Failure.Code == wire.Code_CODE_PERMISSION_DENIED) {
+			t.Fatalf("a read with a valid credential gave %v", err)
+		}
+		return err
+	})
+}
+
+func issueOperatorToken(t *testing.T, c tlsCluster) string {
+	token, err := c.GetIssuer().IssueToken("operator", auth.Rights{Admin: true}, time.Hour)
+	requireNoError(t, err)
+	return token
 }
 
 // issueRevocableToken returns an administrator's token, and a function that revokes it through the first server.
@@ -98,9 +142,9 @@ func TestServerThatStartsFirstAppliesNoOutdatedRoles(t *testing.T) {
 	requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	for _, token := range []string{former, revoked} {
-		conn := dialThirdServer(t, c, token)
-		readers.Go(func() { expectRefusalsUntilClose(t, conn) })
+	for token, expectedRefusal := range map[string]string{former: "no role has a group", revoked: "is revoked"} {
+		withdrawn := withdrawnCredential{token, expectedRefusal, dialThirdServer(t, c, token)}
+		readers.Go(func() { withdrawn.expectRefusals(t, c) })
 	}
 	requireNoError(t, c.checkHTTPRead(t, 2, current, "503 Service Unavailable"))
 	requireNoError(t, errors.Join(c.Restart(0), c.Restart(1)))
@@ -112,16 +156,50 @@ func TestResumedServerAppliesNoOutdatedRights(t *testing.T) {
 	requireNoError(t, c.Restart(2))
 	waitUntil(t, func() error { return c.checkHTTPRead(t, 2, current, "200 OK") })
 	revoked, revokeToken := issueRevocableToken(t, c)
-	conns := []*transport.Conn{dialThirdServer(t, c, current), dialThirdServer(t, c, revoked)}
+	credentials := []withdrawnCredential{
+		{current, "no role has a group", dialThirdServer(t, c, current)}, {revoked, "is revoked", dialThirdServer(t, c, revoked)},
+	}
+	validConn := dialThirdServer(t, c, issueOperatorToken(t, c))
 	requireNoError(t, c.Pause(2))
 	revokeToken()
 	expectSuccess(t, c.addAdminFlags("role", "set", "operator", "--group", "other", "--admin")...)
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	for _, conn := range conns {
-		readers.Go(func() { expectRefusalsUntilClose(t, conn) })
+	for _, withdrawn := range credentials {
+		readers.Go(func() { withdrawn.expectRefusals(t, c) })
 	}
 	requireNoError(t, c.Resume(2))
+	expectRead(t, validConn)
+}
+
+// The user keeps a role, so only the check of each request can refuse it.
+func TestReturningServerAppliesAWithdrawnReadRight(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		provider := startMockProvider(t)
+		c := startTLSCluster(t, "--oidc-issuer", provider.URL, "--oidc-audience", providerAudience, "--oidc-groups-claim", "realm.groups")
+		token := provider.issueToken(t, jwt.MapClaims{"realm": map[string]any{"groups": "staff"}})
+		setReadPrefix := func(prefix string) {
+			expectSuccess(t, c.addAdminFlags("role", "set", "reader", "--group", "staff", "--read", prefix)...)
+		}
+		setReadPrefix("truck/")
+		waitUntil(t, func() error { return c.checkHTTPRead(t, 2, token, "200 OK") })
+		withdrawn, startOthers := withdrawnCredential{token: token, expectedRefusal: "may not read key"}, func() error { return c.Resume(2) }
+		if isPaused {
+			withdrawn.conn = connectToThirdServer(t, c, token)
+			requireNoError(t, c.Pause(2))
+			setReadPrefix("depot/")
+		} else {
+			requireNoError(t, c.Kill(2))
+			setReadPrefix("depot/")
+			requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
+			withdrawn.conn, startOthers = connectToThirdServer(t, c, token), func() error { return errors.Join(c.Restart(0), c.Restart(1)) }
+		}
+		var reader sync.WaitGroup
+		reader.Go(func() { withdrawn.expectRefusals(t, c) })
+		err := startOthers()
+		reader.Wait()
+		requireNoError(t, errors.Join(err, c.Stop()))
+	}
 }
 
 func TestLoneServerRefusesTheStatusRequestOfARevokedToken(t *testing.T) {
@@ -130,9 +208,7 @@ func TestLoneServerRefusesTheStatusRequestOfARevokedToken(t *testing.T) {
 	requireNoError(t, c.Kill(2))
 	revokeToken()
 	requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
-	valid, err := c.GetIssuer().IssueToken("operator", auth.Rights{Admin: true}, time.Hour)
-	requireNoError(t, err)
-	dialThirdServer(t, c, valid)
+	dialThirdServer(t, c, issueOperatorToken(t, c))
 
 	var bug error
 	address := c.GetAddresses()[2]

@@ -71,13 +71,14 @@ func openSession(ctx context.Context, backend Backend, principal *auth.Principal
 
 // acquire returns the session for principal. The caller passes it to release.
 func (p *sessionPool) acquire(ctx context.Context, principal *auth.Principal) (*pooledSession, error) {
-	key := fmt.Sprintf("%s %#v", principal.Name, principal.Rights)
+	key := fmt.Sprintf("%s %q %#v", principal.Name, principal.Groups, principal.Rights)
 	if pooled, err := p.findOrAdd(key, nil); pooled != nil || err != nil {
 		return pooled, err
 	}
-	// Each call has been authenticated, so the session may outlive the credential of the first.
+	// Each call has been authenticated, so the session may outlive the credential of the first. It keeps the groups,
+	// because a call that arrives after a pause is authenticated with roles that may be outdated.
 	if principal != auth.Anonymous { // which is compared by address
-		principal = &auth.Principal{Name: principal.Name, Rights: principal.Rights}
+		principal = &auth.Principal{Name: principal.Name, Rights: principal.Rights, Groups: principal.Groups}
 	}
 	opened, err := openSession(ctx, p.backend, principal, sessionCacheBytes)
 	if err != nil {

@@ -17,6 +17,7 @@ const (
 // paused. The zero value has not. It is safe for concurrent use.
 type Freshness struct {
 	lastTickTime   atomic.Pointer[time.Time]
+	lastTickWallNs atomic.Int64  // the monotonic clock stops while the host is suspended
 	epoch          atomic.Uint64 // one more than the number of pauses
 	confirmedEpoch atomic.Uint64
 	isFailing      atomic.Bool
@@ -52,12 +53,13 @@ func (f *Freshness) recordTick(now time.Time) {
 	if f.isTickOverdue(now) {
 		f.epoch.Add(1)
 	}
+	f.lastTickWallNs.Store(now.UnixNano())
 	f.lastTickTime.Store(&now)
 }
 
 func (f *Freshness) isTickOverdue(now time.Time) bool {
 	last := f.lastTickTime.Load()
-	return last == nil || now.Sub(*last) >= maxPause
+	return last == nil || now.Sub(*last) >= maxPause || time.Duration(now.UnixNano()-f.lastTickWallNs.Load()) >= maxPause
 }
 
 // GetEpoch returns 0 while the server may lack a change, and otherwise a number that grows with each pause.

@@ -35,8 +35,12 @@ type Replicator struct {
 	ListFileNames func() []string
 	CallAdmin     func(ctx context.Context, address string, request *wire.AdminRequest) (*wire.AdminResponse, error)
 	Logger        *slog.Logger
+	// GetDeclaredAddress, if set, returns "" or the address that a server has announced. The layout cannot record it while shard 0 is down.
+	GetDeclaredAddress func(server uint32) string
 
 	hasReachedMajority atomic.Bool
+	// receivedListCount counts the exchanges that a peer has started, and that have left this server with all of its list.
+	receivedListCount atomic.Uint64
 }
 
 // CatchUp fetches the changes that the server missed while it was down. It returns once it has the
@@ -51,9 +55,38 @@ func (r *Replicator) CatchUp(ctx context.Context) {
 // FetchChanges reports whether it has merged the lists of F peers, where F is the cluster's fault tolerance. At most F
 // servers miss a change, so this server or one of those has each. A healthy shard has enough servers for that.
 func (r *Replicator) FetchChanges(ctx context.Context) bool {
+	_, isComplete := r.fetchLists(ctx)
+	return isComplete
+}
+
+// ExchangeWithAnyPeer is FetchChanges, but one peer's list suffices. If none answers, it waits up to gossipInterval
+// for an exchange that a peer starts.
+func (r *Replicator) ExchangeWithAnyPeer(ctx context.Context) bool {
+	previousCount := r.receivedListCount.Load()
+	if listCount, isComplete := r.fetchLists(ctx); isComplete || listCount > 0 {
+		return true
+	}
+	for deadline := time.Now().Add(gossipInterval); r.receivedListCount.Load() == previousCount; time.Sleep(freshnessInterval) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// fetchLists counts the peers that have given their lists, or run an older release that has none. isComplete is the result of FetchChanges.
+func (r *Replicator) fetchLists(ctx context.Context) (listCount int, isComplete bool) {
 	peers := r.listPeers()
 	requiredCount := min(int(r.GetLayout().GetFaultTolerance()), len(peers))
-	return len(peers)-len(r.exchangeWithPeers(ctx, peers, max(requiredCount, 1))) >= requiredCount
+	failures := slices.DeleteFunc(r.exchangeWithPeers(ctx, peers, max(requiredCount, 1)), isRefusedAsInvalid)
+	listCount = len(peers) - len(failures)
+	return listCount, listCount >= requiredCount
+}
+
+// isRefusedAsInvalid reports whether a peer knows no exchange, or has given its list and cannot store this server's.
+func isRefusedAsInvalid(err error) bool {
+	refusal, found := errors.AsType[*transport.RefusedError](err)
+	return found && refusal.Failure.Code == wire.Code_CODE_INVALID
 }
 
 // Run adds the names of the CA file to the list, and exchanges it with random servers, until ctx ends.
@@ -95,6 +128,7 @@ func (r *Replicator) HandleExchange(request *wire.Revocations) (*wire.Revocation
 	}
 	state := r.List.state.Load()
 	if slices.Equal(state.Digest, request.Digest) {
+		r.receivedListCount.Add(1)
 		return &wire.Revocations{Digest: state.Digest}, nil
 	}
 	return state, nil
@@ -116,9 +150,7 @@ func (r *Replicator) HandleChange(ctx context.Context, change *wire.RevocationCh
 	isRefused := false
 	for _, err := range r.exchangeWithPeers(ctx, peers, len(peers)) {
 		unconfirmed = append(unconfirmed, err.Error())
-		if refusal, found := errors.AsType[*transport.RefusedError](err); found {
-			isRefused = isRefused || refusal.Failure.Code == wire.Code_CODE_INVALID
-		}
+		isRefused = isRefused || isRefusedAsInvalid(err)
 	}
 	slices.Sort(unconfirmed)
 	serverCount, causes := len(peers)+1, strings.Join(unconfirmed, "; ")
@@ -170,7 +202,7 @@ func (r *Replicator) exchangeWithPeers(ctx context.Context, peers []*wire.Server
 	results := make(chan error)
 	for _, peer := range peers {
 		go func() {
-			err := r.exchangeWithPeer(ctx, peer)
+			err := r.exchangeAtEitherAddress(ctx, peer)
 			if err != nil {
 				err = fmt.Errorf("%s: %w", peer.Name, err)
 			}
@@ -186,6 +218,31 @@ func (r *Replicator) exchangeWithPeers(ctx context.Context, peers []*wire.Server
 		}
 	}
 	return failures
+}
+
+// exchangeAtEitherAddress tries the layout's address of peer and its declared one at once, because either may be obsolete.
+func (r *Replicator) exchangeAtEitherAddress(ctx context.Context, peer *wire.ServerInfo) error {
+	declared := &wire.ServerInfo{Name: peer.Name}
+	if r.GetDeclaredAddress != nil {
+		declared.Address = r.GetDeclaredAddress(peer.Id)
+	}
+	if declared.Address == "" || declared.Address == peer.Address {
+		return r.exchangeWithPeer(ctx, peer)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error)
+	for _, target := range []*wire.ServerInfo{peer, declared} {
+		go func() { results <- r.exchangeWithPeer(ctx, target) }()
+	}
+	first := <-results
+	if first == nil {
+		cancel()
+	}
+	if second := <-results; first != nil && (second == nil || !isRefusedAsInvalid(first)) {
+		return second
+	}
+	return first
 }
 
 // exchangeWithPeer first sends only the list's digest, and then the entries if peer lacks some.
