@@ -20,6 +20,9 @@ func (t *Tx) Wait() error {
 	return t.endRunOnError(errWait)
 }
 
+// HasCalledWait reports whether Wait has ended the current run of t.
+func HasCalledWait(t *Tx) bool { return errors.Is(t.runError, errWait) }
+
 // waitForChange returns nil once the read set is stale.
 func (t *Tx) waitForChange() error {
 	defer t.trace.setPhase(t.trace.enterPhase(phaseWait))

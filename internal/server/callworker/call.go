@@ -30,6 +30,7 @@ type call struct {
 
 	wasLeader      bool // of request.Shard, at the last run
 	isLocated      bool
+	hasWaited      bool   // a run has called Wait
 	keyShard       uint32 // valid once isLocated
 	longestRunTime time.Duration
 	runCount       int

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
 // Function is one version of a function. A call uses the same for all its runs.
@@ -73,6 +74,8 @@ var (
 	errRefused  = errors.New("the retaining shard has refused the call")
 	errDeposed  = errors.New("the server no longer leads the shard")
 	errKeyMoved = errors.New("the key of the call has moved")
+
+	errRightsOutdated = errors.New("its caller's rights must be checked again after Wait")
 )
 
 // StartCall runs request, which has passed wire.CheckCall, and does not block. Any goroutine may then call reply,
@@ -119,6 +122,10 @@ func (w *Worker) runOnce(ctx context.Context, tx *txn.Tx, c *call) (err error) {
 		return errDeposed
 	}
 	c.wasLeader = isLeader
+	// Only the session server knows whether the caller still has its rights, and it checks the client's repetition.
+	if age := w.runtime.GetMonotonicTime() - c.deadline + request.GetTimeout(); c.hasWaited && age > auth.RecheckInterval {
+		return errRightsOutdated
+	}
 	if !c.isLocated {
 		if c.keyShard, err = txn.LocateKey(tx, request.Key, request.Shard); err != nil {
 			return err
@@ -131,6 +138,7 @@ func (w *Worker) runOnce(ctx context.Context, tx *txn.Tx, c *call) (err error) {
 	c.isInAttempt.Store(false)
 	startedAt := w.runtime.GetMonotonicTime()
 	c.result, err = c.function.Run(ctx, tx, request.Caller.GetName(), request.Argument)
+	c.hasWaited = c.hasWaited || txn.HasCalledWait(tx)
 	c.longestRunTime = max(c.longestRunTime, w.runtime.GetMonotonicTime()-startedAt)
 	return err
 }
