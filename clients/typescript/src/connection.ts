@@ -78,7 +78,10 @@ export class Connection {
         destroySocket(socket);
       };
       const timer = setTimeout(() => fail(new Error("handshake timed out")), options.pingTimeoutMs ?? 2000);
-      socket.onerror = (event) => fail(new Error((event as ErrorEvent).message || "connection failed"));
+      socket.onerror = (event) => {
+        const message = (event as ErrorEvent).message || "connection failed";
+        fail(message.includes("alert certificate expired") ? new QGraphError("permission_denied", "the client certificate has expired") : new Error(message));
+      };
       socket.onclose = () => fail(new Error("connection closed"));
       socket.onopen = () => socket.send(toBinary(wire.HelloSchema, create(wire.HelloSchema, { protocolVersion, token })));
       socket.onmessage = (event) => {

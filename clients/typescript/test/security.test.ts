@@ -16,6 +16,8 @@ test("credentials and rights are enforced", async (context) => {
   await assert.rejects(connect({}), denied);
   await assert.rejects(connect({ token: "text" }), denied);
   await assert.rejects(connect({ tls: {} }), /certificate/);
+  cluster.runCerts("client", "expired", "--admin", "--lifetime", "1ns");
+  await assert.rejects(connect({ tls: { ca, certificate: cluster.readCertificateFile("client-expired.pem") } }), denied);
 
   const admin = await connect({ tls: { ca, certificate: cluster.readCertificateFile("client-admin.pem") } });
   await admin.update((tx) => (tx.put("{secret}/1", "x"), tx.put("depot/1", "", [{ label: "plan", key: "{secret}/1" }])));

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/accrual"
@@ -71,7 +72,15 @@ func (t dialTarget) checkWelcome(address string, welcome *wire.Welcome) error {
 func isDenied(err error) bool {
 	refused, isRefused := errors.AsType[*transport.RefusedError](err)
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return isUntrusted || isRefused && refused.Failure.Code == wire.Code_CODE_PERMISSION_DENIED
+	return isUntrusted || isCertificateExpired(err) || isRefused && refused.Failure.Code == wire.Code_CODE_PERMISSION_DENIED
+}
+
+// isCertificateExpired reports whether err is a server's TLS alert certificate_expired. crypto/tls exports no type for
+// a received alert, so only its text identifies it.
+func isCertificateExpired(err error) bool {
+	const certificateExpired tls.AlertError = 45
+	operation, found := errors.AsType[*net.OpError](err)
+	return found && operation.Err.Error() == certificateExpired.Error()
 }
 
 // convertDialError returns the error that callers get for a failed search.
