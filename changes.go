@@ -24,17 +24,15 @@ func (c *Client) EnableChanges(ctx context.Context, retention ChangeRetention) e
 	if retention.MaxAge < 0 || retention.MaxBytes < 0 {
 		return fmt.Errorf("%w: MaxAge is %v and MaxBytes is %d, but neither may be negative", ErrInvalid, retention.MaxAge, retention.MaxBytes)
 	}
-	_, err := c.session.CallAdmin(ctx, &wire.AdminRequest{SetChangeRetention: &wire.ChangeRetention{
+	return c.session.SetChangeRetention(ctx, &wire.ChangeRetention{
 		MaxAgeMs: uint64(cmp.Or(retention.MaxAge, wire.DefaultRetentionAge).Milliseconds()),
 		MaxBytes: uint64(cmp.Or(retention.MaxBytes, wire.DefaultRetentionBytes)),
-	}})
-	return err
+	})
 }
 
 // DisableChanges ends the change feed and drops the retained changes, so every cursor expires. It needs the admin right.
 func (c *Client) DisableChanges(ctx context.Context) error {
-	_, err := c.session.CallAdmin(ctx, &wire.AdminRequest{SetChangeRetention: &wire.ChangeRetention{}})
-	return err
+	return c.session.SetChangeRetention(ctx, new(wire.ChangeRetention))
 }
 
 func (c *Client) getFeed() changefeed.Client { return changefeed.Client{Runtime: c.session} }

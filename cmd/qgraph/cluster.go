@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
@@ -81,6 +82,7 @@ func newClusterCommand() *cobra.Command {
 type clusterOperation struct {
 	caller           status.Caller
 	addresses        []string
+	layout           *wire.Layout // at the start
 	output, progress io.Writer
 }
 
@@ -94,24 +96,36 @@ func newClusterOperation(command *cobra.Command, connection *connectionFlags) (*
 		return nil, err
 	}
 	caller.Options.ClusterID = layout.ClusterId
-	return &clusterOperation{caller: caller, addresses: connection.addresses, output: command.OutOrStdout(), progress: command.ErrOrStderr()}, nil
+	return &clusterOperation{caller: caller, addresses: connection.addresses, layout: layout, output: command.OutOrStdout(), progress: command.ErrOrStderr()}, nil
 }
 
-// sendRequest sends request, which may be repeated, to the first server that answers.
-func (o *clusterOperation) sendRequest(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, error) {
+// sendRequest sends request, which may be repeated, to the first server that answers. isRepeated is set if an unanswered
+// copy may have been applied. A refusal as invalid fences those copies.
+func (o *clusterOperation) sendRequest(ctx context.Context, request *wire.AdminRequest) (_ *wire.AdminResponse, isRepeated bool, _ error) {
 	var failures []error
 	for _, address := range o.addresses {
 		requestCtx, cancel := context.WithTimeout(ctx, membershipRequestTimeout)
 		response, err := o.caller.Call(requestCtx, address, request)
 		cancel()
 		if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused && refused.Failure.Code != wire.Code_CODE_UNAVAILABLE {
-			return nil, errors.New(refused.Failure.Message)
+			return nil, len(failures) > 0 && refused.Failure.Code != wire.Code_CODE_INVALID, errors.New(refused.Failure.Message)
 		} else if err == nil {
-			return response.Layout, nil
+			return response, len(failures) > 0, nil
 		}
 		failures = append(failures, err)
 	}
-	return nil, errors.Join(failures...)
+	return nil, true, errors.Join(failures...)
+}
+
+// sendChange is sendRequest for a request that a later one can undo.
+func (o *clusterOperation) sendChange(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, error) {
+	return session.SendLayoutChange(o.layout, request, func(request *wire.AdminRequest) (*wire.AdminResponse, bool, error) {
+		response, isRepeated, err := o.sendRequest(ctx, request)
+		if err != nil && isRepeated {
+			err = errors.Join(err, session.ErrChangeOutcomeUnknown)
+		}
+		return response, isRepeated, err
+	})
 }
 
 // followProgress prints the progress of rebalancing until isDone accepts a report. It asks the
@@ -138,7 +152,7 @@ func (o *clusterOperation) followProgress(ctx context.Context, layout *wire.Layo
 }
 
 func (o *clusterOperation) drainServers(ctx context.Context, names []string) error {
-	layout, err := o.sendRequest(ctx, &wire.AdminRequest{Drain: names})
+	layout, err := o.sendChange(ctx, &wire.AdminRequest{Drain: names})
 	if err != nil {
 		return err
 	}
@@ -160,7 +174,7 @@ func (o *clusterOperation) drainServers(ctx context.Context, names []string) err
 }
 
 func (o *clusterOperation) undrainServers(ctx context.Context, names []string) error {
-	if _, err := o.sendRequest(ctx, &wire.AdminRequest{Undrain: names}); err != nil {
+	if _, err := o.sendChange(ctx, &wire.AdminRequest{Undrain: names}); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintf(o.output, "cancelled the drain of %s\n", strings.Join(names, ", "))
@@ -169,10 +183,11 @@ func (o *clusterOperation) undrainServers(ctx context.Context, names []string) e
 
 func (o *clusterOperation) forgetServers(ctx context.Context, names []string) error {
 	for _, name := range names {
-		layout, err := o.sendRequest(ctx, &wire.AdminRequest{Forget: name})
+		response, _, err := o.sendRequest(ctx, &wire.AdminRequest{Forget: name})
 		if err != nil {
 			return err
 		}
+		layout := response.Layout
 		format := "forgot %s; `qgraph cluster wait` follows the rebuild of its replicas\n"
 		if server := layout.FindServerByName(name); server != nil && !layout.IsForgotten(server.Id) {
 			format = "%s is not forgotten yet, so keep its data directory. It will be once most servers and most " +

@@ -72,10 +72,21 @@ func sendRevocationChange(command *cobra.Command, connection *connectionFlags, c
 		return err
 	}
 	var failures []error
-	for _, address := range connection.addresses {
+	callServer := func(address string, change *wire.RevocationChange) (*wire.AdminResponse, error) {
 		ctx, cancel := context.WithTimeout(command.Context(), revocationTimeout)
-		response, err := caller.Call(ctx, address, &wire.AdminRequest{ChangeRevocation: change})
-		cancel()
+		defer cancel()
+		return caller.Call(ctx, address, &wire.AdminRequest{ChangeRevocation: change})
+	}
+	for _, address := range connection.addresses {
+		if change.ExpectedGeneration == nil { // all copies have the same, so that none undoes a later change
+			response, err := callServer(address, &wire.RevocationChange{Name: change.Name, IsRevoked: change.IsRevoked, IsQuery: true})
+			if err != nil {
+				failures = append(failures, err)
+				continue
+			}
+			change.ExpectedGeneration = &response.Generation
+		}
+		response, err := callServer(address, change)
 		if err != nil {
 			failures = append(failures, err)
 			continue

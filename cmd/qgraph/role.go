@@ -51,7 +51,7 @@ func sendRoleChange(command *cobra.Command, connection *connectionFlags, change 
 	if err != nil {
 		return err
 	}
-	if _, err := operation.sendRequest(command.Context(), &wire.AdminRequest{ChangeRole: change}); err != nil {
+	if _, err := operation.sendChange(command.Context(), &wire.AdminRequest{ChangeRole: change}); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "%s role %s\n", verb, change.Role.Name)

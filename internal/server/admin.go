@@ -44,7 +44,9 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		return response, s.handleForgetProposal(request.ForgetProposal, response)
 	case controller.IsMembershipRequest(request):
 		var failure *wire.Failure
-		response.Layout, failure = s.changeMembership(ctx, request)
+		if response.Layout, failure = s.changeMembership(ctx, request); failure == outdatedChange {
+			response.IsOutdated, failure = true, nil
+		}
 		return response, failure
 	case request.StartDigest != nil || request.GetDigest != nil:
 		var failure *wire.Failure

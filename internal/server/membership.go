@@ -19,6 +19,9 @@ const membershipTimeout = 10 * time.Second
 // ErrRemoved is the error of a server that was drained or forgotten. Starting it again fails in the same way.
 var ErrRemoved = errors.New("no longer a member")
 
+// outdatedChange is the failure of changeMembership that stands for AdminResponse.is_outdated.
+var outdatedChange = wire.NewFailure(wire.Code_CODE_STALE, "%v", controller.ErrOutdated)
+
 // checkMembership fails if the server has been removed from its cluster.
 func checkMembership(layout *wire.Layout, id uint32, name string) error {
 	if !layout.IsRemoved(id) {
@@ -152,6 +155,8 @@ func (s *Server) changeMembership(ctx context.Context, request *wire.AdminReques
 	switch {
 	case err == nil:
 		return layout, nil
+	case errors.Is(err, controller.ErrOutdated):
+		return layout, outdatedChange
 	case errors.Is(err, controller.ErrUnavailable):
 		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%v", err)
 	}

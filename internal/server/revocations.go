@@ -60,6 +60,8 @@ func (s *Server) handleRevocationRequest(
 	case change.Name == s.config.Authenticator.GetCertificateName():
 		failure = wire.NewFailure(wire.Code_CODE_INVALID,
 			"%q names the certificate of server %s; use the address of another server", change.Name, s.config.Name)
+	case change.IsQuery:
+		response.Generation, failure = s.revocations.HandleQuery(ctx, change)
 	default:
 		response.UnconfirmedServers, failure = s.revocations.HandleChange(ctx, change)
 	}

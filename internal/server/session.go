@@ -169,7 +169,10 @@ func (s *session) answerLocally(ctx context.Context, request *wire.Request, shar
 	response := &wire.Response{Id: request.Id, Failure: failure}
 	if failure == nil {
 		response.Admin, response.Failure = s.server.handleAdminRequest(ctx, request.GetAdmin())
-		s.auditRequest(request, response.Failure)
+		if admin := request.GetAdmin(); !response.Admin.GetIsOutdated() && !admin.ChangeRevocation.GetIsQuery() {
+			admin.ExpectedChangeCount = nil // it is no part of the action's name
+			s.auditRequest(request, response.Failure)
+		}
 	} else if failure.Code == wire.Code_CODE_PERMISSION_DENIED {
 		s.server.audit.RecordDenial(s.actor, failure.Message)
 	}

@@ -113,7 +113,7 @@ func (w *Writer) findStart(ctx context.Context) (_ *tail, lastFull file, _ error
 	}
 	if !response.Layout.RetainsChanges() {
 		retention := &wire.ChangeRetention{MaxAgeMs: uint64(wire.DefaultRetentionAge.Milliseconds()), MaxBytes: wire.DefaultRetentionBytes}
-		if _, err := w.Session.CallAdmin(ctx, &wire.AdminRequest{SetChangeRetention: retention}); err != nil {
+		if err := w.Session.SetChangeRetention(ctx, retention); err != nil {
 			return nil, lastFull, err
 		}
 		w.Report("enabled the change feed, which each server keeps on its disk; `qgraph changes enable` sets its limits")

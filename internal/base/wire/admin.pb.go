@@ -95,8 +95,11 @@ type AdminRequest struct {
 	PrepareVersion      uint32                 `protobuf:"varint,40,opt,name=prepare_version,json=prepareVersion,proto3" json:"prepare_version,omitempty"`               // durably rule out binaries below this cluster version for the data directory
 	Restore             *RestoreRequest        `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`                                                    // the response has the layout
 	SetChangeRetention  *ChangeRetention       `protobuf:"bytes,170,opt,name=set_change_retention,json=setChangeRetention,proto3" json:"set_change_retention,omitempty"` // an empty one ends the retention; the response has the layout
-	StartDigest         *DigestRequest         `protobuf:"bytes,26,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"`                         // sent to the shard's leader
-	GetDigest           *DigestRequest         `protobuf:"bytes,27,opt,name=get_digest,json=getDigest,proto3" json:"get_digest,omitempty"`                               // sent to each replica, until it has the result
+	// Modifies change_role, drain, undrain and set_change_retention. If set, the request changes only a layout with this
+	// operator_change_count, so that a delayed copy undoes no later request.
+	ExpectedChangeCount *uint64        `protobuf:"varint,181,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
+	StartDigest         *DigestRequest `protobuf:"bytes,26,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"` // sent to the shard's leader
+	GetDigest           *DigestRequest `protobuf:"bytes,27,opt,name=get_digest,json=getDigest,proto3" json:"get_digest,omitempty"`       // sent to each replica, until it has the result
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -264,6 +267,13 @@ func (x *AdminRequest) GetSetChangeRetention() *ChangeRetention {
 	return nil
 }
 
+func (x *AdminRequest) GetExpectedChangeCount() uint64 {
+	if x != nil && x.ExpectedChangeCount != nil {
+		return *x.ExpectedChangeCount
+	}
+	return 0
+}
+
 func (x *AdminRequest) GetStartDigest() *DigestRequest {
 	if x != nil {
 		return x.StartDigest
@@ -284,6 +294,8 @@ type AdminResponse struct {
 	Revocations        *Revocations           `protobuf:"bytes,60,opt,name=revocations,proto3" json:"revocations,omitempty"`                                         // without entries if its digest equals the request's
 	UnconfirmedServers []string               `protobuf:"bytes,61,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"` // for change_revocation: a server's name and the cause
 	Functions          *FunctionResponse      `protobuf:"bytes,130,opt,name=functions,proto3" json:"functions,omitempty"`
+	IsOutdated         bool                   `protobuf:"varint,181,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"` // the request had no effect, because of its expected_change_count; layout is set
+	Generation         uint64                 `protobuf:"varint,62,opt,name=generation,proto3" json:"generation,omitempty"`                    // for a change_revocation that is a query
 	Status             *NodeStatus            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	WallTimeMs         int64                  `protobuf:"varint,50,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"` // Unix time
 	ServerName         string                 `protobuf:"bytes,3,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`     // also set by a server that has no cluster yet
@@ -354,6 +366,20 @@ func (x *AdminResponse) GetFunctions() *FunctionResponse {
 		return x.Functions
 	}
 	return nil
+}
+
+func (x *AdminResponse) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
+}
+
+func (x *AdminResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 func (x *AdminResponse) GetStatus() *NodeStatus {
@@ -772,11 +798,14 @@ func (x *RoleChange) GetIsDeleted() bool {
 }
 
 type RevocationChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	IsRevoked     bool                   `protobuf:"varint,2,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsRevoked bool                   `protobuf:"varint,2,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	IsQuery   bool                   `protobuf:"varint,3,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"` // only return the name's generation
+	// From the query. The change follows this generation, so that a delayed copy undoes no later change.
+	ExpectedGeneration *uint64 `protobuf:"varint,4,opt,name=expected_generation,json=expectedGeneration,proto3,oneof" json:"expected_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RevocationChange) Reset() {
@@ -821,6 +850,20 @@ func (x *RevocationChange) GetIsRevoked() bool {
 		return x.IsRevoked
 	}
 	return false
+}
+
+func (x *RevocationChange) GetIsQuery() bool {
+	if x != nil {
+		return x.IsQuery
+	}
+	return false
+}
+
+func (x *RevocationChange) GetExpectedGeneration() uint64 {
+	if x != nil && x.ExpectedGeneration != nil {
+		return *x.ExpectedGeneration
+	}
+	return 0
 }
 
 // DigestRequest is also the log entry that makes each replica of a shard digest its state.
@@ -1195,7 +1238,7 @@ var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\"\xbd\b\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\"\x91\t\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12N\n" +
 	"\x14exchange_revocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\x13exchangeRevocations\x12M\n" +
@@ -1218,15 +1261,22 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\fmerge_layout\x18\x19 \x01(\v2\x16.qgraph.wire.v1.LayoutR\vmergeLayout\x12'\n" +
 	"\x0fprepare_version\x18( \x01(\rR\x0eprepareVersion\x128\n" +
 	"\arestore\x18) \x01(\v2\x1e.qgraph.wire.v1.RestoreRequestR\arestore\x12R\n" +
-	"\x14set_change_retention\x18\xaa\x01 \x01(\v2\x1f.qgraph.wire.v1.ChangeRetentionR\x12setChangeRetention\x12@\n" +
+	"\x14set_change_retention\x18\xaa\x01 \x01(\v2\x1f.qgraph.wire.v1.ChangeRetentionR\x12setChangeRetention\x128\n" +
+	"\x15expected_change_count\x18\xb5\x01 \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01\x12@\n" +
 	"\fstart_digest\x18\x1a \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\vstartDigest\x12<\n" +
 	"\n" +
-	"get_digest\x18\x1b \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\tgetDigest\"\x9c\x06\n" +
+	"get_digest\x18\x1b \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\tgetDigestB\x18\n" +
+	"\x16_expected_change_count\"\xde\x06\n" +
 	"\rAdminResponse\x12.\n" +
 	"\x06layout\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x12=\n" +
 	"\vrevocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\vrevocations\x12/\n" +
 	"\x13unconfirmed_servers\x18= \x03(\tR\x12unconfirmedServers\x12?\n" +
-	"\tfunctions\x18\x82\x01 \x01(\v2 .qgraph.wire.v1.FunctionResponseR\tfunctions\x122\n" +
+	"\tfunctions\x18\x82\x01 \x01(\v2 .qgraph.wire.v1.FunctionResponseR\tfunctions\x12 \n" +
+	"\vis_outdated\x18\xb5\x01 \x01(\bR\n" +
+	"isOutdated\x12\x1e\n" +
+	"\n" +
+	"generation\x18> \x01(\x04R\n" +
+	"generation\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.qgraph.wire.v1.NodeStatusR\x06status\x12 \n" +
 	"\fwall_time_ms\x182 \x01(\x03R\n" +
 	"wallTimeMs\x12\x1f\n" +
@@ -1275,11 +1325,14 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"RoleChange\x12(\n" +
 	"\x04role\x18\x01 \x01(\v2\x14.qgraph.wire.v1.RoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x02 \x01(\bR\tisDeleted\"E\n" +
+	"is_deleted\x18\x02 \x01(\bR\tisDeleted\"\xae\x01\n" +
 	"\x10RevocationChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x02 \x01(\bR\tisRevoked\"\\\n" +
+	"is_revoked\x18\x02 \x01(\bR\tisRevoked\x12\x19\n" +
+	"\bis_query\x18\x03 \x01(\bR\aisQuery\x124\n" +
+	"\x13expected_generation\x18\x04 \x01(\x04H\x00R\x12expectedGeneration\x88\x01\x01B\x16\n" +
+	"\x14_expected_generation\"\\\n" +
 	"\rDigestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +
@@ -1404,6 +1457,8 @@ func file_qgraph_wire_v1_admin_proto_init() {
 	}
 	file_qgraph_wire_v1_function_proto_init()
 	file_qgraph_wire_v1_layout_proto_init()
+	file_qgraph_wire_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
+	file_qgraph_wire_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

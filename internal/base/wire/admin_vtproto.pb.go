@@ -55,6 +55,10 @@ func (m *AdminRequest) CloneVT() *AdminRequest {
 		copy(tmpContainer, rhs)
 		r.Undrain = tmpContainer
 	}
+	if rhs := m.ExpectedChangeCount; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedChangeCount = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -74,6 +78,8 @@ func (m *AdminResponse) CloneVT() *AdminResponse {
 	r.Layout = m.Layout.CloneVT()
 	r.Revocations = m.Revocations.CloneVT()
 	r.Functions = m.Functions.CloneVT()
+	r.IsOutdated = m.IsOutdated
+	r.Generation = m.Generation
 	r.Status = m.Status.CloneVT()
 	r.WallTimeMs = m.WallTimeMs
 	r.ServerName = m.ServerName
@@ -239,6 +245,11 @@ func (m *RevocationChange) CloneVT() *RevocationChange {
 	r := new(RevocationChange)
 	r.Name = m.Name
 	r.IsRevoked = m.IsRevoked
+	r.IsQuery = m.IsQuery
+	if rhs := m.ExpectedGeneration; rhs != nil {
+		tmpVal := *rhs
+		r.ExpectedGeneration = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -460,6 +471,9 @@ func (this *AdminRequest) EqualVT(that *AdminRequest) bool {
 	if !this.ChangeRole.EqualVT(that.ChangeRole) {
 		return false
 	}
+	if p, q := this.ExpectedChangeCount, that.ExpectedChangeCount; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -527,10 +541,16 @@ func (this *AdminResponse) EqualVT(that *AdminResponse) bool {
 			return false
 		}
 	}
+	if this.Generation != that.Generation {
+		return false
+	}
 	if !this.ForgetState.EqualVT(that.ForgetState) {
 		return false
 	}
 	if !this.Functions.EqualVT(that.Functions) {
+		return false
+	}
+	if this.IsOutdated != that.IsOutdated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -726,6 +746,12 @@ func (this *RevocationChange) EqualVT(that *RevocationChange) bool {
 		return false
 	}
 	if this.IsRevoked != that.IsRevoked {
+		return false
+	}
+	if this.IsQuery != that.IsQuery {
+		return false
+	}
+	if p, q := this.ExpectedGeneration, that.ExpectedGeneration; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -954,6 +980,13 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedChangeCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedChangeCount))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ChangeRole != nil {
 		size, err := m.ChangeRole.MarshalToSizedBufferVT(dAtA[:i])
@@ -1219,6 +1252,18 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOutdated {
+		i--
+		if m.IsOutdated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Functions != nil {
 		size, err := m.Functions.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1242,6 +1287,13 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.UnconfirmedServers) > 0 {
 		for iNdEx := len(m.UnconfirmedServers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1739,6 +1791,21 @@ func (m *RevocationChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedGeneration != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedGeneration))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.IsQuery {
+		i--
+		if m.IsQuery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsRevoked {
 		i--
 		if m.IsRevoked {
@@ -2225,6 +2292,9 @@ func (m *AdminRequest) SizeVT() (n int) {
 		l = m.ChangeRole.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExpectedChangeCount != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ExpectedChangeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2288,6 +2358,9 @@ func (m *AdminResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Generation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
 	if m.ForgetState != nil {
 		l = m.ForgetState.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2295,6 +2368,9 @@ func (m *AdminResponse) SizeVT() (n int) {
 	if m.Functions != nil {
 		l = m.Functions.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsOutdated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2441,6 +2517,12 @@ func (m *RevocationChange) SizeVT() (n int) {
 	}
 	if m.IsRevoked {
 		n += 2
+	}
+	if m.IsQuery {
+		n += 2
+	}
+	if m.ExpectedGeneration != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3259,6 +3341,26 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedChangeCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedChangeCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3772,6 +3874,25 @@ func (m *AdminResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnconfirmedServers = append(m.UnconfirmedServers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForgetState", wireType)
@@ -3844,6 +3965,26 @@ func (m *AdminResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutdated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutdated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4856,6 +4997,46 @@ func (m *RevocationChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRevoked = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuery = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedGeneration", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6501,6 +6682,26 @@ func (m *AdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedChangeCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedChangeCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7030,6 +7231,25 @@ func (m *AdminResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnconfirmedServers = append(m.UnconfirmedServers, stringValue)
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForgetState", wireType)
@@ -7102,6 +7322,26 @@ func (m *AdminResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOutdated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOutdated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8127,6 +8367,46 @@ func (m *RevocationChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRevoked = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuery = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedGeneration", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectedGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,11 +41,12 @@ type Layout struct {
 	Outages              []*Outage `protobuf:"bytes,71,rep,name=outages,proto3" json:"outages,omitempty"`                                 // ascending by server
 	NewServers           []uint32  `protobuf:"varint,72,rep,packed,name=new_servers,json=newServers,proto3" json:"new_servers,omitempty"` // ascending; they have joined, but are not yet acceptors of ForgetProposal
 	// The highest release that every server has run; 0 stands for 1. It gates new messages and log entries.
-	ClusterVersion  uint32           `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	Roles           []*Role          `protobuf:"bytes,180,rep,name=roles,proto3" json:"roles,omitempty"`                                            // ascending by name
-	ChangeRetention *ChangeRetention `protobuf:"bytes,170,opt,name=change_retention,json=changeRetention,proto3" json:"change_retention,omitempty"` // unset: changes are not retained
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ClusterVersion      uint32           `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Roles               []*Role          `protobuf:"bytes,180,rep,name=roles,proto3" json:"roles,omitempty"`                                                           // ascending by name
+	OperatorChangeCount uint64           `protobuf:"varint,181,opt,name=operator_change_count,json=operatorChangeCount,proto3" json:"operator_change_count,omitempty"` // from cluster version 2; see AdminRequest.expected_change_count
+	ChangeRetention     *ChangeRetention `protobuf:"bytes,170,opt,name=change_retention,json=changeRetention,proto3" json:"change_retention,omitempty"`                // unset: changes are not retained
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Layout) Reset() {
@@ -188,6 +189,13 @@ func (x *Layout) GetRoles() []*Role {
 		return x.Roles
 	}
 	return nil
+}
+
+func (x *Layout) GetOperatorChangeCount() uint64 {
+	if x != nil {
+		return x.OperatorChangeCount
+	}
+	return 0
 }
 
 func (x *Layout) GetChangeRetention() *ChangeRetention {
@@ -1465,7 +1473,7 @@ var File_qgraph_wire_v1_layout_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\n" +
-	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\x1a\x19qgraph/wire/v1/feed.proto\"\xf5\x05\n" +
+	"\x1bqgraph/wire/v1/layout.proto\x12\x0eqgraph.wire.v1\x1a\x19qgraph/wire/v1/feed.proto\"\xaa\x06\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -1484,7 +1492,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\vnew_servers\x18H \x03(\rR\n" +
 	"newServers\x12'\n" +
 	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12+\n" +
-	"\x05roles\x18\xb4\x01 \x03(\v2\x14.qgraph.wire.v1.RoleR\x05roles\x12K\n" +
+	"\x05roles\x18\xb4\x01 \x03(\v2\x14.qgraph.wire.v1.RoleR\x05roles\x123\n" +
+	"\x15operator_change_count\x18\xb5\x01 \x01(\x04R\x13operatorChangeCount\x12K\n" +
 	"\x10change_retention\x18\xaa\x01 \x01(\v2\x1f.qgraph.wire.v1.ChangeRetentionR\x0fchangeRetention\"\xa0\x01\n" +
 	"\x04Role\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -36,6 +36,7 @@ func (m *Layout) CloneVT() *Layout {
 	r.FinishedInputsDigest = m.FinishedInputsDigest
 	r.Plan = m.Plan.CloneVT()
 	r.ClusterVersion = m.ClusterVersion
+	r.OperatorChangeCount = m.OperatorChangeCount
 	r.ChangeRetention = m.ChangeRetention.CloneVT()
 	if rhs := m.AncestorClusterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -672,6 +673,9 @@ func (this *Layout) EqualVT(that *Layout) bool {
 				return false
 			}
 		}
+	}
+	if this.OperatorChangeCount != that.OperatorChangeCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1442,6 +1446,13 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OperatorChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OperatorChangeCount))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Roles) > 0 {
 		for iNdEx := len(m.Roles) - 1; iNdEx >= 0; iNdEx-- {
@@ -3023,6 +3034,9 @@ func (m *Layout) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OperatorChangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OperatorChangeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4135,6 +4149,25 @@ func (m *Layout) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperatorChangeCount", wireType)
+			}
+			m.OperatorChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OperatorChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8231,6 +8264,25 @@ func (m *Layout) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperatorChangeCount", wireType)
+			}
+			m.OperatorChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OperatorChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,7 +16,7 @@ func IsMembershipRequest(request *wire.AdminRequest) bool {
 		request.Restore != nil || request.ChangeRole != nil || request.SetChangeRetention != nil
 }
 
-// HandleRequest carries out a request that changes the layout, and returns the resulting layout.
+// HandleRequest carries out a request that changes the layout, and returns the resulting layout, also with ErrOutdated.
 func (c *Controller) HandleRequest(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, error) {
 	switch {
 	case request.Join != nil:
@@ -24,24 +24,24 @@ func (c *Controller) HandleRequest(ctx context.Context, request *wire.AdminReque
 	case request.Restore != nil:
 		return c.changeRestore(ctx, request.Restore)
 	case request.ChangeRole != nil:
-		return c.changeRole(ctx, request.ChangeRole)
+		return c.changeRole(ctx, request.ExpectedChangeCount, request.ChangeRole)
 	case request.SetChangeRetention != nil:
-		return c.setChangeRetention(ctx, request.SetChangeRetention)
+		return c.setChangeRetention(ctx, request.ExpectedChangeCount, request.SetChangeRetention)
 	case request.Forget != "":
 		return c.forgetServer(ctx, request.Forget)
 	case len(request.Undrain) > 0:
-		return c.editLayout(ctx, func(layout *wire.Layout) error {
+		return c.editForOperator(ctx, request.ExpectedChangeCount, func(layout *wire.Layout) error {
 			return placement.SetDraining(layout, request.Undrain, false, placement.Cluster{})
 		})
 	}
-	return c.drainServers(ctx, request.Drain)
+	return c.drainServers(ctx, request.ExpectedChangeCount, request.Drain)
 }
 
 // drainServers checks the precondition in the transaction that marks the servers, on the layout that it reads.
-func (c *Controller) drainServers(ctx context.Context, names []string) (*wire.Layout, error) {
+func (c *Controller) drainServers(ctx context.Context, expectedCount *uint64, names []string) (*wire.Layout, error) {
 	survey := c.newSurvey()
 	survey.collectReports(ctx, c.Node.GetLayout()) // waits for silent servers outside the transaction
-	return c.editLayout(ctx, func(layout *wire.Layout) error {
+	return c.editForOperator(ctx, expectedCount, func(layout *wire.Layout) error {
 		reports, health := survey.collectReports(ctx, layout), map[uint32]placement.Health{}
 		partitioned := shardview.FindPartitionedServers(collectShards(layout, reports))
 		for _, server := range layout.Servers {

@@ -10,13 +10,13 @@ import (
 )
 
 // setChangeRetention commits the limits of the change log, and returns once every server that answers has saved the layout.
-func (c *Controller) setChangeRetention(ctx context.Context, retention *wire.ChangeRetention) (*wire.Layout, error) {
+func (c *Controller) setChangeRetention(ctx context.Context, expectedCount *uint64, retention *wire.ChangeRetention) (*wire.Layout, error) {
 	if retention.MaxAgeMs == 0 && retention.MaxBytes == 0 {
 		retention = nil
 	} else if err := retention.CheckLimits(); err != nil {
 		return nil, err
 	}
-	layout, err := c.editLayout(ctx, func(layout *wire.Layout) error {
+	layout, err := c.editForOperator(ctx, expectedCount, func(layout *wire.Layout) error {
 		if !layout.HasVersion(wire.Version2) {
 			return fmt.Errorf("the change feed needs cluster version %d; upgrade every server first", wire.Version2)
 		}

@@ -14,8 +14,8 @@ import (
 const maxRoleBytes = 256 << 10
 
 // changeRole sets or deletes a role, and returns once every server that answers has saved the layout.
-func (c *Controller) changeRole(ctx context.Context, change *wire.RoleChange) (*wire.Layout, error) {
-	layout, err := c.editLayout(ctx, func(layout *wire.Layout) error { return applyRoleChange(layout, change) })
+func (c *Controller) changeRole(ctx context.Context, expectedCount *uint64, change *wire.RoleChange) (*wire.Layout, error) {
+	layout, err := c.editForOperator(ctx, expectedCount, func(layout *wire.Layout) error { return applyRoleChange(layout, change) })
 	if err == nil {
 		c.callAll(ctx, layout, &wire.AdminRequest{MergeLayout: layout})
 	}

@@ -134,16 +134,44 @@ func (r *Replicator) HandleExchange(request *wire.Revocations) (*wire.Revocation
 	return state, nil
 }
 
+// HandleQuery returns the generation of the name of change.
+func (r *Replicator) HandleQuery(ctx context.Context, change *wire.RevocationChange) (uint64, *wire.Failure) {
+	if failure := r.checkChange(change); failure != nil {
+		return 0, failure
+	}
+	r.CatchUp(ctx) // the new generation must exceed that of every earlier change
+	return r.List.state.Load().Generations[change.Name], nil
+}
+
+// storeChange raises the generation even if the name is already in that state, so that an abandoned change loses.
+func (r *Replicator) storeChange(change *wire.RevocationChange, expectedGeneration uint64) *wire.Failure {
+	current := r.List.state.Load().Generations[change.Name]
+	if current > expectedGeneration && isRevokedGeneration(current) != change.IsRevoked {
+		return wire.NewFailure(wire.Code_CODE_RETRY, "a concurrent command has changed the revocation of %q", change.Name)
+	}
+	generation := expectedGeneration + 1
+	if isRevokedGeneration(generation) != change.IsRevoked {
+		generation++
+	}
+	if err := r.List.merge(map[string]uint64{change.Name: generation}); err != nil {
+		return wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	return nil
+}
+
 // HandleChange answers AdminRequest.change_revocation. It succeeds if a majority of the servers has
 // stored the change and none has refused it, and describes the servers that did not answer. After a
 // failure, the servers that have the change still spread it.
 func (r *Replicator) HandleChange(ctx context.Context, change *wire.RevocationChange) ([]string, *wire.Failure) {
-	if failure := r.checkChange(change); failure != nil {
-		return nil, failure
+	generation, failure := change.GetExpectedGeneration(), r.checkChange(change)
+	if change.ExpectedGeneration == nil {
+		generation, failure = r.HandleQuery(ctx, change)
 	}
-	r.CatchUp(ctx) // the new generation must exceed that of every earlier change
-	if err := r.List.setRevoked(change.IsRevoked, change.Name); err != nil {
-		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	if failure == nil {
+		failure = r.storeChange(change, generation)
+	}
+	if failure != nil {
+		return nil, failure
 	}
 	peers := r.listPeers()
 	var unconfirmed []string
@@ -157,7 +185,7 @@ func (r *Replicator) HandleChange(ctx context.Context, change *wire.RevocationCh
 	switch confirmedCount := serverCount - len(unconfirmed); {
 	case !change.IsRevoked && r.List.IsRevoked(change.Name):
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID,
-			"%q is still revoked, because the CA file of a server lists it", change.Name)
+			"%q is still revoked, because the CA file of a server lists it, or a concurrent command has revoked it", change.Name)
 	case change.IsRevoked && !r.List.IsRevoked(change.Name):
 		return nil, wire.NewFailure(wire.Code_CODE_RETRY, "a concurrent command undid the revocation of %q", change.Name)
 	case isRefused:
