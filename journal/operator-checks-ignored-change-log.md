@@ -1,6 +1,7 @@
 # The operator's checks ignored gaps of the change log
 
-**Found by** reading the change feed's code.
+**Found by** reading the change feed's code. Three real servers with a change log of 500 MB reproduced it: three disks were replaced in turn, each after `/healthz` had succeeded, and
+the first change was lost. With the fix, `/healthz` took 3 to 4 s instead of 1 to 2 s, and the change was kept.
 
 **Symptom.** A rebuilt server passed `/healthz` once it voted, while it was still copying its change log. `can-stop`, `/restartz`, `cluster wait` and `cluster forget` did not look at
 that either. An operator who replaced disks in turn, as the runbook says, could erase the last copy of a change, and readers then got "cursor expired". A drain already waited.
