@@ -52,6 +52,14 @@ func (l *leader) acquireLock(r *request) bool {
 	return status == advisory.Granted
 }
 
+// isLockRequestWaiting reports whether message is a copy of a request that is still queued, and whose response will
+// answer both. Each reset of the link to from brings such a copy.
+func (l *leader) isLockRequestWaiting(from uint32, message *wire.ShardRequest) bool {
+	return l.advisoryLocks.HasWaiter(message.Lock.Transaction, func(r *request) bool {
+		return !r.isFinished && r.from == from && r.message.GetId() == message.Id
+	})
+}
+
 // evaluateLock answers a wire.ShardLock. r.holder has opened the objects of its reads, and then those of its keys.
 func (l *leader) evaluateLock(r *request) {
 	message := r.message.Lock

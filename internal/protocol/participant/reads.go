@@ -22,6 +22,9 @@ func getCounterName(read *wire.ReadRequest, index int) string {
 func (l *leader) handleShardRequest(from uint32, message *wire.ShardRequest) {
 	priority, transaction := message.Read.GetPriority(), message.Read.GetTransaction()
 	if message.Lock != nil {
+		if l.isLockRequestWaiting(from, message) {
+			return
+		}
 		priority, transaction = message.Lock.Priority, message.Lock.Transaction
 	}
 	if message.View != nil {

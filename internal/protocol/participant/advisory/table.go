@@ -67,6 +67,11 @@ func NewTable[W comparable](wake func(W)) Table[W] { return Table[W]{wake: wake}
 // IsEmpty reports whether there is no lock and no waiting writer.
 func (t *Table[W]) IsEmpty() bool { return len(t.byTransaction) == 0 && len(t.writers) == 0 }
 
+// HasWaiter reports whether isMatch accepts the waiter of one of the locks of transaction.
+func (t *Table[W]) HasWaiter(transaction uint64, isMatch func(W) bool) bool {
+	return slices.ContainsFunc(t.byTransaction[transaction], func(lock *Lock[W]) bool { return isMatch(lock.Waiter) })
+}
+
 // Add queues lock. The caller then calls TryGrant.
 func (t *Table[W]) Add(lock *Lock[W]) {
 	if t.queues == nil {
