@@ -35,6 +35,8 @@ type keyStatistics struct {
 	backlogEndsAt time.Duration
 	// memberTime is the mean time for which each of the last maxBatchMembers or so has prolonged its lock.
 	memberTime time.Duration
+	// measuresSmallBatches is set from a small, full batch until a large one, so that memberTime also falls again.
+	measuresSmallBatches bool
 	// missingCount is the decaying sum of the locks' missingKeys, of which their commits have read usedMissingCount.
 	missingCount, usedMissingCount int
 	lateReads                      []lateRead // oldest first
@@ -119,10 +121,11 @@ func (s *keyStatistics) hasBacklog(now time.Duration) bool {
 
 // recordRunTime takes the time from a grant to its commit, less the round trip, which a larger batch needs only once too.
 func (s *keyStatistics) recordRunTime(runTime time.Duration, memberCount int, isFull bool) {
-	if memberCount >= minMeasuredMembers || isFull {
+	s.measuresSmallBatches = memberCount < minMeasuredMembers && (isFull || s.measuresSmallBatches)
+	if memberCount >= minMeasuredMembers || s.measuresSmallBatches {
 		sample := max(runTime/time.Duration(memberCount), time.Microsecond)
 		s.memberTime = cmp.Or(s.memberTime, sample)
-		s.memberTime += (sample - s.memberTime) * time.Duration(memberCount) / maxBatchMembers
+		s.memberTime += (sample - s.memberTime) * time.Duration(max(memberCount, minMeasuredMembers)) / maxBatchMembers
 	}
 }
 

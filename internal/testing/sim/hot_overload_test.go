@@ -66,3 +66,21 @@ func TestUpdatesThatCannotShareABatchRunAFewTimes(t *testing.T) {
 		t.Errorf("got %d runs for %d commits, expected at most %d per commit", runCount, len(workers.latencies), maxRunsPerCommit)
 	}
 }
+
+func TestFastUpdatesAreNotRefusedAfterSlowOnesHaveEnded(t *testing.T) {
+	t.Parallel()
+	const clientCount, slowRunTime = 200, 15 * time.Millisecond
+	c := startDepotClusterWith(t, hotRoundTrip, 5, clientCount)
+	clients, update := c.loadClients, rewriteObjects([]string{"hot"})
+	c.loadClients = clients[:1]
+	c.startWorkers(8, time.Second, func() func(*txn.Tx) error {
+		return func(tx *txn.Tx) error { return errors.Join(update(tx), c.runningTask.sleep(slowRunTime)) }
+	})
+	c.advance(1200 * time.Millisecond)
+	c.loadClients = clients
+	c.startWorkers(16, 500*time.Millisecond, func() func(*txn.Tx) error { return update })
+	c.advance(500 * time.Millisecond)
+	workers := c.startWorkers(clientCount, time.Second, func() func(*txn.Tx) error { return update })
+	c.advance(time.Second + hotTimeout)
+	c.expectCommits(workers, time.Second)
+}
