@@ -65,6 +65,8 @@ func Open(options Options) (*Store, error) {
 	store := &Store{options: options, failure: newFailure(options), snapshots: map[*snapshot]struct{}{}}
 	store.suspectedPaths = make(chan string, 1)
 	store.pebbleOptions = store.newPebbleOptions()
+	scheduler := newCompactionScheduler()
+	store.pebbleOptions.Experimental.CompactionScheduler = scheduler
 	err := store.failure.runOperation(func() (err error) {
 		if err := checkFormat(options); err != nil {
 			return err
@@ -72,6 +74,7 @@ func Open(options Options) (*Store, error) {
 		if store.db, err = pebble.Open(options.Directory, store.pebbleOptions); err != nil {
 			return classifyOpenError(err)
 		}
+		scheduler.startCompactions()
 		if !options.IsReadOnly {
 			if err := store.resetIngestDirectory(); err != nil {
 				return err
