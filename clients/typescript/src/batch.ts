@@ -63,7 +63,11 @@ export class Member {
   async finish(run: Run, keepsWrites: boolean): Promise<void> {
     const batch = this.batch!;
     const { requester } = this.locker.state;
-    if (batch.hasUsedReplaceableVersion(run, keepsWrites)) throw leftBatchSignal;
+    if (batch.hasUsedReplaceableVersion(run, keepsWrites)) {
+      // A writer would probably leave the next batch too, while the losers of a compare-and-set all finish in it.
+      this.locker.runsAlone ||= keepsWrites;
+      throw leftBatchSignal;
+    }
     batch.addRun(this, run, keepsWrites);
     this.#endTurn();
     try {

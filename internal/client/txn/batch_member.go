@@ -44,7 +44,9 @@ func (t *Tx) beginMemberRun() {
 func (t *Tx) finishMember(result error, keepsWrites bool) error {
 	defer t.trace.setPhase(t.trace.enterPhase(phaseCommit))
 	if t.hasUsedReplaceableVersion(keepsWrites) && t.runError == nil {
-		_, keepsWrites = t.leaveBatch(false), false // the error is t.runError
+		// A writer would probably leave the next batch too, while the losers of a compare-and-set all finish in it.
+		isWriter := keepsWrites && len(t.undoLog) > 0
+		_, keepsWrites = t.leaveBatch(isWriter), false // the error is t.runError
 	}
 	m, runError := t.member, t.runError
 	if runError != nil && !errors.Is(runError, errLeftBatch) && !errors.Is(runError, errWait) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Updates arrive at 1.5 times the rate at which their functions can run in turn.
@@ -39,31 +40,51 @@ func TestOverloadedHotObjectKeepsCommittingFunctionsOfAnyRunTime(t *testing.T) {
 	}
 }
 
-// Each update appends an entry that has the version of the previous one, so only the first member of a batch can commit.
+// drawLogAppend returns an update that adds an entry with the version of the previous one, and then calls finishRun.
+// Only the first member of a batch of these can commit.
+func (c *depotCluster) drawLogAppend(finishRun func() error) func(*txn.Tx) error {
+	name := fmt.Append(nil, c.random.Uint64())
+	return func(tx *txn.Tx) error {
+		heads, err := tx.GetMany("head")
+		if err != nil {
+			return err
+		}
+		previous, err := tx.GetMany("log/" + string(heads[0].Value))
+		if err != nil {
+			return err
+		}
+		return errors.Join(tx.Put("log/"+string(name), fmt.Append(nil, previous[0].Version())), tx.Put("head", name), finishRun())
+	}
+}
+
+func TestOverloadOfUpdatesThatCannotShareABatchIsRefusedEarly(t *testing.T) {
+	t.Parallel()
+	const runTime, rate, duration = 5 * time.Millisecond, 200, 4 * hotTimeout
+	c := startDepotClusterWith(t, hotRoundTrip, 5, 1)
+	updates := c.startStream("appends", rate, duration, func() func(*txn.Tx) error {
+		return c.drawLogAppend(func() error { return c.runningTask.sleep(runTime) })
+	})
+	c.advance(duration + hotTimeout)
+	var violation error
+	if refusalTime := findPercentile(updates.errorLatencies, 50); len(updates.errorLatencies) > 0 && refusalTime > hotTimeout/10 {
+		violation = fmt.Errorf("%d commits, and %d errors after a median of %v, expected at most %v",
+			len(updates.latencies), len(updates.errorLatencies), refusalTime, hotTimeout/10)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
 func TestUpdatesThatCannotShareABatchRunAFewTimes(t *testing.T) {
 	t.Parallel()
-	const workerCount, duration, maxRunsPerCommit = 64, 2 * time.Second, 5
+	const workerCount, duration, maxRunsPerCommit = 64, 2 * time.Second, 3.5
 	c := startDepotClusterWith(t, hotRoundTrip, 5, 1)
 	runCount := 0
 	workers := c.startWorkers(workerCount, duration, func() func(*txn.Tx) error {
-		key := fmt.Appendf(nil, "entry/%d", c.random.Uint64())
-		return func(tx *txn.Tx) error {
-			runCount++
-			heads, err := tx.GetMany("head")
-			if err != nil {
-				return err
-			}
-			previous, err := tx.GetMany("log/" + string(heads[0].Value))
-			if err != nil {
-				return err
-			}
-			return errors.Join(tx.Put("log/"+string(key), fmt.Append(nil, previous[0].Version())), tx.Put("head", key))
-		}
+		return c.drawLogAppend(func() error { runCount++; return nil })
 	})
 	c.advance(duration + hotTimeout)
 	c.expectCommits(workers, time.Second)
-	if runCount > maxRunsPerCommit*len(workers.latencies) {
-		t.Errorf("got %d runs for %d commits, expected at most %d per commit", runCount, len(workers.latencies), maxRunsPerCommit)
+	if float64(runCount) > maxRunsPerCommit*float64(len(workers.latencies)) {
+		t.Errorf("got %d runs for %d commits, expected at most %v per commit", runCount, len(workers.latencies), maxRunsPerCommit)
 	}
 }
 
