@@ -26,6 +26,7 @@ type objectState struct {
 	isBodyKnown      bool
 	isHeaderKnown    bool // unless isBodyKnown, body then lacks only its content
 	areCountersKnown bool
+	isFromStorage    bool // the cache lacked a part of it
 }
 
 type lockOwnerState struct {
@@ -57,6 +58,7 @@ func (l *leader) loadValue(r *request, o *object, family storage.ColumnFamily, n
 		r.takeValue(o, family, value, needsOnlyHeader)
 		return
 	}
+	o.Data.isFromStorage = true
 	l.readStorage(r, family, o.Key, func(value []byte) { r.takeValue(o, family, value, needsOnlyHeader) })
 }
 

@@ -194,6 +194,7 @@ func (l *leader) finish(r *request) {
 	if r.prepare != nil {
 		l.releaseLockRequests(r.lockOwner)
 	}
+	l.retainLoadedObjects(r, r.lockOwner)
 	l.locks.Close(r.lockOwner)
 }
 
