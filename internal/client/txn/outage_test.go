@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -36,5 +37,43 @@ func TestRerunAfterALongPendingAttemptHasNoOutageTimeout(t *testing.T) {
 	})
 	if err != nil || !isResolved {
 		t.Errorf("got %v with isResolved %t, expected a commit after one resolved attempt", err, isResolved)
+	}
+}
+
+// runLargeView reads 100,000 objects.
+func runLargeView(t *testing.T, engine *Engine) error {
+	keys := make([]string, 100_000)
+	for index := range keys {
+		keys[index] = fmt.Sprint("key/", index)
+	}
+	return engine.Run(t.Context(), Options{ReadOnly: true}, func(tx *Tx) error {
+		_, err := tx.GetMany(keys...)
+		return err
+	})
+}
+
+func TestServiceTimeOfLargeReadsIsNoOutage(t *testing.T) {
+	engine, runtime := newScriptedEngine(t)
+	requestCount := 0
+	runtime.intercept = func(*wire.Request) (*wire.Response, error) {
+		if requestCount++; requestCount%2 == 1 {
+			return nil, ErrConnectionLost
+		}
+		runtime.now += time.Second
+		return nil, nil
+	}
+	if err := runLargeView(t, engine); err != nil || runtime.now < 2*outageLimit {
+		t.Errorf("got %v after %v, expected success after over %v", err, runtime.now, 2*outageLimit)
+	}
+}
+
+func TestLargeReadsThatKeepFailingEndTheTransaction(t *testing.T) {
+	engine, runtime := newScriptedEngine(t)
+	runtime.intercept = func(*wire.Request) (*wire.Response, error) {
+		runtime.now += time.Second
+		return nil, ErrConnectionLost
+	}
+	if err := runLargeView(t, engine); !errors.Is(err, ErrUnavailable) || runtime.now > outageLimit+time.Second {
+		t.Errorf("got %v after %v, expected %v after %v", err, runtime.now, ErrUnavailable, outageLimit)
 	}
 }
