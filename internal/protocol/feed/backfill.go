@@ -61,9 +61,11 @@ func (b *backfill) getOldestTime() committime.Time {
 	return committime.FromMicroseconds(confirmedTime - min(confirmedTime, uint64(maxAge.Microseconds())))
 }
 
-// isLayoutRecent reports whether the layout's size limit may be enforced.
+// isLayoutRecent reports whether the layout's size limit may be enforced. That does not wait for shard 0, during whose
+// outage the log would otherwise fill the disk.
 func (b *backfill) isLayoutRecent() bool {
-	return b.Process.GetClusterTime() <= b.GetLayoutConfirmedTime()+uint64(maxConfirmationAge.Microseconds())
+	now := b.Process.GetClusterTime()
+	return b.HasLayoutConfirmationsSince(now - min(now, uint64(maxConfirmationAge.Microseconds())))
 }
 
 // copySpanCount is the number of segments per retention age among which copies are divided. A segment expires with its

@@ -56,6 +56,8 @@ type Config struct {
 	RunExclusively func(function func())
 	// GetLayoutConfirmedTime returns a cluster time at which Process.Layout is known to have been current, or 0.
 	GetLayoutConfirmedTime func() uint64
+	// HasLayoutConfirmationsSince reports whether F other servers have had no later layout since clusterTime.
+	HasLayoutConfirmationsSince func(clusterTime uint64) bool
 	// PageBytes is the size at which a page is full.
 	PageBytes int
 	// CacheBytes bounds each of: the transactions kept for further reads, and those of all consumers.

@@ -22,7 +22,8 @@ func (n *Node) startFeed() {
 	n.feed = feed.NewService(feed.Config{
 		Process: n.process, Links: n.links, Routes: n.routes, Log: n.changes, Leaders: n.shards,
 		SendRequest: n.frontend.SendFeedRequest, Session: n.frontend.OpenInternalSession("(consumers)"),
-		RunAsync: n.env.RunAsync, RunExclusively: n.executors.RunExclusively, GetLayoutConfirmedTime: n.getLayoutConfirmedTime,
+		RunAsync: n.env.RunAsync, RunExclusively: n.executors.RunExclusively,
+		GetLayoutConfirmedTime: n.getLayoutConfirmedTime, HasLayoutConfirmationsSince: n.hasLayoutConfirmationsSince,
 		PageBytes: n.limits.FeedPageBytes, CacheBytes: n.limits.FeedCacheBytes,
 	})
 	n.frontend.ServeFeed = n.feed.HandleRequest

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,10 +11,9 @@ import (
 // layoutGossip spreads the layout. A server announces its digest to all when the layout changes
 // and with each ping, and two servers whose digests differ exchange their layouts.
 type layoutGossip struct {
-	layoutDigest uint64
-	layoutSentAt map[uint32]time.Duration
-	// layoutConfirmations has at most F elements, the oldest first.
-	layoutConfirmations []layoutConfirmation
+	layoutDigest        uint64
+	layoutSentAt        map[uint32]time.Duration
+	layoutConfirmations layoutConfirmations
 	// informedIncarnations has, by server and only during a restore, the process known to have this layout.
 	informedIncarnations map[uint32]uint64
 	// announceAt is when to tell every server the digest; 0 if nothing is due.
@@ -60,6 +60,7 @@ func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 	n.process.SetLayout(merged)
 	n.layoutDigest = computeLayoutDigest(merged)
 	n.informedIncarnations = nil
+	maps.DeleteFunc(n.layoutConfirmations, func(server uint32, _ uint64) bool { return merged.IsRemoved(server) })
 	n.env.SaveLayout(merged)
 	n.paxos.HandleLayoutChange()
 	return true

@@ -6,34 +6,46 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// layoutConfirmation records that server had no later layout than this one at clusterTime.
-type layoutConfirmation struct {
-	server      uint32
-	clusterTime uint64
-}
+// layoutConfirmations has, by server ID, the last cluster time at which that server had no later layout than this one.
+type layoutConfirmations map[uint32]uint64
 
-// recordLayoutConfirmation keeps the confirmations of the last F servers that have sent a layout digest.
 func (n *Node) recordLayoutConfirmation(from uint32, batch *wire.PeerBatch) {
 	if batch.LayoutDigest>>32 > n.process.Layout.Version {
-		n.layoutConfirmations = nil
+		clear(n.layoutConfirmations)
 		return
 	}
-	others := slices.DeleteFunc(n.layoutConfirmations, func(c layoutConfirmation) bool { return c.server == from })
-	n.layoutConfirmations = append(others, layoutConfirmation{from, batch.Time})
-	if len(n.layoutConfirmations) > int(n.process.Layout.FaultTolerance) {
-		n.layoutConfirmations = slices.Delete(n.layoutConfirmations, 0, 1)
+	if n.layoutConfirmations == nil {
+		n.layoutConfirmations = layoutConfirmations{}
 	}
+	n.layoutConfirmations[from] = batch.Time
 }
 
-// getLayoutConfirmedTime returns a cluster time at which F other servers had no later layout, or 0. With this server
-// they are more than can have missed a change of the layout.
+// getLayoutConfirmedTime returns a cluster time at which most servers of shard 0 had no later layout, or 0. That shard
+// stores the layout, so most of its servers are in any partition that changes it.
 func (n *Node) getLayoutConfirmedTime() uint64 {
-	if len(n.layoutConfirmations) < int(n.process.Layout.FaultTolerance) {
-		return 0
+	times := make([]uint64, 0, 8)
+	for _, server := range n.process.Layout.Shards[0].Servers {
+		if server == n.process.Server {
+			times = append(times, n.GetClusterTime())
+		} else {
+			times = append(times, n.layoutConfirmations[server])
+		}
 	}
-	confirmedTime := n.GetClusterTime()
-	for _, confirmation := range n.layoutConfirmations {
-		confirmedTime = min(confirmedTime, confirmation.clusterTime)
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}
+
+// hasLayoutConfirmationsSince reports whether F other servers have had no later layout at or after clusterTime. Unlike
+// getLayoutConfirmedTime, that holds on every server that takes part in commits.
+func (n *Node) hasLayoutConfirmationsSince(clusterTime uint64) bool {
+	missingCount := n.process.Layout.FaultTolerance
+	for _, confirmedTime := range n.layoutConfirmations {
+		if missingCount == 0 {
+			break
+		}
+		if confirmedTime >= clusterTime {
+			missingCount--
+		}
 	}
-	return confirmedTime
+	return missingCount == 0
 }

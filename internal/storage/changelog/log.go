@@ -55,9 +55,10 @@ type Log struct {
 	storedBytes uint64
 	lastNumber  uint64 // of a segment
 	// expiredTime is at least the time of every change that the server has dropped or given up on.
-	expiredTime    committime.Time
-	expiredKeys    []storage.KeyRange // still to be deleted
-	retentionBytes uint64
+	expiredTime      committime.Time
+	savedExpiredTime committime.Time    // in the expiry header
+	expiredKeys      []storage.KeyRange // still to be deleted
+	retentionBytes   uint64
 	// CopySpan, unless 0, divides time into the intervals whose copies may share a segment, and so expire together.
 	CopySpan committime.Time
 
@@ -160,6 +161,13 @@ func (l *Log) StartWrites() {
 		l.repair()
 	case l.flushCount < l.requestedFlushCount:
 		l.writeSegment(applied)
+	case l.savedExpiredTime < l.expiredTime: // before the deletion, which a restart would otherwise take for a gap
+		l.savedExpiredTime = l.expiredTime
+		header := segmentBuilder{number: expiryHeaderNumber, expiredTime: l.expiredTime}
+		l.runWrite(func() error {
+			_, err := header.write(l.Store)
+			return err
+		}, func() {})
 	case len(l.expiredKeys) > 0:
 		batch := &storage.Batch{DeletedRanges: l.expiredKeys}
 		l.expiredKeys = nil
@@ -258,6 +266,7 @@ func (l *Log) replaceSegments(stored *storedSegments) {
 		l.storedBytes, l.lastNumber = l.storedBytes+s.byteCount, max(l.lastNumber, s.number)
 	}
 	l.ExpireThrough(stored.expiredTime)
+	l.savedExpiredTime = stored.savedExpiredTime
 	for number := range l.shards {
 		s := &l.shards[number]
 		s.present = stored.present[number]

@@ -20,6 +20,9 @@ import (
 // others, and the Store never has to compact them.
 const headerKeyBytes = 9
 
+// expiryHeaderNumber is the number of a header without a segment, which has the latest expired time.
+const expiryHeaderNumber = 0
+
 var allKeys = storage.KeyRange{Start: []byte{storage.ChangeKeyPrefix}, End: []byte{storage.ChangeKeyPrefix + 1}}
 
 func encodeHeaderKey(number uint64) []byte {
@@ -112,9 +115,10 @@ func (b *segmentBuilder) write(store storage.Store) (*segment, error) {
 
 // storedSegments summarizes the headers in a Store.
 type storedSegments struct {
-	segments    []*segment
-	present     []intervalSet // by shard
-	expiredTime committime.Time
+	segments         []*segment
+	present          []intervalSet // by shard
+	expiredTime      committime.Time
+	savedExpiredTime committime.Time // in the expiry header
 }
 
 // loadSegments deletes the damaged segments of store, and reads the headers of the others. It blocks.
@@ -172,8 +176,11 @@ func readHeaders(snapshot storage.Snapshot, shardCount int) (*storedSegments, er
 		if len(key) != headerKeyBytes || header.UnmarshalVTUnsafe(value) != nil {
 			return nil, fmt.Errorf("%w: the key %x is not the header of a segment of the change log", storage.ErrCorrupt, key)
 		}
-		number = binary.BigEndian.Uint64(key[1:])
-		stored.segments = append(stored.segments, newSegment(number, &header))
+		if number = binary.BigEndian.Uint64(key[1:]); number == expiryHeaderNumber {
+			stored.savedExpiredTime = header.ExpiredTime
+		} else {
+			stored.segments = append(stored.segments, newSegment(number, &header))
+		}
 		stored.expiredTime = max(stored.expiredTime, header.ExpiredTime)
 		for _, r := range header.Ranges {
 			stored.present[r.Shard].add(decodeInterval(r))

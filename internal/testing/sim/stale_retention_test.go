@@ -34,13 +34,7 @@ func TestServerWithAStaleLayoutExpiresNoChange(t *testing.T) {
 				s.waitForCounter(stale, "checkpoints_installed")
 				s.runFor(time.Second)
 				s.editPeerBatch = nil
-				s.waitForConvergence()
-				s.changeLayout(func(layout *wire.Layout) {
-					layout.Shards[0].Servers = []uint32{stale.id, leader.id, followers[1].id}
-				})
-				if s.runFor(5 * time.Second); s.waitForLeader(0).server != stale {
-					s.failf("server %d does not lead", stale.id)
-				}
+				s.moveLeadership(stale, []*server{leader, followers[1]})
 				s.expectCommittedKeys(cursor)
 			})
 		})
@@ -66,4 +60,60 @@ func TestGapBeyondTheRetentionEndsWhileAServerIsDown(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+// The last dropped segment must not become a gap, which only the server that is down could end.
+func TestExpiredChangesStayExpiredAfterAPowerCut(t *testing.T) {
+	runFeedScript(t, newRetention(time.Hour, 8<<10), func(s *feedScript) {
+		leader, _ := s.findRoles()
+		replicas := s.listReplicaServers(0)
+		s.killServer(s.listOtherServers(replicas...)[0], false, time.Hour)
+		for range 20 {
+			s.commitKey(leader)
+			s.runFor(300 * time.Millisecond)
+		}
+		for _, v := range replicas {
+			s.saveCheckpoint(v)
+		}
+		for _, v := range replicas {
+			s.killServer(v, true, 100*time.Millisecond)
+		}
+		s.runFor(5 * time.Second)
+		for _, v := range replicas {
+			if gapCount := v.processes[0].getStatus().Gauges[wire.ChangeGapsGauge]; gapCount > 0 {
+				s.failf("server %d has %d gaps, expected 0", v.id, gapCount)
+			}
+		}
+	})
+}
+
+// A replica and the fourth server reach only each other while the maximum age is raised.
+func TestPartitionedServersDoNotConfirmAStaleRetention(t *testing.T) {
+	runFeedScript(t, newRetention(10*time.Second, 1<<30), func(s *feedScript) {
+		cursor := s.getLatestCursor()
+		leader, followers := s.findRoles()
+		stale, informed := followers[0], []*server{leader, followers[1]}
+		s.commitKey(leader)
+		s.runFor(time.Second)
+		s.saveCheckpoint(stale)
+		s.separateServers(informed, s.listOtherServers(informed...))
+		s.layout = s.layout.CloneVT()
+		s.layout.Version++
+		s.layout.ChangeRetention = newRetention(time.Hour, 1<<30)
+		s.sendLayout(informed)
+		s.runFor(20 * time.Second)
+		s.connectServers(s.servers...)
+		s.moveLeadership(stale, informed)
+		s.expectCommittedKeys(cursor)
+	})
+}
+
+func (s *feedScript) moveLeadership(leader *server, followers []*server) {
+	s.waitForConvergence()
+	s.changeLayout(func(layout *wire.Layout) {
+		layout.Shards[0].Servers = []uint32{leader.id, followers[0].id, followers[1].id}
+	})
+	if s.runFor(5 * time.Second); s.waitForLeader(0).server != leader {
+		s.failf("server %d does not lead", leader.id)
+	}
 }
