@@ -75,14 +75,6 @@ export class RetryBudget {
   }
 }
 
-/** A read or validation of this many items may take long although every server is up. Its time counts as an outage only if it fails. */
-const minLargeReadCount = 500;
-
-function isLargeRead({ operation }: Request): boolean {
-  if (operation.case === "read") return operation.value.keys.length >= minLargeReadCount;
-  return operation.case === "validate" && operation.value.parts.reduce((count, part) => count + part.reads.length, 0) >= minLargeReadCount;
-}
-
 /** Sends the requests of one transaction, and decides after each failure whether and when to retry. */
 export class Requester {
   /** For Stats. */
@@ -203,9 +195,8 @@ export class Requester {
       this.lock?.renew();
       let response: Response;
       try {
-        const request = create(RequestSchema, { operation });
-        const sending = this.send(connection, request, sessionServer);
-        response = await (poll.waitMs > 0 || isLargeRead(request) ? sending : this.outage.limitWait(sending));
+        const sending = this.send(connection, create(RequestSchema, { operation }), sessionServer);
+        response = await (poll.waitMs > 0 ? sending : this.outage.limitWait(sending));
       } catch (error) {
         if (error !== connectionLostSignal) throw error;
         this.outage.record(getOutageStartMs());

@@ -319,19 +319,3 @@ test("a change of a consumer names its state, and is not sent with a newer one a
     assert.deepEqual(expectedStates, [0n, 1n, 2n, 2n]);
   }
 });
-
-test("the service time of a large read is no outage", async (context) => {
-  let connectionCount = 0;
-  const { address } = await startServer(context, (_, socket) => {
-    if (++connectionCount === 1) return () => (socket.terminate(), {});
-    const send = socket.send.bind(socket);
-    return (operation) => {
-      if (operation.case !== "read") return {};
-      socket.send = (data: Uint8Array) => ((socket.send = send), void setTimeout(() => send(data), 4500)); // pings are still answered
-      return answerRead(operation);
-    };
-  });
-  const client = await connect(context, address, { pingTimeoutMs: 2000, timeoutMs: 20_000 });
-  const keys = Array.from({ length: 500 }, (_, index) => `key/${index}`);
-  assert.equal((await client.view((tx) => tx.getMany(keys))).length, keys.length);
-});

@@ -16,8 +16,6 @@ const (
 	outageLimit = 2 * timeouts.Outage
 	// A shorter wait for a connection has found an open connection.
 	minReconnectionTime = time.Millisecond
-	// A read or validation of minLargeReadCount items may take long although every server is up.
-	minLargeReadCount = 500
 )
 
 var errOutageLimit = fmt.Errorf("%w: the transaction has waited %v for servers or leaders", ErrUnavailable, outageLimit)
@@ -69,19 +67,6 @@ func (t *Tx) limitWait(wait func() error) error {
 		return errOutageLimit
 	}
 	return err
-}
-
-// limitResponseWait is limitWait for the response to request. The time of a large one counts only if it fails
-// (recordResult). Its server waits at most timeouts.Outage for a leader.
-func (t *Tx) limitResponseWait(request *wire.Request, wait func() error) error {
-	readCount := len(request.GetRead().GetKeys())
-	for _, part := range request.GetValidate().GetParts() {
-		readCount += len(part.Reads)
-	}
-	if readCount >= minLargeReadCount {
-		return wait()
-	}
-	return t.limitWait(wait)
 }
 
 // waitForSessionServer is Runtime.GetSessionServer within outageLimit.

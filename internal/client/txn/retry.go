@@ -97,7 +97,7 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
 		}
 		var response *wire.Response
 		sentAt := runtime.GetMonotonicTime()
-		err := t.limitResponseWait(request, func() (err error) {
+		err := t.limitWait(func() (err error) {
 			response, _, err = t.send(request, t.lock != nil)
 			return err
 		})
