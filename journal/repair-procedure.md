@@ -8,4 +8,7 @@
 
 **Fix.** The procedure applies the feed's writes before that time to the export. Extending every `--as-of` past its cut would have made it depend on the servers' wall clocks.
 
+**A second case.** Its import fails, with an explicit error, if the damage has exchanged unique values: no order of separate transactions avoids a violation.
+The runbook now says to drop the index meanwhile. That step has no automated test.
+
 **Test.** `TestRunbookRepairsDamagedObjects` in `test/e2e`.
