@@ -64,7 +64,7 @@ func (c cut) compare(other cut) int {
 type file struct {
 	directory string
 	cut
-	after       string // in recipientsDirectory, the hash of the recipients
+	after       string // or the hash of recipients, or describeLastChange of functions
 	isEncrypted bool
 }
 
@@ -152,7 +152,7 @@ func (a *Archive) putStreamed(ctx context.Context, f file, write func(io.Writer)
 		writer.CloseWithError(err)
 	}()
 	f.isEncrypted = len(a.Recipients) > 0
-	err := a.Store.Put(ctx, f.getName(), reader, objectstore.UnknownSize)
+	err := a.putUnlessStalled(ctx, f.getName(), reader)
 	reader.CloseWithError(err)
 	return cmp.Or(<-written, err)
 }
