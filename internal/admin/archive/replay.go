@@ -259,8 +259,12 @@ func (r *Replay) addDeployment(block *wire.BackupBlock) {
 // readFunctions replaces the deployments of the full backup, if the archive has later ones.
 func (r *Replay) readFunctions(ctx context.Context) error {
 	files, err := r.archive.listFiles(ctx, functionsDirectory, r.full.cursor)
+	previousChange := ""
 	files = slices.DeleteFunc(files, func(f file) bool {
-		isLater := f.compare(r.cut) > 0 && (f.cursor > r.endCursor || f.finishedAt.After(r.extendedTo))
+		// A writer that starts after extendedTo archives the changes before it too. Each later start repeats that file.
+		isArchivedLate := f.after != previousChange && f.hasLastChangeBefore(r.extendedTo)
+		previousChange = f.after
+		isLater := f.compare(r.cut) > 0 && (f.cursor > r.endCursor || f.finishedAt.After(r.extendedTo)) && !isArchivedLate
 		return isLater || f.compare(cut{cursor: r.full.cursor, finishedAt: r.full.startedAt}) < 0
 	})
 	if err != nil || len(files) == 0 {

@@ -254,35 +254,55 @@ func (w *Writer) writeFullBackup(ctx context.Context) (full file, err error) {
 // writeFunctions archives the deployed functions whenever they have changed. They are not in the change feed.
 // It makes one last attempt after runCtx has ended.
 func (w *Writer) writeFunctions(ctx, runCtx context.Context) {
-	var archived *wire.FunctionCatalog
-	writeIfChanged := func() error {
+	var lastQueued *wire.FunctionCatalog
+	var uploads []func() error // they keep their cuts while the archive is unreachable
+	queueIfChanged := func() error {
 		catalog, err := backup.FetchFunctionCatalog(ctx, w.Session)
-		if err != nil || archived != nil && catalog.EqualVT(archived) {
+		if err != nil || lastQueued != nil && catalog.EqualVT(lastQueued) {
 			return err
 		}
 		deployments, err := backup.FetchDeployments(ctx, w.Session)
 		if err != nil {
 			return err
 		}
-		current, err := w.takeCut(ctx) // after the fetch, so that the file has no change that follows its time
+		// The times follow the fetch, so that the file has no change after them.
+		latest, err := backup.FetchFunctionCatalog(ctx, w.Session)
 		if err != nil {
 			return err
 		}
-		err = w.Archive.putBuffered(ctx, file{directory: functionsDirectory, cut: current}, func(output io.Writer) error {
-			functions := backup.NewFileWriter(output)
-			if err := functions.WriteDeployments(deployments); err != nil {
+		current, err := w.takeCut(ctx)
+		if err != nil {
+			return err
+		}
+		lastQueued, uploads = cmp.Or(catalog, &wire.FunctionCatalog{}), append(uploads, func() error {
+			return w.Archive.putFunctions(ctx, file{directory: functionsDirectory, cut: current, after: describeLastChange(latest)}, deployments)
+		})
+		return nil
+	}
+	writeIfChanged := func() error {
+		queueErr := queueIfChanged()
+		for ; len(uploads) > 0; uploads = slices.Delete(uploads, 0, 1) {
+			if err := uploads[0](); err != nil {
 				return err
 			}
-			return functions.WriteSummary(&wire.BackupSummary{StartedAt: current.startedAt.Unix()})
-		})
-		if err == nil {
-			archived = cmp.Or(catalog, &wire.FunctionCatalog{})
 		}
-		return err
+		return queueErr
 	}
 	for w.repeatUntilSuccess(runCtx, "archive the functions", functionsInterval, writeIfChanged) && w.Session.Sleep(runCtx, functionsInterval, nil) == nil {
 	}
 	if err := writeIfChanged(); err != nil {
 		w.Report(fmt.Sprintf("cannot archive the functions until the next run: %v", err))
 	}
+}
+
+func (a *Archive) putFunctions(ctx context.Context, f file, deployments []*wire.FunctionDeployment) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	return a.putBuffered(ctx, f, func(output io.Writer) error {
+		functions := backup.NewFileWriter(output)
+		if err := functions.WriteDeployments(deployments); err != nil {
+			return err
+		}
+		return functions.WriteSummary(&wire.BackupSummary{StartedAt: f.startedAt.Unix()})
+	})
 }
