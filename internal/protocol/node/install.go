@@ -175,6 +175,7 @@ func (n *Node) install(t *incomingTransfer) {
 		n.acknowledgeChunks(t, t.receivedCount-1)
 		data.replica.ApplyEntriesChosenIn(received.Acceptor)
 		n.replaceData(data, received.Shard, t.id)
+		data.shard.RaiseWatermark(received.Acceptor.GetAppliedIndex())
 		if data.replica.BeginInstall(received.Acceptor); data.replica.IsVoter() {
 			n.installedAt = -installInterval // the shard may need this vote, and has none until the install is saved
 		}

@@ -124,7 +124,11 @@ func (s *Shard) Apply(index uint64, data []byte) {
 	default:
 		s.execute(index, data)
 	}
-	// The resolved watermark counts chosen decisions only (S5).
+	s.RaiseWatermark(index)
+}
+
+// RaiseWatermark takes the chosen index that the state is at. The resolved watermark counts chosen decisions only (S5).
+func (s *Shard) RaiseWatermark(index uint64) {
 	watermark := index
 	if len(s.undecided) > 0 {
 		watermark = s.undecided[0].index - 1
