@@ -8,6 +8,8 @@
 
 **Fix.** It advances only while the archive has a full backup with no later gap. A restart without one leaves it where it is.
 
+An independent test of that fix found no consumer at all after a gap, because its one creation at the expired position had failed. It is now repeated (`TestConsumerIsCreatedAfterAGapWithoutAFullBackup`).
+
 **Cost.** Until then, the writer lists the full backups once a second. An alert on the lag fires during a long first backup.
 
 **Test.** `TestConsumerAdvancesOnlyWhileTheArchiveCanRestore` in `internal/admin/archive`.

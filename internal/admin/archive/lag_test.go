@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -54,4 +55,24 @@ func TestConsumerAdvancesOnlyWhileTheArchiveCanRestore(t *testing.T) {
 	requireNoError(t, tail.skipToPresent(ctx))
 	expectCursor("after a gap", archiveCommit(), gapStart)
 	expectAdvanceAfterFullBackup()
+}
+
+func TestConsumerIsCreatedAfterAGapWithoutAFullBackup(t *testing.T) {
+	ctx := t.Context()
+	store, err := objectstore.Open(t.TempDir())
+	requireNoError(t, err)
+	w := &Writer{Archive: &Archive{Store: store}, Session: startSmallCluster(t), ConsumerName: "backup", Report: func(message string) { t.Log(message) }}
+	w.feed.Runtime = w.Session
+	tail, _, err := w.findStart(ctx)
+	requireNoError(t, err)
+	tail.skipTo(feedcursor.NewAfter(1).Format(getClusterID(tail.position))) // before the feed was enabled
+	next, err := w.takeCut(ctx)
+	requireNoError(t, err)
+	tail.cuts = make(chan queuedCut, 1)
+	tail.cuts <- queuedCut{cut: next, isLast: true}
+	close(tail.cuts)
+	tail.writeChanges(ctx)
+	if consumers, err := w.feed.ListConsumers(ctx); err != nil || len(consumers) != 1 {
+		t.Errorf("got %v and the consumers %v, expected one", err, consumers)
+	}
 }

@@ -31,6 +31,7 @@ type tail struct {
 	gapEnd                 string    // the cursor to which the tail has last skipped
 	lastFullCursor         string    // when the Writer started
 	listedFullCursor       string    // the last one that canRestore has found
+	hasConsumer            bool      // ensureConsumer has succeeded
 }
 
 type queuedCut struct {
@@ -66,8 +67,8 @@ func (t *tail) writeChanges(ctx context.Context) {
 	positions := make(chan string, 1)
 	if t.canRestore(ctx) {
 		positions <- t.position
-	} else { // a consumer that exists keeps its lag
-		_, _ = t.feed.PutConsumer(ctx, &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: t.ConsumerName, Cursor: t.position}})
+	} else {
+		t.ensureConsumer(ctx)
 	}
 	published := make(chan struct{})
 	go func() {
@@ -79,6 +80,7 @@ func (t *tail) writeChanges(ctx context.Context) {
 			break
 		}
 		if !t.canRestore(ctx) {
+			t.ensureConsumer(ctx)
 			continue
 		}
 		select {
@@ -89,6 +91,14 @@ func (t *tail) writeChanges(ctx context.Context) {
 	}
 	close(positions)
 	<-published
+}
+
+// ensureConsumer creates the consumer, unless it exists and so keeps its lag. That fails while t.position has expired.
+func (t *tail) ensureConsumer(ctx context.Context) {
+	if !t.hasConsumer {
+		_, err := t.feed.PutConsumer(ctx, &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: t.ConsumerName, Cursor: t.position}})
+		t.hasConsumer = err == nil
+	}
 }
 
 // canRestore reports whether the archive has a full backup with no gap after it. Until then, its changes restore nothing.
