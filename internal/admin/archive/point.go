@@ -26,6 +26,7 @@ type Point struct {
 	endCursor    string
 	// extendedTo is set if changes continues past the cut, up to the first transaction with a later time.
 	extendedTo time.Time
+	endTime    time.Time // of the cut at endCursor, if extendedTo is set
 }
 
 // GetTime returns a time for FindPoint that selects p again, however the archive grows.
@@ -88,7 +89,7 @@ func (a *Archive) FindPoint(ctx context.Context, asOf time.Time) (*Point, error)
 		next := slices.IndexFunc(cuts, func(f file) bool { return f.cursor >= p.cursor && f.finishedAt.After(asOf) })
 		if isPastEnd = next < 0; !isPastEnd {
 			if requiredCursor = cuts[next].cursor; asOf.Sub(p.finishedAt) > maxCutInterval {
-				p.extendedTo, p.endCursor = asOf, requiredCursor
+				p.extendedTo, p.endCursor, p.endTime = asOf, requiredCursor, cuts[next].finishedAt
 			}
 		}
 	}
@@ -134,8 +135,8 @@ func checkUnambiguous(cuts []file, asOf time.Time) error {
 	return nil
 }
 
-// selectChanges returns those of files that a replay from full may need. An extension can continue past endCursor,
-// because that cut's time follows extendedTo too if the writer's clock has jumped ahead.
+// selectChanges returns those of files that a replay from full may need. An extension reads past endCursor, to
+// find the transaction for checkClocks.
 func (p *Point) selectChanges(full file, files []file) ([]file, error) {
 	endCursor := p.endCursor
 	for _, f := range files {
@@ -144,6 +145,19 @@ func (p *Point) selectChanges(full file, files []file) ([]file, error) {
 		}
 	}
 	return linkChanges(full, files, endCursor)
+}
+
+// checkClocks takes the time of the first transaction after endCursor, if neither it nor an earlier one has ended the
+// extension. Either the writer's clock has jumped ahead or the server's is behind, and the states differ.
+func (p *Point) checkClocks(wallTime time.Time) error {
+	offset := p.endTime.Sub(wallTime)
+	if offset <= maxCutInterval {
+		return nil
+	}
+	return fmt.Errorf("the time %s is ambiguous, because the clock of the continuous backup was at least %v ahead of a server's. "+
+		"If the server's was right, add the difference, as in --as-of %s; otherwise --as-of %s selects the last state before that time, and --as-of %s the first after it",
+		changefeed.FormatTime(p.extendedTo), offset.Round(time.Second), changefeed.FormatTime(p.extendedTo.Add(offset)),
+		changefeed.FormatTime(p.finishedAt), changefeed.FormatTime(p.endTime))
 }
 
 // linkChanges returns those of files that lead from full to endCursor without a gap.

@@ -5,9 +5,11 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
-func TestTimeThatTheClockSkippedHasAllEarlierCommits(t *testing.T) {
+func TestTimeThatTheClockSkippedIsRefusedWithItsReplacement(t *testing.T) {
 	for name, lastSkew := range map[string]time.Duration{"corrected": 0, "not corrected": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			h := newHistory(t)
@@ -16,9 +18,28 @@ func TestTimeThatTheClockSkippedHasAllEarlierCommits(t *testing.T) {
 			h.putSkewedRange(15, 50, time.Hour)
 			h.putSkewedRange(50, 60, lastSkew)
 			for _, second := range []int{25, 40, 50} {
-				h.expectState(getTime(second), second)
+				// The offset is measured from a cut to the next transaction, which is 998 ms later.
+				replacement := getTime(second).Add(time.Hour - 998*time.Millisecond)
+				h.expectError(getTime(second), "as in --as-of "+changefeed.FormatTime(replacement))
+				h.expectState(replacement, second-1)
 			}
 		})
+	}
+}
+
+func TestExtensionNeverPassesTheNextCut(t *testing.T) {
+	for _, lag := range []time.Duration{5 * time.Second, 10 * time.Minute} { // of the servers' clocks
+		h := newHistory(t)
+		for _, transaction := range h.transactions {
+			transaction.WallTimeUs -= lag.Microseconds()
+		}
+		h.putFull(0)
+		h.putRanges(0, 10, 30, 31, 60)
+		if lag < maxCutInterval {
+			h.expectState(getTime(29), 30)
+		} else {
+			h.expectError(getTime(29), "--as-of "+changefeed.FormatTime(getTime(30))+" the first after it")
+		}
 	}
 }
 

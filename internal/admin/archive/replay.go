@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -172,9 +173,12 @@ func (r *Replay) collectEffects(ctx context.Context, p *pass) error {
 	position, errEnded := r.full.cursor, errors.New("the transaction follows the point")
 	err := r.archive.visitChanges(ctx, r.changes, func(transactions []*wire.FeedTransaction) error {
 		for _, t := range transactions {
-			if !r.ContainsTransaction(t.Cursor, time.UnixMicro(t.WallTimeUs)) {
+			switch wallTime := time.UnixMicro(t.WallTimeUs); {
+			case !r.ContainsTransaction(t.Cursor, wallTime):
 				return errEnded
-			} else if t.Cursor <= position {
+			case t.Cursor > r.endCursor:
+				return cmp.Or(r.checkClocks(wallTime), errEnded)
+			case t.Cursor <= position:
 				continue
 			}
 			position = t.Cursor
