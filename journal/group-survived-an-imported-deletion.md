@@ -8,8 +8,10 @@ a row with counters and no group also discarded the group that an earlier row ha
 **Cause.** Rows share a transaction. In one transaction, `Delete` and `Put` together keep the stored group, and the `Delete` that resets a row's counters
 discards an earlier `SetGroup`. Values, references and counters were right.
 
-**Fix.** A batch first commits the deletions that its later rows supersede. It sets a key's group again after it has reset the counters.
+**Fix.** A row that follows a deletion of its key clears the declared group. A batch sets a key's group again after it has reset the counters.
 
-**Cost.** One more transaction for a batch with such deletions.
+**Failed attempt.** The batch first committed those deletions. An independent test then had a unique index refuse the rest, which left the objects deleted (`TestRefusedImportLeavesNoObjectDeletedThatItCreatesAgain`).
 
-**Test.** `TestRowsOfOneKeyHaveTheEffectOfSeparateImports` in `test/e2e` compares all 64 sequences of three rows, of four kinds, with one import per row.
+**Cost.** One more round trip between servers for a batch with such rows. The object stays on its shard until automatic placement moves it.
+
+**Test.** `TestRowsOfOneKeyHaveTheEffectOfSeparateImports` in `test/e2e` compares all 64 sequences of three rows, of four kinds, with one import per row. It compared automatic groups too while the deletions had a transaction of their own.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
@@ -42,7 +43,9 @@ func TestRowsOfOneKeyHaveTheEffectOfSeparateImports(t *testing.T) {
 		for _, input := range inputs {
 			importRows(input)
 		}
-		return slices.Sorted(strings.Lines(expectSuccess(t, "export", address))), readGroups(t, local)
+		groups = readGroups(t, local)
+		maps.DeleteFunc(groups, func(_, group string) bool { return strings.HasSuffix(group, "false") }) // the servers choose those that are not declared
+		return slices.Sorted(strings.Lines(expectSuccess(t, "export", address))), groups
 	}
 	expectedLines, expectedGroups := importAndRead(steps...)
 	if expectedGroups["truck/101"] != "" || expectedGroups["truck/123"] == expectedGroups["truck/111"] {
@@ -54,5 +57,20 @@ func TestRowsOfOneKeyHaveTheEffectOfSeparateImports(t *testing.T) {
 	}
 	if !maps.Equal(groups, expectedGroups) {
 		t.Errorf("got the groups %v, expected %v", groups, expectedGroups)
+	}
+}
+
+func TestRefusedImportLeavesNoObjectDeletedThatItCreatesAgain(t *testing.T) {
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 1, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: 1})
+	address, path := formatAddressFlag(local), filepath.Join(t.TempDir(), "input.jsonl")
+	client := connectTo(t, local, 0)
+	requireNoError(t, client.CreateIndex(newStepContext(t), qgraph.Index{Name: "plate", Prefix: "truck/", Fields: []string{"plate"}, Unique: true}))
+	putObject(t, client, "truck/1", `{"plate":"A"}`)
+	putObject(t, client, "truck/2", `{"plate":"B"}`)
+	rows := `{"key":"truck/1","exists":false}` + "\n" + `{"key":"truck/1","value":"{\"plate\":\"B\"}"}` + "\n"
+	requireNoError(t, os.WriteFile(path, []byte(rows), 0o600))
+	expectFailure(t, "unique", "import", path, "--duplicates=last", address)
+	if actual := expectSuccess(t, "get", "truck/1", address); actual != `{"plate":"A"}`+"\n" {
+		t.Errorf("truck/1 has %q, expected its former value", actual)
 	}
 }

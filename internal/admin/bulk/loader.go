@@ -42,11 +42,13 @@ type queuedObject struct {
 }
 
 // write gets the group that the earlier objects of tx have set for each key in groupChanges, and updates it.
-func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChange) error {
+func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChange, hasGroups bool) error {
 	var object wire.SnapshotObject
 	err := object.UnmarshalVTUnsafe(o.encoded)
 	if o.isDeleted {
-		delete(groupChanges, object.Key)
+		if hasGroups && keyspace.IsMovable(object.Key) { // a later Put of tx would keep the stored group
+			groupChanges[object.Key] = &wire.GroupChange{Key: object.Key}
+		}
 		return cmp.Or(err, tx.Delete(object.Key))
 	}
 	if o.replacesCounters {
@@ -65,25 +67,6 @@ func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChang
 	return err
 }
 
-// findSupersededDeletions returns a deletion for each key that objects delete and then create again.
-func findSupersededDeletions(objects []queuedObject) (superseded []queuedObject) {
-	deletions := map[string]queuedObject{}
-	for _, o := range objects {
-		if !o.isDeleted && len(deletions) == 0 {
-			continue
-		}
-		var object wire.SnapshotObject
-		wire.MustDecode(o.encoded, &object)
-		if o.isDeleted {
-			deletions[object.Key] = o
-		} else if deletion, found := deletions[object.Key]; found {
-			delete(deletions, object.Key)
-			superseded = append(superseded, deletion)
-		}
-	}
-	return superseded
-}
-
 // Loader writes objects concurrently. Of two objects with the same key the later one wins.
 // A Loader is not safe for concurrent use.
 type Loader struct {
@@ -94,6 +77,7 @@ type Loader struct {
 	fail       context.CancelCauseFunc
 	batcher    *Batcher[queuedObject]
 	unfinished errgroup.Group // a goroutine per batch
+	hasGroups  bool           // false during an upgrade from cluster version 1
 }
 
 // NewLoader returns a Loader, which the caller closes. reportProgress is called concurrently, with the
@@ -103,7 +87,7 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 	if err != nil {
 		return nil, err
 	}
-	l := &Loader{}
+	l := &Loader{hasGroups: !sessionServer.NeedsHolds}
 	options.IsBackground = true
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	l.unfinished.SetLimit(maxUnfinishedBatches)
@@ -132,12 +116,6 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 }
 
 func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []queuedObject) error {
-	// An object keeps its group if one transaction deletes it and creates it again.
-	if deletions := findSupersededDeletions(objects); len(deletions) > 0 {
-		if err := l.writeBatch(engine, options, deletions); err != nil {
-			return err
-		}
-	}
 	ctx, cancel := context.WithTimeout(l.ctx, retryTimeout)
 	defer cancel()
 	err := Retry(func() error {
@@ -149,7 +127,7 @@ func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []q
 			}
 			groupChanges := map[string]*wire.GroupChange{}
 			for i := range objects {
-				if err := objects[i].write(tx, groupChanges); err != nil {
+				if err := objects[i].write(tx, groupChanges, l.hasGroups); err != nil {
 					return err
 				}
 			}
