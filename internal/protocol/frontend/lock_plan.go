@@ -130,7 +130,7 @@ func (h *Frontend) needsAllShards(lock *advisoryLock) bool {
 	return !lock.usesCopies || slices.ContainsFunc(lock.members, func(r *lockRequest) bool {
 		// A batch also fails with its predecessor, so one wasted grant means little.
 		return r.GrantCount > 1 || r.sharesReads() && r.hasUnwrittenReads() || r.itemCount >= wideItemCount ||
-			!r.canShareLock() || r.hasOtherKey(lock.shards[0], isContested)
+			!r.canShareLock() || lock.queue.hasLongRun(r) || r.hasOtherKey(lock.shards[0], isContested)
 	})
 }
 

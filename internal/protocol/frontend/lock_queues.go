@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -44,6 +45,9 @@ type lockQueue struct {
 	pending    *advisoryLock  // that is being acquired
 	// grantInterval is the smoothed time between two grants.
 	grantInterval, lastGrantAt time.Duration
+	// batchCapacity is the smoothed number of members that a grant could have had.
+	batchCapacity float64
+	overlapScore  int // see recordOverlap
 }
 
 type lockRequest struct {
@@ -75,6 +79,9 @@ func (q *lockQueue) countNextMembers() int {
 	for index, r := range candidates {
 		runTime += r.getRunTime()
 		if index > 0 && runTime > max(maxBatchRunTime, maxBatchRoundTrips*time.Duration(r.RoundTripUs)*time.Microsecond) {
+			return index
+		}
+		if index > 0 && q.hasLongRun(r) && r.addsContendedKey(candidates[0]) {
 			return index
 		}
 	}
@@ -136,7 +143,7 @@ func (h *Frontend) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure 
 		}
 	}
 	// The leader estimates the time of the clients ahead, and knows nothing of their members.
-	wait := time.Duration(q.findIndex(r)/maxBatchMembers+1) * q.grantInterval
+	wait := time.Duration(q.findIndex(r)/max(int(math.Round(q.batchCapacity)), 1)+1) * q.grantInterval
 	if r.GrantCount == 0 {
 		// The other clients' batches grow to twice their present mean size before their grants.
 		wait = max(wait, time.Duration(2*q.statistics.waitingCount-len(q.requests))*q.statistics.memberTime)
@@ -163,17 +170,22 @@ func (h *Frontend) answerLockRequest(q *lockQueue, r *lockRequest, response *wir
 	h.sendResponse(q.session, r.requestID, response)
 }
 
+// isLate reports whether r has no time left to commit in a batch of memberCount members.
+func (q *lockQueue) isLate(r *lockRequest, memberCount int, now time.Duration) bool {
+	const roundTripsPerCommit = 3
+	batchTime := max(time.Duration(memberCount)*q.statistics.memberTime, r.getRunTime())
+	commitTime := batchTime + roundTripsPerCommit*time.Duration(r.RoundTripUs)*time.Microsecond
+	// Only a grant corrects these estimates. After a stall, they must not refuse every request for good.
+	commitTime = max(min(commitTime, time.Duration(r.TimeoutMs)*time.Millisecond/2), time.Millisecond)
+	return wire.ExceedsTimeout(commitTime, r.getRemainingMs(now))
+}
+
 // refuseLateRequests removes the requests of q that have no time left to commit, or no client.
 func (h *Frontend) refuseLateRequests(q *lockQueue) {
-	const roundTripsPerCommit = 3
 	memberCount := q.countNextMembers()
 	for index := 0; index < min(len(q.requests), maxBatchMembers); {
 		r := q.requests[index]
-		batchTime := time.Duration(min(len(q.requests), memberCount)) * q.statistics.memberTime
-		commitTime := batchTime + roundTripsPerCommit*time.Duration(r.RoundTripUs)*time.Microsecond
-		// Only a grant corrects these estimates. After a stall, they must not refuse every request for good.
-		commitTime = max(min(commitTime, time.Duration(r.TimeoutMs)*time.Millisecond/2), time.Millisecond)
-		if q.session.isClosed || wire.ExceedsTimeout(commitTime, r.getRemainingMs(h.process.Now)) {
+		if q.session.isClosed || q.isLate(r, min(len(q.requests), memberCount), h.process.Now) {
 			h.answerLockRequest(q, r, &wire.Response{Failure: wire.NewLockQueueFailure(q.key, q.statistics.waitingCount, false)})
 		} else {
 			index++

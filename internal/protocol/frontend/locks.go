@@ -128,6 +128,8 @@ func (h *Frontend) startLockStep(lock *advisoryLock, calls []call, done func(*wi
 func (h *Frontend) restartLock(lock *advisoryLock, failure *wire.Failure) {
 	if key := failure.GetQueueKey(); key != "" {
 		h.redirectRequests(lock.queue, key)
+	} else if failure != nil {
+		lock.queue.recordOverlap()
 	}
 	h.process.Counters.LockRestarts++
 	if lock.restartCount < maxImmediateRestarts {
@@ -214,8 +216,13 @@ func (l *advisoryLock) omitPreparedWrites() {
 }
 
 func (h *Frontend) grantLock(lock *advisoryLock) {
-	lock.omitPreparedWrites()
 	q, now := lock.queue, h.process.Now
+	// The wait for the other keys may have used up the time of the oldest member, whose run would waste the lock.
+	if q.isLate(lock.members[0], 1, now) {
+		h.startLock(q, 0)
+		return
+	}
+	lock.omitPreparedWrites()
 	h.process.Counters.LockGrants++
 	h.process.Counters.BatchMembers += uint64(len(lock.members))
 	lock.lease, lock.grantedAt, lock.memberCount = computeLease(lock.members), now, len(lock.members)
@@ -242,7 +249,12 @@ func (h *Frontend) grantLock(lock *advisoryLock) {
 	}
 	const smoothing = 8
 	q.grantInterval += (now - q.lastGrantAt - q.grantInterval) / smoothing
-	q.lastGrantAt, q.pending = now, nil
+	batchCapacity := maxBatchMembers
+	if lock.isFull {
+		batchCapacity = lock.memberCount
+	}
+	q.batchCapacity += (float64(batchCapacity) - q.batchCapacity) / smoothing
+	q.lastGrantAt, q.pending, q.overlapScore = now, nil, max(q.overlapScore-1, 0)
 	lock.members, lock.items, lock.pages = nil, nil, nil
 	h.startLock(q, 0)
 }

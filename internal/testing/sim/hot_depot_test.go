@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,8 +22,9 @@ const (
 // depotCluster is a cluster without faults, by default with a round trip of hotRoundTrip and 50 clients.
 type depotCluster struct {
 	*simulation
-	t           *testing.T
-	loadClients []*client
+	streamTimeout time.Duration // 0 means hotTimeout
+	t             *testing.T
+	loadClients   []*client
 }
 
 func startDepotCluster(t *testing.T) *depotCluster {
@@ -114,7 +116,7 @@ func (c *depotCluster) startStream(
 	for at := c.now; at < c.now+duration; at += drawGap() {
 		c.runAt(at, func() {
 			c.startTask(func(running *task) {
-				err := (&caller{drawElement(c.random, c.loadClients...), running, hotTimeout}).Run(result.options, draw())
+				err := (&caller{drawElement(c.random, c.loadClients...), running, cmp.Or(c.streamTimeout, hotTimeout)}).Run(result.options, draw())
 				if err == nil {
 					result.latencies = append(result.latencies, c.now-at)
 				} else {

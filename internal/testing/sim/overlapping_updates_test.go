@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// Each update writes two of 32 objects, so at most 16 functions can run at once. 14 are offered.
+func TestOverloadedUpdatesOfTwoObjectsKeepCommitting(t *testing.T) {
+	t.Parallel()
+	const objectCount, offeredConcurrency, minConcurrency, timeout = 32, 14, 6, 300 * time.Millisecond
+	const settlingTime, measuredTime = 4 * timeout, 2 * timeout
+	for _, runTime := range []time.Duration{4 * time.Millisecond, 10 * time.Millisecond} {
+		for _, clientCount := range []int{1, 8} {
+			t.Run(fmt.Sprintf("%v and %d clients", runTime, clientCount), func(t *testing.T) {
+				t.Parallel()
+				c := startDepotClusterWith(t, hotRoundTrip/4, 5, clientCount)
+				c.streamTimeout = timeout
+				updates := c.startStream("pairs", offeredConcurrency/runTime.Seconds(), settlingTime+measuredTime, func() func(*txn.Tx) error {
+					indexes := c.random.Perm(objectCount)
+					rewrite := rewriteObjects([]string{fmt.Sprint("depot/", indexes[0])}, []string{fmt.Sprint("depot/", indexes[1])})
+					return func(tx *txn.Tx) error { return errors.Join(rewrite(tx), c.runningTask.sleep(runTime)) }
+				})
+				c.advance(settlingTime)
+				earlierCount := len(updates.latencies)
+				c.advance(measuredTime)
+				concurrency := float64(len(updates.latencies)-earlierCount) * runTime.Seconds() / measuredTime.Seconds()
+				c.advance(timeout)
+				t.Logf("concurrency %.1f; %d errors after a median of %v",
+					concurrency, len(updates.errorLatencies), findPercentile(updates.errorLatencies, 50))
+				if concurrency < minConcurrency {
+					t.Errorf("%.1f committed functions ran at once on average, expected at least %d", concurrency, minConcurrency)
+				}
+			})
+		}
+	}
+}
