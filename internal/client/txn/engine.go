@@ -182,7 +182,8 @@ func (t *Tx) runOnce(function func(*Tx) error) (err error) {
 	if t.stats.Attempts == 1 {
 		t.engine.referents.recordTransaction(t.id, t.entries)
 	}
-	t.locking.runTime = max(t.engine.runtime.GetMonotonicTime()-t.startedAt-t.callTime, 0)
+	t.recordCallGap(t.engine.runtime.GetMonotonicTime())
+	t.locking.runTime, t.locking.longestCallGap = t.lastCallRunTime, t.longestCallGap
 	switch result { //nolint:errorlint // Run compares these by identity
 	case nil:
 		result = cmp.Or(t.writeError, t.storeResult())

@@ -23,11 +23,12 @@ var errGranted = errors.New("qgraph: the transaction has an advisory lock and wi
 // lockState is what a transaction keeps between its runs to request advisory locks.
 type lockState struct {
 	// The entries and ranges of the last complete run. An entry with sourceRequested was read, and is stale.
-	entries      []entry
-	ranges       []shardRange
-	scans        []*wire.ScanRequest
-	followedRefs []*wire.Ref
-	runTime      time.Duration
+	entries        []entry
+	ranges         []shardRange
+	scans          []*wire.ScanRequest
+	followedRefs   []*wire.Ref
+	runTime        time.Duration
+	longestCallGap time.Duration
 
 	// refusals has the keys that the last refusal named, and whether each is contended.
 	refusals   map[string]bool
@@ -275,9 +276,25 @@ func (e *Engine) recordRoundTrip(sample time.Duration) {
 	e.roundTrip.Store(int64(previous + max((sample-previous)/riseSmoothing, (sample-previous)/fallSmoothing)))
 }
 
+// recordCallGap precedes a request, which renews the run's lease, and follows the function.
+func (t *Tx) recordCallGap(now time.Duration) {
+	runTime := max(now-t.startedAt-t.callTime, 0)
+	t.lastCallRunTime, t.longestCallGap = runTime, max(t.longestCallGap, runTime-t.lastCallRunTime)
+}
+
+// outlastsLease reports whether a lock with lease would expire during a run like the last one, and so only delay the
+// other writers. That requires the server's longest lease, because any other is at least three run times.
+func (s *lockState) outlastsLease(lease time.Duration) bool {
+	const maxRenewedLeaseCount = 3 // the server renews the longest lease only within twice its duration
+	return s.longestCallGap > lease || s.runTime > maxRenewedLeaseCount*lease
+}
+
 // beginLockedRun gives the run the copies of its grant, and those of the last run that the grant has not replaced.
 func (t *Tx) beginLockedRun() {
 	t.prefetched, t.lockLocation = t.lock.items, t.lock.location
+	if t.member == nil && t.locking.outlastsLease(t.lock.getLease()) { // the run goes on as after an expiry
+		t.engine.postRelease(t.lock)
+	}
 	for i := range t.locking.entries {
 		if e := &t.locking.entries[i]; e.needsRead() && t.prefetched[itemName{key: e.key}] == nil && !t.lock.isStale(e.key) {
 			t.prefetched[itemName{key: e.key}] = e.buildItem()

@@ -97,6 +97,7 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
 		}
 		var response *wire.Response
 		sentAt := runtime.GetMonotonicTime()
+		t.recordCallGap(sentAt)
 		err := t.limitWait(func() (err error) {
 			response, _, err = t.send(request, t.lock != nil)
 			return err

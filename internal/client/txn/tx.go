@@ -54,6 +54,10 @@ type run struct {
 	callTime     time.Duration // spent in requests
 	lockLocation uint32        // the CallOptions.LeaderLocation of the advisory lock
 	result       error         // of the function, while it is validated
+
+	// The run time, which excludes callTime, until the last request, and the longest between two requests.
+	lastCallRunTime, longestCallGap time.Duration
+
 	overlay
 	viewRun
 
