@@ -524,11 +524,12 @@ func (x *PutConsumerRequest) GetRequestId() uint64 {
 
 // ConsumerTable is the value of a system object. Its consumers lack the fields after cursor.
 type ConsumerTable struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Consumers     []*Consumer            `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"` // ascending by name
-	DeletionCount uint64                 `protobuf:"varint,2,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Consumers         []*Consumer            `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"` // ascending by name
+	DeletionCount     uint64                 `protobuf:"varint,2,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
+	DeletedNameHashes []uint64               `protobuf:"fixed64,3,rep,packed,name=deleted_name_hashes,json=deletedNameHashes,proto3" json:"deleted_name_hashes,omitempty"` // of the latest deletions, oldest first
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ConsumerTable) Reset() {
@@ -573,6 +574,13 @@ func (x *ConsumerTable) GetDeletionCount() uint64 {
 		return x.DeletionCount
 	}
 	return 0
+}
+
+func (x *ConsumerTable) GetDeletedNameHashes() []uint64 {
+	if x != nil {
+		return x.DeletedNameHashes
+	}
+	return nil
 }
 
 type Consumer struct {
@@ -1180,10 +1188,11 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\bconsumer\x18\x01 \x01(\v2\x18.qgraph.wire.v1.ConsumerR\bconsumer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\bR\breplaces\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"n\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\"\x9e\x01\n" +
 	"\rConsumerTable\x126\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12%\n" +
-	"\x0edeletion_count\x18\x02 \x01(\x04R\rdeletionCount\"\xea\x01\n" +
+	"\x0edeletion_count\x18\x02 \x01(\x04R\rdeletionCount\x12.\n" +
+	"\x13deleted_name_hashes\x18\x03 \x03(\x06R\x11deletedNameHashes\"\xea\x01\n" +
 	"\bConsumer\x12\x0e\n" +
 	"\x02id\x18\b \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +

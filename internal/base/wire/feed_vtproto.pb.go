@@ -166,6 +166,11 @@ func (m *ConsumerTable) CloneVT() *ConsumerTable {
 		}
 		r.Consumers = tmpContainer
 	}
+	if rhs := m.DeletedNameHashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DeletedNameHashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -584,6 +589,15 @@ func (this *ConsumerTable) EqualVT(that *ConsumerTable) bool {
 	}
 	if this.DeletionCount != that.DeletionCount {
 		return false
+	}
+	if len(this.DeletedNameHashes) != len(that.DeletedNameHashes) {
+		return false
+	}
+	for i, vx := range this.DeletedNameHashes {
+		vy := that.DeletedNameHashes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1323,6 +1337,15 @@ func (m *ConsumerTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeletedNameHashes) > 0 {
+		for iNdEx := len(m.DeletedNameHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedNameHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletedNameHashes)*8))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.DeletionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionCount))
@@ -2064,6 +2087,9 @@ func (m *ConsumerTable) SizeVT() (n int) {
 	}
 	if m.DeletionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionCount))
+	}
+	if len(m.DeletedNameHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DeletedNameHashes)*8)) + len(m.DeletedNameHashes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3355,6 +3381,58 @@ func (m *ConsumerTable) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DeletedNameHashes = append(m.DeletedNameHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DeletedNameHashes) == 0 {
+					m.DeletedNameHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DeletedNameHashes = append(m.DeletedNameHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedNameHashes", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -5828,6 +5906,58 @@ func (m *ConsumerTable) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DeletedNameHashes = append(m.DeletedNameHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DeletedNameHashes) == 0 {
+					m.DeletedNameHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DeletedNameHashes = append(m.DeletedNameHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedNameHashes", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -6,8 +6,12 @@ import (
 	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
+
+// A creation is repeated if more than maxListedDeletions consumers are deleted during its round trip.
+const maxListedDeletions = 64
 
 // handleRequest serves a client's request that concerns the consumers.
 func (t *consumerTable) handleRequest(request *wire.FeedRequest, reply replyFunc) {
@@ -83,11 +87,22 @@ func checkExpectedState(stored *wire.ConsumerTable, request *wire.FeedRequest, r
 	state := stored.DeletionCount + 1
 	if index, found := searchConsumer(stored, request.GetConsumerName()); found {
 		state = max(stored.Consumers[index].Id, 1)
+	} else if hasOnlyOtherDeletions(stored, request) {
+		return true
 	}
 	if state != request.ExpectedState {
 		response.CurrentState = state
 	}
 	return state == request.ExpectedState
+}
+
+// hasOnlyOtherDeletions reports whether stored lists every deletion since request.ExpectedState, and none of its consumer.
+func hasOnlyOtherDeletions(stored *wire.ConsumerTable, request *wire.FeedRequest) bool {
+	state, hashes := stored.DeletionCount+1, stored.DeletedNameHashes
+	if request.ExpectedState == 0 || request.ExpectedState > state || state-request.ExpectedState > uint64(len(hashes)) {
+		return false
+	}
+	return !slices.Contains(hashes[len(hashes)-int(state-request.ExpectedState):], keyspace.HashKey(request.GetConsumerName()))
 }
 
 func deleteConsumer(stored *wire.ConsumerTable, request *wire.FeedRequest, response *wire.FeedResponse) *wire.Failure {
@@ -101,6 +116,8 @@ func deleteConsumer(stored *wire.ConsumerTable, request *wire.FeedRequest, respo
 	if checkExpectedState(stored, request, response) {
 		stored.Consumers = slices.Delete(stored.Consumers, index, index+1)
 		stored.DeletionCount++
+		hashes := append(stored.DeletedNameHashes, keyspace.HashKey(request.DeleteConsumer))
+		stored.DeletedNameHashes = hashes[max(len(hashes)-maxListedDeletions, 0):]
 	}
 	return nil
 }
