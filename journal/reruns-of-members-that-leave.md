@@ -7,6 +7,6 @@
 - **Fix,** in Go and TypeScript. A transaction that has left two batches runs alone, which gave 475 commits a second (one run). An independent test of that fix used functions of 5 ms, of which each
   still ran three times under the lock. So a writer that leaves for a version now runs alone at once.
 - **Rejected.** Doing so for every member would serialize the losers of one compare-and-set, which all finish in the next batch.
-- **Still open.** Under an overload of such updates, the estimate of the wait omits the second run, so refusals come at the deadline. With 170 a second and functions of 5 ms, 53 commit; 141b739 commits 130.
-  `TestOverloadOfUpdatesThatCannotShareABatchIsRefusedEarly` is expected to fail.
+- **Overload.** The estimate of the wait omitted the second run, so refusals came at the deadline. With 170 a second and functions of 5 ms, 53 committed; 141b739 commits 130.
+  [The fixes for overlapping updates](collapse-of-overlapping-updates.md) made `TestOverloadOfUpdatesThatCannotShareABatchIsRefusedEarly` pass.
 - **Tests.** `TestUpdatesThatCannotShareABatchRunAFewTimes`, and "updates that cannot share a batch run a few times each" in `clients/typescript/test/transactions.test.ts`.

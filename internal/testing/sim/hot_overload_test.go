@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Updates arrive at 1.5 times the rate at which their functions can run in turn.
@@ -65,12 +64,10 @@ func TestOverloadOfUpdatesThatCannotShareABatchIsRefusedEarly(t *testing.T) {
 		return c.drawLogAppend(func() error { return c.runningTask.sleep(runTime) })
 	})
 	c.advance(duration + hotTimeout)
-	var violation error
 	if refusalTime := findPercentile(updates.errorLatencies, 50); len(updates.errorLatencies) > 0 && refusalTime > hotTimeout/10 {
-		violation = fmt.Errorf("%d commits, and %d errors after a median of %v, expected at most %v",
+		t.Errorf("%d commits, and %d errors after a median of %v, expected at most %v",
 			len(updates.latencies), len(updates.errorLatencies), refusalTime, hotTimeout/10)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestUpdatesThatCannotShareABatchRunAFewTimes(t *testing.T) {
