@@ -6,10 +6,10 @@
 - **Cause.** Servers applied every copy, as they had for [indexes](delayed-index-requests.md).
 - **Fix.** The layout counts the requests about roles, drains and retention. A request carries the count that its client has seen, and changes the layout only at that count. One that changes nothing
   or is refused raises the count too, so that it fences earlier ones. If a repetition finds another count and would change something, the command fails, because its first copy may have been undone.
-  Revocations use no shard. Their command first asks for the name's generation, and every copy then sets the same next one, which a later change exceeds.
+  Revocations use no shard. Their command first [reserves a generation](failed-unrevoke-undid-later-revoke.md), and every copy then sets that one, which a later change exceeds.
 - **Rejected.** The layout's version as the count: the controller raises it throughout a drain. A fixed generation alone: an abandoned `unrevoke` of a name that is not revoked
-  skips one, and would outrank a later `revoke`. So a server also refuses a change if its own generation has moved to the other state.
+  skips one, and would outrank a later `revoke`.
 - **Cost.** One field in the layout and five in administrative messages. One more round trip for retention and revocations. A command that changes nothing now commits a layout.
-- **Limits.** Nothing is fenced before cluster version 2, or for the commands of release 141b739. A server that a partition has kept from the later `revoke` still accepts that abandoned `unrevoke`.
+- **Limits.** Nothing is fenced before cluster version 2, or for the commands of release 141b739.
   `forget` is not fenced: it is checked again when it arrives, and refused if the server runs.
 - **Tests.** `TestDelayedCommandUndoesNoLaterOne` in `test/e2e`, and `TestDelayedDrainUndoesNoUndrain`.

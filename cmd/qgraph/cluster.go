@@ -100,16 +100,17 @@ func newClusterOperation(command *cobra.Command, connection *connectionFlags) (*
 }
 
 // sendRequest sends request, which may be repeated, to the first server that answers. isRepeated is set if an unanswered
-// copy may have been applied. A refusal as invalid fences those copies.
+// copy may have been applied. A refusal as invalid fences those copies. The next request starts at the server that has answered.
 func (o *clusterOperation) sendRequest(ctx context.Context, request *wire.AdminRequest) (_ *wire.AdminResponse, isRepeated bool, _ error) {
 	var failures []error
-	for _, address := range o.addresses {
+	for index, address := range o.addresses {
 		requestCtx, cancel := context.WithTimeout(ctx, membershipRequestTimeout)
 		response, err := o.caller.Call(requestCtx, address, request)
 		cancel()
 		if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused && refused.Failure.Code != wire.Code_CODE_UNAVAILABLE {
 			return nil, len(failures) > 0 && refused.Failure.Code != wire.Code_CODE_INVALID, errors.New(refused.Failure.Message)
 		} else if err == nil {
+			o.addresses = slices.Concat(o.addresses[index:], o.addresses[:index])
 			return response, len(failures) > 0, nil
 		}
 		failures = append(failures, err)
@@ -119,7 +120,12 @@ func (o *clusterOperation) sendRequest(ctx context.Context, request *wire.AdminR
 
 // sendChange is sendRequest for a request that a later one can undo.
 func (o *clusterOperation) sendChange(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, error) {
-	return session.SendLayoutChange(o.layout, request, func(request *wire.AdminRequest) (*wire.AdminResponse, bool, error) {
+	// o.layout may be stale. The read also skips the servers that are down or cut off, so that they get no copy of request.
+	current, _, err := o.sendRequest(ctx, &wire.AdminRequest{GetLayout: true, IsLinearizable: true})
+	if err != nil {
+		return nil, err
+	}
+	return session.SendLayoutChange(current.Layout, request, func(request *wire.AdminRequest) (*wire.AdminResponse, bool, error) {
 		response, isRepeated, err := o.sendRequest(ctx, request)
 		if err != nil && isRepeated {
 			err = errors.Join(err, session.ErrChangeOutcomeUnknown)

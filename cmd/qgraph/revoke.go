@@ -11,10 +11,14 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/server/revocation"
 )
 
 // revocationTimeout bounds the request to one server.
 const revocationTimeout = 10 * time.Second
+
+// maxRevocationQueryCount bounds the attempts to reserve a generation through one server.
+const maxRevocationQueryCount = 2
 
 func newCertsRevokeCommand(issuer *auth.Issuer) *cobra.Command {
 	command := &cobra.Command{
@@ -77,16 +81,29 @@ func sendRevocationChange(command *cobra.Command, connection *connectionFlags, c
 		defer cancel()
 		return caller.Call(ctx, address, &wire.AdminRequest{ChangeRevocation: change})
 	}
-	for _, address := range connection.addresses {
-		if change.ExpectedGeneration == nil { // all copies have the same, so that none undoes a later change
+	sendToServer := func(address string) (*wire.AdminResponse, error) {
+		for queryCount := 0; change.ExpectedGeneration == nil; queryCount++ {
+			if queryCount == maxRevocationQueryCount {
+				return nil, revocation.ErrNotReserved
+			}
 			response, err := callServer(address, &wire.RevocationChange{Name: change.Name, IsRevoked: change.IsRevoked, IsQuery: true})
 			if err != nil {
-				failures = append(failures, err)
-				continue
+				return nil, err
 			}
-			change.ExpectedGeneration = &response.Generation
+			if response.IsGenerationReserved {
+				change.ExpectedGeneration = &response.Generation // all copies have the same, so that none undoes a later change
+				break
+			}
+			// A revoke takes effect on a minority too. If this succeeds, the server has regained a majority.
+			provisional := &wire.RevocationChange{Name: change.Name, IsRevoked: change.IsRevoked, ExpectedGeneration: &response.Generation}
+			if _, err := callServer(address, provisional); err != nil {
+				return nil, err
+			}
 		}
-		response, err := callServer(address, change)
+		return callServer(address, change)
+	}
+	for _, address := range connection.addresses {
+		response, err := sendToServer(address)
 		if err != nil {
 			failures = append(failures, err)
 			continue

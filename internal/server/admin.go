@@ -20,6 +20,10 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		return response, s.prepareVersion(request.PrepareVersion)
 	case request.GetWallTime:
 		response.WallTimeMs = time.Now().UnixMilli()
+	case request.GetLayout && request.IsLinearizable:
+		var failure *wire.Failure
+		response.Layout, failure = s.changeMembership(ctx, request)
+		return response, failure
 	case request.GetLayout || request.GetStatus:
 		if request.GetLayout {
 			response.InitState = s.describeInitState()

@@ -140,7 +140,7 @@ func (s *Server) listOwnAddresses() []string {
 	return addresses
 }
 
-// changeMembership handles a request that changes the layout.
+// changeMembership handles a request that changes the layout, or reads it from shard 0.
 func (s *Server) changeMembership(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, *wire.Failure) {
 	running := s.controller.Load()
 	if running == nil {

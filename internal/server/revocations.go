@@ -61,7 +61,7 @@ func (s *Server) handleRevocationRequest(
 		failure = wire.NewFailure(wire.Code_CODE_INVALID,
 			"%q names the certificate of server %s; use the address of another server", change.Name, s.config.Name)
 	case change.IsQuery:
-		response.Generation, failure = s.revocations.HandleQuery(ctx, change)
+		response.Generation, response.IsGenerationReserved, failure = s.revocations.HandleQuery(ctx, change)
 	default:
 		response.UnconfirmedServers, failure = s.revocations.HandleChange(ctx, change)
 	}

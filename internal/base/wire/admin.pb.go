@@ -82,6 +82,7 @@ type AdminRequest struct {
 	Functions           *FunctionRequest       `protobuf:"bytes,130,opt,name=functions,proto3" json:"functions,omitempty"`
 	ChangeRole          *RoleChange            `protobuf:"bytes,180,opt,name=change_role,json=changeRole,proto3" json:"change_role,omitempty"` // the response has the layout
 	GetLayout           bool                   `protobuf:"varint,2,opt,name=get_layout,json=getLayout,proto3" json:"get_layout,omitempty"`
+	IsLinearizable      bool                   `protobuf:"varint,182,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"` // modifies get_layout: read it from shard 0, or fail
 	GetStatus           bool                   `protobuf:"varint,3,opt,name=get_status,json=getStatus,proto3" json:"get_status,omitempty"`
 	GetWallTime         bool                   `protobuf:"varint,50,opt,name=get_wall_time,json=getWallTime,proto3" json:"get_wall_time,omitempty"`
 	WithShardBytes      bool                   `protobuf:"varint,20,opt,name=with_shard_bytes,json=withShardBytes,proto3" json:"with_shard_bytes,omitempty"` // modifies get_status
@@ -172,6 +173,13 @@ func (x *AdminRequest) GetChangeRole() *RoleChange {
 func (x *AdminRequest) GetGetLayout() bool {
 	if x != nil {
 		return x.GetLayout
+	}
+	return false
+}
+
+func (x *AdminRequest) GetIsLinearizable() bool {
+	if x != nil {
+		return x.IsLinearizable
 	}
 	return false
 }
@@ -289,25 +297,26 @@ func (x *AdminRequest) GetGetDigest() *DigestRequest {
 }
 
 type AdminResponse struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Layout             *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
-	Revocations        *Revocations           `protobuf:"bytes,60,opt,name=revocations,proto3" json:"revocations,omitempty"`                                         // without entries if its digest equals the request's
-	UnconfirmedServers []string               `protobuf:"bytes,61,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"` // for change_revocation: a server's name and the cause
-	Functions          *FunctionResponse      `protobuf:"bytes,130,opt,name=functions,proto3" json:"functions,omitempty"`
-	IsOutdated         bool                   `protobuf:"varint,181,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"` // the request had no effect, because of its expected_change_count; layout is set
-	Generation         uint64                 `protobuf:"varint,62,opt,name=generation,proto3" json:"generation,omitempty"`                    // for a change_revocation that is a query
-	Status             *NodeStatus            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	WallTimeMs         int64                  `protobuf:"varint,50,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"` // Unix time
-	ServerName         string                 `protobuf:"bytes,3,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`     // also set by a server that has no cluster yet
-	Zone               string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	HttpAddress        string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	InitState          *InitState             `protobuf:"bytes,40,opt,name=init_state,json=initState,proto3" json:"init_state,omitempty"`                                                                                // with get_layout, from a server that has no cluster yet
-	Rebalancing        *RebalancingStatus     `protobuf:"bytes,20,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                                                                                             // with get_status, from the server that runs the controller
-	ShardBytes         map[uint32]uint64      `protobuf:"bytes,21,rep,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by shard: the estimated size on disk
-	ForgetState        *ForgetState           `protobuf:"bytes,70,opt,name=forget_state,json=forgetState,proto3" json:"forget_state,omitempty"`                                                                          // with get_status, and with the layout after forget_proposal
-	Digest             *Digest                `protobuf:"bytes,22,opt,name=digest,proto3" json:"digest,omitempty"`                                                                                                       // unset unless the replica's last digest entry has the requested id
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Layout               *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	Revocations          *Revocations           `protobuf:"bytes,60,opt,name=revocations,proto3" json:"revocations,omitempty"`                                         // without entries if its digest equals the request's
+	UnconfirmedServers   []string               `protobuf:"bytes,61,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"` // for change_revocation: a server's name and the cause
+	Functions            *FunctionResponse      `protobuf:"bytes,130,opt,name=functions,proto3" json:"functions,omitempty"`
+	IsOutdated           bool                   `protobuf:"varint,181,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`                                // the request had no effect, because of its expected_change_count; layout is set
+	Generation           uint64                 `protobuf:"varint,62,opt,name=generation,proto3" json:"generation,omitempty"`                                                   // for a change_revocation that is a query
+	IsGenerationReserved bool                   `protobuf:"varint,63,opt,name=is_generation_reserved,json=isGenerationReserved,proto3" json:"is_generation_reserved,omitempty"` // a majority has reserved generation; otherwise a change with it confirms nothing
+	Status               *NodeStatus            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	WallTimeMs           int64                  `protobuf:"varint,50,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"` // Unix time
+	ServerName           string                 `protobuf:"bytes,3,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`     // also set by a server that has no cluster yet
+	Zone                 string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	HttpAddress          string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	InitState            *InitState             `protobuf:"bytes,40,opt,name=init_state,json=initState,proto3" json:"init_state,omitempty"`                                                                                // with get_layout, from a server that has no cluster yet
+	Rebalancing          *RebalancingStatus     `protobuf:"bytes,20,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                                                                                             // with get_status, from the server that runs the controller
+	ShardBytes           map[uint32]uint64      `protobuf:"bytes,21,rep,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by shard: the estimated size on disk
+	ForgetState          *ForgetState           `protobuf:"bytes,70,opt,name=forget_state,json=forgetState,proto3" json:"forget_state,omitempty"`                                                                          // with get_status, and with the layout after forget_proposal
+	Digest               *Digest                `protobuf:"bytes,22,opt,name=digest,proto3" json:"digest,omitempty"`                                                                                                       // unset unless the replica's last digest entry has the requested id
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -380,6 +389,13 @@ func (x *AdminResponse) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *AdminResponse) GetIsGenerationReserved() bool {
+	if x != nil {
+		return x.IsGenerationReserved
+	}
+	return false
 }
 
 func (x *AdminResponse) GetStatus() *NodeStatus {
@@ -687,9 +703,11 @@ func (x *RestoreRequest) GetAncestorClusterIds() []uint64 {
 type Revocations struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Digest    []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"` // of all the sender's generations, even if they are omitted
-	// By credential name: the count of its changes, which is odd while it is revoked. The higher one wins.
-	Generations   map[string]uint64 `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Digest    []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"` // of all the sender's generations and reservations, even if they are omitted
+	// By credential name: a number that each change raises, and that is odd while it is revoked. The higher one wins.
+	Generations map[string]uint64 `protobuf:"bytes,3,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By credential name: the highest generation that a query has reserved, which is even. Omitted unless it exceeds the name's generation.
+	Reservations  map[string]uint64 `protobuf:"bytes,4,rep,name=reservations,proto3" json:"reservations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +759,13 @@ func (x *Revocations) GetDigest() []byte {
 func (x *Revocations) GetGenerations() map[string]uint64 {
 	if x != nil {
 		return x.Generations
+	}
+	return nil
+}
+
+func (x *Revocations) GetReservations() map[string]uint64 {
+	if x != nil {
+		return x.Reservations
 	}
 	return nil
 }
@@ -801,8 +826,8 @@ type RevocationChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	IsRevoked bool                   `protobuf:"varint,2,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
-	IsQuery   bool                   `protobuf:"varint,3,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"` // only return the name's generation
-	// From the query. The change follows this generation, so that a delayed copy undoes no later change.
+	IsQuery   bool                   `protobuf:"varint,3,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"` // only reserve and return a generation
+	// From the query. The change sets this generation, plus 1 if it revokes, so that a delayed copy undoes no later change.
 	ExpectedGeneration *uint64 `protobuf:"varint,4,opt,name=expected_generation,json=expectedGeneration,proto3,oneof" json:"expected_generation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1238,7 +1263,7 @@ var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\"\x91\t\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\"\xbb\t\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12N\n" +
 	"\x14exchange_revocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\x13exchangeRevocations\x12M\n" +
@@ -1247,7 +1272,8 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\vchange_role\x18\xb4\x01 \x01(\v2\x1a.qgraph.wire.v1.RoleChangeR\n" +
 	"changeRole\x12\x1d\n" +
 	"\n" +
-	"get_layout\x18\x02 \x01(\bR\tgetLayout\x12\x1d\n" +
+	"get_layout\x18\x02 \x01(\bR\tgetLayout\x12(\n" +
+	"\x0fis_linearizable\x18\xb6\x01 \x01(\bR\x0eisLinearizable\x12\x1d\n" +
 	"\n" +
 	"get_status\x18\x03 \x01(\bR\tgetStatus\x12\"\n" +
 	"\rget_wall_time\x182 \x01(\bR\vgetWallTime\x12(\n" +
@@ -1266,7 +1292,7 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\fstart_digest\x18\x1a \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\vstartDigest\x12<\n" +
 	"\n" +
 	"get_digest\x18\x1b \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\tgetDigestB\x18\n" +
-	"\x16_expected_change_count\"\xde\x06\n" +
+	"\x16_expected_change_count\"\x94\a\n" +
 	"\rAdminResponse\x12.\n" +
 	"\x06layout\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x12=\n" +
 	"\vrevocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\vrevocations\x12/\n" +
@@ -1276,7 +1302,8 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"isOutdated\x12\x1e\n" +
 	"\n" +
 	"generation\x18> \x01(\x04R\n" +
-	"generation\x122\n" +
+	"generation\x124\n" +
+	"\x16is_generation_reserved\x18? \x01(\bR\x14isGenerationReserved\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.qgraph.wire.v1.NodeStatusR\x06status\x12 \n" +
 	"\fwall_time_ms\x182 \x01(\x03R\n" +
 	"wallTimeMs\x12\x1f\n" +
@@ -1312,13 +1339,17 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.qgraph.wire.v1.RestoreStepR\x04step\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x120\n" +
-	"\x14ancestor_cluster_ids\x18\x03 \x03(\x06R\x12ancestorClusterIds\"\xd4\x01\n" +
+	"\x14ancestor_cluster_ids\x18\x03 \x03(\x06R\x12ancestorClusterIds\"\xe8\x02\n" +
 	"\vRevocations\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12N\n" +
-	"\vgenerations\x18\x03 \x03(\v2,.qgraph.wire.v1.Revocations.GenerationsEntryR\vgenerations\x1a>\n" +
+	"\vgenerations\x18\x03 \x03(\v2,.qgraph.wire.v1.Revocations.GenerationsEntryR\vgenerations\x12Q\n" +
+	"\freservations\x18\x04 \x03(\v2-.qgraph.wire.v1.Revocations.ReservationsEntryR\freservations\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a?\n" +
+	"\x11ReservationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"U\n" +
 	"\n" +
@@ -1387,7 +1418,7 @@ func file_qgraph_wire_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	(RestoreStep)(0),          // 0: qgraph.wire.v1.RestoreStep
 	(*AdminRequest)(nil),      // 1: qgraph.wire.v1.AdminRequest
@@ -1405,32 +1436,33 @@ var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	(*ForgetState)(nil),       // 13: qgraph.wire.v1.ForgetState
 	nil,                       // 14: qgraph.wire.v1.AdminResponse.ShardBytesEntry
 	nil,                       // 15: qgraph.wire.v1.Revocations.GenerationsEntry
-	(*Layout)(nil),            // 16: qgraph.wire.v1.Layout
-	(*FunctionRequest)(nil),   // 17: qgraph.wire.v1.FunctionRequest
-	(*ServerInfo)(nil),        // 18: qgraph.wire.v1.ServerInfo
-	(*ChangeRetention)(nil),   // 19: qgraph.wire.v1.ChangeRetention
-	(*FunctionResponse)(nil),  // 20: qgraph.wire.v1.FunctionResponse
-	(*NodeStatus)(nil),        // 21: qgraph.wire.v1.NodeStatus
-	(*Role)(nil),              // 22: qgraph.wire.v1.Role
-	(*Ballot)(nil),            // 23: qgraph.wire.v1.Ballot
+	nil,                       // 16: qgraph.wire.v1.Revocations.ReservationsEntry
+	(*Layout)(nil),            // 17: qgraph.wire.v1.Layout
+	(*FunctionRequest)(nil),   // 18: qgraph.wire.v1.FunctionRequest
+	(*ServerInfo)(nil),        // 19: qgraph.wire.v1.ServerInfo
+	(*ChangeRetention)(nil),   // 20: qgraph.wire.v1.ChangeRetention
+	(*FunctionResponse)(nil),  // 21: qgraph.wire.v1.FunctionResponse
+	(*NodeStatus)(nil),        // 22: qgraph.wire.v1.NodeStatus
+	(*Role)(nil),              // 23: qgraph.wire.v1.Role
+	(*Ballot)(nil),            // 24: qgraph.wire.v1.Ballot
 }
 var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
-	16, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
+	17, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
 	6,  // 1: qgraph.wire.v1.AdminRequest.exchange_revocations:type_name -> qgraph.wire.v1.Revocations
 	8,  // 2: qgraph.wire.v1.AdminRequest.change_revocation:type_name -> qgraph.wire.v1.RevocationChange
-	17, // 3: qgraph.wire.v1.AdminRequest.functions:type_name -> qgraph.wire.v1.FunctionRequest
+	18, // 3: qgraph.wire.v1.AdminRequest.functions:type_name -> qgraph.wire.v1.FunctionRequest
 	7,  // 4: qgraph.wire.v1.AdminRequest.change_role:type_name -> qgraph.wire.v1.RoleChange
-	18, // 5: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
+	19, // 5: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
 	12, // 6: qgraph.wire.v1.AdminRequest.forget_proposal:type_name -> qgraph.wire.v1.ForgetProposal
-	16, // 7: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
+	17, // 7: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
 	5,  // 8: qgraph.wire.v1.AdminRequest.restore:type_name -> qgraph.wire.v1.RestoreRequest
-	19, // 9: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
+	20, // 9: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
 	9,  // 10: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
 	9,  // 11: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
-	16, // 12: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
+	17, // 12: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
 	6,  // 13: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
-	20, // 14: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
-	21, // 15: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
+	21, // 14: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
+	22, // 15: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
 	4,  // 16: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
 	3,  // 17: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
 	14, // 18: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
@@ -1438,16 +1470,17 @@ var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
 	10, // 20: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
 	0,  // 21: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
 	15, // 22: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
-	22, // 23: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
-	11, // 24: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
-	23, // 25: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
-	23, // 26: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
-	12, // 27: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 23: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
+	23, // 24: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
+	11, // 25: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
+	24, // 26: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
+	24, // 27: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
+	12, // 28: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_admin_proto_init() }
@@ -1465,7 +1498,7 @@ func file_qgraph_wire_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_admin_proto_rawDesc), len(file_qgraph_wire_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,13 +32,27 @@ func SendLayoutChange(
 	}
 }
 
+// maxLayoutReadCount bounds the session servers that readCurrentLayout tries.
+const maxLayoutReadCount = 4
+
+// readCurrentLayout reads the layout from shard 0. It replaces a session server that cannot reach that shard.
+func (s *Session) readCurrentLayout(ctx context.Context) (*wire.Layout, error) {
+	for readCount := 1; ; readCount++ {
+		sentAt := s.GetMonotonicTime()
+		response, err := s.CallAdmin(ctx, &wire.AdminRequest{GetLayout: true, IsLinearizable: true})
+		if !errors.Is(err, txn.ErrUnavailable) || readCount == maxLayoutReadCount || !s.ChangeSessionServer(ctx, sentAt) {
+			return response.GetLayout(), err
+		}
+	}
+}
+
 // SetChangeRetention starts the change feed or changes its limits. An empty retention ends it.
 func (s *Session) SetChangeRetention(ctx context.Context, retention *wire.ChangeRetention) error {
-	response, err := s.CallAdmin(ctx, &wire.AdminRequest{GetLayout: true})
+	layout, err := s.readCurrentLayout(ctx)
 	if err != nil {
 		return err
 	}
-	_, err = SendLayoutChange(response.GetLayout(), &wire.AdminRequest{SetChangeRetention: retention},
+	_, err = SendLayoutChange(layout, &wire.AdminRequest{SetChangeRetention: retention},
 		func(request *wire.AdminRequest) (*wire.AdminResponse, bool, error) {
 			response, err := s.CallAdmin(ctx, request)
 			return response, false, err

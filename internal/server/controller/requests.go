@@ -16,9 +16,11 @@ func IsMembershipRequest(request *wire.AdminRequest) bool {
 		request.Restore != nil || request.ChangeRole != nil || request.SetChangeRetention != nil
 }
 
-// HandleRequest carries out a request that changes the layout, and returns the resulting layout, also with ErrOutdated.
+// HandleRequest carries out a request that changes the layout or reads it from shard 0, and returns the resulting layout, also with ErrOutdated.
 func (c *Controller) HandleRequest(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, error) {
 	switch {
+	case request.GetLayout && request.IsLinearizable:
+		return c.editLayout(ctx, func(*wire.Layout) error { return nil })
 	case request.Join != nil:
 		return c.admitServer(ctx, request.Join)
 	case request.Restore != nil:

@@ -30,16 +30,19 @@ type List struct {
 // NewList returns an empty list. save must store its argument durably, for a later Load.
 func NewList(save func(encoded []byte) error) *List {
 	list := &List{save: save}
-	list.state.Store(newState(nil))
+	list.state.Store(newState(nil, nil))
 	return list
 }
 
-func newState(generations map[string]uint64) *wire.Revocations {
+func newState(generations, reservations map[string]uint64) *wire.Revocations {
 	hash := sha256.New()
 	for _, name := range slices.Sorted(maps.Keys(generations)) {
 		_, _ = fmt.Fprintln(hash, name, generations[name]) // a hash never fails
 	}
-	return &wire.Revocations{Generations: generations, Digest: hash.Sum(nil)}
+	for _, name := range slices.Sorted(maps.Keys(reservations)) {
+		_, _ = fmt.Fprintln(hash, name, "reserved", reservations[name])
+	}
+	return &wire.Revocations{Generations: generations, Reservations: reservations, Digest: hash.Sum(nil)}
 }
 
 // Load replaces the list by a saved one. It fails if encoded is damaged.
@@ -48,7 +51,7 @@ func (l *List) Load(encoded []byte) error {
 	if err := state.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	if digest := newState(state.Generations).Digest; !slices.Equal(digest, state.Digest) {
+	if digest := newState(state.Generations, state.Reservations).Digest; !slices.Equal(digest, state.Digest) {
 		return fmt.Errorf("the digest is %x, expected %x", digest, state.Digest)
 	}
 	l.state.Store(state)
@@ -62,41 +65,65 @@ func (l *List) IsRevoked(name string) bool {
 
 func isRevokedGeneration(generation uint64) bool { return generation%2 == 1 }
 
-// setRevoked advances the generation of each of names that is not in the state isRevoked.
-func (l *List) setRevoked(isRevoked bool, names ...string) error {
-	current, changes := l.state.Load().Generations, map[string]uint64{}
-	for _, name := range names {
-		if isRevokedGeneration(current[name]) != isRevoked {
-			changes[name] = current[name] + 1
-		}
-	}
-	return l.merge(changes)
+// getBaseGeneration returns the highest even generation that state has reached or reserved for name.
+func getBaseGeneration(state *wire.Revocations, name string) uint64 {
+	return max(state.Generations[name], state.Reservations[name]) &^ 1
 }
 
-// merge adopts the generations that are higher than the list's. They take effect once they are saved.
-func (l *List) merge(generations map[string]uint64) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	current, merged := l.state.Load().Generations, map[string]uint64{}
-	for name, generation := range generations {
-		if generation <= current[name] {
+// setRevoked advances the generation of each of names that is not in the state isRevoked, past its reservation.
+func (l *List) setRevoked(isRevoked bool, names ...string) error {
+	current, changes := l.state.Load(), map[string]uint64{}
+	for _, name := range names {
+		if isRevokedGeneration(current.Generations[name]) != isRevoked {
+			changes[name] = getBaseGeneration(current, name) + 2
+			if isRevoked {
+				changes[name]--
+			}
+		}
+	}
+	return l.merge(&wire.Revocations{Generations: changes})
+}
+
+// mergeEntries returns the maximum of current and received for each name. It ignores received entries up to lowerBounds.
+func mergeEntries(current, received, lowerBounds map[string]uint64) (merged map[string]uint64, isChanged bool, _ error) {
+	merged = map[string]uint64{}
+	for name, generation := range received {
+		if generation <= max(current[name], lowerBounds[name]) {
 			continue
 		}
 		if err := auth.CheckName(name); err != nil {
-			return err
+			return nil, false, err
 		}
 		merged[strings.Clone(name)] = generation // name may point into a frame
 	}
 	if len(merged) == 0 {
-		return nil
+		return current, false, nil
 	}
 	for name, generation := range current {
 		merged[name] = max(merged[name], generation)
 	}
-	if len(merged) > maxNameCount {
-		return fmt.Errorf("the revocation list would have %d names, over the limit of %d", len(merged), maxNameCount)
+	return merged, true, nil
+}
+
+// merge adopts the generations and reservations that are higher than the list's. They take effect once they are saved.
+func (l *List) merge(received *wire.Revocations) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	current := l.state.Load()
+	generations, hasNewGeneration, err := mergeEntries(current.Generations, received.GetGenerations(), nil)
+	if err != nil {
+		return err
 	}
-	state := newState(merged)
+	reservations, hasNewReservation, err := mergeEntries(current.Reservations, received.GetReservations(), generations)
+	if err != nil || !hasNewGeneration && !hasNewReservation {
+		return err
+	}
+	reservations = maps.Clone(reservations)
+	maps.DeleteFunc(reservations, func(name string, reserved uint64) bool { return reserved <= generations[name] })
+	if nameCount := len(generations) + len(reservations); nameCount > maxNameCount {
+		return fmt.Errorf("the revocation list would have %d names, over the limit of %d", nameCount, maxNameCount)
+	}
+	state := newState(generations, reservations)
 	encoded, err := state.MarshalVT()
 	if err != nil {
 		return err

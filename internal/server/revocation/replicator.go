@@ -25,6 +25,9 @@ const (
 	exchangeTimeout = 2 * time.Second
 )
 
+// ErrNotReserved reports a revoke that a majority has stored with a generation that is not reserved.
+var ErrNotReserved = errors.New("no majority answered at first, so an earlier unrevoke may undo the change; repeat the command")
+
 // Replicator exchanges a server's List with the other servers. Its methods are safe for concurrent use.
 type Replicator struct {
 	List       *List
@@ -46,10 +49,17 @@ type Replicator struct {
 // CatchUp fetches the changes that the server missed while it was down. It returns once it has the
 // lists of half of the servers besides its own, which may have been lost, or once all others have failed.
 func (r *Replicator) CatchUp(ctx context.Context) {
+	_ = r.exchangeWithMajority(ctx) // Run repeats it
+}
+
+// exchangeWithMajority is CatchUp, and fails unless a majority of the servers, including this one, has taken part.
+func (r *Replicator) exchangeWithMajority(ctx context.Context) error {
 	peers := r.listPeers()
-	if failures := r.exchangeWithPeers(ctx, peers, len(peers)/2+1); 2*len(failures) <= len(peers) {
-		r.hasReachedMajority.Store(true)
+	if failures := r.exchangeWithPeers(ctx, peers, len(peers)/2+1); 2*len(failures) > len(peers) {
+		return fmt.Errorf("only %d of %d servers have answered: %w", len(peers)+1-len(failures), len(peers)+1, errors.Join(failures...))
 	}
+	r.hasReachedMajority.Store(true)
+	return nil
 }
 
 // FetchChanges reports whether it has merged the lists of F peers, where F is the cluster's fault tolerance. At most F
@@ -123,7 +133,7 @@ func (r *Replicator) HandleExchange(request *wire.Revocations) (*wire.Revocation
 		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE,
 			"server %s is not a member of cluster %016x", r.ServerName, request.ClusterId)
 	}
-	if err := r.merge(request.Generations); err != nil {
+	if err := r.merge(request); err != nil {
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
 	state := r.List.state.Load()
@@ -134,26 +144,36 @@ func (r *Replicator) HandleExchange(request *wire.Revocations) (*wire.Revocation
 	return state, nil
 }
 
-// HandleQuery returns the generation of the name of change.
-func (r *Replicator) HandleQuery(ctx context.Context, change *wire.RevocationChange) (uint64, *wire.Failure) {
+// HandleQuery reserves a generation for change at a majority, so that it exceeds that of every earlier change, even of one that
+// failed or is delayed. Without a majority it refuses an unrevoke. A revoke then gets a generation that is not reserved,
+// with which it takes effect on the servers that it reaches, but may lose against an earlier unrevoke.
+func (r *Replicator) HandleQuery(ctx context.Context, change *wire.RevocationChange) (generation uint64, isReserved bool, _ *wire.Failure) {
 	if failure := r.checkChange(change); failure != nil {
-		return 0, failure
+		return 0, false, failure
 	}
-	r.CatchUp(ctx) // the new generation must exceed that of every earlier change
-	return r.List.state.Load().Generations[change.Name], nil
+	err := r.exchangeWithMajority(ctx)
+	generation = getBaseGeneration(r.List.state.Load(), change.Name)
+	if err == nil {
+		reserved := generation + 2
+		if err := r.List.merge(&wire.Revocations{Reservations: map[string]uint64{change.Name: reserved}}); err != nil {
+			return 0, false, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+		}
+		if err = r.exchangeWithMajority(ctx); err == nil {
+			return reserved, true, nil
+		}
+	}
+	if !change.IsRevoked {
+		return 0, false, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%v", err)
+	}
+	return generation, false, nil
 }
 
-// storeChange raises the generation even if the name is already in that state, so that an abandoned change loses.
-func (r *Replicator) storeChange(change *wire.RevocationChange, expectedGeneration uint64) *wire.Failure {
-	current := r.List.state.Load().Generations[change.Name]
-	if current > expectedGeneration && isRevokedGeneration(current) != change.IsRevoked {
-		return wire.NewFailure(wire.Code_CODE_RETRY, "a concurrent command has changed the revocation of %q", change.Name)
-	}
-	generation := expectedGeneration + 1
+// storeChange takes a generation from HandleQuery. Of concurrent changes with the same one, the revoke wins.
+func (r *Replicator) storeChange(change *wire.RevocationChange, generation uint64) *wire.Failure {
 	if isRevokedGeneration(generation) != change.IsRevoked {
 		generation++
 	}
-	if err := r.List.merge(map[string]uint64{change.Name: generation}); err != nil {
+	if err := r.List.merge(&wire.Revocations{Generations: map[string]uint64{change.Name: generation}}); err != nil {
 		return wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
 	return nil
@@ -163,9 +183,9 @@ func (r *Replicator) storeChange(change *wire.RevocationChange, expectedGenerati
 // stored the change and none has refused it, and describes the servers that did not answer. After a
 // failure, the servers that have the change still spread it.
 func (r *Replicator) HandleChange(ctx context.Context, change *wire.RevocationChange) ([]string, *wire.Failure) {
-	generation, failure := change.GetExpectedGeneration(), r.checkChange(change)
+	generation, isReserved, failure := change.GetExpectedGeneration(), true, r.checkChange(change)
 	if change.ExpectedGeneration == nil {
-		generation, failure = r.HandleQuery(ctx, change)
+		generation, isReserved, failure = r.HandleQuery(ctx, change)
 	}
 	if failure == nil {
 		failure = r.storeChange(change, generation)
@@ -194,6 +214,8 @@ func (r *Replicator) HandleChange(ctx context.Context, change *wire.RevocationCh
 	case confirmedCount <= serverCount/2:
 		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE,
 			"only %d of %d servers have applied the change so far: %s", confirmedCount, serverCount, causes)
+	case !isReserved:
+		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%v", ErrNotReserved)
 	}
 	return unconfirmed, nil
 }
@@ -210,9 +232,9 @@ func (r *Replicator) checkChange(change *wire.RevocationChange) *wire.Failure {
 	return nil
 }
 
-// merge adopts generations, and then revokes the names of the CA file, which no command can override.
-func (r *Replicator) merge(generations map[string]uint64) error {
-	return errors.Join(r.List.merge(generations), r.List.setRevoked(true, r.ListFileNames()...))
+// merge adopts received, and then revokes the names of the CA file, which no command can override.
+func (r *Replicator) merge(received *wire.Revocations) error {
+	return errors.Join(r.List.merge(received), r.List.setRevoked(true, r.ListFileNames()...))
 }
 
 func (r *Replicator) listPeers() []*wire.ServerInfo {
@@ -277,7 +299,7 @@ func (r *Replicator) exchangeAtEitherAddress(ctx context.Context, peer *wire.Ser
 func (r *Replicator) exchangeWithPeer(ctx context.Context, peer *wire.ServerInfo) error {
 	peerDigest, err := r.callPeer(ctx, peer, &wire.Revocations{Digest: r.List.state.Load().Digest})
 	if state := r.List.state.Load(); err == nil && !slices.Equal(peerDigest, state.Digest) {
-		_, err = r.callPeer(ctx, peer, &wire.Revocations{Digest: state.Digest, Generations: state.Generations})
+		_, err = r.callPeer(ctx, peer, &wire.Revocations{Digest: state.Digest, Generations: state.Generations, Reservations: state.Reservations})
 	}
 	return err
 }
@@ -289,7 +311,7 @@ func (r *Replicator) callPeer(ctx context.Context, peer *wire.ServerInfo, reques
 	if err != nil {
 		return nil, err
 	}
-	if err := r.merge(response.Revocations.GetGenerations()); err != nil {
+	if err := r.merge(response.Revocations); err != nil {
 		return nil, err
 	}
 	if response.ServerName != peer.Name {
