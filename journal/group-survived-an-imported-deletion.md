@@ -12,6 +12,8 @@ discards an earlier `SetGroup`. Values, references and counters were right.
 
 **Failed attempt.** The batch first committed those deletions. An independent test then had a unique index refuse the rest, which left the objects deleted (`TestRefusedImportLeavesNoObjectDeletedThatItCreatesAgain`).
 
-**Cost.** One more round trip between servers for a batch with such rows. The object stays on its shard until automatic placement moves it.
+**Cost.** One more round trip between servers for a batch with such rows.
 
-**Test.** `TestRowsOfOneKeyHaveTheEffectOfSeparateImports` in `test/e2e` compares all 64 sequences of three rows, of four kinds, with one import per row. It compared automatic groups too while the deletions had a transaction of their own.
+**Still open.** The object keeps the former group as an automatic one, and so its shard. No group change removes a placement.
+
+**Test.** `TestRowsOfOneKeyHaveTheEffectOfSeparateImports` in `test/e2e` compares all 64 sequences of three rows, of four kinds, with one import per row. Its comparison of automatic groups is expected to fail.

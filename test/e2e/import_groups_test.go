@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Rows that are close together share a transaction. The result must be that of one import per row.
@@ -43,9 +45,7 @@ func TestRowsOfOneKeyHaveTheEffectOfSeparateImports(t *testing.T) {
 		for _, input := range inputs {
 			importRows(input)
 		}
-		groups = readGroups(t, local)
-		maps.DeleteFunc(groups, func(_, group string) bool { return strings.HasSuffix(group, "false") }) // the servers choose those that are not declared
-		return slices.Sorted(strings.Lines(expectSuccess(t, "export", address))), groups
+		return slices.Sorted(strings.Lines(expectSuccess(t, "export", address))), readGroups(t, local)
 	}
 	expectedLines, expectedGroups := importAndRead(steps...)
 	if expectedGroups["truck/101"] != "" || expectedGroups["truck/123"] == expectedGroups["truck/111"] {
@@ -55,9 +55,17 @@ func TestRowsOfOneKeyHaveTheEffectOfSeparateImports(t *testing.T) {
 	if !slices.Equal(lines, expectedLines) {
 		t.Errorf("got the objects %q, expected %q", lines, expectedLines)
 	}
-	if !maps.Equal(groups, expectedGroups) {
-		t.Errorf("got the groups %v, expected %v", groups, expectedGroups)
+	compareGroups := func() error {
+		if !maps.Equal(groups, expectedGroups) {
+			return fmt.Errorf("got the groups %v, expected %v", groups, expectedGroups)
+		}
+		return nil
 	}
+	knownbug.ExpectFailure(t, compareGroups())
+	isAutomatic := func(_, group string) bool { return strings.HasSuffix(group, "false") }
+	maps.DeleteFunc(groups, isAutomatic)
+	maps.DeleteFunc(expectedGroups, isAutomatic)
+	requireNoError(t, compareGroups())
 }
 
 func TestRefusedImportLeavesNoObjectDeletedThatItCreatesAgain(t *testing.T) {
