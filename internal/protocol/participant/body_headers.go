@@ -39,11 +39,6 @@ func (s *objectState) setLoadedHeader(r *request, value []byte) {
 		s.isBodyKnown = true
 		return
 	}
-	s.dropContent()
-}
-
-// dropContent keeps only the header of a body that storage has too.
-func (s *objectState) dropContent() {
-	s.body.Content, s.body.Clock, s.body.Placement = nil, slices.Clone(s.body.Clock), bytes.Clone(s.body.Placement) // they shared one value
-	s.isBodyKnown, s.isHeaderKnown = false, true
+	s.body.Content, s.body.Clock, s.body.Placement = nil, slices.Clone(s.body.Clock), bytes.Clone(s.body.Placement) // they shared value
+	s.isHeaderKnown = true
 }

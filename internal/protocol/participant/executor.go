@@ -1,8 +1,6 @@
 package participant
 
 import (
-	"time"
-
 	"cmp"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
@@ -31,9 +29,6 @@ type Executor struct {
 	leaderCount   int
 	catalog       *index.Catalog // the last that a shard has compiled
 	pendingWrites []pendingWrite // of the shard that is applying entries
-
-	retained           []retainedObjects // oldest first
-	retainedMeasuredAt time.Duration
 
 	budget        workBudget
 	changeBudget  versions.Budget

@@ -254,9 +254,6 @@ func (l *leader) closeVote(v *vote) {
 	if !v.areLocksReleased {
 		l.releaseLockRequests(v.lockOwner)
 	}
-	if v.lockOwner.IsAborting {
-		l.retainLoadedObjects(&v.request, v.lockOwner)
-	}
 	l.locks.Close(v.lockOwner)
 }
 

@@ -26,7 +26,6 @@ type objectState struct {
 	isBodyKnown      bool
 	isHeaderKnown    bool // unless isBodyKnown, body then lacks only its content
 	areCountersKnown bool
-	isFromStorage    bool // the cache lacked a part of it
 }
 
 type lockOwnerState struct {
@@ -58,7 +57,6 @@ func (l *leader) loadValue(r *request, o *object, family storage.ColumnFamily, n
 		r.takeValue(o, family, value, needsOnlyHeader)
 		return
 	}
-	o.Data.isFromStorage = true
 	l.readStorage(r, family, o.Key, func(value []byte) { r.takeValue(o, family, value, needsOnlyHeader) })
 }
 

@@ -194,7 +194,6 @@ func (l *leader) finish(r *request) {
 	if r.prepare != nil {
 		l.releaseLockRequests(r.lockOwner)
 	}
-	l.retainLoadedObjects(r, r.lockOwner)
 	l.locks.Close(r.lockOwner)
 }
 

@@ -90,7 +90,6 @@ func (b *workBudget) resumeRequests() {
 // RenewWorkBudgets starts the budget of a tick.
 func (h *Host) RenewWorkBudgets() {
 	for _, n := range h.Executors {
-		n.releaseRetainedObjects()
 		n.budget.spentCost = 0
 		n.budget.resumeRequests()
 	}

@@ -107,6 +107,3 @@ func (e *Entry[O, E]) FindQueuedWriter(counter string) *Owner[O, E] {
 	}
 	return nil
 }
-
-// IsOpenOnce reports whether a single owner keeps the entry in the table, with one reference.
-func (e *Entry[O, E]) IsOpenOnce() bool { return e.referenceCount == 1 }
