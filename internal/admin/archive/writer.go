@@ -254,8 +254,24 @@ func (w *Writer) writeFullBackup(ctx context.Context) (full file, err error) {
 // writeFunctions archives the deployed functions whenever they have changed. They are not in the change feed.
 // It makes one last attempt after runCtx has ended.
 func (w *Writer) writeFunctions(ctx, runCtx context.Context) {
+	uploads := make(chan func() error, maxQueuedCutCount) // they keep their cuts while the archive is unreachable
+	go w.pollFunctions(ctx, runCtx, uploads)
+	var err error
+	for upload := range uploads {
+		if err == nil && !w.repeatUntilSuccess(runCtx, "archive the functions", functionsInterval, upload) {
+			err = upload()
+		}
+	}
+	if err != nil {
+		w.Report(fmt.Sprintf("cannot archive the functions until the next run: %v", err))
+	}
+}
+
+// pollFunctions queues an upload for each new state of the functions, also while an earlier upload blocks. It polls
+// once more after runCtx has ended, and then closes uploads.
+func (w *Writer) pollFunctions(ctx, runCtx context.Context, uploads chan<- func() error) {
+	defer close(uploads)
 	var lastQueued *wire.FunctionCatalog
-	var uploads []func() error // they keep their cuts while the archive is unreachable
 	queueIfChanged := func() error {
 		catalog, err := backup.FetchFunctionCatalog(ctx, w.Session)
 		if err != nil || lastQueued != nil && catalog.EqualVT(lastQueued) {
@@ -274,24 +290,16 @@ func (w *Writer) writeFunctions(ctx, runCtx context.Context) {
 		if err != nil {
 			return err
 		}
-		lastQueued, uploads = cmp.Or(catalog, &wire.FunctionCatalog{}), append(uploads, func() error {
+		lastQueued = cmp.Or(catalog, &wire.FunctionCatalog{})
+		uploads <- func() error {
 			return w.Archive.putFunctions(ctx, file{directory: functionsDirectory, cut: current, after: describeLastChange(latest)}, deployments)
-		})
+		}
 		return nil
 	}
-	writeIfChanged := func() error {
-		queueErr := queueIfChanged()
-		for ; len(uploads) > 0; uploads = slices.Delete(uploads, 0, 1) {
-			if err := uploads[0](); err != nil {
-				return err
-			}
-		}
-		return queueErr
+	for w.repeatUntilSuccess(runCtx, "read the functions", functionsInterval, queueIfChanged) && w.Session.Sleep(runCtx, functionsInterval, nil) == nil {
 	}
-	for w.repeatUntilSuccess(runCtx, "archive the functions", functionsInterval, writeIfChanged) && w.Session.Sleep(runCtx, functionsInterval, nil) == nil {
-	}
-	if err := writeIfChanged(); err != nil {
-		w.Report(fmt.Sprintf("cannot archive the functions until the next run: %v", err))
+	if err := queueIfChanged(); err != nil {
+		w.Report(fmt.Sprintf("cannot read the functions until the next run: %v", err))
 	}
 }
 
