@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Each update writes two of 32 objects, so at most 16 functions can run at once. 14 are offered.
@@ -38,4 +39,20 @@ func TestOverloadedUpdatesOfTwoObjectsKeepCommitting(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A worker's turn comes after about 100 runs of 2 ms, far before its timeout.
+func TestWorkersOnTwoOfFourObjectsAreNotRefused(t *testing.T) {
+	t.Parallel()
+	const workerCount, objectCount, runTime, duration = 100, 4, 2 * time.Millisecond, 3 * time.Second
+	c := startDepotClusterWith(t, hotRoundTrip/4, 5, 8)
+	c.streamTimeout = time.Second
+	workers := c.startWorkers(workerCount, duration, func() func(*txn.Tx) error {
+		indexes := c.random.Perm(objectCount)
+		rewrite := rewriteObjects([]string{fmt.Sprint("depot/", indexes[0])}, []string{fmt.Sprint("depot/", indexes[1])})
+		return func(tx *txn.Tx) error { return errors.Join(rewrite(tx), c.runningTask.sleep(runTime)) }
+	})
+	c.advance(duration + c.streamTimeout)
+	t.Logf("%d commits with a p99 of %v, and %d errors", len(workers.latencies), findPercentile(workers.latencies, 99), len(workers.errorLatencies))
+	knownbug.ExpectFailure(t, workers.lastError)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -15,7 +16,7 @@ func (c *depotCluster) startWorkers(workerCount int, duration time.Duration, dra
 	for range workerCount {
 		c.startTask(func(running *task) {
 			for start := c.now; start < end; start = c.now {
-				err := (&caller{drawElement(c.random, c.loadClients...), running, hotTimeout}).Run(txn.Options{}, draw())
+				err := (&caller{drawElement(c.random, c.loadClients...), running, cmp.Or(c.streamTimeout, hotTimeout)}).Run(txn.Options{}, draw())
 				if err == nil {
 					result.latencies = append(result.latencies, c.now-start)
 				} else {
