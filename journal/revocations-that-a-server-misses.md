@@ -1,6 +1,7 @@
 # Two revocations that do not reach every server (open)
 
-An independent test of [the reservations](failed-unrevoke-undid-later-revoke.md) found both, on real processes. No fix was tried, and neither has a test in the project.
+An independent test of [the reservations](failed-unrevoke-undid-later-revoke.md) found both, on real processes. No fix was tried. `TestRevokeIsNotConfirmedWhileAServerOfAnOlderReleaseIsDown` and
+`TestRevokeWithoutAMajorityOutranksAMissedUnrevoke` are expected to fail.
 
 - **A stopped server of 141b739.** Two of three servers are upgraded, and the third is down during `certs revoke`. The command succeeds, and says that the server applies the change when it rejoins.
   It restarts with 141b739, and the revoked administrator commits through it. `HandleChange` detects an older release only by its refusal, so it should fail for a silent server before cluster version 2.
