@@ -67,7 +67,7 @@ func (s *session) deferLargeReads(responses []*wire.Response, getQueuedBytes fun
 	for index, response := range responses {
 		isRead := s.unansweredReads[response.Id]
 		delete(s.unansweredReads, response.Id)
-		if !isRead && response.Refresh == nil && response.Call == nil && len(response.Failure.GetItems()) == 0 {
+		if !isRead && response.Refresh == nil && response.Call == nil && response.Grant == nil && len(response.Failure.GetItems()) == 0 {
 			continue
 		}
 		size := response.SizeVT()
@@ -95,6 +95,13 @@ func (s *session) deferResponse(response *wire.Response) *wire.Response {
 	switch {
 	case response.Failure != nil:
 		response.Failure = dropCopies(response.Failure)
+		return response
+	case response.Grant != nil: // the lock's runs read the objects and scan the ranges themselves
+		response.Grant = response.Grant.CloneVT()
+		for _, item := range response.Items {
+			response.Grant.StaleKeys = append(response.Grant.StaleKeys, item.Key)
+		}
+		response.Items, response.Pages = nil, nil
 		return response
 	case response.Refresh != nil:
 		return cmp.Or(s.instance.node.DeferRefresh(s.id, response), replacement)
