@@ -57,6 +57,14 @@ func (h *Frontend) fetchCatalog(s *session, done func(*wire.Response)) {
 	h.fetchCatalogFrom(s, shard, done)
 }
 
+// refreshCatalog fetches the catalog in the background, at most once per catalogRetryInterval.
+func (h *Frontend) refreshCatalog() {
+	if h.process.Now-h.catalogRefreshedAt > catalogRetryInterval {
+		h.catalogRefreshedAt = h.process.Now
+		h.fetchCatalog(&session{}, func(*wire.Response) {})
+	}
+}
+
 func (h *Frontend) fetchCatalogFrom(s *session, shard uint32, done func(*wire.Response)) {
 	calls := make([]call, 1)
 	calls[0].request.Shard, calls[0].request.Catalog = shard, &wire.CatalogRequest{KnownVersion: h.catalog.GetVersion()}

@@ -14,7 +14,7 @@ import (
 const (
 	// maxRefreshedPartitions bounds the scans with which one refresh starts its queries.
 	maxRefreshedPartitions = 16 << 10
-	// catalogRetryInterval limits the requests for the catalog that ranges of unknown indexes cause.
+	// catalogRetryInterval limits the requests for the catalog that ranges of unknown indexes and waiting live queries cause.
 	catalogRetryInterval = 10 * time.Millisecond
 )
 
@@ -249,10 +249,7 @@ func (h *Frontend) checkEntryRange(s *session, scanned *wire.RangeRead) *wire.Fa
 	}
 	x := h.catalog.FindByEntryKey(keyspace.FindCommonPrefix(scanned.Start, scanned.End))
 	if x == nil { // it has been dropped, or another server has answered the query
-		if h.process.Now-h.catalogRefreshedAt > catalogRetryInterval {
-			h.catalogRefreshedAt = h.process.Now
-			h.fetchCatalog(&session{}, func(*wire.Response) {})
-		}
+		h.refreshCatalog()
 		return wire.NewFailure(wire.Code_CODE_STALE, "a range belongs to no index that this server knows")
 	}
 	if !s.canRead(x.Definition.Prefix) {

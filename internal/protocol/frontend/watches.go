@@ -37,6 +37,7 @@ func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub
 			current := h.catalog.FindByName(x.Definition.Name)
 			return current != nil && current.ID == x.ID && current.IsReadable()
 		},
+		RefreshCatalog: h.refreshCatalog,
 		Scan: func(request *wire.ScanRequest, done func(*wire.Response)) {
 			calls := make([]call, 1)
 			calls[0].request.Shard, calls[0].request.Scan = request.Shard, request

@@ -42,6 +42,8 @@ type HubConfig struct {
 	CanRead func(client uint32, key string) bool
 	// IsIndexReadable reports whether this server's catalog still allows reads of x.
 	IsIndexReadable func(x *index.Index) bool
+	// RefreshCatalog updates this server's catalog in the background.
+	RefreshCatalog func()
 	// Scan sends request to its shard's leader, and calls done with the response, possibly before it returns.
 	Scan func(request *wire.ScanRequest, done func(*wire.Response))
 }

@@ -153,9 +153,15 @@ func (q *liveQuery) hasWork() bool {
 	return q.isChanged || q.heldSince != 0 || q.backlogBytes > 0 || q.cut < q.minCut || q.lacksPages
 }
 
+func (q *liveQuery) usesIndex() bool { return q.plan != nil && q.plan.Index != nil }
+
+func (q *liveQuery) hasDroppedIndex(h *Hub) bool {
+	return q.usesIndex() && !h.IsIndexReadable(q.plan.Index)
+}
+
 // advance publishes the held cut if it is complete, and then tries the highest complete one.
 func (q *liveQuery) advance(h *Hub) {
-	if q.plan != nil && q.plan.Index != nil && !h.IsIndexReadable(q.plan.Index) {
+	if q.hasDroppedIndex(h) {
 		q.fail(h, wire.NewFailure(wire.Code_CODE_INVALID, "index %q has been dropped", q.plan.Index.Definition.Name))
 	}
 	if h.Process.Now < q.nextAdvanceAt || q.failure != nil {
@@ -275,6 +281,9 @@ func (q *liveQuery) inspectSources(h *Hub) (pageTime uint64) {
 func (q *liveQuery) findProgress(h *Hub) (time uint64, limitingShard uint32) {
 	if h.Process.Now-q.inspectedAt > pushInterval { // each of many watchers asks once a second
 		q.inspectSources(h)
+	}
+	if q.usesIndex() && slices.ContainsFunc(q.ranges, func(s *rangeSource) bool { return !s.hasPage }) {
+		h.RefreshCatalog() // an unavailable shard cannot report that the index has been dropped (H9)
 	}
 	if h.Process.Now-q.nextAdvanceAt > maxFrontierLag/2 { // no watcher is due, so a held cut waits for no shard
 		return q.frontier, q.limitingShard

@@ -33,23 +33,23 @@ func TestPartitionOfADroppedIndexNeedNotBeAvailable(t *testing.T) {
 	}
 }
 
-func (s *simulation) useIndexBesideADroppedPartition(isQuery bool) {
-	shardCount := uint32(s.config.shardCount)
-	listPartitionShards := func(id uint64, definition *wire.IndexDefinition) (shards []uint32) {
-		compiled, err := index.Compile(&wire.CatalogIndex{Id: id, Definition: definition})
-		if err != nil {
-			s.failf("the set-up failed: %w", err)
-		}
-		for _, prefix := range compiled.ListPartitionPrefixes() {
-			shards = append(shards, keyspace.FindShard(prefix, shardCount))
-		}
-		return shards
+func (s *simulation) listPartitionShards(id uint64, definition *wire.IndexDefinition, equalValues ...string) (shards []uint32) {
+	compiled, err := index.Compile(&wire.CatalogIndex{Id: id, Definition: definition})
+	if err != nil {
+		s.failf("the set-up failed: %w", err)
 	}
+	for _, prefix := range compiled.ListPartitionPrefixes(equalValues...) {
+		shards = append(shards, keyspace.FindShard(prefix, uint32(s.config.shardCount)))
+	}
+	return shards
+}
+
+func (s *simulation) useIndexBesideADroppedPartition(isQuery bool) {
 	former := &wire.IndexDefinition{Name: "slot", Prefix: "slot/", Fields: []string{"slot"}, PartitionCount: 16}
 	current := former.CloneVT()
 	current.PartitionCount = 2
-	currentShards := listPartitionShards(2, current)
-	lost := slices.DeleteFunc(listPartitionShards(1, former), func(shard uint32) bool { return slices.Contains(currentShards, shard) })[0]
+	currentShards := s.listPartitionShards(2, current)
+	lost := slices.DeleteFunc(s.listPartitionShards(1, former), func(shard uint32) bool { return slices.Contains(currentShards, shard) })[0]
 	s.changeLayout(func(layout *wire.Layout) {
 		for _, shard := range layout.Shards {
 			shard.Servers = []uint32{1, 2, 3}
