@@ -15,7 +15,9 @@ commit, and the replica may be one of only F+1 servers with it.
 elections, a shard keeps the last chosen entry of each of its 32 most recent ballots, and sends them with a checkpoint or a retirement.
 
 **Limit.** A replica that has missed more than 32 leaders of a shard cannot tell whether its unapplied entries are chosen, and still discards them. Their changes then have one
-copy fewer until it or its successor has filled its gap.
+copy fewer until it or its successor has filled its gap. This is open: `TestChangeSurvivesOneLostDiskAfterItsAcceptorMissesManyLeaders` passes with 32 leaders, and is expected to fail with 33,
+where one lost disk causes "cursor expired". It also needs that no other replica has copied the change during all those elections. A higher bound only moves the limit, and applying such entries
+could publish a change that was never chosen. A fix must keep each ballot's end until every present and former replica has passed it, which followers do not know; it was not attempted.
 
 **Rejected.** Delaying an install until the gap is filled: the discarded entries may be the only reachable copy. Copying all changes before voting: a day of changes would delay every repair.
 

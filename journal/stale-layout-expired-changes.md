@@ -16,6 +16,8 @@ keeps changes for one second, in which a new layout spreads.
 confirmed each other and expired the changes.
 
 **Limit.** Servers that keep committing while they are cut off from shard 0 apply the size limit that they know. Waiting for shard 0 would fill their disks during its outage.
+They cannot distinguish that outage from a partition in which the limit is raised, so a fix would have to refuse their commits or exceed the limit. `TestServersWithoutShard0ApplyNoStaleSizeLimit` is
+expected to fail: a reader gets "cursor expired" for changes that were committed after the raise.
 
 **Rejected.** Expiring nothing without a retention: `changes disable` must delete the log. Recording the time of `disable` in the layout: it does not cover raised limits.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func (h *harness) startLiveQuery(client uint32, roots ...string) *wire.Failure {
@@ -110,6 +111,43 @@ func TestLiveQueryWhoseMembersLoadForOverFourSecondsSendsFrames(t *testing.T) {
 			t.Errorf("got %d frames in %v with a load time of %v, expected at least %d", len(h.frames), duration, loadTime, minFrameCount)
 		}
 	}
+}
+
+// Every cut has a new member. The client sends a keepalive after each second without a frame.
+func TestLiveQueryThatKeepsSendingFramesIsNotUnavailable(t *testing.T) {
+	const duration, minFrameCount = time.Minute, 4
+	checkKeepalives := func(t *testing.T, loadTime time.Duration) (violation error) {
+		t.Helper()
+		h := newHarness(16 << 20)
+		h.pageLoadTime, h.pageReadyAt = loadTime, map[string]time.Duration{}
+		h.startWatch(1, &wire.WatchRequest{Query: &wire.LiveQuery{Roots: []string{"{a}"}, Depth: 1}})
+		var contactAt time.Duration
+		for version := uint64(2); h.Process.Now < duration; version++ {
+			frameCount := len(h.frames)
+			h.publishVersion("{a}", encodeChildReference(fmt.Sprint("{a}/", version)), version)
+			for range 10 {
+				h.tick()
+			}
+			if len(h.frames) > frameCount {
+				contactAt = h.Process.Now
+			} else if h.Process.Now-contactAt >= time.Second {
+				contactAt = h.Process.Now
+				if failure := h.HandleRequest(1, &wire.WatchRequest{Id: 1}); failure != nil {
+					violation = fmt.Errorf("the keepalive after frame %d has the failure %v, expected none", frameCount, failure)
+				}
+			}
+		}
+		if len(h.frames) < minFrameCount {
+			t.Fatalf("got %d frames in %v, expected at least %d", len(h.frames), duration, minFrameCount)
+		}
+		return violation
+	}
+	t.Run("1s", func(t *testing.T) {
+		if err := checkKeepalives(t, time.Second); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("4s", func(t *testing.T) { knownbug.ExpectFailure(t, checkKeepalives(t, 4*time.Second)) })
 }
 
 func TestLiveQueryResumesSoonAfterItDropsAnUnreachableMember(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // A server misses a change of the retention, catches up before it learns the layout, and later leads.
@@ -106,6 +107,40 @@ func TestPartitionedServersDoNotConfirmAStaleRetention(t *testing.T) {
 		s.moveLeadership(stale, informed)
 		s.expectCommittedKeys(cursor)
 	})
+}
+
+// The servers of shard 1 keep committing, without contact to those of shard 0, while the maximum size is raised.
+func TestServersWithoutShard0ApplyNoStaleSizeLimit(t *testing.T) {
+	for _, isPartitioned := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPartitioned=", isPartitioned), func(t *testing.T) {
+			runFeedScriptWithSize(t, 6, 2, newRetention(time.Hour, 8<<10), func(s *feedScript) {
+				s.changeLayout(func(layout *wire.Layout) {
+					layout.Shards[0].Servers, layout.Shards[1].Servers = []uint32{1, 2, 3}, []uint32{4, 5, 6}
+				})
+				s.waitForConvergence()
+				s.runFor(5 * time.Second)
+				cursor := s.getLatestCursor()
+				if isPartitioned {
+					s.separateServers(s.servers[:3], s.servers[3:])
+				}
+				s.layout = s.layout.CloneVT()
+				s.layout.Version++
+				s.layout.ChangeRetention = newRetention(time.Hour, 1<<30)
+				s.sendLayout(s.servers[:3])
+				s.runFor(15 * time.Second)
+				for number := range 20 {
+					s.commitNamedKey(s.servers[3], s.findKeyWithPrefix(fmt.Sprint("key/", number), 1))
+					s.runFor(300 * time.Millisecond)
+				}
+				s.connectServers(s.servers...)
+				if s.waitForConvergence(); isPartitioned {
+					knownbug.ExpectFailure(t, s.checkCommittedKeys(cursor))
+				} else {
+					s.expectCommittedKeys(cursor)
+				}
+			})
+		})
+	}
 }
 
 func (s *feedScript) moveLeadership(leader *server, followers []*server) {
