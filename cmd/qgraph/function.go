@@ -148,6 +148,8 @@ func sendFunctionRequest(
 	var failures []error
 	for _, address := range connection.addresses {
 		response, err := callServer(address, functionProbeTimeout, &wire.AdminRequest{GetLayout: true})
+		// A server with cluster version 1 may have been drained from a cluster that has since been upgraded.
+		mayBeDrained := err == nil && !response.GetLayout().HasVersion(wire.Version2)
 		if err == nil {
 			response, err = callServer(address, functionRequestTimeout, &wire.AdminRequest{Functions: request})
 		}
@@ -158,7 +160,8 @@ func sendFunctionRequest(
 			return response.GetFunctions(), nil
 		}
 		refusal, isRefused := errors.AsType[*transport.RefusedError](err)
-		if isRefused && refusal.Failure.Code != wire.Code_CODE_UNAVAILABLE {
+		isUnsupported := isRefused && mayBeDrained && refusal.Failure.Code == wire.Code_CODE_INVALID
+		if isRefused && !isUnsupported && refusal.Failure.Code != wire.Code_CODE_UNAVAILABLE {
 			return nil, err
 		}
 		failures = append(failures, err)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,6 +26,9 @@ func TestRollingUpgradeLeavesNoClientOnADrainedServer(t *testing.T) {
 	}
 	servers.start(t)
 	expectSuccess(t, servers.listInitArguments()...)
+	t.Run("continuous backup before the upgrade", func(t *testing.T) {
+		expectFailure(t, "needs cluster version 2", "backup", "--continuous", t.TempDir(), members.formatAddressFlag())
+	})
 	drained.kill()
 	expectSuccess(t, "cluster", "drain", "s4", members.formatAddressFlag())
 	for _, server := range members {
@@ -53,6 +57,10 @@ func TestRollingUpgradeLeavesNoClientOnADrainedServer(t *testing.T) {
 	t.Run("indexes", func(t *testing.T) {
 		_, err := connectToDrained(t).Engine.ListIndexes(newStepContext(t))
 		requireNoError(t, err)
+	})
+	t.Run("functions", func(t *testing.T) {
+		connectToDrained(t)
+		expectSuccess(t, "function", "list", slices.Concat(drained, members).formatAddressFlag())
 	})
 	t.Run("layout", func(t *testing.T) {
 		response, err := connectToDrained(t).CallAdmin(newStepContext(t), &wire.AdminRequest{GetLayout: true})

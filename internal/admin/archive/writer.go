@@ -15,6 +15,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // Defaults of Writer.
@@ -113,7 +114,10 @@ func (w *Writer) findStart(ctx context.Context) (_ *tail, lastFull file, _ error
 	}
 	if !response.Layout.RetainsChanges() {
 		retention := &wire.ChangeRetention{MaxAgeMs: uint64(wire.DefaultRetentionAge.Milliseconds()), MaxBytes: wire.DefaultRetentionBytes}
-		if err := w.Session.SetChangeRetention(ctx, retention); err != nil {
+		if err := w.Session.SetChangeRetention(ctx, retention); errors.Is(err, txn.ErrInvalid) && !response.Layout.HasVersion(wire.Version2) {
+			return nil, lastFull, fmt.Errorf("a continuous backup needs cluster version 2, which starts once every server runs this release; "+
+				"`qgraph status` shows the servers' versions: %w", err)
+		} else if err != nil {
 			return nil, lastFull, err
 		}
 		w.Report("enabled the change feed, which each server keeps on its disk; `qgraph changes enable` sets its limits")
