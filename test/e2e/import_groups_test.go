@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Rows that are close together share a transaction. The result must be that of one import per row.
@@ -55,17 +53,9 @@ func TestRowsOfOneKeyHaveTheEffectOfSeparateImports(t *testing.T) {
 	if !slices.Equal(lines, expectedLines) {
 		t.Errorf("got the objects %q, expected %q", lines, expectedLines)
 	}
-	compareGroups := func() error {
-		if !maps.Equal(groups, expectedGroups) {
-			return fmt.Errorf("got the groups %v, expected %v", groups, expectedGroups)
-		}
-		return nil
+	if !maps.Equal(groups, expectedGroups) {
+		t.Errorf("got the groups %v, expected %v", groups, expectedGroups)
 	}
-	knownbug.ExpectFailure(t, compareGroups())
-	isAutomatic := func(_, group string) bool { return strings.HasSuffix(group, "false") }
-	maps.DeleteFunc(groups, isAutomatic)
-	maps.DeleteFunc(expectedGroups, isAutomatic)
-	requireNoError(t, compareGroups())
 }
 
 func TestRefusedImportLeavesNoObjectDeletedThatItCreatesAgain(t *testing.T) {

@@ -47,7 +47,7 @@ func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChang
 	err := object.UnmarshalVTUnsafe(o.encoded)
 	if o.isDeleted {
 		if hasGroups && keyspace.IsMovable(object.Key) { // a later Put of tx would keep the stored group
-			groupChanges[object.Key] = &wire.GroupChange{Key: object.Key}
+			groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, IsDeclared: true}
 		}
 		return cmp.Or(err, tx.Delete(object.Key))
 	}

@@ -948,7 +948,8 @@ func (x *Placement) GetReversalCount() uint32 {
 	return 0
 }
 
-// GroupChange moves an object, after the transaction's write of it.
+// GroupChange moves an object, after the transaction's write of it. With group 0 and is_declared, an object that
+// the transaction deletes and creates again has no group, and is on its directory shard.
 type GroupChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

@@ -34,6 +34,9 @@ func (p *Plan) listMoves() (moves []move) {
 		if change.Group == 0 { // returns the object to automatic placement, where it is
 			m.target, m.placement = m.source, &wire.Placement{Group: m.stored.Placement.GetGroup()}
 		}
+		if change.Group == 0 && change.IsDeclared && m.write.GetClearCounters() { // creates the object again, without a group
+			m.target, m.placement = p.getDirectory(change.Key), new(wire.Placement)
+		}
 		if change.Group != 0 && !change.IsDeclared {
 			countReversal(m.placement, m.stored.Placement)
 		}

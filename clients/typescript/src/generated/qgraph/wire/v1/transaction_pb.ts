@@ -495,7 +495,8 @@ export const PlacementSchema: GenMessage<Placement> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_transaction, 9);
 
 /**
- * GroupChange moves an object, after the transaction's write of it.
+ * GroupChange moves an object, after the transaction's write of it. With group 0 and is_declared, an object that
+ * the transaction deletes and creates again has no group, and is on its directory shard.
  *
  * @generated from message qgraph.wire.v1.GroupChange
  */
