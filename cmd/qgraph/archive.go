@@ -70,12 +70,22 @@ func (c *continuousFlags) runWriter(ctx context.Context, connected *session.Sess
 }
 
 // asOfFlags select a state of an archive.
-type asOfFlags struct{ timeText, identityPath string }
+type asOfFlags struct {
+	timeText, identityPath string
+	serverClockLag         *time.Duration // nil without the flag
+	allowsEarlierFunctions bool
+}
 
 func addAsOfFlags(command *cobra.Command) *asOfFlags {
 	source := &asOfFlags{}
 	command.Flags().StringVar(&source.timeText, "as-of", "", "the `TIME` to read from a continuous backup, such as 2027-03-01T14:03:20Z, or latest")
 	command.Flags().StringVar(&source.identityPath, "identity", "", "`FILE` with the private key of an encrypted archive")
+	command.Flags().Func("server-clock-lag", "the `DURATION` by which the servers' clocks were behind, if the continuous backup was interrupted at TIME",
+		func(text string) error {
+			lag, err := time.ParseDuration(text)
+			source.serverClockLag = &lag
+			return err
+		})
 	return source
 }
 
@@ -118,8 +128,11 @@ func (s *asOfFlags) openReplay(ctx context.Context, location string, progress *p
 	if err != nil {
 		return nil, err
 	}
+	if s.serverClockLag != nil {
+		point.SetServerClockLag(*s.serverClockLag)
+	}
 	progress.Report(fmt.Sprintf("%s (--as-of %s selects it again)", point.Describe(), changefeed.FormatTime(point.GetTime())))
-	return &archive.Replay{Point: point, MemoryBytes: archive.DefaultMemoryBytes, Progress: progress}, nil
+	return &archive.Replay{Point: point, MemoryBytes: archive.DefaultMemoryBytes, Progress: progress, AllowsEarlierFunctions: s.allowsEarlierFunctions}, nil
 }
 
 // openBackup returns the backup file at location or, with --as-of, a temporary one with that state of the archive.
@@ -127,7 +140,7 @@ func (s *asOfFlags) openBackup(command *cobra.Command, location string) (*os.Fil
 	if !command.Flags().Changed("as-of") {
 		if info, err := os.Stat(location); objectstore.IsURL(location) || err == nil && info.IsDir() {
 			return nil, fmt.Errorf("%s is not a file; to restore a continuous backup, give --as-of TIME or --as-of latest", location)
-		} else if err := refuseFlags(command.Flags(), "without --as-of", "identity"); err != nil {
+		} else if err := refuseFlags(command.Flags(), "without --as-of", "identity", "server-clock-lag", "allow-earlier-functions"); err != nil {
 			return nil, err
 		}
 		return os.Open(location)

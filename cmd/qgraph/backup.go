@@ -99,6 +99,8 @@ func newRestoreCommand() *cobra.Command {
 	}
 	checksOnly := command.Flags().Bool("check", false, "only check that FILE is intact, which needs no cluster")
 	source := addAsOfFlags(command)
+	command.Flags().BoolVar(&source.allowsEarlierFunctions, "allow-earlier-functions", false,
+		"if the archive lacks the functions of TIME, restore the last ones that it has from before")
 	var file *os.File
 	setDataAction(command, func(ctx context.Context, connected *session.Session, arguments []string, progress *progressPrinter) (_ string, err error) {
 		if file == nil {
@@ -167,7 +169,7 @@ func newExportCommand() *cobra.Command {
 	exportCluster := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if !command.Flags().Changed("as-of") {
-			if err := refuseFlags(command.Flags(), "without --as-of", "identity"); err != nil {
+			if err := refuseFlags(command.Flags(), "without --as-of", "identity", "server-clock-lag"); err != nil {
 				return err
 			}
 			return exportCluster(command, arguments)

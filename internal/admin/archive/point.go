@@ -27,6 +27,9 @@ type Point struct {
 	// extendedTo is set if changes continues past the cut, up to the first transaction with a later time.
 	extendedTo time.Time
 	endTime    time.Time // of the cut at endCursor, if extendedTo is set
+	// SetServerClockLag sets these.
+	serverClockLag    time.Duration
+	hasServerClockLag bool
 }
 
 // GetTime returns a time for FindPoint that selects p again, however the archive grows.
@@ -42,7 +45,7 @@ func (p *Point) GetCompleteTime() time.Time { return p.startedAt }
 
 // ContainsTransaction reports whether p has the transaction with the given cursor and time, if it has all earlier ones.
 func (p *Point) ContainsTransaction(cursor string, wallTime time.Time) bool {
-	return cursor <= p.cursor || !wallTime.After(p.extendedTo)
+	return cursor <= p.cursor || !wallTime.After(p.getServerTimeLimit())
 }
 
 // Describe tells which commits p has.
@@ -50,7 +53,7 @@ func (p *Point) Describe() string {
 	text := "the state has every commit acknowledged before " + changefeed.FormatTime(p.startedAt)
 	if !p.extendedTo.IsZero() {
 		return text + ". The continuous backup was interrupted then, so the state continues up to the first commit that a server received after " +
-			changefeed.FormatTime(p.extendedTo) + " on its own clock"
+			changefeed.FormatTime(p.getServerTimeLimit()) + " on its own clock"
 	}
 	return text + ", and none begun after " + changefeed.FormatTime(p.finishedAt)
 }
@@ -148,14 +151,14 @@ func (p *Point) selectChanges(full file, files []file) ([]file, error) {
 }
 
 // checkClocks takes the time of the first transaction after endCursor, if neither it nor an earlier one has ended the
-// extension. Either the writer's clock has jumped ahead or the server's is behind, and the states differ.
+// extension. The writer's clock has jumped ahead, the server's is behind, or the commit was delayed, and the states differ.
 func (p *Point) checkClocks(wallTime time.Time) error {
-	offset := p.endTime.Sub(wallTime)
+	offset := p.endTime.Sub(wallTime) - p.serverClockLag
 	if offset <= maxCutInterval {
 		return nil
 	}
-	return fmt.Errorf("the time %s is ambiguous, because the clock of the continuous backup was at least %v ahead of a server's. "+
-		"If the server's was right, add the difference, as in --as-of %s; otherwise --as-of %s selects the last state before that time, and --as-of %s the first after it",
+	return fmt.Errorf("the time %s is ambiguous, because the clock of the continuous backup was at least %v ahead of a server's, or a commit took that long. "+
+		"If the backup's clock was wrong, add the difference, as in --as-of %s; otherwise --as-of %s selects the last state before that time, and --as-of %s the first after it",
 		changefeed.FormatTime(p.extendedTo), offset.Round(time.Second), changefeed.FormatTime(p.extendedTo.Add(offset)),
 		changefeed.FormatTime(p.finishedAt), changefeed.FormatTime(p.endTime))
 }

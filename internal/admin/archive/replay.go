@@ -142,6 +142,8 @@ type Replay struct {
 	*Point
 	MemoryBytes int
 	Progress    backup.Progress
+	// AllowsEarlierFunctions accepts the functions from before an interruption, if those of the Point are unknown.
+	AllowsEarlierFunctions bool
 
 	// ReadObjects sets these.
 	summary     *wire.BackupSummary
@@ -160,6 +162,11 @@ func (r *Replay) ReadObjects(ctx context.Context, start, end string, visit func(
 		} else if p.isRestoring {
 			return fmt.Errorf("at %s the archived cluster had an unfinished restore, and only a part of its objects; choose a time after that restore",
 				changefeed.FormatTime(r.GetTime()))
+		}
+		if firstHash == 0 { // after collectEffects, whose error about the clocks is more specific
+			if err := r.checkClockLag(ctx, r.Progress); err != nil {
+				return err
+			}
 		}
 		if err := r.emitObjects(ctx, p, visit); err != nil || p.lastHash == math.MaxUint64 {
 			return err
@@ -262,16 +269,20 @@ func (r *Replay) addDeployment(block *wire.BackupBlock) {
 
 // readFunctions replaces the deployments of the full backup, if the archive has later ones.
 func (r *Replay) readFunctions(ctx context.Context) error {
-	files, err := r.archive.listFiles(ctx, functionsDirectory, r.full.cursor)
+	allFiles, err := r.archive.listFiles(ctx, functionsDirectory, "")
+	if err != nil {
+		return err
+	}
+	files := slices.DeleteFunc(slices.Clone(allFiles), func(f file) bool { return f.cursor < r.full.cursor })
 	previousChange := ""
 	files = slices.DeleteFunc(files, func(f file) bool {
 		// A writer that starts after extendedTo archives the changes before it too. Each later start repeats that file.
-		isArchivedLate := f.after != previousChange && f.hasLastChangeBefore(r.extendedTo)
+		isArchivedLate := f.after != previousChange && f.hasLastChangeBefore(r.getServerTimeLimit())
 		previousChange = f.after
-		isLater := f.compare(r.cut) > 0 && (f.cursor > r.endCursor || f.finishedAt.After(r.extendedTo)) && !isArchivedLate
+		isLater := r.precedesFile(f) && !isArchivedLate
 		return isLater || f.compare(cut{cursor: r.full.cursor, finishedAt: r.full.startedAt}) < 0
 	})
-	if err != nil || len(files) == 0 {
+	if err := r.checkFunctionsKnown(allFiles); err != nil || len(files) == 0 {
 		return err
 	}
 	r.deployments = nil
@@ -307,8 +318,8 @@ func (r *Replay) WriteBackup(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	// An interrupted restore continues only with the same objects in the same order.
-	r.summary.Snapshot = keyspace.HashKey(fmt.Sprint(r.summary.Snapshot, r.cursor, r.extendedTo.UnixMicro(), r.MemoryBytes))
-	r.summary.StateId = keyspace.HashKey(fmt.Sprint(r.cursor, r.extendedTo.UnixMicro()))
+	r.summary.Snapshot = keyspace.HashKey(fmt.Sprint(r.summary.Snapshot, r.cursor, r.getServerTimeLimit().UnixMicro(), r.MemoryBytes))
+	r.summary.StateId = keyspace.HashKey(fmt.Sprint(r.cursor, r.getServerTimeLimit().UnixMicro()))
 	r.summary.StartedAt, r.summary.AsOfUs = r.GetTime().Unix(), r.GetTime().UnixMicro()
 	return file.WriteSummary(r.summary)
 }
