@@ -10,8 +10,7 @@
 - **Failed attempts.** Fixes 1 and 2 alone gave 284 a second. Calling a run long only above two round trips left functions of 4 ms at 253 a second, because load lengthens the round trip.
   So any run of over 1 ms is long in a queue whose locks keep restarting because of other queues.
 - **Cost.** One more round trip per grant for long runs, and smaller batches if they write several hot objects. With eight clients, many of the excess updates still fail at their deadline instead of at once.
-- **Open.** An independent test of the fix had 64 to 100 workers update two of four objects. 0.3 to 5% were refused on arrival, with a p99 of half the timeout; none was before. The cause was not traced.
-  The fix stays, because the collapse was worse. `TestWorkersOnTwoOfFourObjectsAreNotRefused` is expected to fail.
+- **Regression.** Fix 1 caused [false refusals](false-refusals-of-overlapping-updates.md).
 - **Test.** `TestOverloadedUpdatesOfTwoObjectsKeepCommitting`. With functions of 4 ms and one client, 0.8 committed functions run at once without the fixes, and 9.1 with them.
 
 Commits a second, from single runs of five servers and one client on six cores of a loaded machine:

@@ -133,6 +133,18 @@ func (q *lockQueue) findIndex(r *lockRequest) int {
 	return sort.Search(len(q.requests), func(i int) bool { return q.requests[i].Priority > r.Priority })
 }
 
+// estimateWait returns the time until the grant of a request that has aheadCount others before it in q.
+func (q *lockQueue) estimateWait(aheadCount int, now time.Duration) time.Duration {
+	minWait := time.Duration(aheadCount/maxBatchMembers+1) * q.grantInterval
+	if aheadCount == 0 {
+		return minWait
+	}
+	wait := time.Duration(aheadCount/max(int(math.Round(q.batchCapacity)), 1)+1) * q.grantInterval
+	// Overlapping queues get their grants in bursts, and grantInterval is too high after a gap. The age of the oldest
+	// request bounds that error, which small batches would multiply by aheadCount.
+	return max(minWait, min(wait, 3*(now-q.requests[0].arrivedAt)/2))
+}
+
 func (h *Frontend) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure {
 	if !h.process.Layout.HasVersion(wire.Version2) {
 		return wire.NewFailure(wire.Code_CODE_INVALID, "there are no advisory locks until every server has been upgraded")
@@ -143,7 +155,7 @@ func (h *Frontend) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure 
 		}
 	}
 	// The leader estimates the time of the clients ahead, and knows nothing of their members.
-	wait := time.Duration(q.findIndex(r)/max(int(math.Round(q.batchCapacity)), 1)+1) * q.grantInterval
+	wait := q.estimateWait(q.findIndex(r), h.process.Now)
 	if r.GrantCount == 0 {
 		// The other clients' batches grow to twice their present mean size before their grants.
 		wait = max(wait, time.Duration(2*q.statistics.waitingCount-len(q.requests))*q.statistics.memberTime)

@@ -44,7 +44,21 @@ func TestOverloadedUpdatesOfTwoObjectsKeepCommitting(t *testing.T) {
 // A worker's turn comes after about 100 runs of 2 ms, far before its timeout.
 func TestWorkersOnTwoOfFourObjectsAreNotRefused(t *testing.T) {
 	t.Parallel()
-	const workerCount, objectCount, runTime, duration = 100, 4, 2 * time.Millisecond, 3 * time.Second
+	if err := runWorkersOnTwoOfFourObjects(t, 100); err != nil {
+		t.Error(err)
+	}
+}
+
+// A worker's turn comes after about 200 runs of 2 ms, and for some after half of their timeout.
+func TestWorkersThatWaitHalfTheirTimeoutAreNotRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, runWorkersOnTwoOfFourObjects(t, 200))
+}
+
+// runWorkersOnTwoOfFourObjects returns the last error of an update.
+func runWorkersOnTwoOfFourObjects(t *testing.T, workerCount int) error {
+	t.Helper()
+	const objectCount, runTime, duration = 4, 2 * time.Millisecond, 10 * time.Second
 	c := startDepotClusterWith(t, hotRoundTrip/4, 5, 8)
 	c.streamTimeout = time.Second
 	workers := c.startWorkers(workerCount, duration, func() func(*txn.Tx) error {
@@ -54,5 +68,5 @@ func TestWorkersOnTwoOfFourObjectsAreNotRefused(t *testing.T) {
 	})
 	c.advance(duration + c.streamTimeout)
 	t.Logf("%d commits with a p99 of %v, and %d errors", len(workers.latencies), findPercentile(workers.latencies, 99), len(workers.errorLatencies))
-	knownbug.ExpectFailure(t, workers.lastError)
+	return workers.lastError
 }
