@@ -1,6 +1,7 @@
 package revocation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -180,8 +181,9 @@ func (r *Replicator) storeChange(change *wire.RevocationChange, generation uint6
 }
 
 // HandleChange answers AdminRequest.change_revocation. It succeeds if a majority of the servers has
-// stored the change and none has refused it, and describes the servers that did not answer. After a
-// failure, the servers that have the change still spread it.
+// stored the change and none has refused it, and describes the servers that did not answer. It fails before
+// cluster version 2, when any server may restart with a release that has no list. After a failure, the servers
+// that have the change still spread it.
 func (r *Replicator) HandleChange(ctx context.Context, change *wire.RevocationChange) ([]string, *wire.Failure) {
 	generation, isReserved, failure := change.GetExpectedGeneration(), true, r.checkChange(change)
 	if change.ExpectedGeneration == nil {
@@ -210,10 +212,15 @@ func (r *Replicator) HandleChange(ctx context.Context, change *wire.RevocationCh
 		return nil, wire.NewFailure(wire.Code_CODE_RETRY, "a concurrent command undid the revocation of %q", change.Name)
 	case isRefused:
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID,
-			"a server refused the change; one of an older release needs a copy of the CA file: %s", causes)
+			"%d of %d servers have applied the change, but another refused it; one of an older release needs a copy of the CA file: %s",
+			confirmedCount, serverCount, causes)
 	case confirmedCount <= serverCount/2:
 		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE,
-			"only %d of %d servers have applied the change so far: %s", confirmedCount, serverCount, causes)
+			"only %d of %d servers have applied the change so far, so repeat the command: %s", confirmedCount, serverCount, causes)
+	case !r.GetLayout().HasVersion(wire.Version2):
+		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE,
+			"%d of %d servers have applied the change, but the upgrade is unfinished, and a server that restarts with the older release "+
+				"needs a copy of the CA file; servers that did not answer: %s", confirmedCount, serverCount, cmp.Or(causes, "none"))
 	case !isReserved:
 		return nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "%v", ErrNotReserved)
 	}

@@ -20,7 +20,7 @@ type testCluster struct {
 }
 
 func newTestCluster() *testCluster {
-	c, layout := &testCluster{replicators: map[string]*Replicator{}}, &wire.Layout{ClusterId: 1}
+	c, layout := &testCluster{replicators: map[string]*Replicator{}}, &wire.Layout{ClusterId: 1, ClusterVersion: wire.Version2}
 	for id := range uint32(5) {
 		name := fmt.Sprint("s", id+1)
 		layout.Servers = append(layout.Servers, &wire.ServerInfo{Id: id + 1, Name: name, Address: name})
