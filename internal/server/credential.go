@@ -67,3 +67,19 @@ func (s *session) auditRequest(request *wire.Request, failure *wire.Failure) {
 		}
 	}
 }
+
+// auditDenials logs the denials in a batch from the node, which checks the rights that depend on stored data.
+func (s *session) auditDenials(batch *wire.ResponseBatch) {
+	for _, response := range batch.Responses {
+		s.auditIfDenied(response.Failure)
+	}
+	for _, frame := range batch.WatchFrames {
+		s.auditIfDenied(frame.Failure)
+	}
+}
+
+func (s *session) auditIfDenied(failure *wire.Failure) {
+	if failure.GetCode() == wire.Code_CODE_PERMISSION_DENIED {
+		s.server.audit.RecordDenial(s.actor, failure.Message)
+	}
+}

@@ -249,6 +249,7 @@ func (i *instance) SendToClient(client uint32, batch *wire.ResponseBatch) {
 			session.conn.Close()
 			return
 		}
+		session.auditDenials(batch)
 		session.requestCount -= len(batch.Responses)
 		batch.IsUnhealthySessionServer = i.isUnhealthySessionServer.Load()
 		session.acknowledgements.ObserveResponses(batch)

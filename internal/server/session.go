@@ -173,8 +173,8 @@ func (s *session) answerLocally(ctx context.Context, request *wire.Request, shar
 			admin.ExpectedChangeCount = nil // it is no part of the action's name
 			s.auditRequest(request, response.Failure)
 		}
-	} else if failure.Code == wire.Code_CODE_PERMISSION_DENIED {
-		s.server.audit.RecordDenial(s.actor, failure.Message)
+	} else {
+		s.auditIfDenied(failure)
 	}
 	return response
 }
