@@ -53,6 +53,8 @@ function checkEncodable(value: unknown): void {
 
 /** Encodes values, and reuses the text of each part that still equals its source node. */
 class Encoder {
+  /** The containers in the encoded documents, as they were before any toJSON. */
+  readonly visitedContainers = new Set<unknown>();
   readonly #ancestors = new Set<object>();
 
   constructor(readonly nodes = new Map<unknown, SourceNode>()) {}
@@ -70,6 +72,7 @@ class Encoder {
   /** source is the node that was at the value's path. A container that has moved brings its own. */
   #encodeValue(name: string, value: unknown, source: SourceNode | undefined): string | undefined {
     if (source && !source.children && Object.is(value, source.value)) return source.text;
+    if (isContainer(value)) this.visitedContainers.add(value);
     const toJson = (value as { toJSON?: unknown } | null | undefined)?.toJSON;
     if (typeof toJson === "function") value = toJson.call(value, name);
     if (value instanceof Number || value instanceof String || value instanceof Boolean) value = value.valueOf();
@@ -127,9 +130,10 @@ export function modifyJsonText(text: string, modify: (value: never) => unknown):
     let modified = encoder.encodeDocument(root.value, root);
     if (result instanceof Promise) throw new QGraphError("invalid", "the function of modifyJson must not be async");
     if (result !== undefined && !Object.is(result, root.value)) {
-      // The result of `(value) => value.count++` or `(value) => value.list.sort()` must not replace the value.
+      // The result of `value.count++`, `value.list.sort()` or `value.address = address` must not replace the value.
       const isSameKind = isContainer(result) && Array.isArray(result) === Array.isArray(root.value);
-      if (isContainer(root.value) && (modified !== baseline || !isSameKind || encoder.nodes.has(result))) {
+      const isPart = encoder.nodes.has(result) || encoder.visitedContainers.has(result);
+      if (isContainer(root.value) && (modified !== baseline || !isSameKind || isPart)) {
         const expectation = "change its argument and return nothing, or return a changed copy";
         throw new QGraphError("invalid", `the function of modifyJson must ${expectation}`);
       }
