@@ -1,6 +1,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { destroySocket, openSocket } from "#socket";
+import { destroySocket, getThrottleDelayMs, openSocket } from "#socket";
 import { Cache } from "./cache.js";
+import { maxTimerMs } from "./deadline.js";
 import { connectionLostSignal, convertFailure, QGraphError } from "./errors.js";
 import { ChunkAssembler, encodeFrames, maxRequestBytes } from "./frames.js";
 import type { ClientOptions } from "./options.js";
@@ -69,15 +70,17 @@ export class Connection {
   /** Connects to the server at an endpoint and completes the handshake. */
   static open({ url, ip }: Endpoint, token: string, options: ClientOptions): Promise<Connection> {
     const startMs = performance.now();
+    const timeoutMs = Math.min((options.pingTimeoutMs ?? 2000) + getThrottleDelayMs(), maxTimerMs);
     const socket = openSocket(`${url.replace(/^http/, "ws")}/v1/session?chunks`, options.tls, ip);
     socket.binaryType = "arraybuffer";
     return new Promise((resolve, reject) => {
       const fail = (error: unknown) => {
         clearTimeout(timer);
         reject(error);
+        socket.onerror = () => {}; // closing a socket that has not opened may report an error at once
         destroySocket(socket);
       };
-      const timer = setTimeout(() => fail(new Error("handshake timed out")), options.pingTimeoutMs ?? 2000);
+      const timer = setTimeout(() => fail(new Error("handshake timed out")), timeoutMs);
       socket.onerror = (event) => {
         const message = (event as ErrorEvent).message || "connection failed";
         fail(message.includes("alert certificate expired") ? new QGraphError("permission_denied", "the client certificate has expired") : new Error(message));

@@ -1,8 +1,30 @@
 import type { TlsOptions } from "./options.js";
 
+// Chromium delays a new WebSocket by up to 5 s (RFC 6455, 7.2.3). The delay doubles with each socket of the last
+// 4 minutes that has not opened: it is at most 20 ms after 8 of them, and reaches its maximum after 16.
+const maxThrottleDelayMs = 5000;
+const throttleWindowMs = 240_000;
+const throttleSocketCount = 8;
+
+/** The sockets that are pending or have failed to open, oldest first. */
+const unopenedSockets = new Set<{ createdAtMs: number }>();
+
+/** Returns how long the browser may delay the next socket before it dials. */
+export function getThrottleDelayMs(): number {
+  for (const entry of unopenedSockets) {
+    if (performance.now() - entry.createdAtMs < throttleWindowMs) break;
+    unopenedSockets.delete(entry);
+  }
+  return unopenedSockets.size >= throttleSocketCount ? maxThrottleDelayMs : 0;
+}
+
 /** Opens a WebSocket. A browser uses its own certificate stores. */
 export function openSocket(url: string, _tls: TlsOptions | undefined, _ip: string | undefined): WebSocket {
-  return new WebSocket(url);
+  const socket = new WebSocket(url);
+  const entry = { createdAtMs: performance.now() };
+  unopenedSockets.add(entry);
+  socket.addEventListener("open", () => unopenedSockets.delete(entry));
+  return socket;
 }
 
 /** Returns no IP address, because a browser chooses among them itself. */

@@ -3,6 +3,11 @@ import { isIP, type LookupFunction } from "node:net";
 import NodeWebSocket from "ws";
 import type { TlsOptions } from "./options.js";
 
+/** Returns 0, because Node.js dials at once however many sockets have failed. */
+export function getThrottleDelayMs(): number {
+  return 0;
+}
+
 /** Opens a WebSocket with the package ws, because Node.js 20 has none of its own. ip replaces the name lookup. */
 export function openSocket(url: string, tls: TlsOptions | undefined, ip: string | undefined): WebSocket {
   const options = { ca: tls?.ca, cert: tls?.certificate, key: tls?.certificate, perMessageDeflate: false };
