@@ -147,7 +147,7 @@ export class TransactionHandle implements Transaction {
   }
 
   put(key: string, value: string | Uint8Array, refs: readonly Ref[] = []): void {
-    this.#modify(key, (change) => {
+    this.#putContent(key, (change) => {
       if (typeof value !== "string") return withContent(key, change, value, refs);
       checkText("value", value, Infinity);
       return withContent(key, change, encodeText(value), refs);
@@ -155,20 +155,23 @@ export class TransactionHandle implements Transaction {
   }
 
   putJson(key: string, value: unknown, refs: readonly Ref[] = []): void {
-    this.#modify(key, (change) => withContent(key, change, encodeText(encodeJson(value)), refs));
+    this.#putContent(key, (change) => withContent(key, change, encodeText(encodeJson(value)), refs));
   }
 
   async modifyJson<T>(key: string, modify: (value: T) => T | void): Promise<void> {
     this.#checkRead(() => checkKey(key));
     return this.#trackRead(async (scope) => {
       await this.#run.read(1, () => this.#loadObjects(scope.writes, [key]));
+      // The new content replaces that of an open nest too, so it must include that nest's change, unless that is undone.
+      while (scope.writes.isChangedInOverlay(key)) await scope.writes.waitForOverlay();
       scope.checkRunning();
       // No await follows, so concurrent modifications of one key each see the previous one's result.
       const text = this.#buildObject(scope.writes, key).text();
       const encode = modifyJsonText(text, modify);
       const current = this.#buildObject(scope.writes, key); // modify may have called addRef or removeRef
+      const isUnchanged = current.exists && current.text() === text && !scope.writes.isChangedInOverlay(key);
       const update = (change: Change) => {
-        if (current.exists && current.text() === text) return withContent(key, change, encodeText(encode()), current.refs);
+        if (isUnchanged) return withContent(key, change, encodeText(encode()), current.refs);
         throw new QGraphError("invalid", `the function of modifyJson has written or deleted the value of its own key ${quote(key)}`);
       };
       this.#modify(key, update, scope);
@@ -254,14 +257,14 @@ export class TransactionHandle implements Transaction {
 
   /** The result reflects the writes made before the call, even if others follow while it waits. */
   async #loadObjects(writes: WriteSet, keys: readonly string[]): Promise<GraphObject[]> {
-    const changes = keys.map((key) => writes.getChange(key));
+    const changes = keys.map((key) => writes.readChange(key));
     const storedKeys = keys.filter((_, index) => !replacesBody(changes[index]) || changes[index]!.isInherited);
     await this.#reads.load(storedKeys.map((key) => ({ key, counter: "" })));
     return keys.map((key, index) => this.#applyChange(key, changes[index]));
   }
 
   #buildObject(writes: WriteSet, key: string): GraphObject {
-    return this.#applyChange(key, writes.getChange(key));
+    return this.#applyChange(key, writes.readChange(key));
   }
 
   #applyChange(key: string, change: Change | undefined): GraphObject {
@@ -274,6 +277,12 @@ export class TransactionHandle implements Transaction {
   #mergeOwnPuts(writes: WriteSet, keys: string[], start: string, end: string): string[] {
     const putKeys = writes.listKeysBetween(start, end).filter((key) => writes.getChange(key)?.content);
     return putKeys.length === 0 ? keys : [...new Set([...keys, ...putKeys])].sort(compareKeys);
+  }
+
+  #putContent(key: string, update: (change: Change) => Change): void {
+    const scope = this.#scope.findCaller("write");
+    this.#modify(key, update, scope);
+    scope.recordPut(key);
   }
 
   #modify(key: string, update: (change: Change) => Change, scope = this.#scope.findCaller("write")): void {

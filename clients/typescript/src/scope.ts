@@ -1,11 +1,19 @@
 import { drainMicrotasks, getContext, hasAsyncContext, runWithContext } from "#async";
 import { QGraphError } from "./errors.js";
+import { quote } from "./keyspace.js";
 import { WriteSet } from "./writeset.js";
 
 /** What the scopes of one run share. */
 interface RunStatus {
   readonly isReadOnly: boolean;
   runError: unknown;
+}
+
+/** A put through writes, after a read of key that missed the change in overlay. */
+interface StalePut {
+  readonly key: string;
+  readonly writes: WriteSet;
+  readonly overlay: WriteSet;
 }
 
 const missingAwaitMessage = "a transaction function returned before its work had finished; is an await missing?";
@@ -23,16 +31,21 @@ export class Scope {
   /** Nested scopes run one at a time. This settles when the last queued one ends, and is undefined if there is none. */
   #lastNest: Promise<unknown> | undefined;
   #child: Scope | undefined;
+  /** Shared by the scopes of one run. */
+  readonly #stalePuts: StalePut[];
 
   // Without an asynchronous context, these attribute a call on an outer scope to this one.
   #mayHaveResumed = false;
   #hasGuessedCall = false;
   #declaresArgument = false;
+  /** Takes the guessed calls that are probably from concurrent code. It shares writes, and its calls may outlast the function. */
+  #concurrentScope: Scope | undefined;
 
-  constructor(run: RunStatus, parent?: Scope, earlierWrites = parent?.writes) {
+  constructor(run: RunStatus, parent?: Scope, earlierWrites = parent?.writes, writes = new WriteSet(earlierWrites)) {
     this.#run = run;
     this.#parent = parent;
-    this.writes = new WriteSet(earlierWrites);
+    this.#stalePuts = parent ? parent.#stalePuts : [];
+    this.writes = writes;
   }
 
   /** Returns the scope that the calling code belongs to: a nested function may use an outer transaction object. */
@@ -41,12 +54,15 @@ export class Scope {
     const isContextKnown = context instanceof Scope && context.#isWithin(this);
     let scope = isContextKnown ? context : this;
     if (!isContextKnown && !hasAsyncContext) {
+      let isConcurrent = false;
       for (let child = scope.#child; child && child.#mayHaveResumed; child = child.#child) {
         // A function that declares the argument is expected to nest through it.
         if (call === "nest" && child.#declaresArgument) break;
         child.#hasGuessedCall = true;
+        isConcurrent ||= child.#declaresArgument;
         scope = child;
       }
+      if (isConcurrent) scope = scope.#concurrentScope ??= new Scope(this.#run, scope.#parent, undefined, scope.writes);
     }
     scope.checkRunning();
     return scope;
@@ -87,6 +103,22 @@ export class Scope {
     }
   }
 
+  /** Records a put of key, whose value may derive from a read that missed the change of a nested scope. */
+  recordPut(key: string): void {
+    for (const overlay of this.writes.listMissedOverlays(key)) this.#stalePuts.push({ key, writes: this.writes, overlay });
+    // Concurrent code may have read key before its calls were attributed to the nested scope.
+    const nestedScope = this.#parent && this.#parent.#child;
+    if (nestedScope && nestedScope.#concurrentScope === this) this.#parent!.recordPut(key);
+  }
+
+  /** Throws if the commit would lose the write of a nested scope that has succeeded. */
+  #checkStalePuts(): void {
+    const put = this.#stalePuts.find(({ writes, overlay }) => !writes.isDiscarded && !overlay.isDiscarded);
+    if (!put) return;
+    const message = `key ${quote(put.key)} was read before a nest that had changed it returned, and then put`;
+    throw (this.#run.runError = new QGraphError("invalid", `${message}; use modifyJson, or await the nest before the read`));
+  }
+
   /** Runs the scope's function, and throws unless all its work has succeeded. */
   async execute<T>(body: () => T | Promise<T>): Promise<T> {
     try {
@@ -97,6 +129,7 @@ export class Scope {
       // Code that was not awaited may be about to continue after a call that has just ended.
       if (this.#parent ? this.#hasAsyncCall : !this.#run.isReadOnly) await drainMicrotasks();
       if (this.#run.runError || this.writeError) throw this.#run.runError ?? this.writeError;
+      if (!this.#parent) this.#checkStalePuts();
       return result;
     } catch (error) {
       this.#state = "failed";
@@ -126,6 +159,9 @@ export class Scope {
     queueMicrotask(() => (child.#mayHaveResumed = true));
     try {
       const result = await child.execute(() => runWithContext(child, () => body(child)));
+      const concurrentScope = child.#concurrentScope;
+      while (concurrentScope && concurrentScope.#pendingReads.size > 0) await Promise.allSettled(concurrentScope.#pendingReads);
+      if (concurrentScope?.writeError) throw concurrentScope.writeError;
       child.writes.mergeIntoParent();
       return result;
     } catch (error) {

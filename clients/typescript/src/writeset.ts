@@ -16,6 +16,12 @@ export class WriteSet {
   #objectCount = 0;
   readonly #parent: WriteSet | undefined;
   #overlay: WriteSet | undefined;
+  #isDiscarded = false;
+  /** The keys whose bodies were changed through this set, and not through an ancestor. */
+  readonly #ownBodyKeys = new Set<string>();
+  /** For each key, the overlays whose changes of its body were invisible to its last read. */
+  #missedOverlays: Map<string, WriteSet[]> | undefined;
+  readonly #endListeners: (() => void)[] = [];
 
   constructor(parent?: WriteSet) {
     this.#parent = parent;
@@ -23,10 +29,46 @@ export class WriteSet {
     parent.#overlay = this;
     this.byteCount = parent.byteCount;
     this.#objectCount = parent.#objectCount;
+    if (parent.#missedOverlays) this.#missedOverlays = new Map(parent.#missedOverlays);
+  }
+
+  /** True if this set or an ancestor has been discarded. */
+  get isDiscarded(): boolean {
+    return this.#isDiscarded || this.#parent?.isDiscarded === true;
   }
 
   getChange(key: string): Change | undefined {
     return this.changes.get(key) ?? this.#parent?.getChange(key);
+  }
+
+  /** Is getChange for a read of the body of key. It records the overlays that the read misses. */
+  readChange(key: string): Change | undefined {
+    if (this.isChangedInOverlay(key)) (this.#missedOverlays ??= new Map()).set(key, this.#listChangingOverlays(key));
+    else this.#missedOverlays?.delete(key);
+    return this.getChange(key);
+  }
+
+  /** Returns the overlays whose changes of the body of key were invisible to its last read. */
+  listMissedOverlays(key: string): WriteSet[] {
+    return this.#missedOverlays?.get(key) ?? [];
+  }
+
+  /** Reports whether an open overlay, at any depth, has changed the body of key. */
+  isChangedInOverlay(key: string): boolean {
+    return this.#overlay !== undefined && this.#listChangingOverlays(key).length > 0;
+  }
+
+  #listChangingOverlays(key: string): WriteSet[] {
+    const overlays: WriteSet[] = [];
+    for (let overlay = this.#overlay; overlay; overlay = overlay.#overlay) {
+      if (overlay.#ownBodyKeys.has(key)) overlays.push(overlay);
+    }
+    return overlays;
+  }
+
+  /** Resolves once the open overlay, which must exist, has been merged or discarded. */
+  waitForOverlay(): Promise<void> {
+    return new Promise((resolve) => this.#overlay!.#endListeners.push(resolve));
   }
 
   /** Returns the changed keys, the ancestors' included. A key may be repeated. */
@@ -40,7 +82,7 @@ export class WriteSet {
   }
 
   /** Applies update to the change of key, here and in the overlay. If it throws, it has changed neither. */
-  updateChange(key: string, update: (change: Change) => Change): void {
+  updateChange(key: string, update: (change: Change) => Change, isFromAncestor = false): void {
     const previous = this.getChange(key);
     const next = update(previous ?? {});
     const objectCount = this.#objectCount + (previous ? 0 : 1);
@@ -49,7 +91,9 @@ export class WriteSet {
       const message = `the transaction writes ${objectCount} objects and ${byteCount} bytes`;
       throw new QGraphError("too_large", `${message}; the limits are ${limits.writtenObjects} objects and 16 MiB`);
     }
-    this.#overlay?.updateChange(key, update);
+    this.#overlay?.updateChange(key, update, true);
+    const isSameBody = next.content === previous?.content && next.isDelete === previous?.isDelete && next.lastEdit === previous?.lastEdit;
+    if (!isFromAncestor && !isSameBody) this.#ownBodyKeys.add(key);
     this.changes.set(key, next);
     this.byteCount = byteCount;
     this.#objectCount = objectCount;
@@ -61,11 +105,17 @@ export class WriteSet {
     for (const [key, change] of this.changes) parent.changes.set(key, change);
     parent.byteCount = this.byteCount;
     parent.#objectCount = this.#objectCount;
-    parent.#overlay = undefined;
+    this.#endOverlay();
   }
 
   /** Ends an overlay, and drops its changes. */
   discard(): void {
+    this.#isDiscarded = true;
+    this.#endOverlay();
+  }
+
+  #endOverlay(): void {
     this.#parent!.#overlay = undefined;
+    for (const listener of this.#endListeners) listener();
   }
 }

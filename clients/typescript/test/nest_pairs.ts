@@ -1,0 +1,105 @@
+// A program for concurrent_nests.test.ts. It runs each pair of an outer operation and a nest's operation on one key,
+// in both orders, and compares the outcome with that of the same operations in sequence. Its argument is a server's URL.
+import assert from "node:assert/strict";
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import { Client, type Transaction } from "@dalmoor-freight/qgraph";
+
+type Operation = (tx: Transaction, key: string, author: string) => unknown;
+
+const isBrowser = process.execArgv.includes("--conditions=browser");
+const client = await Client.connect({ urls: [process.argv[2]!] });
+const failure = new Error("the function's own error");
+const storedRef = { label: "stored", key: "depot" };
+const operations: Record<string, Operation> = {
+  modifyJson: (tx, key, author) => tx.modifyJson<string[]>(key, (authors) => void authors.push(author)),
+  putJson: (tx, key, author) => tx.putJson(key, [author]),
+  delete: (tx, key) => tx.delete(key),
+  add: (tx, key, author) => tx.add(key, "count", author.length),
+  addRef: (tx, key, author) => tx.addRef(key, { label: author, key: "depot" }),
+  removeRef: (tx, key) => tx.removeRef(key, storedRef),
+};
+let keyCount = 0;
+
+/** Runs body on a new object, and returns the error's code, if any, and the stored state. */
+async function getOutcome(body: (tx: Transaction, key: string) => Promise<unknown>) {
+  const key = `{pairs}/${process.pid}/${keyCount++}`;
+  await client.update((tx) => tx.putJson(key, [], [storedRef]));
+  const code = await client.update((tx) => body(tx, key)).then(() => undefined, (error) => error.code ?? error);
+  const [[object], count] = await client.view((tx) => Promise.all([tx.getMany([key]), tx.getCounter(key, "count")]));
+  return { code, text: object.exists ? object.text() : undefined, refs: object.refs, count };
+}
+
+function createEvent() {
+  let resolve = () => {};
+  return { promise: new Promise<void>((resolvePromise) => (resolve = resolvePromise)), resolve };
+}
+
+/** Starts outer while a nest of the given depth is open, before or after that nest's own operation. */
+async function runConcurrently(tx: Transaction, key: string, outer: Operation, inner: Operation, { isOuterFirst = false, isUndone = false, depth = 1 }) {
+  const [outerStart, outerEnd] = [createEvent(), createEvent()];
+  const runInner = async (nested: Transaction) => {
+    if (!isOuterFirst) await inner(nested, key, "nested");
+    outerStart.resolve();
+    if (isOuterFirst) await outerEnd.promise.then(() => inner(nested, key, "nested"));
+    await nested.getCounter(key, "other");
+    await yieldToEventLoop();
+    if (isUndone) throw failure;
+  };
+  const results = await Promise.allSettled([
+    tx.nest((nested) => (depth === 1 ? runInner(nested) : nested.nest(runInner))),
+    outerStart.promise.then(() => outer(tx, key, "outer")).finally(outerEnd.resolve),
+  ]);
+  for (const result of results) if (result.status === "rejected" && result.reason !== failure) throw result.reason;
+}
+
+for (const [outerName, outer] of Object.entries(operations)) {
+  for (const [innerName, inner] of Object.entries(operations)) {
+    for (const isOuterFirst of [false, true]) {
+      const expected = await getOutcome(async (tx, key) => {
+        if (isOuterFirst) await outer(tx, key, "outer");
+        await inner(tx, key, "nested");
+        if (!isOuterFirst) await outer(tx, key, "outer");
+      });
+      for (const depth of [1, 2]) {
+        const actual = await getOutcome((tx, key) => runConcurrently(tx, key, outer, inner, { isOuterFirst, depth }));
+        // In a browser, a refused outer write fails the nest, and so the transaction with "invalid".
+        const code = isBrowser && expected.code && actual.code === "invalid" ? "invalid" : expected.code;
+        const pair = { outerName, innerName, isOuterFirst, depth };
+        assert.deepEqual({ ...pair, ...actual }, { ...pair, ...expected, code });
+      }
+    }
+  }
+}
+
+const { modifyJson, putJson } = operations as Record<"modifyJson" | "putJson", Operation>;
+const readAndPut: Operation = async (tx, key, author) => tx.putJson(key, [...(await tx.getJson<string[]>(key)), author]);
+async function checkOutcome(expected: string, body: (tx: Transaction, key: string) => Promise<unknown>) {
+  const { code, text } = await getOutcome(body);
+  assert.deepEqual([code, text], expected === "invalid" ? ["invalid", "[]"] : [undefined, expected], `${code}, ${text}: ${body}`);
+}
+
+// A put must not follow a read that has missed the change of a nest, unless that nest fails or the key is read again.
+await checkOutcome(isBrowser ? `["nested","outer"]` : "invalid", (tx, key) => runConcurrently(tx, key, readAndPut, modifyJson, {}));
+await checkOutcome("invalid", (tx, key) => Promise.all([tx.nest((nested) => putJson(nested, key, "nested")), readAndPut(tx, key, "outer")]));
+await checkOutcome("invalid", async (tx, key) => {
+  const outerEnd = createEvent();
+  const nest = tx.nest((nested) => (putJson(nested, key, "nested"), outerEnd.promise));
+  await readAndPut(tx, key, "outer");
+  outerEnd.resolve();
+  await nest;
+});
+await checkOutcome(`["nested","outer"]`, async (tx, key) => {
+  await Promise.all([tx.nest((nested) => putJson(nested, key, "nested")), tx.get(key)]);
+  await readAndPut(tx, key, "outer");
+});
+for (const outer of [modifyJson, readAndPut]) {
+  await checkOutcome(isBrowser ? "invalid" : `["outer"]`, (tx, key) => runConcurrently(tx, key, outer, modifyJson, { isUndone: true }));
+}
+
+// The outer code's calls continue while the nest returns.
+const modifyAfterReads: Operation = async (tx, key, author) => {
+  for (let index = 0; index < 20; index++) await tx.getCounter(key, `counter${index}`);
+  await modifyJson(tx, key, author);
+};
+await checkOutcome(`["nested","outer"]`, (tx, key) => runConcurrently(tx, key, modifyAfterReads, modifyJson, {}));
+client.close();

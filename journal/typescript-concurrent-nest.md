@@ -1,0 +1,28 @@
+# A concurrent `modifyJson` erased the write of a `nest`
+
+**Found by** an independent test of the clients.
+
+**Symptom.** In `Promise.all([tx.nest(loadShipment), assignDriver(tx)])`, both steps called `modifyJson` on one truck. In Node.js the
+transaction committed without the nest's change of the truck. In Chromium it often failed with `transaction_done`.
+
+**Cause.** The outer call computed its content without the open nest's overlay, and that content then replaced the overlay's too. An outer
+`getJson` followed by `putJson` did the same. In a browser the outer calls are attributed to the nest, so they looked like work that it had not awaited.
+
+**Fix.**
+
+| outer operation on a key whose body an open nest has changed | outcome |
+|---|---|
+| `modifyJson` | Waits until the nest ends. |
+| a read, and later a put | `invalid`, unless the nest fails or the key is read again. |
+| a put without a read, `delete`, `add`, `addRef`, `removeRef`, `setGroup` | Applies to both write sets, as before. |
+
+In a browser, the outer calls during a nest whose function declares its argument have a scope of their own. It shares the nest's writes, and
+the nest is merged once those calls have ended. A function without the argument cannot be told from concurrent code, so that case may still fail with `transaction_done`.
+
+**Rejected.** Making every read wait would deadlock a nest that awaits an outer read. Attributing a browser's calls to the outer scope would
+hide a nested function's own writes from it if it uses both objects.
+
+**Test.** `clients/typescript/test/concurrent_nests.test.ts` compares each pair of six write operations, in both orders, at two depths and in both builds, with their sequential outcome.
+
+**Cost.** A nest that changes a key and awaits an outer `modifyJson` of it times out. A put after such a read is refused even if its value
+does not derive from the read. The speed was not measured.
