@@ -22,7 +22,7 @@ Arrays were the hard part, because a struct value has no identity. Matching by i
 successor. Matching by equality, the second guess, fails on `[{n: 1}, {n: 2}]` to `[{n: 2}, {n: 3}]`: that is "increment both" or "drop
 the first and append", and the encodings cannot tell. So elements are matched by a merge key, and a change that stays ambiguous is refused if
 unknown members are at stake. Two guesses remain: an element that changes at its index is the same element unless its merge key and all
-its other fields changed, and a distinct string that moves takes its element along.
+its other fields changed, and a distinct string that moves takes its element along, [unless another member contradicts it](contradicted-merge-key.md).
 
 Finally the merged text is decoded again. If a kept member overrides the change, as with a type that accepts two names, it is refused.
 

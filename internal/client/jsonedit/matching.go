@@ -2,7 +2,6 @@ package jsonedit
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -18,11 +17,20 @@ type matching struct {
 	ambiguousIndexes []int
 }
 
-// matchElements matches by index if no element has moved or been removed, unless the elements have the
-// member "id". Otherwise it matches by the merge key or, without one, by equality.
 func matchElements(baseline, modified [][]byte) matching {
 	baselineObjects, modifiedObjects := parseObjects(baseline), parseObjects(modified)
-	key := findMergeKey(baselineObjects, modifiedObjects)
+	candidates := listKeyCandidates(baselineObjects, modifiedObjects)
+	key := findMergeKey(candidates)
+	result := matchByKey(baseline, modified, baselineObjects, modifiedObjects, key.name)
+	for _, candidate := range candidates {
+		result.ambiguousIndexes = append(result.ambiguousIndexes, candidate.listConflicts(key, result.sourceIndexes)...)
+	}
+	return result
+}
+
+// matchByKey matches by index if no element has moved or been removed, unless the elements have the
+// member "id". Otherwise it matches by the merge key or, without one, by equality.
+func matchByKey(baseline, modified [][]byte, baselineObjects, modifiedObjects []object, key string) matching {
 	before, after := listIdentities(baseline, baselineObjects, key), listIdentities(modified, modifiedObjects, key)
 	isPrimaryKey := strings.EqualFold(key, "id") // an element with another ID is another element
 	if !isPrimaryKey && len(after) >= len(before) && !hasMovedElement(before, after) {
@@ -54,50 +62,6 @@ func matchElements(baseline, modified [][]byte) matching {
 		})
 	}
 	return matching{sourceIndexes, ambiguousIndexes}
-}
-
-var identifierName = regexp.MustCompile(`(^|_)(?i:id|key)$|[a-z](ID|Id|Key)$`)
-
-// findMergeKey returns the name of the member that identifies the elements of baseline, or "". Its values
-// are distinct, and it is a string or is named like an identifier. Of several such members it prefers
-// "id", then the one with the most values that are still in modified, then the first.
-func findMergeKey(baseline, modified []object) (key string) {
-	if len(baseline) == 0 {
-		return ""
-	}
-	bestKeptCount := -1
-	for _, candidate := range baseline[0].members {
-		if !isString(candidate.value) && !identifierName.MatchString(candidate.name) {
-			continue
-		}
-		values, areDistinct := collectDistinctValues(baseline, candidate.name)
-		if !areDistinct {
-			continue
-		}
-		if strings.EqualFold(candidate.name, "id") {
-			return candidate.name
-		}
-		for _, element := range modified {
-			delete(values, string(element.values[candidate.name]))
-		}
-		if keptCount := len(baseline) - len(values); keptCount > bestKeptCount {
-			key, bestKeptCount = candidate.name, keptCount
-		}
-	}
-	return key
-}
-
-// collectDistinctValues returns false if an element lacks the member name or repeats another's value.
-func collectDistinctValues(elements []object, name string) (values map[string]bool, areDistinct bool) {
-	values = map[string]bool{}
-	for _, element := range elements {
-		value := string(element.values[name])
-		if value == "" || values[value] {
-			return nil, false
-		}
-		values[value] = true
-	}
-	return values, true
 }
 
 // listIdentities returns each element's member key, or its whole text if key is "".

@@ -73,7 +73,7 @@ func mergeArrays(original, baseline, modified [][]byte) ([]byte, error) {
 	for _, index := range matching.ambiguousIndexes {
 		if index < commonLength && hasUndecodedMembers(original[index], baseline[index]) {
 			return nil, fmt.Errorf("array element %d has members that the Go type lacks, and it is ambiguous whether "+
-				"the element was changed, moved or removed; declare its ID or all its members", index)
+				"the element was changed, moved or removed; declare a member \"id\" or all its members", index)
 		}
 	}
 	merged := slices.Clone(modified)
