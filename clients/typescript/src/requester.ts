@@ -95,6 +95,9 @@ export class Requester {
   /** The duration of the last call, and of all. */
   lastCallMs = 0;
   totalCallMs = 0;
+  /** The longest time of the current run in which no request was sent or answered. */
+  longestCallGapMs = 0;
+  callGapStartMs = 0;
   /** Of the current run. */
   locations: Locations | undefined;
   /** Unset for a call, a batch and a watch. */
@@ -175,6 +178,12 @@ export class Requester {
     return response;
   }
 
+  /** Precedes a request, which renews the run's lease, and follows the function. */
+  recordCallGap(nowMs: number): void {
+    this.longestCallGapMs = Math.max(this.longestCallGapMs, nowMs - this.callGapStartMs);
+    this.callGapStartMs = nowMs;
+  }
+
   /** Lets another transaction start until promise settles. */
   waitWithoutSlot<T>(promise: Promise<T>): Promise<T> {
     return this.slot?.releaseDuring(promise) ?? promise;
@@ -193,6 +202,7 @@ export class Requester {
       const getOutageStartMs = () => Math.max(sentAtMs, Math.min(pollEndMs, performance.now()));
       const connection = this.chooseConnection(sessionServer);
       this.lock?.renew();
+      this.recordCallGap(sentAtMs);
       let response: Response;
       try {
         const sending = this.send(connection, create(RequestSchema, { operation }), sessionServer);
@@ -204,6 +214,7 @@ export class Requester {
         continue;
       }
       this.totalCallMs += this.lastCallMs = performance.now() - sentAtMs;
+      this.callGapStartMs = sentAtMs + this.lastCallMs;
       this.recordResponse(response, getOutageStartMs());
       if (!response.failure) return response;
       await this.handleFailure(response.failure, connection);

@@ -7,6 +7,9 @@ import type { WriteSet } from "./writeset.js";
 
 const firstValidationReadCount = 500;
 const viewObjectsPerRead = limits.readObjects / (2 * firstValidationReadCount);
+// The server grants at least this many run times, up to its longest lease, which it renews only within twice its duration.
+const runTimesPerLease = 3;
+const maxRenewedLeaseCount = 3;
 
 /** One execution of a transaction function. */
 export class Run {
@@ -15,6 +18,7 @@ export class Run {
   readonly isReadOnly: boolean;
   /** The duration of the function, without its requests. */
   runMs = 0;
+  longestCallGapMs = 0;
   readonly #scope: Scope;
   readonly writes: WriteSet;
   #readCount = 0;
@@ -36,12 +40,23 @@ export class Run {
   /** Runs body until it settles or the deadline ends. */
   async execute<T>(body: (transaction: Transaction) => T | Promise<T>): Promise<T> {
     const { requester } = this.reads.state;
-    const startMs = performance.now() - requester.totalCallMs;
+    requester.longestCallGapMs = 0;
+    requester.callGapStartMs = performance.now();
+    const startMs = requester.callGapStartMs - requester.totalCallMs;
     try {
       return await this.#scope.execute(() => requester.deadline.race(Promise.resolve(body(new TransactionHandle(this, this.#scope)))));
     } finally {
-      this.runMs = performance.now() - requester.totalCallMs - startMs;
+      const endMs = performance.now();
+      requester.recordCallGap(endMs);
+      this.longestCallGapMs = requester.longestCallGapMs;
+      this.runMs = endMs - requester.totalCallMs - startMs;
     }
+  }
+
+  /** Reports whether a lock with leaseMs would expire during a run like this one, and so only delay the other writers. */
+  outlastsLease(leaseMs: number): boolean {
+    const isLongestLease = leaseMs < runTimesPerLease * this.runMs;
+    return isLongestLease && (this.longestCallGapMs > leaseMs || this.runMs > maxRenewedLeaseCount * leaseMs);
   }
 
   /** A failed validation ends a run before its read set is known, so the distinct objects of a view's wide reads count little. */

@@ -122,7 +122,10 @@ export class Runner<T> implements TransactionState {
     run.reads.prefetch(requester.refreshedItems.splice(0));
     if (requester.lock) run.reads.prefetch(this.locker.lastRun!.reads.listReusableItems());
     else if (!sessionServer.welcome.hasAdvisoryLocks && this.locker.lastRun) await holdReads(this, this.locker.lastRun, run);
-    if (!this.member) this.locker.lastRun = run;
+    if (this.member) return run;
+    const { lock } = requester;
+    if (lock && this.locker.lastRun!.outlastsLease(lock.grant.leaseUs / 1000)) lock.release(); // the run goes on as after an expiry
+    this.locker.lastRun = run;
     return run;
   }
 
