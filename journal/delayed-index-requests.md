@@ -24,8 +24,8 @@ A failing call cannot fence its own request: it fails because it reaches no serv
 an existing index only one does, and none repeats its request. Until every server has been upgraded, a drop is "unavailable" instead of "not found".
 
 **An HTTP or gRPC request that is delayed before it reaches a server** is a new call there. It has the same bytes as a call that the operator sends at that moment, which must succeed,
-so no server can refuse it. Its caller has had no answer, and for that the API promises only an unknown outcome, as for a commit without an idempotency key. So no promise is broken, and no test
-is marked as failing. A fence would need a second request, or a new field that every caller sets.
+so no server can refuse it. Its caller has had no answer, and for that the API promises only an unknown outcome, as for a commit without an idempotency key. So no promise is broken, but it can undo
+a later call that has succeeded, which `TestDelayedHTTPRequestUndoesNoLaterCall` shows as an expected failure. A fence would need a second request, or a new field that every caller sets.
 
 **Tests.** In the simulator, `TestDelayedIndexRequestsUndoNoLaterOne`, `TestIndexRequestWithALostResponseAppliesOnce`, `TestCallWithoutEffectFencesAnAbandonedIndexRequest` and
 `TestIndexErrorStatesWhetherTheOutcomeIsUnknown`. In TypeScript, the scripted tests that start with "createIndex and dropIndex".
