@@ -11,5 +11,5 @@
   skips one, and would outrank a later `revoke`.
 - **Cost.** One field in the layout and five in administrative messages. One more round trip for retention and revocations. A command that changes nothing now commits a layout.
 - **Limits.** Nothing is fenced before cluster version 2, or for the commands of release 141b739.
-  `forget` is not fenced: it is checked again when it arrives, and refused if the server runs.
+  `forget` has no count, since no command undoes it. It [names the server's ID](delayed-forget.md), and is checked when it arrives.
 - **Tests.** `TestDelayedCommandUndoesNoLaterOne` in `test/e2e`, and `TestDelayedDrainUndoesNoUndrain`.

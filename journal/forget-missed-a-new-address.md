@@ -6,7 +6,7 @@
 
 **Cause.** The layout records a new address only through shard 0. The links used the address that the server had declared, but the command called the layout's.
 
-**Fix.** Its calls use the declared address too. `qgraph status` still shows the server as unreachable until shard 0 returns.
+**Fix.** Its calls use the declared address too. `qgraph status` had [the same mistake](status-missed-a-new-address.md).
 
 **Second find.** An independent test of the operator's tools then moved the server that handles the request. That server knew only its peers' declared addresses, and called itself at its old one.
 So it forgot itself on request, and with two of five servers lost it never had a majority. It now calls itself at its own address. The first test had a stub for the addresses.

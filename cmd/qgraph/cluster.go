@@ -189,7 +189,7 @@ func (o *clusterOperation) undrainServers(ctx context.Context, names []string) e
 
 func (o *clusterOperation) forgetServers(ctx context.Context, names []string) error {
 	for _, name := range names {
-		response, _, err := o.sendRequest(ctx, &wire.AdminRequest{Forget: name})
+		response, _, err := o.sendRequest(ctx, &wire.AdminRequest{Forget: name, ExpectedServerId: o.layout.FindServerByName(name).GetId()})
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		if request.GetLayout {
 			response.InitState = s.describeInitState()
 			response.Layout = s.GetLayout()
+			response.DeclaredAddresses = s.collectDeclaredAddresses(response.Layout)
 		}
 		if request.GetStatus {
 			response.Status, response.Rebalancing = s.GetStatus(ctx), s.controller.Load().GetStatus()

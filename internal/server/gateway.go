@@ -41,7 +41,7 @@ func (s *Server) CollectStatus(ctx context.Context) (*status.Report, error) {
 		return nil, status.ErrNoCluster
 	}
 	caller := status.Caller{Options: transport.Options{TLS: s.config.Authenticator.GetDialerTLS()}}
-	return caller.BuildReport(ctx, layout), nil
+	return caller.BuildReport(ctx, layout, s.collectDeclaredAddresses(layout)), nil
 }
 
 // GetName implements gateway.Backend.

@@ -97,6 +97,17 @@ func (s *Server) getDeclaredAddress(server uint32) string {
 	return ""
 }
 
+// collectDeclaredAddresses returns, by server ID, the declared addresses that layout lacks. layout may be nil.
+func (s *Server) collectDeclaredAddresses(layout *wire.Layout) map[uint32]string {
+	addresses := map[uint32]string{}
+	for _, server := range layout.GetServers() {
+		if address := s.getDeclaredAddress(server.Id); address != "" && address != server.Address {
+			addresses[server.Id] = address
+		}
+	}
+	return addresses
+}
+
 // declaresAddress reports whether the server's own address replaces the one in the layout.
 func (s *Server) declaresAddress() bool {
 	return len(s.config.JoinAddresses) > 0 || s.config.AdvertisedAddress != "" || s.hasMemberAddress

@@ -92,6 +92,7 @@ type AdminRequest struct {
 	ForgetProposal      *ForgetProposal        `protobuf:"bytes,70,opt,name=forget_proposal,json=forgetProposal,proto3" json:"forget_proposal,omitempty"`    // between servers
 	Undrain             []string               `protobuf:"bytes,23,rep,name=undrain,proto3" json:"undrain,omitempty"`
 	Forget              string                 `protobuf:"bytes,24,opt,name=forget,proto3" json:"forget,omitempty"`
+	ExpectedServerId    uint32                 `protobuf:"varint,71,opt,name=expected_server_id,json=expectedServerId,proto3" json:"expected_server_id,omitempty"`       // modifies forget: unless 0, the named server must have this ID, since names are reused
 	MergeLayout         *Layout                `protobuf:"bytes,25,opt,name=merge_layout,json=mergeLayout,proto3" json:"merge_layout,omitempty"`                         // a server without a cluster adopts it, if it lists that server
 	PrepareVersion      uint32                 `protobuf:"varint,40,opt,name=prepare_version,json=prepareVersion,proto3" json:"prepare_version,omitempty"`               // durably rule out binaries below this cluster version for the data directory
 	Restore             *RestoreRequest        `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`                                                    // the response has the layout
@@ -247,6 +248,13 @@ func (x *AdminRequest) GetForget() string {
 	return ""
 }
 
+func (x *AdminRequest) GetExpectedServerId() uint32 {
+	if x != nil {
+		return x.ExpectedServerId
+	}
+	return 0
+}
+
 func (x *AdminRequest) GetMergeLayout() *Layout {
 	if x != nil {
 		return x.MergeLayout
@@ -310,11 +318,12 @@ type AdminResponse struct {
 	ServerName           string                 `protobuf:"bytes,3,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`     // also set by a server that has no cluster yet
 	Zone                 string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	HttpAddress          string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	InitState            *InitState             `protobuf:"bytes,40,opt,name=init_state,json=initState,proto3" json:"init_state,omitempty"`                                                                                // with get_layout, from a server that has no cluster yet
-	Rebalancing          *RebalancingStatus     `protobuf:"bytes,20,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                                                                                             // with get_status, from the server that runs the controller
-	ShardBytes           map[uint32]uint64      `protobuf:"bytes,21,rep,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by shard: the estimated size on disk
-	ForgetState          *ForgetState           `protobuf:"bytes,70,opt,name=forget_state,json=forgetState,proto3" json:"forget_state,omitempty"`                                                                          // with get_status, and with the layout after forget_proposal
-	Digest               *Digest                `protobuf:"bytes,22,opt,name=digest,proto3" json:"digest,omitempty"`                                                                                                       // unset unless the replica's last digest entry has the requested id
+	InitState            *InitState             `protobuf:"bytes,40,opt,name=init_state,json=initState,proto3" json:"init_state,omitempty"`                                                                                                    // with get_layout, from a server that has no cluster yet
+	DeclaredAddresses    map[uint32]string      `protobuf:"bytes,41,rep,name=declared_addresses,json=declaredAddresses,proto3" json:"declared_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // with get_layout, by server: those that differ from the layout's
+	Rebalancing          *RebalancingStatus     `protobuf:"bytes,20,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                                                                                                                 // with get_status, from the server that runs the controller
+	ShardBytes           map[uint32]uint64      `protobuf:"bytes,21,rep,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                     // by shard: the estimated size on disk
+	ForgetState          *ForgetState           `protobuf:"bytes,70,opt,name=forget_state,json=forgetState,proto3" json:"forget_state,omitempty"`                                                                                              // with get_status, and with the layout after forget_proposal
+	Digest               *Digest                `protobuf:"bytes,22,opt,name=digest,proto3" json:"digest,omitempty"`                                                                                                                           // unset unless the replica's last digest entry has the requested id
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -436,6 +445,13 @@ func (x *AdminResponse) GetHttpAddress() string {
 func (x *AdminResponse) GetInitState() *InitState {
 	if x != nil {
 		return x.InitState
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetDeclaredAddresses() map[uint32]string {
+	if x != nil {
+		return x.DeclaredAddresses
 	}
 	return nil
 }
@@ -1263,7 +1279,7 @@ var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\"\xbb\t\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\"\xe9\t\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12N\n" +
 	"\x14exchange_revocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\x13exchangeRevocations\x12M\n" +
@@ -1283,7 +1299,8 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x05drain\x18\x16 \x03(\tR\x05drain\x12G\n" +
 	"\x0fforget_proposal\x18F \x01(\v2\x1e.qgraph.wire.v1.ForgetProposalR\x0eforgetProposal\x12\x18\n" +
 	"\aundrain\x18\x17 \x03(\tR\aundrain\x12\x16\n" +
-	"\x06forget\x18\x18 \x01(\tR\x06forget\x129\n" +
+	"\x06forget\x18\x18 \x01(\tR\x06forget\x12,\n" +
+	"\x12expected_server_id\x18G \x01(\rR\x10expectedServerId\x129\n" +
 	"\fmerge_layout\x18\x19 \x01(\v2\x16.qgraph.wire.v1.LayoutR\vmergeLayout\x12'\n" +
 	"\x0fprepare_version\x18( \x01(\rR\x0eprepareVersion\x128\n" +
 	"\arestore\x18) \x01(\v2\x1e.qgraph.wire.v1.RestoreRequestR\arestore\x12R\n" +
@@ -1292,7 +1309,7 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\fstart_digest\x18\x1a \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\vstartDigest\x12<\n" +
 	"\n" +
 	"get_digest\x18\x1b \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\tgetDigestB\x18\n" +
-	"\x16_expected_change_count\"\x94\a\n" +
+	"\x16_expected_change_count\"\xbf\b\n" +
 	"\rAdminResponse\x12.\n" +
 	"\x06layout\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x12=\n" +
 	"\vrevocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\vrevocations\x12/\n" +
@@ -1312,12 +1329,16 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x128\n" +
 	"\n" +
-	"init_state\x18( \x01(\v2\x19.qgraph.wire.v1.InitStateR\tinitState\x12C\n" +
+	"init_state\x18( \x01(\v2\x19.qgraph.wire.v1.InitStateR\tinitState\x12c\n" +
+	"\x12declared_addresses\x18) \x03(\v24.qgraph.wire.v1.AdminResponse.DeclaredAddressesEntryR\x11declaredAddresses\x12C\n" +
 	"\vrebalancing\x18\x14 \x01(\v2!.qgraph.wire.v1.RebalancingStatusR\vrebalancing\x12N\n" +
 	"\vshard_bytes\x18\x15 \x03(\v2-.qgraph.wire.v1.AdminResponse.ShardBytesEntryR\n" +
 	"shardBytes\x12>\n" +
 	"\fforget_state\x18F \x01(\v2\x1b.qgraph.wire.v1.ForgetStateR\vforgetState\x12.\n" +
-	"\x06digest\x18\x16 \x01(\v2\x16.qgraph.wire.v1.DigestR\x06digest\x1a=\n" +
+	"\x06digest\x18\x16 \x01(\v2\x16.qgraph.wire.v1.DigestR\x06digest\x1aD\n" +
+	"\x16DeclaredAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
 	"\x0fShardBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x03\n" +
@@ -1418,7 +1439,7 @@ func file_qgraph_wire_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	(RestoreStep)(0),          // 0: qgraph.wire.v1.RestoreStep
 	(*AdminRequest)(nil),      // 1: qgraph.wire.v1.AdminRequest
@@ -1434,53 +1455,55 @@ var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	(*ItemDigest)(nil),        // 11: qgraph.wire.v1.ItemDigest
 	(*ForgetProposal)(nil),    // 12: qgraph.wire.v1.ForgetProposal
 	(*ForgetState)(nil),       // 13: qgraph.wire.v1.ForgetState
-	nil,                       // 14: qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	nil,                       // 15: qgraph.wire.v1.Revocations.GenerationsEntry
-	nil,                       // 16: qgraph.wire.v1.Revocations.ReservationsEntry
-	(*Layout)(nil),            // 17: qgraph.wire.v1.Layout
-	(*FunctionRequest)(nil),   // 18: qgraph.wire.v1.FunctionRequest
-	(*ServerInfo)(nil),        // 19: qgraph.wire.v1.ServerInfo
-	(*ChangeRetention)(nil),   // 20: qgraph.wire.v1.ChangeRetention
-	(*FunctionResponse)(nil),  // 21: qgraph.wire.v1.FunctionResponse
-	(*NodeStatus)(nil),        // 22: qgraph.wire.v1.NodeStatus
-	(*Role)(nil),              // 23: qgraph.wire.v1.Role
-	(*Ballot)(nil),            // 24: qgraph.wire.v1.Ballot
+	nil,                       // 14: qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
+	nil,                       // 15: qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	nil,                       // 16: qgraph.wire.v1.Revocations.GenerationsEntry
+	nil,                       // 17: qgraph.wire.v1.Revocations.ReservationsEntry
+	(*Layout)(nil),            // 18: qgraph.wire.v1.Layout
+	(*FunctionRequest)(nil),   // 19: qgraph.wire.v1.FunctionRequest
+	(*ServerInfo)(nil),        // 20: qgraph.wire.v1.ServerInfo
+	(*ChangeRetention)(nil),   // 21: qgraph.wire.v1.ChangeRetention
+	(*FunctionResponse)(nil),  // 22: qgraph.wire.v1.FunctionResponse
+	(*NodeStatus)(nil),        // 23: qgraph.wire.v1.NodeStatus
+	(*Role)(nil),              // 24: qgraph.wire.v1.Role
+	(*Ballot)(nil),            // 25: qgraph.wire.v1.Ballot
 }
 var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
-	17, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
+	18, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
 	6,  // 1: qgraph.wire.v1.AdminRequest.exchange_revocations:type_name -> qgraph.wire.v1.Revocations
 	8,  // 2: qgraph.wire.v1.AdminRequest.change_revocation:type_name -> qgraph.wire.v1.RevocationChange
-	18, // 3: qgraph.wire.v1.AdminRequest.functions:type_name -> qgraph.wire.v1.FunctionRequest
+	19, // 3: qgraph.wire.v1.AdminRequest.functions:type_name -> qgraph.wire.v1.FunctionRequest
 	7,  // 4: qgraph.wire.v1.AdminRequest.change_role:type_name -> qgraph.wire.v1.RoleChange
-	19, // 5: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
+	20, // 5: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
 	12, // 6: qgraph.wire.v1.AdminRequest.forget_proposal:type_name -> qgraph.wire.v1.ForgetProposal
-	17, // 7: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
+	18, // 7: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
 	5,  // 8: qgraph.wire.v1.AdminRequest.restore:type_name -> qgraph.wire.v1.RestoreRequest
-	20, // 9: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
+	21, // 9: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
 	9,  // 10: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
 	9,  // 11: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
-	17, // 12: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
+	18, // 12: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
 	6,  // 13: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
-	21, // 14: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
-	22, // 15: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
+	22, // 14: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
+	23, // 15: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
 	4,  // 16: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
-	3,  // 17: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
-	14, // 18: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	13, // 19: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
-	10, // 20: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
-	0,  // 21: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
-	15, // 22: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
-	16, // 23: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
-	23, // 24: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
-	11, // 25: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
-	24, // 26: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
-	24, // 27: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
-	12, // 28: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 17: qgraph.wire.v1.AdminResponse.declared_addresses:type_name -> qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
+	3,  // 18: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
+	15, // 19: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	13, // 20: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
+	10, // 21: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
+	0,  // 22: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
+	16, // 23: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
+	17, // 24: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
+	24, // 25: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
+	11, // 26: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
+	25, // 27: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
+	25, // 28: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
+	12, // 29: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_admin_proto_init() }
@@ -1498,7 +1521,7 @@ func file_qgraph_wire_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_admin_proto_rawDesc), len(file_qgraph_wire_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

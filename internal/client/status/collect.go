@@ -85,32 +85,55 @@ func (c Caller) fetchStatus(ctx context.Context, server *wire.ServerInfo) Answer
 
 // Collect returns a report on the cluster of the first server among addresses that answers.
 func (c Caller) Collect(ctx context.Context, addresses ...string) (*Report, error) {
-	layout, err := c.FetchLayout(ctx, addresses...)
+	fetched, err := c.fetchFirstLayout(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}
-	return c.BuildReport(ctx, layout), nil
+	return c.BuildReport(ctx, fetched.layout, fetched.declaredAddresses), nil
 }
 
-// BuildReport returns a report on the cluster of layout. It uses a newer layout if a server has one, since layout
-// may come from a server that is partitioned.
-func (c Caller) BuildReport(ctx context.Context, layout *wire.Layout) *Report {
+// BuildReport returns a report on the cluster of layout. No layout can record a new address while shard 0 has no
+// leader, so a server that does not answer is then also called at its entry in declaredAddresses.
+func (c Caller) BuildReport(ctx context.Context, layout *wire.Layout, declaredAddresses map[uint32]string) *Report {
+	layout, answers := c.fetchCurrentStatuses(ctx, layout)
+	report := Aggregate(layout, answers)
+	if len(declaredAddresses) == 0 || report.shards[0].Leader != 0 {
+		return report
+	}
+	moved := &wire.Layout{ClusterId: layout.ClusterId}
+	for id, address := range declaredAddresses {
+		if answers[id].Err != nil {
+			moved.Servers = append(moved.Servers, &wire.ServerInfo{Id: id, Address: address})
+		}
+	}
+	layout = layout.CloneVT()
+	for id, answer := range c.FetchStatuses(ctx, moved) {
+		if answer.Err == nil {
+			answers[id], layout.FindServer(id).Address = answer, declaredAddresses[id]
+		}
+	}
+	return Aggregate(layout, answers)
+}
+
+// fetchCurrentStatuses returns a layout and the answers of its servers. It uses a newer layout if a server has one,
+// since layout may come from a server that is partitioned.
+func (c Caller) fetchCurrentStatuses(ctx context.Context, layout *wire.Layout) (*wire.Layout, map[uint32]Answer) {
 	answers := c.FetchStatuses(ctx, layout)
 	getVersion := func(server *wire.ServerInfo) uint64 { return answers[server.Id].Status.GetLayoutVersion() }
 	source := slices.MaxFunc(layout.Servers, func(a, b *wire.ServerInfo) int {
 		return cmp.Compare(getVersion(a), getVersion(b))
 	})
 	if getVersion(source) <= layout.Version {
-		return Aggregate(layout, answers)
+		return layout, answers
 	}
 	newer, err := c.FetchLayout(ctx, source.Address)
 	if err != nil || newer.ClusterId != layout.ClusterId {
-		return Aggregate(layout, answers)
+		return layout, answers
 	}
 	if !slices.EqualFunc(layout.Servers, newer.Servers, (*wire.ServerInfo).EqualVT) {
 		answers = c.FetchStatuses(ctx, newer)
 	}
-	return Aggregate(newer, answers)
+	return newer, answers
 }
 
 // WaitUntil collects reports until check accepts one by returning nil. If ctx ends first, the error

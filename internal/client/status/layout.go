@@ -11,27 +11,33 @@ import (
 
 // fetchedLayout is a layout, and the closed connection that it came from.
 type fetchedLayout struct {
-	layout *wire.Layout
-	source transport.Handshake
+	layout            *wire.Layout
+	declaredAddresses map[uint32]string
+	source            transport.Handshake
 }
 
 // FetchLayout returns the layout of the first server among addresses that answers with one. It fails if the
 // addresses lead to different clusters, unless Options.ClusterID selects one.
 func (c Caller) FetchLayout(ctx context.Context, addresses ...string) (*wire.Layout, error) {
+	fetched, err := c.fetchFirstLayout(ctx, addresses)
+	return fetched.layout, err
+}
+
+func (c Caller) fetchFirstLayout(ctx context.Context, addresses []string) (fetchedLayout, error) {
 	if len(addresses) == 0 {
-		return nil, errors.New("no server address was given")
+		return fetchedLayout{}, errors.New("no server address was given")
 	}
 	fetched, failures := transport.RaceAddresses(ctx, addresses, transport.DefaultStagger, c.fetchLayoutFrom, func(fetchedLayout) {})
 	if failures != nil {
-		return nil, errors.Join(failures...)
+		return fetchedLayout{}, errors.Join(failures...)
 	}
 	if c.Options.ClusterID == 0 {
 		dialer := transport.Dialer{Token: c.Token, Options: c.Options}
 		if err := dialer.CheckSingleCluster(ctx, fetched.source, addresses); err != nil {
-			return nil, err
+			return fetchedLayout{}, err
 		}
 	}
-	return fetched.layout, nil
+	return fetched, nil
 }
 
 func (c Caller) fetchLayoutFrom(ctx context.Context, address string) (fetchedLayout, error) {
@@ -54,5 +60,5 @@ func (c Caller) fetchLayoutFrom(ctx context.Context, address string) (fetchedLay
 	if err == nil && response.GetAdmin().GetLayout() == nil {
 		err = fmt.Errorf("%s: %w", address, ErrNoCluster)
 	}
-	return fetchedLayout{response.GetAdmin().GetLayout(), handshake}, err
+	return fetchedLayout{response.GetAdmin().GetLayout(), response.GetAdmin().GetDeclaredAddresses(), handshake}, err
 }

@@ -39,12 +39,16 @@ var (
 )
 
 // forgetServer declares a server lost for good. The resulting layout still has it as a member if the request
-// was deferred.
-func (c *Controller) forgetServer(ctx context.Context, name string) (*wire.Layout, error) {
+// was deferred. expectedID, unless it is 0, keeps a delayed request from a later server of that name.
+func (c *Controller) forgetServer(ctx context.Context, name string, expectedID uint32) (*wire.Layout, error) {
 	proposer := c.newForgetProposer()
 	server, err := placement.FindServer(proposer.fetchNewestLayout(ctx), name)
 	if err != nil {
 		return nil, err
+	}
+	if expectedID != 0 && server.Id != expectedID {
+		return nil, fmt.Errorf("the request is for server %d, but the name %s belongs to server %d: check `qgraph status`, and repeat the command",
+			expectedID, name, server.Id)
 	}
 	if err := proposer.runBallots(ctx, server.Id); err != nil && !errors.Is(err, errDeferred) {
 		return nil, err

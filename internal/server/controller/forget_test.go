@@ -203,7 +203,7 @@ func TestForgetRefusesARunningServerWithAnObsoleteDeclaredAddress(t *testing.T) 
 		controller := f.controllers[3]
 		for _, address := range []string{"unreachable:1", f.GetLayout().FindServer(6).Address} {
 			controller.GetDeclaredAddress = func(server uint32) string { return map[uint32]string{7: address}[server] }
-			if _, err := controller.forgetServer(t.Context(), "s7"); err == nil || !strings.Contains(err.Error(), "is running") {
+			if _, err := controller.forgetServer(t.Context(), "s7", 7); err == nil || !strings.Contains(err.Error(), "is running") {
 				t.Fatalf("with the declared address %s, got %v, expected a refusal", address, err)
 			}
 		}

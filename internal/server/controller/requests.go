@@ -30,7 +30,7 @@ func (c *Controller) HandleRequest(ctx context.Context, request *wire.AdminReque
 	case request.SetChangeRetention != nil:
 		return c.setChangeRetention(ctx, request.ExpectedChangeCount, request.SetChangeRetention)
 	case request.Forget != "":
-		return c.forgetServer(ctx, request.Forget)
+		return c.forgetServer(ctx, request.Forget, request.ExpectedServerId)
 	case len(request.Undrain) > 0:
 		return c.editForOperator(ctx, request.ExpectedChangeCount, func(layout *wire.Layout) error {
 			return placement.SetDraining(layout, request.Undrain, false, placement.Cluster{})
