@@ -1,5 +1,5 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { destroySocket, getThrottleDelayMs, openSocket } from "#socket";
+import { destroySocket, getThrottleDelayMs, openSocket, prepareTls } from "#socket";
 import { Cache } from "./cache.js";
 import { maxTimerMs } from "./deadline.js";
 import { connectionLostSignal, convertFailure, QGraphError } from "./errors.js";
@@ -24,6 +24,9 @@ export interface Endpoint {
   url: string;
   ip?: string | undefined;
 }
+
+/** A failure that the socket has reported, as opposed to a timeout or the server's refusal. */
+class SocketError extends Error {}
 
 interface PendingCall {
   request: wire.Request;
@@ -68,7 +71,17 @@ export class Connection {
   #ping: { sentAtMs: number; bufferedBytes: number } | undefined;
 
   /** Connects to the server at an endpoint and completes the handshake. */
-  static open({ url, ip }: Endpoint, token: string, options: ClientOptions): Promise<Connection> {
+  static async open(endpoint: Endpoint, token: string, options: ClientOptions): Promise<Connection> {
+    try {
+      return await Connection.#openOnce(endpoint, token, options);
+    } catch (error) {
+      const timeoutMs = Math.min(options.pingTimeoutMs ?? 2000, maxTimerMs);
+      if (!(error instanceof SocketError && (await prepareTls(endpoint.url, timeoutMs)))) throw error;
+      return Connection.#openOnce(endpoint, token, options);
+    }
+  }
+
+  static #openOnce({ url, ip }: Endpoint, token: string, options: ClientOptions): Promise<Connection> {
     const startMs = performance.now();
     const timeoutMs = Math.min((options.pingTimeoutMs ?? 2000) + getThrottleDelayMs(), maxTimerMs);
     const socket = openSocket(`${url.replace(/^http/, "ws")}/v1/session?chunks`, options.tls, ip);
@@ -83,7 +96,7 @@ export class Connection {
       const timer = setTimeout(() => fail(new Error("handshake timed out")), timeoutMs);
       socket.onerror = (event) => {
         const message = (event as ErrorEvent).message || "connection failed";
-        fail(message.includes("alert certificate expired") ? new QGraphError("permission_denied", "the client certificate has expired") : new Error(message));
+        fail(message.includes("alert certificate expired") ? new QGraphError("permission_denied", "the client certificate has expired") : new SocketError(message));
       };
       socket.onclose = () => fail(new Error("connection closed"));
       socket.onopen = () => socket.send(toBinary(wire.HelloSchema, create(wire.HelloSchema, { protocolVersion, token })));

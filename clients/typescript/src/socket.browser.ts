@@ -27,6 +27,16 @@ export function openSocket(url: string, _tls: TlsOptions | undefined, _ip: strin
   return socket;
 }
 
+/**
+ * Sends an HTTPS request to the server at url, and reports whether a failed socket is worth a retry. A server in TLS mode requests
+ * an optional client certificate, and Chromium cancels such a WebSocket until an HTTPS request has cached the choice of certificate.
+ */
+export async function prepareTls(url: string, timeoutMs: number): Promise<boolean> {
+  if (!url.startsWith("https:")) return false;
+  const signal = AbortSignal.timeout(Math.ceil(timeoutMs));
+  return fetch(`${url}/livez`, { cache: "no-store", signal }).then(() => true, () => false);
+}
+
 /** Returns no IP address, because a browser chooses among them itself. */
 export async function resolveHost(_host: string): Promise<string[]> {
   return [];

@@ -15,6 +15,11 @@ export function openSocket(url: string, tls: TlsOptions | undefined, ip: string 
   return new NodeWebSocket(url, { ...options, lookup }) as unknown as WebSocket;
 }
 
+/** Returns false, because the TLS handshake of Node.js does not depend on an earlier request. */
+export async function prepareTls(_url: string, _timeoutMs: number): Promise<boolean> {
+  return false;
+}
+
 function createFixedLookup(address: string): LookupFunction {
   const family = isIP(address);
   return (_host, options, callback) => setImmediate(() => callback(null, options.all ? [{ address, family }] : address, family));
