@@ -245,7 +245,7 @@ func (t *tableReader) parseCell(c cell, f field, parsed *row) error {
 		}
 		return parsed.setField(f, c.text)
 	}
-	trimmed, isKey := strings.TrimSpace(c.text), f.kind == keyField || f.kind == keyPartField || f.kind == refField || f.kind == groupField
+	trimmed, isKey := strings.TrimSpace(c.text), f.isIdentifier()
 	switch {
 	case slices.Contains(t.nullTexts, trimmed), t.isPostgres && c.text == postgresNull:
 		if t.options.NullTexts == nil && !t.isPostgres {

@@ -55,14 +55,22 @@ func (r *row) setNull(f field) {
 	}
 }
 
+// isIdentifier reports whether f names an object or a group.
+func (f *field) isIdentifier() bool {
+	return f.kind == keyField || f.kind == keyPartField || f.kind == refField || f.kind == groupField
+}
+
 // setUnquotedField refuses a reference such as 7.0, which pandas writes for 7 in a column with missing values.
+// It also refuses a key, reference or group such as 1e+05, which R writes for 100000.
 func (r *row) setUnquotedField(f field, text string) error {
-	if f.kind == refField && f.convert == nil && strings.HasSuffix(text, ".0") && zeroFraction.MatchString(text) {
+	hasFraction := f.kind == refField && strings.HasSuffix(text, ".0") && zeroFraction.MatchString(text)
+	hasExponent := f.isIdentifier() && strings.Contains(text, "+") && positiveExponent.MatchString(text)
+	if f.convert == nil && (hasFraction || hasExponent) {
 		name := f.name
-		if f.flag == "" {
+		if f.kind == refField && f.flag == "" {
 			name = "ref:" + name
 		}
-		return fmt.Errorf("the reference %s may be an integer; pass --type %s=integer if so, or else --type %[2]s=string", text, name)
+		return fmt.Errorf("the key, reference or group %s may be an integer; pass --type %s=integer if so, or else --type %[2]s=string", text, name)
 	}
 	return r.setField(f, text)
 }

@@ -67,6 +67,8 @@ var (
 	zeroFraction   = regexp.MustCompile(`^[-+]?\d+[.,]0+$`)
 	thousandsGroup = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]000$`)
 	exponentForm   = regexp.MustCompile(`^-?\d(?:\.(\d+))?([eE])\+?(0?\d|1[0-4])$`)
+	// positiveExponent requires the sign, because 1e05 may be hexadecimal.
+	positiveExponent = regexp.MustCompile(`^-?\d([.,]\d+)?[eE]\+\d+$`)
 )
 
 // parseInteger accepts 12, 12.0000 and 1e+05, but not 1.000 or 1,000, whose meaning depends on the locale.
