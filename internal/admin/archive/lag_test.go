@@ -5,7 +5,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
 	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
-	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 func TestConsumerAdvancesOnlyWhileTheArchiveCanRestore(t *testing.T) {
@@ -16,21 +15,7 @@ func TestConsumerAdvancesOnlyWhileTheArchiveCanRestore(t *testing.T) {
 	w.feed.Runtime = w.Session
 	tail, _, err := w.findStart(ctx)
 	requireNoError(t, err)
-	// archiveCommit returns the consumer's cursor once a new commit is in a file of changes.
-	archiveCommit := func() string {
-		requireNoError(t, w.Session.Engine.Run(ctx, txn.Options{}, func(tx *txn.Tx) error { return tx.Put("key", nil) }))
-		next, err := w.takeCut(ctx)
-		requireNoError(t, err)
-		tail.cuts = make(chan queuedCut, 1)
-		tail.cuts <- queuedCut{cut: next, isLast: true}
-		close(tail.cuts)
-		tail.writeChanges(ctx)
-		consumers, err := w.feed.ListConsumers(ctx)
-		if err != nil || len(consumers) != 1 {
-			t.Fatalf("got %v and the consumers %v, expected one", err, consumers)
-		}
-		return consumers[0].Cursor
-	}
+	archiveCommit := func() string { return archiveNewCommit(t, tail) }
 	expectCursor := func(situation, actual, expected string) {
 		t.Helper()
 		if actual != expected {

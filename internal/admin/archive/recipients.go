@@ -30,5 +30,7 @@ func (w *Writer) recordRecipients(ctx context.Context, records []file) (cut, err
 	if err != nil {
 		return current, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
 	return current, w.Archive.putBuffered(ctx, file{directory: recipientsDirectory, cut: current, after: hash}, func(io.Writer) error { return nil })
 }

@@ -17,6 +17,9 @@ const (
 	// maxQueuedCutCount covers a day in which the archive is unreachable.
 	maxQueuedCutCount = 100_000
 	uploadTimeout     = 2 * time.Minute
+	// fullCheckInterval is the time between two checks that the archive still has its full backup.
+	fullCheckInterval = 10 * time.Second
+	fullCheckTimeout  = stopTimeout / 2
 )
 
 // tail copies the change feed to the archive, in one file per cut.
@@ -31,7 +34,7 @@ type tail struct {
 	gapEnd                 string    // the cursor to which the tail has last skipped
 	lastFullCursor         string    // when the Writer started
 	listedFullCursor       string    // the last one that canRestore has found
-	hasConsumer            bool      // ensureConsumer has succeeded
+	fullCheckedAt          time.Time // by detectLostFullBackup
 }
 
 type queuedCut struct {
@@ -79,6 +82,9 @@ func (t *tail) writeChanges(ctx context.Context) {
 		if !t.repeatUntilSuccess(ctx, "archive changes", maxRetryDelay, func() error { return t.writeThrough(ctx, next) }) {
 			break
 		}
+		if next.isLast || time.Since(t.fullCheckedAt) >= fullCheckInterval {
+			t.detectLostFullBackup(ctx)
+		}
 		if !t.canRestore(ctx) {
 			t.ensureConsumer(ctx)
 			continue
@@ -95,9 +101,34 @@ func (t *tail) writeChanges(ctx context.Context) {
 
 // ensureConsumer creates the consumer, unless it exists and so keeps its lag. That fails while t.position has expired.
 func (t *tail) ensureConsumer(ctx context.Context) {
-	if !t.hasConsumer {
-		_, err := t.feed.PutConsumer(ctx, &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: t.ConsumerName, Cursor: t.position}})
-		t.hasConsumer = err == nil
+	_, _ = t.feed.PutConsumer(ctx, &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: t.ConsumerName, Cursor: t.position}})
+}
+
+// detectLostFullBackup starts a gap if the archive has neither the last known full backup nor a later one.
+func (t *tail) detectLostFullBackup(ctx context.Context) {
+	cursor := max(t.lastFullCursor, t.listedFullCursor)
+	if written := t.writtenFullCursor.Load(); written != nil {
+		cursor = max(cursor, *written)
+	}
+	if cursor == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, fullCheckTimeout)
+	defer cancel()
+	fulls, err := t.Archive.listFiles(ctx, fullDirectory, cursor)
+	if t.fullCheckedAt = time.Now(); err != nil || len(fulls) > 0 {
+		return
+	}
+	t.Report("the archive has lost its last full backup, so it needs a new one")
+	t.gapEnd, t.lastFullCursor, t.listedFullCursor = t.position, "", ""
+	t.writtenFullCursor.Store(nil)
+	t.requestFullBackup()
+}
+
+func (t *tail) requestFullBackup() {
+	select {
+	case t.fullRequests <- struct{}{}:
+	default:
 	}
 }
 
@@ -180,9 +211,6 @@ func (t *tail) skipToPresent(ctx context.Context) error {
 	}
 	t.Report("the cluster has dropped changes that were not archived, so the times since then cannot be restored; starting a full backup")
 	t.skipTo(present.cursor)
-	select {
-	case t.fullRequests <- struct{}{}:
-	default:
-	}
+	t.requestFullBackup()
 	return nil
 }

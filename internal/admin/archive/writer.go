@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
@@ -53,6 +54,8 @@ type Writer struct {
 	clusterID uint64
 	// fullRequests asks for a full backup at once.
 	fullRequests chan struct{}
+	// writtenFullCursor is that of the last full backup of this run. It is nil if there is none, or the archive has lost it.
+	writtenFullCursor atomic.Pointer[string]
 }
 
 // Run returns nil once ctx has ended and the commits until then are archived. After its start, it repeats what fails.
@@ -77,7 +80,7 @@ func (w *Writer) Run(ctx context.Context) error {
 	if tasks.Wait(); tailCtx.Err() != nil {
 		return fmt.Errorf("the last commits were not archived within %v; the next run continues with them", stopTimeout)
 	}
-	if lastFull.cursor == "" || lastFull.cursor < tail.gapEnd {
+	if lastFull.cursor == "" || lastFull.cursor < tail.gapEnd || !tail.canRestore(tailCtx) {
 		return errors.New("interrupted before a full backup was complete, so the archive cannot restore the latest state; run the command again")
 	}
 	return nil
@@ -247,6 +250,7 @@ func (w *Writer) writeFullBackup(ctx context.Context) (full file, err error) {
 			return err
 		})
 		if err == nil {
+			w.writtenFullCursor.Store(&cursor)
 			w.Report(fmt.Sprintf("wrote a full backup of %d objects as of %s in %v",
 				summary.ObjectCount, changefeed.FormatTime(full.finishedAt), time.Since(full.startedAt).Round(time.Millisecond)))
 		}
