@@ -62,9 +62,13 @@ func (c *continuousFlags) openArchive(location string) error {
 	return nil
 }
 
+func getBackupConsumerName(store objectstore.Store) string {
+	return fmt.Sprintf("backup-%08x", uint32(keyspace.HashKey(store.GetLocation())))
+}
+
 func (c *continuousFlags) runWriter(ctx context.Context, connected *session.Session, location string, progress *progressPrinter) (string, error) {
 	c.writer.Session, c.writer.Report = connected, progress.Report
-	c.writer.ConsumerName = fmt.Sprintf("backup-%08x", uint32(keyspace.HashKey(location)))
+	c.writer.ConsumerName = getBackupConsumerName(c.writer.Archive.Store)
 	progress.Report(fmt.Sprintf("backing up to %s; `qgraph status` shows the lag as that of consumer %s", location, c.writer.ConsumerName))
 	return "archived every commit so far, and stopped", c.writer.Run(ctx)
 }

@@ -25,6 +25,13 @@ func (d *directoryStore) getPath(name string) string {
 	return filepath.Join(d.path, filepath.FromSlash(name))
 }
 
+func (d *directoryStore) GetLocation() string {
+	if absolute, err := filepath.Abs(d.path); err == nil {
+		return absolute
+	}
+	return d.path
+}
+
 func (d *directoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) error {
 	path := d.getPath(name)
 	if _, isCreated := d.createdPaths.Load(filepath.Dir(path)); !isCreated {

@@ -20,11 +20,14 @@ const (
 	credentialsHint = "set the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
 	// partBytes is the memory of one upload. S3 allows 10,000 parts, so a file has at most 1.2 TiB.
 	partBytes = 128 << 20
+	// defaultRequestTimeout bounds a deletion, and each page of a listing.
+	defaultRequestTimeout = 2 * time.Minute
 )
 
 type s3Store struct {
 	client         *minio.Client
 	bucket, prefix string
+	requestTimeout time.Duration
 }
 
 func openS3(location *url.URL) (Store, error) {
@@ -48,7 +51,22 @@ func openS3(location *url.URL) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s3Store{client, location.Host, strings.Trim(location.Path, "/")}, nil
+	return s3Store{client, location.Host, strings.Trim(location.Path, "/"), defaultRequestTimeout}, nil
+}
+
+// runWithTimeout cancels the context of send once requestTimeout has passed since its start or its last call of resetTimeout.
+// The client's own timeout ends with the headers of a response.
+func (s s3Store) runWithTimeout(ctx context.Context, send func(ctx context.Context, resetTimeout func()) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(s.requestTimeout, func() { cancel(fmt.Errorf("S3 has not completed a response within %v", s.requestTimeout)) })
+	defer timer.Stop()
+	err := send(ctx, func() { timer.Reset(s.requestTimeout) })
+	return cmp.Or(context.Cause(ctx), err) // a canceled listing may end without an error
+}
+
+func (s s3Store) GetLocation() string {
+	return path.Join(s.client.EndpointURL().Host, s.bucket, s.prefix)
 }
 
 func (s s3Store) Put(ctx context.Context, name string, content io.Reader, size int64) error {
@@ -65,28 +83,39 @@ func (s s3Store) List(ctx context.Context, directory, startAfter string) (names 
 	if startAfter != "" {
 		options.StartAfter = options.Prefix + startAfter
 	}
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
-		if object.Err != nil {
-			return nil, object.Err
+	err := s.runWithTimeout(ctx, func(ctx context.Context, resetTimeout func()) error {
+		for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+			if resetTimeout(); object.Err != nil {
+				return object.Err
+			}
+			if name := strings.TrimPrefix(object.Key, options.Prefix); name > startAfter {
+				names = append(names, name)
+			}
 		}
-		if name := strings.TrimPrefix(object.Key, options.Prefix); name > startAfter {
-			names = append(names, name)
-		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	slices.Sort(names)
-	return names, ctx.Err()
+	return names, nil
 }
 
 func (s s3Store) Delete(ctx context.Context, name string) error {
-	return s.client.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{})
+	return s.runWithTimeout(ctx, func(ctx context.Context, _ func()) error {
+		return s.client.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{})
+	})
 }
 
 // DeleteUnfinished aborts multipart uploads.
-func (s s3Store) DeleteUnfinished(ctx context.Context, directory, substring string, before time.Time) (err error) {
-	for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, path.Join(s.prefix, directory)+"/", true) {
-		if err = cmp.Or(err, upload.Err); err == nil && strings.Contains(path.Base(upload.Key), substring) && upload.Initiated.Before(before) {
-			err = minio.Core{Client: s.client}.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID)
+func (s s3Store) DeleteUnfinished(ctx context.Context, directory, substring string, before time.Time) error {
+	return s.runWithTimeout(ctx, func(ctx context.Context, resetTimeout func()) (err error) {
+		for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, path.Join(s.prefix, directory)+"/", true) {
+			resetTimeout()
+			if err = cmp.Or(err, upload.Err); err == nil && strings.Contains(path.Base(upload.Key), substring) && upload.Initiated.Before(before) {
+				err = minio.Core{Client: s.client}.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID)
+			}
 		}
-	}
-	return err
+		return err
+	})
 }

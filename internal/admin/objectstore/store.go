@@ -24,6 +24,8 @@ type Store interface {
 	// DeleteUnfinished deletes what interrupted calls of Put have left in directory before the given time, if the
 	// file's name contains substring.
 	DeleteUnfinished(ctx context.Context, directory, substring string, before time.Time) error
+	// GetLocation returns the location with what the environment adds to it: the working directory, or the endpoint.
+	GetLocation() string
 }
 
 // IsURL reports whether location is not a plain path.
