@@ -86,6 +86,7 @@ const pollWaitMs = 10_000;
 const maxWaitMs = 20_000;
 const leaseMs = 10_000;
 const outageDelayMs = 250;
+const retryTimeoutMs = 2500;
 
 function decodeChange({ key, isDeleted, isWritten, content, version, adds }: wire.FeedChange): Change {
   const object = isWritten ? decodeObject(key, content, version) : undefined;
@@ -114,6 +115,17 @@ function checkPrefixes(prefixes: string[] = []): string[] {
 function convertLimit(limit = 0): number {
   checkCount("limit", limit);
   return Math.min(limit, 2 ** 32 - 1);
+}
+
+/** Repeats a request that is unavailable within retryTimeoutMs, because a server does not wait for a leader of the consumers' shard. */
+async function sendRequest(requester: Requester, value: MessageInitShape<typeof wire.FeedRequestSchema>, poll = { waitMs: 0 }): Promise<wire.Response> {
+  for (const endMs = performance.now() + retryTimeoutMs; ; await requester.backOffAfterFailover()) {
+    try {
+      return await requester.call({ case: "feed", value }, poll);
+    } catch (error) {
+      if (!hasCode(error, "unavailable") || performance.now() >= endMs) throw error;
+    }
+  }
 }
 
 /** Every committed transaction, whole, in an order that respects dependencies. An administrator has to enable it first. */
@@ -149,7 +161,7 @@ export class ChangeFeed {
   /** Yields the transactions after a cursor, and then new ones. It waits while servers are unavailable. */
   async *follow({ after, prefixes, signal }: Pick<ChangesOptions, "after" | "prefixes" | "signal">): AsyncGenerator<CommittedTransaction> {
     for (let waitMs = 0; ; waitMs = pollWaitMs) {
-      const page = await this.#outlastOutages(signal, () => this.read({ after, prefixes, signal, waitMs }));
+      const page = await this.#outlastOutages(signal, () => this.read({ after, prefixes, signal, waitMs, timeoutMs: Infinity }));
       yield* page.transactions;
       after = page.cursor;
     }
@@ -186,7 +198,7 @@ export class ChangeFeed {
       const limit = convertLimit(options.limit);
       const sendReceive = () => {
         const receive = { consumer: name, limit, waitMs: pollWaitMs, leaseMs, receipt };
-        return this.#send({ receive }, { signal }, receive);
+        return this.#send({ receive }, { signal, timeoutMs: Infinity }, receive);
       };
       let renewal: ReturnType<typeof setInterval> | undefined;
       try {
@@ -224,7 +236,7 @@ export class ChangeFeed {
         const requester = new Requester(this.#router, deadline, this.#budget);
         const mayHaveApplied = () => expectedState !== 0n && requester.failoverCount > 0;
         const value = create(wire.FeedRequestSchema, { ...operation, expectedState });
-        const response = await requester.call({ case: "feed", value }).catch((error: unknown) => {
+        const response = await sendRequest(requester, value).catch((error: unknown) => {
           if (!operation.deleteConsumer || !mayHaveApplied() || !hasCode(error, "not_found")) throw error;
         });
         const feed = response?.feed ?? create(wire.FeedResponseSchema);
@@ -247,7 +259,7 @@ export class ChangeFeed {
 
   #send(operation: FeedOperation, options: CallOptions, poll = { waitMs: 0 }): Promise<wire.FeedResponse> {
     return this.#runWithDeadline(options.timeoutMs ?? this.#timeoutMs + poll.waitMs, options.signal, async (deadline) => {
-      const response = await new Requester(this.#router, deadline, this.#budget).call({ case: "feed", value: operation }, poll);
+      const response = await sendRequest(new Requester(this.#router, deadline, this.#budget), operation, poll);
       return response.feed ?? create(wire.FeedResponseSchema);
     });
   }

@@ -319,3 +319,32 @@ test("a change of a consumer names its state, and is not sent with a newer one a
     assert.deepEqual(expectedStates, [0n, 1n, 2n, 2n]);
   }
 });
+
+test("calls about consumers outlast a change of leader", async (context) => {
+  let requestCount = 0;
+  const feed = create(wire.FeedResponseSchema, { consumers: [{ name: "jobs" }] });
+  const { address } = await startServer(context, () => (operation) => {
+    if (operation.case !== "feed") return {};
+    return ++requestCount % 4 === 0 ? { feed } : createFailure(wire.Code.UNAVAILABLE);
+  });
+  const { changes } = await connect(context, address, { discoverServers: false });
+  assert.equal((await changes.createConsumer("jobs")).name, "jobs");
+  assert.equal((await changes.listConsumers()).length, 1);
+});
+
+test("follow waits for a page that outlasts the client's timeout", async (context) => {
+  let requestCount = 0;
+  const page = toBinary(wire.FeedPageSchema, create(wire.FeedPageSchema, { transactions: [{ cursor: "1" }] }));
+  const { address } = await startServer(context, (_, socket) => {
+    const sendFrame = socket.send.bind(socket);
+    return (operation) => {
+      if (operation.case !== "feed") return {};
+      const delayMs = ++requestCount === 1 ? 3000 : 0;
+      socket.send = (data: Uint8Array) => void setTimeout(() => sendFrame(data), delayMs);
+      return { feed: create(wire.FeedResponseSchema, { page }) };
+    };
+  });
+  const { changes } = await connect(context, address, { discoverServers: false, timeoutMs: 2000 });
+  assert.equal((await changes.follow({ after: "earliest" }).next()).value.cursor, "1");
+  assert.equal(requestCount, 1);
+});
