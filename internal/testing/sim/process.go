@@ -242,7 +242,7 @@ func (p *process) writeBatches() error {
 // runOnDisk runs operation after the disk's latency and any stall, unless the process dies first.
 func (p *process) runOnDisk(operation func()) {
 	s := p.simulation
-	latency := s.random.drawAround(s.config.diskLatency)
+	latency := s.random.drawAround(s.config.diskLatency + p.server.extraDiskLatency)
 	if s.isInjectingFaults && s.random.drawBool(0.02) {
 		latency *= 20
 	}

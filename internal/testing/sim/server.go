@@ -22,6 +22,7 @@ type server struct {
 	downUntil        time.Duration
 	isPoweredOff     bool // it refuses no connection, so peers notice only its silence
 	diskStalledUntil time.Duration
+	extraDiskLatency time.Duration // added to config.diskLatency
 
 	// isFaulty counts the server towards the fault bound: it has lost disk state, runs twice or is
 	// forgotten.
