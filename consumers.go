@@ -69,6 +69,11 @@ func (c *Client) Consume(ctx context.Context, name string, options ConsumeOption
 	for err == nil {
 		var page *wire.FeedPage
 		err = feed.OutlastOutages(ctx, func() (err error) {
+			// The lease starts when the server sends the page, whose download may take longer than consumeLease.
+			request.Receipt = feed.Runtime.DrawRandom() | 1
+			renewalCtx, stopRenewals := context.WithCancel(ctx)
+			defer stopRenewals()
+			go renewLease(renewalCtx, feed, &wire.SettleRequest{Consumer: name, Receipt: request.Receipt})
 			page, err = feed.ReceiveBatch(ctx, request)
 			return err
 		})
@@ -81,19 +86,25 @@ func (c *Client) Consume(ctx context.Context, name string, options ConsumeOption
 	return err
 }
 
+// renewLease renews the lease that request names until ctx ends. No renewal waits for the previous response, which may be
+// queued behind a page.
+func renewLease(ctx context.Context, feed changefeed.Client, request *wire.SettleRequest) {
+	request.Settlement = wire.Settlement_SETTLEMENT_RENEW
+	for feed.Runtime.Sleep(ctx, consumeLease/4, nil) == nil {
+		go func() {
+			renewalCtx, cancel := context.WithTimeout(ctx, consumeLease)
+			defer cancel()
+			_ = feed.SettleBatch(renewalCtx, request.CloneVT()) // if the lease is lost, its batch comes again
+		}()
+	}
+}
+
 // consumeBatch renews the lease of page while handle runs, and then settles it.
 func consumeBatch(ctx context.Context, feed changefeed.Client, name string, page *wire.FeedPage, handle func([]CommittedTransaction) error) error {
-	settleLease := func(ctx context.Context, settlement wire.Settlement) error {
-		return feed.SettleBatch(ctx, &wire.SettleRequest{Consumer: name, Lease: page.Lease, Settlement: settlement})
-	}
 	// An acknowledgement outlasts ctx briefly, so that a program that is told to stop does not get its last batch again.
 	leaseCtx, endLease := context.WithCancel(context.WithoutCancel(ctx))
 	defer endLease()
-	go func() {
-		for feed.Runtime.Sleep(leaseCtx, consumeLease/4, nil) == nil {
-			_ = settleLease(leaseCtx, wire.Settlement_SETTLEMENT_RENEW) // if the lease is lost, its batch comes again
-		}
-	}()
+	go renewLease(leaseCtx, feed, &wire.SettleRequest{Consumer: name, Lease: page.Lease})
 	transactions, err := exportTransactions(page)
 	if err == nil {
 		err = handle(transactions)
@@ -103,7 +114,8 @@ func consumeBatch(ctx context.Context, feed changefeed.Client, name string, page
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, endLease) })()
-	err = feed.OutlastOutages(leaseCtx, func() error { return settleLease(leaseCtx, wire.Settlement_SETTLEMENT_ACKNOWLEDGE) })
+	acknowledgement := &wire.SettleRequest{Consumer: name, Lease: page.Lease, Settlement: wire.Settlement_SETTLEMENT_ACKNOWLEDGE}
+	err = feed.OutlastOutages(leaseCtx, func() error { return feed.SettleBatch(leaseCtx, acknowledgement) })
 	if ctx.Err() != nil || errors.Is(err, changefeed.ErrLeaseLost) {
 		return ctx.Err()
 	}

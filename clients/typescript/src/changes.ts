@@ -200,14 +200,16 @@ export class ChangeFeed {
         const receive = { consumer: name, limit, waitMs: pollWaitMs, leaseMs, receipt };
         return this.#send({ receive }, { signal, timeoutMs: Infinity }, receive);
       };
-      let renewal: ReturnType<typeof setInterval> | undefined;
+      // The lease starts when the server sends the page, whose download may take longer than leaseMs.
+      let renewal = this.#startRenewals({ consumer: name, receipt });
       try {
         const page = fromBinary(wire.FeedPageSchema, (await this.#outlastOutages(signal, sendReceive)).page);
         if (page.transactions.length === 0) continue;
-        const settleLease = (settlement: wire.Settlement) => this.#send({ settle: { consumer: name, lease: page.lease, settlement } }, {});
-        renewal = setInterval(() => void settleLease(wire.Settlement.RENEW).catch(() => {}), leaseMs / 4);
+        const lease = { consumer: name, lease: page.lease };
+        clearInterval(renewal);
+        renewal = this.#startRenewals(lease);
         await handle(decodeTransactions(page));
-        await this.#outlastOutages(signal, () => settleLease(wire.Settlement.ACKNOWLEDGE));
+        await this.#outlastOutages(signal, () => this.#send({ settle: { ...lease, settlement: wire.Settlement.ACKNOWLEDGE } }, {}));
       } catch (error) {
         // If the release fails, the lease expires.
         await this.#send({ settle: { consumer: name, receipt, settlement: wire.Settlement.RELEASE } }, { timeoutMs: 1000 }).catch(() => {});
@@ -216,6 +218,11 @@ export class ChangeFeed {
         clearInterval(renewal);
       }
     }
+  }
+
+  /** Ignores errors: if the lease is lost, its batch comes again. */
+  #startRenewals(lease: { consumer: string; lease?: bigint; receipt?: bigint }): ReturnType<typeof setInterval> {
+    return setInterval(() => void this.#send({ settle: { ...lease, settlement: wire.Settlement.RENEW } }, {}).catch(() => {}), leaseMs / 4);
   }
 
   async #putConsumer(name: string, options: ConsumerOptions, replaces: boolean): Promise<Consumer> {

@@ -63,7 +63,8 @@ func (c *checker) checkFeed(request *FeedRequest) {
 	c.require(request.Receive == nil || request.Receive.Receipt != 0, "receive request has no receipt")
 	if settle := request.Settle; settle != nil {
 		c.require(settle.Settlement != 0 && Settlement_name[int32(settle.Settlement)] != "", "settle request has no known settlement")
-		c.require(settle.Lease != 0 || settle.Settlement == Settlement_SETTLEMENT_RELEASE, "settle request names no lease")
+		renewsByReceipt := settle.Settlement == Settlement_SETTLEMENT_RENEW && settle.Receipt != 0
+		c.require(settle.Lease != 0 || settle.Settlement == Settlement_SETTLEMENT_RELEASE || renewsByReceipt, "settle request names no lease")
 	}
 	c.checkLimit("feed request size in bytes", request.SizeVT(), maxFeedRequestBytes)
 	c.checkLimit("lease in milliseconds", int(request.Receive.GetLeaseMs()), int(MaxLease.Milliseconds()))

@@ -396,7 +396,7 @@ type SettleRequest struct {
 	Consumer   string                 `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	Settlement Settlement             `protobuf:"varint,2,opt,name=settlement,proto3,enum=qgraph.wire.v1.Settlement" json:"settlement,omitempty"`
 	Lease      uint64                 `protobuf:"fixed64,3,opt,name=lease,proto3" json:"lease,omitempty"` // from FeedPage
-	// Instead of lease, to release what a ReceiveRequest gets. A delayed copy of that may have got other transactions,
+	// Instead of lease, to release or renew what a ReceiveRequest gets. A delayed copy of that may have got other transactions,
 	// so a receipt never acknowledges.
 	Receipt       uint64 `protobuf:"fixed64,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -584,16 +584,18 @@ func (x *ConsumerTable) GetDeletedNameHashes() []uint64 {
 }
 
 type Consumer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`                                // random; a replacement has another
-	RequestId     uint64                 `protobuf:"fixed64,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // of the PutConsumerRequest that has stored it
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"` // the principal that may use it, beside administrators
-	Prefixes      []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	IsShared      bool                   `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`    // several leases may exist at once
-	Cursor        string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`                         // every transaction through it is acknowledged
-	LagMs         uint64                 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`             // from cursor to the cluster's last commit
-	IsExpired     bool                   `protobuf:"varint,7,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"` // cursor is past the retention
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`                                // random; a replacement has another
+	RequestId uint64                 `protobuf:"fixed64,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // of the PutConsumerRequest that has stored it
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Owner     string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"` // the principal that may use it, beside administrators
+	Prefixes  []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	IsShared  bool                   `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`    // several leases may exist at once
+	Cursor    string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`                         // every transaction through it is acknowledged
+	LagMs     uint64                 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`             // from cursor to the cluster's last commit
+	IsExpired bool                   `protobuf:"varint,7,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"` // cursor is past the retention
+	// Only in the stored table: no current lease is longer. A new leader of the table's shard waits for that long.
+	MaxLeaseMs    uint32 `protobuf:"varint,10,opt,name=max_lease_ms,json=maxLeaseMs,proto3" json:"max_lease_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +691,13 @@ func (x *Consumer) GetIsExpired() bool {
 		return x.IsExpired
 	}
 	return false
+}
+
+func (x *Consumer) GetMaxLeaseMs() uint32 {
+	if x != nil {
+		return x.MaxLeaseMs
+	}
+	return 0
 }
 
 type FeedResponse struct {
@@ -1192,7 +1201,7 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\rConsumerTable\x126\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12%\n" +
 	"\x0edeletion_count\x18\x02 \x01(\x04R\rdeletionCount\x12.\n" +
-	"\x13deleted_name_hashes\x18\x03 \x03(\x06R\x11deletedNameHashes\"\xea\x01\n" +
+	"\x13deleted_name_hashes\x18\x03 \x03(\x06R\x11deletedNameHashes\"\x8c\x02\n" +
 	"\bConsumer\x12\x0e\n" +
 	"\x02id\x18\b \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1204,7 +1213,10 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12\x1d\n" +
 	"\n" +
-	"is_expired\x18\a \x01(\bR\tisExpired\"\xc7\x02\n" +
+	"is_expired\x18\a \x01(\bR\tisExpired\x12 \n" +
+	"\fmax_lease_ms\x18\n" +
+	" \x01(\rR\n" +
+	"maxLeaseMs\"\xc7\x02\n" +
 	"\fFeedResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x126\n" +
 	"\tconsumers\x18\x02 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12\"\n" +

@@ -195,6 +195,7 @@ func (m *Consumer) CloneVT() *Consumer {
 	r.Cursor = m.Cursor
 	r.LagMs = m.LagMs
 	r.IsExpired = m.IsExpired
+	r.MaxLeaseMs = m.MaxLeaseMs
 	if rhs := m.Prefixes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -646,6 +647,9 @@ func (this *Consumer) EqualVT(that *Consumer) bool {
 		return false
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if this.MaxLeaseMs != that.MaxLeaseMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1397,6 +1401,11 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxLeaseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLeaseMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RequestId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
@@ -2133,6 +2142,9 @@ func (m *Consumer) SizeVT() (n int) {
 	}
 	if m.RequestId != 0 {
 		n += 9
+	}
+	if m.MaxLeaseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLeaseMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3692,6 +3704,25 @@ func (m *Consumer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLeaseMs", wireType)
+			}
+			m.MaxLeaseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLeaseMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6233,6 +6264,25 @@ func (m *Consumer) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLeaseMs", wireType)
+			}
+			m.MaxLeaseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLeaseMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

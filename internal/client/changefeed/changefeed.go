@@ -52,9 +52,11 @@ func (c Client) ReadPage(ctx context.Context, request *wire.ReadFeedRequest) (*w
 	return decodePage(response, err)
 }
 
-// ReceiveBatch leases a consumer's next transactions, if there are any. It sets request.Receipt.
+// ReceiveBatch leases a consumer's next transactions, if there are any. It sets request.Receipt if that is 0.
 func (c Client) ReceiveBatch(ctx context.Context, request *wire.ReceiveRequest) (*wire.FeedPage, error) {
-	request.Receipt = c.Runtime.DrawRandom() | 1
+	if request.Receipt == 0 {
+		request.Receipt = c.Runtime.DrawRandom() | 1
+	}
 	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{Receive: request})
 	if err != nil && ctx.Err() != nil {
 		c.ReleaseBatch(ctx, &wire.SettleRequest{Consumer: request.Consumer, Receipt: request.Receipt})

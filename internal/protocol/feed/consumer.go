@@ -21,7 +21,7 @@ const (
 )
 
 // consumer leases the transactions of one stored consumer. Its state is only in memory: a successor starts at the
-// stored cursor, and delivers the later transactions again.
+// stored cursor, and delivers the later transactions again once the earlier leases have expired (failover.go).
 //
 // A transaction is leased only once every earlier one that changes one of its keys is acknowledged, or precedes it
 // in the same lease. Unless the consumer is shared, it has one lease at a time, and so keeps the feed's whole order.
@@ -42,6 +42,10 @@ type consumer struct {
 	waiting            []*receive
 	acknowledgedLeases []uint64
 	usedAt             time.Duration
+
+	failover failoverState
+	// isLeaseDelayed is set while the first waiting receive has transactions, but prepareLease refuses their lease.
+	isLeaseDelayed bool
 }
 
 type delivery struct {
@@ -67,10 +71,15 @@ type receive struct {
 	hasSeenEnd bool
 }
 
+func (r *receive) getLeaseDuration() time.Duration {
+	return cmp.Or(time.Duration(r.LeaseMs)*time.Millisecond, wire.DefaultLease)
+}
+
 func newConsumer(table *consumerTable, stored *wire.Consumer) *consumer {
 	c := &consumer{table: table, stored: stored}
 	c.cursor, c.failure = table.parseCursor(stored.Cursor)
 	c.readCursor = c.cursor
+	c.failover.inherited.restart(table.Process.Now, getMaxLease(stored))
 	return c
 }
 
@@ -105,10 +114,15 @@ func (c *consumer) answerReceives(failure *wire.Failure, isSelected func(*receiv
 		if !isSelected(r) {
 			return false
 		}
-		page := &wire.FeedPage{HasMore: c.isReading && !r.hasSeenEnd}
+		page := &wire.FeedPage{HasMore: c.mayHaveMore(r)}
 		r.reply(&wire.Response{Failure: failure, Feed: &wire.FeedResponse{Page: wire.Encode(page)}})
 		return true
 	})
+}
+
+// mayHaveMore reports whether r could still get transactions that precede it.
+func (c *consumer) mayHaveMore(r *receive) bool {
+	return c.isLeaseDelayed || c.isReading && !r.hasSeenEnd
 }
 
 func (c *consumer) cancelReceive(receipt uint64) {
@@ -122,14 +136,19 @@ func (c *consumer) close(failure *wire.Failure) {
 
 // settle ends or renews a lease, and reports whether that was still valid.
 func (c *consumer) settle(request *wire.SettleRequest) (isValid bool) {
-	c.cancelReceive(request.Receipt)
+	isRenewal := request.Settlement == wire.Settlement_SETTLEMENT_RENEW
+	if !isRenewal {
+		c.cancelReceive(request.Receipt)
+	}
 	index := slices.IndexFunc(c.leases, func(l *lease) bool {
 		return l.id == request.Lease || request.Lease == 0 && l.receipt == request.Receipt
 	})
 	switch {
+	case index < 0 && isRenewal && request.Lease != 0 && c.renewInheritedLease():
+		return true
 	case index < 0:
 		return slices.Contains(c.acknowledgedLeases, request.Lease)
-	case request.Settlement == wire.Settlement_SETTLEMENT_RENEW:
+	case isRenewal:
 		c.leases[index].expiresAt = c.table.Process.Now + c.leases[index].duration
 	case request.Settlement == wire.Settlement_SETTLEMENT_RELEASE:
 		c.endLease(index, false)
@@ -166,7 +185,7 @@ func (c *consumer) advanceCursor() {
 func (c *consumer) advance() {
 	now := c.table.Process.Now
 	hasExpiredLease := slices.ContainsFunc(c.leases, func(l *lease) bool { return now >= l.expiresAt })
-	if len(c.waiting) > 0 && hasExpiredLease {
+	if len(c.waiting) > 0 && (hasExpiredLease || c.isLeaseDelayed && now >= c.failover.inherited.expiresAt) {
 		c.dispatch()
 	}
 	c.answerOverdueReceives()
@@ -179,7 +198,7 @@ func (c *consumer) advance() {
 func (c *consumer) answerOverdueReceives() {
 	now := c.table.Process.Now
 	c.answerReceives(nil, func(r *receive) bool {
-		return now >= r.deadline && (r.hasSeenEnd || !c.isReading || now >= r.deadline+stallTimeout+time.Second)
+		return now >= r.deadline && (!c.mayHaveMore(r) || now >= r.deadline+stallTimeout+time.Second)
 	})
 }
 
@@ -192,11 +211,15 @@ func (c *consumer) dispatch() {
 			c.endLease(index, false)
 		}
 	}
+	c.isLeaseDelayed = false
 	for len(c.waiting) > 0 && (c.stored.IsShared || len(c.leases) == 0) {
 		r := c.waiting[0]
 		granted := &lease{id: c.table.Process.DrawID(), receipt: r.Receipt, deliveries: c.selectDeliveries(int(cmp.Or(r.Limit, wire.DefaultReceiveLimit)))}
 		if len(granted.deliveries) == 0 {
 			c.readMore()
+			break
+		}
+		if c.isLeaseDelayed = !c.prepareLease(r.getLeaseDuration()); c.isLeaseDelayed {
 			break
 		}
 		c.waiting, c.leases = slices.Delete(c.waiting, 0, 1), append(c.leases, granted)
@@ -229,7 +252,7 @@ func (c *consumer) selectDeliveries(limit int) (selected []*delivery) {
 
 // sendLease starts or renews the lease's timeout.
 func (c *consumer) sendLease(l *lease, r *receive) {
-	l.duration = cmp.Or(time.Duration(r.LeaseMs)*time.Millisecond, wire.DefaultLease)
+	l.duration = r.getLeaseDuration()
 	l.expiresAt = c.table.Process.Now + l.duration
 	encodings := append(make([][]byte, len(l.deliveries), len(l.deliveries)+1), wire.Encode(&wire.FeedPage{Lease: l.id}))
 	for i, d := range l.deliveries {

@@ -22,11 +22,37 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/storage/changelog"
 )
 
-// A server has at most these many of its clients' requests in progress.
+// A server has at most these many of its clients' requests of each requestClass in progress.
 const (
 	maxRequestCount          = 1024
 	maxPrincipalRequestCount = maxRequestCount / 2
 )
+
+// requestClass separates the limits, so that long polls exclude no other request, and no request excludes a settlement.
+type requestClass int
+
+const (
+	classLongPoll requestClass = iota
+	classSettlement
+	classOther
+	classCount
+)
+
+func classifyRequest(request *wire.FeedRequest) requestClass {
+	switch {
+	case request.GetWait() > 0:
+		return classLongPoll
+	case request.Settle.GetLease() != 0:
+		return classSettlement
+	default:
+		return classOther
+	}
+}
+
+type principalClass struct {
+	principal string
+	class     requestClass
+}
 
 // Leaders is the shards that a server leads.
 type Leaders interface {
@@ -81,14 +107,15 @@ type Service struct {
 	fetcher, completeFetcher fetcher
 	table                    consumerTable
 
-	requestCount  int
-	requestCounts map[string]int // by principal
+	requestCount       int
+	classRequestCounts [classCount]int
+	requestCounts      map[principalClass]int
 }
 
 // NewService returns a Service without requests.
 func NewService(config Config) *Service {
 	e := &environment{Config: config}
-	s := &Service{environment: e, requestCounts: map[string]int{}}
+	s := &Service{environment: e, requestCounts: map[principalClass]int{}}
 	s.source, s.fetcher = source{environment: e}, fetcher{environment: e}
 	s.completeFetcher = fetcher{environment: e, isComplete: true}
 	s.backfill = backfill{environment: e, searches: map[uint32]*search{}}
@@ -167,15 +194,18 @@ func (s *Service) HandleBatch(from uint32, batch *wire.PeerBatch) {
 
 // HandleRequest starts a client's request, which has passed wire.CheckRequest, and later calls reply once.
 func (s *Service) HandleRequest(request *wire.FeedRequest, isAbandoned func() bool, reply func(*wire.Response)) {
-	principal := request.Caller.GetName()
-	if s.requestCount >= maxRequestCount || s.requestCounts[principal] >= maxPrincipalRequestCount {
+	class := classifyRequest(request)
+	principal := principalClass{request.Caller.GetName(), class}
+	if s.classRequestCounts[class] >= maxRequestCount || s.requestCounts[principal] >= maxPrincipalRequestCount {
 		reply(newRefusal(wire.Code_CODE_OVERLOADED, "the server has %d requests of the change feed in progress", s.requestCount))
 		return
 	}
 	s.requestCount++
+	s.classRequestCounts[class]++
 	s.requestCounts[principal]++
 	finish := func(response *wire.Response) {
 		s.requestCount--
+		s.classRequestCounts[class]--
 		if s.requestCounts[principal]--; s.requestCounts[principal] == 0 {
 			delete(s.requestCounts, principal)
 		}

@@ -82,6 +82,7 @@ func (t *consumerTable) advance() {
 	for _, c := range t.consumers {
 		c.advance()
 		isDue = isDue || c.hasUnsavedCursor() && elapsed > min(saveInterval, max(t.Process.Layout.ChangeRetention.GetMaxAge(), time.Second)/4)
+		isDue = isDue || elapsed > saveInterval && c.failover.storedMaxLease != c.computeMaxLease()
 	}
 	if isDue && !t.isSynchronizing {
 		t.synchronize()
@@ -145,7 +146,7 @@ func (t *consumerTable) decodeTable(item *wire.Item, stored *wire.ConsumerTable)
 	}
 	for _, saved := range stored.Consumers {
 		if c := t.findConsumer(saved.Name); c != nil && c.isAtOrAfter(saved) {
-			saved.Cursor = t.formatCursor(c.cursor)
+			saved.Cursor, saved.MaxLeaseMs = t.formatCursor(c.cursor), uint32(c.proposeMaxLease().Milliseconds())
 		}
 	}
 }
@@ -186,6 +187,7 @@ func (t *consumerTable) replaceConsumers(stored []*wire.Consumer) {
 			c = newConsumer(t, saved)
 		}
 		c.storedCursor, _ = t.parseCursor(saved.Cursor)
+		c.failover.storedMaxLease = getMaxLease(saved)
 		next = append(next, c)
 	}
 	previous := t.consumers
@@ -209,6 +211,7 @@ func (t *consumerTable) listConsumers(caller *wire.FeedCaller) (described []*wir
 
 func (c *consumer) describe() *wire.Consumer {
 	described := c.stored.CloneVT()
+	described.MaxLeaseMs = 0
 	if described.IsExpired = c.failure != nil; !described.IsExpired {
 		highest := max(c.table.Process.CommitClock.GetHighestCommitTime(), c.cursor.Time)
 		described.Cursor, described.LagMs = c.table.formatCursor(c.cursor), committime.ToMicroseconds(highest-c.cursor.Time)/1000
