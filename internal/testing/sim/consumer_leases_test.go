@@ -103,3 +103,27 @@ func TestIdleConsumerHasNoDelayAfterAFailover(t *testing.T) {
 		s.runFor(5 * time.Second)
 	}
 }
+
+func TestLongPollsDoNotExcludeAnAcknowledgement(t *testing.T) {
+	s := startClusterWithConsumer(t, true)
+	s.mustCommit(t, applyToKeys([]string{"truck/1"}, func(tx *txn.Tx, key string) error { return tx.Put(key, []byte("1")) }))
+	var page *wire.FeedPage
+	var err error
+	s.runTask(func(c *client, running *task) { page, err = receivePendingBatch(c, running, time.Minute) })
+	feed, refusalCount := changefeed.Client{Runtime: s.addClient(0)}, 0
+	for range 600 {
+		s.startTask(func(running *task) {
+			if _, err := feed.ReceiveBatch(running, &wire.ReceiveRequest{Consumer: consumerName, WaitMs: 10_000}); errors.Is(err, txn.ErrOverloaded) {
+				refusalCount++
+			}
+		})
+	}
+	s.runFor(time.Second)
+	s.runTask(func(_ *client, running *task) {
+		acknowledgement := &wire.SettleRequest{Consumer: consumerName, Lease: page.GetLease(), Settlement: wire.Settlement_SETTLEMENT_ACKNOWLEDGE}
+		err = errors.Join(err, feed.SettleBatch(running, acknowledgement))
+	})
+	if err != nil || refusalCount == 0 {
+		t.Errorf("the acknowledgement returned %v after %d refused polls, expected nil and at least 1", err, refusalCount)
+	}
+}
