@@ -12,7 +12,7 @@ var identifierName = regexp.MustCompile(`(^|_)(?i:id|key)$|[a-z](ID|Id|Key)$`)
 type keyCandidate struct {
 	name         string
 	isIdentifier bool
-	// keptValues has a pair for each of its values that exactly one modified element has.
+	// keptValues has a pair for each of its values that is still at its index, or in exactly one modified element.
 	keptValues []indexPair
 }
 
@@ -30,7 +30,11 @@ func listKeyCandidates(baseline, modified []object) (candidates []keyCandidate) 
 		}
 		modifiedIndexes := indexUniqueValues(modified, member.name)
 		for baselineIndex, element := range baseline {
-			if modifiedIndex, isKept := modifiedIndexes[string(element.values[member.name])]; isKept {
+			value := string(element.values[member.name])
+			if baselineIndex < len(modified) && string(modified[baselineIndex].values[member.name]) == value {
+				modifiedIndexes[value] = baselineIndex
+			}
+			if modifiedIndex, isKept := modifiedIndexes[value]; isKept {
 				candidate.keptValues = append(candidate.keptValues, indexPair{baselineIndex, modifiedIndex})
 			}
 		}

@@ -2,8 +2,11 @@ package jsonedit
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func TestUnknownMembersNeverFollowAContradictedMergeKey(t *testing.T) {
@@ -24,7 +27,8 @@ func TestUnknownMembersNeverFollowAContradictedMergeKey(t *testing.T) {
 		"removal and append":             {identified, []visit{{"08", 2, ""}, {"10", 3, ""}}, "ambiguous"},
 		"removal that frees a slot":      {identified, []visit{{"08", 2, ""}}, "ambiguous"},
 		"removal and append without IDs": {named, []visit{{"08", 0, "y"}, {"10", 0, "z"}}, "ambiguous"},
-		"insertion with a shared slot":   {identified, []visit{{"08", 3, ""}, {"08", 1, ""}, {"10", 2, ""}}, ",a,b"},
+		"insertion with a shared slot":   {identified, []visit{{"08", 3, ""}, {"08", 1, ""}, {"10", 2, ""}}, "ambiguous"},
+		"shared slot and a passed ID":    {identified, []visit{{"08", 4, ""}, {"08", 1, ""}}, "ambiguous"},
 		"delay by one slot":              {identified, []visit{{"10", 1, ""}, {"12", 2, ""}}, "a,b"},
 		"shared slot without IDs":        {named, []visit{{"10", 0, "x"}, {"10", 0, "y"}}, "a,b"},
 		"reversal":                       {identified, []visit{{"10", 2, ""}, {"08", 1, ""}}, "b,a"},
@@ -53,4 +57,22 @@ func TestUnknownMembersNeverFollowAContradictedMergeKey(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Assigning to StopID gives the same encodings, and must keep the phone.
+func TestReplacedElementInheritsNoUnknownMembers(t *testing.T) {
+	type visit struct {
+		StopID int
+		IsDone bool
+	}
+	document, err := Decode[[]visit]([]byte(`[{"StopID":1,"IsDone":false,"phone":"a"}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	document.Value[0] = visit{StopID: 2}
+	var violation error
+	if text, err := document.Encode(); err == nil && strings.Contains(string(text), "phone") {
+		violation = fmt.Errorf("the new element has the phone of the replaced one: %s", text)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
