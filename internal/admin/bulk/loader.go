@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -78,6 +80,8 @@ type Loader struct {
 	batcher    *Batcher[queuedObject]
 	unfinished errgroup.Group // a goroutine per batch
 	hasGroups  bool           // false during an upgrade from cluster version 1
+
+	lastCommitTime atomic.Pointer[time.Time]
 }
 
 // NewLoader returns a Loader, which the caller closes. reportProgress is called concurrently, with the
@@ -116,9 +120,7 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 }
 
 func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []queuedObject) error {
-	ctx, cancel := context.WithTimeout(l.ctx, retryTimeout)
-	defer cancel()
-	err := Retry(func() error {
+	runTransaction := func(ctx context.Context) error {
 		return engine.Run(ctx, options, func(tx *txn.Tx) error {
 			if l.CheckBatch != nil {
 				if err := l.CheckBatch(tx); err != nil {
@@ -133,6 +135,9 @@ func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []q
 			}
 			return nil
 		})
+	}
+	err := l.writeUnlessStalled(func(ctx context.Context) error {
+		return Retry(func() error { return runTransaction(ctx) })
 	})
 	// Index entries and moved objects count towards a transaction's limits, and only the servers know their sizes.
 	if middle := len(objects) / 2; errors.Is(err, txn.ErrTooLarge) && middle > 0 {
