@@ -20,6 +20,9 @@ import (
 const (
 	maxUnfinishedBatches = 96
 	objectOverheadBytes  = 64
+	// counterOverheadBytes counts for each counter of an object after its first, and limits a batch to about 4,000 adds.
+	// An add has few bytes, but servers lock and apply each one.
+	counterOverheadBytes = 256
 )
 
 // Object is what a Loader writes. Writing it twice has the same result as writing it once.
@@ -39,8 +42,16 @@ type Object struct {
 // queuedObject has one buffer for an object, so that it keeps none of its input alive.
 type queuedObject struct {
 	encoded          []byte // a wire.SnapshotObject
+	sizeBytes        int32  // with the overheads
 	replacesCounters bool
 	isDeleted        bool
+}
+
+func sumObjectSizes(objects []queuedObject) (sizeBytes int) {
+	for _, object := range objects {
+		sizeBytes += int(object.sizeBytes)
+	}
+	return sizeBytes
 }
 
 // write gets the group that the earlier objects of tx have set for each key in groupChanges, and updates it.
@@ -95,6 +106,7 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 	options.IsBackground = true
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	l.unfinished.SetLimit(maxUnfinishedBatches)
+	window := newCongestionWindow()
 	var lastEmitted [BlockCount]*sync.WaitGroup // the batches that each block has emitted last
 	l.batcher = NewBatcher(sessionServer.ShardCount, func(blockIndex int, batches [][]queuedObject) bool {
 		previous, emitted := lastEmitted[blockIndex], new(sync.WaitGroup)
@@ -106,7 +118,8 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 				if previous != nil {
 					previous.Wait()
 				}
-				if err := l.writeBatch(connected.Engine, options, objects); err != nil {
+				err := window.runBatch(sumObjectSizes(objects), func() error { return l.writeBatch(connected.Engine, options, objects) })
+				if err != nil {
 					l.fail(err)
 				} else {
 					reportProgress(len(objects))
@@ -169,8 +182,8 @@ func (l *Loader) AddEncoded(object *wire.SnapshotObject, replacesCounters bool) 
 func (l *Loader) queueObject(object *wire.SnapshotObject, replacesCounters, isDeleted bool) error {
 	encoded := wire.Encode(object)
 	// A transaction's size counts the key once per counter.
-	size := objectOverheadBytes + len(encoded) + len(object.Counters)*len(object.Key)
-	l.batcher.Add(object.Key, object.Placement.GetGroup(), queuedObject{encoded, replacesCounters, isDeleted}, size)
+	size := objectOverheadBytes + len(encoded) + len(object.Counters)*len(object.Key) + max(len(object.Counters)-1, 0)*counterOverheadBytes
+	l.batcher.Add(object.Key, object.Placement.GetGroup(), queuedObject{encoded, int32(size), replacesCounters, isDeleted}, size)
 	return context.Cause(l.ctx)
 }
 
