@@ -140,6 +140,9 @@ func (q *lockQueue) estimateWait(aheadCount int, now time.Duration) time.Duratio
 		return minWait
 	}
 	wait := time.Duration(aheadCount/max(int(math.Round(q.batchCapacity)), 1)+1) * q.grantInterval
+	if now < q.statistics.overloadEndsAt {
+		return wait
+	}
 	// Overlapping queues get their grants in bursts, and grantInterval is too high after a gap. The age of the oldest
 	// request bounds that error, which small batches would multiply by aheadCount.
 	return max(minWait, min(wait, 3*(now-q.requests[0].arrivedAt)/2))
@@ -163,6 +166,9 @@ func (h *Frontend) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure 
 	isTooLate := wire.ExceedsTimeout(wait, r.TimeoutMs)
 	isFull := h.lockRequestCount >= h.limits.Requests ||
 		h.lockRequestCount > 0 && h.lockRequestBytes+r.bytes > h.limits.RequestBytes
+	if isTooLate && h.process.Now < q.statistics.overloadEndsAt {
+		q.statistics.overloadEndsAt = h.process.Now + overloadWindow
+	}
 	if isTooLate || isFull {
 		h.process.Counters.OverloadRefusals++
 		return wire.NewLockQueueFailure(q.key, q.statistics.waitingCount, !isTooLate)
@@ -198,6 +204,9 @@ func (h *Frontend) refuseLateRequests(q *lockQueue) {
 	for index := 0; index < min(len(q.requests), maxBatchMembers); {
 		r := q.requests[index]
 		if q.session.isClosed || q.isLate(r, min(len(q.requests), memberCount), h.process.Now) {
+			if !q.session.isClosed {
+				q.statistics.overloadEndsAt = h.process.Now + overloadWindow
+			}
 			h.answerLockRequest(q, r, &wire.Response{Failure: wire.NewLockQueueFailure(q.key, q.statistics.waitingCount, false)})
 		} else {
 			index++

@@ -28,11 +28,15 @@ const (
 	backlogWindow      = time.Second
 )
 
+// An object is overloaded once a request has run out of time in its queue, until none has been refused for overloadWindow.
+const overloadWindow = time.Second
+
 // keyStatistics describes the recent advisory locks on one contended object, from all sessions.
 type keyStatistics struct {
-	requestCount  int // decays
-	waitingCount  int
-	backlogEndsAt time.Duration
+	requestCount   int // decays
+	waitingCount   int
+	backlogEndsAt  time.Duration
+	overloadEndsAt time.Duration
 	// memberTime is the mean time for which each of the last maxBatchMembers or so has prolonged its lock.
 	memberTime time.Duration
 	// measuresSmallBatches is set from a small, full batch until a large one, so that memberTime also falls again.

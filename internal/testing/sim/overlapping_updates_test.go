@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,11 +22,7 @@ func TestOverloadedUpdatesOfTwoObjectsKeepCommitting(t *testing.T) {
 				t.Parallel()
 				c := startDepotClusterWith(t, hotRoundTrip/4, 5, clientCount)
 				c.streamTimeout = timeout
-				updates := c.startStream("pairs", offeredConcurrency/runTime.Seconds(), settlingTime+measuredTime, func() func(*txn.Tx) error {
-					indexes := c.random.Perm(objectCount)
-					rewrite := rewriteObjects([]string{fmt.Sprint("depot/", indexes[0])}, []string{fmt.Sprint("depot/", indexes[1])})
-					return func(tx *txn.Tx) error { return errors.Join(rewrite(tx), c.runningTask.sleep(runTime)) }
-				})
+				updates := c.startStream("pairs", offeredConcurrency/runTime.Seconds(), settlingTime+measuredTime, c.newPairUpdates(objectCount, runTime))
 				c.advance(settlingTime)
 				earlierCount := len(updates.latencies)
 				c.advance(measuredTime)
@@ -61,12 +58,34 @@ func runWorkersOnTwoOfFourObjects(t *testing.T, workerCount int) error {
 	const objectCount, runTime, duration = 4, 2 * time.Millisecond, 10 * time.Second
 	c := startDepotClusterWith(t, hotRoundTrip/4, 5, 8)
 	c.streamTimeout = time.Second
-	workers := c.startWorkers(workerCount, duration, func() func(*txn.Tx) error {
-		indexes := c.random.Perm(objectCount)
-		rewrite := rewriteObjects([]string{fmt.Sprint("depot/", indexes[0])}, []string{fmt.Sprint("depot/", indexes[1])})
-		return func(tx *txn.Tx) error { return errors.Join(rewrite(tx), c.runningTask.sleep(runTime)) }
-	})
+	workers := c.startWorkers(workerCount, duration, c.newPairUpdates(objectCount, runTime))
 	c.advance(duration + c.streamTimeout)
 	t.Logf("%d commits with a p99 of %v, and %d errors", len(workers.latencies), findPercentile(workers.latencies, 99), len(workers.errorLatencies))
 	return workers.lastError
+}
+
+// 1,500 updates a second are offered, about three times as many as can commit.
+func TestLastingOverloadOfTwoOfEightObjectsIsRefusedEarly(t *testing.T) {
+	t.Parallel()
+	const objectCount, rate, runTime, settlingTime, measuredTime = 8, 1500, 4 * time.Millisecond, 3 * time.Second, 5 * time.Second
+	c := startDepotClusterWith(t, hotRoundTrip/4, 5, 1)
+	c.streamTimeout = time.Second
+	updates := c.startStream("pairs", rate, settlingTime+measuredTime, c.newPairUpdates(objectCount, runTime))
+	c.advance(settlingTime)
+	earlierCount := len(updates.errorLatencies)
+	c.advance(measuredTime)
+	latency := findPercentile(slices.Clone(updates.errorLatencies[earlierCount:]), 90)
+	c.advance(c.streamTimeout)
+	if latency > c.streamTimeout/2 {
+		t.Errorf("the p90 of the errors' latencies is %v, expected at most %v", latency, c.streamTimeout/2)
+	}
+}
+
+// newPairUpdates returns a generator of updates that write two of objectCount objects, and compute for runTime.
+func (c *depotCluster) newPairUpdates(objectCount int, runTime time.Duration) func() func(*txn.Tx) error {
+	return func() func(*txn.Tx) error {
+		indexes := c.random.Perm(objectCount)
+		rewrite := rewriteObjects([]string{fmt.Sprint("depot/", indexes[0])}, []string{fmt.Sprint("depot/", indexes[1])})
+		return func(tx *txn.Tx) error { return errors.Join(rewrite(tx), c.runningTask.sleep(runTime)) }
+	}
 }
