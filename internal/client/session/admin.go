@@ -15,6 +15,9 @@ import (
 // adminTimeout exceeds the time that a server allows for a change of the layout.
 const adminTimeout = 12 * time.Second
 
+// moduleTimeout covers the transfer and compilation of a function module. It leaves bulk.Retry time for another server.
+const moduleTimeout = 90 * time.Second
+
 // CallAdmin sends request to the session server once. It uses a separate connection, because a server answers no ping
 // on a connection while it handles such a request. After txn.ErrUnavailable, the request may have had its effect.
 func (s *Session) CallAdmin(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {
@@ -31,6 +34,10 @@ func (s *Session) CallAdmin(ctx context.Context, request *wire.AdminRequest) (*w
 	var response *wire.Response
 	if err == nil {
 		defer handshake.Close()
+		if request.Functions.GetDeploy() != nil || request.Functions.GetFindModule() != "" {
+			callCtx, cancel = context.WithTimeout(ctx, moduleTimeout)
+			defer cancel()
+		}
 		operation := &wire.Request_Admin{Admin: request}
 		response, err = handshake.Conn.Call(callCtx, sessionServer.GetAddress(), &wire.Request{Id: 1, Operation: operation})
 	}
