@@ -75,6 +75,8 @@ export class TransactionHandle implements Transaction {
       while (compareKeys(start, end) < 0 && objects.length < limit) {
         const deletedKeys = writes.listKeysBetween(start, end).filter((key) => writes.getChange(key)?.isDelete);
         const page = await this.#reads.scanPage(prefix, start, end, limit - objects.length + deletedKeys.length);
+        if (writes.listOverlayKeysBetween(start, page.end).some((key) => writes.shouldWaitForOverlay(key))) await writes.waitForOverlay();
+        for (const key of writes.listOverlayKeysBetween(start, page.end)) writes.readChange(key); // the scan misses these changes
         const keys = this.#mergeOwnPuts(writes, page.keys, start, page.end);
         objects = objects.concat(keys.map((key) => this.#buildObject(writes, key)).filter((object) => object.exists));
         start = page.end;
@@ -161,15 +163,19 @@ export class TransactionHandle implements Transaction {
   async modifyJson<T>(key: string, modify: (value: T) => T | void): Promise<void> {
     this.#checkRead(() => checkKey(key));
     return this.#trackRead(async (scope) => {
-      await this.#run.read(1, () => this.#loadObjects(scope.writes, [key]));
+      const { writes } = scope;
+      await this.#run.read(1, () => this.#loadStored([key], [writes.getChange(key)]));
       // The new content replaces that of an open nest too, so it must include that nest's change, unless that is undone.
-      while (scope.writes.isChangedInOverlay(key)) await scope.writes.waitForOverlay();
+      while (writes.shouldWaitForOverlay(key)) await writes.waitForOverlay();
       scope.checkRunning();
       // No await follows, so concurrent modifications of one key each see the previous one's result.
-      const text = this.#buildObject(scope.writes, key).text();
+      const findSource = () => writes.listChangingOverlays(key).at(-1) ?? writes;
+      const source = findSource();
+      if (source !== writes) scope.recordDependentPut(key, source);
+      const text = this.#buildObject(source, key).text();
       const encode = modifyJsonText(text, modify);
-      const current = this.#buildObject(scope.writes, key); // modify may have called addRef or removeRef
-      const isUnchanged = current.exists && current.text() === text && !scope.writes.isChangedInOverlay(key);
+      const current = this.#buildObject(source, key); // modify may have called addRef or removeRef
+      const isUnchanged = current.exists && current.text() === text && findSource() === source;
       const update = (change: Change) => {
         if (isUnchanged) return withContent(key, change, encodeText(encode()), current.refs);
         throw new QGraphError("invalid", `the function of modifyJson has written or deleted the value of its own key ${quote(key)}`);
@@ -257,10 +263,21 @@ export class TransactionHandle implements Transaction {
 
   /** The result reflects the writes made before the call, even if others follow while it waits. */
   async #loadObjects(writes: WriteSet, keys: readonly string[]): Promise<GraphObject[]> {
-    const changes = keys.map((key) => writes.readChange(key));
-    const storedKeys = keys.filter((_, index) => !replacesBody(changes[index]) || changes[index]!.isInherited);
-    await this.#reads.load(storedKeys.map((key) => ({ key, counter: "" })));
+    let changes: (Change | undefined)[];
+    if (keys.some((key) => writes.shouldWaitForOverlay(key))) {
+      const loading = this.#loadStored(keys, keys.map((key) => writes.getChange(key)));
+      [changes] = await Promise.all([writes.readChangesAfterOverlay(keys, loading), loading]);
+    } else {
+      changes = keys.map((key) => writes.readChange(key));
+      await this.#loadStored(keys, changes);
+    }
     return keys.map((key, index) => this.#applyChange(key, changes[index]));
+  }
+
+  /** Loads each of keys, unless the change at the same index makes its stored object irrelevant. */
+  #loadStored(keys: readonly string[], changes: (Change | undefined)[]) {
+    const storedKeys = keys.filter((_, index) => !replacesBody(changes[index]) || changes[index]!.isInherited);
+    return this.#reads.load(storedKeys.map((key) => ({ key, counter: "" })));
   }
 
   #buildObject(writes: WriteSet, key: string): GraphObject {

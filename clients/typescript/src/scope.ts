@@ -9,11 +9,13 @@ interface RunStatus {
   runError: unknown;
 }
 
-/** A put through writes, after a read of key that missed the change in overlay. */
+/** A put through writes, after a read of key that overlapped the change in overlay. */
 interface StalePut {
   readonly key: string;
   readonly writes: WriteSet;
   readonly overlay: WriteSet;
+  /** Whether the read saw that change. If so, the put is stale if overlay is discarded, and otherwise if it is merged. */
+  readonly includesChange: boolean;
 }
 
 const missingAwaitMessage = "a transaction function returned before its work had finished; is an await missing?";
@@ -84,7 +86,8 @@ export class Scope {
 
   /**
    * Runs read, which must end before the function does. A failure is reported once the other reads in
-   * progress have ended, so that a function may catch the error of a `Promise.all` and return.
+   * progress have ended, so that a function may catch the error of a `Promise.all` and return. That excludes
+   * the reads that wait for a nest, which may be waiting for this failure.
    */
   async trackRead<T>(read: () => Promise<T>): Promise<T> {
     if (this.#run.isReadOnly) return read();
@@ -96,8 +99,10 @@ export class Scope {
     } catch (error) {
       while (!this.#run.runError) {
         await drainMicrotasks();
-        if (this.#pendingReads.size === 0) break;
-        await Promise.allSettled(this.#pendingReads);
+        const { waiterCount } = this.writes;
+        if (this.#pendingReads.size <= waiterCount) break;
+        const reads = waiterCount === 0 ? this.#pendingReads : [Promise.race(this.#pendingReads)];
+        await Promise.race([Promise.allSettled(reads), this.writes.waitForNextWaiter()]);
       }
       throw error;
     }
@@ -105,16 +110,25 @@ export class Scope {
 
   /** Records a put of key, whose value may derive from a read that missed the change of a nested scope. */
   recordPut(key: string): void {
-    for (const overlay of this.writes.listMissedOverlays(key)) this.#stalePuts.push({ key, writes: this.writes, overlay });
+    for (const overlay of this.writes.listMissedOverlays(key)) this.#stalePuts.push({ key, writes: this.writes, overlay, includesChange: false });
     // Concurrent code may have read key before its calls were attributed to the nested scope.
     const nestedScope = this.#parent && this.#parent.#child;
     if (nestedScope && nestedScope.#concurrentScope === this) this.#parent!.recordPut(key);
   }
 
-  /** Throws if the commit would lose the write of a nested scope that has succeeded. */
+  /** Records a put of key whose value includes the change in overlay, which is still open. */
+  recordDependentPut(key: string, overlay: WriteSet): void {
+    this.#stalePuts.push({ key, writes: this.writes, overlay, includesChange: true });
+  }
+
+  /** Throws if the commit would lose the write of a nested scope that has succeeded, or keep that of one that has failed. */
   #checkStalePuts(): void {
-    const put = this.#stalePuts.find(({ writes, overlay }) => !writes.isDiscarded && !overlay.isDiscarded);
+    const put = this.#stalePuts.find(({ writes, overlay, includesChange }) => !writes.isDiscarded && overlay.isDiscarded === includesChange);
     if (!put) return;
+    if (put.includesChange) {
+      const message = `modifyJson of key ${quote(put.key)} used the change of a slow nest that then failed; await the nest first`;
+      throw (this.#run.runError = new QGraphError("invalid", message));
+    }
     const message = `key ${quote(put.key)} was read before a nest that had changed it returned, and then put`;
     throw (this.#run.runError = new QGraphError("invalid", `${message}; use modifyJson, or await the nest before the read`));
   }
@@ -162,7 +176,7 @@ export class Scope {
       const concurrentScope = child.#concurrentScope;
       while (concurrentScope && concurrentScope.#pendingReads.size > 0) await Promise.allSettled(concurrentScope.#pendingReads);
       if (concurrentScope?.writeError) throw concurrentScope.writeError;
-      child.writes.mergeIntoParent();
+      child.writes.mergeNestIntoParent();
       return result;
     } catch (error) {
       child.writes.discard();
@@ -173,6 +187,7 @@ export class Scope {
       throw error;
     } finally {
       this.#child = undefined;
+      if (child.writes.hasWaiters) await child.writes.resumeWaiters();
     }
   }
 }

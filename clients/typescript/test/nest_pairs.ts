@@ -78,9 +78,42 @@ async function checkOutcome(expected: string, body: (tx: Transaction, key: strin
   assert.deepEqual([code, text], expected === "invalid" ? ["invalid", "[]"] : [undefined, expected], `${code}, ${text}: ${body}`);
 }
 
-// A put must not follow a read that has missed the change of a nest, unless that nest fails or the key is read again.
-await checkOutcome(isBrowser ? `["nested","outer"]` : "invalid", (tx, key) => runConcurrently(tx, key, readAndPut, modifyJson, {}));
-await checkOutcome("invalid", (tx, key) => Promise.all([tx.nest((nested) => putJson(nested, key, "nested")), readAndPut(tx, key, "outer")]));
+// A read waits for the nest that has changed its key.
+await checkOutcome(`["nested","outer"]`, (tx, key) => runConcurrently(tx, key, readAndPut, modifyJson, {}));
+await checkOutcome(`["nested","outer"]`, (tx, key) => Promise.all([tx.nest((nested) => putJson(nested, key, "nested")), readAndPut(tx, key, "outer")]));
+await checkOutcome(`["second"]`, (tx, key) => Promise.all([...["first", "second"].map((author) => tx.nest((nested) => putJson(nested, key, author))), tx.get(key)]));
+await checkOutcome(`["later"]`, async (tx, key) => {
+  const [, authors] = await Promise.all([tx.nest((nested) => putJson(nested, key, "nested")), tx.getJson(key), putJson(tx, key, "later")]);
+  assert.deepEqual(authors, []);
+});
+
+// A nest may wait for an outer read that fails, and for an outer modifyJson.
+for (const isUndone of [false, true]) {
+  const putAndWait = (tx: Transaction, key: string, promise: Promise<unknown>) =>
+    tx.nest(async (nested) => {
+      putJson(nested, key, "nested");
+      await promise;
+      if (isUndone) throw failure;
+    }).catch((error) => assert.equal(error, failure));
+  await checkOutcome(isUndone ? `["outer"]` : `["nested","outer"]`, (tx, key) =>
+    Promise.all([putAndWait(tx, key, assert.rejects(tx.get(`${key}/absent`), { code: "not_found" })), modifyJson(tx, key, "outer")]));
+  await checkOutcome(isUndone ? "invalid" : `["nested","outer"]`, async (tx, key) => {
+    const outerEnd = createEvent();
+    const nest = putAndWait(tx, key, outerEnd.promise);
+    await modifyJson(tx, key, "outer");
+    outerEnd.resolve();
+    await nest;
+  });
+}
+
+// A put must not follow a read that has missed the change of a nest, even after another read, unless that nest fails.
+await checkOutcome("invalid", async (tx, key) => {
+  const readEnd = createEvent();
+  const nest = tx.nest((nested) => (putJson(nested, key, "nested"), readEnd.promise));
+  const authors = await tx.getJson<string[]>(key).finally(readEnd.resolve);
+  await nest.then(() => tx.get(key));
+  tx.putJson(key, [...authors, "outer"]);
+});
 await checkOutcome("invalid", async (tx, key) => {
   const outerEnd = createEvent();
   const nest = tx.nest((nested) => (putJson(nested, key, "nested"), outerEnd.promise));
