@@ -32,3 +32,4 @@ It also runs 300 seeded programs of concurrent steps and nests to depth 3, some 
 
 **Cost.** A nest that changes a key and awaits an outer read of it takes 1 s longer. The client cannot tell that nest from a slow one, so the two
 refusals also apply beside a nest that is merely slow, even if the put's value does not derive from the read. The speed was not measured.
+`clients/typescript/test/known_bugs.test.ts` has expected failures for these and for the function without the argument.

@@ -120,11 +120,24 @@ export function encodeJson(value: unknown): string {
   return new Encoder().encodeDocument(value);
 }
 
+/** Returns a set that receives each result of array.splice. An empty one is otherwise the same as an empty copy of array. */
+function trackSpliceResults(array: unknown[]): Set<unknown> {
+  const results = new Set<unknown>();
+  function splice(this: unknown[], ...parameters: Parameters<unknown[]["splice"]>) {
+    const removed = Array.prototype.splice.apply(this, parameters);
+    results.add(removed);
+    return removed;
+  }
+  Object.defineProperty(array, "splice", { value: splice, configurable: true, writable: true });
+  return results;
+}
+
 /** Calls modify, which changes the value of text in place or returns a new one. The result returns the changed text, or throws. */
 export function modifyJsonText(text: string, modify: (value: never) => unknown): () => string {
   const encoder = new Encoder();
   const root = parseSource(text, encoder.nodes);
   const baseline = encoder.encodeDocument(root.value, root);
+  const spliceResults = Array.isArray(root.value) && root.value.length > 0 ? trackSpliceResults(root.value) : undefined;
   const result = modify(root.value as never);
   return () => {
     let modified = encoder.encodeDocument(root.value, root);
@@ -132,7 +145,7 @@ export function modifyJsonText(text: string, modify: (value: never) => unknown):
     if (result !== undefined && !Object.is(result, root.value)) {
       // The result of `value.count++`, `value.list.sort()` or `value.address = address` must not replace the value.
       const isSameKind = isContainer(result) && Array.isArray(result) === Array.isArray(root.value);
-      const isPart = encoder.nodes.has(result) || encoder.visitedContainers.has(result);
+      const isPart = encoder.nodes.has(result) || encoder.visitedContainers.has(result) || spliceResults?.has(result);
       if (isContainer(root.value) && (modified !== baseline || !isSameKind || isPart)) {
         const expectation = "change its argument and return nothing, or return a changed copy";
         throw new QGraphError("invalid", `the function of modifyJson must ${expectation}`);

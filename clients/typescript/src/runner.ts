@@ -33,6 +33,7 @@ export class Runner<T> implements TransactionState {
   holdCount = 0;
   locker: Locker;
   member: Member | undefined;
+  #secondLastRun: Run | undefined;
 
   constructor(
     public requester: Requester,
@@ -124,7 +125,10 @@ export class Runner<T> implements TransactionState {
     else if (!sessionServer.welcome.hasAdvisoryLocks && this.locker.lastRun) await holdReads(this, this.locker.lastRun, run);
     if (this.member) return run;
     const { lock } = requester;
-    if (lock && this.locker.lastRun!.outlastsLease(lock.grant.leaseUs / 1000)) lock.release(); // the run goes on as after an expiry
+    const { lastRun } = this.locker;
+    const lastRuns = [lastRun, this.#secondLastRun ?? lastRun];
+    if (lock && lastRuns.every((earlier) => earlier!.outlastsLease(lock.grant.leaseUs / 1000))) lock.release(); // the run goes on as after an expiry
+    this.#secondLastRun = lastRun;
     this.locker.lastRun = run;
     return run;
   }

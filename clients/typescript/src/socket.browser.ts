@@ -5,6 +5,7 @@ import type { TlsOptions } from "./options.js";
 const maxThrottleDelayMs = 5000;
 const throttleWindowMs = 240_000;
 const throttleSocketCount = 8;
+const maxThrottleSocketCount = 16;
 
 /** The sockets that are pending or have failed to open, oldest first. */
 const unopenedSockets = new Set<{ createdAtMs: number }>();
@@ -15,7 +16,8 @@ export function getThrottleDelayMs(): number {
     if (performance.now() - entry.createdAtMs < throttleWindowMs) break;
     unopenedSockets.delete(entry);
   }
-  return unopenedSockets.size >= throttleSocketCount ? maxThrottleDelayMs : 0;
+  if (unopenedSockets.size < throttleSocketCount) return 0;
+  return Math.ceil(maxThrottleDelayMs / 2 ** Math.max(maxThrottleSocketCount - unopenedSockets.size, 0));
 }
 
 /** Opens a WebSocket. A browser uses its own certificate stores. */

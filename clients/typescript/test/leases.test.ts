@@ -27,7 +27,7 @@ after(async () => {
  * starts a fast update of key. The result says whether that of the third run, which follows a lock's grant, has
  * committed within the first step, or within 3/4 of maxLeaseMs if that is shorter.
  */
-async function commitsDuringLockedRun(key: string, stepCount: number, stepMs: number): Promise<boolean> {
+async function commitsDuringLockedRun(key: string, stepCount: number, stepMs: number, isFirstRunFast = false): Promise<boolean> {
   await fastClient.update((tx) => tx.putJson(key, 0));
   const startSignals = Array.from({ length: 3 }, () => {
     let resolve = () => {};
@@ -42,6 +42,7 @@ async function commitsDuringLockedRun(key: string, stepCount: number, stepMs: nu
     const runIndex = runCount++;
     startSignals[runIndex]!.resolve();
     hasCommitted = Promise.race([fastUpdates[runIndex]!.then(() => true), sleep(Math.min(stepMs, 0.75 * maxLeaseMs), false)]);
+    if (isFirstRunFast && runIndex === 0) return fastUpdates[0];
     for (let step = 0; step < stepCount; step++) {
       if (step > 0) await tx.getMany([`cold/${key}/${runIndex}/${step}`]);
       await sleep(stepMs);
@@ -59,6 +60,10 @@ describe("the lock of a slow update", { concurrency: true }, () => {
 
   test("is released if the function outlasts the renewals of the lease", async () => {
     assert.equal(await commitsDuringLockedRun("total", 5, 0.625 * maxLeaseMs), true);
+  });
+
+  test("is kept if only one of the last two runs was slow", async () => {
+    assert.equal(await commitsDuringLockedRun("alternating", 1, 1.125 * maxLeaseMs, true), false);
   });
 
   test("is kept if the function's reads renew the lease", async () => {

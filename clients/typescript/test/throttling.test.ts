@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { test } from "node:test";
+import { getThrottleDelayMs, openSocket } from "../dist/socket.browser.js";
 import { TestCluster } from "./cluster.js";
 
 test("the browser build connects although failed sockets delay each new one beyond pingTimeoutMs", async (context) => {
@@ -23,4 +24,12 @@ test("the browser build connects although failed sockets delay each new one beyo
     console.log(await connect());`;
   const flags = ["--conditions=browser", "--experimental-websocket", "--no-warnings", "--input-type=module"];
   assert.equal(execFileSync("node", [...flags, "--eval", program], { encoding: "utf8", timeout: 120_000 }), "connected\n");
+});
+
+test("the handshake's extra time doubles with each unopened socket", (context) => {
+  const { WebSocket } = globalThis;
+  context.after(() => Object.assign(globalThis, { WebSocket }));
+  Object.assign(globalThis, { WebSocket: EventTarget });
+  const delaysMs = Array.from({ length: 18 }, () => (openSocket("ws://unused", undefined, undefined), getThrottleDelayMs()));
+  assert.deepEqual(delaysMs.slice(6), [0, 20, 40, 79, 157, 313, 625, 1250, 2500, 5000, 5000, 5000]);
 });

@@ -1,0 +1,69 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { after, before, test } from "node:test";
+import { promisify } from "node:util";
+import { TestCluster } from "./cluster.js";
+
+const browserFlags = ["--conditions=browser", "--experimental-websocket"];
+let cluster: TestCluster;
+
+before(async () => {
+  cluster = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0");
+});
+
+after(() => cluster.stop());
+
+/** Adds a test of program, which defines client and the promise update. That should commit, but a known bug fails it with errorCode. */
+function expectFailure(name: string, errorCode: string, flags: string[], program: string): void {
+  test(`expected to fail: ${name}`, async () => {
+    const source = `import { setTimeout as sleep } from "node:timers/promises";
+      import { Client } from "@dalmoor-freight/qgraph";
+      const connect = () => Client.connect({ urls: ${JSON.stringify(cluster.listUrls())} });
+      ${program}
+      console.log(await update.then(() => "committed", (error) => error.code));
+      client.close();`;
+    const { stdout } = await promisify(execFile)("node", [...flags, "--input-type=module", "--eval", source], { timeout: 120_000 });
+    assert.notEqual(stdout, "committed\n", "the bug is fixed; make this an ordinary test");
+    assert.equal(stdout, `${errorCode}\n`);
+  });
+}
+
+expectFailure("a read and a put commit beside a nest that takes over 1 s after its change of the key", "invalid", [], `
+  const client = await connect();
+  const update = client.update((tx) => Promise.all([
+    tx.nest((nested) => (nested.putJson("slow", 1), sleep(3000))),
+    tx.getMany(["slow"]).then(() => tx.putJson("slow", 2)),
+  ]));`);
+
+expectFailure("modifyJson commits beside a nest that throws over 1 s after its change of the key", "invalid", [], `
+  const client = await connect();
+  const update = client.update((tx) => Promise.allSettled([
+    tx.putJson("failing", 0),
+    tx.nest((nested) => (nested.putJson("failing", 1), sleep(3000).then(() => Promise.reject(new Error("refused"))))),
+    tx.modifyJson("failing", (count) => count + 1),
+  ]));`);
+
+expectFailure("in a browser, a read may outlast a concurrent nest whose function has no argument", "transaction_done", browserFlags, `
+  const client = await connect();
+  const update = client.update((tx) => {
+    const delay = sleep(1);
+    return Promise.all([delay.then(() => tx.getMany(["uncached"])), tx.nest(() => delay)]);
+  });`);
+
+expectFailure("in a browser, a call waits for a socket that is delayed by 5 s after an outage", "unavailable", browserFlags, `
+  const sockets = [];
+  let delayMs = 0;
+  globalThis.WebSocket = class extends WebSocket {
+    constructor(url) {
+      super(sockets.length < 16 ? url.replace("/v1/session", "/v1/absent") : url);
+      sockets.push(this);
+    }
+    set onopen(listener) {
+      super.onopen = () => setTimeout(listener, delayMs);
+    }
+  };
+  while (sockets.length < 16) await connect().then((client) => client.close(), () => {});
+  const client = await connect();
+  delayMs = 5000;
+  for (const socket of sockets.slice(16)) socket.close();
+  const update = client.update((tx) => tx.getMany(["delayed"]).then(() => tx.put("delayed", "")));`);
