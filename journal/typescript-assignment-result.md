@@ -8,7 +8,7 @@
 
 **Fix.** The encoder records the containers that it visits, and a result among them is refused with `invalid`.
 
-A second independent test showed that `(list) => list.splice(10)` still stored `[]` if it removed nothing. A document that is an array now has
+A second independent test showed that `(list) => list.splice(10)` still stored `[]` if it removed nothing. If the document is an array, each of its arrays now has
 a non-enumerable `splice` that records its results, which are refused too.
 
 **Test.** `clients/typescript/test/json.test.ts`.

@@ -120,15 +120,17 @@ export function encodeJson(value: unknown): string {
   return new Encoder().encodeDocument(value);
 }
 
-/** Returns a set that receives each result of array.splice. An empty one is otherwise the same as an empty copy of array. */
-function trackSpliceResults(array: unknown[]): Set<unknown> {
+/** Returns a set that receives each splice result of the arrays among values. An empty one is otherwise the same as an empty copy. */
+function trackSpliceResults(values: Iterable<unknown>): Set<unknown> {
   const results = new Set<unknown>();
   function splice(this: unknown[], ...parameters: Parameters<unknown[]["splice"]>) {
     const removed = Array.prototype.splice.apply(this, parameters);
     results.add(removed);
     return removed;
   }
-  Object.defineProperty(array, "splice", { value: splice, configurable: true, writable: true });
+  for (const value of values) {
+    if (Array.isArray(value)) Object.defineProperty(value, "splice", { value: splice, configurable: true, writable: true });
+  }
   return results;
 }
 
@@ -137,7 +139,7 @@ export function modifyJsonText(text: string, modify: (value: never) => unknown):
   const encoder = new Encoder();
   const root = parseSource(text, encoder.nodes);
   const baseline = encoder.encodeDocument(root.value, root);
-  const spliceResults = Array.isArray(root.value) && root.value.length > 0 ? trackSpliceResults(root.value) : undefined;
+  const spliceResults = Array.isArray(root.value) && root.value.length > 0 ? trackSpliceResults(encoder.nodes.keys()) : undefined;
   const result = modify(root.value as never);
   return () => {
     let modified = encoder.encodeDocument(root.value, root);

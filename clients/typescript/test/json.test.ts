@@ -16,6 +16,7 @@ test("the result of an assignment that changes nothing does not replace the docu
 
 test("the result of a splice that removes nothing does not replace the array", () => {
   assert.throws(modifyJsonText("[1,2,3]", (list: number[]) => list.splice(10)), { code: "invalid" });
+  assert.throws(modifyJsonText("[[1]]", (rows: number[][]) => rows[0]!.splice(10)), { code: "invalid" });
   assert.equal(modifyJsonText("[1,2,3]", (list: number[]) => void list.splice(1))(), "[1]");
   assert.equal(modifyJsonText("[1,2,3]", (list: number[]) => void list.splice(1, 1, 4, 5))(), "[1,4,5,3]");
   assert.equal(modifyJsonText("[1,2,3]", (list: number[]) => list.filter((item) => item > 3))(), "[]");
