@@ -86,15 +86,21 @@ func (c *Client) Consume(ctx context.Context, name string, options ConsumeOption
 	return err
 }
 
-// renewLease renews the lease that request names until ctx ends. No renewal waits for the previous response, which may be
-// queued behind a page.
+// renewLease renews the lease that request names until ctx ends or that lease is lost. No renewal waits for the previous
+// response, which may be queued behind a page.
 func renewLease(ctx context.Context, feed changefeed.Client, request *wire.SettleRequest) {
 	request.Settlement = wire.Settlement_SETTLEMENT_RENEW
+	ctx, stopRenewals := context.WithCancel(ctx)
+	defer stopRenewals()
 	for feed.Runtime.Sleep(ctx, consumeLease/4, nil) == nil {
 		go func() {
 			renewalCtx, cancel := context.WithTimeout(ctx, consumeLease)
 			defer cancel()
-			_ = feed.SettleBatch(renewalCtx, request.CloneVT()) // if the lease is lost, its batch comes again
+			// A lost lease's batch comes again, and a later leader would take its renewal for that of an inherited lease.
+			// A receipt may still get a lease.
+			if err := feed.SettleBatch(renewalCtx, request.CloneVT()); errors.Is(err, changefeed.ErrLeaseLost) && request.Lease != 0 {
+				stopRenewals()
+			}
 		}()
 	}
 }

@@ -198,15 +198,15 @@ export class ChangeFeed {
       const limit = convertLimit(options.limit);
       const sendReceive = () => {
         const receive = { consumer: name, limit, waitMs: pollWaitMs, leaseMs, receipt };
-        return this.#send({ receive }, { signal, timeoutMs: Infinity }, receive);
+        // The lease starts when the server sends the page, whose download may take longer than leaseMs.
+        const receiptRenewal = this.#startRenewals({ consumer: name, receipt });
+        return this.#send({ receive }, { signal, timeoutMs: Infinity }, receive).finally(() => clearInterval(receiptRenewal));
       };
-      // The lease starts when the server sends the page, whose download may take longer than leaseMs.
-      let renewal = this.#startRenewals({ consumer: name, receipt });
+      let renewal: ReturnType<typeof setInterval> | undefined;
       try {
         const page = fromBinary(wire.FeedPageSchema, (await this.#outlastOutages(signal, sendReceive)).page);
         if (page.transactions.length === 0) continue;
         const lease = { consumer: name, lease: page.lease };
-        clearInterval(renewal);
         renewal = this.#startRenewals(lease);
         await handle(decodeTransactions(page));
         await this.#outlastOutages(signal, () => this.#send({ settle: { ...lease, settlement: wire.Settlement.ACKNOWLEDGE } }, {}));
@@ -220,9 +220,14 @@ export class ChangeFeed {
     }
   }
 
-  /** Ignores errors: if the lease is lost, its batch comes again. */
+  /** Ignores errors. It stops once the lease is lost, because a later leader would take it for an inherited one. A receipt may still get a lease. */
   #startRenewals(lease: { consumer: string; lease?: bigint; receipt?: bigint }): ReturnType<typeof setInterval> {
-    return setInterval(() => void this.#send({ settle: { ...lease, settlement: wire.Settlement.RENEW } }, {}).catch(() => {}), leaseMs / 4);
+    const renewLease = async (): Promise<void> => {
+      const response = await this.#send({ settle: { ...lease, settlement: wire.Settlement.RENEW } }, {});
+      if (response.isLeaseLost && lease.lease !== undefined) clearInterval(renewal);
+    };
+    const renewal = setInterval(() => void renewLease().catch(() => {}), leaseMs / 4);
+    return renewal;
   }
 
   async #putConsumer(name: string, options: ConsumerOptions, replaces: boolean): Promise<Consumer> {

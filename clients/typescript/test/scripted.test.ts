@@ -348,3 +348,20 @@ test("follow waits for a page that outlasts the client's timeout", async (contex
   assert.equal((await changes.follow({ after: "earliest" }).next()).value.cursor, "1");
   assert.equal(requestCount, 1);
 });
+
+test("a worker renews neither a lost lease nor the receipt of a refused receive", async (context) => {
+  const renewedLeases: bigint[] = [];
+  const page = toBinary(wire.FeedPageSchema, create(wire.FeedPageSchema, { lease: 7n, transactions: [{ cursor: "1" }] }));
+  const refusalsEndAtMs = Date.now() + 3000;
+  const { address } = await startServer(context, () => (operation) => {
+    if (operation.case !== "feed") return {};
+    const { settle } = operation.value;
+    if (settle?.settlement === wire.Settlement.RENEW) renewedLeases.push(settle.lease);
+    if (settle === undefined && Date.now() < refusalsEndAtMs) return createFailure(wire.Code.OVERLOADED);
+    return { feed: create(wire.FeedResponseSchema, settle === undefined ? { page } : { isLeaseLost: true }) };
+  });
+  const { changes } = await connect(context, address, { discoverServers: false });
+  const failAfterTwoRenewalPeriods = () => new Promise<void>((_, reject) => setTimeout(() => reject(new Error("the handler has ended")), 5500));
+  await assert.rejects(changes.consume("jobs", failAfterTwoRenewalPeriods), /the handler has ended/);
+  assert.deepEqual(renewedLeases, [7n]);
+});

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/connpool"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
@@ -37,6 +38,7 @@ func (s *Session) CallAdmin(ctx context.Context, request *wire.AdminRequest) (*w
 		if request.Functions.GetDeploy() != nil || request.Functions.GetFindModule() != "" {
 			callCtx, cancel = context.WithTimeout(ctx, moduleTimeout)
 			defer cancel()
+			go s.cancelIfUnresponsive(callCtx, cancel, sessionServer)
 		}
 		operation := &wire.Request_Admin{Admin: request}
 		response, err = handshake.Conn.Call(callCtx, sessionServer.GetAddress(), &wire.Request{Id: 1, Operation: operation})
@@ -48,4 +50,19 @@ func (s *Session) CallAdmin(ctx context.Context, request *wire.AdminRequest) (*w
 		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: %s", txn.ErrUnavailable, err.Error()))
 	}
 	return response.Admin, nil
+}
+
+// cancelIfUnresponsive calls cancel once a handshake with server fails or takes adminTimeout, or ctx ends.
+func (s *Session) cancelIfUnresponsive(ctx context.Context, cancel context.CancelFunc, server *connpool.Connection) {
+	const probeInterval = 3 * time.Second
+	defer cancel()
+	for s.Sleep(ctx, probeInterval, nil) == nil {
+		dialCtx, cancelDial := context.WithTimeout(ctx, adminTimeout)
+		handshake, err := s.dialAddress(dialCtx, server.GetAddress(), server.CheckSameCluster)
+		cancelDial()
+		if err != nil {
+			return
+		}
+		handshake.Close()
+	}
 }

@@ -57,3 +57,30 @@ func TestOnlyRequestsWithAModuleOutlastTheAdminTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestModuleTransferEndsSoonAfterItsServerPauses(t *testing.T) {
+	defer emptyCallPool()
+	bubble.Run(t, func(t *testing.T) {
+		startedAt := time.Now()
+		dial := func(ctx context.Context) (*transport.Conn, *wire.Welcome, error) {
+			if time.Since(startedAt) > time.Second {
+				<-ctx.Done()
+				return nil, nil, ctx.Err()
+			}
+			clientEnd, serverEnd := net.Pipe()
+			go serveDelayedAdminResponses(transport.NewConn(serverEnd, transport.Options{}), 2*moduleTimeout)
+			return transport.NewConn(clientEnd, transport.Options{}), &wire.Welcome{ClusterId: 1, ShardCount: 1, Server: 1}, nil
+		}
+		s, err := Connect(t.Context(), Config{Addresses: []string{"a:1"}, Dial: dial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer time.Sleep(2 * moduleTimeout) // until the servers have ended
+		defer s.Close()
+		request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_FindModule{FindModule: "digest"}}
+		_, err = s.CallAdmin(t.Context(), &wire.AdminRequest{Functions: request})
+		if elapsed := time.Since(startedAt); !errors.Is(err, txn.ErrUnavailable) || elapsed > 2*adminTimeout {
+			t.Errorf("got %v after %v, expected ErrUnavailable within %v", err, elapsed, 2*adminTimeout)
+		}
+	})
+}
