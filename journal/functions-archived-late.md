@@ -13,7 +13,7 @@ While the archive is unreachable, the writer queues each state of the functions 
 Servers keep only the current version of each function, so the archive cannot have the state in between. But each change raises the highest version by 1, so the archive shows that there were several.
 The restore now fails if the last of them follows `TIME`. `--allow-earlier-functions` restores the objects anyway. An export has no functions, and is not affected.
 
-**Limit.** The check needs the file of functions that the writer stores when it starts again. Two concurrent changes can share a version, and then count as one.
+**Limit.** The check needs the file of functions that the writer stores when it starts again (`TestRestoreIsRefusedBeforeARestartedWriterHasArchivedTheFunctions`, expected to fail). Two concurrent changes can share a version, and then count as one.
 
 **Cost.** The writer holds the queued modules in memory. A restore also fails if all of several changes followed `TIME`, which the archive cannot tell.
 

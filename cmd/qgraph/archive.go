@@ -121,6 +121,15 @@ func (s *asOfFlags) loadIdentities() ([]age.Identity, error) {
 	return identities, nil
 }
 
+// formatSelection returns the flags that select the state of pointTime.
+func (s *asOfFlags) formatSelection(pointTime time.Time) string {
+	text := "--as-of " + changefeed.FormatTime(pointTime)
+	if s.serverClockLag != nil {
+		text += " --server-clock-lag " + s.serverClockLag.String()
+	}
+	return text
+}
+
 func (s *asOfFlags) openReplay(ctx context.Context, location string, progress *progressPrinter) (*archive.Replay, error) {
 	asOf, timeErr := s.parseTime()
 	identities, identityErr := s.loadIdentities()
@@ -135,7 +144,7 @@ func (s *asOfFlags) openReplay(ctx context.Context, location string, progress *p
 	if s.serverClockLag != nil {
 		point.SetServerClockLag(*s.serverClockLag)
 	}
-	progress.Report(fmt.Sprintf("%s (--as-of %s selects it again)", point.Describe(), changefeed.FormatTime(point.GetTime())))
+	progress.Report(fmt.Sprintf("%s (%s selects it again)", point.Describe(), s.formatSelection(point.GetTime())))
 	return &archive.Replay{Point: point, MemoryBytes: archive.DefaultMemoryBytes, Progress: progress, AllowsEarlierFunctions: s.allowsEarlierFunctions}, nil
 }
 

@@ -51,10 +51,12 @@ func (a *Archive) deleteExpiredFiles(ctx context.Context, oldest time.Time) erro
 			end = fulls[len(fulls)-1].startedAt
 		}
 		files, err := a.listFiles(ctx, directory, "")
-		for i := 0; err == nil && i < len(files) && files[i].cursor <= fulls[len(fulls)-1].cursor; i++ {
-			if files[i].finishedAt.Before(end) {
-				err = a.Store.Delete(ctx, files[i].getName())
-			}
+		files = slices.DeleteFunc(files, func(f file) bool { return f.cursor > fulls[len(fulls)-1].cursor || !f.finishedAt.Before(end) })
+		if directory == functionsDirectory && len(files) > 0 {
+			files = files[:len(files)-1] // checkFunctionsKnown needs its version, because a full backup omits removals
+		}
+		for i := 0; err == nil && i < len(files); i++ {
+			err = a.Store.Delete(ctx, files[i].getName())
 		}
 		if err != nil {
 			return err

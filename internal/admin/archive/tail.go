@@ -48,6 +48,7 @@ func (t *tail) takeCuts(ctx context.Context, stop <-chan struct{}) {
 	defer close(t.cuts)
 	ticker := time.NewTicker(cutInterval)
 	defer ticker.Stop()
+	previousCutAt := time.Now()
 	for isLast := false; !isLast; {
 		select {
 		case <-ticker.C:
@@ -60,6 +61,10 @@ func (t *tail) takeCuts(ctx context.Context, stop <-chan struct{}) {
 			return err
 		})
 		if hasCut && len(t.cuts) < cap(t.cuts) {
+			if next.finishedAt.Sub(previousCutAt) > maxCutInterval-idleCutInterval { // writeThrough omits idle cuts
+				t.interruptionCount.Add(1)
+			}
+			previousCutAt = next.finishedAt
 			t.cuts <- next
 		}
 	}

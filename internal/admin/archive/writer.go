@@ -56,6 +56,8 @@ type Writer struct {
 	fullRequests chan struct{}
 	// writtenFullCursor is that of the last full backup of this run. It is nil if there is none, or the archive has lost it.
 	writtenFullCursor atomic.Pointer[string]
+	// interruptionCount is the number of periods without cuts that have ended in this run.
+	interruptionCount atomic.Uint64
 }
 
 // Run returns nil once ctx has ended and the commits until then are archived. After its start, it repeats what fails.
@@ -275,14 +277,18 @@ func (w *Writer) writeFunctions(ctx, runCtx context.Context) {
 	}
 }
 
-// pollFunctions queues an upload for each new state of the functions, also while an earlier upload blocks. It polls
+// pollFunctions queues an upload for each new state of the functions, also while an earlier upload blocks. It repeats
+// an unchanged state after an interruption of the cuts, which shows checkFunctionsKnown that none changed then. It polls
 // once more after runCtx has ended, and then closes uploads.
 func (w *Writer) pollFunctions(ctx, runCtx context.Context, uploads chan<- func() error) {
 	defer close(uploads)
 	var lastQueued *wire.FunctionCatalog
+	var lastInterruptionCount uint64
 	queueIfChanged := func() error {
+		interruptionCount := w.interruptionCount.Load()
 		catalog, err := backup.FetchFunctionCatalog(ctx, w.Session)
-		if err != nil || lastQueued != nil && catalog.EqualVT(lastQueued) {
+		isUnchanged := lastQueued != nil && catalog.EqualVT(lastQueued)
+		if err != nil || isUnchanged && interruptionCount == lastInterruptionCount {
 			return err
 		}
 		deployments, err := backup.FetchDeployments(ctx, w.Session)
@@ -298,7 +304,12 @@ func (w *Writer) pollFunctions(ctx, runCtx context.Context, uploads chan<- func(
 		if err != nil {
 			return err
 		}
-		lastQueued = cmp.Or(catalog, &wire.FunctionCatalog{})
+		if isUnchanged { // the repeated file must not hide a change while takeCut was blocked
+			if latest, err = backup.FetchFunctionCatalog(ctx, w.Session); err != nil || !latest.EqualVT(catalog) {
+				return err
+			}
+		}
+		lastQueued, lastInterruptionCount = cmp.Or(catalog, &wire.FunctionCatalog{}), interruptionCount
 		uploads <- func() error {
 			return w.Archive.putFunctions(ctx, file{directory: functionsDirectory, cut: current, after: describeLastChange(latest)}, deployments)
 		}
