@@ -36,6 +36,8 @@ in the history, so those are judged from the journal.
 | `TestServerThatStartsFirstAppliesNoOutdatedRoles` (new) | It is no longer expected to fail, and its role has the admin right. | It also checks a revoked token. |
 | `TestOnlyALastingFailureEndsAPoll`, and the scripted TypeScript tests of a poll's remaining wait and of `createIndex` in an outage (new) | The polls read after `earliest`; the outage starts after the fetch of the change count. | The clients now send [a](latest-cursor-moved-during-a-wait.md) [request](delayed-index-requests.md) before the one that the fault is aimed at. The assertions are the same. |
 | The audit's availability | It excuses probes that span a split, and no longer a shard whose majority was lost to a clean stop that has ended. | No server can coordinate the former. Stricter for all other faults. |
+| `TestWorkersOnTwoOfFourObjectsAreNotRefused` (new) | It runs for 10 s instead of 3, and is no longer expected to fail. | Stricter. |
+| The tests of revocations (new) | Their cluster has version 2. | Version 1 [confirms no change](revocations-that-a-server-misses.md), and has its own cases. The assertions are the same. |
 | The tests of the throttles, load shedding, the lag detector, the pacer and the core monitor; `spec/read` and `spec/snapshot`; the planted bugs `atomic_read_*` and three `snapshot_*` | Deleted with their mechanisms. | The successors have their own: the tests of `scheduler` and `health`, `spec/view` and `spec/history`, and the planted bugs `copy_*`, `barrier_*` and `snapshot_ignores_cut`. Their coverage was not compared rule by rule. |
 
 ## Strict versions that were added
