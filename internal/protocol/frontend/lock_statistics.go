@@ -19,6 +19,9 @@ const (
 	// A smaller batch's time is mostly the round trip, which says nothing about what a larger one would need, unless
 	// its functions are so long that it cannot grow.
 	minMeasuredMembers = 8
+	// An object's first small batches are not measured until they add up to minMeasuredMembers or to warmUpRunTime.
+	// memberTime starts at its first sample, so one stall of a client would otherwise refuse a whole queue.
+	warmUpRunTime = 500 * time.Millisecond
 )
 
 // An object has a backlog for backlogWindow after minBacklogRequests have waited for it at once. Only then does each
@@ -41,6 +44,9 @@ type keyStatistics struct {
 	memberTime time.Duration
 	// measuresSmallBatches is set from a small, full batch until a large one, so that memberTime also falls again.
 	measuresSmallBatches bool
+	// These are the totals of the small, full batches before the first sample.
+	unmeasuredMemberCount int
+	unmeasuredRunTime     time.Duration
 	// missingCount is the decaying sum of the locks' missingKeys, of which their commits have read usedMissingCount.
 	missingCount, usedMissingCount int
 	lateReads                      []lateRead // oldest first
@@ -126,6 +132,12 @@ func (s *keyStatistics) hasBacklog(now time.Duration) bool {
 // recordRunTime takes the time from a grant to its commit, less the round trip, which a larger batch needs only once too.
 func (s *keyStatistics) recordRunTime(runTime time.Duration, memberCount int, isFull bool) {
 	s.measuresSmallBatches = memberCount < minMeasuredMembers && (isFull || s.measuresSmallBatches)
+	if s.memberTime == 0 && s.measuresSmallBatches {
+		s.unmeasuredMemberCount += memberCount
+		if s.unmeasuredRunTime += runTime; s.unmeasuredMemberCount < minMeasuredMembers && s.unmeasuredRunTime < warmUpRunTime {
+			return
+		}
+	}
 	if memberCount >= minMeasuredMembers || s.measuresSmallBatches {
 		sample := max(runTime/time.Duration(memberCount), time.Microsecond)
 		s.memberTime = cmp.Or(s.memberTime, sample)
