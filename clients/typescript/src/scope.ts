@@ -42,6 +42,8 @@ export class Scope {
   #declaresArgument = false;
   /** Takes the guessed calls that are probably from concurrent code. It shares writes, and its calls may outlast the function. */
   #concurrentScope: Scope | undefined;
+  /** Whether this is the #concurrentScope of another scope. */
+  #isConcurrent = false;
 
   constructor(run: RunStatus, parent?: Scope, earlierWrites = parent?.writes, writes = new WriteSet(earlierWrites)) {
     this.#run = run;
@@ -64,7 +66,10 @@ export class Scope {
         isConcurrent ||= child.#declaresArgument;
         scope = child;
       }
-      if (isConcurrent) scope = scope.#concurrentScope ??= new Scope(this.#run, scope.#parent, undefined, scope.writes);
+      if (isConcurrent) {
+        scope = scope.#concurrentScope ??= new Scope(this.#run, scope.#parent, undefined, scope.writes);
+        scope.#isConcurrent = true;
+      }
     }
     scope.checkRunning();
     return scope;
@@ -110,10 +115,14 @@ export class Scope {
 
   /** Records a put of key, whose value may derive from a read that missed the change of a nested scope. */
   recordPut(key: string): void {
-    for (const overlay of this.writes.listMissedOverlays(key)) this.#stalePuts.push({ key, writes: this.writes, overlay, includesChange: false });
-    // Concurrent code may have read key before its calls were attributed to the nested scope.
-    const nestedScope = this.#parent && this.#parent.#child;
-    if (nestedScope && nestedScope.#concurrentScope === this) this.#parent!.recordPut(key);
+    this.#recordStalePuts(key, this.writes.listMissedOverlays(key));
+    if (!this.#isConcurrent) return;
+    // Concurrent code may have read key, in any ancestor, before its calls were attributed to the nested scope.
+    for (let scope = this.#parent; scope; scope = scope.#parent) scope.#recordStalePuts(key, scope.writes.listMissedOverlays(key));
+  }
+
+  #recordStalePuts(key: string, missedOverlays: WriteSet[]): void {
+    for (const overlay of missedOverlays) this.#stalePuts.push({ key, writes: this.writes, overlay, includesChange: false });
   }
 
   /** Records a put of key whose value includes the change in overlay, which is still open. */

@@ -129,6 +129,15 @@ for (const outer of [modifyJson, readAndPut]) {
   await checkOutcome(isBrowser ? "invalid" : `["outer"]`, (tx, key) => runConcurrently(tx, key, outer, modifyJson, { isUndone: true }));
 }
 
+// That refusal applies at any depth of the nest.
+await checkOutcome("invalid", async (tx, key) => {
+  const outerEnd = createEvent();
+  const nest = tx.nest((nested) => nested.nest((inner) => (putJson(inner, key, "nested"), outerEnd.promise)));
+  await readAndPut(tx, key, "outer");
+  outerEnd.resolve();
+  await nest;
+});
+
 // The outer code's calls continue while the nest returns.
 const modifyAfterReads: Operation = async (tx, key, author) => {
   for (let index = 0; index < 20; index++) await tx.getCounter(key, `counter${index}`);
