@@ -41,7 +41,7 @@ export class TransactionHandle implements Transaction {
 
   async getMany<const Keys extends readonly string[]>(keys: Keys) {
     this.#checkRead(() => checkKeys("keys", keys));
-    const objects = await this.#read(keys.length, (writes) => this.#loadObjects(writes, keys));
+    const objects = await this.#read(keys.length, (writes, scope) => this.#loadObjects(writes, keys, scope));
     return objects as { -readonly [Index in keyof Keys]: GraphObject };
   }
 
@@ -67,7 +67,7 @@ export class TransactionHandle implements Transaction {
       checkCount("limit", limit);
       return { after, limit };
     });
-    return this.#read(1, async (writes) => {
+    return this.#read(1, async (writes, scope) => {
       let objects: GraphObject[] = [];
       const end = findPrefixEnd(prefix);
       const first = compareKeys(after, prefix) >= 0 ? `${after}\0` : prefix;
@@ -78,6 +78,7 @@ export class TransactionHandle implements Transaction {
         if (writes.listOverlayKeysBetween(start, page.end).some((key) => writes.shouldWaitForOverlay(key))) await writes.waitForOverlay();
         for (const key of writes.listOverlayKeysBetween(start, page.end)) writes.readChange(key); // the scan misses these changes
         const keys = this.#mergeOwnPuts(writes, page.keys, start, page.end);
+        scope.recordRead(keys, this.#scope);
         objects = objects.concat(keys.map((key) => this.#buildObject(writes, key)).filter((object) => object.exists));
         start = page.end;
       }
@@ -89,7 +90,8 @@ export class TransactionHandle implements Transaction {
   async query(query: Query): Promise<Page> {
     let encoded = this.#checkRead(() => encodeQuery(query));
     const { limit = Infinity, keysOnly } = query;
-    return this.#trackRead(async ({ writes }) => {
+    return this.#trackRead(async (scope) => {
+      const { writes } = scope;
       const page: Page = { keys: [], objects: [], cursor: "" };
       while (page.keys.length < limit) {
         const { keys, cursor } = await this.#readQuery(writes, encoded);
@@ -101,7 +103,7 @@ export class TransactionHandle implements Transaction {
         if (cursor === "") break;
         encoded = { ...encoded, cursor, limit: encoded.limit && encoded.limit - BigInt(keys.length) };
       }
-      if (!keysOnly && page.keys.length > 0) page.objects = await this.#run.read(page.keys.length, () => this.#loadObjects(writes, page.keys));
+      if (!keysOnly && page.keys.length > 0) page.objects = await this.#run.read(page.keys.length, () => this.#loadObjects(writes, page.keys, scope));
       return page;
     });
   }
@@ -121,7 +123,7 @@ export class TransactionHandle implements Transaction {
     });
     // The walk runs here, so that it respects own writes. One request prefetches what is not local, or
     // as the first read of a view the whole walk, which then needs no validation.
-    return this.#read(1, async (writes) => {
+    return this.#read(1, async (writes, scope) => {
       let objects: GraphObject[] = [];
       const visited = new Set<string>();
       const visit = (key: string) => !visited.has(key) && visited.size < limit && !isSystemKey(key) && visited.add(key);
@@ -132,7 +134,7 @@ export class TransactionHandle implements Transaction {
           hasPrefetched = true;
           await this.#reads.prefetchTraversal(level, labels, remainingDepth, limit - objects.length);
         }
-        const levelObjects = await this.#loadObjects(writes, level);
+        const levelObjects = await this.#loadObjects(writes, level, scope);
         objects = objects.concat(levelObjects);
         if (remainingDepth > 0) this.#reads.viewRun?.recordFollowedKeys(level, labels, remainingDepth);
         const refs = levelObjects.flatMap((object) => object.refs).filter((ref) => labels.length === 0 || labels.includes(ref.label));
@@ -227,8 +229,8 @@ export class TransactionHandle implements Transaction {
     return scope.trackRead(() => read(scope));
   }
 
-  #read<T>(itemCount: number, load: (writes: WriteSet) => Promise<T>): Promise<T> {
-    return this.#trackRead(({ writes }) => this.#run.read(itemCount, () => load(writes)));
+  #read<T>(itemCount: number, load: (writes: WriteSet, scope: Scope) => Promise<T>): Promise<T> {
+    return this.#trackRead((scope) => this.#run.read(itemCount, () => load(scope.writes, scope)));
   }
 
   #readQuery(writes: WriteSet, query: wire.Query): Promise<wire.QueryResult> {
@@ -255,20 +257,22 @@ export class TransactionHandle implements Transaction {
     return this.#reads.items.has(key) || replacesBody(writes.getChange(key)) || this.#reads.findLocalItem({ key, counter: "" }) !== undefined;
   }
 
-  async #loadExisting({ writes }: Scope, key: string): Promise<GraphObject> {
-    const [object] = await this.#run.read(1, () => this.#loadObjects(writes, [key]));
+  async #loadExisting(scope: Scope, key: string): Promise<GraphObject> {
+    const [object] = await this.#run.read(1, () => this.#loadObjects(scope.writes, [key], scope));
     if (!object?.exists) throw newNotFoundError(key);
     return object;
   }
 
-  /** The result reflects the writes made before the call, even if others follow while it waits. */
-  async #loadObjects(writes: WriteSet, keys: readonly string[]): Promise<GraphObject[]> {
+  /** The result reflects the writes made before the call, even if others follow while it waits. reader is the scope that receives it, if any. */
+  async #loadObjects(writes: WriteSet, keys: readonly string[], reader?: Scope): Promise<GraphObject[]> {
     let changes: (Change | undefined)[];
     if (keys.some((key) => writes.shouldWaitForOverlay(key))) {
       const loading = this.#loadStored(keys, keys.map((key) => writes.getChange(key)));
       [changes] = await Promise.all([writes.readChangesAfterOverlay(keys, loading), loading]);
+      reader?.recordRead(keys, this.#scope);
     } else {
       changes = keys.map((key) => writes.readChange(key));
+      reader?.recordRead(keys, this.#scope);
       await this.#loadStored(keys, changes);
     }
     return keys.map((key, index) => this.#applyChange(key, changes[index]));
@@ -299,7 +303,7 @@ export class TransactionHandle implements Transaction {
   #putContent(key: string, update: (change: Change) => Change): void {
     const scope = this.#scope.findCaller("write");
     this.#modify(key, update, scope);
-    scope.recordPut(key);
+    scope.recordPut(key, this.#scope);
   }
 
   #modify(key: string, update: (change: Change) => Change, scope = this.#scope.findCaller("write")): void {

@@ -18,6 +18,20 @@ interface StalePut {
   readonly includesChange: boolean;
 }
 
+/** A call of nest. scope is undefined until its function starts. */
+interface NestCall {
+  readonly number: number;
+  scope?: Scope;
+}
+
+/** A read by reader that preceded the functions of queuedNests, although those were called first. */
+interface EarlyRead {
+  readonly reader: Scope;
+  readonly queuedNests: NestCall[];
+  /** The number of the run's last call of nest before the read. */
+  readonly lastNestNumber: number;
+}
+
 const missingAwaitMessage = "a transaction function returned before its work had finished; is an await missing?";
 
 /** A transaction function, or a function passed to `nest`, with its writes and its unfinished calls. */
@@ -35,6 +49,11 @@ export class Scope {
   #child: Scope | undefined;
   /** Shared by the scopes of one run. */
   readonly #stalePuts: StalePut[];
+  /** Shared by the scopes of one run. */
+  readonly #nestHistory: { callCount: number; earlyReads?: Map<string, Set<EarlyRead>> };
+  #queuedNests: Set<NestCall> | undefined;
+  /** The number of the NestCall that created this scope, or 0. */
+  #nestNumber = 0;
 
   // Without an asynchronous context, these attribute a call on an outer scope to this one.
   #mayHaveResumed = false;
@@ -49,6 +68,7 @@ export class Scope {
     this.#run = run;
     this.#parent = parent;
     this.#stalePuts = parent ? parent.#stalePuts : [];
+    this.#nestHistory = parent ? parent.#nestHistory : { callCount: 0 };
     this.writes = writes;
   }
 
@@ -113,8 +133,35 @@ export class Scope {
     }
   }
 
-  /** Records a put of key, whose value may derive from a read that missed the change of a nested scope. */
-  recordPut(key: string): void {
+  /** Records a read of keys through the transaction object of handleScope, if it precedes a queued nest. */
+  recordRead(keys: readonly string[], handleScope: Scope): void {
+    const reader = this.#isConcurrent ? handleScope : this;
+    let queuedNests: NestCall[] = [];
+    for (let scope: Scope | undefined = reader; scope; scope = scope.#child) {
+      if (scope.#queuedNests) queuedNests = [...queuedNests, ...scope.#queuedNests];
+    }
+    if (queuedNests.length === 0) return;
+    const read = { reader, queuedNests, lastNestNumber: this.#nestHistory.callCount };
+    const earlyReads = (this.#nestHistory.earlyReads ??= new Map<string, Set<EarlyRead>>());
+    for (const key of keys) earlyReads.set(key, (earlyReads.get(key) ?? new Set<EarlyRead>()).add(read));
+  }
+
+  /** Reports whether this scope contains the reader, or is a nest that such a scope called after read. */
+  #mayUseRead(read: EarlyRead): boolean {
+    if (this.#nestNumber > read.lastNestNumber) return this.#parent!.#mayUseRead(read);
+    return read.reader.#isWithin(this) && !read.reader.writes.isDiscarded;
+  }
+
+  /** Records a put of key through the transaction object of handleScope. Its value may derive from a read that missed the change of a nested scope. */
+  recordPut(key: string, handleScope: Scope): void {
+    const writer = this.#isConcurrent ? handleScope : this;
+    const earlyReads = this.#nestHistory.earlyReads?.get(key);
+    for (const read of earlyReads ?? []) {
+      if (!writer.#mayUseRead(read)) continue;
+      const missedOverlays = read.queuedNests.flatMap(({ scope }) => scope?.writes.listChangingSets(key) ?? []);
+      if (missedOverlays.length === 0) earlyReads!.delete(read); // the put precedes the nests' changes too
+      this.#recordStalePuts(key, missedOverlays);
+    }
     this.#recordStalePuts(key, this.writes.listMissedOverlays(key));
     if (!this.#isConcurrent) return;
     // Concurrent code may have read key, in any ancestor, before its calls were attributed to the nested scope.
@@ -166,18 +213,25 @@ export class Scope {
     const previous = this.#lastNest;
     let startNext = () => {};
     const ended = (this.#lastNest = new Promise<void>((resolve) => (startNext = resolve)));
+    const call: NestCall = { number: ++this.#nestHistory.callCount };
     try {
-      if (previous) await previous;
-      return await this.#runChild(body, declaresArgument);
+      if (previous) {
+        (this.#queuedNests ??= new Set()).add(call);
+        await previous;
+        this.#queuedNests.delete(call);
+      }
+      return await this.#runChild(call, body, declaresArgument);
     } finally {
       if (this.#lastNest === ended) this.#lastNest = undefined;
       startNext();
     }
   }
 
-  async #runChild<T>(body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean): Promise<T> {
+  async #runChild<T>(call: NestCall, body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean): Promise<T> {
     this.checkRunning();
     const child = (this.#child = new Scope(this.#run, this));
+    call.scope = child;
+    child.#nestNumber = call.number;
     child.#declaresArgument = declaresArgument;
     queueMicrotask(() => (child.#mayHaveResumed = true));
     try {

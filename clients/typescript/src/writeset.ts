@@ -100,6 +100,11 @@ export class WriteSet {
     return overlays;
   }
 
+  /** Is listChangingOverlays, and includes this set if it has changed the body of key. */
+  listChangingSets(key: string): WriteSet[] {
+    return [...(this.#ownBodyKeys.has(key) ? [this] : []), ...this.listChangingOverlays(key)];
+  }
+
   /** Returns the keys in [start, end) whose bodies an open overlay has changed. */
   listOverlayKeysBetween(start: string, end: string): string[] {
     if (!this.#overlay) return [];

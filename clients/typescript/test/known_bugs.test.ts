@@ -43,6 +43,20 @@ expectFailure("modifyJson commits beside a nest that throws over 1 s after its c
     tx.modifyJson("failing", (count) => count + 1),
   ]));`);
 
+expectFailure("a put commits after an addRef during a read that waits for a nest", "invalid", [], `
+  const client = await connect();
+  const update = client.update(async (tx) => {
+    await Promise.all([tx.nest((nested) => nested.putJson("edited", 1)), tx.getMany(["edited"]), tx.addRef("edited", { label: "driver", key: "driver" })]);
+    tx.putJson("edited", 2);
+  });`);
+
+expectFailure("a put commits after a read that precedes a queued nest's change of the key", "invalid", [], `
+  const client = await connect();
+  const update = client.update(async (tx) => {
+    await Promise.all([tx.nest(() => {}), tx.nest((nested) => nested.putJson("queued", 1)), tx.getMany(["queued"])]);
+    tx.putJson("queued", 2);
+  });`);
+
 expectFailure("in a browser, a read may outlast a concurrent nest whose function has no argument", "transaction_done", browserFlags, `
   const client = await connect();
   const update = client.update((tx) => {

@@ -138,6 +138,33 @@ await checkOutcome("invalid", async (tx, key) => {
   await nest;
 });
 
+// It also applies to a read that precedes a queued nest, if the put follows that nest's change.
+const queueNest = (tx: Transaction, key: string, start?: Promise<void>) =>
+  Promise.all([tx.nest((_nested) => start), tx.nest((nested) => putJson(nested, key, "nested"))]);
+await checkOutcome("invalid", (tx, key) => Promise.all([queueNest(tx, key), readAndPut(tx, key, "outer")]));
+const reads: Operation[] = [(tx, key) => tx.get(key), (tx, key) => tx.getMany([key]), (tx, key) => tx.scan(key), (tx, key) => tx.traverse([key])];
+for (const read of reads) {
+  for (const isNested of [false, true]) {
+    await checkOutcome("invalid", async (tx, key) => {
+      const readEnd = createEvent();
+      const nests = isNested ? tx.nest((nested) => queueNest(nested, key, readEnd.promise)) : queueNest(tx, key, readEnd.promise);
+      await yieldToEventLoop();
+      await read(tx, key, "outer");
+      readEnd.resolve();
+      await nests;
+      await (isNested ? tx.nest((nested) => putJson(nested, key, "outer")) : putJson(tx, key, "outer"));
+    });
+  }
+}
+await checkOutcome(`["first","second","third","outer"]`, async (tx, key) => {
+  await Promise.all([...["first", "second", "third"].map((author) => tx.nest((nested) => readAndPut(nested, key, author))), tx.get(key)]);
+  await modifyJson(tx, key, "outer");
+});
+await checkOutcome(`["first","second","outer"]`, async (tx, key) => {
+  await Promise.all(["first", "second"].map((author) => tx.nest((nested) => readAndPut(nested, key, author))));
+  await readAndPut(tx, key, "outer");
+});
+
 // The outer code's calls continue while the nest returns.
 const modifyAfterReads: Operation = async (tx, key, author) => {
   for (let index = 0; index < 20; index++) await tx.getCounter(key, `counter${index}`);

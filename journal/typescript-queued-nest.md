@@ -1,0 +1,16 @@
+# A read and a put erased the write of a queued `nest`
+
+**Found by** an independent test of the clients.
+
+**Symptom.** `Promise.all([tx.nest(putOther), tx.nest(putKey), readAndPut(tx)])` committed without the second nest's write, in both builds. Release 141b739 kept both writes.
+
+**Cause.** The second nest was queued, so it had no overlay for the read to wait for or to record as missed.
+
+**Fix.** A read records the queued nests of its scope and of that scope's open nests. If one of them changes the key before the put and succeeds, `update` fails with `invalid`.
+A scan or a query records only the keys that it finds. In a browser, a read that is attributed to a nest whose function has no argument does not record the outer scope's queue.
+
+**Rejected.** The keys of a queued nest are unknown, so a wait would apply to every read, and would last 1 s whenever the open nest awaits that read.
+
+**Test.** `clients/typescript/test/nest_pairs.ts`, in both builds.
+
+**Cost.** The put is refused even if its value does not derive from the read. `clients/typescript/test/known_bugs.test.ts` has an expected failure for that. The speed was not measured.
