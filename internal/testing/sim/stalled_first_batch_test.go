@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // The client is short of CPU for 100 ms. After that its functions take no time, so all 600 updates could commit.
@@ -26,5 +25,7 @@ func TestStallOfTheFirstBatchCausesNoRefusal(t *testing.T) {
 	})
 	c.advance(stallDuration + c.streamTimeout)
 	t.Logf("%d commits with a p99 of %v, and %d errors", len(updates.latencies), findPercentile(updates.latencies, 99), len(updates.errorLatencies))
-	knownbug.ExpectFailure(t, updates.lastError)
+	if updates.lastError != nil {
+		t.Error(updates.lastError)
+	}
 }
