@@ -7,10 +7,14 @@
 **Cause.** The second nest was queued, so it had no overlay for the read to wait for or to record as missed.
 
 **Fix.** A read records the queued nests of its scope and of that scope's open nests. If one of them changes the key before the put and succeeds, `update` fails with `invalid`.
-A scan or a query records only the keys that it finds. In a browser, a read that is attributed to a nest whose function has no argument does not record the outer scope's queue.
+
+**Incomplete first fix.** A review found two cases that still lost the write.
+- A scan or a query recorded only the keys that it found. A scan now records its range. A query or a count records its key prefix, and also the open nests, for which it does not wait.
+  Such a record may be unrelated to a key, so it ends for that key once the key is read after the nest's change.
+- A browser attributed a concurrent read or put to an open nest whose function has no argument. For this check, each guessed call now counts as a call of the outer scope.
 
 **Rejected.** The keys of a queued nest are unknown, so a wait would apply to every read, and would last 1 s whenever the open nest awaits that read.
 
 **Test.** `clients/typescript/test/nest_pairs.ts`, in both builds.
 
-**Cost.** The put is refused even if its value does not derive from the read. `clients/typescript/test/known_bugs.test.ts` has an expected failure for that. The speed was not measured.
+**Cost.** The put is refused even if its value does not derive from the read. `clients/typescript/test/known_bugs.test.ts` has an expected failure for that. After a query, that applies to each key with the prefix that is put without being read. The speed was not measured.

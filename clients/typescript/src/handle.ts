@@ -10,7 +10,7 @@ import type { Scope } from "./scope.js";
 import type { ScanOptions, Transaction, TraverseOptions } from "./transaction.js";
 import * as wire from "./wire.js";
 import { applyChange, type Bounds, type Change, hidesOperation, overflowsMemberDelta, replacesBody, withAdd, withContent, withGroup, withRefEdit } from "./writes.js";
-import type { WriteSet } from "./writeset.js";
+import { isKeyBetween, type WriteSet } from "./writeset.js";
 
 function checkKeys(name: string, keys: readonly string[]): void {
   if (!Array.isArray(keys)) throw new QGraphError("invalid", `${name} is of type ${typeof keys}, expected an array`);
@@ -78,7 +78,8 @@ export class TransactionHandle implements Transaction {
         if (writes.listOverlayKeysBetween(start, page.end).some((key) => writes.shouldWaitForOverlay(key))) await writes.waitForOverlay();
         for (const key of writes.listOverlayKeysBetween(start, page.end)) writes.readChange(key); // the scan misses these changes
         const keys = this.#mergeOwnPuts(writes, page.keys, start, page.end);
-        scope.recordRead(keys, this.#scope);
+        const pageStart = start;
+        scope.recordRangeRead(scope.describeEarlyRead(this.#scope), (key) => isKeyBetween(key, pageStart, page.end));
         objects = objects.concat(keys.map((key) => this.#buildObject(writes, key)).filter((object) => object.exists));
         start = page.end;
       }
@@ -94,7 +95,7 @@ export class TransactionHandle implements Transaction {
       const { writes } = scope;
       const page: Page = { keys: [], objects: [], cursor: "" };
       while (page.keys.length < limit) {
-        const { keys, cursor } = await this.#readQuery(writes, encoded);
+        const { keys, cursor } = await this.#readQuery(scope, encoded);
         [page.keys, page.cursor] = [page.keys.concat(keys), cursor];
         if (page.keys.length > limits.readObjects) {
           const message = `the query has over ${limits.readObjects} results; set limit, and read each page in a transaction of its own`;
@@ -110,7 +111,7 @@ export class TransactionHandle implements Transaction {
 
   async count(query: Query): Promise<number> {
     const encoded = { ...this.#checkRead(() => encodeQuery(query)), countsOnly: true };
-    return this.#trackRead(async ({ writes }) => (query.limit === 0 ? 0 : Number((await this.#readQuery(writes, encoded)).count)));
+    return this.#trackRead(async (scope) => (query.limit === 0 ? 0 : Number((await this.#readQuery(scope, encoded)).count)));
   }
 
   async traverse(roots: readonly string[], options: TraverseOptions = {}): Promise<GraphObject[]> {
@@ -211,7 +212,7 @@ export class TransactionHandle implements Transaction {
   }
 
   async nest<T>(body: (transaction: Transaction) => T | Promise<T>): Promise<T> {
-    return this.#scope.findCaller("nest").nest((scope) => body(new TransactionHandle(this.#run, scope)), body.length > 0);
+    return this.#scope.findCaller("nest").nest((scope) => body(new TransactionHandle(this.#run, scope)), body.length > 0, this.#scope);
   }
 
   /** Runs check on the arguments of a read. Its failure ends the run. */
@@ -233,10 +234,14 @@ export class TransactionHandle implements Transaction {
     return this.#trackRead((scope) => this.#run.read(itemCount, () => load(scope.writes, scope)));
   }
 
-  #readQuery(writes: WriteSet, query: wire.Query): Promise<wire.QueryResult> {
+  #readQuery(scope: Scope, query: wire.Query): Promise<wire.QueryResult> {
+    const { writes } = scope;
     return this.#run.read(1, async () => {
+      const earlyRead = scope.describeEarlyRead(this.#scope, true);
       const queryWrites = writes.byteCount === 0 ? [] : await this.#listQueryWrites(writes, query);
-      return this.#reads.readQuery(query, queryWrites);
+      const result = await this.#reads.readQuery(query, queryWrites);
+      scope.recordRangeRead(earlyRead, (key) => key.startsWith(result.keyPrefix));
+      return result;
     });
   }
 

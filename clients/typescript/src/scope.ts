@@ -32,6 +32,14 @@ interface EarlyRead {
   readonly lastNestNumber: number;
 }
 
+/** An EarlyRead by a scan or a query, of each key that satisfies containsKey, whether or not it exists. */
+interface EarlyRangeRead extends Omit<EarlyRead, "queuedNests"> {
+  readonly missedNests: Set<NestCall>;
+  readonly containsKey: (key: string) => boolean;
+  /** The keys that have been read after their change by one of missedNests. */
+  readonly rereadKeys: Set<string>;
+}
+
 const missingAwaitMessage = "a transaction function returned before its work had finished; is an await missing?";
 
 /** A transaction function, or a function passed to `nest`, with its writes and its unfinished calls. */
@@ -50,10 +58,12 @@ export class Scope {
   /** Shared by the scopes of one run. */
   readonly #stalePuts: StalePut[];
   /** Shared by the scopes of one run. */
-  readonly #nestHistory: { callCount: number; earlyReads?: Map<string, Set<EarlyRead>> };
+  readonly #nestHistory: { callCount: number; earlyReads?: Map<string, Set<EarlyRead>>; ranges?: { reads: EarlyRangeRead[]; missedNests: Set<NestCall> } };
   #queuedNests: Set<NestCall> | undefined;
   /** The number of the NestCall that created this scope, or 0. */
   #nestNumber = 0;
+  /** The result of #findCertainCaller for that NestCall. */
+  #nestCaller: Scope | undefined;
 
   // Without an asynchronous context, these attribute a call on an outer scope to this one.
   #mayHaveResumed = false;
@@ -61,8 +71,6 @@ export class Scope {
   #declaresArgument = false;
   /** Takes the guessed calls that are probably from concurrent code. It shares writes, and its calls may outlast the function. */
   #concurrentScope: Scope | undefined;
-  /** Whether this is the #concurrentScope of another scope. */
-  #isConcurrent = false;
 
   constructor(run: RunStatus, parent?: Scope, earlierWrites = parent?.writes, writes = new WriteSet(earlierWrites)) {
     this.#run = run;
@@ -86,10 +94,7 @@ export class Scope {
         isConcurrent ||= child.#declaresArgument;
         scope = child;
       }
-      if (isConcurrent) {
-        scope = scope.#concurrentScope ??= new Scope(this.#run, scope.#parent, undefined, scope.writes);
-        scope.#isConcurrent = true;
-      }
+      if (isConcurrent) scope = scope.#concurrentScope ??= new Scope(this.#run, scope.#parent, undefined, scope.writes);
     }
     scope.checkRunning();
     return scope;
@@ -133,28 +138,62 @@ export class Scope {
     }
   }
 
-  /** Records a read of keys through the transaction object of handleScope, if it precedes a queued nest. */
-  recordRead(keys: readonly string[], handleScope: Scope): void {
-    const reader = this.#isConcurrent ? handleScope : this;
+  /** Returns this scope, or handleScope if findCaller may have guessed: the call may then come from concurrent code. */
+  #findCertainCaller(handleScope: Scope): Scope {
+    return hasAsyncContext || getContext() === this ? this : handleScope;
+  }
+
+  /** Describes a read that is now made through the transaction object of handleScope. Returns undefined if it precedes no nest. */
+  describeEarlyRead(handleScope: Scope, isQuery = false): EarlyRead | undefined {
+    const reader = this.#findCertainCaller(handleScope);
     let queuedNests: NestCall[] = [];
     for (let scope: Scope | undefined = reader; scope; scope = scope.#child) {
       if (scope.#queuedNests) queuedNests = [...queuedNests, ...scope.#queuedNests];
     }
-    if (queuedNests.length === 0) return;
-    const read = { reader, queuedNests, lastNestNumber: this.#nestHistory.callCount };
+    // A query does not wait for the open nests.
+    for (let scope = this.#child; scope && isQuery; scope = scope.#child) queuedNests.push({ number: scope.#nestNumber, scope });
+    return queuedNests.length === 0 ? undefined : { reader, queuedNests, lastNestNumber: this.#nestHistory.callCount };
+  }
+
+  /** Records a read of keys through the transaction object of handleScope, if it precedes a queued nest or follows an EarlyRangeRead. */
+  recordRead(keys: readonly string[], handleScope: Scope): void {
+    for (const key of this.#nestHistory.ranges ? keys : []) {
+      if (!this.writes.getChange(key)) continue;
+      const { reads, nests } = this.#findCertainCaller(handleScope).#findRangeConflicts(key);
+      for (const read of reads) if (nests.some((nest) => read.missedNests.has(nest))) read.rereadKeys.add(key);
+    }
+    const read = this.describeEarlyRead(handleScope);
+    if (!read) return;
     const earlyReads = (this.#nestHistory.earlyReads ??= new Map<string, Set<EarlyRead>>());
     for (const key of keys) earlyReads.set(key, (earlyReads.get(key) ?? new Set<EarlyRead>()).add(read));
   }
 
+  /** Records read, if any, as an EarlyRangeRead. */
+  recordRangeRead(read: EarlyRead | undefined, containsKey: (key: string) => boolean): void {
+    if (!read) return;
+    const { reader, queuedNests, lastNestNumber } = read;
+    const ranges = (this.#nestHistory.ranges ??= { reads: [], missedNests: new Set() });
+    ranges.reads.push({ reader, lastNestNumber, missedNests: new Set(queuedNests), containsKey, rereadKeys: new Set() });
+    for (const nest of queuedNests) ranges.missedNests.add(nest);
+  }
+
+  /** Returns the range reads of key that this scope may use, and the nests that any of them has missed and that have changed key. */
+  #findRangeConflicts(key: string): { reads: EarlyRangeRead[]; nests: NestCall[] } {
+    const ranges = this.#nestHistory.ranges!;
+    const reads = ranges.reads.filter((read) => this.#mayUseRead(read) && read.containsKey(key) && !read.rereadKeys.has(key));
+    const isConflicting = (nest: NestCall) => nest.scope?.writes.listChangingSets(key).some((set) => !set.isDiscarded) && reads.some((read) => read.missedNests.has(nest));
+    return { reads, nests: reads.length === 0 ? [] : [...ranges.missedNests].filter(isConflicting) };
+  }
+
   /** Reports whether this scope contains the reader, or is a nest that such a scope called after read. */
-  #mayUseRead(read: EarlyRead): boolean {
-    if (this.#nestNumber > read.lastNestNumber) return this.#parent!.#mayUseRead(read);
+  #mayUseRead(read: EarlyRead | EarlyRangeRead): boolean {
+    if (this.#nestNumber > read.lastNestNumber) return this.#nestCaller!.#mayUseRead(read);
     return read.reader.#isWithin(this) && !read.reader.writes.isDiscarded;
   }
 
   /** Records a put of key through the transaction object of handleScope. Its value may derive from a read that missed the change of a nested scope. */
   recordPut(key: string, handleScope: Scope): void {
-    const writer = this.#isConcurrent ? handleScope : this;
+    const writer = this.#findCertainCaller(handleScope);
     const earlyReads = this.#nestHistory.earlyReads?.get(key);
     for (const read of earlyReads ?? []) {
       if (!writer.#mayUseRead(read)) continue;
@@ -162,8 +201,9 @@ export class Scope {
       if (missedOverlays.length === 0) earlyReads!.delete(read); // the put precedes the nests' changes too
       this.#recordStalePuts(key, missedOverlays);
     }
+    if (this.#nestHistory.ranges) this.#recordStalePuts(key, writer.#findRangeConflicts(key).nests.flatMap(({ scope }) => scope!.writes.listChangingSets(key)));
     this.#recordStalePuts(key, this.writes.listMissedOverlays(key));
-    if (!this.#isConcurrent) return;
+    if (writer === this) return;
     // Concurrent code may have read key, in any ancestor, before its calls were attributed to the nested scope.
     for (let scope = this.#parent; scope; scope = scope.#parent) scope.#recordStalePuts(key, scope.writes.listMissedOverlays(key));
   }
@@ -208,8 +248,9 @@ export class Scope {
   }
 
   /** Runs body in a nested scope, after the earlier nested scopes of this one have ended. */
-  async nest<T>(body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean): Promise<T> {
+  async nest<T>(body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean, handleScope: Scope): Promise<T> {
     this.#hasAsyncCall = true;
+    const caller = this.#findCertainCaller(handleScope);
     const previous = this.#lastNest;
     let startNext = () => {};
     const ended = (this.#lastNest = new Promise<void>((resolve) => (startNext = resolve)));
@@ -220,18 +261,19 @@ export class Scope {
         await previous;
         this.#queuedNests.delete(call);
       }
-      return await this.#runChild(call, body, declaresArgument);
+      return await this.#runChild(call, caller, body, declaresArgument);
     } finally {
       if (this.#lastNest === ended) this.#lastNest = undefined;
       startNext();
     }
   }
 
-  async #runChild<T>(call: NestCall, body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean): Promise<T> {
+  async #runChild<T>(call: NestCall, caller: Scope, body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean): Promise<T> {
     this.checkRunning();
     const child = (this.#child = new Scope(this.#run, this));
     call.scope = child;
     child.#nestNumber = call.number;
+    child.#nestCaller = caller;
     child.#declaresArgument = declaresArgument;
     queueMicrotask(() => (child.#mayHaveResumed = true));
     try {

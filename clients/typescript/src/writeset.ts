@@ -11,7 +11,7 @@ function measureChange(key: string, change: Change | undefined): number {
   return change ? key.length + (change.content?.length ?? 0) : 0;
 }
 
-function isKeyBetween(key: string, start: string, end: string): boolean {
+export function isKeyBetween(key: string, start: string, end: string): boolean {
   return compareKeys(start, key) <= 0 && compareKeys(key, end) < 0;
 }
 

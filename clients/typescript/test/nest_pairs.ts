@@ -165,6 +165,60 @@ await checkOutcome(`["first","second","outer"]`, async (tx, key) => {
   await readAndPut(tx, key, "outer");
 });
 
+// It also applies to a key that such a nest creates in the range of a scan or a query. A query also misses an open nest's key.
+const indexName = `pairs${process.pid}`;
+await client.createIndex({ name: indexName, prefix: `{pairs}/${process.pid}/`, fields: ["author"] });
+const rangeReads: Record<string, (tx: Transaction, prefix: string) => Promise<unknown>> = {
+  scan: (tx, prefix) => tx.scan(prefix),
+  prefixQuery: (tx, prefix) => tx.query({ prefix }),
+  indexQuery: (tx) => tx.query({ index: indexName, keysOnly: true }),
+  count: (tx, prefix) => tx.count({ prefix }),
+};
+for (const [readName, read] of Object.entries(rangeReads)) {
+  for (const isQueued of readName === "scan" ? [true] : [true, false]) {
+    for (const variant of ["put", "read and put", "key outside the range", "failing nest"]) {
+      let createdKey = "";
+      const { code } = await getOutcome(async (tx, key) => {
+        createdKey = variant === "key outside the range" ? `outside/${key}` : `${key}/created`;
+        const readEnd = createEvent();
+        const createKey = async (nested: Transaction) => {
+          putJson(nested, createdKey, "nested");
+          await nested.get(createdKey);
+          await readEnd.promise;
+          if (variant === "failing nest") throw failure;
+        };
+        const nests = Promise.allSettled([isQueued && tx.nest((_nested) => readEnd.promise), tx.nest(createKey)]);
+        await read(tx, `${key}/`).finally(readEnd.resolve);
+        await nests;
+        await (variant === "read and put" ? readAndPut : putJson)(tx, createdKey, "outer");
+      });
+      const [created] = await client.view((tx) => tx.getMany([createdKey]));
+      const expected = variant === "put" ? ["invalid", false] : [undefined, variant === "read and put" ? `["nested","outer"]` : `["outer"]`];
+      assert.deepEqual([readName, isQueued, variant, code, created.exists && created.text()], [readName, isQueued, variant, ...expected]);
+    }
+  }
+}
+
+// It also applies if a browser attributes the read or the put to a nest whose function has no argument.
+for (const put of [putJson, (tx, key, author) => tx.nest((nested) => putJson(nested, key, author))] satisfies Operation[]) {
+  for (const isPutDuringNest of [false, true]) {
+    await checkOutcome("invalid", async (tx, key) => {
+      const [readEnd, putEnd] = [createEvent(), createEvent()];
+      const nests = [tx.nest(() => readEnd.promise), tx.nest(() => putJson(tx, key, "nested")), tx.nest(() => putEnd.promise)];
+      await yieldToEventLoop();
+      await tx.get(key).finally(readEnd.resolve);
+      if (!isPutDuringNest) putEnd.resolve();
+      await nests[isPutDuringNest ? 1 : 2];
+      await yieldToEventLoop();
+      await Promise.all([put(tx, key, "outer"), yieldToEventLoop().then(putEnd.resolve), ...nests]);
+    });
+  }
+}
+await checkOutcome(`["first","second","third"]`, (tx, key) =>
+  Promise.all(["first", "second", "third"].map((author) => tx.nest(() => yieldToEventLoop().then(() => readAndPut(tx, key, author))))));
+await checkOutcome(`["third"]`, (tx, key) =>
+  Promise.all([...["first", "second", "third"].map((author) => tx.nest(() => putJson(tx, key, author))), tx.get(key)]));
+
 // The outer code's calls continue while the nest returns.
 const modifyAfterReads: Operation = async (tx, key, author) => {
   for (let index = 0; index < 20; index++) await tx.getCounter(key, `counter${index}`);
