@@ -157,3 +157,17 @@ delay is now drawn from 0.2 to 2 s. The growth was 9 or more in 13 of 105 runs b
 
 The burst of `TestNoHealthyTransactionFailsWhileAShardLosesItsMajority` showed its open bug with 7 refusals, and with none under three other seeds, so any change of the
 schedule could have made it pass. The case now also runs with 4 and with 2 clients, which gave 37 to 86 refusals under each of the four seeds. The bug counts as fixed when all three runs pass.
+
+## A grant without copies
+
+`TestGrantsThatExceedTheOutputQueueHaveOnlyTheKeysOfTheirCopies` once got a grant with no keys, in a run of 31 s under the race detector. If a shard does not answer within 5 s,
+the front end grants the lock without copies, which is safe because the commit validates every read. That cause is inferred: 184 runs on busy cores and
+pauses of the process did not show it. A stall of 5.5 s in the event loop while objects were being loaded gave the same failure in 2 of 16 runs.
+
+The test now asks again for a lock whose grant is empty and took over 5 s, and passed 16 of 16 runs with that stall. `TestDeferredGrantHasTheKeysOfAllItsCopies` checks the keys without a clock.
+
+## A slow reader that needed 4 GB of reads
+
+Since reads are deferred, a client that reads nothing is disconnected only after 16,384 of them. `TestSlowReaderIsDisconnected` sent 800 a second, of 256 KiB each, so it needed
+at least 20 s of its 45, and slowed the package's other tests. Under the race detector it failed 1 of 6 runs on busy cores. It now sends 4,000 a second, and
+after twice the output queue in large reads, reads of 17 KiB. Its assertions are unchanged.

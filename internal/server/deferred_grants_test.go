@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/server"
 )
@@ -23,9 +24,14 @@ func TestGrantsThatExceedTheOutputQueueHaveOnlyTheKeysOfTheirCopies(t *testing.T
 		part := wire.OpenPart(&parts, keyspace.FindShard(key, welcome.ShardCount))
 		part.Reads, expectedKeys = append(part.Reads, &wire.Read{Key: key, Absent: true}), append(expectedKeys, key)
 	}
-	for id := uint64(1); id <= grantCount; id++ {
+	requestedAt := map[uint64]time.Time{}
+	requestLock := func(id uint64) {
+		requestedAt[id] = time.Now()
 		lock := &wire.LockRequest{Member: id, Priority: id, Parts: parts, ConflictCount: 2}
 		requireSuccess(t, conn.Send(&wire.RequestBatch{Requests: []*wire.Request{{Id: id, Operation: &wire.Request_Lock{Lock: lock}}}}))
+	}
+	for id := uint64(1); id <= grantCount; id++ {
+		requestLock(id)
 	}
 	time.Sleep(2 * time.Second) // as on a slow link
 	receivedGrantCount := 0
@@ -33,19 +39,22 @@ func TestGrantsThatExceedTheOutputQueueHaveOnlyTheKeysOfTheirCopies(t *testing.T
 		var batch wire.ResponseBatch
 		requireSuccess(t, conn.Receive(&batch))
 		for _, response := range batch.Responses {
-			if response.Failure.GetCode() == wire.Code_CODE_OVERLOADED {
-				continue
-			}
-			receivedGrantCount++
 			keys := response.Grant.GetStaleKeys()
 			for _, item := range response.Items {
 				keys = append(keys, item.Key)
 			}
-			if slices.Sort(keys); !slices.Equal(keys, expectedKeys) {
+			switch slices.Sort(keys); {
+			case slices.Equal(keys, expectedKeys):
+				receivedGrantCount++
+				answeredCount++
+			case response.Failure.GetCode() == wire.Code_CODE_OVERLOADED:
+				answeredCount++
+			case response.Grant.GetLock() != 0 && len(keys) == 0 && time.Since(requestedAt[response.Id]) > timeouts.Backstop:
+				requestLock(response.Id) // a lock is granted without copies if a shard has not answered in time
+			default:
 				t.Fatalf("response %d has the keys %v and the failure %v, expected a grant with %v", response.Id, keys, response.Failure, expectedKeys)
 			}
 		}
-		answeredCount += len(batch.Responses)
 	}
 	if receivedGrantCount == 0 {
 		t.Errorf("all %d requests were refused, expected grants", grantCount)

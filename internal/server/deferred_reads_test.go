@@ -3,6 +3,8 @@ package server
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -30,6 +32,25 @@ func TestPagesOfTheFeedAreDeferredBeyondTheQueueLimit(t *testing.T) {
 	s.deferLargeReads(responses, func() int { return 0 })
 	if responses[0].Feed != page || responses[1].Failure.GetCode() != wire.Code_CODE_RETRY || !responses[1].Feed.GetIsDeferred() {
 		t.Errorf("the failures are %v and %v, expected only the second page to be deferred", responses[0].Failure, responses[1].Failure)
+	}
+}
+
+func TestDeferredGrantHasTheKeysOfAllItsCopies(t *testing.T) {
+	items := []*wire.Item{{Key: "large", Content: make([]byte, maxReadQueueBytes)}, {Key: "small"}}
+	var responses []*wire.Response
+	for id := uint64(1); id <= 2; id++ {
+		grant := &wire.LockGrant{Lock: id, StaleKeys: []string{"stale"}}
+		responses = append(responses, &wire.Response{Id: id, Grant: grant, Items: items, Pages: []*wire.ScannedPage{{}}})
+	}
+	expected := []*wire.Response{
+		responses[0].CloneVT(), {Id: 2, Grant: &wire.LockGrant{Lock: 2, StaleKeys: []string{"stale", "large", "small"}}},
+	}
+	new(session).deferLargeReads(responses, func() int { return 0 })
+	for index, response := range responses {
+		if !proto.Equal(response, expected[index]) {
+			t.Errorf("response %d has the grant %v, %d items and %d pages, expected %v, %d and %d", response.Id, response.Grant,
+				len(response.Items), len(response.Pages), expected[index].Grant, len(expected[index].Items), len(expected[index].Pages))
+		}
 	}
 }
 

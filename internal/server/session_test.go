@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
@@ -153,10 +154,23 @@ func TestSlowReaderIsDisconnected(t *testing.T) {
 	servers, addresses := startCluster(t, 1, server.Config{})
 	data := dataset{valueBytes: 128 << 10}
 	data.writeSeparately(t, addresses)
-	conn, _, _ := openSession(t, addresses[0])
+	const smallKey, smallValueBytes = "small", 17 << 10 // large enough to be deferred
 	waitUntil(t, func() error {
-		for range 20 {
-			if conn.Send(&wire.RequestBatch{Requests: []*wire.Request{newReadRequest(formatKey(0), formatKey(1))}}) != nil {
+		return runWithClient(t.Context(), addresses, func(client *qgraph.Client) error {
+			return client.Update(t.Context(), func(tx *qgraph.Tx) error { return tx.Put(smallKey, make([]byte, smallValueBytes)) })
+		})
+	})
+	conn, _, _ := openSession(t, addresses[0])
+	// The large reads ask for twice the output queue. The small ones then exceed the limit on deferred reads.
+	const largeReadCount = 256
+	readCount := 0
+	waitUntil(t, func() error {
+		for range 100 {
+			request := newReadRequest(smallKey)
+			if readCount++; readCount <= largeReadCount {
+				request = newReadRequest(formatKey(0), formatKey(1))
+			}
+			if conn.Send(&wire.RequestBatch{Requests: []*wire.Request{request}}) != nil {
 				return nil
 			}
 		}
