@@ -60,6 +60,7 @@ type lease struct {
 	duration    time.Duration
 	deliveries  []*delivery
 	expiresAt   time.Duration
+	isResent    bool // it has answered several copies of its receive
 }
 
 // receive is a request that waits for transactions.
@@ -99,6 +100,7 @@ func (c *consumer) handleReceive(request *wire.FeedRequest, reply replyFunc) {
 	case c.failure != nil:
 		reply(&wire.Response{Failure: c.failure})
 	case index >= 0:
+		c.leases[index].isResent = true
 		c.sendLease(c.leases[index], r)
 	case len(c.waiting) >= maxWaitingCount:
 		reply(newRefusal(wire.Code_CODE_OVERLOADED, "%d requests wait for consumer %q", len(c.waiting), c.stored.Name))
@@ -151,7 +153,10 @@ func (c *consumer) settle(request *wire.SettleRequest) (isValid bool) {
 	case isRenewal:
 		c.leases[index].expiresAt = c.table.Process.Now + c.leases[index].duration
 	case request.Settlement == wire.Settlement_SETTLEMENT_RELEASE:
-		c.endLease(index, false)
+		// A release by receipt shows that one copy of the receive was abandoned. The worker may have the answer to another.
+		if request.Lease != 0 || !c.leases[index].isResent {
+			c.endLease(index, false)
+		}
 	default:
 		c.endLease(index, true)
 		c.acknowledgedLeases = append(c.acknowledgedLeases[max(len(c.acknowledgedLeases)-acknowledgedLeaseCount, 0):], request.Lease)

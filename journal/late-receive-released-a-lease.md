@@ -1,0 +1,9 @@
+# A late receive released a lease that its worker held
+
+- **Found by** an independent test of the clients.
+- **Symptom.** A worker's connection stalled for 3 s, and it repeated its receive through another server. A second worker then got the same transactions and later ones, and the
+  first overwrote its results with older ones: in 3 of 10 rounds.
+- **Cause.** The first copy of the receive arrived late, and was answered with the same lease. Its server saw that the client had left, and released the lease by its receipt.
+- **Fix.** A release by receipt ends only a lease that was sent once.
+- **Cost.** If a lease was sent twice, and its worker then abandons the receive or, in TypeScript, its handler fails, the others wait until that lease expires.
+- **Test.** `TestReleaseByReceiptEndsOnlyALeaseThatWasSentOnce`.
