@@ -2,6 +2,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -90,7 +91,11 @@ func Read(input io.Reader, options Options, handler Handler) error {
 		Handler: handler, schema: fields, options: options, keys: newKeyIndex(),
 		merger: referenceMerger{rowsByKey: map[string]*row{}}, reportedNotices: map[string]bool{},
 	}
-	if err := r.readRows(lines); err != nil {
+	err = r.readRows(lines)
+	if r.findAbsentField() == nil { // the last absent field may have appeared in a skipped row
+		err = cmp.Or(err, r.emitHeldObjects())
+	}
+	if err != nil {
 		return err
 	}
 	if absent := r.findAbsentField(); absent != nil && r.hasRows {
@@ -165,13 +170,21 @@ func (r *reader) emitObject(object bulk.Object) error {
 		r.heldBytes += len(object.Key) + len(txn.EncodeContent(object.Value, object.Refs))
 		return nil
 	}
-	for _, held := range r.heldObjects {
+	if err := r.emitHeldObjects(); err != nil {
+		return err
+	}
+	return r.HandleObject(object)
+}
+
+func (r *reader) emitHeldObjects() error {
+	heldObjects := r.heldObjects
+	r.heldObjects = nil
+	for _, held := range heldObjects {
 		if err := r.HandleObject(held); err != nil {
 			return err
 		}
 	}
-	r.heldObjects = nil
-	return r.HandleObject(object)
+	return nil
 }
 
 func (r *reader) reportBadRow(parsed *row, err error) {
