@@ -8,6 +8,7 @@ package jsonedit
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/fastjson"
 )
@@ -44,7 +45,7 @@ func (d *Document[T]) decodeForMerge() error {
 // Encode returns the original text with the changes to Value applied.
 func (d *Document[T]) Encode() ([]byte, error) {
 	if d.isPatchable {
-		if patched := fastjson.Patch(d.original, &d.baselineValue, &d.Value, mergeValues); patched != nil {
+		if patched := fastjson.Patch(d.original, &d.baselineValue, &d.Value, mergeField); patched != nil {
 			return patched, nil
 		}
 		var err error
@@ -61,7 +62,7 @@ func (d *Document[T]) Encode() ([]byte, error) {
 	case bytes.Equal(d.original, d.baseline):
 		return modified, nil
 	}
-	merged, err := mergeValues(bytes.TrimSpace(d.original), d.baseline, modified)
+	merged, err := mergeDocument(bytes.TrimSpace(d.original), d.baseline, modified, reflect.TypeFor[T]())
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,11 @@ func matchByKey(baseline, modified [][]byte, baselineObjects, modifiedObjects []
 	before, after := listIdentities(baseline, baselineObjects, key), listIdentities(modified, modifiedObjects, key)
 	isPrimaryKey := strings.EqualFold(key, "id") // an element with another ID is another element
 	if !isPrimaryKey && len(after) >= len(before) && !hasMovedElement(before, after) {
-		return matchByIndex(baselineObjects, modifiedObjects, key)
+		result := matchByIndex(baselineObjects, modifiedObjects, key)
+		if key == "" {
+			result.ambiguousIndexes = findShiftedElements(baselineObjects, modifiedObjects)
+		}
+		return result
 	}
 	sourceIndexes, removedIndexes := matchByIdentity(before, after)
 	var ambiguousIndexes []int

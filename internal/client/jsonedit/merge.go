@@ -2,35 +2,78 @@ package jsonedit
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 )
 
+var errNeedsDocument = errors.New("a removed object has unknown members, and may be in another field")
+
+// merger holds the state of one merge.
+type merger struct {
+	// removedObjects has the baseline of each removed object that has unknown members.
+	removedObjects [][]byte
+}
+
+// mergeDocument is mergeValues for a whole text.
+func mergeDocument(original, baseline, modified []byte, goType reflect.Type) ([]byte, error) {
+	var m merger
+	merged, err := m.mergeValues(original, baseline, modified, goType)
+	if err != nil {
+		return nil, err
+	}
+	return merged, checkRemovedObjects(m.removedObjects, baseline, modified)
+}
+
+// mergeField is mergeValues for fastjson.Patch, whose types have no omitzero struct. After an error, mergeDocument decides.
+func mergeField(original, baseline, modified []byte) ([]byte, error) {
+	var m merger
+	merged, err := m.mergeValues(original, baseline, modified, nil)
+	if len(m.removedObjects) > 0 {
+		return nil, errNeedsDocument
+	}
+	return merged, err
+}
+
 // mergeValues returns original with the differences between baseline and modified applied. Each argument,
-// and the result, is nil for a value that is absent.
-func mergeValues(original, baseline, modified []byte) ([]byte, error) {
+// and the result, is nil for a value that is absent. goType is the type that was encoded, or nil if that is unknown.
+func (m *merger) mergeValues(original, baseline, modified []byte, goType reflect.Type) ([]byte, error) {
 	switch {
 	case bytes.Equal(baseline, modified):
 		return original, nil
 	case bytes.Equal(original, baseline):
 		return modified, nil
 	case isObject(original) && isObject(modified) && (isObject(baseline) || baseline == nil):
-		return mergeObjects(parseObject(original), parseObject(baseline), parseObject(modified))
+		return m.mergeObjects(parseObject(original), parseObject(baseline), parseObject(modified), goType)
 	case isArray(original) && isArray(baseline) && isArray(modified):
-		return mergeArrays(parseArray(original), parseArray(baseline), parseArray(modified))
+		return m.mergeArrays(parseArray(original), parseArray(baseline), parseArray(modified), findElementType(goType))
 	}
+	m.recordRemoval(original, baseline, goType)
 	return modified, nil
 }
 
-func mergeObjects(original, baseline, modified object) ([]byte, error) {
+// recordRemoval adds a removed object, or the objects in a removed array, to removedObjects.
+func (m *merger) recordRemoval(original, baseline []byte, goType reflect.Type) {
+	if isArray(original) && isArray(baseline) {
+		stored, decoded := parseArray(original), parseArray(baseline)
+		for index := range min(len(stored), len(decoded)) {
+			m.recordRemoval(stored[index], decoded[index], findElementType(goType))
+		}
+	} else if isObject(baseline) && hasUndecodedMembers(original, baseline, goType) {
+		m.removedObjects = append(m.removedObjects, baseline)
+	}
+}
+
+func (m *merger) mergeObjects(original, baseline, modified object, goType reflect.Type) ([]byte, error) {
 	var merged [][]byte
 	resolveName := newNameResolver(baseline, modified)
 	isInOriginal := make(map[string]bool, len(original.members))
 	for _, stored := range original.members {
 		name := resolveName(stored.name)
 		isInOriginal[name] = true
-		value, err := mergeValues(stored.value, baseline.values[name], modified.values[name])
+		value, err := m.mergeMember(stored.value, baseline.values[name], modified.values[name], goType, name)
 		if err != nil {
 			return nil, fmt.Errorf("member %.100q: %w", stored.name, err)
 		}
@@ -44,6 +87,18 @@ func mergeObjects(original, baseline, modified object) ([]byte, error) {
 		}
 	}
 	return joinList('{', merged, '}'), nil
+}
+
+// mergeMember is mergeValues for the member name of parentType.
+func (m *merger) mergeMember(original, baseline, modified []byte, parentType reflect.Type, name string) ([]byte, error) {
+	if isScalar(original) || bytes.Equal(baseline, modified) { // the type is irrelevant
+		return m.mergeValues(original, baseline, modified, nil)
+	}
+	memberType, isField := findMemberType(parentType, name)
+	if modified == nil && isField && hasUndecodedMembers(original, baseline, memberType) {
+		modified = encodeZeroStruct(memberType) // unlike a nil pointer, a struct that omitzero omits still exists
+	}
+	return m.mergeValues(original, baseline, modified, memberType)
 }
 
 // newNameResolver returns a function that maps the name of an original member to its name in encodings.
@@ -66,35 +121,42 @@ func newNameResolver(encodings ...object) func(name string) string {
 	}
 }
 
-func mergeArrays(original, baseline, modified [][]byte) ([]byte, error) {
+func (m *merger) mergeArrays(original, baseline, modified [][]byte, elementType reflect.Type) ([]byte, error) {
 	// The lengths of original and baseline differ only for a Go array, which has a fixed length.
 	commonLength := min(len(original), len(baseline))
 	matching := matchElements(baseline, modified)
 	for _, index := range matching.ambiguousIndexes {
-		if index < commonLength && hasUndecodedMembers(original[index], baseline[index]) {
+		if index < commonLength && hasUndecodedMembers(original[index], baseline[index], elementType) {
 			return nil, fmt.Errorf("array element %d has members that the Go type lacks, and it is ambiguous whether "+
 				"the element was changed, moved or removed; declare a member \"id\" or all its members", index)
 		}
 	}
-	merged := slices.Clone(modified)
+	merged, isKept := slices.Clone(modified), make([]bool, commonLength)
 	for index, source := range matching.sourceIndexes {
 		if source == noSource || source >= commonLength {
 			continue
 		}
+		isKept[source] = true
 		var err error
-		if merged[index], err = mergeValues(original[source], baseline[source], modified[index]); err != nil {
+		if merged[index], err = m.mergeValues(original[source], baseline[source], modified[index], elementType); err != nil {
 			return nil, fmt.Errorf("array element %d: %w", source, err)
+		}
+	}
+	for index := range commonLength {
+		if !isKept[index] {
+			m.recordRemoval(original[index], baseline[index], elementType)
 		}
 	}
 	return joinList('[', append(merged, original[commonLength:]...), ']'), nil
 }
 
-// hasUndecodedMembers reports whether original has a member, at any depth, that baseline lacks.
-func hasUndecodedMembers(original, baseline []byte) bool {
+// hasUndecodedMembers reports whether original has a member, at any depth, that baseline lacks. An empty
+// value of a field of goType does not count.
+func hasUndecodedMembers(original, baseline []byte, goType reflect.Type) bool {
 	if isArray(original) && isArray(baseline) {
 		decoded := parseArray(baseline)
 		for index, element := range parseArray(original) {
-			if index >= len(decoded) || hasUndecodedMembers(element, decoded[index]) {
+			if index >= len(decoded) || hasUndecodedMembers(element, decoded[index], findElementType(goType)) {
 				return true
 			}
 		}
@@ -104,6 +166,13 @@ func hasUndecodedMembers(original, baseline []byte) bool {
 	resolveName := newNameResolver(decoded)
 	return slices.ContainsFunc(parseObject(original).members, func(stored member) bool {
 		value := decoded.values[resolveName(stored.name)]
-		return value == nil || hasUndecodedMembers(stored.value, value)
+		if isScalar(value) {
+			return false
+		}
+		memberType, isField := findMemberType(goType, stored.name)
+		if value == nil {
+			return !isField || !isEmptyValue(string(stored.value))
+		}
+		return hasUndecodedMembers(stored.value, value, memberType)
 	})
 }

@@ -12,7 +12,13 @@ import (
 
 func isObject(text []byte) bool { return bytes.HasPrefix(text, []byte("{")) }
 func isArray(text []byte) bool  { return bytes.HasPrefix(text, []byte("[")) }
+func isScalar(text []byte) bool { return text != nil && !isObject(text) && !isArray(text) }
 func isString(text []byte) bool { return bytes.HasPrefix(text, []byte(`"`)) }
+
+// isEmptyValue reports whether text is the usual encoding of a value that omitempty omits.
+func isEmptyValue(text string) bool {
+	return slices.Contains([]string{"null", "false", "0", `""`, "[]", "{}"}, text)
+}
 
 type member struct {
 	name       string

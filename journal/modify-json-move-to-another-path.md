@@ -1,0 +1,10 @@
+# `ModifyJSON` dropped the unknown members of an object that moved to another array
+
+- **Found by** an independent test of the clients.
+- **Symptom.** A stop went from `open` to `done` and lost its `phone`, without an error. A move to a pointer field or another map key did the same.
+- **Cause.** Each path is merged separately, so the move was a removal and an unrelated insertion.
+- **Fix.** The change is `ErrInvalid` if a removed object with unknown members appears at another path, unchanged or with the same `id` and member names.
+  Copying the members was rejected, because the type at the new path may decode them.
+- **Limit.** An object without an `id` that also changes, or one that loses a declared member, counts as a new object.
+- **Cost.** Removing an object with unknown members takes the general merge instead of the fast path, and parses both encodings once more.
+- **Test.** `TestMoveToAnotherPathLosesNoUnknownMembers`.
