@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -92,6 +93,9 @@ func importObjects(ctx context.Context, connected *session.Session, input io.Rea
 		summary += fmt.Sprintf(" and %d deletions", deletionCount)
 	}
 	switch {
+	case errors.Is(err, txn.ErrUniqueViolation):
+		return "", fmt.Errorf("%w; %d rows were imported. Rows of different keys are written in any order: "+
+			"if other rows free these values, import those rows first, separately; otherwise correct the duplicate", err, count)
 	case err != nil && count > 0:
 		return "", fmt.Errorf("%w; %d rows were imported, and the import can be run again", err, count)
 	case err != nil:
