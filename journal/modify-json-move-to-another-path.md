@@ -5,6 +5,7 @@
 - **Cause.** Each path is merged separately, so the move was a removal and an unrelated insertion.
 - **Fix.** The change is `ErrInvalid` if a removed object with unknown members appears at another path, unchanged or with the same `id` and member names.
   Copying the members was rejected, because the type at the new path may decode them.
-- **Limit.** An object without an `id` that also changes, or one that loses a declared member, counts as a new object.
-- **Cost.** Removing an object with unknown members takes the general merge instead of the fast path, and parses both encodings once more.
+- **Limit.** An object without an `id` that also changes, or one that loses a declared member, counts as a new object. So may one without an `id` that overwrites a struct.
+- **Cost.** Removing an object with unknown members scans the result once more. Off the fast path, or if its `id` occurs elsewhere, both encodings are parsed again:
+  3.9 ms for one of 100 elements, against 1.2 ms on the former fast path (busy machine).
 - **Test.** `TestMoveToAnotherPathLosesNoUnknownMembers`.

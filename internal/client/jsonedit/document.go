@@ -45,7 +45,9 @@ func (d *Document[T]) decodeForMerge() error {
 // Encode returns the original text with the changes to Value applied.
 func (d *Document[T]) Encode() ([]byte, error) {
 	if d.isPatchable {
-		if patched := fastjson.Patch(d.original, &d.baselineValue, &d.Value, mergeField); patched != nil {
+		var m merger
+		patched := fastjson.Patch(d.original, &d.baselineValue, &d.Value, m.mergeField)
+		if patched != nil && !mayContainObjects(patched, m.removedObjects) {
 			return patched, nil
 		}
 		var err error

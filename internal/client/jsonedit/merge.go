@@ -2,14 +2,11 @@ package jsonedit
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
 )
-
-var errNeedsDocument = errors.New("a removed object has unknown members, and may be in another field")
 
 // merger holds the state of one merge.
 type merger struct {
@@ -27,14 +24,9 @@ func mergeDocument(original, baseline, modified []byte, goType reflect.Type) ([]
 	return merged, checkRemovedObjects(m.removedObjects, baseline, modified)
 }
 
-// mergeField is mergeValues for fastjson.Patch, whose types have no omitzero struct. After an error, mergeDocument decides.
-func mergeField(original, baseline, modified []byte) ([]byte, error) {
-	var m merger
-	merged, err := m.mergeValues(original, baseline, modified, nil)
-	if len(m.removedObjects) > 0 {
-		return nil, errNeedsDocument
-	}
-	return merged, err
+// mergeField is mergeValues for fastjson.Patch, whose types have no omitzero struct.
+func (m *merger) mergeField(original, baseline, modified []byte) ([]byte, error) {
+	return m.mergeValues(original, baseline, modified, nil)
 }
 
 // mergeValues returns original with the differences between baseline and modified applied. Each argument,

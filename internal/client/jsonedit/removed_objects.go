@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/tidwall/gjson"
 )
 
 // checkRemovedObjects fails if one of removedObjects, which are parts of baseline, is at another path in modified.
@@ -27,6 +29,27 @@ func checkRemovedObjects(removedObjects [][]byte, baseline, modified []byte) err
 		}
 	}
 	return nil
+}
+
+// mayContainObjects reports whether text has one of objects or its ID. It is much faster than checkRemovedObjects.
+func mayContainObjects(text []byte, objects [][]byte) (isFound bool) {
+	if len(objects) == 0 {
+		return false
+	}
+	identities := map[string]bool{}
+	for _, encoded := range objects {
+		identities[getObjectIdentity(encoded, parseObject(encoded))] = true
+	}
+	var visitValue func(name, value gjson.Result) bool
+	visitValue = func(name, value gjson.Result) bool {
+		isFound = identities[value.Raw] || strings.EqualFold(name.Str, "id") && identities["id:"+value.Raw]
+		if !isFound && value.Type == gjson.JSON {
+			value.ForEach(visitValue)
+		}
+		return !isFound
+	}
+	gjson.ParseBytes(text).ForEach(visitValue)
+	return isFound
 }
 
 // getObjectIdentity returns the member "id" of parsed, in any case, or else its text.

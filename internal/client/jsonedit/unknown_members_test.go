@@ -133,6 +133,8 @@ func TestMoveToAnotherPathLosesNoUnknownMembers(t *testing.T) {
 	expectEdit(t, stored, func(s *schedule) { s.Closed, s.Open = s.Open, nil }, refused)
 	expectEdit(t, stored, func(s *schedule) { s.Current, s.Open = &s.Open[0], s.Open[1:] }, refused)
 	expectEdit(t, `{"x":{"id":"a","phone":1}}`, func(m *map[string]stop) { *m = map[string]stop{"y": (*m)["x"]} }, refused)
+	type order struct{ Open, Closed []shipmentLine }
+	expectEdit(t, `{"Open":[{"Sequence": 1, "phone": 1}]}`, func(o *order) { o.Closed, o.Open = o.Open, nil }, refused)
 
 	expectEdit(t, stored, func(s *schedule) { s.Closed, s.Open = s.Open[1:], s.Open[:1] }, `{"Open":[{"id":"a","phone":1}],"Closed":[{"id":"b"}]}`)
 	expectEdit(t, `{"Open":[{"id":"a","phone":1}],"Closed":[{"id":"a"}]}`, func(s *schedule) { s.Open = nil }, `{"Open":null,"Closed":[{"id":"a"}]}`)
