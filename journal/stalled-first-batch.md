@@ -6,6 +6,6 @@
 - **Fix.** An object's first small batches are not measured until they have 8 members or 500 ms in all.
 - **Result.** With 10 to 12 copies of that test at once, 0 of 74 runs failed, against 17 of 56 without the fix.
 - **Wrong guess.** The fix was first withdrawn, because it had no effect on a starved machine: 8 of 96 runs failed, against 5 of 64.
-- **Open.** Those refusals remain. One of five came from the leader's estimate, which the fix leaves as it is.
+- **Open.** Those refusals remain. One of five came from the leader's estimate, which the fix leaves as it is. They failed the TypeScript test in 1 of 26 runs on starved cores. That test is about unique indexes, so its updates now have a timeout that no estimate reaches.
 - **Cost.** A new overload of slow functions is refused up to 500 ms later.
 - **Test.** `TestStallOfTheFirstBatchCausesNoRefusal`, with 240 refusals before the fix.

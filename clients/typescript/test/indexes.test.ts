@@ -35,11 +35,13 @@ test("a unique index is built, refuses a duplicate by name, and is dropped", asy
   await assert.rejects(client.createIndex({ name: "email", fields: ["a..b"] }), { code: "invalid" });
 });
 
-test("a batch hides no member's violation", async () => {
+test("a batch hides no member's violation", { timeout: 60_000 }, async () => {
   await client.createIndex({ name: "slot", prefix: "seat/", fields: ["slot"], unique: true });
   await client.update((tx) => [tx.putJson("seat/taken", { slot: 0 }), tx.putJson("seat/hot", { slot: 1, count: 0 })]);
+  // A server refuses an update whose estimated wait exceeds its timeout, and it multiplies one slow batch's time by the queue's length.
+  const options = { timeoutMs: 3_600_000 };
   const moveSeat = (slot: number) =>
-    client.update(async (tx) => tx.putJson("seat/hot", { slot, count: (await tx.getJson<{ count: number }>("seat/hot")).count + 1 }));
+    client.update(async (tx) => tx.putJson("seat/hot", { slot, count: (await tx.getJson<{ count: number }>("seat/hot")).count + 1 }), options);
   const slots = Array.from({ length: 400 }, (_, index) => (index % 40 === 20 ? 0 : 1));
   const results = await Promise.all(slots.map((slot) => moveSeat(slot).catch((error: unknown) => error)));
   assert.deepEqual(results.map((result) => (hasCode(result, "unique_violation") ? 0 : (result ?? 1))), slots);
