@@ -316,6 +316,7 @@ export class TransactionHandle implements Transaction {
       if (this.#run.isReadOnly) throw new QGraphError("read_only", `write of key ${quote(String(key))} in a read-only transaction`);
       checkKey(key);
       scope.writes.updateChange(key, update);
+      scope.recordWrite(key);
       const earlier = this.#reads.batch?.writes.getChange(key);
       const isStored = this.#reads.items.get(key)?.absent === false;
       const next = scope.writes.getChange(key)!;

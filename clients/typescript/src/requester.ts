@@ -18,12 +18,16 @@ const throttledBackoff = { firstMs: 8, limitMs: 250 };
 
 const immediateRerunCount = 6;
 const maxOverloadRetries = 2;
+/** Of one transaction. A server refuses a client's requests beyond 4,096 (R4). */
+const maxConcurrentCalls = 1024;
 /** A transaction that needs shards in several parts of a split cluster alternates between them this often. */
 const maxDetourCount = 3;
 const maxRedirectedAttempts = 16;
 const maxWrongEntryAttempts = 3;
 const firstTimestampOffsetMs = 250;
 const maxTimestampOffsetMs = 60_000;
+
+type Operation = NonNullable<MessageInitShape<typeof RequestSchema>["operation"]>;
 
 /** Names a body (counter is "") or a counter. */
 export interface ItemName {
@@ -108,6 +112,9 @@ export class Requester {
   readonly #forgottenShards = new Set<number>();
   #lockedCount = 0;
   #overloadCount = 0;
+  /** Includes the #queuedCalls. */
+  #pendingCallCount = 0;
+  readonly #queuedCalls: (() => void)[] = [];
   #hasChangedSessionServer = false;
   #detour: Connection | undefined;
   #detourCount = 0;
@@ -193,7 +200,17 @@ export class Requester {
    * Sends a request that may be repeated, until it succeeds or fails for good. poll is the part of operation that lets
    * a server hold the request. That time is no outage, and each repetition waits only for the rest of it.
    */
-  async call(operation: NonNullable<MessageInitShape<typeof RequestSchema>["operation"]>, poll = { waitMs: 0 }): Promise<Response> {
+  async call(operation: Operation, poll = { waitMs: 0 }): Promise<Response> {
+    if (++this.#pendingCallCount > maxConcurrentCalls) await new Promise<void>((resolve) => this.#queuedCalls.push(resolve));
+    try {
+      return await this.#repeatCall(operation, poll);
+    } finally {
+      this.#pendingCallCount--;
+      this.#queuedCalls.shift()?.();
+    }
+  }
+
+  async #repeatCall(operation: Operation, poll: { waitMs: number }): Promise<Response> {
     const pollEndMs = performance.now() + poll.waitMs;
     for (;;) {
       const sessionServer = await this.getSessionServer();

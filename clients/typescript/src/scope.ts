@@ -18,26 +18,33 @@ interface StalePut {
   readonly includesChange: boolean;
 }
 
-/** A call of nest. scope is undefined until its function starts. */
-interface NestCall {
-  readonly number: number;
-  scope?: Scope;
-}
-
-/** A read by reader that preceded the functions of queuedNests, although those were called first. */
+/** A read by reader that preceded the functions of some nests, although those were called first. */
 interface EarlyRead {
   readonly reader: Scope;
-  readonly queuedNests: NestCall[];
   /** The number of the run's last call of nest before the read. */
   readonly lastNestNumber: number;
+  /** The startCount of the run at the read. */
+  readonly lastStartNumber: number;
+  /** The overlays of the open nests for which the read did not wait. */
+  readonly openOverlays: WriteSet[];
 }
 
 /** An EarlyRead by a scan or a query, of each key that satisfies containsKey, whether or not it exists. */
-interface EarlyRangeRead extends Omit<EarlyRead, "queuedNests"> {
-  readonly missedNests: Set<NestCall>;
+interface EarlyRangeRead extends EarlyRead {
   readonly containsKey: (key: string) => boolean;
-  /** The keys that have been read after their change by one of missedNests. */
+  /** The keys that have been read after their change by a nest that this read has missed. */
   readonly rereadKeys: Set<string>;
+}
+
+/** The nests of one run, and the reads that have missed them. */
+interface NestHistory {
+  callCount: number;
+  /** The number of nests whose functions have started. */
+  startCount: number;
+  earlyReads?: Map<string, Set<EarlyRead>>;
+  earlyRangeReads?: EarlyRangeRead[];
+  /** For each key, the nests that have written it, directly or in a nest of their own. */
+  writingNests?: Map<string, Set<Scope>>;
 }
 
 const missingAwaitMessage = "a transaction function returned before its work had finished; is an await missing?";
@@ -58,11 +65,13 @@ export class Scope {
   /** Shared by the scopes of one run. */
   readonly #stalePuts: StalePut[];
   /** Shared by the scopes of one run. */
-  readonly #nestHistory: { callCount: number; earlyReads?: Map<string, Set<EarlyRead>>; ranges?: { reads: EarlyRangeRead[]; missedNests: Set<NestCall> } };
-  #queuedNests: Set<NestCall> | undefined;
-  /** The number of the NestCall that created this scope, or 0. */
+  readonly #nestHistory: NestHistory;
+  #queuedNestCount = 0;
+  /** The startCount of the run when this scope's function started, or 0. */
+  #startNumber = 0;
+  /** The number of the call of nest that created this scope, or 0. */
   #nestNumber = 0;
-  /** The result of #findCertainCaller for that NestCall. */
+  /** The result of #findCertainCaller for that call. */
   #nestCaller: Scope | undefined;
 
   // Without an asynchronous context, these attribute a call on an outer scope to this one.
@@ -76,7 +85,7 @@ export class Scope {
     this.#run = run;
     this.#parent = parent;
     this.#stalePuts = parent ? parent.#stalePuts : [];
-    this.#nestHistory = parent ? parent.#nestHistory : { callCount: 0 };
+    this.#nestHistory = parent ? parent.#nestHistory : { callCount: 0, startCount: 0 };
     this.writes = writes;
   }
 
@@ -146,21 +155,20 @@ export class Scope {
   /** Describes a read that is now made through the transaction object of handleScope. Returns undefined if it precedes no nest. */
   describeEarlyRead(handleScope: Scope, isQuery = false): EarlyRead | undefined {
     const reader = this.#findCertainCaller(handleScope);
-    let queuedNests: NestCall[] = [];
-    for (let scope: Scope | undefined = reader; scope; scope = scope.#child) {
-      if (scope.#queuedNests) queuedNests = [...queuedNests, ...scope.#queuedNests];
-    }
-    // A query does not wait for the open nests.
-    for (let scope = this.#child; scope && isQuery; scope = scope.#child) queuedNests.push({ number: scope.#nestNumber, scope });
-    return queuedNests.length === 0 ? undefined : { reader, queuedNests, lastNestNumber: this.#nestHistory.callCount };
+    let queuedNestCount = 0;
+    for (let scope: Scope | undefined = reader; scope; scope = scope.#child) queuedNestCount += scope.#queuedNestCount;
+    const openOverlays: WriteSet[] = [];
+    for (let scope = this.#child; scope && isQuery; scope = scope.#child) openOverlays.push(scope.writes);
+    if (queuedNestCount + openOverlays.length === 0) return undefined;
+    return { reader, lastNestNumber: this.#nestHistory.callCount, lastStartNumber: this.#nestHistory.startCount, openOverlays };
   }
 
   /** Records a read of keys through the transaction object of handleScope, if it precedes a queued nest or follows an EarlyRangeRead. */
   recordRead(keys: readonly string[], handleScope: Scope): void {
-    for (const key of this.#nestHistory.ranges ? keys : []) {
-      if (!this.writes.getChange(key)) continue;
-      const { reads, nests } = this.#findCertainCaller(handleScope).#findRangeConflicts(key);
-      for (const read of reads) if (nests.some((nest) => read.missedNests.has(nest))) read.rereadKeys.add(key);
+    for (const key of this.#nestHistory.earlyRangeReads ? keys : []) {
+      for (const read of this.#findCertainCaller(handleScope).#listRangeReads(key)) {
+        if (this.#listMissedOverlays(read, key).some((overlay) => !overlay.isDiscarded)) read.rereadKeys.add(key);
+      }
     }
     const read = this.describeEarlyRead(handleScope);
     if (!read) return;
@@ -170,23 +178,40 @@ export class Scope {
 
   /** Records read, if any, as an EarlyRangeRead. */
   recordRangeRead(read: EarlyRead | undefined, containsKey: (key: string) => boolean): void {
-    if (!read) return;
-    const { reader, queuedNests, lastNestNumber } = read;
-    const ranges = (this.#nestHistory.ranges ??= { reads: [], missedNests: new Set() });
-    ranges.reads.push({ reader, lastNestNumber, missedNests: new Set(queuedNests), containsKey, rereadKeys: new Set() });
-    for (const nest of queuedNests) ranges.missedNests.add(nest);
+    if (read) (this.#nestHistory.earlyRangeReads ??= []).push({ ...read, containsKey, rereadKeys: new Set() });
   }
 
-  /** Returns the range reads of key that this scope may use, and the nests that any of them has missed and that have changed key. */
-  #findRangeConflicts(key: string): { reads: EarlyRangeRead[]; nests: NestCall[] } {
-    const ranges = this.#nestHistory.ranges!;
-    const reads = ranges.reads.filter((read) => this.#mayUseRead(read) && read.containsKey(key) && !read.rereadKeys.has(key));
-    const isConflicting = (nest: NestCall) => nest.scope?.writes.listChangingSets(key).some((set) => !set.isDiscarded) && reads.some((read) => read.missedNests.has(nest));
-    return { reads, nests: reads.length === 0 ? [] : [...ranges.missedNests].filter(isConflicting) };
+  /** Records that this scope has written key in any way. */
+  recordWrite(key: string): void {
+    if (!this.#parent) return;
+    const writingNests = (this.#nestHistory.writingNests ??= new Map<string, Set<Scope>>());
+    const nests = writingNests.get(key) ?? new Set<Scope>();
+    writingNests.set(key, nests);
+    // A #concurrentScope writes for its parent's child.
+    for (let scope: Scope | undefined = this.#parent; scope; scope = scope.#parent) {
+      if (scope.#child) nests.add(scope.#child);
+    }
+  }
+
+  /** Returns the range reads of key that this scope may use, or none if no nest has written key. */
+  #listRangeReads(key: string): EarlyRangeRead[] {
+    const { earlyRangeReads = [], writingNests } = this.#nestHistory;
+    if (!writingNests?.has(key)) return [];
+    return earlyRangeReads.filter((read) => this.#mayUseRead(read) && read.containsKey(key) && !read.rereadKeys.has(key));
+  }
+
+  /** Returns the overlays in which the nests that read has missed have changed key. */
+  #listMissedOverlays(read: EarlyRead, key: string): WriteSet[] {
+    const overlays: WriteSet[] = [];
+    for (const nest of this.#nestHistory.writingNests?.get(key) ?? []) {
+      const wasQueued = nest.#nestNumber <= read.lastNestNumber && nest.#startNumber > read.lastStartNumber && nest.#isWithin(read.reader);
+      if (wasQueued || read.openOverlays.includes(nest.writes)) overlays.push(...nest.writes.listChangingSets(key));
+    }
+    return overlays;
   }
 
   /** Reports whether this scope contains the reader, or is a nest that such a scope called after read. */
-  #mayUseRead(read: EarlyRead | EarlyRangeRead): boolean {
+  #mayUseRead(read: EarlyRead): boolean {
     if (this.#nestNumber > read.lastNestNumber) return this.#nestCaller!.#mayUseRead(read);
     return read.reader.#isWithin(this) && !read.reader.writes.isDiscarded;
   }
@@ -197,11 +222,11 @@ export class Scope {
     const earlyReads = this.#nestHistory.earlyReads?.get(key);
     for (const read of earlyReads ?? []) {
       if (!writer.#mayUseRead(read)) continue;
-      const missedOverlays = read.queuedNests.flatMap(({ scope }) => scope?.writes.listChangingSets(key) ?? []);
+      const missedOverlays = this.#listMissedOverlays(read, key);
       if (missedOverlays.length === 0) earlyReads!.delete(read); // the put precedes the nests' changes too
       this.#recordStalePuts(key, missedOverlays);
     }
-    if (this.#nestHistory.ranges) this.#recordStalePuts(key, writer.#findRangeConflicts(key).nests.flatMap(({ scope }) => scope!.writes.listChangingSets(key)));
+    for (const read of writer.#listRangeReads(key)) this.#recordStalePuts(key, this.#listMissedOverlays(read, key));
     this.#recordStalePuts(key, this.writes.listMissedOverlays(key));
     if (writer === this) return;
     // Concurrent code may have read key, in any ancestor, before its calls were attributed to the nested scope.
@@ -254,25 +279,25 @@ export class Scope {
     const previous = this.#lastNest;
     let startNext = () => {};
     const ended = (this.#lastNest = new Promise<void>((resolve) => (startNext = resolve)));
-    const call: NestCall = { number: ++this.#nestHistory.callCount };
+    const nestNumber = ++this.#nestHistory.callCount;
     try {
       if (previous) {
-        (this.#queuedNests ??= new Set()).add(call);
+        this.#queuedNestCount++;
         await previous;
-        this.#queuedNests.delete(call);
+        this.#queuedNestCount--;
       }
-      return await this.#runChild(call, caller, body, declaresArgument);
+      return await this.#runChild(nestNumber, caller, body, declaresArgument);
     } finally {
       if (this.#lastNest === ended) this.#lastNest = undefined;
       startNext();
     }
   }
 
-  async #runChild<T>(call: NestCall, caller: Scope, body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean): Promise<T> {
+  async #runChild<T>(nestNumber: number, caller: Scope, body: (scope: Scope) => T | Promise<T>, declaresArgument: boolean): Promise<T> {
     this.checkRunning();
     const child = (this.#child = new Scope(this.#run, this));
-    call.scope = child;
-    child.#nestNumber = call.number;
+    child.#startNumber = ++this.#nestHistory.startCount;
+    child.#nestNumber = nestNumber;
     child.#nestCaller = caller;
     child.#declaresArgument = declaresArgument;
     queueMicrotask(() => (child.#mayHaveResumed = true));

@@ -57,6 +57,15 @@ expectFailure("a put commits after a read that precedes a queued nest's change o
     tx.putJson("queued", 2);
   });`);
 
+expectFailure("a nest's put commits after its own read, although an outer read has preceded a queued nest", "invalid", [], `
+  const client = await connect();
+  const update = client.update((tx) => (tx.putJson("loop", 0), Promise.all([0, 1, 2].map(async () => {
+    for (let round = 0; round < 2; round++) {
+      await tx.get("loop");
+      await tx.nest(async (nested) => nested.putJson("loop", (await nested.getJson("loop")) + 1));
+    }
+  }))));`);
+
 expectFailure("in a browser, a read may outlast a concurrent nest whose function has no argument", "transaction_done", browserFlags, `
   const client = await connect();
   const update = client.update((tx) => {

@@ -365,3 +365,32 @@ test("a worker renews neither a lost lease nor the receipt of a refused receive"
   await assert.rejects(changes.consume("jobs", failAfterTwoRenewalPeriods), /the handler has ended/);
   assert.deepEqual(renewedLeases, [7n]);
 });
+
+test("expected to fail: calls on an unavailable shard do not keep reloading a watch of other keys", { timeout: 60_000 }, async (context) => {
+  const [callCount, maxLoadCount] = [20, 10];
+  const state = { pageCount: 0 };
+  let pageCountAtConnection = 0;
+  const { address } = await startServer(context, (send) => {
+    pageCountAtConnection = state.pageCount;
+    const answerWatch = createHub(send, state);
+    return (operation) => {
+      if (operation.case === "read" && operation.value.keys[0] === "lost") return createFailure(wire.Code.UNAVAILABLE);
+      return operation.case === "read" || operation.case === "watch" ? answerWatch(operation) : {};
+    };
+  });
+  let nowMs = performance.now();
+  context.mock.method(performance, "now", () => nowMs);
+  const client = await connect(context, address, { discoverServers: false });
+  const watcher = client.watch({ keys: ["healthy"], intervalMs: 1 });
+  const watching = (async () => {
+    for await (const _ of watcher);
+  })();
+  for (let index = 0; index < callCount; index++) {
+    while (state.pageCount === pageCountAtConnection) await sleep(10, undefined, { signal: context.signal });
+    nowMs += 1100;
+    await assert.rejects(client.view((tx) => tx.get("lost")), { code: "unavailable" });
+  }
+  watcher.close();
+  await watching;
+  assert.ok(state.pageCount > maxLoadCount, `the bug is fixed, with ${state.pageCount} loads; make this an ordinary test`);
+});
