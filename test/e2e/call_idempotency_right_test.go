@@ -9,7 +9,7 @@ import (
 
 func TestReaderStoresNoCallResultUnderAnIdempotencyKey(t *testing.T) {
 	c := startSecuredCluster(t)
-	expectSuccess(t, c.addCredentials("function", "deploy", "testdata/calls", "--address", c.servers[0].address)...)
+	c.deployCallFunctions(t)
 	idempotencyKey := qgraph.WithIdempotencyKey("key")
 	for name, calls := range map[string][]string{"reader": nil, "other-caller": {"increment"}} {
 		client := c.connectAs(t, name, auth.Rights{Read: []string{"public/"}, Call: calls})

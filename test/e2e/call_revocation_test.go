@@ -9,7 +9,7 @@ import (
 
 func TestWaitingCallOfARevokedTokenDoesNotCommit(t *testing.T) {
 	c := startSecuredCluster(t)
-	expectSuccess(t, c.addCredentials("function", "deploy", "testdata/calls", "--address", c.servers[0].address)...)
+	c.deployCallFunctions(t)
 	writer, results := c.connectAs(t, "writer", auth.Rights{Write: []string{""}}), map[string]chan error{}
 	for _, name := range []string{"revoked", "valid"} {
 		client, result := c.connectAs(t, name, auth.Rights{Call: []string{"*"}}), make(chan error, 1)

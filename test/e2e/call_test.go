@@ -45,9 +45,23 @@ func expectCallError(
 	}
 }
 
+// deployTimeout exceeds the command's own request timeout. Each server compiles the module for about 10 s
+// of CPU time, which can outlast stepTimeout while other packages saturate the cores.
+const deployTimeout = 5 * time.Minute
+
+func (c *securedCluster) deployCallFunctions(t *testing.T) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), deployTimeout)
+	defer cancel()
+	arguments := c.addCredentials("function", "deploy", "testdata/calls", "--address", c.servers[0].address)
+	if _, stderr, err := runCommandWithContext(ctx, t, arguments...); err != nil {
+		t.Fatalf("qgraph %q: %v\n%s", arguments, err, stderr)
+	}
+}
+
 func TestCalls(t *testing.T) {
 	c := startSecuredCluster(t)
-	expectSuccess(t, c.addCredentials("function", "deploy", "testdata/calls", "--address", c.servers[0].address)...)
+	c.deployCallFunctions(t)
 	for name, test := range map[string]func(*testing.T, *securedCluster, *qgraph.Client){
 		"errors":          testCallErrors,
 		"idempotency":     testCallIdempotency,
@@ -98,7 +112,7 @@ func testCallIdempotency(t *testing.T, c *securedCluster, client *qgraph.Client)
 func TestIdempotencyKeyOutlivesItsFunction(t *testing.T) {
 	c := startSecuredCluster(t)
 	addressFlag := "--address=" + c.servers[0].address
-	expectSuccess(t, c.addCredentials("function", "deploy", "testdata/calls", addressFlag)...)
+	c.deployCallFunctions(t)
 	rights := auth.Rights{Call: []string{"increment"}}
 	client, committedKey := c.connectAs(t, "caller", rights), qgraph.WithIdempotencyKey("committed")
 	expectResult(t, client, "1", "increment", "key", committedKey)

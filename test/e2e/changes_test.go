@@ -150,7 +150,7 @@ func testChangeContents(t *testing.T, _ *securedCluster, client *qgraph.Client) 
 // The calls share attempts, but each is a transaction of the feed, with its own value and caller.
 func testPrincipalsOfCalls(t *testing.T, c *securedCluster, admin *qgraph.Client) {
 	const callCount = 200
-	expectSuccess(t, c.addCredentials("function", "deploy", "testdata/calls", "--address", c.servers[0].address)...)
+	c.deployCallFunctions(t)
 	names, rights := []string{"ann", "bob"}, auth.Rights{Call: []string{"increment"}}
 	clients := []*qgraph.Client{c.connectAs(t, names[0], rights), c.connectAs(t, names[1], rights)}
 	cursor, expected := getLatestCursor(t, admin), make([]string, callCount)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -49,7 +50,11 @@ func reservePorts(t *testing.T, serverCount int) int {
 }
 
 func runCommand(t *testing.T, arguments ...string) (stdout, stderr string, err error) {
-	command := exec.CommandContext(newStepContext(t), clustertest.BuildBinary(t), arguments...)
+	return runCommandWithContext(newStepContext(t), t, arguments...)
+}
+
+func runCommandWithContext(ctx context.Context, t *testing.T, arguments ...string) (stdout, stderr string, err error) {
+	command := exec.CommandContext(ctx, clustertest.BuildBinary(t), arguments...)
 	var errorOutput strings.Builder
 	command.Stderr = &errorOutput
 	output, err := command.Output()

@@ -178,7 +178,7 @@ func expectViolation(t *testing.T, err error, expected qgraph.UniqueViolationErr
 
 func TestIndexInterfacesAndRights(t *testing.T) {
 	c := startSecuredCluster(t)
-	expectSuccess(t, c.addCredentials("function", "deploy", "testdata/calls", "--address", c.servers[0].address)...)
+	c.deployCallFunctions(t)
 	admin, writer := c.connectAs(t, "admin", auth.Rights{Admin: true}), c.connectAs(t, "writer", auth.Rights{Write: []string{"user/"}})
 	restricted := c.connectAs(t, "restricted", auth.Rights{Write: []string{"user/own/"}})
 	email := qgraph.Index{Name: "email", Prefix: "user/", Fields: []string{"email"}, Unique: true, Partitions: 16}

@@ -164,7 +164,7 @@ func TestRecreatedIndexHasItsNewDefinitionOnEveryServer(t *testing.T) {
 
 func TestQueriesObeyRights(t *testing.T) {
 	c := startSecuredCluster(t)
-	expectSuccess(t, c.addCredentials("function", "deploy", "testdata/calls", "--address", c.servers[0].address)...)
+	c.deployCallFunctions(t)
 	admin, writer := c.connectAs(t, "admin", auth.Rights{Admin: true}), c.connectAs(t, "writer", auth.Rights{Write: []string{"user/"}})
 	restrictedRights := auth.Rights{Write: []string{"user/own/"}}
 	restricted := c.connectAs(t, "restricted", restrictedRights)
