@@ -171,3 +171,7 @@ The test now asks again for a lock whose grant is empty and took over 5 s, and p
 Since reads are deferred, a client that reads nothing is disconnected only after 16,384 of them. `TestSlowReaderIsDisconnected` sent 800 a second, of 256 KiB each, so it needed
 at least 20 s of its 45, and slowed the package's other tests. Under the race detector it failed 1 of 6 runs on busy cores. It now sends 4,000 a second, and
 after twice the output queue in large reads, reads of 17 KiB. Its assertions are unchanged.
+
+That was not enough. At a load average of about 200 on 32 cores, it failed 1 of 5 more runs, and two other tests of `internal/server` that move tens of MiB also ran out of time.
+The race detector remaps its shadow memory for each large allocation. With `clear_shadow_mmap_threshold` raised, one run of the slowest tests took 10 s of system time instead of 37.
+CI now sets that, and runs the package alone. Fewer parallel tests made no difference.
