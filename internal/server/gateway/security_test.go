@@ -256,9 +256,10 @@ func (c securedCluster) testCommands(t *testing.T) {
 
 // The address is checked before it is bound, so this test opens no port.
 func TestServerRefusesPlaintextBeyondLoopback(t *testing.T) {
+	binaryPath := clustertest.BuildBinary(t) // the build may exceed the server's timeout
 	for _, addresses := range [][2]string{{"0.0.0.0:0", ""}, {"127.0.0.1:0", ":0"}} {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		output, err := exec.CommandContext(ctx, clustertest.BuildBinary(t), "server", "--data-dir", t.TempDir(), "--listen", addresses[0], "--http-listen", addresses[1]).CombinedOutput()
+		output, err := exec.CommandContext(ctx, binaryPath, "server", "--data-dir", t.TempDir(), "--listen", addresses[0], "--http-listen", addresses[1]).CombinedOutput()
 		if cancel(); err == nil || !strings.Contains(string(output), "--insecure") {
 			t.Errorf("%v: got %q and %v, expected a refusal that names --insecure", addresses, output, err)
 		}
