@@ -96,7 +96,10 @@ func TestEmptyDirectoryNeverVotes(t *testing.T) {
 
 func TestEmptyDirectoryRejoinsIdleCluster(t *testing.T) {
 	servers, data := startProcesses(t, nil), dataset{valueBytes: checkpointedValueBytes}
-	data.waitForWrite(t, servers.GetAddresses())
+	data.writeSeparately(t, servers.GetAddresses())
+	for _, server := range servers.GetServers() {
+		waitForCounter(t, server, "checkpoints")
+	}
 	requireSuccess(t, errors.Join(servers.Wipe(1), servers.Restart(1)))
 	requireRepair(t, servers, data)
 }
