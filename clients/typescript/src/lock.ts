@@ -53,9 +53,22 @@ export class AdvisoryLock {
   }
 
   release(): void {
-    const release = create(wire.ReleaseSchema, { transaction: this.id, shards: this.grant.shards });
-    this.connection.post((batch) => batch.releases.push(release));
+    releaseGrant(this.connection, this.grant);
   }
+}
+
+function releaseGrant(connection: Connection, grant: wire.LockGrant): void {
+  const release = create(wire.ReleaseSchema, { transaction: grant.lock, shards: grant.shards });
+  connection.post((batch) => batch.releases.push(release));
+}
+
+/**
+ * Ends the lock that an abandoned call gets, which would block its objects for a whole lease. Only the response that
+ * lists the members can start a batch, so no other member uses that lock.
+ */
+async function releaseAbandonedGrant(connection: Connection, call: Promise<wire.Response>): Promise<void> {
+  const response = await call.catch(() => undefined); // the server ends the locks of a lost connection
+  if (response?.grant?.members.length) releaseGrant(connection, response.grant);
 }
 
 /** What the transactions of one client share to request advisory locks. */
@@ -185,7 +198,9 @@ export class Locker {
       const value = { ...request, followsRedirect: sentAtMs >= this.table.redirectsResumeAtMs, timeoutMs: deadline.getTimeoutMs() };
       const call = (direct ?? sessionServer).call(create(wire.RequestSchema, { operation: { case: "lock", value } }));
       const response = await deadline.race(call).catch((error: unknown) => {
-        if (error !== connectionLostSignal) throw error;
+        if (error === connectionLostSignal) return;
+        void releaseAbandonedGrant(direct ?? sessionServer, call);
+        throw error;
       });
       if (response?.grant?.lock !== 0n) return { response, direct, sentAtMs };
       router.recordLeader(response.grant, sessionServer);

@@ -17,6 +17,7 @@ type call struct {
 	handleResponse func(*wire.Response)
 	buffer         *txn.ResponseBuffer
 	size           int
+	isLockRequest  bool
 	response       []byte // encoded; nil if the connection closed or the call was abandoned
 
 	connection *Connection
@@ -75,7 +76,7 @@ func (c *Connection) startCall(request *wire.Request, buffer *txn.ResponseBuffer
 		return nil, fmt.Errorf("%w: the request has %d bytes of keys and values; the limit is %d", txn.ErrTooLarge, size, maxRequestBytes)
 	}
 	started := callPool.Get().(*call)
-	*started = call{done: started.done, buffer: buffer, size: size, connection: c}
+	*started = call{done: started.done, buffer: buffer, size: size, isLockRequest: request.GetLock() != nil, connection: c}
 	err := c.enqueue(started, request)
 	c.pool.startTicks()
 	return started, err
@@ -117,7 +118,19 @@ func (c *Connection) abandonCall(abandoned *call) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending[abandoned.id] == abandoned {
-		c.pending[abandoned.id] = &call{size: abandoned.size}
+		substitute := &call{size: abandoned.size}
+		if abandoned.isLockRequest {
+			substitute.handleResponse = c.releaseAbandonedGrant
+		}
+		c.pending[abandoned.id] = substitute
 		abandoned.wakeCaller()
+	}
+}
+
+// releaseAbandonedGrant ends an advisory lock that would block its objects for a whole lease. Only the response that
+// lists the members can start a batch, so no other member uses that lock.
+func (c *Connection) releaseAbandonedGrant(response *wire.Response) {
+	if grant := response.Grant; len(grant.GetMembers()) > 0 {
+		c.postRelease(&wire.Release{Transaction: grant.Lock, Shards: grant.Shards})
 	}
 }

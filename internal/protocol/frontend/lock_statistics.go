@@ -129,8 +129,9 @@ func (s *keyStatistics) hasBacklog(now time.Duration) bool {
 	return s.waitingCount >= minBacklogRequests || now < s.backlogEndsAt
 }
 
-// recordRunTime takes the time from a grant to its commit, less the round trip, which a larger batch needs only once too.
-func (s *keyStatistics) recordRunTime(runTime time.Duration, memberCount int, isFull bool) {
+// recordRunTime takes holdTime, from a grant to its commit. It includes roundTrip, which a larger batch needs only once too.
+func (s *keyStatistics) recordRunTime(holdTime, roundTrip time.Duration, memberCount int, isFull bool) {
+	runTime := holdTime - roundTrip
 	s.measuresSmallBatches = memberCount < minMeasuredMembers && (isFull || s.measuresSmallBatches)
 	if s.memberTime == 0 && s.measuresSmallBatches {
 		s.unmeasuredMemberCount += memberCount
@@ -138,11 +139,13 @@ func (s *keyStatistics) recordRunTime(runTime time.Duration, memberCount int, is
 			return
 		}
 	}
+	// Any batch gives an upper bound. The refusals that follow an outlier can prevent the batches that are measured.
+	sample := min(max(holdTime/time.Duration(memberCount), time.Microsecond), s.memberTime)
 	if memberCount >= minMeasuredMembers || s.measuresSmallBatches {
-		sample := max(runTime/time.Duration(memberCount), time.Microsecond)
+		sample = max(runTime/time.Duration(memberCount), time.Microsecond)
 		s.memberTime = cmp.Or(s.memberTime, sample)
-		s.memberTime += (sample - s.memberTime) * time.Duration(max(memberCount, minMeasuredMembers)) / maxBatchMembers
 	}
+	s.memberTime += (sample - s.memberTime) * time.Duration(max(memberCount, minMeasuredMembers)) / maxBatchMembers
 }
 
 func (s *keyStatistics) recordLateRead(key string, now time.Duration) {

@@ -56,6 +56,7 @@ type advisoryLock struct {
 	lease, roundTrip, grantedAt, expiresAt time.Duration // 0 until the grant
 	isEnded, needsRestart                  bool
 	isFull                                 bool // requests had to wait for the next batch
+	isShareable                            bool // see canShareLock; otherwise its duration does not predict that of a batch
 	// usesCopies is set if the contended object has a backlog, and this front end leads it and so sees its commits.
 	usesCopies bool
 }
@@ -152,6 +153,7 @@ func (h *Frontend) chooseMembers(lock *advisoryLock, oldest *lockRequest) {
 		return
 	}
 	h.refuseLateRequests(q)
+	h.probeSilentClient(q)
 	lock.members = slices.Clone(q.requests[:q.countNextMembers()])
 	lock.isFull = len(lock.members) < len(q.requests)
 	switch isAlone := len(lock.members) == 1 && lock.members[0] == oldest; {
@@ -227,7 +229,9 @@ func (h *Frontend) grantLock(lock *advisoryLock) {
 	h.process.Counters.BatchMembers += uint64(len(lock.members))
 	lock.lease, lock.grantedAt, lock.memberCount = computeLease(lock.members), now, len(lock.members)
 	lock.roundTrip = time.Duration(lock.members[0].RoundTripUs) * time.Microsecond
+	lock.isShareable = lock.members[0].canShareLock()
 	h.renewLock(lock, lock.lease)
+	q.session.unusedLeaseEndsAt = min(cmp.Or(q.session.unusedLeaseEndsAt, lock.expiresAt), lock.expiresAt)
 	brief := &wire.LockGrant{Lock: lock.id, LeaseUs: uint32(lock.lease.Microseconds())}
 	grant := &wire.LockGrant{
 		Lock: lock.id, LeaseUs: brief.LeaseUs, Shards: lock.shards, Key: q.key, StaleKeys: lock.staleKeys,
@@ -297,7 +301,9 @@ func (h *Frontend) endLock(lock *advisoryLock, parts []*wire.Part) {
 		h.lockRequestBytes -= lock.requestBytes
 	}
 	if len(parts) > 0 {
-		lock.queue.statistics.recordRunTime(h.process.Now-lock.grantedAt-lock.roundTrip, lock.memberCount, lock.isFull)
+		if holdTime := h.process.Now - lock.grantedAt; lock.isShareable {
+			lock.queue.statistics.recordRunTime(holdTime, lock.roundTrip, lock.memberCount, lock.isFull)
+		}
 		lock.queue.statistics.recordMissingKeys(lock.missingKeys, parts)
 	}
 	for _, shard := range lock.shards {

@@ -53,12 +53,18 @@ func (h *Frontend) HandleRequests(client uint32, batch *wire.RequestBatch) {
 	for _, release := range batch.Releases {
 		h.Watches.CloseWatch(client, release.Watch)
 		h.forwardRelease(release)
+		if release.Transaction != 0 {
+			s.recordActivity(h.process.Now)
+		}
 	}
 	for _, request := range batch.Requests {
 		h.process.Counters.Requests++
 		h.handleRequest(s, request)
 	}
 }
+
+// recordActivity follows a request or a release, which shows that the client is running.
+func (s *session) recordActivity(now time.Duration) { s.requestedAt, s.unusedLeaseEndsAt = now, 0 }
 
 func (h *Frontend) forwardRelease(release *wire.Release) {
 	shards := release.Shards
@@ -92,7 +98,7 @@ func (h *Frontend) handleRequest(s *session, request *wire.Request) {
 	if s.canRead != nil && !h.checkEntryRights(s, request) {
 		return
 	}
-	s.requestedAt = h.process.Now
+	s.recordActivity(h.process.Now)
 	if request.GetLock() != nil {
 		h.requestLock(s, request)
 		return

@@ -32,9 +32,13 @@ func startDepotCluster(t *testing.T) *depotCluster {
 }
 
 func startDepotClusterWith(t *testing.T, roundTrip time.Duration, serverCount, clientCount int) *depotCluster {
+	return startDepotClusterWithLimits(t, roundTrip, serverCount, clientCount, node.DefaultLimits(4<<30))
+}
+
+func startDepotClusterWithLimits(t *testing.T, roundTrip time.Duration, serverCount, clientCount int, limits node.Limits) *depotCluster {
 	s := newSimulation(*firstSeed, nil)
 	s.config = config{
-		serverCount: serverCount, faultTolerance: 2, shardCount: 64, limits: node.DefaultLimits(4 << 30), segmentBytes: 1 << 20,
+		serverCount: serverCount, faultTolerance: 2, shardCount: 64, limits: limits, segmentBytes: 1 << 20,
 		networkLatency: roundTrip / 2, clientLatency: roundTrip / 2, diskLatency: dataCenterSync,
 		flushDelay: hotRoundTrip / 40,
 	}
