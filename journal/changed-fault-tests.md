@@ -38,8 +38,8 @@ in the history, so those are judged from the journal.
 | The audit's availability | It excuses probes that span a split, and no longer a shard whose majority was lost to a clean stop that has ended. | No server can coordinate the former. Stricter for all other faults. |
 | `TestWorkersOnTwoOfFourObjectsAreNotRefused` (new) | It runs for 10 s instead of 3, and is no longer expected to fail. | Stricter. |
 | The tests of revocations (new) | Their cluster has version 2. | Version 1 [confirms no change](revocations-that-a-server-misses.md), and has its own cases. The assertions are the same. |
-| `TestGrantsThatExceedTheOutputQueueHaveOnlyTheKeysOfTheirCopies` (new) | It asks again after an empty grant that took over 5 s. | The protocol [allows that grant](flaky-tests.md#a-grant-without-copies). A second test checks the keys without a clock. |
-| `TestSlowReaderIsDisconnected` | Five times the rate of reads, and smaller ones after the first 64 MiB. | The assertions are [the same](flaky-tests.md#a-slow-reader-that-needed-4-gb-of-reads). |
+| `TestGrantsThatExceedTheOutputQueueHaveOnlyTheKeysOfTheirCopies` (new) | It asks again after an empty grant that took over 5 s. | The protocol [allows that grant](flaky-tests.md#a-grant-without-copies). So the test no longer notices a stall of 5 s. A second test checks the keys without a clock. |
+| `TestSlowReaderIsDisconnected` | Five times the rate of reads, and smaller ones after the first 64 MiB. | The assertions are [the same](flaky-tests.md#slow-readers-on-a-starved-server). |
 | `TestEmptyDirectoryRejoinsIdleCluster` | Its set-up writes the 8 MiB object by object, and waits for each server's checkpoint. | The single commit timed out in 3 of 25 runs on starved cores, before the fault; the README lists that weakness. The simulator tests commits of that size. |
 | The tests of the throttles, load shedding, the lag detector, the pacer and the core monitor; `spec/read` and `spec/snapshot`; the planted bugs `atomic_read_*` and three `snapshot_*` | Deleted with their mechanisms. | The successors have their own: the tests of `scheduler` and `health`, `spec/view` and `spec/history`, and the planted bugs `copy_*`, `barrier_*` and `snapshot_ignores_cut`. Their coverage was not compared rule by rule. |
 

@@ -166,11 +166,14 @@ pauses of the process did not show it. A stall of 5.5 s in the event loop while 
 
 The test now asks again for a lock whose grant is empty and took over 5 s, and passed 16 of 16 runs with that stall. `TestDeferredGrantHasTheKeysOfAllItsCopies` checks the keys without a clock.
 
-## A slow reader that needed 4 GB of reads
+## Slow readers on a starved server
 
-Since reads are deferred, a client that reads nothing is disconnected only after 16,384 of them. `TestSlowReaderIsDisconnected` sent 800 a second, of 256 KiB each, so it needed
-at least 20 s of its 45, and slowed the package's other tests. Under the race detector it failed 1 of 6 runs on busy cores. It now sends 4,000 a second, and
+`TestSlowReaderIsDisconnected` sent 800 reads a second, of 256 KiB each, until it was disconnected.
+Under the race detector it failed 1 of 6 runs on busy cores. It now sends 4,000 a second, and
 after twice the output queue in large reads, reads of 17 KiB. Its assertions are unchanged.
+
+The guess that it had to reach the limit of 16,384 deferred reads was wrong: its reads share one ID, so most are not deferred, and overflow the queue.
+`TestDeferralEndsForAClientThatReadsNothing` now covers that limit.
 
 That was not enough. At a load average of about 200 on 32 cores, it failed 1 of 5 more runs, and two other tests of `internal/server` that move tens of MiB also ran out of time.
 The race detector remaps its shadow memory for each large allocation. With `clear_shadow_mmap_threshold` raised, one run of the slowest tests took 10 s of system time instead of 37.

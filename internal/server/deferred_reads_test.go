@@ -25,6 +25,19 @@ func TestOnlyReadsAreDeferred(t *testing.T) {
 	}
 }
 
+// The results that are no longer deferred overflow the queue, which closes the connection.
+func TestDeferralEndsForAClientThatReadsNothing(t *testing.T) {
+	s, items := new(session), []*wire.Item{{Content: make([]byte, 2*smallReadBytes)}}
+	for id := uint64(1); id <= maxDeferredReads+1; id++ {
+		s.recordReads([]*wire.Request{{Id: id, Operation: &wire.Request_Read{}}})
+		responses := []*wire.Response{{Id: id, Items: items}}
+		s.deferLargeReads(responses, func() int { return maxReadQueueBytes })
+		if isDeferred := responses[0].Failure != nil; isDeferred != (id <= maxDeferredReads) {
+			t.Fatalf("read %d has the failure %v, expected one for exactly the first %d", id, responses[0].Failure, maxDeferredReads)
+		}
+	}
+}
+
 func TestPagesOfTheFeedAreDeferredBeyondTheQueueLimit(t *testing.T) {
 	s, page := new(session), &wire.FeedResponse{Page: make([]byte, maxReadQueueBytes)}
 	s.recordReads([]*wire.Request{{Id: 1, Operation: &wire.Request_Feed{}}, {Id: 2, Operation: &wire.Request_Feed{}}})

@@ -161,7 +161,7 @@ func TestSlowReaderIsDisconnected(t *testing.T) {
 		})
 	})
 	conn, _, _ := openSession(t, addresses[0])
-	// The large reads ask for twice the output queue. The small ones then exceed the limit on deferred reads.
+	// The large reads ask for twice the output queue. The later ones are small, which bounds the server's work.
 	const largeReadCount = 256
 	readCount := 0
 	waitUntil(t, func() error {

@@ -153,8 +153,8 @@ func (c *consumer) settle(request *wire.SettleRequest) (isValid bool) {
 	case isRenewal:
 		c.leases[index].expiresAt = c.table.Process.Now + c.leases[index].duration
 	case request.Settlement == wire.Settlement_SETTLEMENT_RELEASE:
-		// A release by receipt shows that one copy of the receive was abandoned. The worker may have the answer to another.
-		if request.Lease != 0 || !c.leases[index].isResent {
+		// A release with a receipt shows that one copy of the receive was abandoned. The worker may have the answer to another.
+		if request.Receipt == 0 || !c.leases[index].isResent {
 			c.endLease(index, false)
 		}
 	default:

@@ -216,12 +216,23 @@ func (s *Service) HandleRequest(request *wire.FeedRequest, isAbandoned func() bo
 		return
 	}
 	s.forwardToTable(request, func(response *wire.Response) {
-		if receive := request.Receive; receive != nil && len(response.Feed.GetPage()) > 0 && isAbandoned() {
-			release := &wire.SettleRequest{Consumer: receive.Consumer, Settlement: wire.Settlement_SETTLEMENT_RELEASE, Receipt: receive.Receipt}
-			s.forwardToTable(&wire.FeedRequest{Settle: release, Caller: request.Caller}, func(*wire.Response) {})
+		if request.Receive != nil && len(response.Feed.GetPage()) > 0 && isAbandoned() {
+			s.releaseAbandonedLease(request, response.Feed.Page)
 		}
 		finish(response)
 	})
+}
+
+// releaseAbandonedLease ends the lease of encodedPage, if it has one. A repeated receive may have another under the same receipt.
+func (s *Service) releaseAbandonedLease(request *wire.FeedRequest, encodedPage []byte) {
+	var page wire.FeedPage
+	if page.UnmarshalVTUnsafe(encodedPage) != nil || page.Lease == 0 {
+		return
+	}
+	release := &wire.SettleRequest{
+		Consumer: request.Receive.Consumer, Settlement: wire.Settlement_SETTLEMENT_RELEASE, Lease: page.Lease, Receipt: request.Receive.Receipt,
+	}
+	s.forwardToTable(&wire.FeedRequest{Settle: release, Caller: request.Caller}, func(*wire.Response) {})
 }
 
 func (s *Service) serveRead(request *wire.FeedRequest, isAbandoned func() bool, reply replyFunc) {
