@@ -19,6 +19,7 @@ import (
 // row collects the fields of one row.
 type row struct {
 	bulk.Object
+	schema              *schema
 	firstLine, lastLine int
 	keyParts            []string // the arguments of the key template
 	data                []byte   // the data fields, as the members of a JSON object, each after a comma
@@ -78,7 +79,7 @@ func (r *row) setUnquotedField(f field, text string) error {
 // setField sets a field from its text.
 func (r *row) setField(f field, text string) (err error) {
 	converted, isString := text, true
-	if f.convert != nil {
+	if f.convert != nil && f.kind != ignoredField {
 		converted, isString, err = f.convert(text)
 	}
 	switch {

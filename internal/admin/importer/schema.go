@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -117,7 +118,7 @@ func (s *schema) defineType(text string) error {
 		return fmt.Errorf("--type names the field %q twice", name)
 	case f.kind == dataField, f.flag == "" && f.kind != refField && f.kind != counterField:
 		return s.defineField(field{name: name, convert: convert, flag: "--type"})
-	case f.kind != keyField && f.kind != refField, typeName != "string" && typeName != "integer" && typeName != "objectid":
+	case f.kind != keyField && f.kind != refField && (f.kind != ignoredField || !s.isKeyPartOrGroup(name)), typeName != "string" && typeName != "integer" && typeName != "objectid":
 		return fmt.Errorf("--type %s: only a member of the value has any type, and a key or reference is a string, an integer or an objectid", text)
 	default:
 		if f.flag == "" { // ref:LABEL
@@ -127,6 +128,22 @@ func (s *schema) defineType(text string) error {
 		s.fields[normalizeName(name)].convert = convert
 		return nil
 	}
+}
+
+// isKeyPartOrGroup reports whether the key template or the group reads the field with that name.
+func (s *schema) isKeyPartOrGroup(name string) bool {
+	matchesName := func(other string) bool { return normalizeName(other) == normalizeName(name) }
+	return slices.ContainsFunc(s.template.fieldNames, matchesName) || s.group != nil && matchesName(s.group.name)
+}
+
+// resolveRefsMember returns the field for a member of the object refs, with the type of ref:LABEL if that has one.
+func (s *schema) resolveRefsMember(label string) field {
+	f := field{kind: refField, name: label}
+	if typed := s.findField("ref:" + label); typed.convert != nil {
+		typed.markPresent()
+		f.convert = typed.convert
+	}
+	return f
 }
 
 func (s *schema) findField(name string) field {
