@@ -8,4 +8,4 @@
 - **Limit.** An object without an `id` that also changes, or one that loses a declared member, counts as a new object. So may one without an `id` that overwrites a struct.
 - **Cost.** Removing an object with unknown members scans the result once more. Off the fast path, or if its `id` occurs elsewhere, both encodings are parsed again:
   3.9 ms for one of 100 elements, against 1.2 ms on the former fast path (busy machine).
-- **Test.** `TestMoveToAnotherPathLosesNoUnknownMembers`.
+- **Test.** `TestMoveToAnotherPathLosesNoUnknownMembers`. `TestChangedObjectWithoutAnIDKeepsUnknownMembersAtAnotherPath` is expected to fail.

@@ -10,4 +10,4 @@
 - **Open.** Without a merge key, a removal with an insertion and renumbering is still matched by index: it has the encodings of that addition.
   So is a move that leaves irregular unique numbers at their indexes, which has the encodings of a swap. Declaring an `id` avoids both.
 - **Tests.** `TestElementsThatMoveAndChangeAreNotMatchedByIndex` and `TestEditsWithoutAMergeKeyAreMatchedByIndex`.
-  `TestRemovalWithAppendAndRenumberingShiftsNoUnknownMembers` is expected to fail.
+  `TestRemovalWithAppendAndRenumberingShiftsNoUnknownMembers` and `TestMoveThatLeavesIrregularNumbersShiftsNoUnknownMembers` are expected to fail.
