@@ -43,12 +43,44 @@ func (p *Point) precedesFile(f file) bool {
 	return f.compare(p.cut) > 0 && (f.cursor > p.endCursor || f.finishedAt.After(p.extendedTo))
 }
 
-// checkFunctionsKnown fails if the functions changed more than once in the interruption that contains extendedTo, and
+// findFunctionChangeLimit returns the time of p on the servers' clocks, if p lies between the start of an interruption and
+// the next of files, which are all files of functions. Otherwise it returns the zero time, and no later file applies to p.
+func (p *Point) findFunctionChangeLimit(files []file) time.Time {
+	if !p.extendedTo.IsZero() {
+		return p.getServerTimeLimit()
+	}
+	interruptedBy, resumedAt := p.findLastInterruption()
+	nextIndex := slices.IndexFunc(files, p.precedesFile)
+	// A step of the writer's clock looks like an interruption, but causes no file of functions.
+	if resumedAt.IsZero() || nextIndex < 0 || files[nextIndex].finishedAt.Sub(resumedAt).Abs() > maxStartupFileCount*cutInterval ||
+		nextIndex > 0 && files[nextIndex-1].finishedAt.After(interruptedBy) {
+		return time.Time{}
+	}
+	return p.finishedAt
+}
+
+// findLastInterruption returns the time by which the last interruption in p.changes had begun, and that of the cut that
+// ends it. Both are zero if there is none.
+func (p *Point) findLastInterruption() (interruptedBy, resumedAt time.Time) {
+	previousCutAt := p.full.finishedAt
+	for _, f := range p.changes {
+		if f.finishedAt.IsZero() {
+			continue
+		}
+		if f.finishedAt.Sub(previousCutAt) > maxCutInterval {
+			interruptedBy, resumedAt = previousCutAt.Add(idleCutInterval+cutInterval), f.finishedAt
+		}
+		previousCutAt = f.finishedAt
+	}
+	return interruptedBy, resumedAt
+}
+
+// checkFunctionsKnown fails if the functions changed more than once in the interruption that contains changeLimit, and
 // last after that time. Each change raises the highest version by 1, and only the last one has its time in the archive.
 // files are all files of functions, and r.deployments must be those of the full backup.
-func (r *Replay) checkFunctionsKnown(files []file) error {
+func (r *Replay) checkFunctionsKnown(files []file, changeLimit time.Time) error {
 	nextIndex := slices.IndexFunc(files, r.precedesFile)
-	if r.extendedTo.IsZero() || r.AllowsEarlierFunctions || nextIndex < 0 || files[nextIndex].hasLastChangeBefore(r.getServerTimeLimit()) {
+	if changeLimit.IsZero() || r.AllowsEarlierFunctions || nextIndex < 0 || files[nextIndex].hasLastChangeBefore(changeLimit) {
 		return nil
 	}
 	next := files[nextIndex]
@@ -66,7 +98,7 @@ func (r *Replay) checkFunctionsKnown(files []file) error {
 	if _, nextVersion, _ := next.parseLastChange(); nextVersion > knownVersion+1 {
 		return fmt.Errorf("the functions of %s are unknown, because they changed from version %d to %d while the continuous backup was interrupted; "+
 			"add --allow-earlier-functions to restore the objects of that time with the functions from before the interruption, and then deploy the right ones",
-			changefeed.FormatTime(r.extendedTo), knownVersion, nextVersion)
+			changefeed.FormatTime(r.GetTime()), knownVersion, nextVersion)
 	}
 	return nil
 }

@@ -274,16 +274,22 @@ func (r *Replay) readFunctions(ctx context.Context) error {
 		return err
 	}
 	files := slices.DeleteFunc(slices.Clone(allFiles), func(f file) bool { return f.cursor < r.full.cursor })
-	previousChange := ""
+	previousChange, changeLimit := "", r.findFunctionChangeLimit(allFiles)
+	if err := r.checkFunctionsKnown(allFiles, changeLimit); err != nil {
+		return err
+	}
 	files = slices.DeleteFunc(files, func(f file) bool {
-		// A writer that starts after extendedTo archives the changes before it too. Each later start repeats that file.
-		isArchivedLate := f.after != previousChange && f.hasLastChangeBefore(r.getServerTimeLimit())
+		// A writer that resumes after an interruption archives the changes before it too. Each later start repeats that file.
+		isArchivedLate := f.after != previousChange && f.hasLastChangeBefore(changeLimit)
 		previousChange = f.after
 		isLater := r.precedesFile(f) && !isArchivedLate
+		if r.extendedTo.IsZero() && r.precedesFile(f) { // no clock was checked, so only the first later file may apply
+			changeLimit = time.Time{}
+		}
 		return isLater || f.compare(cut{cursor: r.full.cursor, finishedAt: r.full.startedAt}) < 0
 	})
-	if err := r.checkFunctionsKnown(allFiles); err != nil || len(files) == 0 {
-		return err
+	if len(files) == 0 {
+		return nil
 	}
 	r.deployments = nil
 	return r.archive.readFile(ctx, files[len(files)-1], func(content io.Reader) error {

@@ -283,6 +283,7 @@ func (w *Writer) writeFunctions(ctx, runCtx context.Context) {
 func (w *Writer) pollFunctions(ctx, runCtx context.Context, uploads chan<- func() error) {
 	defer close(uploads)
 	var lastQueued *wire.FunctionCatalog
+	var lastDeployments []*wire.FunctionDeployment
 	var lastInterruptionCount uint64
 	queueIfChanged := func() error {
 		interruptionCount := w.interruptionCount.Load()
@@ -291,9 +292,11 @@ func (w *Writer) pollFunctions(ctx, runCtx context.Context, uploads chan<- func(
 		if err != nil || isUnchanged && interruptionCount == lastInterruptionCount {
 			return err
 		}
-		deployments, err := backup.FetchDeployments(ctx, w.Session)
-		if err != nil {
-			return err
+		deployments := lastDeployments
+		if !isUnchanged {
+			if deployments, err = backup.FetchDeployments(ctx, w.Session); err != nil {
+				return err
+			}
 		}
 		// The times follow the fetch, so that the file has no change after them.
 		latest, err := backup.FetchFunctionCatalog(ctx, w.Session)
@@ -309,7 +312,7 @@ func (w *Writer) pollFunctions(ctx, runCtx context.Context, uploads chan<- func(
 				return err
 			}
 		}
-		lastQueued, lastInterruptionCount = cmp.Or(catalog, &wire.FunctionCatalog{}), interruptionCount
+		lastQueued, lastDeployments, lastInterruptionCount = cmp.Or(catalog, &wire.FunctionCatalog{}), deployments, interruptionCount
 		uploads <- func() error {
 			return w.Archive.putFunctions(ctx, file{directory: functionsDirectory, cut: current, after: describeLastChange(latest)}, deployments)
 		}
