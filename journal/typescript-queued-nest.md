@@ -17,6 +17,17 @@
 9,000 tasks of a nest, a read and a put need 1.4 s of CPU time, against 6.7 s. A key that a nest has written is still compared with each recorded scan and query.
 `concurrent_reads.test.ts` counts the inspections.
 
+**Regressions.** An independent test of those changes found three. `concurrent_reads.test.ts` has a test of each.
+
+- A scan recorded only its range, so any later read of a key that it had returned ended the record, and a stale put lost the nest's write. It now records its keys too.
+- For the same reason, a scan did not count as a read after the change, and a correct put was refused. It now counts for the stored objects that it returns.
+  It does not count for a key that a nest has created, because other code may rely on that key's absence.
+- Nests that only added to a counter were recorded as writers, so scans beside them took cubic time. Only a change of the body is now recorded.
+
+**Open.** A `get` or `query` by unrelated code ends a range record too, so a put that relies on a key's absence from the range can still replace a nest's write.
+Two correct programs are refused, and are expected failures in `known_bugs.test.ts`: a put after an unrelated `count` with the key's prefix, and in a browser a put
+by a nest without an argument after an earlier such nest has only read the key. The client cannot distinguish either from a stale put.
+
 **Rejected.** The keys of a queued nest are unknown, so a wait would apply to every read, and would last 1 s whenever the open nest awaits that read.
 A nest's own read of the key cannot end an outer read's record either: its put may still use the outer value. So a correct loop of outer reads and nests is refused.
 

@@ -80,7 +80,11 @@ export class TransactionHandle implements Transaction {
         const keys = this.#mergeOwnPuts(writes, page.keys, start, page.end);
         const pageStart = start;
         scope.recordRangeRead(scope.describeEarlyRead(this.#scope), (key) => isKeyBetween(key, pageStart, page.end));
-        objects = objects.concat(keys.map((key) => this.#buildObject(writes, key)).filter((object) => object.exists));
+        const pageObjects = keys.map((key) => this.#buildObject(writes, key)).filter((object) => object.exists);
+        const returnedKeys = pageObjects.slice(0, limit - objects.length).map((object) => object.key);
+        // A key that a nest has created does not count as reread: other code may still rely on its absence.
+        scope.recordRead(keys, this.#scope, returnedKeys.filter((key) => this.#reads.items.get(key)?.absent === false));
+        objects = objects.concat(pageObjects);
         start = page.end;
       }
       this.#reads.viewRun?.recordLimitedScan(findShard(prefix, this.#reads.sessionServer.welcome.shardCount), first, start, end);
@@ -316,7 +320,7 @@ export class TransactionHandle implements Transaction {
       if (this.#run.isReadOnly) throw new QGraphError("read_only", `write of key ${quote(String(key))} in a read-only transaction`);
       checkKey(key);
       scope.writes.updateChange(key, update);
-      scope.recordWrite(key);
+      if (scope.writes.hasChangedBody(key)) scope.recordWrite(key);
       const earlier = this.#reads.batch?.writes.getChange(key);
       const isStored = this.#reads.items.get(key)?.absent === false;
       const next = scope.writes.getChange(key)!;

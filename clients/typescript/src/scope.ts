@@ -43,7 +43,7 @@ interface NestHistory {
   startCount: number;
   earlyReads?: Map<string, Set<EarlyRead>>;
   earlyRangeReads?: EarlyRangeRead[];
-  /** For each key, the nests that have written it, directly or in a nest of their own. */
+  /** For each key, the nests that have changed its body, directly or in a nest of their own. */
   writingNests?: Map<string, Set<Scope>>;
 }
 
@@ -58,6 +58,8 @@ export class Scope {
   readonly #parent: Scope | undefined;
   #state: "running" | "returned" | "failed" = "running";
   readonly #pendingReads = new Set<Promise<unknown>>();
+  /** The call of #waitForActiveReads in progress, which the failed reads share. */
+  #activeReadsEnd: Promise<void> | undefined;
   #hasAsyncCall = false;
   /** Nested scopes run one at a time. This settles when the last queued one ends, and is undefined if there is none. */
   #lastNest: Promise<unknown> | undefined;
@@ -136,15 +138,27 @@ export class Scope {
     try {
       return await result.finally(() => this.#pendingReads.delete(result));
     } catch (error) {
-      while (!this.#run.runError) {
-        await drainMicrotasks();
-        const { waiterCount } = this.writes;
-        if (this.#pendingReads.size <= waiterCount) break;
-        const reads = waiterCount === 0 ? this.#pendingReads : [Promise.race(this.#pendingReads)];
-        await Promise.race([Promise.allSettled(reads), this.writes.waitForNextWaiter()]);
-      }
+      if (this.#run.runError) throw error;
+      await drainMicrotasks();
+      if (this.#hasActiveReads()) await (this.#activeReadsEnd ??= this.#waitForActiveReads());
       throw error;
     }
+  }
+
+  /** Reports whether any read is in progress and does not wait for a nest. */
+  #hasActiveReads(): boolean {
+    return this.#pendingReads.size > this.writes.waiterCount;
+  }
+
+  /** Resolves once #hasActiveReads, which must be true, is false, or the run has failed. */
+  async #waitForActiveReads(): Promise<void> {
+    do {
+      const reads = this.writes.waiterCount === 0 ? this.#pendingReads : [Promise.race(this.#pendingReads)];
+      await Promise.race([Promise.allSettled(reads), this.writes.waitForNextWaiter()]);
+      if (this.#run.runError) break;
+      await drainMicrotasks();
+    } while (this.#hasActiveReads());
+    this.#activeReadsEnd = undefined;
   }
 
   /** Returns this scope, or handleScope if findCaller may have guessed: the call may then come from concurrent code. */
@@ -163,9 +177,9 @@ export class Scope {
     return { reader, lastNestNumber: this.#nestHistory.callCount, lastStartNumber: this.#nestHistory.startCount, openOverlays };
   }
 
-  /** Records a read of keys through the transaction object of handleScope, if it precedes a queued nest or follows an EarlyRangeRead. */
-  recordRead(keys: readonly string[], handleScope: Scope): void {
-    for (const key of this.#nestHistory.earlyRangeReads ? keys : []) {
+  /** Records a read of keys through the transaction object of handleScope, if it precedes a queued nest or, for rereadKeys, follows an EarlyRangeRead. */
+  recordRead(keys: readonly string[], handleScope: Scope, rereadKeys = keys): void {
+    for (const key of this.#nestHistory.earlyRangeReads ? rereadKeys : []) {
       for (const read of this.#findCertainCaller(handleScope).#listRangeReads(key)) {
         if (this.#listMissedOverlays(read, key).some((overlay) => !overlay.isDiscarded)) read.rereadKeys.add(key);
       }
@@ -181,7 +195,7 @@ export class Scope {
     if (read) (this.#nestHistory.earlyRangeReads ??= []).push({ ...read, containsKey, rereadKeys: new Set() });
   }
 
-  /** Records that this scope has written key in any way. */
+  /** Records that this scope has changed the body of key. */
   recordWrite(key: string): void {
     if (!this.#parent) return;
     const writingNests = (this.#nestHistory.writingNests ??= new Map<string, Set<Scope>>());

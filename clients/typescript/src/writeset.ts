@@ -100,6 +100,11 @@ export class WriteSet {
     return overlays;
   }
 
+  /** Reports whether the body of key was changed through this set, and not through an ancestor. */
+  hasChangedBody(key: string): boolean {
+    return this.#ownBodyKeys.has(key);
+  }
+
   /** Is listChangingOverlays, and includes this set if it has changed the body of key. */
   listChangingSets(key: string): WriteSet[] {
     return [...(this.#ownBodyKeys.has(key) ? [this] : []), ...this.listChangingOverlays(key)];

@@ -37,3 +37,60 @@ test("a put does not inspect the queued nests that write other keys", async (con
   assert.equal(spy.mock.callCount(), 0);
   assert.deepEqual((await client.view((tx) => tx.getMany(taskKeys))).map((object) => object.json()), taskKeys.map(() => 1));
 });
+
+test("a put after a scan that has missed a queued nest's change is refused, even after another read", async () => {
+  const key = "{stale}/truck";
+  await client.update((tx) => tx.putJson(key, 0));
+  for (const method of ["get", "scan"] as const) {
+    await assert.rejects(client.update(async (tx) => {
+      const scanning = tx.scan(key);
+      const [[truck]] = await Promise.all([scanning, tx.nest(() => scanning), tx.nest((nested) => nested.putJson(key, 1))]);
+      await tx[method](key);
+      tx.putJson(key, truck!.json<number>() + 10);
+    }), { code: "invalid" });
+  }
+});
+
+test("a put commits after a scan that follows a nest's change, although a count has missed that change", async () => {
+  const key = "{fresh}/truck";
+  await client.update((tx) => tx.putJson(key, 0));
+  await client.update(async (tx) => {
+    await Promise.all([tx.nest((nested) => nested.putJson(key, 1)), tx.count({ prefix: key })]);
+    for (const truck of await tx.scan(key)) tx.putJson(key, truck.json<number>() + 10);
+  });
+  assert.equal(await client.view((tx) => tx.getJson(key)), 11);
+});
+
+test("a put after a count that has missed a nest's creation of the key is refused, even after a scan", async () => {
+  const key = "{created}/truck";
+  await assert.rejects(client.update(async (tx) => {
+    const [, truckCount] = await Promise.all([tx.nest((nested) => nested.putJson(key, 1)), tx.count({ prefix: key })]);
+    await tx.scan(key);
+    if (truckCount === 0) tx.putJson(key, 0);
+  }), { code: "invalid" });
+});
+
+test("a read after a scan does not inspect the nests that only add to a counter of its key", async (context) => {
+  const [key, taskCount] = ["{depot}/stock", 50];
+  await client.update((tx) => tx.putJson(key, {}));
+  const spy = context.mock.method(WriteSet.prototype, "listChangingSets");
+  await client.update(async (tx) => {
+    const scanning = tx.scan(key);
+    await Promise.all(Array.from({ length: taskCount }, () => tx.nest((nested) => scanning.then(() => nested.add(key, "orders", 1)))));
+    await tx.get(key);
+  });
+  assert.equal(spy.mock.callCount(), 0);
+  assert.equal(await client.view((tx) => tx.getCounter(key, "orders")), BigInt(taskCount));
+});
+
+test("concurrent reads of absent keys share their wait for the other reads", async (context) => {
+  const absentKeys = keys.slice(0, 1500).map((key) => `absent/${key}`);
+  const spy = context.mock.method(WriteSet.prototype, "waitForNextWaiter");
+  await client.update((tx) => {
+    spy.mock.resetCalls();
+    return Promise.all(absentKeys.map((key) => tx.get(key).then(() => assert.fail(`${key} exists`), (error) => {
+      if (error.code !== "not_found") throw error;
+    })));
+  });
+  assert.ok(spy.mock.callCount() <= 10, `${spy.mock.callCount()} waits for ${absentKeys.length} reads`);
+});

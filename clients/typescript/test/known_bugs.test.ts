@@ -66,6 +66,21 @@ expectFailure("a nest's put commits after its own read, although an outer read h
     }
   }))));`);
 
+expectFailure("a put commits after a count that has missed another task's nest", "invalid", [], `
+  const client = await connect();
+  const update = client.update((tx) => Promise.all([
+    tx.nest((nested) => nested.putJson("user/first", 1)),
+    tx.count({ prefix: "user/" }),
+  ]).then(() => tx.putJson("user/first", 2)));`);
+
+expectFailure("in a browser, a nest without an argument commits a put after an earlier one has only read the key", "invalid", browserFlags, `
+  const client = await connect();
+  const update = client.update((tx) => Promise.all([false, true].map((shouldPut) => tx.nest(async () => {
+    await sleep(1);
+    await tx.getMany(["conditional"]);
+    if (shouldPut) tx.putJson("conditional", 1);
+  }))));`);
+
 expectFailure("in a browser, a read may outlast a concurrent nest whose function has no argument", "transaction_done", browserFlags, `
   const client = await connect();
   const update = client.update((tx) => {

@@ -1,0 +1,8 @@
+# Concurrent reads of absent keys took quadratic time in TypeScript
+
+- **Found by** an independent test of the clients.
+- **Symptom.** An update with 4,000 concurrent calls of `get` on absent keys blocked the event loop for 15 s, and failed with `timeout`.
+- **Cause.** A failed read waits for the scope's other reads before it throws. Each failed read subscribed to all the others.
+- **Fix.** The failed reads of a scope share one wait.
+- **Cost.** None.
+- **Test.** `clients/typescript/test/concurrent_reads.test.ts` counts the waits.
