@@ -29,6 +29,7 @@ type client struct {
 	// pausedUntil suspends the generator's transaction functions between their statements.
 	pausedUntil   time.Duration
 	counterCopies counterCopies
+	dialDelay     time.Duration // added to each TCP handshake
 }
 
 func (s *simulation) addClient(cacheBytes int) *client {

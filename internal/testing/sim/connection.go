@@ -43,7 +43,7 @@ func (c *client) Dial(pooled *connpool.Connection) connpool.Stream {
 	}
 	opened.requestLink.latency, opened.responseLink.latency = latency, latency
 	v, dialedAt := c.resolveAddress(pooled.GetAddress()), s.now
-	s.runAfter(s.random.drawAround(3*latency), func() { opened.receiveHello(v, dialedAt) })
+	s.runAfter(c.dialDelay+s.random.drawAround(3*latency), func() { opened.receiveHello(v, dialedAt) })
 	s.runAfter(transport.HandshakeTimeout, func() {
 		if !opened.isOpen {
 			opened.closeWithCause(errHandshakeTimeout)
