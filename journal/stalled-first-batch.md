@@ -7,5 +7,5 @@
 - **Result.** With 10 to 12 copies of that test at once, 0 of 74 runs failed, against 17 of 56 without the fix.
 - **Wrong guess.** The fix was first withdrawn, because it had no effect on a starved machine: 8 of 96 runs failed, against 5 of 64.
 - **Open.** Those refusals remain. One of five came from the leader's estimate, which the fix leaves as it is. They failed the TypeScript test in 1 of 26 runs on starved cores. That test is about unique indexes, so its updates now have a timeout that no estimate reaches.
-- **Cost.** A new overload of slow functions is refused up to 500 ms later.
+- **Cost.** Until the first sample, for up to 500 ms of runs, a new overload is admitted without an estimate. Those requests that cannot commit are refused only at their deadline, a whole timeout later: 481 to 1,021 of them in one test, against 0. See [the open bug](warm-up-admits-a-backlog.md).
 - **Test.** `TestStallOfTheFirstBatchCausesNoRefusal`, with 240 refusals before the fix.
