@@ -8,7 +8,7 @@
   The TypeScript client keeps the granting connection with its lock, and is unchanged.
 - **Failed attempt.** The release first went to the session server only, and 1 of 300 rounds on real servers still failed. That round was not traced.
   But requests can also stay queued at a former leader, where the simulator shows the same delay.
-- **Also checked.** Functions of 30 ms have a queue each, where `probeSilentClient` applies. Their bursts took little more than the sum of their run times, even without the fix.
+- **Also checked.** Functions of 30 ms have a queue each. Their bursts took little more than the sum of their run times, even without the fix.
 - **Cost.** One small message per grant, only during the 10 s in which a client follows no redirects. If such a client stops just after a grant, it can waste one more lease.
   None in format or protocol. A server of the previous release does not count a release as activity, so it still has the delay.
 - **Tests.** `TestLateDirectConnectionDelaysNoLocks`. Without the fix, bursts of 45 to 67 updates of 8 ms took 6.9 to 10.7 s.

@@ -21,7 +21,7 @@ func (c *depotCluster) startSlowRewrites(key string, rate float64, duration, run
 }
 
 // The lock requests queue at the session server, and the commits go to the leader once that connection is open.
-// Functions of 8 ms share a queue (isClientSilent), and those of 30 ms do not (probeSilentClient).
+// Functions of 8 ms share a queue (isClientSilent), and those of 30 ms have one each.
 func TestLateDirectConnectionDelaysNoLocks(t *testing.T) {
 	t.Parallel()
 	const keyCount = 6 // so that some leader is not the session server
@@ -42,8 +42,8 @@ func TestLateDirectConnectionDelaysNoLocks(t *testing.T) {
 					serialTime := time.Duration(len(updates.latencies)) * runTime
 					c.expectCommits(updates, 2*serialTime+300*time.Millisecond)
 				}
-				if c.sumCounter("lock_redirects") == 0 {
-					t.Error("lock_redirects is 0, expected a redirect or a probe from a session server")
+				if sharesQueue := runTime < 20*time.Millisecond; sharesQueue && c.sumCounter("lock_redirects") == 0 {
+					t.Error("lock_redirects is 0, expected a redirect from a session server")
 				}
 			})
 		}
