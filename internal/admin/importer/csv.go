@@ -135,7 +135,7 @@ func (t *tableReader) readTable(lines *lineReader, headerLine int) error {
 			return fmt.Errorf("line %d looks like a header with other columns than line %d, so it and the rows below it are not imported; "+
 				"import each table separately, or such a row as JSON Lines", current.firstLine, headerLine)
 		default:
-			parsed := row{schema: &t.schema, firstLine: current.firstLine, lastLine: lines.lineNumber}
+			parsed := row{firstLine: current.firstLine, lastLine: lines.lineNumber}
 			err = t.emitRow(&parsed, t.parseRecord(current, &parsed))
 		}
 	}
@@ -164,11 +164,6 @@ func (t *tableReader) parseHeader(header record) error {
 			return fmt.Errorf("the header has the column %q twice", name)
 		}
 		next.markPresent()
-		for _, f := range t.optionFields {
-			if next.kind == refsField && f.kind == refField && f.flag == "--type" { // the label may be in any cell of this column
-				f.markPresent()
-			}
-		}
 		next.encodedName = encodeString(name)
 		t.columns, indexes[normalizeName(name)] = append(t.columns, next), index
 	}

@@ -109,7 +109,6 @@ func unwrapExtendedJSON(value gjson.Result) gjson.Result {
 }
 
 func (r *reader) parseLine(text string, parsed *row) error {
-	parsed.schema = &r.schema
 	object, err := parseJSON(text)
 	if err != nil || !object.IsObject() {
 		return cmp.Or(err, fmt.Errorf("%#.40q is not a JSON object", text))
@@ -215,7 +214,7 @@ func (r *row) addRefs(refs gjson.Result) error {
 	switch {
 	case refs.IsObject():
 		return visitMembers(refs, func(label, keys gjson.Result) error {
-			return r.setJSONField(r.schema.resolveRefsMember(label.Str), keys)
+			return r.setJSONField(field{kind: refField, name: label.Str}, keys)
 		})
 	case !refs.IsArray():
 		return malformed()

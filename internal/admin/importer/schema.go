@@ -136,16 +136,6 @@ func (s *schema) isKeyPartOrGroup(name string) bool {
 	return slices.ContainsFunc(s.template.fieldNames, matchesName) || s.group != nil && matchesName(s.group.name)
 }
 
-// resolveRefsMember returns the field for a member of the object refs, with the type of ref:LABEL if that has one.
-func (s *schema) resolveRefsMember(label string) field {
-	f := field{kind: refField, name: label}
-	if typed := s.findField("ref:" + label); typed.convert != nil {
-		typed.markPresent()
-		f.convert = typed.convert
-	}
-	return f
-}
-
 func (s *schema) findField(name string) field {
 	if found := s.fields[normalizeName(name)]; found != nil {
 		return *found
