@@ -94,8 +94,6 @@ type session struct {
 	outgoingFrameBytes int // of the watches' items in outgoing
 	// confirmedEmptyRanges counts the watches of an empty range that were sent back after a fetch of the catalog.
 	confirmedEmptyRanges int
-	// unusedLeaseEndsAt is the earliest expiry of the advisory locks granted since recordActivity, or 0.
-	unusedLeaseEndsAt time.Duration
 }
 
 // New returns a Frontend with no session. getQueueBytes returns the flushed output that waits for a client.

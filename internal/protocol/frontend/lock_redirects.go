@@ -34,31 +34,12 @@ func (r *lockRequest) findShard(key string) (shard uint32, found bool) {
 func (h *Frontend) redirectRequests(q *lockQueue, key string) {
 	for _, r := range slices.Clone(q.requests) {
 		if shard, found := r.findShard(key); found && r.mayRedirect() {
-			h.redirectRequest(q, r, key, shard)
+			shard = h.chooseShard(key, 0, wire.EncodeLocation(shard))
+			redirect := &wire.LockGrant{Key: key, Shards: []uint32{shard}, LeaderHttpAddress: h.getLeaderAddress(shard)}
+			h.process.Counters.LockRedirects++
+			h.answerLockRequest(q, r, &wire.Response{Grant: redirect})
 		}
 	}
-}
-
-// probeSilentClient redirects the only request of an unshared queue to its own key, instead of a grant, if the client
-// has sent nothing during a whole lease. A running client repeats the request with the same priority. A stopped one
-// does not, and would otherwise block the object for one lease per request. Shared queues use isClientSilent.
-func (h *Frontend) probeSilentClient(q *lockQueue) {
-	leaseEnd := q.session.unusedLeaseEndsAt
-	if leaseEnd == 0 || h.process.Now < leaseEnd || len(q.requests) != 1 {
-		return
-	}
-	r := q.requests[0]
-	if shard, found := r.findShard(q.key); found && r.FollowsRedirect && !r.canShareLock() {
-		h.redirectRequest(q, r, q.key, shard)
-	}
-}
-
-// redirectRequest removes r, which expects key on shard, from q.
-func (h *Frontend) redirectRequest(q *lockQueue, r *lockRequest, key string, shard uint32) {
-	shard = h.chooseShard(key, 0, wire.EncodeLocation(shard))
-	redirect := &wire.LockGrant{Key: key, Shards: []uint32{shard}, LeaderHttpAddress: h.getLeaderAddress(shard)}
-	h.process.Counters.LockRedirects++
-	h.answerLockRequest(q, r, &wire.Response{Grant: redirect})
 }
 
 func (h *Frontend) getLeaderAddress(shard uint32) string {

@@ -153,7 +153,6 @@ func (h *Frontend) chooseMembers(lock *advisoryLock, oldest *lockRequest) {
 		return
 	}
 	h.refuseLateRequests(q)
-	h.probeSilentClient(q)
 	lock.members = slices.Clone(q.requests[:q.countNextMembers()])
 	lock.isFull = len(lock.members) < len(q.requests)
 	switch isAlone := len(lock.members) == 1 && lock.members[0] == oldest; {
@@ -231,7 +230,6 @@ func (h *Frontend) grantLock(lock *advisoryLock) {
 	lock.roundTrip = time.Duration(lock.members[0].RoundTripUs) * time.Microsecond
 	lock.isShareable = lock.members[0].canShareLock()
 	h.renewLock(lock, lock.lease)
-	q.session.unusedLeaseEndsAt = min(cmp.Or(q.session.unusedLeaseEndsAt, lock.expiresAt), lock.expiresAt)
 	brief := &wire.LockGrant{Lock: lock.id, LeaseUs: uint32(lock.lease.Microseconds())}
 	grant := &wire.LockGrant{
 		Lock: lock.id, LeaseUs: brief.LeaseUs, Shards: lock.shards, Key: q.key, StaleKeys: lock.staleKeys,

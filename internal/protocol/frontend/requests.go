@@ -64,7 +64,7 @@ func (h *Frontend) HandleRequests(client uint32, batch *wire.RequestBatch) {
 }
 
 // recordActivity follows a request or a release, which shows that the client is running.
-func (s *session) recordActivity(now time.Duration) { s.requestedAt, s.unusedLeaseEndsAt = now, 0 }
+func (s *session) recordActivity(now time.Duration) { s.requestedAt = now }
 
 func (h *Frontend) forwardRelease(release *wire.Release) {
 	shards := release.Shards

@@ -156,6 +156,13 @@ func findPercentile(latencies []time.Duration, percent int) time.Duration {
 // expectCommits fails the test unless every transaction of result has committed, with a p99 of at most limit.
 func (c *depotCluster) expectCommits(result *stream, limit time.Duration) {
 	c.t.Helper()
+	if err := c.checkCommits(result, limit); err != nil {
+		c.t.Error(err)
+	}
+}
+
+func (c *depotCluster) checkCommits(result *stream, limit time.Duration) error {
+	c.t.Helper()
 	p99 := findPercentile(result.latencies, 99)
 	report := fmt.Sprintf("%s: %d commits, p50 %v, p99 %v, maximum %v;", result.name, len(result.latencies),
 		findPercentile(result.latencies, 50), p99, findPercentile(result.latencies, 100))
@@ -163,9 +170,10 @@ func (c *depotCluster) expectCommits(result *stream, limit time.Duration) {
 		report += fmt.Sprintf(" %s=%d", name, c.sumCounter(name))
 	}
 	if c.t.Log(report); len(result.errorLatencies) > 0 || p99 > limit {
-		c.t.Errorf("%s: %d errors (%v) and a p99 of %v, expected none and at most %v",
-			result.name, len(result.errorLatencies), result.lastError, p99, limit)
+		return fmt.Errorf("%s: %d errors (%s) and a p99 of %v, expected none and at most %v",
+			result.name, len(result.errorLatencies), fmt.Sprint(result.lastError), p99, limit)
 	}
+	return nil
 }
 
 func forEachPlacement(t *testing.T, test func(c *depotCluster)) {
