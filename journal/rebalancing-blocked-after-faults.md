@@ -14,4 +14,7 @@ at once, and their followers needed transfers too. That lasted as long as the lo
 
 **Cost.** A server may retain a quarter more log, which is a 64th of `--memory`. A follower that is further behind, or behind at an election, may still need a checkpoint.
 
+With the simulator's small limits, that reserve was 256 KiB, one `Accept`. The test's backlog exceeded it with about 1% of the seeds, and an unrelated change of the schedule made seed 2 one of them.
+The minimum is now 512 KiB. Real servers are unaffected: 64 MiB of `--memory` already gives 1 MiB.
+
 **Test.** `TestFollowerThatDiscardsEntriesNeedsNoCheckpoint` fails with each of 100 seeds without the fix, and with none with it.

@@ -270,7 +270,7 @@ func (h *Host) TrimLogs() {
 	}
 	keptBytes := h.limits.LogBytes * 9 / 10
 	keptFollowerBytes := min(followerBytes, max(keptBytes-leaderBytes, keptBytes/10))
-	spareBytes := max(h.limits.LogBytes/4, maxAcceptBytes)
+	spareBytes := max(h.limits.LogBytes/4, 2*maxAcceptBytes) // at least a discarded Accept, and the entries that follow it
 	for r := range h.AllReplicas {
 		keptFraction := float64(keptFollowerBytes) / float64(max(followerBytes, 1))
 		if r.isLeader() {
