@@ -41,6 +41,7 @@ in the history, so those are judged from the journal.
 | `TestGrantsThatExceedTheOutputQueueHaveOnlyTheKeysOfTheirCopies` (new) | It asks again after an empty grant that took over 5 s. | The protocol [allows that grant](flaky-tests.md#a-grant-without-copies). So the test no longer notices a stall of 5 s. A second test checks the keys without a clock. |
 | `TestSlowReaderIsDisconnected` | Five times the rate of reads, and smaller ones after the first 64 MiB. | The assertions are [the same](flaky-tests.md#slow-readers-on-a-starved-server). |
 | `TestEmptyDirectoryRejoinsIdleCluster` | Its set-up writes the 8 MiB object by object, and waits for each server's checkpoint. | The single commit timed out in 3 of 25 runs on starved cores, before the fault; the README lists that weakness. The simulator tests commits of that size. |
+| Seven end-to-end tests of calls (new) | The deployment in their set-up may take 5 minutes instead of 1. | Compiling the module outlasted a minute on starved cores. No fault is active then, and the assertions are the same. |
 | The tests of the throttles, load shedding, the lag detector, the pacer and the core monitor; `spec/read` and `spec/snapshot`; the planted bugs `atomic_read_*` and three `snapshot_*` | Deleted with their mechanisms. | The successors have their own: the tests of `scheduler` and `health`, `spec/view` and `spec/history`, and the planted bugs `copy_*`, `barrier_*` and `snapshot_ignores_cut`. Their coverage was not compared rule by rule. |
 
 ## Strict versions that were added

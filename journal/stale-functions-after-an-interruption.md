@@ -7,5 +7,6 @@
   If there were several changes and the last follows the cut, the restore needs `--allow-earlier-functions`.
 - **Rejected.** Doing so for every cut, because a lagging server clock would then give any restore later functions.
 - **Limit.** The interruption must exceed 9 s, and the file must follow its end within 60 s. Otherwise the functions apply from the file's own time.
+  A test of the fix reached the second limit with a link that returned for one cut.
 - **Cost.** The functions of those few cuts depend on the clocks' agreement. If the servers' are behind the backup's, they can be those of the next file.
-- **Test.** `TestCutsAfterAnInterruptionHaveTheFunctionsThatChangedDuringIt`. `TestCutAfterAShortInterruptionHasTheFunctionsThatChangedDuringIt` is expected to fail.
+- **Test.** `TestCutsAfterAnInterruptionHaveTheFunctionsThatChangedDuringIt`. `TestCutAfterAShortInterruptionHasTheFunctionsThatChangedDuringIt` and `TestCutBetweenTwoInterruptionsHasTheFunctionsThatChangedInTheFirst` are expected to fail.

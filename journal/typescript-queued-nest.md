@@ -24,7 +24,7 @@
   It does not count for a key that a nest has created, because other code may rely on that key's absence.
 - Nests that only added to a counter were recorded as writers, so scans beside them took cubic time. Only a change of the body is now recorded.
 
-**Open.** A `get` or `query` by unrelated code ends a range record too, so a put that relies on a key's absence from the range can still replace a nest's write.
+**Open.** A `get` or `query` by unrelated code ends a range record too, so a put that relies on a key's absence from the range can still replace a nest's write. `known_bugs.test.ts` shows that.
 Two correct programs are refused, and are expected failures in `known_bugs.test.ts`: a put after an unrelated `count` with the key's prefix, and in a browser a put
 by a nest without an argument after an earlier such nest has only read the key. The client cannot distinguish either from a stale put.
 

@@ -105,3 +105,18 @@ expectFailure("in a browser, a call waits for a socket that is delayed by 5 s af
   delayMs = 5000;
   for (const socket of sockets.slice(16)) socket.close();
   const update = client.update((tx) => tx.getMany(["delayed"]).then(() => tx.put("delayed", "")));`);
+
+// The update may keep both writes, or fail with invalid.
+expectFailure("a put that relies on a scan keeps a nest's write, although other code has read the key since", "lost_write", [], `
+  const client = await connect();
+  const update = client.update(async (tx) => {
+    let finishScan;
+    const scanned = new Promise((resolve) => (finishScan = resolve));
+    const nests = Promise.all([tx.nest((nested) => scanned), tx.nest((nested) => nested.putJson("{missed}/key", 1))]);
+    const objects = await tx.scan({ prefix: "{missed}/" });
+    finishScan();
+    await nests;
+    await tx.get("{missed}/key");
+    tx.putJson("{missed}/key", objects.length + 1);
+    return tx.getJson("{missed}/key");
+  }).then((count) => count === 2 || Promise.reject({ code: count === 1 ? "lost_write" : count }), (error) => error.code === "invalid" || Promise.reject(error));`);

@@ -62,13 +62,26 @@ func TestCutAfterAShortInterruptionHasTheFunctionsThatChangedDuringIt(t *testing
 	h.putRanges(0, 5, 10, 18, 19, 20, 21)
 	h.putFunctionVersion(1, 4, 5)
 	h.putFunctionVersion(2, 11, 21)
-	point, err := h.FindPoint(t.Context(), getTime(19))
+	knownbug.ExpectFailure(t, checkSecondFunctionVersion(t, h, 19))
+}
+
+func TestCutBetweenTwoInterruptionsHasTheFunctionsThatChangedInTheFirst(t *testing.T) {
+	h := newHistory(t)
+	h.putFull(0)
+	h.putRanges(0, 5, 10, 32, 98, 99)
+	h.putFunctionVersion(1, 4, 5)
+	h.putFunctionVersion(2, 12, 99)
+	knownbug.ExpectFailure(t, checkSecondFunctionVersion(t, h, 32))
+}
+
+func checkSecondFunctionVersion(t *testing.T, h *history, asOfSecond int) error {
+	t.Helper()
+	point, err := h.FindPoint(t.Context(), getTime(asOfSecond))
 	requireNoError(t, err)
 	replay := &Replay{Point: point, MemoryBytes: DefaultMemoryBytes, Progress: backup.SilentProgress{}}
 	requireNoError(t, replay.WriteBackup(t.Context(), io.Discard))
-	var violation error
 	if version := replay.deployments[0].MinVersion; version != 2 {
-		violation = fmt.Errorf("got version %d, expected version 2, which was deployed 8 s earlier", version)
+		return fmt.Errorf("got version %d, expected version 2, which was deployed over 5 s earlier", version)
 	}
-	knownbug.ExpectFailure(t, violation)
+	return nil
 }
