@@ -112,8 +112,8 @@ expectFailure("a put that relies on a scan keeps a nest's write, although other 
   const update = client.update(async (tx) => {
     let finishScan;
     const scanned = new Promise((resolve) => (finishScan = resolve));
-    const nests = Promise.all([tx.nest((nested) => scanned), tx.nest((nested) => nested.putJson("{missed}/key", 1))]);
-    const objects = await tx.scan({ prefix: "{missed}/" });
+    const nests = Promise.all([tx.nest(() => scanned), tx.nest((nested) => nested.putJson("{missed}/key", 1))]);
+    const objects = await tx.scan("{missed}/");
     finishScan();
     await nests;
     await tx.get("{missed}/key");
