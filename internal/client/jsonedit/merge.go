@@ -2,6 +2,7 @@ package jsonedit
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -89,6 +90,9 @@ func (m *merger) mergeMember(original, baseline, modified []byte, parentType ref
 	memberType, isField := findMemberType(parentType, name)
 	if modified == nil && isField && hasUndecodedMembers(original, baseline, memberType) {
 		modified = encodeZeroStruct(memberType) // unlike a nil pointer, a struct that omitzero omits still exists
+		if modified != nil && isObject(original) {
+			original = removeOmittedFields(parseObject(original), parseObject(baseline), memberType)
+		}
 	}
 	return m.mergeValues(original, baseline, modified, memberType)
 }
@@ -163,8 +167,34 @@ func hasUndecodedMembers(original, baseline []byte, goType reflect.Type) bool {
 		}
 		memberType, isField := findMemberType(goType, stored.name)
 		if value == nil {
-			return !isField || !isEmptyValue(string(stored.value))
+			return !isField || !isOmissibleValue(stored.value, memberType)
 		}
 		return hasUndecodedMembers(stored.value, value, memberType)
 	})
+}
+
+// isOmissibleValue reports whether text is empty, or decodes to the zero value of goType and has no undecoded member.
+func isOmissibleValue(text []byte, goType reflect.Type) bool {
+	if isEmptyValue(string(text)) {
+		return true
+	}
+	if isArray(text) {
+		return len(parseArray(text)) == 0
+	}
+	target := reflect.New(goType)
+	return json.Unmarshal(text, target.Interface()) == nil && target.Elem().IsZero() && !hasUndecodedMembers(text, nil, goType)
+}
+
+// removeOmittedFields returns original without the empty fields of goType that baseline omits. An empty array
+// would decode to a slice that is not nil, so that the struct would not be zero.
+func removeOmittedFields(original, baseline object, goType reflect.Type) []byte {
+	var kept [][]byte
+	resolveName := newNameResolver(baseline)
+	for _, stored := range original.members {
+		memberType, isField := findMemberType(goType, stored.name)
+		if !isField || baseline.values[resolveName(stored.name)] != nil || !isOmissibleValue(stored.value, memberType) {
+			kept = append(kept, stored.encodeWithValue(stored.value))
+		}
+	}
+	return joinList('{', kept, '}')
 }
