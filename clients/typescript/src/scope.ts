@@ -140,7 +140,7 @@ export class Scope {
     } catch (error) {
       if (this.#run.runError) throw error;
       await drainMicrotasks();
-      if (this.#hasActiveReads()) await (this.#activeReadsEnd ??= this.#waitForActiveReads());
+      if (this.#hasActiveReads()) await (this.#activeReadsEnd ??= this.#waitForActiveReads()).then(drainMicrotasks);
       throw error;
     }
   }

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { after, before, test } from "node:test";
+import { promisify } from "node:util";
 import { Client, type ReadTransaction } from "@dalmoor-freight/qgraph";
 import { WriteSet } from "../dist/writeset.js";
 import { TestCluster } from "./cluster.js";
@@ -93,4 +95,21 @@ test("concurrent reads of absent keys share their wait for the other reads", asy
     })));
   });
   assert.ok(spy.mock.callCount() <= 10, `${spy.mock.callCount()} waits for ${absentKeys.length} reads`);
+});
+
+test("in a browser, the handlers of concurrent failed reads run in turn", async () => {
+  const program = `import { Client } from "@dalmoor-freight/qgraph";
+    const client = await Client.connect({ urls: ${JSON.stringify(cluster.listUrls())}, timeoutMs: 60_000 });
+    console.log(await client.update(async (tx) => {
+      tx.putJson("stop-count", 0);
+      const countStop = async () => tx.putJson("stop-count", (await tx.getJson("stop-count")) + 1);
+      const stops = ["stop/1", "stop/2", "stop/3"];
+      await tx.getMany([...stops, "stop-count"]);
+      await Promise.all([tx.scan("{unrelated}/"), ...stops.map((key) => tx.get(key).catch(countStop))]);
+      return String(await tx.getJson("stop-count"));
+    }));
+    client.close();`;
+  const flags = ["--conditions=browser", "--experimental-websocket", "--input-type=module"];
+  const { stdout } = await promisify(execFile)("node", [...flags, "--eval", program], { timeout: 120_000 });
+  assert.equal(stdout, "3\n");
 });
