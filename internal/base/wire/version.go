@@ -9,11 +9,12 @@ type ClusterVersion = uint32
 const (
 	// Version1 is the version of a layout that names none.
 	Version1 ClusterVersion = 1
-	// Version2 is described in docs/formats.md.
+	// Version2 and Version3 are described in docs/formats.md.
 	Version2 ClusterVersion = 2
+	Version3 ClusterVersion = 3
 
 	// BinaryVersion is the highest version that this binary understands.
-	BinaryVersion = Version2
+	BinaryVersion = Version3
 )
 
 // HasVersion reports whether every server of the cluster understands version.
