@@ -84,7 +84,7 @@ func (s *Server) mergeLayoutDurably(ctx context.Context, layout *wire.Layout) *w
 	if failure := s.adoptLayout(layout, false); failure != nil {
 		return failure
 	}
-	if s.directory.getIdentity().layout.EqualVT(layout) {
+	if wire.Equal(s.directory.getIdentity().layout, layout) {
 		return nil // so `qgraph init` starts the other servers while this one starts
 	}
 	ctx, cancel := context.WithTimeout(ctx, adoptionTimeout)

@@ -75,7 +75,7 @@ func (d *dataDirectory) readBootstrap() (*identity, error) {
 func (i *instance) isBootstrapDue(current *wire.Layout) (bool, error) {
 	prepared, err := i.server.directory.readBootstrap()
 	return prepared != nil && prepared.layout.ClusterId == current.ClusterId && i.node.GetLogSequence() == 0 &&
-		slices.EqualFunc(prepared.layout.Shards, current.Shards, (*wire.ReplicaSet).EqualVT), err
+		slices.EqualFunc(prepared.layout.Shards, current.Shards, wire.Equal), err
 }
 
 // removeBootstrapFile waits until this instance has synced its log.

@@ -41,7 +41,7 @@ func (d *dataDirectory) readForgetState() (*wire.ForgetState, error) {
 		return nil, errors.New("its checksum is wrong")
 	}
 	state := new(wire.ForgetState)
-	return state, state.UnmarshalVT(data[:end])
+	return state, wire.Decode(data[:end], state)
 }
 
 // saveForgetState returns once state is durable. A failed write stops the server (S14).

@@ -70,7 +70,7 @@ func decodeIdentityFields(data []byte) (decoded *identity, isComplete bool) {
 		return decoded, false
 	}
 	decoded.name = string(body[:nameBytes])
-	return decoded, decoded.layout.UnmarshalVT(body[nameBytes:]) == nil
+	return decoded, wire.Decode(body[nameBytes:], decoded.layout) == nil
 }
 
 // hasReplicatedLayout reports whether a damaged identity file has a fault tolerance above 0, and a replica set of

@@ -65,7 +65,7 @@ func FuzzDecodeIdentity(f *testing.F) {
 		}
 		encoded, encodeErr := decoded.encode()
 		again, err := decodeIdentity(encoded)
-		if err := errors.Join(encodeErr, err); err != nil || again.name != decoded.name || again.server != decoded.server || !again.layout.EqualVT(decoded.layout) {
+		if err := errors.Join(encodeErr, err); err != nil || again.name != decoded.name || again.server != decoded.server || !wire.Equal(again.layout, decoded.layout) {
 			t.Fatalf("%v became %v; error %v", decoded, again, err)
 		}
 	})

@@ -116,7 +116,7 @@ func (h *history) expectState(asOf time.Time, second int) {
 	h.t.Helper()
 	for _, memoryBytes := range []int{DefaultMemoryBytes, 1000} {
 		state, err := h.readState(asOf, memoryBytes)
-		if err != nil || !maps.EqualFunc(state, h.states[second], (*wire.SnapshotObject).EqualVT) {
+		if err != nil || !maps.EqualFunc(state, h.states[second], wire.Equal) {
 			h.t.Errorf("as of %v with %d bytes: got %v and the error %v, expected the state of second %d", asOf, memoryBytes, state, err, second)
 		}
 	}

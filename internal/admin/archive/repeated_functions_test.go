@@ -66,7 +66,7 @@ func TestUnchangedModulesAreNotDownloadedAfterAnInterruption(t *testing.T) {
 			return err
 		}))
 	}
-	if len(replay.deployments) != 2 || !replay.deployments[0].EqualVT(replay.deployments[1]) {
+	if len(replay.deployments) != 2 || !wire.Equal(replay.deployments[0], replay.deployments[1]) {
 		t.Errorf("%d files have %d deployments, expected 2 equal ones", len(files), len(replay.deployments))
 	}
 }

@@ -134,7 +134,7 @@ func applyEffect(key string, stored *wire.SnapshotObject, e *effect) (*wire.Snap
 		return stored, nil
 	}
 	stored.Placement = new(wire.Placement)
-	return stored, stored.Placement.UnmarshalVT(e.placement)
+	return stored, wire.Decode(e.placement, stored.Placement)
 }
 
 // Replay reads the objects of a Point. Equal Replays give the objects in the same order.

@@ -21,7 +21,7 @@ func backdateTransactions(transactions []*wire.FeedTransaction, lag time.Duratio
 // checkExactOrAmbiguous returns an error if the restore of second succeeds with another state.
 func (h *history) checkExactOrAmbiguous(second int) error {
 	state, err := h.readState(getTime(second), DefaultMemoryBytes)
-	if err == nil && !maps.EqualFunc(state, h.states[second], (*wire.SnapshotObject).EqualVT) {
+	if err == nil && !maps.EqualFunc(state, h.states[second], wire.Equal) {
 		return fmt.Errorf("the state is not that of second %d, and there is no error", second)
 	} else if err != nil && !strings.Contains(err.Error(), "is ambiguous") {
 		h.t.Fatal(err)
@@ -63,7 +63,7 @@ func TestServerClockLagSelectsTheStateOfAnAmbiguousTime(t *testing.T) {
 			}
 			return nil
 		}))
-		if !maps.EqualFunc(state, h.states[expectedSecond], (*wire.SnapshotObject).EqualVT) {
+		if !maps.EqualFunc(state, h.states[expectedSecond], wire.Equal) {
 			t.Errorf("with a lag of %v: got %v, expected the state of second %d", lag, state, expectedSecond)
 		}
 	}

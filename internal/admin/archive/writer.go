@@ -288,7 +288,7 @@ func (w *Writer) pollFunctions(ctx, runCtx context.Context, uploads chan<- func(
 	queueIfChanged := func() error {
 		interruptionCount := w.interruptionCount.Load()
 		catalog, err := backup.FetchFunctionCatalog(ctx, w.Session)
-		isUnchanged := lastQueued != nil && catalog.EqualVT(lastQueued)
+		isUnchanged := lastQueued != nil && wire.Equal(catalog, lastQueued)
 		if err != nil || isUnchanged && interruptionCount == lastInterruptionCount {
 			return err
 		}
@@ -308,7 +308,7 @@ func (w *Writer) pollFunctions(ctx, runCtx context.Context, uploads chan<- func(
 			return err
 		}
 		if isUnchanged { // the repeated file must not hide a change while takeCut was blocked
-			if latest, err = backup.FetchFunctionCatalog(ctx, w.Session); err != nil || !latest.EqualVT(catalog) {
+			if latest, err = backup.FetchFunctionCatalog(ctx, w.Session); err != nil || !wire.Equal(latest, catalog) {
 				return err
 			}
 		}

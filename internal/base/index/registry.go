@@ -21,7 +21,7 @@ type Registry struct{ *wire.IndexRegistry }
 // DecodeRegistry takes the value of RegistryKey, which is empty until an index is created.
 func DecodeRegistry(value []byte) (Registry, error) {
 	r := Registry{&wire.IndexRegistry{Catalog: new(wire.IndexCatalog)}}
-	return r, r.UnmarshalVT(value)
+	return r, wire.Decode(value, r)
 }
 
 // FindRecord returns nil if no index has id.

@@ -112,7 +112,7 @@ func TestStoredPlanIsVoidOnceAServerFails(t *testing.T) {
 	layout.Servers = append(layout.Servers, newServers(6, 1, 0)...)
 	target := PlanTarget(layout, Cluster{})
 	AdvanceLayout(layout, target, Cluster{}, newSettledStates(layout, Cluster{}), 1)
-	if !slices.EqualFunc(LoadTarget(layout, Cluster{}), target, (*wire.ReplicaSet).EqualVT) {
+	if !slices.EqualFunc(LoadTarget(layout, Cluster{}), target, wire.Equal) {
 		t.Error("LoadTarget does not return the target of the last step")
 	}
 	if LoadTarget(layout, Cluster{Health: map[uint32]Health{6: Down}}) != nil {

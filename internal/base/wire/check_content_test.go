@@ -22,7 +22,7 @@ func TestCheckContentAgreesWithTheDecoder(t *testing.T) {
 		var content, reflected Content
 		var expected, actual checker
 		isValid := content.UnmarshalVTUnsafe(encoded) == nil && proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, &reflected) == nil
-		expected.require(isValid && content.EqualVT(&reflected), "malformed")
+		expected.require(isValid && Equal(&content, &reflected), "malformed")
 		for _, ref := range content.Refs {
 			expected.checkStoredRef("k", ref)
 		}

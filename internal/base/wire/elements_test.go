@@ -38,7 +38,7 @@ func FuzzCountElements(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var batch RequestBatch
 		count := MeasureMessage(data, batch.ProtoReflect().Descriptor()).ElementCount
-		if batch.UnmarshalVT(data) != nil {
+		if Decode(data, &batch) != nil {
 			return
 		}
 		decodedCount := len(batch.Requests) + len(batch.Releases) + len(batch.Acknowledgements)

@@ -5,8 +5,11 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
@@ -71,8 +74,19 @@ func (r *ReadRequest) SetOptions(other *ReadRequest) {
 	r.ReferentLabels, r.ReferentPositions = other.ReferentLabels, other.ReferentPositions
 }
 
+// Decodable is a generated message.
+type Decodable interface{ UnmarshalVTUnsafe(data []byte) error }
+
+// Decode decodes a copy of data into message. The fields of message share that copy, so clip a byte slice before appending to it.
+func Decode(data []byte, message Decodable) error {
+	return message.UnmarshalVTUnsafe(bytes.Clone(data))
+}
+
+// Equal compares two messages by reflection, which is too slow for the commit path.
+func Equal[M proto.Message](first, second M) bool { return proto.Equal(first, second) }
+
 // MustDecode decodes data that a server has encoded or checked. message shares its memory.
-func MustDecode(data []byte, message interface{ UnmarshalVTUnsafe(data []byte) error }) {
+func MustDecode(data []byte, message Decodable) {
 	if err := message.UnmarshalVTUnsafe(data); err != nil {
 		panic(fmt.Sprintf("stored %T is malformed: %v", message, err))
 	}

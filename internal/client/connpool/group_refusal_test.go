@@ -14,7 +14,7 @@ func TestGroupChangeIsNotSentToAServerThatWouldIgnoreIt(t *testing.T) {
 		defer cancel()
 		commit := &wire.Commit{GroupChanges: []*wire.GroupChange{{Key: "truck/1", Group: 1, IsDeclared: true}}}
 		response, sent, err := c.call(ctx, &wire.Request{Operation: &wire.Request_Commit{Commit: commit}}, nil)
-		if expected := wire.NewGroupRefusal(); sent || err != nil || !response.EqualVT(expected) {
+		if expected := wire.NewGroupRefusal(); sent || err != nil || !wire.Equal(response, expected) {
 			t.Errorf("got %v and the error %v (sent: %t), expected %v", response, err, sent, expected)
 		}
 	})

@@ -164,7 +164,7 @@ func (m *merger) emitObject(object *wire.SnapshotObject, placement []byte) error
 	}
 	if object.Counters = sumCounters(pinned, values); len(placement) > 0 {
 		object.Placement = new(wire.Placement)
-		if err := object.Placement.UnmarshalVT(placement); err != nil {
+		if err := wire.Decode(placement, object.Placement); err != nil {
 			return fmt.Errorf("placement of %q: %w", object.Key, err)
 		}
 	}

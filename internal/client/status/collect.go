@@ -130,7 +130,7 @@ func (c Caller) fetchCurrentStatuses(ctx context.Context, layout *wire.Layout) (
 	if err != nil || newer.ClusterId != layout.ClusterId {
 		return layout, answers
 	}
-	if !slices.EqualFunc(layout.Servers, newer.Servers, (*wire.ServerInfo).EqualVT) {
+	if !slices.EqualFunc(layout.Servers, newer.Servers, wire.Equal) {
 		answers = c.FetchStatuses(ctx, newer)
 	}
 	return newer, answers

@@ -156,10 +156,10 @@ func DecodeItem(item *wire.Item) (Object, error) {
 // decodeEdited returns the object that a leader makes of content and edits.
 func decodeEdited(key string, content []byte, edits ...*wire.RefEdit) (Object, error) {
 	var decoded wire.Content
-	if err := decoded.UnmarshalVT(content); err != nil {
+	if err := wire.Decode(content, &decoded); err != nil {
 		return Object{}, fmt.Errorf("qgraph: content of object %q is malformed: %w", key, err)
 	}
-	object := Object{Key: key, Exists: true, Value: decoded.Value}
+	object := Object{Key: key, Exists: true, Value: slices.Clip(decoded.Value)}
 	for _, ref := range wire.ApplyRefEdits(decoded.Refs, edits) {
 		object.Refs = append(object.Refs, Ref{ref.Label, ref.Key})
 	}

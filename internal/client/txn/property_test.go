@@ -146,11 +146,11 @@ func FuzzDecodeObject(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content []byte) {
 		object, err := decodeObject("key", content, nil, 1)
 		var expected wire.Content
-		if err != nil || expected.UnmarshalVT(content) != nil || slices.Contains(object.Refs, Ref{}) {
+		if err != nil || wire.Decode(content, &expected) != nil || slices.Contains(object.Refs, Ref{}) {
 			return
 		}
 		var actual wire.Content
-		if err := actual.UnmarshalVT(encodeContent(object.Value, object.Refs)); err != nil || !bytes.Equal(actual.Value, expected.Value) ||
+		if err := wire.Decode(encodeContent(object.Value, object.Refs), &actual); err != nil || !bytes.Equal(actual.Value, expected.Value) ||
 			!slices.EqualFunc(actual.Refs, expected.Refs, func(a, b *wire.Ref) bool { return a.Label == b.Label && a.Key == b.Key }) {
 			t.Fatalf("got %v, %v; expected %v", &actual, err, &expected)
 		}

@@ -23,7 +23,7 @@ func FuzzResponseBufferDecodesLikeGeneratedCode(f *testing.F) {
 	var buffer ResponseBuffer // shared, so that a field of an earlier response would show
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		expected := new(wire.Response)
-		expectedErr := expected.UnmarshalVT(encoded)
+		expectedErr := wire.Decode(encoded, expected)
 		actual, err := buffer.Decode(buffer.Copy(encoded))
 		if (err == nil) != (expectedErr == nil) || err == nil && !proto.Equal(actual, expected) {
 			t.Fatalf("got %v and error %v, expected %v and error %v", actual, err, expected, expectedErr)

@@ -86,7 +86,7 @@ func (b *Batch) inspectObject(m move, item *wire.Item) bool {
 	wire.MustDecode(item.Content, &stored)
 	group := stored.Placement.GetGroup()
 	if group == m.target || group != 0 && group != m.source || stored.Placement.GetIsDeclared() ||
-		len(stored.Content) > maxMovedObjectBytes || content.UnmarshalVT(stored.Content) != nil {
+		len(stored.Content) > maxMovedObjectBytes || wire.Decode(stored.Content, &content) != nil {
 		return false
 	}
 	isContainer := len(content.Refs) >= minContainerReferences

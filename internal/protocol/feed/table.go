@@ -141,7 +141,7 @@ func (t *consumerTable) synchronize() {
 // overwritten with something else counts as empty.
 func (t *consumerTable) decodeTable(item *wire.Item, stored *wire.ConsumerTable) {
 	var content wire.Content
-	if content.UnmarshalVT(item.Content) != nil || stored.UnmarshalVT(content.Value) != nil {
+	if wire.Decode(item.Content, &content) != nil || wire.Decode(content.Value, stored) != nil {
 		stored.Consumers = nil
 	}
 	for _, saved := range stored.Consumers {

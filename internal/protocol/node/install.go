@@ -168,7 +168,7 @@ func (n *Node) install(t *incomingTransfer) {
 	data := t.data
 	var received wire.ReplicaCheckpoint
 	switch {
-	case received.UnmarshalVT(t.metadata) != nil || data.replica.GetPromise() != t.ballot:
+	case wire.Decode(t.metadata, &received) != nil || data.replica.GetPromise() != t.ballot:
 		n.abandonIncoming(t)
 	case data.replica.NeedsCheckpoint(received.Acceptor):
 		t.isInstalled = true

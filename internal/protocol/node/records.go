@@ -73,7 +73,7 @@ func ReadCheckpoint(store storage.Store) (*wire.NodeCheckpoint, error) {
 		return nil, err
 	}
 	saved := &wire.NodeCheckpoint{}
-	if err := saved.UnmarshalVT(data); err != nil {
+	if err := wire.Decode(data, saved); err != nil {
 		return nil, fmt.Errorf("%w: node checkpoint: %w", storage.ErrCorrupt, err)
 	}
 	if data != nil && saved.FormatVersion != formatVersion {

@@ -31,7 +31,7 @@ func (n *Node) loadReplica(number uint32) error {
 		return err
 	}
 	var saved wire.ReplicaCheckpoint
-	if saved.UnmarshalVT(value) != nil || saved.Acceptor == nil {
+	if wire.Decode(value, &saved) != nil || saved.Acceptor == nil {
 		return fmt.Errorf("%w: the replica checkpoint of shard %d cannot be decoded", storage.ErrCorrupt, number)
 	}
 	replica := n.paxos.OpenReplica(number)

@@ -13,7 +13,7 @@ func TestRefEditsTreatReferencesAsOrderedSet(t *testing.T) {
 	wire.MustDecode(wire.EditContent(wire.Encode(&wire.Content{Value: []byte("v"), Refs: []*wire.Ref{ref("a"), ref("b"), ref("c")}}), []*wire.RefEdit{
 		{Ref: ref("b"), Remove: true}, {Ref: ref("a")}, {Ref: ref("d")}, {Ref: ref("d")}, {Ref: ref("e")}, {Ref: ref("e"), Remove: true},
 	}), &content)
-	if expected := []*wire.Ref{ref("a"), ref("c"), ref("d")}; string(content.Value) != "v" || !slices.EqualFunc(content.Refs, expected, (*wire.Ref).EqualVT) {
+	if expected := []*wire.Ref{ref("a"), ref("c"), ref("d")}; string(content.Value) != "v" || !slices.EqualFunc(content.Refs, expected, wire.Equal) {
 		t.Fatalf("content is %v, expected value v and references %v", &content, expected)
 	}
 }

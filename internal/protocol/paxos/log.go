@@ -118,7 +118,7 @@ func (l *shardLog) append(data []byte, ballot Ballot) {
 	l.entries = append(l.entries, entry{data, ballot, l.endOffset})
 	if data[0] == configurationEntry {
 		configuration := &wire.Configuration{}
-		if err := configuration.UnmarshalVT(data[1:]); err != nil {
+		if err := wire.Decode(data[1:], configuration); err != nil {
 			panic(fmt.Sprintf("configuration entry %d is malformed: %v", l.getLastIndex(), err))
 		}
 		l.configurations = append(l.configurations, loggedConfiguration{configuration, l.getLastIndex(), ballot})

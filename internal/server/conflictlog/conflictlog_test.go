@@ -24,7 +24,7 @@ func TestLongestWaitComesFirstAndExpires(t *testing.T) {
 	}
 	conflicts := log.ListConflicts(15 * time.Second)
 	queued := &wire.KeyConflict{Key: "depot/7", Reason: "queued", PerSecond: 2, WaitCount: 15, WaitSumUs: 105_000, MaxWaitUs: 14_000}
-	if len(conflicts) != 2 || !conflicts[0].EqualVT(queued) || conflicts[1].Key != "truck/1" || conflicts[1].PerSecond != 10 {
+	if len(conflicts) != 2 || !wire.Equal(conflicts[0], queued) || conflicts[1].Key != "truck/1" || conflicts[1].PerSecond != 10 {
 		t.Errorf("got %v, expected %v and truck/1 at 10 per second", conflicts, queued)
 	}
 	if conflicts := log.ListConflicts(35 * time.Second); len(conflicts) != 0 {
@@ -49,7 +49,7 @@ func TestOnlySlowCallsAreListed(t *testing.T) {
 	log.RecordCall("truck/1", 0, minSlowCallDuration-1)
 	log.RecordCall("depot/7", time.Second, 2*time.Second)
 	expected := &wire.KeyConflict{Key: "depot/7", Reason: ReasonSlowCall, PerSecond: 0.5, WaitCount: 1, WaitSumUs: 1e6, MaxWaitUs: 1e6}
-	if conflicts := log.ListConflicts(2 * time.Second); len(conflicts) != 1 || !conflicts[0].EqualVT(expected) {
+	if conflicts := log.ListConflicts(2 * time.Second); len(conflicts) != 1 || !wire.Equal(conflicts[0], expected) {
 		t.Errorf("got %v, expected %v", conflicts, expected)
 	}
 }

@@ -152,7 +152,7 @@ func (c *Controller) editLayout(ctx context.Context, edit func(*wire.Layout) err
 	var refusal error
 	err := c.Store.Update(ctx, func(stored []byte) ([]byte, error) {
 		local, base := c.Node.GetLayout(), new(wire.Layout)
-		if err := base.UnmarshalVT(stored); err != nil {
+		if err := wire.Decode(stored, base); err != nil {
 			return nil, err
 		}
 		if base.ClusterId != local.ClusterId { // no edit since the cluster was created or restored
@@ -161,7 +161,7 @@ func (c *Controller) editLayout(ctx context.Context, edit func(*wire.Layout) err
 		base = base.CloneVT()
 		placement.AddForgotten(base, local.Forgotten...)
 		edited = base.CloneVT()
-		if refusal = edit(edited); refusal != nil || edited.EqualVT(base) {
+		if refusal = edit(edited); refusal != nil || wire.Equal(edited, base) {
 			return nil, nil
 		}
 		edited.Version++

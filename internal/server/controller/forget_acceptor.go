@@ -55,7 +55,7 @@ func (a *forgetAcceptor) editState(edit func(*wire.ForgetState)) (*wire.ForgetSt
 	defer a.mutex.Unlock()
 	edited := a.state.CloneVT()
 	edit(edited)
-	if !edited.EqualVT(a.state) {
+	if !wire.Equal(edited, a.state) {
 		if err := a.save(edited); err != nil {
 			return nil, err
 		}

@@ -24,7 +24,7 @@ func (c *Controller) editForOperator(ctx context.Context, expectedCount *uint64,
 		}
 		edited := layout.CloneVT()
 		refusal = edit(edited)
-		switch isChanged := refusal == nil && !edited.EqualVT(layout); {
+		switch isChanged := refusal == nil && !wire.Equal(edited, layout); {
 		case isChanged && expectedCount != nil && *expectedCount != layout.OperatorChangeCount:
 			refusal = ErrOutdated
 		case isChanged:

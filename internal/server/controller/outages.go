@@ -92,7 +92,7 @@ func (t *outageTracker) getTimeSince(startTime uint64) time.Duration {
 // listDurableOutages returns the next value of layout.Outages.
 func (t *outageTracker) listDurableOutages(layout *wire.Layout) []*wire.Outage {
 	return slices.DeleteFunc(slices.Clone(t.outages), func(outage *wire.Outage) bool {
-		isStored := outage.EqualVT(findOutage(layout.Outages, outage.Server))
+		isStored := wire.Equal(outage, findOutage(layout.Outages, outage.Server))
 		isShort := t.getTimeSince(outage.StartTime) < min(maxUnrecordedOutage, t.replaceAfter/4)
 		if _, isWorking := t.recoveryTimes[outage.Server]; isWorking {
 			return findOutage(layout.Outages, outage.Server) == nil

@@ -74,7 +74,7 @@ func (r *rebalancer) runStep(ctx context.Context) error {
 	r.reporter.publishStatus(seen, r.target)
 	r.monitor.isActive.Store(!r.GetStatus().IsBalanced)
 	next := r.planNextLayout(seen)
-	if next.EqualVT(layout) && r.getTimeSince(r.syncedAt) < idleInterval {
+	if wire.Equal(next, layout) && r.getTimeSince(r.syncedAt) < idleInterval {
 		return nil
 	}
 	return r.commitStep(ctx, layout, next)

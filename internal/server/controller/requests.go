@@ -104,7 +104,7 @@ func (c *Controller) updateOwnEntry(ctx context.Context) error {
 	entry := c.Node.GetLayout().FindServer(c.Self.Id)
 	self := c.Self.CloneVT()
 	self.Address, self.Draining, self.Lost = cmp.Or(self.Address, entry.GetAddress()), entry.GetDraining(), entry.GetLost()
-	if entry == nil || entry.EqualVT(self) {
+	if entry == nil || wire.Equal(entry, self) {
 		return nil
 	}
 	ctx, cancel := c.Runtime.WithTimeout(ctx, 5*callTimeout)

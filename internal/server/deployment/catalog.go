@@ -54,7 +54,7 @@ func (c *catalog) load() error {
 		return err
 	}
 	state := new(wire.FunctionCatalog)
-	if state.UnmarshalVT(encoded) != nil || !slices.Equal(state.Digest, newCatalogState(state.Entries).Digest) {
+	if wire.Decode(encoded, state) != nil || !slices.Equal(state.Digest, newCatalogState(state.Entries).Digest) {
 		return errors.New("its digest does not match")
 	}
 	c.setState(state)
@@ -133,7 +133,7 @@ func (c *catalog) merge(entries []*wire.FunctionEntry) (hasChanged bool, err err
 	}
 	encoded := wire.Encode(newCatalogState(slices.SortedFunc(maps.Values(merged), compareEntries)))
 	state := new(wire.FunctionCatalog) // a copy, because entries may point into a frame
-	if err := errors.Join(state.UnmarshalVT(encoded), c.files.Replace(catalogFileName, encoded)); err != nil {
+	if err := errors.Join(wire.Decode(encoded, state), c.files.Replace(catalogFileName, encoded)); err != nil {
 		return false, err
 	}
 	c.setState(state)

@@ -86,7 +86,7 @@ func (c securedCluster) testTokenOverridesCertificate(t *testing.T, token string
 
 	_, encoded, err := proxied.openSocket(t, "/v1/session", wire.Encode(&wire.Hello{ProtocolVersion: wire.ProtocolVersion})).Read(t.Context())
 	var welcome wire.Welcome
-	requireNoError(t, errors.Join(err, welcome.UnmarshalVT(encoded)))
+	requireNoError(t, errors.Join(err, wire.Decode(encoded, &welcome)))
 	if !strings.Contains(welcome.IdempotencyPrefix, "/alice/") {
 		t.Errorf("the session has the idempotency prefix %q, expected that of the token's name", welcome.IdempotencyPrefix)
 	}

@@ -147,7 +147,7 @@ func (c securedCluster) expectPeerHelloRefused(t *testing.T, user caller) {
 	encoded, err := hello.MarshalVT()
 	requireNoError(t, err)
 	_, encoded, err = user.openSocket(t, "/v1/session", encoded).Read(t.Context())
-	requireNoError(t, errors.Join(err, overSocket.UnmarshalVT(encoded)))
+	requireNoError(t, errors.Join(err, wire.Decode(encoded, &overSocket)))
 	for _, welcome := range []*wire.Welcome{&overTCP, &overSocket} {
 		if welcome.Failure.GetCode() != wire.Code_CODE_PERMISSION_DENIED || welcome.ClusterId != 0 {
 			t.Errorf("answer to PeerHello is %v, expected a bare refusal", welcome)

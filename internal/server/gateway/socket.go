@@ -84,7 +84,7 @@ func (g *Gateway) answerHello(ctx context.Context, request *http.Request, encode
 		return nil, &wire.Welcome{Failure: wire.NewFailure(code, format, arguments...)}
 	}
 	var hello wire.Hello
-	if hello.UnmarshalVT(encoded) != nil || hello.ProtocolVersion != wire.ProtocolVersion {
+	if wire.Decode(encoded, &hello) != nil || hello.ProtocolVersion != wire.ProtocolVersion {
 		return refuse(wire.Code_CODE_INVALID, "the first message must be a Hello of protocol version %d", wire.ProtocolVersion)
 	}
 	if hello.Peer != nil {

@@ -48,7 +48,7 @@ func newState(generations, reservations map[string]uint64) *wire.Revocations {
 // Load replaces the list by a saved one. It fails if encoded is damaged.
 func (l *List) Load(encoded []byte) error {
 	state := new(wire.Revocations)
-	if err := state.UnmarshalVT(encoded); err != nil {
+	if err := wire.Decode(encoded, state); err != nil {
 		return err
 	}
 	if digest := newState(state.Generations, state.Reservations).Digest; !slices.Equal(digest, state.Digest) {

@@ -64,7 +64,7 @@ func (l *asyncLog) requireAllReplayed() {
 	requireSuccess(l.t, l.Close())
 	replayedCount := 0
 	reopened, err := Open(l.options, 0, func(batch *wire.LogBatch) error {
-		if replayedCount++; !batch.EqualVT(l.batches[replayedCount-1]) {
+		if replayedCount++; !wire.Equal(batch, l.batches[replayedCount-1]) {
 			l.t.Errorf("batch %d differs", batch.Sequence)
 		}
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
@@ -39,7 +40,7 @@ func TestChangedByteAnywhereLosesNoBatch(t *testing.T) {
 				t.Fatalf("offset %d of %s: replayed %d of %d batches, error %v", offset, current.path, len(batches), batchCount, err)
 			}
 			for index, batch := range batches {
-				if !batch.EqualVT(newBatch(uint64(index+1), 7, promiseCount)) {
+				if !wire.Equal(batch, newBatch(uint64(index+1), 7, promiseCount)) {
 					t.Fatalf("offset %d of %s: batch %d differs", offset, current.path, index+1)
 				}
 			}

@@ -74,7 +74,7 @@ func (m *crashModel) runUntilFailure(t *testing.T, fs vfs.FS, random *rand.Rand)
 		return err
 	}
 	for index, batch := range batches {
-		if sequence := m.checkpoint + 1 + uint64(index); !batch.EqualVT(m.batches[sequence]) {
+		if sequence := m.checkpoint + 1 + uint64(index); !wire.Equal(batch, m.batches[sequence]) {
 			t.Fatalf("replayed batch %d with tag %d is not the last that was appended as %d", batch.Sequence, batch.Time, sequence)
 		}
 	}
@@ -179,7 +179,7 @@ func TestRealFileSystemKeepsBatchesOfAnySize(t *testing.T) {
 	for range 4 {
 		replayedCount := 0
 		log, err := Open(options, 0, func(batch *wire.LogBatch) error {
-			if !batch.EqualVT(newBatch(batch.Sequence, 7, promiseCounts[replayedCount])) {
+			if !wire.Equal(batch, newBatch(batch.Sequence, 7, promiseCounts[replayedCount])) {
 				t.Errorf("batch %d differs", batch.Sequence)
 			}
 			replayedCount++

@@ -64,7 +64,7 @@ func (c *cluster) splitBatch(batch *wire.PeerBatch) (messages []*message) {
 		c.requireNoError(err)
 		encoded := rest[:len(rest)-len(next)]
 		decoded := new(wire.Messages)
-		c.requireNoError(decoded.UnmarshalVT(encoded))
+		c.requireNoError(wire.Decode(encoded, decoded))
 		m := c.describeMessage(decoded)
 		m.part, rest = &wire.PeerBatch{Messages: encoded}, next
 		messages = append(messages, m)

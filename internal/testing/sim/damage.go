@@ -62,7 +62,7 @@ func (s *memoryStore) isShardDamaged(shard uint32) bool {
 	}
 	record, _ := s.items.Get(storage.Mutation{Key: binary.BigEndian.AppendUint32([]byte("r"), shard)})
 	var saved wire.ReplicaCheckpoint
-	isDamaged := saved.UnmarshalVT(record.Value) != nil || isGenerationDamaged(saved.Generation)
+	isDamaged := wire.Decode(record.Value, &saved) != nil || isGenerationDamaged(saved.Generation)
 	start, end := storage.EncodePartitionPrefix(shard, 0), storage.EncodePartitionPrefix(shard+1, 0)
 	s.items.AscendRange(storage.Mutation{Key: start}, storage.Mutation{Key: end}, func(item storage.Mutation) bool {
 		_, generation := storage.DecodePartitionPrefix(item.Key)

@@ -107,7 +107,7 @@ func (a *consumerAudit) checkDeliveries(feed []*wire.FeedTransaction, isShared b
 		isPreceding := slices.Clone(isAcknowledged)
 		for _, t := range event.transactions {
 			index, found := indexes[t.Cursor]
-			if !found || !t.EqualVT(feed[index]) {
+			if !found || !wire.Equal(t, feed[index]) {
 				return fmt.Errorf("it has delivered %.300v, which is not in the feed", t)
 			}
 			for earlier := range index {

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 // A server encodes its status outside the event loop, and panics if the size changes meanwhile.
@@ -14,7 +16,7 @@ func TestStatusSharesNoMemoryWithTheNode(t *testing.T) {
 		for _, replica := range status.Replicas {
 			replica.Configuration.Voters[0].Incarnation++
 		}
-		if len(status.Replicas) == 0 || !p.node.GetStatus().EqualVT(expected) {
+		if len(status.Replicas) == 0 || !wire.Equal(p.node.GetStatus(), expected) {
 			t.Fatalf("%v has %d replicas, or a change of its status has changed them", p, len(status.Replicas))
 		}
 	}

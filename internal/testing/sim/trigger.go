@@ -38,7 +38,7 @@ func matchConfiguration(isJoint bool) func(*wire.PeerBatch) bool {
 		for _, accept := range decodeMessages(batch).Accepts {
 			for _, entry := range accept.Entries {
 				configuration := &wire.Configuration{}
-				if entry[0] == configurationEntry && configuration.UnmarshalVT(entry[1:]) == nil && isJoint == (len(configuration.Outgoing) > 0) {
+				if entry[0] == configurationEntry && wire.Decode(entry[1:], configuration) == nil && isJoint == (len(configuration.Outgoing) > 0) {
 					return true
 				}
 			}
