@@ -137,7 +137,7 @@ func (a *Archive) putBuffered(ctx context.Context, f file, write func(io.Writer)
 		return err
 	}
 	f.isEncrypted = len(a.Recipients) > 0
-	return a.Store.Put(ctx, f.getName(), bytes.NewReader(content.Bytes()), int64(content.Len()))
+	return a.Store.Put(ctx, f.getName(), &content)
 }
 
 // putStreamed stores a file while write produces it.

@@ -21,9 +21,9 @@ type blockedStore struct {
 	unblocked <-chan struct{}
 }
 
-func (s blockedStore) Put(ctx context.Context, name string, content io.Reader, size int64) error {
+func (s blockedStore) Put(ctx context.Context, name string, content io.Reader) error {
 	<-s.unblocked
-	return s.Store.Put(ctx, name, content, size)
+	return s.Store.Put(ctx, name, content)
 }
 
 // observedRuntime sends to responses after each successful call.

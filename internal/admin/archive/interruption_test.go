@@ -16,7 +16,7 @@ type fullStore struct {
 	handlePut, handleDelete func()
 }
 
-func (s fullStore) Put(context.Context, string, io.Reader, int64) error {
+func (s fullStore) Put(context.Context, string, io.Reader) error {
 	s.handlePut()
 	return errors.New("no space left on device")
 }

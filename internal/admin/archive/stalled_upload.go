@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"time"
-
-	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
 )
 
 // stallTimeout allows for a part of an upload to S3 at 75 kB/s.
@@ -30,7 +28,7 @@ func (a *Archive) putUnlessStalled(ctx context.Context, name string, content io.
 	defer cancel(nil)
 	timer := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("the upload has made no progress for %v", stallTimeout)) })
 	defer timer.Stop()
-	err := a.Store.Put(ctx, name, stallDetector{content, timer}, objectstore.UnknownSize)
+	err := a.Store.Put(ctx, name, stallDetector{content, timer})
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

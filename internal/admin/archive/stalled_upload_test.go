@@ -18,7 +18,7 @@ type slowStore struct {
 	delay time.Duration
 }
 
-func (s slowStore) Put(ctx context.Context, _ string, content io.Reader, _ int64) error {
+func (s slowStore) Put(ctx context.Context, _ string, content io.Reader) error {
 	for {
 		if _, err := content.Read(make([]byte, 1)); errors.Is(err, io.EOF) {
 			return nil

@@ -32,7 +32,7 @@ func (d *directoryStore) GetLocation() string {
 	return d.path
 }
 
-func (d *directoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) error {
+func (d *directoryStore) Put(_ context.Context, name string, content io.Reader) error {
 	path := d.getPath(name)
 	if _, isCreated := d.createdPaths.Load(filepath.Dir(path)); !isCreated {
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
@@ -68,6 +68,9 @@ func (d *directoryStore) List(_ context.Context, directory, startAfter string) (
 func (d *directoryStore) Delete(_ context.Context, name string) error {
 	return os.Remove(d.getPath(name))
 }
+
+// DeleteVersions has nothing to delete, because a directory keeps no versions.
+func (*directoryStore) DeleteVersions(context.Context, string, func(string) bool) error { return nil }
 
 func (d *directoryStore) DeleteUnfinished(_ context.Context, directory, substring string, before time.Time) error {
 	entries, err := os.ReadDir(d.getPath(directory))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net/url"
 	"os"
 	"path"
@@ -13,27 +12,19 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-)
-
-const (
-	credentialsHint = "set the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
-	// partBytes is the memory of one upload. S3 allows 10,000 parts, so a file has at most 1.2 TiB.
-	partBytes = 128 << 20
-	// defaultRequestTimeout bounds a deletion, and each page of a listing.
-	defaultRequestTimeout = 2 * time.Minute
 )
 
 type s3Store struct {
-	client         *minio.Client
+	client         *minio.Core
 	bucket, prefix string
-	requestTimeout time.Duration
+	partBytes      int
+	*retryPolicy
 }
 
 func openS3(location *url.URL) (Store, error) {
 	query := location.Query()
-	endpointText := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
-	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"))
+	endpointText := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
 	for name := range query {
 		if name != "endpoint" && name != "region" {
 			return nil, fmt.Errorf("the URL has the parameter %q, expected endpoint or region", name)
@@ -43,77 +34,108 @@ func openS3(location *url.URL) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("the endpoint is %q, expected https://HOST[:PORT] or http://HOST[:PORT]", endpointText)
 	}
-	keys := credentials.NewEnvAWS()
-	if value, err := keys.GetWithContext(nil); err != nil || value.SignerType.IsAnonymous() {
-		return nil, fmt.Errorf("S3 needs credentials: %s", credentialsHint)
-	}
-	client, err := minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: region, MaxRetries: 3})
+	options := &minio.Options{Creds: newCredentials(endpoint), Secure: endpoint.Scheme == "https", Region: region, MaxRetries: 1}
+	client, err := minio.NewCore(endpoint.Host, options)
 	if err != nil {
 		return nil, err
 	}
-	return s3Store{client, location.Host, strings.Trim(location.Path, "/"), defaultRequestTimeout}, nil
+	policy := &retryPolicy{stallTimeout: defaultStallTimeout, retryTimeout: defaultRetryTimeout}
+	return s3Store{client, location.Host, strings.Trim(location.Path, "/"), defaultPartBytes, policy}, nil
 }
 
-// runWithTimeout cancels the context of send once requestTimeout has passed since its start or its last call of resetTimeout.
-// The client's own timeout ends with the headers of a response.
-func (s s3Store) runWithTimeout(ctx context.Context, send func(ctx context.Context, resetTimeout func()) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(s.requestTimeout, func() { cancel(fmt.Errorf("S3 has not completed a response within %v", s.requestTimeout)) })
-	defer timer.Stop()
-	err := send(ctx, func() { timer.Reset(s.requestTimeout) })
-	return cmp.Or(context.Cause(ctx), err) // a canceled listing may end without an error
-}
+func (s s3Store) getKey(name string) string { return path.Join(s.prefix, name) }
 
 func (s s3Store) GetLocation() string {
 	return path.Join(s.client.EndpointURL().Host, s.bucket, s.prefix)
 }
 
-func (s s3Store) Put(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := s.client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), content, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true})
-	return err
-}
-
-func (s s3Store) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	return s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, name), minio.GetObjectOptions{})
-}
-
-func (s s3Store) List(ctx context.Context, directory, startAfter string) (names []string, _ error) {
-	options := minio.ListObjectsOptions{Prefix: path.Join(s.prefix, directory) + "/", Recursive: true}
-	if startAfter != "" {
-		options.StartAfter = options.Prefix + startAfter
-	}
-	err := s.runWithTimeout(ctx, func(ctx context.Context, resetTimeout func()) error {
+// listObjects passes the objects that options select to visit. A repeated request continues after the last key, unless it lists versions.
+func (s s3Store) listObjects(ctx context.Context, options minio.ListObjectsOptions, visit func(minio.ObjectInfo)) error {
+	return s.repeatWithStallTimeout(ctx, func(ctx context.Context, resetTimeout func()) error {
 		for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
-			if resetTimeout(); object.Err != nil {
+			resetTimeout()
+			if object.Err != nil {
 				return object.Err
 			}
-			if name := strings.TrimPrefix(object.Key, options.Prefix); name > startAfter {
-				names = append(names, name)
+			visit(object)
+			if !options.WithVersions {
+				options.StartAfter = max(options.StartAfter, object.Key)
 			}
 		}
 		return nil
+	})
+}
+
+func (s s3Store) List(ctx context.Context, directory, startAfter string) (names []string, _ error) {
+	options := minio.ListObjectsOptions{Prefix: s.getKey(directory) + "/", Recursive: true}
+	if startAfter != "" {
+		options.StartAfter = options.Prefix + startAfter
+	}
+	err := s.listObjects(ctx, options, func(object minio.ObjectInfo) {
+		if name := strings.TrimPrefix(object.Key, options.Prefix); name > startAfter {
+			names = append(names, name)
+		}
 	})
 	if err != nil {
 		return nil, err
 	}
 	slices.Sort(names)
-	return names, nil
+	return slices.Compact(names), nil
 }
 
 func (s s3Store) Delete(ctx context.Context, name string) error {
-	return s.runWithTimeout(ctx, func(ctx context.Context, _ func()) error {
-		return s.client.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{})
+	return s.deleteVersion(ctx, s.getKey(name), "")
+}
+
+func (s s3Store) deleteVersion(ctx context.Context, key, versionID string) error {
+	return s.repeatWithStallTimeout(ctx, func(ctx context.Context, _ func()) error {
+		return s.client.RemoveObject(ctx, s.bucket, key, minio.RemoveObjectOptions{VersionID: versionID})
 	})
+}
+
+// DeleteVersions removes a file's delete markers last, because that would uncover a remaining version.
+func (s s3Store) DeleteVersions(ctx context.Context, directory string, isSelected func(name string) bool) error {
+	var versioning minio.BucketVersioningConfiguration
+	err := s.repeatWithStallTimeout(ctx, func(ctx context.Context, _ func()) (err error) {
+		versioning, err = s.client.GetBucketVersioning(ctx, s.bucket)
+		return err
+	})
+	if minio.ToErrorResponse(err).Code == minio.NotImplemented || err == nil && versioning.Status == "" {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("get the versioning state of the bucket: %w", err)
+	}
+	type version struct{ key, id string }
+	var contents, deleteMarkers []version
+	options := minio.ListObjectsOptions{Prefix: s.getKey(directory) + "/", Recursive: true, WithVersions: true}
+	err = s.listObjects(ctx, options, func(object minio.ObjectInfo) {
+		switch {
+		case !isSelected(strings.TrimPrefix(object.Key, options.Prefix)):
+		case object.IsDeleteMarker:
+			deleteMarkers = append(deleteMarkers, version{object.Key, object.VersionID})
+		default:
+			contents = append(contents, version{object.Key, object.VersionID})
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("list the versions in the bucket: %w", err)
+	}
+	for _, v := range slices.Concat(contents, deleteMarkers) {
+		if err := s.deleteVersion(ctx, v.key, v.id); err != nil {
+			return fmt.Errorf("delete version %s of %s: %w", v.id, v.key, err)
+		}
+	}
+	return nil
 }
 
 // DeleteUnfinished aborts multipart uploads.
 func (s s3Store) DeleteUnfinished(ctx context.Context, directory, substring string, before time.Time) error {
-	return s.runWithTimeout(ctx, func(ctx context.Context, resetTimeout func()) (err error) {
-		for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, path.Join(s.prefix, directory)+"/", true) {
+	return s.repeatWithStallTimeout(ctx, func(ctx context.Context, resetTimeout func()) (err error) {
+		for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, s.getKey(directory)+"/", true) {
 			resetTimeout()
-			if err = cmp.Or(err, upload.Err); err == nil && strings.Contains(path.Base(upload.Key), substring) && upload.Initiated.Before(before) {
-				err = minio.Core{Client: s.client}.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID)
+			err = cmp.Or(err, upload.Err)
+			if err == nil && strings.Contains(path.Base(upload.Key), substring) && upload.Initiated.Before(before) {
+				err = s.client.AbortMultipartUpload(ctx, s.bucket, upload.Key, upload.UploadID)
 			}
 		}
 		return err

@@ -25,7 +25,7 @@ func TestS3RequestFailsIfItsResponseBodyStalls(t *testing.T) {
 		t.Fatal(err)
 	}
 	store := opened.(s3Store)
-	store.requestTimeout = 100 * time.Millisecond
+	store.stallTimeout, store.retryTimeout = 100*time.Millisecond, 200*time.Millisecond
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	_, listErr := store.List(ctx, "full", "")

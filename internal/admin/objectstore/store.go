@@ -10,17 +10,16 @@ import (
 	"time"
 )
 
-// UnknownSize is the size of content that is still being produced.
-const UnknownSize = -1
-
 // Store is safe for concurrent use. A name has the form DIRECTORY/FILE.
 type Store interface {
 	// Put stores content under name, atomically and durably. If content fails, it stores nothing.
-	Put(ctx context.Context, name string, content io.Reader, size int64) error
+	Put(ctx context.Context, name string, content io.Reader) error
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// List returns the files in directory that sort after the file startAfter, ascending and without the directory.
 	List(ctx context.Context, directory, startAfter string) ([]string, error)
 	Delete(ctx context.Context, name string) error
+	// DeleteVersions deletes the copies that a versioned bucket keeps of the selected files in directory, which Delete only hides.
+	DeleteVersions(ctx context.Context, directory string, isSelected func(name string) bool) error
 	// DeleteUnfinished deletes what interrupted calls of Put have left in directory before the given time, if the
 	// file's name contains substring.
 	DeleteUnfinished(ctx context.Context, directory, substring string, before time.Time) error
