@@ -233,12 +233,13 @@ func TestCopiesOfOneClusterAreNotUsedInItsSuccessor(t *testing.T) {
 		servers, err := devcluster.Start(t.Context(), config)
 		requireError(t, err, nil)
 		t.Cleanup(func() { _ = servers.Stop() })
-		// A client follows only a cluster that was restored from its own.
+		// A client follows only a promoted cluster that was restored from its own.
 		addressFlag := "--address=" + servers.GetAddresses()[0]
 		if reader == nil {
 			requireError(t, exec.Command(binaryPath, "backup", backupPath, addressFlag).Run(), nil)
 		}
 		requireError(t, exec.Command(binaryPath, "restore", backupPath, addressFlag).Run(), nil)
+		requireError(t, exec.Command(binaryPath, "cluster", "promote", addressFlag).Run(), nil)
 		writer := connectFixture(t, qgraph.Config{Addresses: servers.GetAddresses()})
 		writer.put("a", value)
 		reader = cmp.Or(reader, writer)

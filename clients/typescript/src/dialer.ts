@@ -2,12 +2,14 @@ import { resolveHost } from "#socket";
 import { Connection, type Endpoint } from "./connection.js";
 import { hasCode, QGraphError } from "./errors.js";
 import type { ClientOptions } from "./options.js";
+import { isUnpromotedCopy, listAncestors, outranks } from "./promotion.js";
+import type { Welcome } from "./wire.js";
 
 /** A silent server delays the next dial by this much. */
 const dialStaggerMs = 250;
 /** A server that has failed is dialed again after this delay, while another is still silent. */
 const redialDelayMs = 400;
-/** How long a silent server delays checkSingleCluster, beyond the time of two handshakes. */
+/** How long a silent server delays selectCluster, beyond the time of two handshakes. */
 const clusterCheckTimeoutMs = 400;
 
 /** Returns an endpoint for each IP address of url's host, starting at a random one. */
@@ -63,26 +65,56 @@ export function openFirst<T>(candidates: T[], open: (candidate: T) => Promise<Co
   }).finally(() => [timer, ...redialTimers].forEach((each) => clearTimeout(each)));
 }
 
+/** What one endpoint of a configured URL has answered. welcome is unset unless it has accepted the connection. */
+type SurveyAnswer = Endpoint & { welcome?: Welcome };
+
 /**
- * Throws if a server at one of urls is in another cluster than known's server. It dials only the servers that known
- * does not list as members, and ignores those that fail or stay silent.
+ * Returns the ID of the cluster that a new client with urls uses, given its first connection. That cluster outranks every
+ * other one that answers. It is an unpromoted copy only if no silent URL can be that of its source.
  */
-export async function checkSingleCluster(known: Connection, urls: string[], token: string, options: ClientOptions) {
-  const { clusterId, httpAddresses } = known.welcome;
-  const pingTimeoutMs = clusterCheckTimeoutMs + 2 * known.handshakeMs;
-  const checkEndpoint = async ({ url, ip }: Endpoint) => {
-    const { host, port } = new URL(url);
-    const isKnown = url === known.url && ip === known.ip;
-    if (isKnown || httpAddresses.includes(host) || httpAddresses.includes(`${ip}:${port}`)) return;
-    const other = await Connection.open({ url, ip }, token, { ...options, pingTimeoutMs }).catch(() => undefined);
-    other?.close();
-    if (!other || other.welcome.clusterId === clusterId) return;
+export async function selectCluster(known: Connection, urls: string[], token: string, options: ClientOptions): Promise<bigint> {
+  const answers = [known, ...(await surveyUrls(known, urls, token, options))];
+  let { url, welcome: cluster } = known;
+  for (const other of answers) {
+    if (other.welcome && outranks(other.welcome, cluster)) [url, cluster] = [other.url, other.welcome];
+  }
+  const foreign = answers.find(({ welcome }) => welcome && welcome.clusterId !== cluster.clusterId && !outranks(cluster, welcome));
+  if (foreign?.welcome) {
     throw new QGraphError(
       "invalid",
-      `the urls belong to different clusters: ${known.url} is in cluster ${clusterId.toString(16)}, ` +
-        `and ${url} in cluster ${other.welcome.clusterId.toString(16)}; list the servers of only one`,
+      `the urls belong to different clusters: ${url} is in cluster ${cluster.clusterId.toString(16)}, ` +
+        `and ${foreign.url} in cluster ${foreign.welcome.clusterId.toString(16)}; list the servers of only one`,
     );
+  }
+  const silent = answers.find((answer) => !answer.welcome && !isMember(answer, cluster));
+  if (silent && isUnpromotedCopy(cluster)) {
+    throw new QGraphError(
+      "unavailable",
+      `only a restored cluster that is not promoted answers: ${url} is in a copy of cluster ${listAncestors(cluster)[0]!.toString(16)}, which may still ` +
+        `run at ${silent.url}; list only the copy's servers, or run \`qgraph cluster promote\` on the copy if it replaces that cluster`,
+    );
+  }
+  return cluster.clusterId;
+}
+
+/** Returns the answers of the endpoints of urls that known does not list as members. */
+async function surveyUrls(known: Connection, urls: string[], token: string, options: ClientOptions): Promise<SurveyAnswer[]> {
+  const pingTimeoutMs = clusterCheckTimeoutMs + 2 * known.handshakeMs;
+  const isOther = (endpoint: Endpoint) => (endpoint.url !== known.url || endpoint.ip !== known.ip) && !isMember(endpoint, known.welcome);
+  const surveyEndpoint = async (endpoint: Endpoint): Promise<SurveyAnswer> => {
+    const other = await Connection.open(endpoint, token, { ...options, pingTimeoutMs }).catch(() => undefined);
+    other?.close();
+    return { ...endpoint, welcome: other?.welcome };
   };
-  const checkUrl = async (url: string) => Promise.all((await listEndpoints(url).catch(() => [])).map(checkEndpoint));
-  await Promise.all(urls.map(checkUrl));
+  const surveyUrl = (url: string) =>
+    listEndpoints(url).then(
+      (endpoints) => Promise.all(endpoints.filter(isOther).map(surveyEndpoint)),
+      () => [{ url }],
+    );
+  return (await Promise.all(urls.map(surveyUrl))).flat();
+}
+
+function isMember({ url, ip }: Endpoint, { httpAddresses }: Welcome): boolean {
+  const { host, port } = new URL(url);
+  return httpAddresses.includes(host) || httpAddresses.includes(`${ip}:${port}`);
 }

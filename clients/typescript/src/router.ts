@@ -1,10 +1,11 @@
 import type { Cache } from "./cache.js";
 import { Connection, type Endpoint } from "./connection.js";
 import { type Deadline, maxTimerMs } from "./deadline.js";
-import { checkSingleCluster, listEndpoints, openFirst, rotateRandomly } from "./dialer.js";
+import { listEndpoints, openFirst, rotateRandomly, selectCluster } from "./dialer.js";
 import { DirectRoutes } from "./direct.js";
 import { hasCode, QGraphError } from "./errors.js";
 import type { ClientOptions } from "./options.js";
+import { replaces } from "./promotion.js";
 import type { Failure, IndexedPrefixes, LockGrant } from "./wire.js";
 
 /** The least time between two voluntary changes of the session server. */
@@ -161,7 +162,13 @@ export class Router {
       throw new QGraphError("unavailable", `none of ${this.#urls.length} servers is reachable: ${error.message}`);
     });
     try {
-      if (this.#clusterId === 0n) await checkSingleCluster(connection, this.#seedUrls, token, this.#options);
+      if (this.#clusterId === 0n) {
+        this.#clusterId = await selectCluster(connection, this.#seedUrls, token, this.#options);
+        if (this.#clusterId !== connection.welcome.clusterId) {
+          connection.close();
+          return await this.#connect();
+        }
+      }
       this.#throwIfClosed();
       if (connection.isClosed) throw new QGraphError("unavailable", `${connection.url} closed the connection`);
     } catch (error) {
@@ -220,13 +227,13 @@ export class Router {
     });
   }
 
-  /** Accepts the client's own cluster. If that is unreachable, it accepts one restored from it at a configured URL. */
+  /** Accepts the client's own cluster. If that is unreachable, it accepts one that was promoted in its place, at a configured URL. */
   async #dialEndpoint(endpoint: Endpoint, token: string): Promise<Connection> {
     this.#throwIfClosed();
     const connection = await Connection.open(endpoint, token, this.#options);
-    const { clusterId, ancestorClusterIds } = connection.welcome;
+    const { clusterId } = connection.welcome;
     const expectedId = this.#clusterId || clusterId;
-    const isSuccessor = this.#seedUrls.includes(endpoint.url) && ancestorClusterIds.includes(expectedId);
+    const isSuccessor = this.#seedUrls.includes(endpoint.url) && replaces(connection.welcome, expectedId);
     if (clusterId === expectedId || (isSuccessor && this.#hasSearchFailed)) return connection;
     connection.close();
     throw newClusterChangedError(expectedId, clusterId);

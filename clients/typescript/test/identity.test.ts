@@ -67,7 +67,7 @@ test("the URLs of two clusters are refused", async (context) => {
   await assert.rejects(connecting, { code: "invalid", message: /different clusters/ });
 });
 
-test("a client follows only a cluster that was restored from its own", async (context) => {
+test("a client follows only a promoted cluster that was restored from its own", async (context) => {
   const own = await startCluster(context, 1);
   const other = await startCluster(context, 1);
   let target = own;
@@ -90,6 +90,8 @@ test("a client follows only a cluster that was restored from its own", async (co
       await assert.rejects(readValue(client), (error) => hasCode(error, "unavailable"));
       await assert.rejects(client.update((tx) => tx.put("key", "misdirected")), { code: "unavailable", message: /belongs to cluster/ });
       other.runCommand("restore", backupPath);
+      await assert.rejects(client.update((tx) => tx.put("key", "misdirected")), { code: "unavailable", message: /belongs to cluster/ });
+      other.runCommand("cluster", "promote");
       assert.equal(await readValue(client), "in the backup");
     },
     { timeoutMs: 60_000 },
@@ -97,4 +99,26 @@ test("a client follows only a cluster that was restored from its own", async (co
   await assert.rejects(spanning, { code: "unavailable", message: /belongs to cluster/ });
   assert.equal(await readValue(client), "in the backup");
   await assert.rejects(frames.next(), { code: "unavailable", message: /belongs to cluster/ });
+});
+
+test("a new client uses a restored copy only if that is promoted or has all its URLs", async (context) => {
+  const primary = await startCluster(context, 1);
+  const copy = await startCluster(context, 1);
+  const urls = [...copy.listUrls(), ...primary.listUrls()];
+  const readThrough = async (urls: string[]) => {
+    const client = await Client.connect({ urls });
+    return readValue(client).finally(() => client.close());
+  };
+  const backupPath = join(primary.directory, "backup");
+  primary.runCommand("put", "key", "in the backup");
+  primary.runCommand("backup", backupPath);
+  primary.runCommand("put", "key", "in the primary");
+  copy.runCommand("restore", backupPath);
+  assert.equal(await readThrough(urls), "in the primary");
+
+  primary.signalServer(urls[1]!, "SIGKILL");
+  await assert.rejects(readThrough(urls), { code: "unavailable", message: /not promoted/ });
+  assert.equal(await readThrough(copy.listUrls()), "in the backup");
+  copy.runCommand("cluster", "promote");
+  assert.equal(await readThrough(urls), "in the backup");
 });

@@ -96,6 +96,7 @@ type AdminRequest struct {
 	MergeLayout         *Layout                `protobuf:"bytes,25,opt,name=merge_layout,json=mergeLayout,proto3" json:"merge_layout,omitempty"`                         // a server without a cluster adopts it, if it lists that server
 	PrepareVersion      uint32                 `protobuf:"varint,40,opt,name=prepare_version,json=prepareVersion,proto3" json:"prepare_version,omitempty"`               // durably rule out binaries below this cluster version for the data directory
 	Restore             *RestoreRequest        `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`                                                    // the response has the layout
+	Promote             *Promotion             `protobuf:"bytes,300,opt,name=promote,proto3" json:"promote,omitempty"`                                                   // from cluster version 3; the response has the layout
 	SetChangeRetention  *ChangeRetention       `protobuf:"bytes,170,opt,name=set_change_retention,json=setChangeRetention,proto3" json:"set_change_retention,omitempty"` // an empty one ends the retention; the response has the layout
 	// Modifies change_role, drain, undrain and set_change_retention. If set, the request changes only a layout with this
 	// operator_change_count, so that a delayed copy undoes no later request.
@@ -272,6 +273,13 @@ func (x *AdminRequest) GetPrepareVersion() uint32 {
 func (x *AdminRequest) GetRestore() *RestoreRequest {
 	if x != nil {
 		return x.Restore
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetPromote() *Promotion {
+	if x != nil {
+		return x.Promote
 	}
 	return nil
 }
@@ -715,6 +723,51 @@ func (x *RestoreRequest) GetAncestorClusterIds() []uint64 {
 	return nil
 }
 
+// Promotion sets Restore.is_promoted. No request unsets it, so a repeated or delayed copy is harmless.
+type Promotion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId     uint64                 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"` // that of the finished restore which the operator has seen
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promotion) Reset() {
+	*x = Promotion{}
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promotion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promotion) ProtoMessage() {}
+
+func (x *Promotion) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
+func (*Promotion) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Promotion) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
 // Revocations is a server's copy of the cluster's revocation list.
 type Revocations struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -730,7 +783,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +795,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +808,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revocations) GetClusterId() uint64 {
@@ -796,7 +849,7 @@ type RoleChange struct {
 
 func (x *RoleChange) Reset() {
 	*x = RoleChange{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +861,7 @@ func (x *RoleChange) String() string {
 func (*RoleChange) ProtoMessage() {}
 
 func (x *RoleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +874,7 @@ func (x *RoleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoleChange.ProtoReflect.Descriptor instead.
 func (*RoleChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RoleChange) GetRole() *Role {
@@ -851,7 +904,7 @@ type RevocationChange struct {
 
 func (x *RevocationChange) Reset() {
 	*x = RevocationChange{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +916,7 @@ func (x *RevocationChange) String() string {
 func (*RevocationChange) ProtoMessage() {}
 
 func (x *RevocationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +929,7 @@ func (x *RevocationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationChange.ProtoReflect.Descriptor instead.
 func (*RevocationChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevocationChange) GetName() string {
@@ -919,7 +972,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +984,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +997,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DigestRequest) GetShard() uint32 {
@@ -986,7 +1039,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1051,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1064,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Digest) GetId() uint64 {
@@ -1088,7 +1141,7 @@ type ItemDigest struct {
 
 func (x *ItemDigest) Reset() {
 	*x = ItemDigest{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1153,7 @@ func (x *ItemDigest) String() string {
 func (*ItemDigest) ProtoMessage() {}
 
 func (x *ItemDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1166,7 @@ func (x *ItemDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemDigest.ProtoReflect.Descriptor instead.
 func (*ItemDigest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ItemDigest) GetColumnFamily() uint32 {
@@ -1150,7 +1203,7 @@ type ForgetProposal struct {
 
 func (x *ForgetProposal) Reset() {
 	*x = ForgetProposal{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1215,7 @@ func (x *ForgetProposal) String() string {
 func (*ForgetProposal) ProtoMessage() {}
 
 func (x *ForgetProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1228,7 @@ func (x *ForgetProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetProposal.ProtoReflect.Descriptor instead.
 func (*ForgetProposal) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForgetProposal) GetBallot() *Ballot {
@@ -1219,7 +1272,7 @@ type ForgetState struct {
 
 func (x *ForgetState) Reset() {
 	*x = ForgetState{}
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1284,7 @@ func (x *ForgetState) String() string {
 func (*ForgetState) ProtoMessage() {}
 
 func (x *ForgetState) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1297,7 @@ func (x *ForgetState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetState.ProtoReflect.Descriptor instead.
 func (*ForgetState) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForgetState) GetPromise() *Ballot {
@@ -1279,7 +1332,8 @@ var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\"\xe9\t\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\"\x9f\n" +
+	"\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12N\n" +
 	"\x14exchange_revocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\x13exchangeRevocations\x12M\n" +
@@ -1303,7 +1357,8 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x12expected_server_id\x18G \x01(\rR\x10expectedServerId\x129\n" +
 	"\fmerge_layout\x18\x19 \x01(\v2\x16.qgraph.wire.v1.LayoutR\vmergeLayout\x12'\n" +
 	"\x0fprepare_version\x18( \x01(\rR\x0eprepareVersion\x128\n" +
-	"\arestore\x18) \x01(\v2\x1e.qgraph.wire.v1.RestoreRequestR\arestore\x12R\n" +
+	"\arestore\x18) \x01(\v2\x1e.qgraph.wire.v1.RestoreRequestR\arestore\x124\n" +
+	"\apromote\x18\xac\x02 \x01(\v2\x19.qgraph.wire.v1.PromotionR\apromote\x12R\n" +
 	"\x14set_change_retention\x18\xaa\x01 \x01(\v2\x1f.qgraph.wire.v1.ChangeRetentionR\x12setChangeRetention\x128\n" +
 	"\x15expected_change_count\x18\xb5\x01 \x01(\x04H\x00R\x13expectedChangeCount\x88\x01\x01\x12@\n" +
 	"\fstart_digest\x18\x1a \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\vstartDigest\x12<\n" +
@@ -1360,7 +1415,10 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x0eRestoreRequest\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.qgraph.wire.v1.RestoreStepR\x04step\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x120\n" +
-	"\x14ancestor_cluster_ids\x18\x03 \x03(\x06R\x12ancestorClusterIds\"\xe8\x02\n" +
+	"\x14ancestor_cluster_ids\x18\x03 \x03(\x06R\x12ancestorClusterIds\"*\n" +
+	"\tPromotion\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\"\xe8\x02\n" +
 	"\vRevocations\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -1439,7 +1497,7 @@ func file_qgraph_wire_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_qgraph_wire_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	(RestoreStep)(0),          // 0: qgraph.wire.v1.RestoreStep
 	(*AdminRequest)(nil),      // 1: qgraph.wire.v1.AdminRequest
@@ -1447,63 +1505,65 @@ var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	(*RebalancingStatus)(nil), // 3: qgraph.wire.v1.RebalancingStatus
 	(*InitState)(nil),         // 4: qgraph.wire.v1.InitState
 	(*RestoreRequest)(nil),    // 5: qgraph.wire.v1.RestoreRequest
-	(*Revocations)(nil),       // 6: qgraph.wire.v1.Revocations
-	(*RoleChange)(nil),        // 7: qgraph.wire.v1.RoleChange
-	(*RevocationChange)(nil),  // 8: qgraph.wire.v1.RevocationChange
-	(*DigestRequest)(nil),     // 9: qgraph.wire.v1.DigestRequest
-	(*Digest)(nil),            // 10: qgraph.wire.v1.Digest
-	(*ItemDigest)(nil),        // 11: qgraph.wire.v1.ItemDigest
-	(*ForgetProposal)(nil),    // 12: qgraph.wire.v1.ForgetProposal
-	(*ForgetState)(nil),       // 13: qgraph.wire.v1.ForgetState
-	nil,                       // 14: qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
-	nil,                       // 15: qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	nil,                       // 16: qgraph.wire.v1.Revocations.GenerationsEntry
-	nil,                       // 17: qgraph.wire.v1.Revocations.ReservationsEntry
-	(*Layout)(nil),            // 18: qgraph.wire.v1.Layout
-	(*FunctionRequest)(nil),   // 19: qgraph.wire.v1.FunctionRequest
-	(*ServerInfo)(nil),        // 20: qgraph.wire.v1.ServerInfo
-	(*ChangeRetention)(nil),   // 21: qgraph.wire.v1.ChangeRetention
-	(*FunctionResponse)(nil),  // 22: qgraph.wire.v1.FunctionResponse
-	(*NodeStatus)(nil),        // 23: qgraph.wire.v1.NodeStatus
-	(*Role)(nil),              // 24: qgraph.wire.v1.Role
-	(*Ballot)(nil),            // 25: qgraph.wire.v1.Ballot
+	(*Promotion)(nil),         // 6: qgraph.wire.v1.Promotion
+	(*Revocations)(nil),       // 7: qgraph.wire.v1.Revocations
+	(*RoleChange)(nil),        // 8: qgraph.wire.v1.RoleChange
+	(*RevocationChange)(nil),  // 9: qgraph.wire.v1.RevocationChange
+	(*DigestRequest)(nil),     // 10: qgraph.wire.v1.DigestRequest
+	(*Digest)(nil),            // 11: qgraph.wire.v1.Digest
+	(*ItemDigest)(nil),        // 12: qgraph.wire.v1.ItemDigest
+	(*ForgetProposal)(nil),    // 13: qgraph.wire.v1.ForgetProposal
+	(*ForgetState)(nil),       // 14: qgraph.wire.v1.ForgetState
+	nil,                       // 15: qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
+	nil,                       // 16: qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	nil,                       // 17: qgraph.wire.v1.Revocations.GenerationsEntry
+	nil,                       // 18: qgraph.wire.v1.Revocations.ReservationsEntry
+	(*Layout)(nil),            // 19: qgraph.wire.v1.Layout
+	(*FunctionRequest)(nil),   // 20: qgraph.wire.v1.FunctionRequest
+	(*ServerInfo)(nil),        // 21: qgraph.wire.v1.ServerInfo
+	(*ChangeRetention)(nil),   // 22: qgraph.wire.v1.ChangeRetention
+	(*FunctionResponse)(nil),  // 23: qgraph.wire.v1.FunctionResponse
+	(*NodeStatus)(nil),        // 24: qgraph.wire.v1.NodeStatus
+	(*Role)(nil),              // 25: qgraph.wire.v1.Role
+	(*Ballot)(nil),            // 26: qgraph.wire.v1.Ballot
 }
 var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
-	18, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
-	6,  // 1: qgraph.wire.v1.AdminRequest.exchange_revocations:type_name -> qgraph.wire.v1.Revocations
-	8,  // 2: qgraph.wire.v1.AdminRequest.change_revocation:type_name -> qgraph.wire.v1.RevocationChange
-	19, // 3: qgraph.wire.v1.AdminRequest.functions:type_name -> qgraph.wire.v1.FunctionRequest
-	7,  // 4: qgraph.wire.v1.AdminRequest.change_role:type_name -> qgraph.wire.v1.RoleChange
-	20, // 5: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
-	12, // 6: qgraph.wire.v1.AdminRequest.forget_proposal:type_name -> qgraph.wire.v1.ForgetProposal
-	18, // 7: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
+	19, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
+	7,  // 1: qgraph.wire.v1.AdminRequest.exchange_revocations:type_name -> qgraph.wire.v1.Revocations
+	9,  // 2: qgraph.wire.v1.AdminRequest.change_revocation:type_name -> qgraph.wire.v1.RevocationChange
+	20, // 3: qgraph.wire.v1.AdminRequest.functions:type_name -> qgraph.wire.v1.FunctionRequest
+	8,  // 4: qgraph.wire.v1.AdminRequest.change_role:type_name -> qgraph.wire.v1.RoleChange
+	21, // 5: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
+	13, // 6: qgraph.wire.v1.AdminRequest.forget_proposal:type_name -> qgraph.wire.v1.ForgetProposal
+	19, // 7: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
 	5,  // 8: qgraph.wire.v1.AdminRequest.restore:type_name -> qgraph.wire.v1.RestoreRequest
-	21, // 9: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
-	9,  // 10: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
-	9,  // 11: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
-	18, // 12: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
-	6,  // 13: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
-	22, // 14: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
-	23, // 15: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
-	4,  // 16: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
-	14, // 17: qgraph.wire.v1.AdminResponse.declared_addresses:type_name -> qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
-	3,  // 18: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
-	15, // 19: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	13, // 20: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
-	10, // 21: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
-	0,  // 22: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
-	16, // 23: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
-	17, // 24: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
-	24, // 25: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
-	11, // 26: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
-	25, // 27: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
-	25, // 28: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
-	12, // 29: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 9: qgraph.wire.v1.AdminRequest.promote:type_name -> qgraph.wire.v1.Promotion
+	22, // 10: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
+	10, // 11: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
+	10, // 12: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
+	19, // 13: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
+	7,  // 14: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
+	23, // 15: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
+	24, // 16: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
+	4,  // 17: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
+	15, // 18: qgraph.wire.v1.AdminResponse.declared_addresses:type_name -> qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
+	3,  // 19: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
+	16, // 20: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	14, // 21: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
+	11, // 22: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
+	0,  // 23: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
+	17, // 24: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
+	18, // 25: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
+	25, // 26: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
+	12, // 27: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
+	26, // 28: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
+	26, // 29: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
+	13, // 30: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_admin_proto_init() }
@@ -1514,14 +1574,14 @@ func file_qgraph_wire_v1_admin_proto_init() {
 	file_qgraph_wire_v1_function_proto_init()
 	file_qgraph_wire_v1_layout_proto_init()
 	file_qgraph_wire_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_qgraph_wire_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_qgraph_wire_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_admin_proto_rawDesc), len(file_qgraph_wire_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

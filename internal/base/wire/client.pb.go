@@ -231,16 +231,19 @@ func (x *PeerHello) GetIsAddressDeclared() bool {
 }
 
 type Welcome struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	ProtocolVersion    uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	Failure            *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	ClusterId          uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if the server has no cluster yet; it then answers only AdminRequest
-	ShardCount         uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Time               uint64                 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
-	Addresses          []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                                                         // servers that the client may fail over to
-	BinaryVersion      uint32                 `protobuf:"varint,40,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`                          // to a server; see NodeStatus
-	AncestorClusterIds []uint64               `protobuf:"fixed64,41,rep,packed,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"` // see Layout; a client of one of these may move to this cluster
-	IsRestoring        bool                   `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`                                // a restore is unfinished, so this session gets answers only to AdminRequest
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	Failure         *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	ClusterId       uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"` // 0 if the server has no cluster yet; it then answers only AdminRequest
+	ShardCount      uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Time            uint64                 `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
+	Addresses       []string               `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`                                // servers that the client may fail over to
+	BinaryVersion   uint32                 `protobuf:"varint,40,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"` // to a server; see NodeStatus
+	// Layout.ancestor_cluster_ids is in the first of these if the cluster is promoted, and otherwise in the second.
+	// A client of a replaced cluster may move to this one.
+	ReplacedClusterIds []uint64 `protobuf:"fixed64,41,rep,packed,name=replaced_cluster_ids,json=replacedClusterIds,proto3" json:"replaced_cluster_ids,omitempty"`
+	CopiedClusterIds   []uint64 `protobuf:"fixed64,300,rep,packed,name=copied_cluster_ids,json=copiedClusterIds,proto3" json:"copied_cluster_ids,omitempty"`
+	IsRestoring        bool     `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"` // a restore is unfinished, so this session gets answers only to AdminRequest
 	// For PeerHello.target_server 0: the latest known addresses, by server ID. The sender's own is set only if declared.
 	ServerAddresses          map[uint32]string `protobuf:"bytes,43,rep,name=server_addresses,json=serverAddresses,proto3" json:"server_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	HasAdvisoryLocks         bool              `protobuf:"varint,44,opt,name=has_advisory_locks,json=hasAdvisoryLocks,proto3" json:"has_advisory_locks,omitempty"`                           // and refreshes; otherwise a starving transaction needs READ_MODE_HOLD
@@ -332,9 +335,16 @@ func (x *Welcome) GetBinaryVersion() uint32 {
 	return 0
 }
 
-func (x *Welcome) GetAncestorClusterIds() []uint64 {
+func (x *Welcome) GetReplacedClusterIds() []uint64 {
 	if x != nil {
-		return x.AncestorClusterIds
+		return x.ReplacedClusterIds
+	}
+	return nil
+}
+
+func (x *Welcome) GetCopiedClusterIds() []uint64 {
+	if x != nil {
+		return x.CopiedClusterIds
 	}
 	return nil
 }
@@ -1942,7 +1952,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
 	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\x12%\n" +
 	"\x0ebinary_version\x18( \x01(\rR\rbinaryVersion\x12.\n" +
-	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\x84\x06\n" +
+	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\xb3\x06\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1d\n" +
@@ -1953,7 +1963,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\x04R\x04time\x12\x1c\n" +
 	"\taddresses\x18\x06 \x03(\tR\taddresses\x12%\n" +
 	"\x0ebinary_version\x18( \x01(\rR\rbinaryVersion\x120\n" +
-	"\x14ancestor_cluster_ids\x18) \x03(\x06R\x12ancestorClusterIds\x12!\n" +
+	"\x14replaced_cluster_ids\x18) \x03(\x06R\x12replacedClusterIds\x12-\n" +
+	"\x12copied_cluster_ids\x18\xac\x02 \x03(\x06R\x10copiedClusterIds\x12!\n" +
 	"\fis_restoring\x18* \x01(\bR\visRestoring\x12W\n" +
 	"\x10server_addresses\x18+ \x03(\v2,.qgraph.wire.v1.Welcome.ServerAddressesEntryR\x0fserverAddresses\x12,\n" +
 	"\x12has_advisory_locks\x18, \x01(\bR\x10hasAdvisoryLocks\x12=\n" +

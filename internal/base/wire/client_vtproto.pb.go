@@ -87,10 +87,15 @@ func (m *Welcome) CloneVT() *Welcome {
 		copy(tmpContainer, rhs)
 		r.Addresses = tmpContainer
 	}
-	if rhs := m.AncestorClusterIds; rhs != nil {
+	if rhs := m.ReplacedClusterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.AncestorClusterIds = tmpContainer
+		r.ReplacedClusterIds = tmpContainer
+	}
+	if rhs := m.CopiedClusterIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CopiedClusterIds = tmpContainer
 	}
 	if rhs := m.ServerAddresses; rhs != nil {
 		tmpContainer := make(map[uint32]string, len(rhs))
@@ -906,6 +911,17 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CopiedClusterIds) > 0 {
+		for iNdEx := len(m.CopiedClusterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CopiedClusterIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CopiedClusterIds)*8))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.CredentialLifetimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CredentialLifetimeMs))
 		i--
@@ -963,12 +979,12 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if len(m.AncestorClusterIds) > 0 {
-		for iNdEx := len(m.AncestorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.ReplacedClusterIds) > 0 {
+		for iNdEx := len(m.ReplacedClusterIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AncestorClusterIds[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplacedClusterIds[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AncestorClusterIds)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedClusterIds)*8))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2898,8 +2914,8 @@ func (m *Welcome) SizeVT() (n int) {
 	if m.BinaryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BinaryVersion))
 	}
-	if len(m.AncestorClusterIds) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AncestorClusterIds)*8)) + len(m.AncestorClusterIds)*8
+	if len(m.ReplacedClusterIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ReplacedClusterIds)*8)) + len(m.ReplacedClusterIds)*8
 	}
 	if m.IsRestoring {
 		n += 3
@@ -2920,6 +2936,9 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if m.CredentialLifetimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CredentialLifetimeMs))
+	}
+	if len(m.CopiedClusterIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.CopiedClusterIds)*8)) + len(m.CopiedClusterIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4284,7 +4303,7 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.AncestorClusterIds = append(m.AncestorClusterIds, v)
+				m.ReplacedClusterIds = append(m.ReplacedClusterIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -4313,8 +4332,8 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.AncestorClusterIds) == 0 {
-					m.AncestorClusterIds = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.ReplacedClusterIds) == 0 {
+					m.ReplacedClusterIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -4323,10 +4342,10 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.AncestorClusterIds = append(m.AncestorClusterIds, v)
+					m.ReplacedClusterIds = append(m.ReplacedClusterIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field AncestorClusterIds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedClusterIds", wireType)
 			}
 		case 42:
 			if wireType != 0 {
@@ -4522,6 +4541,58 @@ func (m *Welcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 300:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CopiedClusterIds = append(m.CopiedClusterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CopiedClusterIds) == 0 {
+					m.CopiedClusterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CopiedClusterIds = append(m.CopiedClusterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedClusterIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -448,6 +448,7 @@ type Restore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	IsFinished    bool                   `protobuf:"varint,2,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	IsPromoted    bool                   `protobuf:"varint,300,opt,name=is_promoted,json=isPromoted,proto3" json:"is_promoted,omitempty"` // an operator has declared that this cluster replaces its ancestors
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +493,13 @@ func (x *Restore) GetId() uint64 {
 func (x *Restore) GetIsFinished() bool {
 	if x != nil {
 		return x.IsFinished
+	}
+	return false
+}
+
+func (x *Restore) GetIsPromoted() bool {
+	if x != nil {
+		return x.IsPromoted
 	}
 	return false
 }
@@ -1515,11 +1523,13 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12!\n" +
 	"\fhttp_address\x18\x06 \x01(\tR\vhttpAddress\x12\x12\n" +
-	"\x04lost\x18\a \x01(\bR\x04lost\":\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\"\\\n" +
 	"\aRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vis_finished\x18\x02 \x01(\bR\n" +
-	"isFinished\"&\n" +
+	"isFinished\x12 \n" +
+	"\vis_promoted\x18\xac\x02 \x01(\bR\n" +
+	"isPromoted\"&\n" +
 	"\n" +
 	"ReplicaSet\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\rR\aservers\"_\n" +

@@ -179,6 +179,7 @@ func (m *Restore) CloneVT() *Restore {
 	r := new(Restore)
 	r.Id = m.Id
 	r.IsFinished = m.IsFinished
+	r.IsPromoted = m.IsPromoted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1022,6 +1023,18 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPromoted {
+		i--
+		if m.IsPromoted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.IsFinished {
 		i--
@@ -2273,6 +2286,9 @@ func (m *Restore) SizeVT() (n int) {
 	}
 	if m.IsFinished {
 		n += 2
+	}
+	if m.IsPromoted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3989,6 +4005,26 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFinished = bool(v != 0)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPromoted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPromoted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,8 +3,13 @@ package wire
 // NewWelcome returns the fields of the given server's Welcome that follow from the layout.
 func (l *Layout) NewWelcome(server uint32) *Welcome {
 	welcome := &Welcome{
-		ClusterId: l.ClusterId, AncestorClusterIds: l.AncestorClusterIds, ShardCount: uint32(len(l.Shards)), Server: server,
+		ClusterId: l.ClusterId, ShardCount: uint32(len(l.Shards)), Server: server,
 		BinaryVersion: BinaryVersion, HasAdvisoryLocks: l.HasVersion(Version2),
+	}
+	if l.IsUnpromotedCopy() {
+		welcome.CopiedClusterIds = l.AncestorClusterIds
+	} else {
+		welcome.ReplacedClusterIds = l.AncestorClusterIds
 	}
 	for _, member := range l.Servers {
 		if !member.Draining && !l.IsForgotten(member.Id) {

@@ -77,7 +77,7 @@ func (c *Connection) HandleWelcome(welcome *wire.Welcome, duration time.Duration
 	if c.state != stateDialing {
 		return
 	}
-	c.state, c.server, c.ancestorClusterIDs = stateOpen, welcome.Server, welcome.AncestorClusterIds
+	c.state, c.server, c.ancestorClusterIDs = stateOpen, welcome.Server, welcome.ListAncestors()
 	c.binaryVersion = welcome.BinaryVersion
 	cacheBytes := p.config.CacheBytes
 	if c.IsDirect() {

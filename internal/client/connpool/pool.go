@@ -57,6 +57,20 @@ func New(config Config, environment Environment) *Pool {
 	return p
 }
 
+// SelectCluster makes a new pool, which has run no transaction, leave its cluster unless that has clusterID.
+func (p *Pool) SelectCluster(clusterID uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.clusterID == clusterID {
+		return
+	}
+	p.endSearchLocked(nil)
+	for len(p.connections) > 0 {
+		p.closeLocked(p.connections[0])
+	}
+	p.clusterID, p.discovered = clusterID, nil
+}
+
 // Close sends the queued acknowledgements of every connection, and ends all calls.
 func (p *Pool) Close() {
 	p.mutex.Lock()

@@ -18,7 +18,7 @@ var errRestoring = errors.New(wire.UnfinishedRestoreMessage)
 // dialTarget says which servers a dial accepts.
 type dialTarget struct {
 	clusterID uint64 // 0 accepts any cluster, provided that the configured addresses lead to no other
-	// successorAddresses are the addresses at which a cluster that was restored from clusterID is accepted too.
+	// successorAddresses are the addresses at which a cluster that was promoted in place of clusterID is accepted too.
 	successorAddresses            []string
 	rejectsUnhealthySessionServer bool
 	excludedServer                uint32 // the ID of the server that the client is leaving, or 0
@@ -52,10 +52,12 @@ func (c *Connection) CheckSameCluster(welcome *wire.Welcome) error {
 }
 
 func (t dialTarget) checkWelcome(address string, welcome *wire.Welcome) error {
-	isSuccessor := slices.Contains(t.successorAddresses, address) && slices.Contains(welcome.AncestorClusterIds, t.clusterID)
+	isSuccessor := slices.Contains(t.successorAddresses, address) && welcome.Replaces(t.clusterID)
 	switch {
 	case welcome.ClusterId == 0 || welcome.ShardCount == 0:
 		return fmt.Errorf("server %s has no cluster yet; run qgraph init", address)
+	case welcome.IsUnpromotedCopy() && slices.Contains(welcome.ListAncestors(), t.clusterID):
+		return fmt.Errorf("server %s belongs to a copy of cluster %016x that is not promoted", address, t.clusterID)
 	case t.clusterID != 0 && welcome.ClusterId != t.clusterID && !isSuccessor:
 		return transport.NewWrongClusterError(address, welcome.ClusterId, t.clusterID)
 	case welcome.Server != 0 && welcome.Server == t.excludedServer:

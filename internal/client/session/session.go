@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -77,7 +78,7 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	sessionServer, err := s.GetSessionServerConnection(ctx)
 	if err == nil && config.ClusterID == 0 && config.Dial == nil {
-		err = cmp.Or(s.checkSingleCluster(ctx, sessionServer), ctx.Err())
+		err = cmp.Or(s.selectCluster(ctx, sessionServer), ctx.Err())
 	}
 	if err != nil {
 		s.Close()
@@ -86,15 +87,22 @@ func Connect(ctx context.Context, config Config) (*Session, error) {
 	return s, nil
 }
 
-func (s *Session) checkSingleCluster(ctx context.Context, sessionServer *connpool.Connection) error {
+// selectCluster ends with a connection to the cluster that the configured addresses stand for, which need not be that of first.
+func (s *Session) selectCluster(ctx context.Context, first *connpool.Connection) error {
 	dialer, err := s.newDialer(ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %w", txn.ErrUnavailable, err)
 	}
-	if err := dialer.CheckSingleCluster(ctx, sessionServer.GetStream().(*stream).handshake, s.config.Addresses); err != nil {
+	clusterID, err := dialer.SelectCluster(ctx, first.GetStream().(*stream).handshake, s.config.Addresses)
+	switch {
+	case errors.Is(err, transport.ErrDifferentClusters):
 		return fmt.Errorf("%w: %w", txn.ErrInvalid, err)
+	case err != nil:
+		return fmt.Errorf("%w: %w", txn.ErrUnavailable, err)
 	}
-	return nil
+	s.SelectCluster(clusterID)
+	_, err = s.GetSessionServerConnection(ctx)
+	return err
 }
 
 // Close sends the queued acknowledgements, ends all calls and waits for the session's goroutines.

@@ -28,7 +28,8 @@ type Report struct {
 	ClusterID      string          `json:"cluster_id"`
 	LayoutVersion  uint64          `json:"layout_version"`
 	ClusterVersion uint32          `json:"cluster_version"`
-	Restoring      bool            `json:"restoring"` // a restore is unfinished, so applications are refused
+	Restoring      bool            `json:"restoring"`         // a restore is unfinished, so applications are refused
+	CopyOf         string          `json:"copy_of,omitempty"` // the ID of the cluster whose backup was restored, until a promotion
 	FaultTolerance uint32          `json:"fault_tolerance"`
 	Ready          bool            `json:"ready"` // every shard has a leader and every server is ready
 	Summary        Summary         `json:"summary"`
@@ -103,6 +104,9 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 		Restoring:      layout.IsRestoring(),
 		FaultTolerance: layout.FaultTolerance,
 		HotKeys:        []string{},
+	}
+	if layout.IsUnpromotedCopy() {
+		report.CopyOf = fmt.Sprintf("%016x", layout.AncestorClusterIds[0])
 	}
 	for _, bound := range wire.LatencyBounds {
 		report.LatencyBoundsMs = append(report.LatencyBoundsMs, float64(bound.Microseconds())/1000)

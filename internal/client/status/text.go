@@ -51,6 +51,9 @@ func (r *Report) FormatText() string {
 	if r.Restoring {
 		fmt.Fprintf(&text, "applications are refused: %s\n", wire.UnfinishedRestoreMessage)
 	}
+	if r.CopyOf != "" {
+		fmt.Fprintf(&text, "this is a restored copy of cluster %s; `qgraph cluster promote` moves that cluster's clients to it\n", r.CopyOf)
+	}
 	if len(r.Loads) > 0 {
 		text.WriteString("load by principal:\n")
 		writeLines(&text, r.Loads, PrincipalLoad.formatText)

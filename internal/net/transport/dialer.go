@@ -6,19 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
-
-// clusterCheckTimeout is how long a silent address delays CheckSingleCluster, beyond the time of two handshakes.
-const clusterCheckTimeout = 400 * time.Millisecond
-
-// ErrDifferentClusters reports a list of addresses that leads to more than one cluster.
-var ErrDifferentClusters = errors.New("the addresses belong to different clusters")
 
 // Dialer opens client connections.
 type Dialer struct {
@@ -87,39 +80,6 @@ func (d Dialer) dialEndpoint(ctx context.Context, address, endpoint string) (Han
 // NewWrongClusterError reports that the server at address is not in the expected cluster.
 func NewWrongClusterError(address string, actual, expected uint64) error {
 	return fmt.Errorf("server %s belongs to cluster %016x, expected %016x", address, actual, expected)
-}
-
-// CheckSingleCluster returns ErrDifferentClusters if a server at one of addresses is in another cluster than
-// the server of known. It dials only the addresses that known does not list as members, and ignores
-// those that fail or stay silent.
-func (d Dialer) CheckSingleCluster(ctx context.Context, known Handshake, addresses []string) error {
-	ctx, cancel := context.WithTimeout(ctx, clusterCheckTimeout+2*known.Duration)
-	defer cancel()
-	knownEndpoint, knownCluster := known.Conn.RemoteAddr().String(), known.Welcome.ClusterId
-	isMember := func(address string) bool {
-		return address == knownEndpoint || slices.Contains(known.Welcome.Addresses, address)
-	}
-	others := slices.DeleteFunc(slices.Clone(addresses), isMember)
-	return visitEndpoints(ctx, others, func(ctx context.Context, address, endpoint string) error {
-		if isMember(endpoint) {
-			return nil
-		}
-		if cluster := d.fetchClusterID(ctx, address, endpoint); cluster != 0 && cluster != knownCluster {
-			return fmt.Errorf("%w: %s is in cluster %016x, and %s in cluster %016x; list the servers of only one",
-				ErrDifferentClusters, knownEndpoint, knownCluster, endpoint, cluster)
-		}
-		return nil
-	})
-}
-
-// fetchClusterID returns 0 if the server has no cluster or does not accept a connection.
-func (d Dialer) fetchClusterID(ctx context.Context, address, endpoint string) uint64 {
-	handshake, err := d.dialEndpoint(ctx, address, endpoint)
-	if err != nil {
-		return 0
-	}
-	handshake.Close()
-	return handshake.Welcome.ClusterId
 }
 
 // hasHostName reports whether the HOST of a HOST:PORT address is a name, which may lead to several servers.

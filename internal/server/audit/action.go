@@ -22,7 +22,7 @@ type Action struct{ Name, Arguments string }
 func IsAuditedRequest(request *wire.AdminRequest, isFromServer bool) bool {
 	functions := request.Functions
 	if request.Init != nil || request.Join != nil || len(request.Drain)+len(request.Undrain) > 0 || request.Forget != "" ||
-		request.Restore != nil || request.ChangeRevocation != nil || request.ChangeRole != nil || request.SetChangeRetention != nil ||
+		request.Restore != nil || request.Promote != nil || request.ChangeRevocation != nil || request.ChangeRole != nil || request.SetChangeRetention != nil ||
 		functions.GetDeploy() != nil || functions.GetRemove() != "" {
 		return true
 	}

@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+func TestSelectCluster(t *testing.T) {
+	newAnswer := func(address string, id uint64, isPromoted bool, ancestors ...uint64) surveyAnswer {
+		layout := &wire.Layout{
+			ClusterId: id, AncestorClusterIds: ancestors, Restore: &wire.Restore{IsPromoted: isPromoted},
+			Servers: []*wire.ServerInfo{{Address: address + "-member"}},
+		}
+		return surveyAnswer{address, address, layout.NewWelcome(1)}
+	}
+	primary, unrelated := newAnswer("primary", 1, false), newAnswer("unrelated", 2, false)
+	drill, promoted := newAnswer("drill", 3, false, 1), newAnswer("promoted", 4, true, 1)
+	version2Drill := surveyAnswer{welcome: &wire.Welcome{ClusterId: 5, ReplacedClusterIds: []uint64{1}, BinaryVersion: wire.Version2}}
+	silent := surveyAnswer{address: "silent"}
+	for name, test := range map[string]struct {
+		answers       []surveyAnswer
+		expectedID    uint64
+		expectedError error
+	}{
+		"primary and a silent address":     {[]surveyAnswer{primary, silent}, 1, nil},
+		"primary and its copy":             {[]surveyAnswer{primary, drill, silent}, 1, nil},
+		"primary and a copy of version 2":  {[]surveyAnswer{primary, version2Drill}, 1, nil},
+		"only the copy":                    {[]surveyAnswer{drill}, 3, nil},
+		"copy and its silent member":       {[]surveyAnswer{drill, {address: "drill-member"}}, 3, nil},
+		"copy and a silent address":        {[]surveyAnswer{drill, silent}, 0, ErrUnpromotedCopy},
+		"version 2 and a silent address":   {[]surveyAnswer{version2Drill, silent}, 0, ErrUnpromotedCopy},
+		"promoted and a silent address":    {[]surveyAnswer{promoted, silent}, 4, nil},
+		"promoted and the former primary":  {[]surveyAnswer{promoted, primary}, 4, nil},
+		"two copies":                       {[]surveyAnswer{drill, version2Drill}, 0, ErrDifferentClusters},
+		"primary and an unrelated cluster": {[]surveyAnswer{primary, drill, unrelated}, 0, ErrDifferentClusters},
+	} {
+		for first := range test.answers {
+			answers := slices.Concat(test.answers[first:], test.answers[:first])
+			if answers[0].welcome == nil {
+				continue
+			}
+			if id, err := selectCluster(answers); id != test.expectedID || !errors.Is(err, test.expectedError) {
+				t.Errorf("%s, from answer %d: got %d and %v, expected %d and %v", name, first, id, err, test.expectedID, test.expectedError)
+			}
+		}
+	}
+}
