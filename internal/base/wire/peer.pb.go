@@ -220,6 +220,7 @@ type PeerBatch struct {
 	Degraded          bool   `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	SlowdownPercent   uint32 `protobuf:"varint,120,opt,name=slowdown_percent,json=slowdownPercent,proto3" json:"slowdown_percent,omitempty"`   // the sender's commit latency, relative to that without background work; 0: unknown
 	QueueingDelayUs   uint32 `protobuf:"varint,121,opt,name=queueing_delay_us,json=queueingDelayUs,proto3" json:"queueing_delay_us,omitempty"` // of the sender's event loop
+	NeedsRepair       bool   `protobuf:"varint,122,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`               // the sender has returned, or one of its voters needs a checkpoint
 	Time              uint64 `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
 	// The sender's commit clock; see package committime. All are 0 in a cluster of version 1.
 	HighestTime        uint64                      `protobuf:"varint,12,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`
@@ -231,6 +232,7 @@ type PeerBatch struct {
 	ForwardedCommits   []*ForwardedCommit          `protobuf:"bytes,23,rep,name=forwarded_commits,json=forwardedCommits,proto3" json:"forwarded_commits,omitempty"`
 	ForwardedCalls     []*ForwardedCall            `protobuf:"bytes,140,rep,name=forwarded_calls,json=forwardedCalls,proto3" json:"forwarded_calls,omitempty"`
 	CatalogGeneration  uint64                      `protobuf:"varint,141,opt,name=catalog_generation,json=catalogGeneration,proto3" json:"catalog_generation,omitempty"` // of the sender's deployed functions; see package deployment
+	MetadataVersion    uint64                      `protobuf:"varint,190,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`       // of the sender's copy; see package metadatacache
 	ForwardedResponses []*Response                 `protobuf:"bytes,24,rep,name=forwarded_responses,json=forwardedResponses,proto3" json:"forwarded_responses,omitempty"`
 	ContendedRuns      []uint64                    `protobuf:"fixed64,25,rep,packed,name=contended_runs,json=contendedRuns,proto3" json:"contended_runs,omitempty"` // runs whose locks other transactions wait for
 	Releases           []*ShardRelease             `protobuf:"bytes,26,rep,name=releases,proto3" json:"releases,omitempty"`
@@ -374,6 +376,13 @@ func (x *PeerBatch) GetQueueingDelayUs() uint32 {
 	return 0
 }
 
+func (x *PeerBatch) GetNeedsRepair() bool {
+	if x != nil {
+		return x.NeedsRepair
+	}
+	return false
+}
+
 func (x *PeerBatch) GetTime() uint64 {
 	if x != nil {
 		return x.Time
@@ -440,6 +449,13 @@ func (x *PeerBatch) GetForwardedCalls() []*ForwardedCall {
 func (x *PeerBatch) GetCatalogGeneration() uint64 {
 	if x != nil {
 		return x.CatalogGeneration
+	}
+	return 0
+}
+
+func (x *PeerBatch) GetMetadataVersion() uint64 {
+	if x != nil {
+		return x.MetadataVersion
 	}
 	return 0
 }
@@ -2595,7 +2611,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\x97\x13\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xe6\x13\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2607,7 +2623,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\vunreachable\x18\b \x01(\bR\vunreachable\x12\x1a\n" +
 	"\bdegraded\x18\t \x01(\bR\bdegraded\x12)\n" +
 	"\x10slowdown_percent\x18x \x01(\rR\x0fslowdownPercent\x12*\n" +
-	"\x11queueing_delay_us\x18y \x01(\rR\x0fqueueingDelayUs\x12\x12\n" +
+	"\x11queueing_delay_us\x18y \x01(\rR\x0fqueueingDelayUs\x12!\n" +
+	"\fneeds_repair\x18z \x01(\bR\vneedsRepair\x12\x12\n" +
 	"\x04time\x18\n" +
 	" \x01(\x04R\x04time\x12!\n" +
 	"\fhighest_time\x18\f \x01(\x04R\vhighestTime\x12.\n" +
@@ -2618,7 +2635,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\telections\x18\x16 \x03(\v2\x18.qgraph.wire.v1.ElectionR\telections\x12L\n" +
 	"\x11forwarded_commits\x18\x17 \x03(\v2\x1f.qgraph.wire.v1.ForwardedCommitR\x10forwardedCommits\x12G\n" +
 	"\x0fforwarded_calls\x18\x8c\x01 \x03(\v2\x1d.qgraph.wire.v1.ForwardedCallR\x0eforwardedCalls\x12.\n" +
-	"\x12catalog_generation\x18\x8d\x01 \x01(\x04R\x11catalogGeneration\x12I\n" +
+	"\x12catalog_generation\x18\x8d\x01 \x01(\x04R\x11catalogGeneration\x12*\n" +
+	"\x10metadata_version\x18\xbe\x01 \x01(\x04R\x0fmetadataVersion\x12I\n" +
 	"\x13forwarded_responses\x18\x18 \x03(\v2\x18.qgraph.wire.v1.ResponseR\x12forwardedResponses\x12%\n" +
 	"\x0econtended_runs\x18\x19 \x03(\x06R\rcontendedRuns\x128\n" +
 	"\breleases\x18\x1a \x03(\v2\x1c.qgraph.wire.v1.ShardReleaseR\breleases\x12-\n" +

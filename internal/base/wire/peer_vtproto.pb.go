@@ -37,12 +37,14 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.Degraded = m.Degraded
 	r.SlowdownPercent = m.SlowdownPercent
 	r.QueueingDelayUs = m.QueueingDelayUs
+	r.NeedsRepair = m.NeedsRepair
 	r.Time = m.Time
 	r.HighestTime = m.HighestTime
 	r.HighestCommitTime = m.HighestCommitTime
 	r.SyncedTimeLimit = m.SyncedTimeLimit
 	r.Epoch = m.Epoch
 	r.CatalogGeneration = m.CatalogGeneration
+	r.MetadataVersion = m.MetadataVersion
 	r.DamageReport = m.DamageReport.CloneVT()
 	r.ClockUs = m.ClockUs
 	r.LayoutDigest = m.LayoutDigest
@@ -874,6 +876,13 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MetadataVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetadataVersion))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.FeedRequests) > 0 {
 		for iNdEx := len(m.FeedRequests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FeedRequests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -915,6 +924,18 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.NeedsRepair {
+		i--
+		if m.NeedsRepair {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.QueueingDelayUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingDelayUs))
@@ -3570,6 +3591,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.QueueingDelayUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueingDelayUs))
 	}
+	if m.NeedsRepair {
+		n += 3
+	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
@@ -3587,6 +3611,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MetadataVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetadataVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5828,6 +5855,26 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsRepair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsRepair = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
@@ -5934,6 +5981,25 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataVersion", wireType)
+			}
+			m.MetadataVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetadataVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
