@@ -3,15 +3,23 @@ package sim
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/testing/mutation"
 )
 
-var runsPlantedBugs = flag.Bool("planted", false, "check that each planted bug is caught; rebuilds the simulator for each")
+var (
+	runsPlantedBugs = flag.Bool("planted", false, "check that each planted bug is caught")
+	updatesSeeds    = flag.Bool("update-seeds", false, "with -planted: save the seed that catches each bug in "+seedsPath)
+)
 
 // quickerTests names a scenario for each bug that TestSeeds catches only after hundreds of seeds.
 var quickerTests = map[string]string{
@@ -76,27 +84,90 @@ var quickerTests = map[string]string{
 // seedFailure matches the report of a failed run, and no build error.
 var seedFailure = regexp.MustCompile(`seed (\d+): at .{1,120}`)
 
+// seedsPath has a line "BUG SEED" with the seed that last caught each bug. A missing or outdated line costs only a search.
+const seedsPath = "testdata/planted_seeds.txt"
+
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range mutation.Bugs {
+	overlayPath := mutation.WriteSwitchedOverlay(t, mutation.Bugs)
+	if !*runsPlantedBugs {
+		t.Skip("the substitutions apply; -planted runs them")
+	}
+	binaryPath := filepath.Join(t.TempDir(), "planted.test")
+	if output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath).CombinedOutput(); err != nil {
+		t.Fatalf("build the simulator with the planted bugs: %v\n%s", err, output)
+	}
+	seeds := readPlantedSeeds(t)
+	if *updatesSeeds {
+		t.Cleanup(func() { writePlantedSeeds(t, seeds) })
+	}
+	for index, bug := range mutation.Bugs {
 		t.Run(bug.Name, func(t *testing.T) {
-			overlayPath := bug.WriteOverlay(t)
-			if !*runsPlantedBugs {
-				t.Skip("the substitution applies; -planted runs it")
-			}
-			t.Parallel() // a build uses few cores, and most bugs need few seeds
-			pattern := "^" + cmp.Or(quickerTests[bug.Name], "TestSeeds") + "$"
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath,
-				"-run", pattern, "-cpu", "8", "-timeout", "0", ".", "-seeds", "20000", "-failures", "1").CombinedOutput() // it is expected to fail
-			failure := seedFailure.FindSubmatch(output)
-			if failure == nil {
-				t.Fatalf("no seed failed:\n%s", output)
-			}
-			t.Logf("%s", failure[0])
-			// One seed leaves some counters at zero, so only the output tells whether it has passed.
-			output, _ = exec.CommandContext(t.Context(), os.Args[0], "-test.run", pattern, "-seed", string(failure[1]), "-seeds", "1").CombinedOutput()
-			if len(output) == 0 || seedFailure.Match(output) {
-				t.Fatalf("seed %s does not pass without the bug:\n%s", failure[1], output)
-			}
+			t.Parallel()
+			seeds[index] = findDetectingSeed(t, binaryPath, bug.Name, seeds[index])
 		})
+	}
+}
+
+// findDetectingSeed returns a seed that fails with the bug and passes without it. It tries lastSeed first, unless that is "".
+func findDetectingSeed(t *testing.T, plantedBinaryPath, bugName, lastSeed string) string {
+	run := func(binaryPath string, threadCount int, flags ...string) []byte {
+		command := exec.CommandContext(t.Context(), binaryPath, "-test.run", "^"+cmp.Or(quickerTests[bugName], "TestSeeds")+"$", "-failures", "1")
+		command.Args = append(command.Args, flags...)
+		command.Env = append(command.Environ(), mutation.SwitchVariable+"="+bugName, fmt.Sprint("GOMAXPROCS=", threadCount))
+		output, _ := command.CombinedOutput() // one seed leaves some counters at zero, so only the output tells whether it has passed
+		return output
+	}
+	checkWithoutBug := func(seed string) error {
+		if output := run(os.Args[0], 1, "-seed", seed, "-seeds", "1"); len(output) == 0 || seedFailure.Match(output) {
+			return fmt.Errorf("seed %s does not pass without the bug:\n%s", seed, output)
+		}
+		return nil
+	}
+	if lastSeed != "" {
+		failure := seedFailure.FindSubmatch(run(plantedBinaryPath, 1, "-seed", lastSeed, "-seeds", "1"))
+		if failure != nil && checkWithoutBug(string(failure[1])) == nil {
+			t.Logf("%s", failure[0])
+			return lastSeed
+		}
+	}
+	output := run(plantedBinaryPath, min(runtime.GOMAXPROCS(0), 4), "-seeds", "20000")
+	failure := seedFailure.FindSubmatch(output)
+	if failure == nil {
+		t.Fatalf("no seed failed:\n%s", output)
+	}
+	t.Logf("after a search, which -update-seeds would save: %s", failure[0])
+	if err := checkWithoutBug(string(failure[1])); err != nil {
+		t.Fatal(err)
+	}
+	return string(failure[1])
+}
+
+// readPlantedSeeds returns a seed, or "", for each of mutation.Bugs.
+func readPlantedSeeds(t *testing.T) (seeds []string) {
+	content, err := os.ReadFile(seedsPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	seedsByName := map[string]string{}
+	for line := range strings.Lines(string(content)) {
+		name, seed, _ := strings.Cut(strings.TrimSpace(line), " ")
+		seedsByName[name] = seed
+	}
+	for _, bug := range mutation.Bugs {
+		seeds = append(seeds, seedsByName[bug.Name])
+	}
+	return seeds
+}
+
+func writePlantedSeeds(t *testing.T, seeds []string) {
+	var lines []string
+	for index, seed := range seeds {
+		if seed != "" {
+			lines = append(lines, mutation.Bugs[index].Name+" "+seed+"\n")
+		}
+	}
+	slices.Sort(lines)
+	if err := os.WriteFile(seedsPath, []byte(strings.Join(lines, "")), 0o644); err != nil {
+		t.Error(err)
 	}
 }
