@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,29 +28,26 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	clustertest.LockMachine()
-	if err := runTests(m); err != nil {
-		log.Fatal(err)
-	}
+	clustertest.MainInOneProcess(4, func() int {
+		exitCode, err := runTests(m)
+		if err != nil {
+			log.Print(err)
+			return 1
+		}
+		return exitCode
+	})
 }
 
-func runTests(m *testing.M) (err error) {
-	directory, err := os.MkdirTemp("", "qgraph-client-test")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	binaryPath = filepath.Join(directory, "qgraph")
-	if output, err := exec.Command("go", "build", "-o", binaryPath, "./cmd/qgraph").CombinedOutput(); err != nil {
-		return fmt.Errorf("build the server: %w: %s", err, output)
+func runTests(m *testing.M) (exitCode int, err error) {
+	if binaryPath, err = clustertest.EnsureBinary(); err != nil {
+		return 0, err
 	}
 	shared, err := startCluster(3, 1)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	addresses = shared.GetAddresses()
-	m.Run()
-	return shared.Stop()
+	return m.Run(), shared.Stop()
 }
 
 func startCluster(serverCount, faultTolerance int) (*devcluster.Cluster, error) {

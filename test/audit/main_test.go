@@ -7,9 +7,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
 const modulePath = "github.com/dalmoor-freight/qgraph"
+
+func TestMain(m *testing.M) { clustertest.MainWithCores(m, 4) }
 
 func TestAuditImportsNoInternalPackage(t *testing.T) {
 	imports, err := exec.CommandContext(t.Context(), "go", "list", "-f", "{{.Imports}}", "./...").Output()
@@ -21,14 +25,10 @@ func TestAuditImportsNoInternalPackage(t *testing.T) {
 }
 
 func TestShortRunKeepsEveryPromise(t *testing.T) {
-	directory := t.TempDir()
 	o := options{
-		binary: filepath.Join(directory, "qgraph"), outputDirectory: filepath.Join(directory, "output"),
+		binary: clustertest.BuildBinary(t), outputDirectory: filepath.Join(t.TempDir(), "output"),
 		functionDirectory: "functions", ballastMiB: 2, devArguments: []string{"--shards", "64"},
 		serverCount: 7, rate: 200, workerCount: 96, duration: 15 * time.Second, faultDuration: 2 * time.Second, stallLimit: 10 * time.Second,
-	}
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", o.binary, modulePath+"/cmd/qgraph").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	if _, err := runAudit(t.Context(), o); err != nil {
 		t.Fatal(err)

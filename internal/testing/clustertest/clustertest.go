@@ -2,12 +2,8 @@
 package clustertest
 
 import (
+	"cmp"
 	"context"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
@@ -16,46 +12,13 @@ import (
 
 const startTimeout = 2 * time.Minute
 
-// binaryDirectory is set by buildBinary.
-var binaryDirectory string
-
-var buildBinary = sync.OnceValues(func() (_ string, err error) {
-	if binaryDirectory, err = os.MkdirTemp("", "qgraph-binary-"); err != nil {
-		return "", err
-	}
-	path := filepath.Join(binaryDirectory, "qgraph")
-	if output, err := exec.Command("go", "build", "-o", path, "github.com/dalmoor-freight/qgraph/cmd/qgraph").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build: %w\n%s", err, output)
-	}
-	return path, nil
-})
-
-// Main calls LockMachine, runs the tests, and then deletes the binary. Call it from TestMain.
-func Main(m *testing.M) {
-	LockMachine()
-	exitCode := m.Run()
-	_ = os.RemoveAll(binaryDirectory) // does nothing for ""
-	os.Exit(exitCode)
-}
-
-// BuildBinary returns the path of the qgraph executable, which it builds once per test process.
-func BuildBinary(t testing.TB) string {
-	t.Helper()
-	path, err := buildBinary()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
-
 // Start returns a ready cluster that is stopped when the test ends. Unless config.HandleExit is set,
 // the test fails if a server ends by itself. A failed test prints the end of each server's log.
 func Start(t testing.TB, config devcluster.Config) *devcluster.Cluster {
 	t.Helper()
 	config.Binary = BuildBinary(t)
-	if config.MemoryBytes == 0 {
-		config.MemoryBytes = 256 << 20
-	}
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, 256<<20)
+	config.CPUCount = cmp.Or(config.CPUCount, 3) // the fewest with which a server has executors
 	exits := make(chan error, 1)
 	if config.HandleExit == nil {
 		config.HandleExit = func(_ devcluster.Server, err error) {
