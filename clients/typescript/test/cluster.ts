@@ -1,6 +1,6 @@
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -11,7 +11,7 @@ const repositoryPath = fileURLToPath(new URL("../../..", import.meta.url));
 /** A local cluster of real server processes, built from this checkout. */
 export class TestCluster {
   readonly directory = mkdtempSync(join(tmpdir(), "qgraph-test-"));
-  readonly #binary = join(this.directory, "qgraph");
+  readonly #binary = join(process.env.CLUSTERTEST_DIRECTORY ?? this.directory, "qgraph"); // .ci/run builds it once
   readonly #dataDirectory = join(this.directory, "data");
   /** All that the command has printed. */
   output = "";
@@ -20,7 +20,7 @@ export class TestCluster {
   /** Runs `qgraph dev` or `qgraph demo`, and waits until it is ready. */
   static async start(command: "dev" | "demo", ...flags: string[]): Promise<TestCluster> {
     const cluster = new TestCluster();
-    execFileSync("go", ["build", "-o", cluster.#binary, "./cmd/qgraph"], { cwd: repositoryPath });
+    if (!existsSync(cluster.#binary)) execFileSync("go", ["build", "-o", cluster.#binary, "./cmd/qgraph"], { cwd: repositoryPath });
     const commonFlags = ["--data-dir", cluster.#dataDirectory, "--base-port", "0", "--shards", "32", "--server-memory", "256MiB", "--server-cpus", "2"];
     const child = spawn(cluster.#binary, [command, ...commonFlags, ...flags]);
     const exited = once(child, "exit");
