@@ -594,6 +594,7 @@ type Consumer struct {
 	Cursor    string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`                         // every transaction through it is acknowledged
 	LagMs     uint64                 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`             // from cursor to the cluster's last commit
 	IsExpired bool                   `protobuf:"varint,7,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"` // cursor is past the retention
+	IsBackup  bool                   `protobuf:"varint,30,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`   // it shows the lag of a continuous backup, and so is never restored
 	// Only in the stored table: no current lease is longer. A new leader of the table's shard waits for that long.
 	MaxLeaseMs    uint32 `protobuf:"varint,10,opt,name=max_lease_ms,json=maxLeaseMs,proto3" json:"max_lease_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -689,6 +690,13 @@ func (x *Consumer) GetLagMs() uint64 {
 func (x *Consumer) GetIsExpired() bool {
 	if x != nil {
 		return x.IsExpired
+	}
+	return false
+}
+
+func (x *Consumer) GetIsBackup() bool {
+	if x != nil {
+		return x.IsBackup
 	}
 	return false
 }
@@ -1201,7 +1209,7 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\rConsumerTable\x126\n" +
 	"\tconsumers\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12%\n" +
 	"\x0edeletion_count\x18\x02 \x01(\x04R\rdeletionCount\x12.\n" +
-	"\x13deleted_name_hashes\x18\x03 \x03(\x06R\x11deletedNameHashes\"\x8c\x02\n" +
+	"\x13deleted_name_hashes\x18\x03 \x03(\x06R\x11deletedNameHashes\"\xa9\x02\n" +
 	"\bConsumer\x12\x0e\n" +
 	"\x02id\x18\b \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1213,7 +1221,8 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\x04R\x05lagMs\x12\x1d\n" +
 	"\n" +
-	"is_expired\x18\a \x01(\bR\tisExpired\x12 \n" +
+	"is_expired\x18\a \x01(\bR\tisExpired\x12\x1b\n" +
+	"\tis_backup\x18\x1e \x01(\bR\bisBackup\x12 \n" +
 	"\fmax_lease_ms\x18\n" +
 	" \x01(\rR\n" +
 	"maxLeaseMs\"\xc7\x02\n" +

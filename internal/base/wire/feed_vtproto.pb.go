@@ -195,6 +195,7 @@ func (m *Consumer) CloneVT() *Consumer {
 	r.Cursor = m.Cursor
 	r.LagMs = m.LagMs
 	r.IsExpired = m.IsExpired
+	r.IsBackup = m.IsBackup
 	r.MaxLeaseMs = m.MaxLeaseMs
 	if rhs := m.Prefixes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -872,6 +873,18 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBackup {
+		i--
+		if m.IsBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MaxLeaseMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLeaseMs))
@@ -1617,6 +1630,9 @@ func (m *Consumer) SizeVT() (n int) {
 	}
 	if m.MaxLeaseMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLeaseMs))
+	}
+	if m.IsBackup {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3239,6 +3255,26 @@ func (m *Consumer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -662,12 +662,13 @@ func (x *ForwardedSnapshotRequest) GetRequest() *SnapshotRequest {
 
 // BackupBlock is a block of a backup file, and has either objects or a summary.
 type BackupBlock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Objects       []*SnapshotObject      `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
-	Summary       *BackupSummary         `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"` // in the last block
-	Deployment    *FunctionDeployment    `protobuf:"bytes,130,opt,name=deployment,proto3" json:"deployment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Objects         []*SnapshotObject      `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
+	Summary         *BackupSummary         `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`                                          // in the last block
+	Deployment      *FunctionDeployment    `protobuf:"bytes,130,opt,name=deployment,proto3" json:"deployment,omitempty"`                                  // only for the functions of a cluster below version 3
+	MetadataObjects []*SnapshotObject      `protobuf:"bytes,131,rep,name=metadata_objects,json=metadataObjects,proto3" json:"metadata_objects,omitempty"` // the system objects of metadata, modules and consumers
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupBlock) Reset() {
@@ -717,6 +718,13 @@ func (x *BackupBlock) GetSummary() *BackupSummary {
 func (x *BackupBlock) GetDeployment() *FunctionDeployment {
 	if x != nil {
 		return x.Deployment
+	}
+	return nil
+}
+
+func (x *BackupBlock) GetMetadataObjects() []*SnapshotObject {
+	if x != nil {
+		return x.MetadataObjects
 	}
 	return nil
 }
@@ -858,6 +866,7 @@ type BackupSummary struct {
 	AncestorClusterIds []uint64               `protobuf:"fixed64,40,rep,packed,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"` // see Layout
 	AsOfUs             int64                  `protobuf:"varint,41,opt,name=as_of_us,json=asOfUs,proto3" json:"as_of_us,omitempty"`                                             // if it was replayed from an archive: the Unix time that selects its state again
 	StateId            uint64                 `protobuf:"fixed64,42,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`                                           // with as_of_us: equal in all backups of that state, whose objects may differ in order
+	AsOfCursor         string                 `protobuf:"bytes,43,opt,name=as_of_cursor,json=asOfCursor,proto3" json:"as_of_cursor,omitempty"`                                  // if it was replayed from an archive: the cursor that selects its state again
 	Indexes            []*CatalogIndex        `protobuf:"bytes,50,rep,name=indexes,proto3" json:"indexes,omitempty"`                                                            // a restore builds their entries again
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -942,6 +951,13 @@ func (x *BackupSummary) GetStateId() uint64 {
 	return 0
 }
 
+func (x *BackupSummary) GetAsOfCursor() string {
+	if x != nil {
+		return x.AsOfCursor
+	}
+	return ""
+}
+
 func (x *BackupSummary) GetIndexes() []*CatalogIndex {
 	if x != nil {
 		return x.Indexes
@@ -1004,13 +1020,14 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\rhas_timed_out\x18\x05 \x01(\bR\vhasTimedOut\"e\n" +
 	"\x18ForwardedSnapshotRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
-	"\arequest\x18\x02 \x01(\v2\x1f.qgraph.wire.v1.SnapshotRequestR\arequest\"\xc5\x01\n" +
+	"\arequest\x18\x02 \x01(\v2\x1f.qgraph.wire.v1.SnapshotRequestR\arequest\"\x91\x02\n" +
 	"\vBackupBlock\x128\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1e.qgraph.wire.v1.SnapshotObjectR\aobjects\x127\n" +
 	"\asummary\x18\x02 \x01(\v2\x1d.qgraph.wire.v1.BackupSummaryR\asummary\x12C\n" +
 	"\n" +
 	"deployment\x18\x82\x01 \x01(\v2\".qgraph.wire.v1.FunctionDeploymentR\n" +
-	"deployment\"\xd5\x01\n" +
+	"deployment\x12J\n" +
+	"\x10metadata_objects\x18\x83\x01 \x03(\v2\x1e.qgraph.wire.v1.SnapshotObjectR\x0fmetadataObjects\"\xd5\x01\n" +
 	"\x0eSnapshotObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12;\n" +
@@ -1019,7 +1036,7 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fforwarded_to\x18\x05 \x01(\rR\vforwardedTo\";\n" +
 	"\x0fSnapshotCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value\"\xab\x02\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value\"\xcd\x02\n" +
 	"\rBackupSummary\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -1029,7 +1046,9 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fobject_count\x18\x04 \x01(\x04R\vobjectCount\x120\n" +
 	"\x14ancestor_cluster_ids\x18( \x03(\x06R\x12ancestorClusterIds\x12\x18\n" +
 	"\bas_of_us\x18) \x01(\x03R\x06asOfUs\x12\x19\n" +
-	"\bstate_id\x18* \x01(\x06R\astateId\x126\n" +
+	"\bstate_id\x18* \x01(\x06R\astateId\x12 \n" +
+	"\fas_of_cursor\x18+ \x01(\tR\n" +
+	"asOfCursor\x126\n" +
 	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes*\x96\x02\n" +
 	"\fSnapshotStep\x12\x15\n" +
 	"\x11SNAPSHOT_STEP_PIN\x10\x00\x12\x19\n" +
@@ -1088,14 +1107,15 @@ var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	9,  // 5: qgraph.wire.v1.BackupBlock.objects:type_name -> qgraph.wire.v1.SnapshotObject
 	11, // 6: qgraph.wire.v1.BackupBlock.summary:type_name -> qgraph.wire.v1.BackupSummary
 	12, // 7: qgraph.wire.v1.BackupBlock.deployment:type_name -> qgraph.wire.v1.FunctionDeployment
-	10, // 8: qgraph.wire.v1.SnapshotObject.counters:type_name -> qgraph.wire.v1.SnapshotCounter
-	13, // 9: qgraph.wire.v1.SnapshotObject.placement:type_name -> qgraph.wire.v1.Placement
-	14, // 10: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 8: qgraph.wire.v1.BackupBlock.metadata_objects:type_name -> qgraph.wire.v1.SnapshotObject
+	10, // 9: qgraph.wire.v1.SnapshotObject.counters:type_name -> qgraph.wire.v1.SnapshotCounter
+	13, // 10: qgraph.wire.v1.SnapshotObject.placement:type_name -> qgraph.wire.v1.Placement
+	14, // 11: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_snapshot_proto_init() }

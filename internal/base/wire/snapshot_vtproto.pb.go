@@ -210,6 +210,13 @@ func (m *BackupBlock) CloneVT() *BackupBlock {
 		}
 		r.Objects = tmpContainer
 	}
+	if rhs := m.MetadataObjects; rhs != nil {
+		tmpContainer := make([]*SnapshotObject, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.MetadataObjects = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -281,6 +288,7 @@ func (m *BackupSummary) CloneVT() *BackupSummary {
 	r.ObjectCount = m.ObjectCount
 	r.AsOfUs = m.AsOfUs
 	r.StateId = m.StateId
+	r.AsOfCursor = m.AsOfCursor
 	if rhs := m.AncestorClusterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -820,6 +828,20 @@ func (m *BackupBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MetadataObjects) > 0 {
+		for iNdEx := len(m.MetadataObjects) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MetadataObjects[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if m.Deployment != nil {
 		size, err := m.Deployment.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1019,6 +1041,15 @@ func (m *BackupSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if len(m.AsOfCursor) > 0 {
+		i -= len(m.AsOfCursor)
+		copy(dAtA[i:], m.AsOfCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AsOfCursor)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.StateId != 0 {
 		i -= 8
@@ -1291,6 +1322,12 @@ func (m *BackupBlock) SizeVT() (n int) {
 		l = m.Deployment.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.MetadataObjects) > 0 {
+		for _, e := range m.MetadataObjects {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1369,6 +1406,10 @@ func (m *BackupSummary) SizeVT() (n int) {
 	}
 	if m.StateId != 0 {
 		n += 10
+	}
+	l = len(m.AsOfCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Indexes) > 0 {
 		for _, e := range m.Indexes {
@@ -2781,6 +2822,40 @@ func (m *BackupBlock) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 131:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataObjects", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MetadataObjects = append(m.MetadataObjects, &SnapshotObject{})
+			if err := m.MetadataObjects[len(m.MetadataObjects)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3286,6 +3361,42 @@ func (m *BackupSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StateId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 43:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsOfCursor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AsOfCursor = stringValue
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Indexes", wireType)

@@ -127,7 +127,7 @@ func (t *consumerTable) putConsumer(request *wire.FeedRequest, reply replyFunc) 
 	requested := put.Consumer
 	added := &wire.Consumer{
 		Id: t.Process.DrawID(), RequestId: put.RequestId, Name: requested.Name, Owner: cmp.Or(requested.Owner, caller.GetName()),
-		Prefixes: slices.Compact(slices.Sorted(slices.Values(requested.Prefixes))), IsShared: requested.IsShared,
+		Prefixes: slices.Compact(slices.Sorted(slices.Values(requested.Prefixes))), IsShared: requested.IsShared, IsBackup: requested.IsBackup,
 	}
 	if failure := cmp.Or(checkOwner(added, caller), checkPrefixes(caller, listPrefixes(added))); failure != nil {
 		reply(&wire.Response{Failure: failure})
