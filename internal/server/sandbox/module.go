@@ -18,6 +18,17 @@ const pageBytes = 64 << 10
 
 var errNoFunction = errors.New("the package registers no function: call function.Register in init")
 
+// InitializationError reports a package whose initialization reads the clock or random values. Every run starts from
+// one image, so a generator that was seeded then would give each run the same values. To initialize every run
+// instead would only make that rarer: see journal/seeded-generators-in-functions.md.
+type InitializationError struct{ source, importPath string }
+
+func (e *InitializationError) Error() string {
+	return fmt.Sprintf("package %s uses %s while it is initialized. Every call starts from the state after init, so a "+
+		"generator or counter with such a seed would repeat its values. Use %[2]s only inside the function, and "+
+		"create IDs there with crypto/rand.Text or uuid.New", e.importPath, e.source)
+}
+
 // Module is a compiled and initialized package. It is safe for concurrent use.
 type Module struct {
 	engine      *Engine
@@ -36,12 +47,12 @@ type Module struct {
 // Load compiles code, which takes seconds, and runs its package's initialization. The caller must release the result.
 // machineCode is nil, or an earlier result of Module.TakeMachineCode.
 func (e *Engine) Load(ctx context.Context, code, machineCode []byte) (_ *Module, err error) {
-	code, segments, err := instrument.Rewrite(code)
+	rewritten, err := instrument.Rewrite(code)
 	if err != nil {
 		return nil, err
 	}
 	m := &Module{engine: e, functions: map[string]*Function{}}
-	m.codeBytes = int64(len(code))
+	m.codeBytes = int64(len(rewritten.Code))
 	m.referenceCount.Store(1)
 	defer func() {
 		if value := recover(); value != nil {
@@ -51,13 +62,13 @@ func (e *Engine) Load(ctx context.Context, code, machineCode []byte) (_ *Module,
 			m.Release()
 		}
 	}()
-	if m.machineCode, err = m.compile(ctx, code, machineCode); err != nil {
+	if m.machineCode, err = m.compile(ctx, rewritten.Code, machineCode); err != nil {
 		return nil, fmt.Errorf("compile the module: %w", err)
 	}
 	if err := instantiateImports(ctx, m.runtime, m.compiled); err != nil {
 		return nil, err
 	}
-	names, err := m.createImage(ctx, segments)
+	names, err := m.createImage(ctx, rewritten)
 	if err != nil {
 		return nil, err
 	}
@@ -75,13 +86,13 @@ func (e *Engine) Load(ctx context.Context, code, machineCode []byte) (_ *Module,
 }
 
 // createImage initializes an instance, saves its state, and returns the names that it registered.
-func (m *Module) createImage(ctx context.Context, segments []instrument.DataSegment) ([]string, error) {
+func (m *Module) createImage(ctx context.Context, rewritten *instrument.Module) ([]string, error) {
 	first, err := m.instantiate()
 	if err != nil {
 		return nil, err
 	}
 	defer first.close()
-	for _, segment := range segments {
+	for _, segment := range rewritten.Segments {
 		copy(first.getRange(uint64(segment.Offset), uint64(len(segment.Data))), segment.Data)
 	}
 	first.run = run{meter: meter{ctx: ctx, timeLimit: initializationTimeLimit}}
@@ -99,6 +110,9 @@ func (m *Module) createImage(ctx context.Context, segments []instrument.DataSegm
 		if names := first.run.registeredNames; len(names) > 0 {
 			m.image = captureImage(first)
 			return names, nil
+		}
+		if source, importPath := rewritten.DecodeEntropyUse(first.globals[rewritten.EntropyGlobal].Get()); source != "" {
+			return nil, &InitializationError{source, importPath}
 		}
 	}
 	return nil, errNoFunction

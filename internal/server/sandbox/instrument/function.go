@@ -35,9 +35,10 @@ const (
 
 var scratchTypes = []byte{typeI32, typeI32, typeI32, typeI64, typeF32, typeF64}
 
-func (m *moduleRewriter) rewriteFunction(body decoder) []byte {
+func (m *moduleRewriter) rewriteFunction(body decoder, entryHook []byte) []byte {
 	f := functionRewriter{module: m, input: body, output: make([]byte, 0, 2*len(body)), fuelCheck: m.assembleFuelCheck()}
 	f.rewriteLocals()
+	f.output = append(f.output, entryHook...)
 	f.operands.hasStackPointerLocal = bytes.HasPrefix(f.input,
 		[]byte{opGlobalGet, stackPointerGlobal, opLocalSet, stackPointerLocal})
 	if !startsWithLoop(f.input) {

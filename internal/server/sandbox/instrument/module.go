@@ -5,6 +5,7 @@
 //   - A write barrier, which marks each modified card of memory in a table. So the host can reset an instance by
 //     copying only those cards. memory.grow reuses the pages that an instance had before its reset.
 //   - Direct forward branches, where the compiler jumps through a function's dispatch table.
+//   - A record of the last use of the clock or of randomness, so that the host can refuse an initialization with one.
 package instrument
 
 import (
@@ -63,9 +64,11 @@ type moduleRewriter struct {
 	// parameterCounts is indexed by type. functionTypes has the types of the functions that are not rewritten yet.
 	parameterCounts []int
 	functionTypes   decoder
+	functionNames   []string // parallel to the code section
 
 	yieldFunction, markFunction, growFunction index
 	fuelGlobal, pageCountGlobal               index
+	initializerGlobal, entropyGlobal          index
 }
 
 // DataSegment is a part of a module's initial memory.
@@ -74,9 +77,18 @@ type DataSegment struct {
 	Data   []byte
 }
 
-// Rewrite returns the instrumented form of module, which still needs validation. That has no data segments, because
-// only the first instance needs them.
-func Rewrite(module []byte) (output []byte, segments []DataSegment, err error) {
+// Module is the instrumented form of a module.
+type Module struct {
+	// Code still needs validation. It has no data segments, because only the first instance needs them.
+	Code     []byte
+	Segments []DataSegment
+	// EntropyGlobal is the index of the global for DecodeEntropyUse.
+	EntropyGlobal int
+	functionNames []string
+}
+
+// Rewrite instruments module.
+func Rewrite(module []byte) (_ *Module, err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("not a WebAssembly module of a supported Go compiler: %v", value)
@@ -86,18 +98,27 @@ func Rewrite(module []byte) (output []byte, segments []DataSegment, err error) {
 	if string(input.readBytes(len(moduleHeader))) != moduleHeader {
 		panic("wrong header")
 	}
-	output = []byte(moduleHeader)
-	rewriter := moduleRewriter{yieldFunction: -1}
+	output := &Module{Code: []byte(moduleHeader), Segments: readDataSegments(findSection(input, dataSection))}
+	code := findSection(input, codeSection)
+	output.functionNames = readFunctionNames(output.Segments, code.readInteger())
+	rewriter := moduleRewriter{yieldFunction: -1, functionNames: output.functionNames}
 	for len(input) > 0 {
-		switch sectionID, section := input.readByte(), input.readWithLength(); sectionID {
-		case customSection:
-		case dataSection:
-			segments = readDataSegments(section)
-		default:
-			output = appendWithLength(append(output, sectionID), rewriter.rewriteSection(sectionID, section))
+		sectionID, section := input.readByte(), input.readWithLength()
+		if sectionID != customSection && sectionID != dataSection {
+			output.Code = appendWithLength(append(output.Code, sectionID), rewriter.rewriteSection(sectionID, section))
 		}
 	}
-	return output, segments, nil
+	output.EntropyGlobal = int(rewriter.entropyGlobal)
+	return output, nil
+}
+
+func findSection(sections decoder, sectionID byte) decoder {
+	for len(sections) > 0 {
+		if id, section := sections.readByte(), sections.readWithLength(); id == sectionID {
+			return section
+		}
+	}
+	panic(fmt.Sprintf("no section with ID %d", sectionID))
 }
 
 func (m *moduleRewriter) rewriteSection(sectionID byte, section decoder) []byte {
@@ -123,11 +144,12 @@ func (m *moduleRewriter) rewriteSection(sectionID byte, section decoder) []byte 
 			panic(fmt.Sprintf("%d globals", entryCount))
 		}
 		m.fuelGlobal, m.pageCountGlobal = index(entryCount), index(entryCount+1)
-		return appendEntries(section, assemble(typeI32, mutable, constant(fuelQuantum), opEnd),
-			assemble(typeI32, mutable, constant(m.initialPages), opEnd))
+		m.initializerGlobal, m.entropyGlobal = index(entryCount+2), index(entryCount+3)
+		declare := func(value int) []byte { return assemble(typeI32, mutable, constant(value), opEnd) }
+		return appendEntries(section, declare(fuelQuantum), declare(m.initialPages), declare(0), declare(0))
 	case exportSection:
 		var exports [][]byte
-		for global := range m.pageCountGlobal + 1 {
+		for global := range m.entropyGlobal + 1 {
 			name := appendWithLength(nil, []byte(FormatGlobalName(int(global))))
 			exports = append(exports, assemble(name, globalKind, global))
 		}
@@ -180,8 +202,8 @@ func (m *moduleRewriter) rewriteCode(entries decoder, entryCount int) []byte {
 		panic("no import of sched_yield")
 	}
 	output := appendInteger(make([]byte, 0, 2*len(entries)), entryCount+2)
-	for range entryCount {
-		output = appendWithLength(output, m.rewriteFunction(entries.readWithLength()))
+	for i := range entryCount {
+		output = appendWithLength(output, m.rewriteFunction(entries.readWithLength(), m.assembleEntryHook(i)))
 	}
 	return appendWithLength(appendWithLength(output, m.assembleMarkFunction()), m.assembleGrowFunction())
 }
