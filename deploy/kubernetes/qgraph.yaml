@@ -88,7 +88,7 @@ spec:
             - name: QGRAPH_ZONE
               valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
             - { name: QGRAPH_ADVERTISE, value: "$(QGRAPH_NAME).qgraph.qgraph.svc:7400" }
-            - { name: QGRAPH_TLS_CERT, value: "/etc/qgraph/server-$(QGRAPH_NAME).pem" }
+            - { name: QGRAPH_TLS_CERT, value: /etc/qgraph-credential/server.pem }
           ports:
             - { name: client, containerPort: 7400 }
             - { name: https, containerPort: 7401 }
@@ -111,6 +111,8 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: settings, mountPath: /etc/qgraph, readOnly: true }
+            # Only this pod's own key, so that revoking its name expels it. Kubernetes updates such a file only at a restart.
+            - { name: credentials, mountPath: /etc/qgraph-credential/server.pem, subPathExpr: "server-$(QGRAPH_NAME).pem", readOnly: true }
             - { name: data, mountPath: /var/lib/qgraph }
             - { name: temporary, mountPath: /tmp }
       volumes:
@@ -121,7 +123,9 @@ spec:
             defaultMode: 0440
             sources:
               - configMap: { name: qgraph }
-              - secret: { name: qgraph-servers }
+              - secret: { name: qgraph-servers, items: [{ key: ca.pem, path: ca.pem }] }
+        - name: credentials
+          secret: { secretName: qgraph-servers, defaultMode: 0440 }
   volumeClaimTemplates:
     - metadata: { name: data }
       spec:

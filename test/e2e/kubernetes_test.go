@@ -1,20 +1,24 @@
 package e2e
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
@@ -35,8 +39,23 @@ type container struct {
 			} `yaml:"fieldRef"`
 		} `yaml:"valueFrom"`
 	}
+	VolumeMounts []struct {
+		Name        string
+		MountPath   string `yaml:"mountPath"`
+		SubPathExpr string `yaml:"subPathExpr"`
+	} `yaml:"volumeMounts"`
 	ReadinessProbe probe `yaml:"readinessProbe"`
 	LivenessProbe  probe `yaml:"livenessProbe"`
+}
+
+type secretSource struct{ Items []struct{ Key string } }
+
+type volume struct {
+	Name      string
+	Secret    *secretSource
+	Projected struct {
+		Sources []struct{ Secret *secretSource }
+	}
 }
 
 type kubernetesObject struct {
@@ -45,7 +64,10 @@ type kubernetesObject struct {
 	Spec struct {
 		Replicas int
 		Template struct {
-			Spec struct{ Containers []container }
+			Spec struct {
+				Containers []container
+				Volumes    []volume
+			}
 		}
 	}
 }
@@ -87,7 +109,7 @@ func (p *localPods) localize(text string, ordinal int) string {
 		return p.formatAddress(int(address[len("qgraph-")]-'0'), 0)
 	})
 	directory := filepath.Join(p.root, fmt.Sprint(ordinal))
-	return strings.NewReplacer("/etc/qgraph/qgraph.yaml", directory+".yaml", "/etc/qgraph", p.issuer.Directory, "/var/lib/qgraph", directory,
+	return strings.NewReplacer("/etc/qgraph/qgraph.yaml", directory+".yaml", "/etc/qgraph", directory+"-mounts/etc/qgraph", "/var/lib/qgraph", directory,
 		" :7400", " "+p.formatAddress(ordinal, 0), " :7401", " "+p.formatAddress(ordinal, 1), "6GiB", "256MiB").Replace(text)
 }
 
@@ -95,7 +117,42 @@ func (p *localPods) getContainer(kind string) container {
 	return p.objects[kind].Spec.Template.Spec.Containers[0]
 }
 
+// listSecretFiles returns, for each file that the container of kind gets from a secret, its name in that secret by its path.
+func (p *localPods) listSecretFiles(t *testing.T, kind string, ordinal int) map[string]string {
+	secretPaths, err := filepath.Glob(filepath.Join(p.issuer.Directory, map[string]string{"StatefulSet": "server-*", "Job": "client-*"}[kind]))
+	requireNoError(t, err)
+	files, volumes := map[string]string{}, p.objects[kind].Spec.Template.Spec.Volumes
+	for _, mount := range p.getContainer(kind).VolumeMounts {
+		var secret *secretSource
+		if index := slices.IndexFunc(volumes, func(v volume) bool { return v.Name == mount.Name }); index >= 0 {
+			secret = volumes[index].Secret
+			for _, source := range volumes[index].Projected.Sources {
+				secret = cmp.Or(secret, source.Secret)
+			}
+		}
+		switch {
+		case secret == nil:
+		case mount.SubPathExpr != "":
+			files[mount.MountPath] = strings.ReplaceAll(mount.SubPathExpr, "$(QGRAPH_NAME)", fmt.Sprint("qgraph-", ordinal))
+		case secret.Items != nil:
+			for _, item := range secret.Items {
+				files[filepath.Join(mount.MountPath, item.Key)] = item.Key
+			}
+		default:
+			for _, path := range append(secretPaths, "ca.pem") {
+				files[filepath.Join(mount.MountPath, filepath.Base(path))] = filepath.Base(path)
+			}
+		}
+	}
+	return files
+}
+
 func (p *localPods) newCommand(t *testing.T, kind string, ordinal int) *exec.Cmd {
+	for path, name := range p.listSecretFiles(t, kind, ordinal) {
+		content, err := os.ReadFile(filepath.Join(p.issuer.Directory, name))
+		path = p.localize(path, ordinal)
+		requireNoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), renameio.WriteFile(path, content, 0o600)))
+	}
 	command, name := exec.CommandContext(t.Context(), clustertest.BuildBinary(t)), fmt.Sprint("qgraph-", ordinal)
 	for _, argument := range p.getContainer(kind).Args {
 		command.Args = append(command.Args, p.localize(argument, ordinal))
@@ -132,6 +189,13 @@ func (p *localPods) waitForProbe(t *testing.T, ordinal int, check probe) {
 		}
 		return nil
 	})
+}
+
+func TestKubernetesContainerHasOnlyItsOwnKey(t *testing.T) {
+	names := slices.Sorted(maps.Values(newLocalPods(t, 3).listSecretFiles(t, "StatefulSet", 1)))
+	if expected := []string{"ca.pem", "server-qgraph-1.pem"}; !slices.Equal(names, expected) {
+		t.Errorf("the container has the files %q, expected %q", names, expected)
+	}
 }
 
 func TestKubernetesContainersFormRestartAndGrowACluster(t *testing.T) {
