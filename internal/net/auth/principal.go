@@ -44,6 +44,8 @@ type Principal struct {
 	Expiry time.Time
 	// Groups is empty unless the principal is a user of the identity provider, whose rights come from roles.
 	Groups []string
+	// keyMaterial is that of the provider's key that has signed the token of such a user.
+	keyMaterial string
 }
 
 // GetLifetimeMs returns the time until the expiry, which is at least 1, or 0 if there is none.

@@ -23,7 +23,7 @@ func (a *Authenticator) ListFileRevocations() []string {
 	return slices.Collect(maps.Keys(a.state.Load().revokedNames))
 }
 
-// CheckValidity returns an error if the principal's credential has expired or is revoked, or its roles have changed.
+// CheckValidity returns an error if the principal's credential has expired or is revoked or withdrawn, or its roles have changed.
 func (a *Authenticator) CheckValidity(principal *Principal) error {
 	if a == nil {
 		return nil
@@ -34,6 +34,9 @@ func (a *Authenticator) CheckValidity(principal *Principal) error {
 	isRevoked := a.isRevokedInCluster.Load()
 	if a.state.Load().revokedNames[principal.Name] || isRevoked != nil && (*isRevoked)(principal.Name) {
 		return newRevokedError(principal)
+	}
+	if a.provider.hasWithdrawnKey(principal) {
+		return fmt.Errorf("the identity provider has withdrawn the key that signed the token of %q", principal.Name)
 	}
 	if len(principal.Groups) > 0 && !principal.Equal(a.findRights(principal.Groups)) {
 		return fmt.Errorf("the roles of %q have changed; %w", principal.Name, ErrRolesChanged)

@@ -20,16 +20,15 @@ import (
 )
 
 const (
-	maxHelloBytes = 16 << 10
 	// unchargedMessageBytes lets small messages pass while large ones have used up maxActiveBytes.
 	unchargedMessageBytes = 32 << 10
 	// chunkBytes takes half of the TypeScript client's default ping timeout on a link of 128 kbit/s.
 	chunkBytes = 16 << 10
 )
 
-// acceptSocket upgrades request and reads the first message, of at most maxBytes. It then calls
+// acceptSocket upgrades request and reads the first message, of at most maxRequestBytes. It then calls
 // serve, whose context ends when the gateway closes.
-func (g *Gateway) acceptSocket(writer http.ResponseWriter, request *http.Request, maxBytes int64, serve func(context.Context, *websocket.Conn, []byte)) {
+func (g *Gateway) acceptSocket(writer http.ResponseWriter, request *http.Request, serve func(context.Context, *websocket.Conn, []byte)) {
 	g.socketCount.Add(1)
 	defer g.socketCount.Add(-1)
 	// The library's origin check is off because Protect has applied the stricter auth.OriginPolicy.
@@ -38,7 +37,7 @@ func (g *Gateway) acceptSocket(writer http.ResponseWriter, request *http.Request
 		return // Accept has answered
 	}
 	defer socket.CloseNow() //nolint:errcheck // fails only if it is closed already
-	socket.SetReadLimit(maxBytes)
+	socket.SetReadLimit(maxRequestBytes)
 	ctx, cancel := context.WithTimeout(g.lifetime, transport.HandshakeTimeout)
 	first, err := g.watchRequests.readMessage(ctx, socket, false)
 	cancel()
@@ -60,7 +59,7 @@ func (g *Gateway) acceptSocket(writer http.ResponseWriter, request *http.Request
 // serveSession carries the client protocol over a WebSocket, one message per binary message. The
 // TypeScript client uses it, and so has the same transactions, cache invalidation and watches as Go's.
 func (g *Gateway) serveSession(writer http.ResponseWriter, request *http.Request) {
-	g.acceptSocket(writer, request, maxHelloBytes, func(ctx context.Context, socket *websocket.Conn, hello []byte) {
+	g.acceptSocket(writer, request, func(ctx context.Context, socket *websocket.Conn, hello []byte) {
 		conn, welcome := g.answerHello(ctx, request, hello)
 		welcome.ProtocolVersion = wire.ProtocolVersion
 		encoded, err := welcome.MarshalVT()

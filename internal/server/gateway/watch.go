@@ -175,7 +175,7 @@ func (g *Gateway) serveWatchGet(writer http.ResponseWriter, request *http.Reques
 
 // serveWatchSocket takes a WatchRequest as the first message, and answers with text messages.
 func (g *Gateway) serveWatchSocket(writer http.ResponseWriter, request *http.Request) {
-	g.acceptSocket(writer, request, maxRequestBytes, func(ctx context.Context, socket *websocket.Conn, encoded []byte) {
+	g.acceptSocket(writer, request, func(ctx context.Context, socket *websocket.Conn, encoded []byte) {
 		ctx = socket.CloseRead(context.WithoutCancel(ctx)) // the socket outlives the gateway, for the last message
 		write := func(line []byte) error { return writeText(ctx, socket, line) }
 		_ = write(encodeFailure(g.streamJSON(ctx, request, encoded, write))) // fails only if the caller has gone
