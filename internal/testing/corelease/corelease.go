@@ -24,6 +24,7 @@ const (
 	leasedVariable = "CORELEASE_HELD"
 
 	pollInterval = 20 * time.Millisecond
+	lowPriority  = 10 // a nice value
 )
 
 // Lease is the exclusive use of some cores.

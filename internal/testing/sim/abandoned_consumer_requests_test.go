@@ -59,6 +59,7 @@ func (c abandonedConsumerCall) checkFence(t *testing.T) (violation error) {
 }
 
 func TestRepeatedCallFencesAnAbandonedConsumerRequest(t *testing.T) {
+	t.Parallel()
 	create, reset := newConsumerPut(false), newConsumerPut(true)
 	for name, call := range map[string]abandonedConsumerCall{
 		"create": {false, create, create, nil},
@@ -74,6 +75,7 @@ func TestRepeatedCallFencesAnAbandonedConsumerRequest(t *testing.T) {
 }
 
 func TestCallWithoutEffectFencesAnAbandonedConsumerRequest(t *testing.T) {
+	t.Parallel()
 	create, reset := newConsumerPut(false), newConsumerPut(true)
 	for name, call := range map[string]abandonedConsumerCall{
 		"create": {false, create, deleteTestedConsumer, txn.ErrNotFound},

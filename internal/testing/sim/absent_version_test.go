@@ -13,6 +13,7 @@ import (
 
 // Every commit keeps the invariant "itemKey exists if and only if flagKey is 1". A view must see it hold.
 func TestAbsentReadIsInvalidAfterFailover(t *testing.T) {
+	t.Parallel()
 	scenario{configure: func(c *config) {
 		configureSize(11, 1, 3)(c)
 		c.transactionCount, c.watcherCount, c.takesSnapshots = 1, 0, false

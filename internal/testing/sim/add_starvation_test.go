@@ -11,6 +11,7 @@ import (
 
 // The large add would violate the bounds of the small ones, of which some are always undecided.
 func TestAddIsNotStarvedByLaterBoundedAdds(t *testing.T) {
+	t.Parallel()
 	const depotKey, counter, capacity = "depot", "free", 1000
 	for _, shards := range [][]int{nil, {0, 1}} {
 		s := startSingleLeaderCluster(t)

@@ -9,6 +9,7 @@ import (
 
 // 600 clients wait over a second for the depot, in which time others write many of their trucks.
 func TestLongQueueDoesNotWasteTurnsOnStaleReads(t *testing.T) {
+	t.Parallel()
 	var s *simulation
 	contentionScenario{
 		fleet: "tiny", distribution: fleet.Distribution{SingleDepot: true}, clientCount: 600, duration: 4 * time.Second,

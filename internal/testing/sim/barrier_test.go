@@ -41,6 +41,7 @@ func (s *simulation) exportNumbers() []int {
 // Each site has a client. They take turns to write 1, 2, 3... to their own shards, so only real time orders
 // their commits. At the higher clock rate, the fast site's pause times out at first.
 func TestSnapshotRespectsRealTimeBetweenClients(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureTwoSites, counters: []string{"barriers_voided"}, script: func(s *simulation) {
 		sites := s.separateSites(s.random.IntN(2), drawElement[float64](s.random, 2, 8))
 		clients := [2]*client{s.addClient(0), s.addClient(0)}
@@ -64,6 +65,7 @@ func TestSnapshotRespectsRealTimeBetweenClients(t *testing.T) {
 
 // A round trip between the sites takes several times as long as the least timeout of a pause.
 func TestBarrierCompletesOnASlowNetwork(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureTwoSites, counters: []string{"barriers"}, script: func(s *simulation) {
 		s.setLatencyBetweenSites(s.separateSites(0, 1), 100*time.Millisecond)
 		if err := s.runTransaction(nil, livenessTimeout, s.putValue("7", 0, 1)); err != nil {

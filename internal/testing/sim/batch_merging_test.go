@@ -52,6 +52,7 @@ func (r replyLosingRuntime) Call(ctx context.Context, request *wire.Request, opt
 
 // Each transaction creates one object, and keeps that of its predecessor.
 func TestBatchWithALostReplyLeavesNoUnstoredVersion(t *testing.T) {
+	t.Parallel()
 	s := startSingleLeaderCluster(t)
 	c := s.addClient(1 << 20)
 	c.engine = txn.NewEngine(replyLosingRuntime{c})
@@ -79,6 +80,7 @@ func TestBatchWithALostReplyLeavesNoUnstoredVersion(t *testing.T) {
 
 // One transaction deletes an object of a group, and the next one creates it again.
 func TestObjectCreatedAfterABatchedDeleteHasNoGroup(t *testing.T) {
+	t.Parallel()
 	const objectCount = 24
 	s := startSingleLeaderCluster(t)
 	var keys []string

@@ -12,6 +12,7 @@ import (
 
 // One member raises a counter to MaxInt64. The next one subtracts that twice, which is refused outside a batch.
 func TestEarlierMemberHidesNoOverflowOfDeltas(t *testing.T) {
+	t.Parallel()
 	scenario{configure: func(c *config) {
 		configureSize(3, 1, 8)(c)
 		c.transactionCount, c.watcherCount, c.takesSnapshots, c.limits.RequestsPerClient = 1, 0, false, 1024

@@ -10,6 +10,7 @@ import (
 
 // Each transaction creates one object. Every second one asks for the versions of the objects that it has scanned.
 func TestBatchMemberScansOnlyStoredVersions(t *testing.T) {
+	t.Parallel()
 	const prefix = "item/{q}/"
 	s := startSingleLeaderCluster(t)
 	scanVersions := func(tx *txn.Tx) (map[string]uint64, error) {

@@ -41,6 +41,7 @@ func (m *batchMember) run(tx *txn.Tx) (err error) {
 // Some members fail, and the contexts of others end at any step of their batch. Pending attempts are resolved only
 // after all but the retained records have been dropped.
 func TestBatchMembersGetTheirOwnOutcomes(t *testing.T) {
+	t.Parallel()
 	const burstCount, burstLength = 12, 8
 	scenario{configure: func(c *config) {
 		configureSize(3, 1, 8)(c)
@@ -104,6 +105,7 @@ func (s *simulation) checkBatchMembers(c *caller, members []*batchMember) {
 
 // Members that fail keep the object that they have read. Some ask for its version at once, and others after the batch.
 func TestBatchShowsOneVersionPerWrite(t *testing.T) {
+	t.Parallel()
 	scenario{configure: func(c *config) {
 		configureSize(3, 1, 8)(c)
 		c.transactionCount, c.watcherCount, c.takesSnapshots, c.limits.RequestsPerClient = 1, 0, false, 1024

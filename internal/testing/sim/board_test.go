@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -125,9 +124,9 @@ func (r *boardRun) takeCounters() map[string]uint64 {
 }
 
 func TestBoardViewsTakeOneRequest(t *testing.T) {
+	t.Parallel()
 	const warmUp, clientCount = 200 * time.Millisecond, 200
 	duration := *boardDuration
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(*boardServers) << 26)) // the default is for small clusters
 	s := newSimulation(*firstSeed, nil)
 	s.config = config{
 		serverCount: *boardServers, faultTolerance: 2, shardCount: 1024, limits: node.DefaultLimits(1 << 30), segmentBytes: 1 << 20,

@@ -53,6 +53,7 @@ func TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly(t *testing.T) {
 
 // Small calls at this rate are within the capacity. Large ones are 7.5 times that, and their first refusals are late.
 func TestTenThousandCallsPerSecondCommitOrAreRefusedEarly(t *testing.T) {
+	t.Parallel()
 	const seconds, load, maxRefusalMs = 3, 10_000.0 / saturableCapacity, 100
 	checkCalls := func(t *testing.T, valueBytes int, minGoodput float64) error {
 		t.Parallel()

@@ -16,6 +16,7 @@ func (s *simulation) countTransferredBytes() (totalBytes uint64) {
 }
 
 func TestTransfersWaitForAStalledReceiver(t *testing.T) {
+	t.Parallel()
 	const shardCount, valueBytes, dataBytes = 32, 500 << 10, 32 * 500 << 10
 	runQuietScript(t, shardCount, func(limits *node.Limits) { limits.LogBytes = 256 }, func(s *simulation) {
 		receiver := s.servers[2]
@@ -41,6 +42,7 @@ func TestTransfersWaitForAStalledReceiver(t *testing.T) {
 
 // Sending takes 100 ms per MiB here, so leaders that sent all missed entries at once would stall for half a second.
 func TestReturningServerCatchesUpInTheBackgroundAndThenLeads(t *testing.T) {
+	t.Parallel()
 	t.Run("from the log", func(t *testing.T) { testReturningServer(t, func(limits *node.Limits) { limits.LogBytes = 64 << 20 }) })
 	t.Run("beyond the log's default limit", func(t *testing.T) { testReturningServer(t, func(*node.Limits) {}) })
 }

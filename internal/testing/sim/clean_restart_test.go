@@ -37,6 +37,7 @@ func (s *simulation) killTwoOfFive() (survivors []*server) {
 }
 
 func TestCleanRestartsWithTwoServersDown(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 2, 3), counters: []string{"inherited_votes"}, script: func(s *simulation) {
 		survivors := s.killTwoOfFive()
 		for range 4 {
@@ -56,6 +57,7 @@ func TestCleanRestartsWithTwoServersDown(t *testing.T) {
 }
 
 func TestRepeatedCleanRestartsWhileAGrantorIsDown(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 2, 3), script: func(s *simulation) {
 		survivors := s.killTwoOfFive()
 		restarted, grantor := survivors[0], survivors[1]
@@ -74,6 +76,7 @@ func TestRepeatedCleanRestartsWhileAGrantorIsDown(t *testing.T) {
 }
 
 func TestOldOrClonedDiskWithAStopRecord(t *testing.T) {
+	t.Parallel()
 	scenario{
 		faults:    []string{"clean_restart", "clean_copy", "crash", "partial_partition"},
 		configure: func(c *config) { c.meanFaultGap = 150 * time.Millisecond },
@@ -83,6 +86,7 @@ func TestOldOrClonedDiskWithAStopRecord(t *testing.T) {
 
 // The clone takes the original's connections, as it does over TCP, and each takes them back in turn.
 func TestStaleCloneDoesNotStopTheOriginal(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 2, 3), script: func(s *simulation) {
 		survivors := s.killTwoOfFive()
 		v := survivors[0]
@@ -105,6 +109,7 @@ func TestStaleCloneDoesNotStopTheOriginal(t *testing.T) {
 
 // The write-ahead log does not have the entries that a replica got in a checkpoint transfer.
 func TestStopRecordIsVoidWithAnOlderStore(t *testing.T) {
+	t.Parallel()
 	configure := func(c *config) {
 		configureSize(3, 1, 2)(c)
 		c.limits.CheckpointInterval, c.limits.CheckpointLogBytes, c.limits.CacheBytes = 20*time.Second, 16<<20, 16<<20
@@ -125,6 +130,7 @@ func TestStopRecordIsVoidWithAnOlderStore(t *testing.T) {
 }
 
 func TestCleanStopWithoutALiveLinkKeepsTheVote(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*simulation, *server){
 		"cut off": func(s *simulation, v *server) {
 			s.partitionServers([]*server{v}, false, 3*time.Second)
@@ -152,6 +158,7 @@ func TestCleanStopWithoutALiveLinkKeepsTheVote(t *testing.T) {
 
 // The three running servers cannot tell their disks from old copies (S11).
 func TestMajorityCommitsAfterAPowerCutWhileTwoServersStayDown(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 2, 1), script: func(s *simulation) {
 		for _, v := range s.killTwoOfFive() {
 			s.killServer(v, true, time.Second)
@@ -167,6 +174,7 @@ func TestMajorityCommitsAfterAPowerCutWhileTwoServersStayDown(t *testing.T) {
 
 // The last peer that the restarted server has heard was on its side of the partition, and has crashed.
 func TestCleanStopInAMinorityKeepsTheVote(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 2, 1), script: func(s *simulation) {
 		s.waitForConvergence()
 		restarted, crashed := s.servers[2], s.servers[3]

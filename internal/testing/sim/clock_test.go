@@ -30,6 +30,7 @@ func newQuietSimulation(seed uint64, trace io.Writer, shardCount int) *simulatio
 }
 
 func TestOneFaultyClockDoesNotShortenRetention(t *testing.T) {
+	t.Parallel()
 	const duration, maxGain = 80 * time.Second, 75 * time.Second
 	for name, injectFault := range map[string]func(*simulation, *process){
 		"jump": func(_ *simulation, p *process) { p.adjustClock(25*time.Hour, 1) },

@@ -48,6 +48,7 @@ func configureRing(serverCount int) func(*config) {
 
 // The two faulty servers reach all others through one relay, and each other only through two.
 func TestTwoServersThatEachReachOneOther(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureRing(7), counters: []string{"relayed_batches"}, script: func(s *simulation) {
 		s.isInjectingFaults = false
 		faulty := []*server{s.getServer(1), s.getServer(4)}
@@ -72,6 +73,7 @@ func (s *simulation) cutRandomLinksOf(faulty []*server) {
 }
 
 func TestTwoServersWithRandomConnectivity(t *testing.T) {
+	t.Parallel()
 	for name, serverCount := range map[string]int{"five": 5, "seven": 7, "sixteen": 16} {
 		t.Run(name, scenario{configure: configureRing(serverCount), script: func(s *simulation) {
 			s.isInjectingFaults = false
@@ -85,6 +87,7 @@ func TestTwoServersWithRandomConnectivity(t *testing.T) {
 
 // The links keep starting from paths that no longer work.
 func TestTwoServersWithChangingConnectivity(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureRing(7), script: func(s *simulation) {
 		s.isInjectingFaults = false
 		order, end := s.random.Perm(len(s.servers)), s.now+6*time.Second
@@ -104,6 +107,7 @@ func TestTwoServersWithChangingConnectivity(t *testing.T) {
 
 // Only inner hears outer, and outer hears all but inner. Path trials then get through, but no path lasts.
 func TestServerWithOnlyOneWayLinksAdvisesItsClientsToMove(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(9, 2, 1), script: func(s *simulation) {
 		s.isInjectingFaults = false
 		members := s.drawMembers()

@@ -43,6 +43,7 @@ func receivePendingBatch(c *client, running *task, lease time.Duration) (page *w
 }
 
 func TestConsumerLeaseStaysExclusiveInAFailover(t *testing.T) {
+	t.Parallel()
 	const lease = 10 * time.Second
 	for _, test := range []struct {
 		isShared                    bool
@@ -88,6 +89,7 @@ func TestConsumerLeaseStaysExclusiveInAFailover(t *testing.T) {
 }
 
 func TestIdleConsumerHasNoDelayAfterAFailover(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithConsumer(t, false)
 	for range 2 {
 		s.mustCommit(t, applyToKeys([]string{"truck/1"}, func(tx *txn.Tx, key string) error { return tx.Put(key, fmt.Append(nil, s.now)) }))
@@ -105,6 +107,7 @@ func TestIdleConsumerHasNoDelayAfterAFailover(t *testing.T) {
 }
 
 func TestLongPollsDoNotExcludeAnAcknowledgement(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithConsumer(t, true)
 	s.mustCommit(t, applyToKeys([]string{"truck/1"}, func(tx *txn.Tx, key string) error { return tx.Put(key, []byte("1")) }))
 	var page *wire.FeedPage

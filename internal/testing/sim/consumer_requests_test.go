@@ -64,6 +64,7 @@ func runWithConsumerRecorder(t *testing.T, run func(ctx context.Context, recorde
 }
 
 func TestDelayedConsumerRequestsUndoNoLaterOne(t *testing.T) {
+	t.Parallel()
 	create, reset := newConsumerPut(false), newConsumerPut(true)
 	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64) {
 		var previousID uint64
@@ -87,6 +88,7 @@ func TestDelayedConsumerRequestsUndoNoLaterOne(t *testing.T) {
 }
 
 func TestConsumerRequestWithALostResponseAppliesOnce(t *testing.T) {
+	t.Parallel()
 	create, reset := newConsumerPut(false), newConsumerPut(true)
 	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64) {
 		for step, test := range []struct {

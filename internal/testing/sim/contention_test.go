@@ -118,6 +118,7 @@ func TestWideViewsAndWritersDoNotStarveEachOther(t *testing.T) {
 }
 
 func TestOverloadedHotObjectCausesNoRefusalOfOthers(t *testing.T) {
+	t.Parallel()
 	t.Run("clients with batches", func(t *testing.T) { overloadHotObject(t, 20) })
 	t.Run("full queue", func(t *testing.T) {
 		if s := overloadHotObject(t, 6000); s.sumCounter("overload_refusals") == 0 {
@@ -159,6 +160,7 @@ func overloadHotObject(t *testing.T, clientCount int) *simulation {
 }
 
 func TestWaitForAFullQueueReservesNoOtherObject(t *testing.T) {
+	t.Parallel()
 	const clientCount, hotCount, otherInterval = 20, 12_000, 30
 	s := startContendedCluster(t, 2*time.Millisecond)
 	var clients []*client

@@ -25,6 +25,7 @@ func (s *simulation) timeCommits(sessionServer *server, count int) time.Duration
 }
 
 func TestOnlyAQuorumLogsEachCommitSeparately(t *testing.T) {
+	t.Parallel()
 	const commitCount = 100
 	scenario{configure: configureQuietReplicaSet, script: func(s *simulation) {
 		s.waitForConvergence()
@@ -46,6 +47,7 @@ func TestOnlyAQuorumLogsEachCommitSeparately(t *testing.T) {
 }
 
 func TestCommitsDoNotWaitForPausedPrimaryFollowers(t *testing.T) {
+	t.Parallel()
 	const commitCount, maxDelay = 10, 30 * time.Millisecond // half of the failure detector's least timeout
 	scenario{configure: configureQuietReplicaSet, script: func(s *simulation) {
 		s.waitForConvergence()
@@ -63,6 +65,7 @@ func TestCommitsDoNotWaitForPausedPrimaryFollowers(t *testing.T) {
 }
 
 func TestIdleServersSendFewBatchesAndStillFailOver(t *testing.T) {
+	t.Parallel()
 	const idleSeconds, maxBatchesPerServerSecond = 4, 40
 	scenario{configure: configureQuietReplicaSet, script: func(s *simulation) {
 		s.waitForConvergence()

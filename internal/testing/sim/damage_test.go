@@ -13,5 +13,6 @@ func runWithDamagedBlocks(t *testing.T, otherFaults ...string) {
 func TestDamagedBlocksAreRepairedUnderLoad(t *testing.T) { runWithDamagedBlocks(t) }
 
 func TestDamagedBlocksDuringRestartsAndMoves(t *testing.T) {
+	t.Parallel()
 	runWithDamagedBlocks(t, "crash", "power_cut", "move")
 }

@@ -51,6 +51,7 @@ func (r *indexRequestRecorder) Call(ctx context.Context, request *wire.Request, 
 }
 
 func TestDelayedIndexRequestsUndoNoLaterOne(t *testing.T) {
+	t.Parallel()
 	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
 		recorder := &indexRequestRecorder{client: c}
 		engine, definition := txn.NewEngine(recorder), &wire.IndexDefinition{Name: "slot", Fields: []string{"slot"}}
@@ -77,6 +78,7 @@ func TestDelayedIndexRequestsUndoNoLaterOne(t *testing.T) {
 }
 
 func TestIndexRequestWithALostResponseAppliesOnce(t *testing.T) {
+	t.Parallel()
 	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
 		recorder := &indexRequestRecorder{client: c}
 		engine, definition := txn.NewEngine(recorder), &wire.IndexDefinition{Name: "slot", Fields: []string{"slot"}}
@@ -99,6 +101,7 @@ func TestIndexRequestWithALostResponseAppliesOnce(t *testing.T) {
 }
 
 func TestIndexErrorStatesWhetherTheOutcomeIsUnknown(t *testing.T) {
+	t.Parallel()
 	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
 		recorder := &indexRequestRecorder{client: c}
 		engine := txn.NewEngine(recorder)
@@ -127,6 +130,7 @@ func TestIndexErrorStatesWhetherTheOutcomeIsUnknown(t *testing.T) {
 }
 
 func TestCallWithoutEffectFencesAnAbandonedIndexRequest(t *testing.T) {
+	t.Parallel()
 	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
 		recorder := &indexRequestRecorder{client: c}
 		engine := txn.NewEngine(recorder)
@@ -165,6 +169,7 @@ func TestCallWithoutEffectFencesAnAbandonedIndexRequest(t *testing.T) {
 }
 
 func TestOutdatedCreationOfAnExistingIndexNeedsNoRepetition(t *testing.T) {
+	t.Parallel()
 	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
 		request := &wire.IndexRequest{Create: &wire.IndexDefinition{Name: "slot", Fields: []string{"slot"}}, ExpectedChangeCount: new(uint64)}
 		for range 2 {

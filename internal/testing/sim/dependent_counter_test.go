@@ -18,6 +18,7 @@ import (
 //
 // Other clients keep rewriting hotKey's body, so the writer reads a prepared value and gets a dependent vote.
 func TestDependentVoteWaitsForUndecidedAdd(t *testing.T) {
+	t.Parallel()
 	const roundCount, bodyWriterCount = 100, 4
 	scenario{configure: func(c *config) {
 		configureSize(5, 1, 2)(c)

@@ -12,6 +12,7 @@ import (
 // A follower discards entries while its unsynced log is full. If its leader then drops them, each stall costs
 // checkpoints, whose retained logs make the leader drop the entries of its other shards too.
 func TestFollowerThatDiscardsEntriesNeedsNoCheckpoint(t *testing.T) {
+	t.Parallel()
 	const shardCount, stallCount, valueBytes = 6, 5, 3 << 10
 	runSeeds(t, max(*seedCount/50, 1), func(seed uint64, trace io.Writer) Result {
 		s := newQuietSimulation(seed, trace, shardCount)

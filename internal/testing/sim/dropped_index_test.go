@@ -13,6 +13,7 @@ import (
 
 // The front end refuses these commits by itself, so no leader tells it of the drop.
 func TestDroppedIndexRefusesNoCommit(t *testing.T) {
+	t.Parallel()
 	var refs []txn.Ref
 	for _, target := range listNumberedKeys("target/", 20000) {
 		refs = append(refs, txn.Ref{Label: "to", Key: target})

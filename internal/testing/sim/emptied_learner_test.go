@@ -72,6 +72,7 @@ func (s *simulation) saveCheckpoint(v *server) {
 }
 
 func TestRefilledLearnerIsNoIntactReplica(t *testing.T) {
+	t.Parallel()
 	runWithRefilledLearner(t, func(s *simulation, survivors, _ []*server) {
 		s.runFor(time.Second)
 		statuses := shardview.Statuses{}
@@ -85,6 +86,7 @@ func TestRefilledLearnerIsNoIntactReplica(t *testing.T) {
 }
 
 func TestRefilledLearnerAndTwoEmptyDisksElectNoLeader(t *testing.T) {
+	t.Parallel()
 	runWithRefilledLearner(t, func(s *simulation, _, killed []*server) {
 		intactDisks := []*disk{killed[0].disk, killed[1].disk}
 		for _, v := range killed {
@@ -101,6 +103,7 @@ func TestRefilledLearnerAndTwoEmptyDisksElectNoLeader(t *testing.T) {
 
 // The new servers have written their logs from the start, so they do not count as empty.
 func TestMoveToNewServersSurvivesAPowerCut(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(6, 1, 1), script: func(s *simulation) {
 		s.waitForConvergence()
 		targets := s.listOtherServers(s.listReplicaServers(0)...)

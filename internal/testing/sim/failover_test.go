@@ -12,6 +12,7 @@ import (
 )
 
 func TestTwoFailuresStallTransactionsBriefly(t *testing.T) {
+	t.Parallel()
 	pause := func(_ *simulation, v *server) { v.processes[0].pause(time.Hour) }
 	for name, test := range map[string]struct {
 		inject      func(*simulation, *server)
@@ -49,6 +50,7 @@ func TestTwoFailuresStallTransactionsBriefly(t *testing.T) {
 
 // The lease is seconds long, because the lock request announces a slow function.
 func TestAdvisoryLockEndsWithItsFrontEnd(t *testing.T) {
+	t.Parallel()
 	runQuietScript(t, 1, func(*node.Limits) {}, func(s *simulation) {
 		leader, holder := s.waitForLeader(0).server, s.addClient(0)
 		frontEnd := s.listOtherServers(leader)[0]
@@ -111,6 +113,7 @@ func measureOutage(t *testing.T, c contentionScenario, inject func(*simulation, 
 
 // A slow server answers until it has handed over, so requests with many round trips take longer than in a failover.
 func TestLatencyThroughAnOutageOfTwoServersAndTheirReturn(t *testing.T) {
+	t.Parallel()
 	spread := contentionScenario{rate: 150, viewRate: 20}
 	hotDepot := contentionScenario{distribution: fleet.Distribution{SingleDepot: true}, rate: 300}
 	for name, test := range map[string]struct {
@@ -144,6 +147,7 @@ func TestLatencyThroughAnOutageOfTwoServersAndTheirReturn(t *testing.T) {
 
 // The first stalls are shorter than the least timeout, and the later ones over twice as long.
 func TestRareStallsOfContendedMachinesCauseNoElection(t *testing.T) {
+	t.Parallel()
 	runQuietScript(t, 8, func(*node.Limits) {}, func(s *simulation) {
 		s.runFor(3 * time.Second)
 		electionCount := s.sumCounter("elections")

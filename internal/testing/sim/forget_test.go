@@ -11,6 +11,7 @@ import (
 
 // Each proposer reaches all replicas but the one that it forgets, so each request is safe by itself.
 func TestConcurrentForgetsLeaveAQuorum(t *testing.T) {
+	t.Parallel()
 	configure := func(c *config) {
 		configureSize(7, 1, 1)(c)
 		c.meanFaultGap = time.Hour // the fault kind only starts the controllers

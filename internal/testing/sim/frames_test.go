@@ -7,6 +7,7 @@ import (
 
 // Queries for watermarks would cost each pair of servers six frames a second.
 func TestLargeClusterForgetsWithoutQueries(t *testing.T) {
+	t.Parallel()
 	var s *simulation
 	contentionScenario{
 		fleet: "large", serverCount: maxServerCount, clientCount: 20, rate: 400, duration: 4 * time.Second,

@@ -9,6 +9,7 @@ import (
 // The three servers reach each other, so none considers itself cut off. Their links to the others
 // return one by one, as TCP's retransmissions make them.
 func TestNoShardIsRefusedWhileAPartitionHeals(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(9, 2, 8), script: func(s *simulation) {
 		const duration = 3 * time.Second
 		s.isInjectingFaults = false

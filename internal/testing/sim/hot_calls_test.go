@@ -130,6 +130,7 @@ func (c hotCallScenario) runSeed(t *testing.T, seed uint64) {
 }
 
 func TestCallsOnAHotObject(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]hotCallScenario{
 		"alone":            {callRate: 3000, maxRunsPerCall: 1.2, maxP99: 30 * time.Millisecond},
 		"idempotency keys": {callRate: 1000, usesIdempotencyKeys: true, maxRunsPerCall: 1.3, maxP99: 40 * time.Millisecond},
@@ -141,6 +142,7 @@ func TestCallsOnAHotObject(t *testing.T) {
 }
 
 func TestSequencedCallsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	counters := runSeeds(t, max(*seedCount/5, 1), func(seed uint64, trace io.Writer) Result {
 		s := newSimulation(seed, trace)
 		c := &s.config

@@ -7,6 +7,7 @@ import (
 )
 
 func TestIndexAuditOmitsTheAbortedRunOfACommittedAttempt(t *testing.T) {
+	t.Parallel()
 	buildLog := func(run uint64, key string, decision byte) *shardAudit {
 		vote := &wire.Vote{AttemptTime: 1, AttemptNonce: 2, Run: run, Part: &wire.Part{Writes: []*wire.Write{{Key: key}}}}
 		return &shardAudit{votes: []*auditedVote{{Vote: vote, decision: decision}}}

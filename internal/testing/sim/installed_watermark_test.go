@@ -11,6 +11,7 @@ import (
 
 // A server with a stale route asks a follower for a watermark, and keeps its outcome records until that has risen.
 func TestReplicaReportsTheWatermarkOfAnInstalledCheckpoint(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, max(*seedCount/50, 1), func(seed uint64, trace io.Writer) Result {
 		s := newQuietSimulation(seed, trace, 1)
 		s.config.limits.LogBytes, s.config.clientCount = 256, 0 // no entry follows the install

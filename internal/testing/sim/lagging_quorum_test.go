@@ -12,6 +12,7 @@ import (
 
 // A follower outside the primary quorum gets its entries late, and the other follower has dropped them by then.
 func TestFailoverNeedsNoCheckpointForADeferredFollower(t *testing.T) {
+	t.Parallel()
 	var violation error
 	for seed := uint64(1); seed <= 20 && violation == nil; seed++ {
 		s := newQuietSimulation(seed, nil, 2)

@@ -116,6 +116,7 @@ func TestDeletionOfLargeObjectsKeepsBoundedContent(t *testing.T) {
 
 // A blind write is first guessed to change no entry. The leader must refuse that guess also for a body that it has not kept.
 func TestBlindWritesOfLargeObjectsChangeTheirEntries(t *testing.T) {
+	t.Parallel()
 	s, keys := startClusterWithCache(t, 1<<20), listNumberedKeys("indexed/", 6)
 	definition := &wire.IndexDefinition{Name: "slot", Prefix: "indexed/", Fields: []string{"slot"}}
 	(&indexAdministration{simulation: s, pageSize: 4}).runToCompletion("the build", &wire.IndexRequest{Create: definition})

@@ -50,6 +50,7 @@ func (s *simulation) readLargeDataset() (generation byte) {
 
 // Each fault follows an acknowledged commit, and meets the next one or a checkpoint.
 func TestCommitsOfEightMebibytesSurvivePowerCutsAndDiskErrors(t *testing.T) {
+	t.Parallel()
 	runQuietScript(t, 4, func(limits *node.Limits) {
 		*limits = node.DefaultLimits(1 << 30)
 		limits.CheckpointInterval = 50 * time.Millisecond
@@ -77,6 +78,7 @@ func TestCommitsOfEightMebibytesSurvivePowerCutsAndDiskErrors(t *testing.T) {
 
 // The reads are raw requests, so that no client repeats one.
 func TestLargeReadsOfOneConnectionAreNotRefused(t *testing.T) {
+	t.Parallel()
 	const readCount = 64
 	s := startSingleLeaderCluster(t)
 	s.mustCommit(t, writeLargeDataset(1))

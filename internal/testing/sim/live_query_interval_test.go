@@ -10,6 +10,7 @@ import (
 
 // Every frame is followed by a cut that waits for a new member's page, and nothing advances it until the next is due.
 func TestLiveQueryWithALongIntervalStaysCurrent(t *testing.T) {
+	t.Parallel()
 	const expectedFrameCount = 3
 	newLiveIndexScenario(func(s *simulation, _ *indexAdministration) {
 		frameCount, reader, writer := 0, s.addClient(0), s.addClient(0)

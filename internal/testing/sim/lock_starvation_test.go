@@ -10,6 +10,7 @@ import (
 
 // Each lock has the oldest priority and the longest lease, and is granted before the previous one expires.
 func TestSeriesOfLocksWithReadsDoesNotStarveAWriter(t *testing.T) {
+	t.Parallel()
 	const lockInterval, writerTimeout = 500 * time.Millisecond, 6 * advisory.MaxLease
 	s := startSingleLeaderCluster(t)
 	s.mustCommit(t, s.putValue("old", 0))

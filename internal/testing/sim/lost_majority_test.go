@@ -12,6 +12,7 @@ import (
 
 // These are the chaos runs of a lost majority, in which no transaction on healthy shards may fail.
 func TestNoHealthyTransactionFailsWhileAShardLosesItsMajority(t *testing.T) {
+	t.Parallel()
 	const duration, depotCount = 4 * time.Second, 50
 	for name, test := range map[string]struct {
 		burstCount   int

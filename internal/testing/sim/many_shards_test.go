@@ -7,6 +7,7 @@ import (
 
 // The short audit has 64 shards. This run has the default number, and the same kinds of fault.
 func TestDefaultShardCountUnderCrashesAndPauses(t *testing.T) {
+	t.Parallel()
 	s := newQuietSimulation(*firstSeed, nil, 1024)
 	configureSize(7, 2, 1024)(&s.config)
 	s.config.usesRealPlacement, s.config.transactionCount, s.config.faultPhase = true, 300, 4*time.Second

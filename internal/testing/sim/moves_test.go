@@ -20,6 +20,7 @@ func newMovingWorkload(s *simulation) workload {
 }
 
 func TestWatchedObjectsMoveDuringFailoversAndRebalancing(t *testing.T) {
+	t.Parallel()
 	scenario{
 		faults: []string{"deposition", "pause", "partition", "slow_link", "link_reset", "crash", "move"},
 		configure: func(c *config) {
@@ -32,6 +33,7 @@ func TestWatchedObjectsMoveDuringFailoversAndRebalancing(t *testing.T) {
 }
 
 func TestInvariantWorkloadsWithMoves(t *testing.T) {
+	t.Parallel()
 	scenario{
 		faults: []string{"deposition", "pause", "partition", "lost_reply", "crash", "move"},
 		configure: func(c *config) {
@@ -57,6 +59,7 @@ func (s *simulation) findRemoteGroup(key string) string {
 
 // The directory shard never has the object, only its forwarding record.
 func TestAbsenceIsStaleAfterACreationInAGroupAndADeletion(t *testing.T) {
+	t.Parallel()
 	const key = "transient"
 	runQuietScript(t, 4, func(*node.Limits) {}, func(s *simulation) {
 		runCount, writer := 0, s.addClient(0)
@@ -100,6 +103,7 @@ func (s *simulation) startDispatcher(keys []string, until time.Duration) *client
 }
 
 func TestDispatchersOfOneGroupNeedNoRead(t *testing.T) {
+	t.Parallel()
 	const keyCount, dispatcherCount, transactionCount, interval = 40, 5, 50, 300 * time.Millisecond
 	runQuietScript(t, 8, func(*node.Limits) {}, func(s *simulation) {
 		var keys []string
@@ -137,6 +141,7 @@ func TestDispatchersOfOneGroupNeedNoRead(t *testing.T) {
 }
 
 func TestFailedTransactionKeepsLocationsOnHealthyShards(t *testing.T) {
+	t.Parallel()
 	scenario{configure: func(c *config) {
 		configureSize(9, 2, 9)(c)
 		c.transactionCount, c.watcherCount, c.takesSnapshots = 1, 0, false

@@ -43,6 +43,7 @@ func (s *simulation) checkShardIsWritable(shard int) error {
 }
 
 func TestAttemptWithoutCoordinatorReleasesItsLocksOnHealthyShards(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSeparateShards, script: func(s *simulation) {
 		s.startAttemptOnPausedShard()
 		s.killServer(s.servers[9], false, 8*time.Second)
@@ -52,6 +53,7 @@ func TestAttemptWithoutCoordinatorReleasesItsLocksOnHealthyShards(t *testing.T) 
 
 // The dependent attempt touches shards 0 and 2, which keep their majorities.
 func TestInheritedDependentVoteDoesNotWaitForAnotherShard(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSeparateShards, counters: []string{"dependent_votes"}, script: func(s *simulation) {
 		s.startRawCommit(s.servers[9], s.startAttemptOnPausedShard(), map[int]string{0: "2", 2: "2"})
 		s.runFor(5 * time.Millisecond)

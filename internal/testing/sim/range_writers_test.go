@@ -12,6 +12,7 @@ import (
 
 // Each update counts a range and adds an object to it, under a key that no other run has.
 func TestUpdatesThatAddToTheirOwnRangeTakeTurns(t *testing.T) {
+	t.Parallel()
 	const writerCount, timeout, roundTrip = 16, 20 * time.Second, 10 * time.Millisecond
 	for name, queries := range map[string][]txn.Query{
 		"index": {{Index: "state"}}, "two indexes": {{Index: "state"}, {Index: "owner"}},

@@ -232,6 +232,7 @@ const (
 )
 
 func TestOneHotDepotIsAQueueThatDoesNotWaitForSyncs(t *testing.T) {
+	t.Parallel()
 	const syncLatency = 2 * time.Millisecond
 	reassign := contentionScenario{fleet: "small", distribution: fleet.Distribution{SingleDepot: true},
 		clientCount: 64, hopLatency: dataCenterHop, syncLatency: syncLatency}.measure(t)["reassign"]
@@ -241,6 +242,7 @@ func TestOneHotDepotIsAQueueThatDoesNotWaitForSyncs(t *testing.T) {
 }
 
 func TestWideTransactionsAreNotStarvedByHotDepots(t *testing.T) {
+	t.Parallel()
 	results := contentionScenario{fleet: "small", distribution: fleet.Distribution{HotFraction: 1, HotPeriod: time.Second},
 		clientCount: 200, rate: 2000, viewRate: 50, wideRate: 4, hopLatency: dataCenterHop, syncLatency: dataCenterSync}.measure(t)
 	for _, name := range []string{"reassign", "view", "wide"} {

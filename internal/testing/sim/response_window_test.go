@@ -13,6 +13,7 @@ import (
 
 // Many clients of server 2 load a megabyte each from server 1. What it sends within one round trip has to wait in the link's queue.
 func TestLargeResponsesDoNotFloodALink(t *testing.T) {
+	t.Parallel()
 	const clientCount, latency, maxBytesInTransit = 18, 150 * time.Millisecond, 12 << 20
 	for _, kind := range []string{"prefix", "key", "live_query"} {
 		t.Run(kind, func(t *testing.T) {

@@ -25,6 +25,7 @@ func (s *simulation) publishRestore(restore *wire.Restore, servers []*server) {
 // A real server closes its sessions when it learns of a restore, so it must learn before it gets any data. The
 // simulator closes none, so the leader alone must refuse the commit.
 func TestServerThatMissedTheStartOfARestore(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 1, 8), script: func(s *simulation) {
 		s.isInjectingFaults = false
 		s.expectCommit(nil, time.Second, s.listShards()...)

@@ -14,6 +14,7 @@ import (
 // The history checker finds a second outcome, a false "not committed" and a rerun of an attempt
 // that committed.
 func TestReplyLostOrClientOrSessionServerDiesAtEachStep(t *testing.T) {
+	t.Parallel()
 	faults := []func(*simulation, *connection){
 		func(s *simulation, c *connection) { c.loseResponses(s.drawFaultDuration()) },
 		func(s *simulation, c *connection) { s.killClient(c.client) },
@@ -40,6 +41,7 @@ func TestReplyLostOrClientOrSessionServerDiesAtEachStep(t *testing.T) {
 }
 
 func TestCoordinatorKilledOrPausedAtEachStep(t *testing.T) {
+	t.Parallel()
 	for _, step := range commitSteps {
 		if step.name != "prepare" && step.name != "vote" && step.name != "decide" {
 			continue // the coordinator is no party to the message
@@ -76,6 +78,7 @@ func (s *simulation) expectNoPendingAttempt(excluded *process, duration time.Dur
 
 // The old leader is also cut off, so only its ballot confirmation can tell it that it was deposed.
 func TestLeaderPausedThenResumed(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 1, 2), script: func(s *simulation) {
 		s.expectCommit(nil, time.Second, 0)
 		s.runFor(100 * time.Millisecond)
@@ -115,6 +118,7 @@ func TestLeaderPausedThenResumed(t *testing.T) {
 }
 
 func TestAnyTwoServersFailAgainAndAgain(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(7, 2, 4), script: func(s *simulation) {
 		const downtime = 1500 * time.Millisecond
 		for range 4 {
@@ -132,6 +136,7 @@ func TestAnyTwoServersFailAgainAndAgain(t *testing.T) {
 }
 
 func TestThreeOfAReplicaSetDown(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(9, 2, 8), counters: []string{"revokes"}, script: func(s *simulation) {
 		failed := s.listReplicaServers(0)[:3]
 		sessionServers := s.listOtherServers(s.listReplicaServers(0)...)
@@ -157,6 +162,7 @@ func TestThreeOfAReplicaSetDown(t *testing.T) {
 }
 
 func TestPowerCutOfEveryServerAlsoDuringRecovery(t *testing.T) {
+	t.Parallel()
 	scenario{
 		faults:    []string{"power_cut"},
 		configure: func(c *config) { c.recoveryCrashProbability, c.meanFaultGap = 0.5, 300*time.Millisecond },
@@ -165,12 +171,14 @@ func TestPowerCutOfEveryServerAlsoDuringRecovery(t *testing.T) {
 }
 
 func TestOldEmptyOrClonedDataDirectory(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"old_disk", "empty_disk", "cloned_disk"} {
 		t.Run(kind, scenario{faults: []string{kind, "partition"}, counters: []string{"sim_fault_" + kind, "configuration_changes"}}.run)
 	}
 }
 
 func TestCommitsGoOnWhileAServerRunsTwice(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 1, 2), counters: []string{"configuration_changes"}, script: func(s *simulation) {
 		cloned := drawElement(s.random, s.listReplicaServers(0)...)
 		s.startProcess(cloned, cloned.disk.clone(s.random))
@@ -183,6 +191,7 @@ func TestCommitsGoOnWhileAServerRunsTwice(t *testing.T) {
 }
 
 func TestAttemptSentTwiceStaysAtomic(t *testing.T) {
+	t.Parallel()
 	scenario{
 		faults:    []string{"duplicate_commit", "slow_link"},
 		configure: func(c *config) { c.shardCount, c.meanFaultGap = 3, 40*time.Millisecond },
@@ -191,6 +200,7 @@ func TestAttemptSentTwiceStaysAtomic(t *testing.T) {
 }
 
 func TestSyncErrorTornTailOrFlippedBit(t *testing.T) {
+	t.Parallel()
 	scenario{
 		faults:    []string{"disk_error", "flipped_bit", "crash"},
 		configure: func(c *config) { c.meanFaultGap = 100 * time.Millisecond },
@@ -199,6 +209,7 @@ func TestSyncErrorTornTailOrFlippedBit(t *testing.T) {
 }
 
 func TestStalledDiskMovesLeadership(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 1, 2), counters: []string{"handovers"}, script: func(s *simulation) {
 		leader := s.waitForLeader(0)
 		leader.server.diskStalledUntil = s.now + 3*time.Second
@@ -214,6 +225,7 @@ func TestStalledDiskMovesLeadership(t *testing.T) {
 }
 
 func TestConnectedMajorityCommitsWithoutEndlessElections(t *testing.T) {
+	t.Parallel()
 	const duration, maxElectionsPerShard = 5 * time.Second, 6
 	partitions := []struct {
 		name string
@@ -258,6 +270,7 @@ func (s *simulation) sumCounter(name string) (sum uint64) {
 }
 
 func TestCommitsGoOnWhenClocksJump(t *testing.T) {
+	t.Parallel()
 	scenario{script: func(s *simulation) {
 		for range 6 {
 			s.startBurst(1)
@@ -272,6 +285,7 @@ func TestCommitsGoOnWhenClocksJump(t *testing.T) {
 // The move starts just after a coordinator has died, and its participants cannot reach each other's
 // leaders at once, so the shard holds undecided votes and seals. No outcome is acknowledged.
 func TestSourceTargetOrLeaderDiesDuringAMove(t *testing.T) {
+	t.Parallel()
 	for _, step := range moveSteps {
 		for index, role := range []string{"source", "target", "leader"} {
 			t.Run(step.name+"/"+role, scenario{
@@ -295,6 +309,7 @@ func TestSourceTargetOrLeaderDiesDuringAMove(t *testing.T) {
 }
 
 func TestDeletedObjectStaysDeletedOnALaggingOrMovedReplica(t *testing.T) {
+	t.Parallel()
 	for _, isMoved := range []bool{false, true} {
 		t.Run(fmt.Sprint("moved=", isMoved), scenario{configure: configureSize(4, 1, 2), script: func(s *simulation) {
 			s.expectCommit(nil, time.Second, 0)
@@ -329,6 +344,7 @@ func TestDeletedObjectStaysDeletedOnALaggingOrMovedReplica(t *testing.T) {
 
 // A new leader may apply the decisions of undecided adds in another order than a reader has seen.
 func TestCounterReadsAcrossFailovers(t *testing.T) {
+	t.Parallel()
 	scenario{
 		faults: []string{"deposition", "slow_link"},
 		configure: func(c *config) {
@@ -341,6 +357,7 @@ func TestCounterReadsAcrossFailovers(t *testing.T) {
 
 // Some watchers are slow, and all lose their connections and their leaders.
 func TestSlowOrReconnectingWatcher(t *testing.T) {
+	t.Parallel()
 	scenario{
 		faults:    []string{"crash", "lost_reply", "link_reset", "slow_link", "move"},
 		configure: func(c *config) { c.watcherCount, c.limits.WatchBytes = 4, 8<<10 },
@@ -351,6 +368,7 @@ func TestSlowOrReconnectingWatcher(t *testing.T) {
 // The shard moves away from all its servers. One of them returns with its old replica and, for a
 // while, reaches only the other former members.
 func TestRemovedServerReturnsWithAnOldDisk(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(6, 1, 2), counters: []string{"replicas_retired"}, script: func(s *simulation) {
 		former := s.listReplicaServers(0)
 		oldDisk := former[0].disk.clone(s.random)

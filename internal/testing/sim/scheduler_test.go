@@ -151,6 +151,7 @@ func TestClosedLoopFarAboveTheKneeKeepsItsThroughputAndIsNotRefused(t *testing.T
 }
 
 func TestFourTimesTheCapacityKeepsGoodputAndEndsQuickly(t *testing.T) {
+	t.Parallel()
 	for _, clientCount := range []int{30, 600} {
 		t.Run(fmt.Sprint(clientCount, " clients"), func(t *testing.T) {
 			t.Parallel()
@@ -224,6 +225,7 @@ func TestBurstDuringTheLossOfAServerCommitsAndEndsQuickly(t *testing.T) {
 }
 
 func TestBulkJobUsesSpareCapacityWithoutDoublingTheP99(t *testing.T) {
+	t.Parallel()
 	for name, job := range map[string]struct {
 		workerCount, objectCount  int
 		isMarked, sharesTheClient bool
@@ -260,6 +262,7 @@ func TestBulkJobUsesSpareCapacityWithoutDoublingTheP99(t *testing.T) {
 }
 
 func TestLoaderIsNotThrottledByItsOwnSmallerBatches(t *testing.T) {
+	t.Parallel()
 	const workerCount, smallBatchSize, largeBatchSize = 4, 30, 300
 	for name, test := range map[string]struct{ readsFirst, hasOtherClient bool }{
 		"blind writes":             {},
@@ -315,6 +318,7 @@ func TestLoaderIsNotThrottledByItsOwnSmallerBatches(t *testing.T) {
 }
 
 func TestStatusNamesTheClientOfABulkJob(t *testing.T) {
+	t.Parallel()
 	runSaturable(t, 1, func(c *saturableCluster) {
 		clients := c.addClients(2, c.servers[0])
 		c.offerTransfers("transfers", clients[:1], 0.05, 0, time.Second)
@@ -329,6 +333,7 @@ func TestStatusNamesTheClientOfABulkJob(t *testing.T) {
 }
 
 func TestWideAttemptWithoutACoordinatorIsRecoveredOncePerServer(t *testing.T) {
+	t.Parallel()
 	runSaturable(t, 1, func(c *saturableCluster) {
 		coordinator := c.servers[0].findProcess(0)
 		client := c.addClients(1, c.servers[0])[0]

@@ -11,6 +11,7 @@ import (
 
 // Every update reads one settings object, which is written now and then. The readers must not queue for it.
 func TestReadersOfAWrittenObjectDoNotQueue(t *testing.T) {
+	t.Parallel()
 	for _, writeRate := range []float64{2, 20} {
 		t.Run(fmt.Sprint(writeRate, " writes a second"), func(t *testing.T) {
 			t.Parallel()

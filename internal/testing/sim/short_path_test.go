@@ -25,6 +25,7 @@ func (s *simulation) countDuring(t *testing.T, name string, c *client, function 
 }
 
 func TestTransactionOnOneShardTakesTheShortPath(t *testing.T) {
+	t.Parallel()
 	s := startContendedCluster(t, 500*time.Microsecond)
 	c := s.addClient(0)
 	s.countDuring(t, "requests", c, func(tx *txn.Tx) error {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/dalmoor-freight/qgraph/internal/testing/corelease"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
@@ -24,10 +25,13 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	// The live heap is a few MiB, so the default pace would spend most of the time in collections.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(int64(128+48*runtime.GOMAXPROCS(0)) << 20)
-	os.Exit(m.Run())
+	// Most runs have a live heap of a few MiB, so the default pace would spend most of the time in collections. The ballast
+	// spaces them out. A memory limit would too, but a run whose live heap approaches it collects without pause.
+	ballast := make([]byte, (32+16*runtime.GOMAXPROCS(0))<<20)
+	debug.SetGCPercent(300)
+	corelease.LowerPriority()
+	m.Run()
+	runtime.KeepAlive(ballast)
 }
 
 // runSeeds calls run for count seeds in parallel, reports the failures and sums the counters.
@@ -86,6 +90,7 @@ var rarePaths = []string{
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
 	counters := runSeeds(t, *seedCount, Run)
 	report := ""
 	for _, name := range slices.Sorted(maps.Keys(counters)) {
@@ -104,6 +109,7 @@ func TestSeeds(t *testing.T) {
 
 // The checker of these workloads sees only what clients sent and got back, so it is independent of the model's.
 func TestInvariantWorkloadsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, *seedCount, func(seed uint64, trace io.Writer) Result {
 		s := newSimulation(seed, trace)
 		return s.runScript(func() { s.runFor(s.config.faultPhase) })
@@ -111,6 +117,7 @@ func TestInvariantWorkloadsUnderRandomFaults(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, max(*seedCount/10, 1), func(seed uint64, trace io.Writer) Result {
 		first, second := Run(seed, trace), Run(seed, trace)
 		if first.Digest != second.Digest || !maps.Equal(first.Counters, second.Counters) {

@@ -11,6 +11,7 @@ import (
 
 // The last server's promises take longer than the largest election timeout of the other servers.
 func TestElectionSucceedsWhenItsQuorumNeedsASlowDisk(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name        string
 		killedCount int

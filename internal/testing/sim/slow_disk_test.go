@@ -14,6 +14,7 @@ func (s *simulation) prepareSlowDisks() {
 
 // A sync can outlast the coordinator's vote timeout, but no server reports a stall.
 func TestCommitsContinueWhenEveryDiskIsSlow(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(5, 1, 8), script: func(s *simulation) {
 		s.prepareSlowDisks()
 		normalLatency := s.config.diskLatency
@@ -28,6 +29,7 @@ func TestCommitsContinueWhenEveryDiskIsSlow(t *testing.T) {
 
 // A large commit has this effect. A leadership transfer would only add an election to the wait.
 func TestCommitOutlastsAStallOfEveryDisk(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(3, 1, 8), script: func(s *simulation) {
 		s.prepareSlowDisks()
 		for _, v := range s.servers {
@@ -39,6 +41,7 @@ func TestCommitOutlastsAStallOfEveryDisk(t *testing.T) {
 
 // Each server's syncs pass the stall threshold now and then, but none is slower than the others.
 func TestLeadershipStaysWhenEveryDiskIsVerySlow(t *testing.T) {
+	t.Parallel()
 	for _, latency := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond} {
 		t.Run(latency.String(), scenario{configure: configureSize(5, 1, 8), script: func(s *simulation) {
 			s.prepareSlowDisks()

@@ -19,6 +19,7 @@ func visitInOrder(ctx context.Context, count int, visit func(context.Context, in
 }
 
 func TestExportsDoNotBlockABackup(t *testing.T) {
+	t.Parallel()
 	configure := func(c *config) {
 		configureSize(3, 1, 1)(c)
 		c.takesSnapshots, c.watcherCount, c.faultPhase = false, 0, wire.SnapshotExpiry
@@ -47,6 +48,7 @@ func TestExportsDoNotBlockABackup(t *testing.T) {
 }
 
 func TestSnapshotExpiresUnlessRenewed(t *testing.T) {
+	t.Parallel()
 	configure := func(c *config) {
 		configureSize(3, 1, 2)(c)
 		c.takesSnapshots, c.watcherCount, c.faultPhase = false, 0, 4*wire.SnapshotExpiry
@@ -84,6 +86,7 @@ func TestSnapshotExpiresUnlessRenewed(t *testing.T) {
 }
 
 func TestSnapshotSurvivesLeadershipTransfers(t *testing.T) {
+	t.Parallel()
 	configure := func(c *config) {
 		configureSize(3, 1, 4)(c)
 		c.takesSnapshots, c.limits.LogBytes = true, 16<<20 // a replica that lags must not need a checkpoint

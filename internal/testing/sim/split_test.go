@@ -8,6 +8,7 @@ import (
 
 // The client reaches all servers. Each shard has a majority in one of the two parts.
 func TestClientCommitsInBothPartsOfASplit(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureRing(9), counters: []string{"sim_detours"}, script: func(s *simulation) {
 		s.isInjectingFaults = false
 		c, part := s.addClient(0), s.servers[:4]

@@ -7,6 +7,7 @@ import (
 
 // The runs are those of TestSeeds, with a mix that it draws only now and then. No step is scripted.
 func TestGeneratedLoadAroundStalledDeletions(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, max(*seedCount/15, 1), func(seed uint64, trace io.Writer) Result {
 		s := newSimulation(seed, trace)
 		c := &s.config

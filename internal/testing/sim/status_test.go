@@ -9,6 +9,7 @@ import (
 
 // A server encodes its status outside the event loop, and panics if the size changes meanwhile.
 func TestStatusSharesNoMemoryWithTheNode(t *testing.T) {
+	t.Parallel()
 	s := startContendedCluster(t, time.Millisecond)
 	for p := range s.allProcesses {
 		status := p.node.GetStatus()

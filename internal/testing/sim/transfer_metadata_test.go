@@ -9,6 +9,7 @@ import (
 
 // A shard's undecided votes and outcome records have no limit that fits a frame.
 func TestTransferSplitsItsMetadata(t *testing.T) {
+	t.Parallel()
 	const chunkBytes, maxMetadataBytes = 16, 64
 	configure := func(c *config) {
 		configureSize(3, 1, 1)(c)

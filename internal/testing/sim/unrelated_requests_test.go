@@ -45,6 +45,7 @@ func createAndDeleteConsumers(ctx context.Context, c *client, count int) (err er
 }
 
 func TestDeletionsOfOtherConsumersDoNotStarveACreation(t *testing.T) {
+	t.Parallel()
 	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64) {
 		distant := &distantClient{Runtime: recorder.client, runOtherCalls: func() error { return createAndDeleteConsumers(ctx, recorder.client, 3) }}
 		if err := newConsumerPut(false)(ctx, changefeed.Client{Runtime: distant}); err != nil || fetchID() == 0 {
@@ -54,6 +55,7 @@ func TestDeletionsOfOtherConsumersDoNotStarveACreation(t *testing.T) {
 }
 
 func TestDelayedCreationOfAConsumerStaysFencedDuringOtherDeletions(t *testing.T) {
+	t.Parallel()
 	const deletionCount = 70 // more than the table lists
 	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64) {
 		err := errors.Join(newConsumerPut(false)(ctx, changefeed.Client{Runtime: recorder}), deleteTestedConsumer(ctx, changefeed.Client{Runtime: recorder.client}))
@@ -70,6 +72,7 @@ func TestDelayedCreationOfAConsumerStaysFencedDuringOtherDeletions(t *testing.T)
 }
 
 func TestDeclarationsOfAnotherIndexDoNotStarveACreation(t *testing.T) {
+	t.Parallel()
 	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
 		createIndex := func(runtime txn.Runtime, name string) error {
 			definition := &wire.IndexDefinition{Name: name, Fields: []string{name}}

@@ -23,6 +23,7 @@ func formatTargetKey(value []byte) string { return fmt.Sprint("target/", value[0
 
 // A rerun reads a target outside its refreshed set. It may keep that only if the link has not advanced again (V4).
 func TestViewKeepsOnlyNewReadsThatPrecedeItsRefresh(t *testing.T) {
+	t.Parallel()
 	const roundCount = 40
 	scenario{counters: []string{"view_refreshes", "view_extensions"}, script: func(s *simulation) {
 		var tasks []*task

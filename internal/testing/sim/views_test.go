@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -88,6 +87,7 @@ func (c *depotCluster) setUpScenario(scenario *viewload.Scenario) {
 
 // The views' locks overlap almost all of the time. Deadlocks with writers once delayed both by seconds.
 func TestFrequentViewsOfOnePageDoNotStallWriters(t *testing.T) {
+	t.Parallel()
 	scenarios := viewload.ListScenarios()
 	scenario := scenarios[slices.IndexFunc(scenarios, func(s *viewload.Scenario) bool { return s.Name == "query_page" })]
 	scenario.ViewRate = 100
@@ -101,7 +101,7 @@ func TestFrequentViewsOfOnePageDoNotStallWriters(t *testing.T) {
 }
 
 func TestViewsBesideWriters(t *testing.T) {
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 30)) // the default is for small data sets
+	t.Parallel()
 	for _, scenario := range viewload.ListScenarios() {
 		t.Run(scenario.Name, func(t *testing.T) {
 			c := startDepotCluster(t)
@@ -127,11 +127,13 @@ func TestViewsBesideWriters(t *testing.T) {
 // A client writes "first" together with another shard, and then "second" alone. Its Decide is slow, and so is that of
 // another writer, for which the view waits meanwhile. The view must not see "second" ahead of "first" (V3).
 func TestCopyWaitsForVotesThatFollowItsArrival(t *testing.T) {
+	t.Parallel()
 	runCopiesWithSlowDecides(t, 0, "view_copies")
 }
 
 // In half of the rounds, the other writer's Decide comes after the view's lock has expired.
 func TestCopyWhoseLockExpiresIsValidated(t *testing.T) {
+	t.Parallel()
 	runCopiesWithSlowDecides(t, 40*time.Millisecond, "view_copies", "view_copies_expired")
 }
 

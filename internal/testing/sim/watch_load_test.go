@@ -11,6 +11,7 @@ import (
 
 // Each prefix takes a round trip of over 2 ms, so the load takes several times the timeout of Next.
 func TestWatchLoadOutlastsTheTimeoutOfNext(t *testing.T) {
+	t.Parallel()
 	const prefixCount, nextTimeout = 100, 50 * time.Millisecond
 	configure := func(c *config) { c.clientLatency, c.limits.WatchBytes = 2*time.Millisecond, 1<<20 }
 	scenario{configure: configure, script: func(s *simulation) {

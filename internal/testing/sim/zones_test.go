@@ -11,6 +11,7 @@ import (
 )
 
 func TestMoveKeepsTheZoneLimitWhileOneLearnerLags(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(7, 2, 1), script: func(s *simulation) {
 		s.waitForConvergence()
 		voters := s.listReplicaServers(0)

@@ -2,8 +2,10 @@ package corelease
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -40,4 +42,15 @@ func runOnCores(command *exec.Cmd, cores []int) error {
 		result <- command.Run()
 	}()
 	return <-result
+}
+
+// LowerPriority makes a process that only computes, such as the simulator, yield to tests that have timeouts.
+func LowerPriority() {
+	// On Linux each thread has a priority of its own, which its new threads inherit.
+	threads, _ := os.ReadDir("/proc/self/task") // the priority is only a hint
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, id, lowPriority)
+		}
+	}
 }
