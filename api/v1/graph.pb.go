@@ -2532,14 +2532,16 @@ type CreateIndexRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Prefix             string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"` // of the keys of the indexed objects; empty: all
-	Fields             []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"` // each is PATH, PATH:time, LABEL:ref or *:ref
+	Fields             []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"` // each is PATH, PATH:time, PATH:utctime, LABEL:ref or *:ref
 	Where              []string               `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty"`   // conditions such as "status = open"; an object has entries only if all hold
 	Unique             bool                   `protobuf:"varint,5,opt,name=unique,proto3" json:"unique,omitempty"`
 	Partitions         uint32                 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`                                                   // 0: 16
 	NoWait             bool                   `protobuf:"varint,7,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`                                             // return while the index is still being built
 	ExpireAfterSeconds *uint32                `protobuf:"varint,8,opt,name=expire_after_seconds,json=expireAfterSeconds,proto3,oneof" json:"expire_after_seconds,omitempty"` // delete each object this long after the time in its first field
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in DropIndexRequest. It may be empty, unless the name has ever been dropped.
+	ExpectedVersion string `protobuf:"bytes,9,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateIndexRequest) Reset() {
@@ -2628,9 +2630,17 @@ func (x *CreateIndexRequest) GetExpireAfterSeconds() uint32 {
 	return 0
 }
 
+func (x *CreateIndexRequest) GetExpectedVersion() string {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return ""
+}
+
 type CreateIndexResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         *Index                 `protobuf:"bytes,1,opt,name=index,proto3" json:"index,omitempty"`
+	Version       string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"` // as in ListIndexesResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2672,6 +2682,13 @@ func (x *CreateIndexResponse) GetIndex() *Index {
 	return nil
 }
 
+func (x *CreateIndexResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type ListIndexesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2711,6 +2728,7 @@ func (*ListIndexesRequest) Descriptor() ([]byte, []int) {
 type ListIndexesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Indexes       []*Index               `protobuf:"bytes,1,rep,name=indexes,proto3" json:"indexes,omitempty"` // in order of creation
+	Version       string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"` // opaque, for an expected_version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2752,11 +2770,20 @@ func (x *ListIndexesResponse) GetIndexes() []*Index {
 	return nil
 }
 
+func (x *ListIndexesResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type DropIndexRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Required: the version of an earlier response. The request fails with ABORTED if another about this name has followed.
+	ExpectedVersion string `protobuf:"bytes,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DropIndexRequest) Reset() {
@@ -2796,8 +2823,16 @@ func (x *DropIndexRequest) GetName() string {
 	return ""
 }
 
+func (x *DropIndexRequest) GetExpectedVersion() string {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return ""
+}
+
 type DropIndexResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"` // as in ListIndexesResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2832,6 +2867,13 @@ func (*DropIndexResponse) Descriptor() ([]byte, []int) {
 	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{37}
 }
 
+func (x *DropIndexResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 // Index has the fields of its CreateIndexRequest, and its state.
 type Index struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -2846,6 +2888,8 @@ type Index struct {
 	ObjectCount        uint64                 `protobuf:"varint,9,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"` // that the build has read
 	Error              string                 `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`                                // why the build failed
 	ExpireAfterSeconds *uint32                `protobuf:"varint,11,opt,name=expire_after_seconds,json=expireAfterSeconds,proto3,oneof" json:"expire_after_seconds,omitempty"`
+	ExpiryPaused       bool                   `protobuf:"varint,12,opt,name=expiry_paused,json=expiryPaused,proto3" json:"expiry_paused,omitempty"`
+	Warning            string                 `protobuf:"bytes,13,opt,name=warning,proto3" json:"warning,omitempty"` // what the operator must do about the index, and why
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2955,6 +2999,20 @@ func (x *Index) GetExpireAfterSeconds() uint32 {
 		return *x.ExpireAfterSeconds
 	}
 	return 0
+}
+
+func (x *Index) GetExpiryPaused() bool {
+	if x != nil {
+		return x.ExpiryPaused
+	}
+	return false
+}
+
+func (x *Index) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 // UniqueViolation reports that the object with key would have the same values as another in a unique index.
@@ -3296,7 +3354,7 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\bcounters\x18\x03 \x03(\v2\x12.qgraph.v1.CounterR\bcounters\x12'\n" +
 	"\x0fmembers_changed\x18\x04 \x01(\bR\x0emembersChanged\x12\x18\n" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12\x18\n" +
-	"\aremoved\x18\x06 \x03(\tR\aremoved\"\x8f\x02\n" +
+	"\aremoved\x18\x06 \x03(\tR\aremoved\"\xba\x02\n" +
 	"\x12CreateIndexRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -3307,16 +3365,21 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"partitions\x18\x06 \x01(\rR\n" +
 	"partitions\x12\x17\n" +
 	"\ano_wait\x18\a \x01(\bR\x06noWait\x125\n" +
-	"\x14expire_after_seconds\x18\b \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01B\x17\n" +
-	"\x15_expire_after_seconds\"=\n" +
+	"\x14expire_after_seconds\x18\b \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01\x12)\n" +
+	"\x10expected_version\x18\t \x01(\tR\x0fexpectedVersionB\x17\n" +
+	"\x15_expire_after_seconds\"W\n" +
 	"\x13CreateIndexResponse\x12&\n" +
-	"\x05index\x18\x01 \x01(\v2\x10.qgraph.v1.IndexR\x05index\"\x14\n" +
-	"\x12ListIndexesRequest\"A\n" +
+	"\x05index\x18\x01 \x01(\v2\x10.qgraph.v1.IndexR\x05index\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"\x14\n" +
+	"\x12ListIndexesRequest\"[\n" +
 	"\x13ListIndexesResponse\x12*\n" +
-	"\aindexes\x18\x01 \x03(\v2\x10.qgraph.v1.IndexR\aindexes\"&\n" +
+	"\aindexes\x18\x01 \x03(\v2\x10.qgraph.v1.IndexR\aindexes\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"Q\n" +
 	"\x10DropIndexRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x13\n" +
-	"\x11DropIndexResponse\"\xd4\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10expected_version\x18\x02 \x01(\tR\x0fexpectedVersion\"-\n" +
+	"\x11DropIndexResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\"\x93\x03\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -3331,7 +3394,9 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\fobject_count\x18\t \x01(\x04R\vobjectCount\x12\x14\n" +
 	"\x05error\x18\n" +
 	" \x01(\tR\x05error\x125\n" +
-	"\x14expire_after_seconds\x18\v \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01B\x17\n" +
+	"\x14expire_after_seconds\x18\v \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01\x12#\n" +
+	"\rexpiry_paused\x18\f \x01(\bR\fexpiryPaused\x12\x18\n" +
+	"\awarning\x18\r \x01(\tR\awarningB\x17\n" +
 	"\x15_expire_after_seconds\"\\\n" +
 	"\x0fUniqueViolation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x10\n" +

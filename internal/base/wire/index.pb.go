@@ -86,8 +86,10 @@ type IndexDefinition struct {
 	IsUnique           bool                   `protobuf:"varint,5,opt,name=is_unique,json=isUnique,proto3" json:"is_unique,omitempty"`
 	PartitionCount     uint32                 `protobuf:"varint,6,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	ExpireAfterSeconds *uint32                `protobuf:"varint,7,opt,name=expire_after_seconds,json=expireAfterSeconds,proto3,oneof" json:"expire_after_seconds,omitempty"` // an object is deleted this long after the time in its first field
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How texts and values become entries. The registry sets it. 0 before cluster version 3; see package index.
+	EncodingVersion uint32 `protobuf:"varint,8,opt,name=encoding_version,json=encodingVersion,proto3" json:"encoding_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IndexDefinition) Reset() {
@@ -165,6 +167,13 @@ func (x *IndexDefinition) GetPartitionCount() uint32 {
 func (x *IndexDefinition) GetExpireAfterSeconds() uint32 {
 	if x != nil && x.ExpireAfterSeconds != nil {
 		return *x.ExpireAfterSeconds
+	}
+	return 0
+}
+
+func (x *IndexDefinition) GetEncodingVersion() uint32 {
+	if x != nil {
+		return x.EncodingVersion
 	}
 	return 0
 }
@@ -660,14 +669,17 @@ func (x *UniqueViolation) GetExistingKey() string {
 
 // IndexRegistry is the system object from which catalogs are published.
 type IndexRegistry struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Catalog          *IndexCatalog          `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	InstalledVersion uint64                 `protobuf:"varint,2,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"` // every shard has logged this version
-	LastId           uint64                 `protobuf:"varint,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
-	Records          []*IndexRecord         `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
-	ChangeCount      uint64                 `protobuf:"varint,5,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // of the requests that have created or dropped an index
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Catalog             *IndexCatalog          `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	InstalledVersion    uint64                 `protobuf:"varint,2,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"` // every shard has logged this version
+	LastId              uint64                 `protobuf:"varint,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	Records             []*IndexRecord         `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	ChangeCount         uint64                 `protobuf:"varint,5,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`                           // of the requests to change an index
+	NameChanges         []*IndexNameChange     `protobuf:"bytes,6,rep,name=name_changes,json=nameChanges,proto3" json:"name_changes,omitempty"`                            // the last one of each recent name, the oldest first
+	UnlistedChangeCount uint64                 `protobuf:"varint,7,opt,name=unlisted_change_count,json=unlistedChangeCount,proto3" json:"unlisted_change_count,omitempty"` // that of the last request that name_changes does not cover
+	HasUnlistedDrop     bool                   `protobuf:"varint,8,opt,name=has_unlisted_drop,json=hasUnlistedDrop,proto3" json:"has_unlisted_drop,omitempty"`             // a name that was dropped has left name_changes
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IndexRegistry) Reset() {
@@ -735,6 +747,88 @@ func (x *IndexRegistry) GetChangeCount() uint64 {
 	return 0
 }
 
+func (x *IndexRegistry) GetNameChanges() []*IndexNameChange {
+	if x != nil {
+		return x.NameChanges
+	}
+	return nil
+}
+
+func (x *IndexRegistry) GetUnlistedChangeCount() uint64 {
+	if x != nil {
+		return x.UnlistedChangeCount
+	}
+	return 0
+}
+
+func (x *IndexRegistry) GetHasUnlistedDrop() bool {
+	if x != nil {
+		return x.HasUnlistedDrop
+	}
+	return false
+}
+
+// IndexNameChange is the last request about one name.
+type IndexNameChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NameHash      uint64                 `protobuf:"fixed64,1,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	ChangeCount   uint64                 `protobuf:"varint,2,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // of the registry, after that request
+	WasDropped    bool                   `protobuf:"varint,3,opt,name=was_dropped,json=wasDropped,proto3" json:"was_dropped,omitempty"`    // by that request or an earlier one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexNameChange) Reset() {
+	*x = IndexNameChange{}
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexNameChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexNameChange) ProtoMessage() {}
+
+func (x *IndexNameChange) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexNameChange.ProtoReflect.Descriptor instead.
+func (*IndexNameChange) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *IndexNameChange) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+func (x *IndexNameChange) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *IndexNameChange) GetWasDropped() bool {
+	if x != nil {
+		return x.WasDropped
+	}
+	return false
+}
+
 // IndexRecord lasts from the request to create an index until it is dropped and has no entries.
 type IndexRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -746,13 +840,16 @@ type IndexRecord struct {
 	Cursors        []*IndexCursor         `protobuf:"bytes,6,rep,name=cursors,proto3" json:"cursors,omitempty"`                                      // what is left of the backfill or, after the removal, of deleting the entries
 	ObjectCount    uint64                 `protobuf:"varint,7,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`          // that the backfill has read
 	Violation      *UniqueViolation       `protobuf:"bytes,8,opt,name=violation,proto3" json:"violation,omitempty"`                                  // if that is the error
+	IsExpiryPaused bool                   `protobuf:"varint,9,opt,name=is_expiry_paused,json=isExpiryPaused,proto3" json:"is_expiry_paused,omitempty"`
+	ReplacedId     uint64                 `protobuf:"varint,10,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`             // the index with the same name that is dropped once this one is ready
+	ClusterVersion uint32                 `protobuf:"varint,11,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // when the index was declared; 0 stands for 2
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IndexRecord) Reset() {
 	*x = IndexRecord{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +861,7 @@ func (x *IndexRecord) String() string {
 func (*IndexRecord) ProtoMessage() {}
 
 func (x *IndexRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +874,7 @@ func (x *IndexRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRecord.ProtoReflect.Descriptor instead.
 func (*IndexRecord) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexRecord) GetId() uint64 {
@@ -836,6 +933,27 @@ func (x *IndexRecord) GetViolation() *UniqueViolation {
 	return nil
 }
 
+func (x *IndexRecord) GetIsExpiryPaused() bool {
+	if x != nil {
+		return x.IsExpiryPaused
+	}
+	return false
+}
+
+func (x *IndexRecord) GetReplacedId() uint64 {
+	if x != nil {
+		return x.ReplacedId
+	}
+	return 0
+}
+
+func (x *IndexRecord) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // IndexCursor is a position in a series of ranges: directories, or the partitions of an index.
 type IndexCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -848,7 +966,7 @@ type IndexCursor struct {
 
 func (x *IndexCursor) Reset() {
 	*x = IndexCursor{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +978,7 @@ func (x *IndexCursor) String() string {
 func (*IndexCursor) ProtoMessage() {}
 
 func (x *IndexCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +991,7 @@ func (x *IndexCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexCursor.ProtoReflect.Descriptor instead.
 func (*IndexCursor) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexCursor) GetRange() uint32 {
@@ -897,20 +1015,25 @@ func (x *IndexCursor) GetStart() string {
 	return ""
 }
 
-// IndexRequest changes nothing unless one field is set. Its response lists the indexes.
+// IndexRequest changes nothing unless one of create, drop, pause_expiry and resume_expiry is set. Its response lists the indexes.
 type IndexRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Create *IndexDefinition       `protobuf:"bytes,1,opt,name=create,proto3" json:"create,omitempty"`
-	Drop   *string                `protobuf:"bytes,2,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
-	// If set, the request applies only at this IndexRegistry.change_count, so that a delayed copy undoes no later request.
-	ExpectedChangeCount *uint64 `protobuf:"varint,3,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Create       *IndexDefinition       `protobuf:"bytes,1,opt,name=create,proto3" json:"create,omitempty"`
+	Drop         *string                `protobuf:"bytes,2,opt,name=drop,proto3,oneof" json:"drop,omitempty"`
+	PauseExpiry  *string                `protobuf:"bytes,6,opt,name=pause_expiry,json=pauseExpiry,proto3,oneof" json:"pause_expiry,omitempty"`
+	ResumeExpiry *string                `protobuf:"bytes,7,opt,name=resume_expiry,json=resumeExpiry,proto3,oneof" json:"resume_expiry,omitempty"`
+	// If set, the request applies only if no other about its name has followed this IndexRegistry.change_count. So a
+	// delayed copy undoes no later request.
+	ExpectedChangeCount   *uint64 `protobuf:"varint,3,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
+	Replaces              bool    `protobuf:"varint,4,opt,name=replaces,proto3" json:"replaces,omitempty"`                                                          // create builds a new index beside the one with its name, and then drops that
+	RequiresUndroppedName bool    `protobuf:"varint,5,opt,name=requires_undropped_name,json=requiresUndroppedName,proto3" json:"requires_undropped_name,omitempty"` // create adds no index with a name that has ever been dropped
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *IndexRequest) Reset() {
 	*x = IndexRequest{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1045,7 @@ func (x *IndexRequest) String() string {
 func (*IndexRequest) ProtoMessage() {}
 
 func (x *IndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1058,7 @@ func (x *IndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRequest.ProtoReflect.Descriptor instead.
 func (*IndexRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IndexRequest) GetCreate() *IndexDefinition {
@@ -952,11 +1075,39 @@ func (x *IndexRequest) GetDrop() string {
 	return ""
 }
 
+func (x *IndexRequest) GetPauseExpiry() string {
+	if x != nil && x.PauseExpiry != nil {
+		return *x.PauseExpiry
+	}
+	return ""
+}
+
+func (x *IndexRequest) GetResumeExpiry() string {
+	if x != nil && x.ResumeExpiry != nil {
+		return *x.ResumeExpiry
+	}
+	return ""
+}
+
 func (x *IndexRequest) GetExpectedChangeCount() uint64 {
 	if x != nil && x.ExpectedChangeCount != nil {
 		return *x.ExpectedChangeCount
 	}
 	return 0
+}
+
+func (x *IndexRequest) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
+func (x *IndexRequest) GetRequiresUndroppedName() bool {
+	if x != nil {
+		return x.RequiresUndroppedName
+	}
+	return false
 }
 
 type IndexResponse struct {
@@ -971,7 +1122,7 @@ type IndexResponse struct {
 
 func (x *IndexResponse) Reset() {
 	*x = IndexResponse{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1134,7 @@ func (x *IndexResponse) String() string {
 func (*IndexResponse) ProtoMessage() {}
 
 func (x *IndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1147,7 @@ func (x *IndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexResponse.ProtoReflect.Descriptor instead.
 func (*IndexResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexResponse) GetId() uint64 {
@@ -1028,21 +1179,24 @@ func (x *IndexResponse) GetIsOutdated() bool {
 }
 
 type IndexStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Definition    *IndexDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
-	State         IndexState             `protobuf:"varint,3,opt,name=state,proto3,enum=qgraph.wire.v1.IndexState" json:"state,omitempty"`
-	Progress      float64                `protobuf:"fixed64,4,opt,name=progress,proto3" json:"progress,omitempty"`                         // of the build, from 0 to 1
-	ObjectCount   uint64                 `protobuf:"varint,5,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"` // that the build has read
-	Error         string                 `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	Violation     *UniqueViolation       `protobuf:"bytes,7,opt,name=violation,proto3" json:"violation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Definition     *IndexDefinition       `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	State          IndexState             `protobuf:"varint,3,opt,name=state,proto3,enum=qgraph.wire.v1.IndexState" json:"state,omitempty"`
+	Progress       float64                `protobuf:"fixed64,4,opt,name=progress,proto3" json:"progress,omitempty"`                         // of the build, from 0 to 1
+	ObjectCount    uint64                 `protobuf:"varint,5,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"` // that the build has read
+	Error          string                 `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Violation      *UniqueViolation       `protobuf:"bytes,7,opt,name=violation,proto3" json:"violation,omitempty"`
+	IsExpiryPaused bool                   `protobuf:"varint,8,opt,name=is_expiry_paused,json=isExpiryPaused,proto3" json:"is_expiry_paused,omitempty"`
+	Warning        string                 `protobuf:"bytes,9,opt,name=warning,proto3" json:"warning,omitempty"`                                    // what the operator must do about the index, and why
+	IsReplacement  bool                   `protobuf:"varint,10,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"` // it shares its name with the index that it is to replace
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1208,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_index_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1221,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexStatus) GetId() uint64 {
@@ -1119,11 +1273,32 @@ func (x *IndexStatus) GetViolation() *UniqueViolation {
 	return nil
 }
 
+func (x *IndexStatus) GetIsExpiryPaused() bool {
+	if x != nil {
+		return x.IsExpiryPaused
+	}
+	return false
+}
+
+func (x *IndexStatus) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
+func (x *IndexStatus) GetIsReplacement() bool {
+	if x != nil {
+		return x.IsReplacement
+	}
+	return false
+}
+
 var File_qgraph_wire_v1_index_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/index.proto\x12\x0eqgraph.wire.v1\"\x8b\x02\n" +
+	"\x1aqgraph/wire/v1/index.proto\x12\x0eqgraph.wire.v1\"\xb6\x02\n" +
 	"\x0fIndexDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -1133,7 +1308,8 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"conditions\x12\x1b\n" +
 	"\tis_unique\x18\x05 \x01(\bR\bisUnique\x12'\n" +
 	"\x0fpartition_count\x18\x06 \x01(\rR\x0epartitionCount\x125\n" +
-	"\x14expire_after_seconds\x18\a \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01B\x17\n" +
+	"\x14expire_after_seconds\x18\a \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01\x12)\n" +
+	"\x10encoding_version\x18\b \x01(\rR\x0fencodingVersionB\x17\n" +
 	"\x15_expire_after_seconds\"`\n" +
 	"\fIndexCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
@@ -1168,13 +1344,21 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\x0fUniqueViolation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12!\n" +
-	"\fexisting_key\x18\x03 \x01(\tR\vexistingKey\"\xe7\x01\n" +
+	"\fexisting_key\x18\x03 \x01(\tR\vexistingKey\"\x8b\x03\n" +
 	"\rIndexRegistry\x126\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1c.qgraph.wire.v1.IndexCatalogR\acatalog\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x12\x17\n" +
 	"\alast_id\x18\x03 \x01(\x04R\x06lastId\x125\n" +
 	"\arecords\x18\x04 \x03(\v2\x1b.qgraph.wire.v1.IndexRecordR\arecords\x12!\n" +
-	"\fchange_count\x18\x05 \x01(\x04R\vchangeCount\"\xd5\x02\n" +
+	"\fchange_count\x18\x05 \x01(\x04R\vchangeCount\x12B\n" +
+	"\fname_changes\x18\x06 \x03(\v2\x1f.qgraph.wire.v1.IndexNameChangeR\vnameChanges\x122\n" +
+	"\x15unlisted_change_count\x18\a \x01(\x04R\x13unlistedChangeCount\x12*\n" +
+	"\x11has_unlisted_drop\x18\b \x01(\bR\x0fhasUnlistedDrop\"r\n" +
+	"\x0fIndexNameChange\x12\x1b\n" +
+	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12!\n" +
+	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12\x1f\n" +
+	"\vwas_dropped\x18\x03 \x01(\bR\n" +
+	"wasDropped\"\xc9\x03\n" +
 	"\vIndexRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
@@ -1186,23 +1370,34 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\x0fchanged_version\x18\x05 \x01(\x04R\x0echangedVersion\x125\n" +
 	"\acursors\x18\x06 \x03(\v2\x1b.qgraph.wire.v1.IndexCursorR\acursors\x12!\n" +
 	"\fobject_count\x18\a \x01(\x04R\vobjectCount\x12=\n" +
-	"\tviolation\x18\b \x01(\v2\x1f.qgraph.wire.v1.UniqueViolationR\tviolation\"V\n" +
+	"\tviolation\x18\b \x01(\v2\x1f.qgraph.wire.v1.UniqueViolationR\tviolation\x12(\n" +
+	"\x10is_expiry_paused\x18\t \x01(\bR\x0eisExpiryPaused\x12\x1f\n" +
+	"\vreplaced_id\x18\n" +
+	" \x01(\x04R\n" +
+	"replacedId\x12'\n" +
+	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\"V\n" +
 	"\vIndexCursor\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x1b\n" +
 	"\tend_range\x18\x02 \x01(\rR\bendRange\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\tR\x05start\"\xbc\x01\n" +
+	"\x05start\x18\x03 \x01(\tR\x05start\"\x85\x03\n" +
 	"\fIndexRequest\x127\n" +
 	"\x06create\x18\x01 \x01(\v2\x1f.qgraph.wire.v1.IndexDefinitionR\x06create\x12\x17\n" +
-	"\x04drop\x18\x02 \x01(\tH\x00R\x04drop\x88\x01\x01\x127\n" +
-	"\x15expected_change_count\x18\x03 \x01(\x04H\x01R\x13expectedChangeCount\x88\x01\x01B\a\n" +
-	"\x05_dropB\x18\n" +
+	"\x04drop\x18\x02 \x01(\tH\x00R\x04drop\x88\x01\x01\x12&\n" +
+	"\fpause_expiry\x18\x06 \x01(\tH\x01R\vpauseExpiry\x88\x01\x01\x12(\n" +
+	"\rresume_expiry\x18\a \x01(\tH\x02R\fresumeExpiry\x88\x01\x01\x127\n" +
+	"\x15expected_change_count\x18\x03 \x01(\x04H\x03R\x13expectedChangeCount\x88\x01\x01\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\bR\breplaces\x126\n" +
+	"\x17requires_undropped_name\x18\x05 \x01(\bR\x15requiresUndroppedNameB\a\n" +
+	"\x05_dropB\x0f\n" +
+	"\r_pause_expiryB\x10\n" +
+	"\x0e_resume_expiryB\x18\n" +
 	"\x16_expected_change_count\"\x9a\x01\n" +
 	"\rIndexResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\aindexes\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.IndexStatusR\aindexes\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vis_outdated\x18\x04 \x01(\bR\n" +
-	"isOutdated\"\xa4\x02\n" +
+	"isOutdated\"\x8f\x03\n" +
 	"\vIndexStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
@@ -1212,7 +1407,11 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x01(\x01R\bprogress\x12!\n" +
 	"\fobject_count\x18\x05 \x01(\x04R\vobjectCount\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12=\n" +
-	"\tviolation\x18\a \x01(\v2\x1f.qgraph.wire.v1.UniqueViolationR\tviolation*\x8c\x01\n" +
+	"\tviolation\x18\a \x01(\v2\x1f.qgraph.wire.v1.UniqueViolationR\tviolation\x12(\n" +
+	"\x10is_expiry_paused\x18\b \x01(\bR\x0eisExpiryPaused\x12\x18\n" +
+	"\awarning\x18\t \x01(\tR\awarning\x12%\n" +
+	"\x0eis_replacement\x18\n" +
+	" \x01(\bR\risReplacement*\x8c\x01\n" +
 	"\n" +
 	"IndexState\x12\x1b\n" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
@@ -1234,7 +1433,7 @@ func file_qgraph_wire_v1_index_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_index_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_qgraph_wire_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_qgraph_wire_v1_index_proto_goTypes = []any{
 	(IndexState)(0),         // 0: qgraph.wire.v1.IndexState
 	(*IndexDefinition)(nil), // 1: qgraph.wire.v1.IndexDefinition
@@ -1247,11 +1446,12 @@ var file_qgraph_wire_v1_index_proto_goTypes = []any{
 	(*ContentDelta)(nil),    // 8: qgraph.wire.v1.ContentDelta
 	(*UniqueViolation)(nil), // 9: qgraph.wire.v1.UniqueViolation
 	(*IndexRegistry)(nil),   // 10: qgraph.wire.v1.IndexRegistry
-	(*IndexRecord)(nil),     // 11: qgraph.wire.v1.IndexRecord
-	(*IndexCursor)(nil),     // 12: qgraph.wire.v1.IndexCursor
-	(*IndexRequest)(nil),    // 13: qgraph.wire.v1.IndexRequest
-	(*IndexResponse)(nil),   // 14: qgraph.wire.v1.IndexResponse
-	(*IndexStatus)(nil),     // 15: qgraph.wire.v1.IndexStatus
+	(*IndexNameChange)(nil), // 11: qgraph.wire.v1.IndexNameChange
+	(*IndexRecord)(nil),     // 12: qgraph.wire.v1.IndexRecord
+	(*IndexCursor)(nil),     // 13: qgraph.wire.v1.IndexCursor
+	(*IndexRequest)(nil),    // 14: qgraph.wire.v1.IndexRequest
+	(*IndexResponse)(nil),   // 15: qgraph.wire.v1.IndexResponse
+	(*IndexStatus)(nil),     // 16: qgraph.wire.v1.IndexStatus
 }
 var file_qgraph_wire_v1_index_proto_depIdxs = []int32{
 	3,  // 0: qgraph.wire.v1.IndexCatalog.indexes:type_name -> qgraph.wire.v1.CatalogIndex
@@ -1262,20 +1462,21 @@ var file_qgraph_wire_v1_index_proto_depIdxs = []int32{
 	8,  // 5: qgraph.wire.v1.WriteIndexing.previous:type_name -> qgraph.wire.v1.ContentDelta
 	8,  // 6: qgraph.wire.v1.WriteIndexing.overwritten:type_name -> qgraph.wire.v1.ContentDelta
 	2,  // 7: qgraph.wire.v1.IndexRegistry.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	11, // 8: qgraph.wire.v1.IndexRegistry.records:type_name -> qgraph.wire.v1.IndexRecord
-	1,  // 9: qgraph.wire.v1.IndexRecord.definition:type_name -> qgraph.wire.v1.IndexDefinition
-	12, // 10: qgraph.wire.v1.IndexRecord.cursors:type_name -> qgraph.wire.v1.IndexCursor
-	9,  // 11: qgraph.wire.v1.IndexRecord.violation:type_name -> qgraph.wire.v1.UniqueViolation
-	1,  // 12: qgraph.wire.v1.IndexRequest.create:type_name -> qgraph.wire.v1.IndexDefinition
-	15, // 13: qgraph.wire.v1.IndexResponse.indexes:type_name -> qgraph.wire.v1.IndexStatus
-	1,  // 14: qgraph.wire.v1.IndexStatus.definition:type_name -> qgraph.wire.v1.IndexDefinition
-	0,  // 15: qgraph.wire.v1.IndexStatus.state:type_name -> qgraph.wire.v1.IndexState
-	9,  // 16: qgraph.wire.v1.IndexStatus.violation:type_name -> qgraph.wire.v1.UniqueViolation
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 8: qgraph.wire.v1.IndexRegistry.records:type_name -> qgraph.wire.v1.IndexRecord
+	11, // 9: qgraph.wire.v1.IndexRegistry.name_changes:type_name -> qgraph.wire.v1.IndexNameChange
+	1,  // 10: qgraph.wire.v1.IndexRecord.definition:type_name -> qgraph.wire.v1.IndexDefinition
+	13, // 11: qgraph.wire.v1.IndexRecord.cursors:type_name -> qgraph.wire.v1.IndexCursor
+	9,  // 12: qgraph.wire.v1.IndexRecord.violation:type_name -> qgraph.wire.v1.UniqueViolation
+	1,  // 13: qgraph.wire.v1.IndexRequest.create:type_name -> qgraph.wire.v1.IndexDefinition
+	16, // 14: qgraph.wire.v1.IndexResponse.indexes:type_name -> qgraph.wire.v1.IndexStatus
+	1,  // 15: qgraph.wire.v1.IndexStatus.definition:type_name -> qgraph.wire.v1.IndexDefinition
+	0,  // 16: qgraph.wire.v1.IndexStatus.state:type_name -> qgraph.wire.v1.IndexState
+	9,  // 17: qgraph.wire.v1.IndexStatus.violation:type_name -> qgraph.wire.v1.UniqueViolation
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_index_proto_init() }
@@ -1284,14 +1485,14 @@ func file_qgraph_wire_v1_index_proto_init() {
 		return
 	}
 	file_qgraph_wire_v1_index_proto_msgTypes[0].OneofWrappers = []any{}
-	file_qgraph_wire_v1_index_proto_msgTypes[12].OneofWrappers = []any{}
+	file_qgraph_wire_v1_index_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_index_proto_rawDesc), len(file_qgraph_wire_v1_index_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,7 @@ func (m *IndexDefinition) CloneVT() *IndexDefinition {
 	r.Prefix = m.Prefix
 	r.IsUnique = m.IsUnique
 	r.PartitionCount = m.PartitionCount
+	r.EncodingVersion = m.EncodingVersion
 	if rhs := m.Fields; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -249,12 +250,21 @@ func (m *IndexRegistry) CloneVT() *IndexRegistry {
 	r.InstalledVersion = m.InstalledVersion
 	r.LastId = m.LastId
 	r.ChangeCount = m.ChangeCount
+	r.UnlistedChangeCount = m.UnlistedChangeCount
+	r.HasUnlistedDrop = m.HasUnlistedDrop
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*IndexRecord, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Records = tmpContainer
+	}
+	if rhs := m.NameChanges; rhs != nil {
+		tmpContainer := make([]*IndexNameChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NameChanges = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -264,6 +274,25 @@ func (m *IndexRegistry) CloneVT() *IndexRegistry {
 }
 
 func (m *IndexRegistry) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *IndexNameChange) CloneVT() *IndexNameChange {
+	if m == nil {
+		return (*IndexNameChange)(nil)
+	}
+	r := new(IndexNameChange)
+	r.NameHash = m.NameHash
+	r.ChangeCount = m.ChangeCount
+	r.WasDropped = m.WasDropped
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *IndexNameChange) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -279,6 +308,9 @@ func (m *IndexRecord) CloneVT() *IndexRecord {
 	r.ChangedVersion = m.ChangedVersion
 	r.ObjectCount = m.ObjectCount
 	r.Violation = m.Violation.CloneVT()
+	r.IsExpiryPaused = m.IsExpiryPaused
+	r.ReplacedId = m.ReplacedId
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*IndexCursor, len(rhs))
 		for k, v := range rhs {
@@ -322,9 +354,19 @@ func (m *IndexRequest) CloneVT() *IndexRequest {
 	}
 	r := new(IndexRequest)
 	r.Create = m.Create.CloneVT()
+	r.Replaces = m.Replaces
+	r.RequiresUndroppedName = m.RequiresUndroppedName
 	if rhs := m.Drop; rhs != nil {
 		tmpVal := *rhs
 		r.Drop = &tmpVal
+	}
+	if rhs := m.PauseExpiry; rhs != nil {
+		tmpVal := *rhs
+		r.PauseExpiry = &tmpVal
+	}
+	if rhs := m.ResumeExpiry; rhs != nil {
+		tmpVal := *rhs
+		r.ResumeExpiry = &tmpVal
 	}
 	if rhs := m.ExpectedChangeCount; rhs != nil {
 		tmpVal := *rhs
@@ -379,6 +421,9 @@ func (m *IndexStatus) CloneVT() *IndexStatus {
 	r.ObjectCount = m.ObjectCount
 	r.Error = m.Error
 	r.Violation = m.Violation.CloneVT()
+	r.IsExpiryPaused = m.IsExpiryPaused
+	r.Warning = m.Warning
+	r.IsReplacement = m.IsReplacement
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -419,6 +464,11 @@ func (m *IndexDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EncodingVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EncodingVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ExpireAfterSeconds != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpireAfterSeconds))
@@ -955,6 +1005,33 @@ func (m *IndexRegistry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnlistedDrop {
+		i--
+		if m.HasUnlistedDrop {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.UnlistedChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedChangeCount))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.NameChanges) > 0 {
+		for iNdEx := len(m.NameChanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NameChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.ChangeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
 		i--
@@ -995,6 +1072,60 @@ func (m *IndexRegistry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *IndexNameChange) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *IndexNameChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *IndexNameChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasDropped {
+		i--
+		if m.WasDropped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.NameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NameHash))
+		i--
+		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *IndexRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1024,6 +1155,26 @@ func (m *IndexRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ReplacedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedId))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.IsExpiryPaused {
+		i--
+		if m.IsExpiryPaused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Violation != nil {
 		size, err := m.Violation.MarshalToSizedBufferVT(dAtA[:i])
@@ -1172,6 +1323,40 @@ func (m *IndexRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumeExpiry != nil {
+		i -= len(*m.ResumeExpiry)
+		copy(dAtA[i:], *m.ResumeExpiry)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.ResumeExpiry)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.PauseExpiry != nil {
+		i -= len(*m.PauseExpiry)
+		copy(dAtA[i:], *m.PauseExpiry)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.PauseExpiry)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.RequiresUndroppedName {
+		i--
+		if m.RequiresUndroppedName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Replaces {
+		i--
+		if m.Replaces {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ExpectedChangeCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedChangeCount))
 		i--
@@ -1292,6 +1477,33 @@ func (m *IndexStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReplacement {
+		i--
+		if m.IsReplacement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.Warning) > 0 {
+		i -= len(m.Warning)
+		copy(dAtA[i:], m.Warning)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Warning)))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.IsExpiryPaused {
+		i--
+		if m.IsExpiryPaused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Violation != nil {
 		size, err := m.Violation.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1377,6 +1589,9 @@ func (m *IndexDefinition) SizeVT() (n int) {
 	}
 	if m.ExpireAfterSeconds != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpireAfterSeconds))
+	}
+	if m.EncodingVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EncodingVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1583,6 +1798,37 @@ func (m *IndexRegistry) SizeVT() (n int) {
 	if m.ChangeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
 	}
+	if len(m.NameChanges) > 0 {
+		for _, e := range m.NameChanges {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UnlistedChangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlistedChangeCount))
+	}
+	if m.HasUnlistedDrop {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *IndexNameChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NameHash != 0 {
+		n += 9
+	}
+	if m.ChangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
+	}
+	if m.WasDropped {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1622,6 +1868,15 @@ func (m *IndexRecord) SizeVT() (n int) {
 	if m.Violation != nil {
 		l = m.Violation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsExpiryPaused {
+		n += 2
+	}
+	if m.ReplacedId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedId))
+	}
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1663,6 +1918,20 @@ func (m *IndexRequest) SizeVT() (n int) {
 	}
 	if m.ExpectedChangeCount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedChangeCount))
+	}
+	if m.Replaces {
+		n += 2
+	}
+	if m.RequiresUndroppedName {
+		n += 2
+	}
+	if m.PauseExpiry != nil {
+		l = len(*m.PauseExpiry)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ResumeExpiry != nil {
+		l = len(*m.ResumeExpiry)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1722,6 +1991,16 @@ func (m *IndexStatus) SizeVT() (n int) {
 	if m.Violation != nil {
 		l = m.Violation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsExpiryPaused {
+		n += 2
+	}
+	l = len(m.Warning)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsReplacement {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1959,6 +2238,25 @@ func (m *IndexDefinition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ExpireAfterSeconds = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodingVersion", wireType)
+			}
+			m.EncodingVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EncodingVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3227,6 +3525,179 @@ func (m *IndexRegistry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameChanges = append(m.NameChanges, &IndexNameChange{})
+			if err := m.NameChanges[len(m.NameChanges)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedChangeCount", wireType)
+			}
+			m.UnlistedChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistedChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnlistedDrop", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnlistedDrop = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *IndexNameChange) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: IndexNameChange: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: IndexNameChange: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameHash", wireType)
+			}
+			m.NameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
+			}
+			m.ChangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasDropped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasDropped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3497,6 +3968,64 @@ func (m *IndexRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpiryPaused = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedId", wireType)
+			}
+			m.ReplacedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3766,6 +4295,120 @@ func (m *IndexRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ExpectedChangeCount = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Replaces = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresUndroppedName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresUndroppedName = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseExpiry", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			s := stringValue
+			m.PauseExpiry = &s
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeExpiry", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			s := stringValue
+			m.ResumeExpiry = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4136,6 +4779,82 @@ func (m *IndexStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiryPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpiryPaused = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warning", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Warning = stringValue
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplacement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplacement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

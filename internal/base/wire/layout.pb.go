@@ -842,10 +842,11 @@ type NodeStatus struct {
 	Gauges                   map[string]uint64      `protobuf:"bytes,13,rep,name=gauges,proto3" json:"gauges,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RoutableShardCount       uint32                 `protobuf:"varint,14,opt,name=routable_shard_count,json=routableShardCount,proto3" json:"routable_shard_count,omitempty"` // shards whose leader this server knows and can reach
 	// Commits coordinated since process start, by bucket of wire.LatencyBounds, and then the slower ones.
-	CommitLatencyCounts []uint64         `protobuf:"varint,40,rep,packed,name=commit_latency_counts,json=commitLatencyCounts,proto3" json:"commit_latency_counts,omitempty"`
-	PrincipalLoads      []*PrincipalLoad `protobuf:"bytes,120,rep,name=principal_loads,json=principalLoads,proto3" json:"principal_loads,omitempty"` // the highest of this server's clients
-	Consumers           []*Consumer      `protobuf:"bytes,170,rep,name=consumers,proto3" json:"consumers,omitempty"`                                 // of the change feed, if this server leads their shard
-	Conflicts           []*KeyConflict   `protobuf:"bytes,180,rep,name=conflicts,proto3" json:"conflicts,omitempty"`                                 // the worst of this server's clients
+	CommitLatencyCounts []uint64          `protobuf:"varint,40,rep,packed,name=commit_latency_counts,json=commitLatencyCounts,proto3" json:"commit_latency_counts,omitempty"`
+	PrincipalLoads      []*PrincipalLoad  `protobuf:"bytes,120,rep,name=principal_loads,json=principalLoads,proto3" json:"principal_loads,omitempty"`                                                                        // the highest of this server's clients
+	Consumers           []*Consumer       `protobuf:"bytes,170,rep,name=consumers,proto3" json:"consumers,omitempty"`                                                                                                        // of the change feed, if this server leads their shard
+	IndexWarnings       map[string]string `protobuf:"bytes,171,rep,name=index_warnings,json=indexWarnings,proto3" json:"index_warnings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // IndexStatus.warning by name, if this server leads the registry's shard
+	Conflicts           []*KeyConflict    `protobuf:"bytes,180,rep,name=conflicts,proto3" json:"conflicts,omitempty"`                                                                                                        // the worst of this server's clients
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1030,6 +1031,13 @@ func (x *NodeStatus) GetPrincipalLoads() []*PrincipalLoad {
 func (x *NodeStatus) GetConsumers() []*Consumer {
 	if x != nil {
 		return x.Consumers
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetIndexWarnings() map[string]string {
+	if x != nil {
+		return x.IndexWarnings
 	}
 	return nil
 }
@@ -1549,8 +1557,7 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\boutgoing\x18\x02 \x03(\v2\x15.qgraph.wire.v1.VoterR\boutgoing\"@\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xb5\n" +
-	"\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xce\v\n" +
 	"\n" +
 	"NodeStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12%\n" +
@@ -1575,7 +1582,8 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x14routable_shard_count\x18\x0e \x01(\rR\x12routableShardCount\x122\n" +
 	"\x15commit_latency_counts\x18( \x03(\x04R\x13commitLatencyCounts\x12F\n" +
 	"\x0fprincipal_loads\x18x \x03(\v2\x1d.qgraph.wire.v1.PrincipalLoadR\x0eprincipalLoads\x127\n" +
-	"\tconsumers\x18\xaa\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12:\n" +
+	"\tconsumers\x18\xaa\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12U\n" +
+	"\x0eindex_warnings\x18\xab\x01 \x03(\v2-.qgraph.wire.v1.NodeStatus.IndexWarningsEntryR\rindexWarnings\x12:\n" +
 	"\tconflicts\x18\xb4\x01 \x03(\v2\x1b.qgraph.wire.v1.KeyConflictR\tconflicts\x1aA\n" +
 	"\x13LastBatchTimesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -1585,7 +1593,10 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a9\n" +
 	"\vGaugesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
+	"\x12IndexWarningsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x01\n" +
 	"\vKeyConflict\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
@@ -1647,7 +1658,7 @@ func file_qgraph_wire_v1_layout_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_layout_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_qgraph_wire_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	(*Layout)(nil),          // 0: qgraph.wire.v1.Layout
 	(*Role)(nil),            // 1: qgraph.wire.v1.Role
@@ -1668,7 +1679,8 @@ var file_qgraph_wire_v1_layout_proto_goTypes = []any{
 	nil,                     // 16: qgraph.wire.v1.NodeStatus.LastBatchTimesEntry
 	nil,                     // 17: qgraph.wire.v1.NodeStatus.CountersEntry
 	nil,                     // 18: qgraph.wire.v1.NodeStatus.GaugesEntry
-	(*Consumer)(nil),        // 19: qgraph.wire.v1.Consumer
+	nil,                     // 19: qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	(*Consumer)(nil),        // 20: qgraph.wire.v1.Consumer
 }
 var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	4,  // 0: qgraph.wire.v1.Layout.restore:type_name -> qgraph.wire.v1.Restore
@@ -1687,15 +1699,16 @@ var file_qgraph_wire_v1_layout_proto_depIdxs = []int32{
 	17, // 13: qgraph.wire.v1.NodeStatus.counters:type_name -> qgraph.wire.v1.NodeStatus.CountersEntry
 	18, // 14: qgraph.wire.v1.NodeStatus.gauges:type_name -> qgraph.wire.v1.NodeStatus.GaugesEntry
 	13, // 15: qgraph.wire.v1.NodeStatus.principal_loads:type_name -> qgraph.wire.v1.PrincipalLoad
-	19, // 16: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
-	12, // 17: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
-	9,  // 18: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
-	10, // 19: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 16: qgraph.wire.v1.NodeStatus.consumers:type_name -> qgraph.wire.v1.Consumer
+	19, // 17: qgraph.wire.v1.NodeStatus.index_warnings:type_name -> qgraph.wire.v1.NodeStatus.IndexWarningsEntry
+	12, // 18: qgraph.wire.v1.NodeStatus.conflicts:type_name -> qgraph.wire.v1.KeyConflict
+	9,  // 19: qgraph.wire.v1.ReplicaStatus.configuration:type_name -> qgraph.wire.v1.Configuration
+	10, // 20: qgraph.wire.v1.ReplicaStatus.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_layout_proto_init() }
@@ -1710,7 +1723,7 @@ func file_qgraph_wire_v1_layout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_layout_proto_rawDesc), len(file_qgraph_wire_v1_layout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/index.proto.
  */
 export const file_qgraph_wire_v1_index: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9pbmRleC5wcm90bxIOcWdyYXBoLndpcmUudjEiuwEKD0luZGV4RGVmaW5pdGlvbhIMCgRuYW1lGAEgASgJEg4KBnByZWZpeBgCIAEoCRIOCgZmaWVsZHMYAyADKAkSEgoKY29uZGl0aW9ucxgEIAMoCRIRCglpc191bmlxdWUYBSABKAgSFwoPcGFydGl0aW9uX2NvdW50GAYgASgNEiEKFGV4cGlyZV9hZnRlcl9zZWNvbmRzGAcgASgNSACIAQFCFwoVX2V4cGlyZV9hZnRlcl9zZWNvbmRzIk4KDEluZGV4Q2F0YWxvZxIPCgd2ZXJzaW9uGAEgASgEEi0KB2luZGV4ZXMYAiADKAsyHC5xZ3JhcGgud2lyZS52MS5DYXRhbG9nSW5kZXgiegoMQ2F0YWxvZ0luZGV4EgoKAmlkGAEgASgEEjMKCmRlZmluaXRpb24YAiABKAsyHy5xZ3JhcGgud2lyZS52MS5JbmRleERlZmluaXRpb24SKQoFc3RhdGUYAyABKA4yGi5xZ3JhcGgud2lyZS52MS5JbmRleFN0YXRlIlYKDkNhdGFsb2dSZXF1ZXN0Ei0KB2NhdGFsb2cYASABKAsyHC5xZ3JhcGgud2lyZS52MS5JbmRleENhdGFsb2cSFQoNa25vd25fdmVyc2lvbhgCIAEoBCJPCg9DYXRhbG9nTWlzbWF0Y2gSDQoFc2hhcmQYASABKA0SLQoHY2F0YWxvZxgCIAEoCzIcLnFncmFwaC53aXJlLnYxLkluZGV4Q2F0YWxvZyJVCg9JbmRleGVkUHJlZml4ZXMSFwoPY2F0YWxvZ192ZXJzaW9uGAEgASgEEhAKCHByZWZpeGVzGAIgAygJEhcKD3VuaXF1ZV9wcmVmaXhlcxgDIAMoCSK9AQoNV3JpdGVJbmRleGluZxIuCghwcmV2aW91cxgBIAEoCzIcLnFncmFwaC53aXJlLnYxLkNvbnRlbnREZWx0YRIxCgtvdmVyd3JpdHRlbhgCIAMoCzIcLnFncmFwaC53aXJlLnYxLkNvbnRlbnREZWx0YRIZChFvbWl0c19vdmVyd3JpdHRlbhgDIAEoCBIWCg5jaGFuZ2VzX2RpZ2VzdBgEIAEoDBIWCg5yZWxlYXNpbmdfa2V5cxgFIAMoCSJdCgxDb250ZW50RGVsdGESEQoJaXNfYWJzZW50GAEgASgIEhQKDHByZWZpeF9ieXRlcxgCIAEoDRIOCgZtaWRkbGUYAyABKAwSFAoMc3VmZml4X2J5dGVzGAQgASgNIkMKD1VuaXF1ZVZpb2xhdGlvbhINCgVpbmRleBgBIAEoCRILCgNrZXkYAiABKAkSFAoMZXhpc3Rpbmdfa2V5GAMgASgJIq4BCg1JbmRleFJlZ2lzdHJ5Ei0KB2NhdGFsb2cYASABKAsyHC5xZ3JhcGgud2lyZS52MS5JbmRleENhdGFsb2cSGQoRaW5zdGFsbGVkX3ZlcnNpb24YAiABKAQSDwoHbGFzdF9pZBgDIAEoBBIsCgdyZWNvcmRzGAQgAygLMhsucWdyYXBoLndpcmUudjEuSW5kZXhSZWNvcmQSFAoMY2hhbmdlX2NvdW50GAUgASgEIoICCgtJbmRleFJlY29yZBIKCgJpZBgBIAEoBBIzCgpkZWZpbml0aW9uGAIgASgLMh8ucWdyYXBoLndpcmUudjEuSW5kZXhEZWZpbml0aW9uEhIKCmlzX2Ryb3BwZWQYAyABKAgSDQoFZXJyb3IYBCABKAkSFwoPY2hhbmdlZF92ZXJzaW9uGAUgASgEEiwKB2N1cnNvcnMYBiADKAsyGy5xZ3JhcGgud2lyZS52MS5JbmRleEN1cnNvchIUCgxvYmplY3RfY291bnQYByABKAQSMgoJdmlvbGF0aW9uGAggASgLMh8ucWdyYXBoLndpcmUudjEuVW5pcXVlVmlvbGF0aW9uIj4KC0luZGV4Q3Vyc29yEg0KBXJhbmdlGAEgASgNEhEKCWVuZF9yYW5nZRgCIAEoDRINCgVzdGFydBgDIAEoCSKZAQoMSW5kZXhSZXF1ZXN0Ei8KBmNyZWF0ZRgBIAEoCzIfLnFncmFwaC53aXJlLnYxLkluZGV4RGVmaW5pdGlvbhIRCgRkcm9wGAIgASgJSACIAQESIgoVZXhwZWN0ZWRfY2hhbmdlX2NvdW50GAMgASgESAGIAQFCBwoFX2Ryb3BCGAoWX2V4cGVjdGVkX2NoYW5nZV9jb3VudCJ0Cg1JbmRleFJlc3BvbnNlEgoKAmlkGAEgASgEEiwKB2luZGV4ZXMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5JbmRleFN0YXR1cxIUCgxjaGFuZ2VfY291bnQYAyABKAQSEwoLaXNfb3V0ZGF0ZWQYBCABKAgi5AEKC0luZGV4U3RhdHVzEgoKAmlkGAEgASgEEjMKCmRlZmluaXRpb24YAiABKAsyHy5xZ3JhcGgud2lyZS52MS5JbmRleERlZmluaXRpb24SKQoFc3RhdGUYAyABKA4yGi5xZ3JhcGgud2lyZS52MS5JbmRleFN0YXRlEhAKCHByb2dyZXNzGAQgASgBEhQKDG9iamVjdF9jb3VudBgFIAEoBBINCgVlcnJvchgGIAEoCRIyCgl2aW9sYXRpb24YByABKAsyHy5xZ3JhcGgud2lyZS52MS5VbmlxdWVWaW9sYXRpb24qjAEKCkluZGV4U3RhdGUSGwoXSU5ERVhfU1RBVEVfVU5TUEVDSUZJRUQQABIYChRJTkRFWF9TVEFURV9CVUlMRElORxABEhUKEUlOREVYX1NUQVRFX1JFQURZEAISGAoUSU5ERVhfU1RBVEVfRFJPUFBJTkcQAxIWChJJTkRFWF9TVEFURV9GQUlMRUQQBEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM");
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9pbmRleC5wcm90bxIOcWdyYXBoLndpcmUudjEi1QEKD0luZGV4RGVmaW5pdGlvbhIMCgRuYW1lGAEgASgJEg4KBnByZWZpeBgCIAEoCRIOCgZmaWVsZHMYAyADKAkSEgoKY29uZGl0aW9ucxgEIAMoCRIRCglpc191bmlxdWUYBSABKAgSFwoPcGFydGl0aW9uX2NvdW50GAYgASgNEiEKFGV4cGlyZV9hZnRlcl9zZWNvbmRzGAcgASgNSACIAQESGAoQZW5jb2RpbmdfdmVyc2lvbhgIIAEoDUIXChVfZXhwaXJlX2FmdGVyX3NlY29uZHMiTgoMSW5kZXhDYXRhbG9nEg8KB3ZlcnNpb24YASABKAQSLQoHaW5kZXhlcxgCIAMoCzIcLnFncmFwaC53aXJlLnYxLkNhdGFsb2dJbmRleCJ6CgxDYXRhbG9nSW5kZXgSCgoCaWQYASABKAQSMwoKZGVmaW5pdGlvbhgCIAEoCzIfLnFncmFwaC53aXJlLnYxLkluZGV4RGVmaW5pdGlvbhIpCgVzdGF0ZRgDIAEoDjIaLnFncmFwaC53aXJlLnYxLkluZGV4U3RhdGUiVgoOQ2F0YWxvZ1JlcXVlc3QSLQoHY2F0YWxvZxgBIAEoCzIcLnFncmFwaC53aXJlLnYxLkluZGV4Q2F0YWxvZxIVCg1rbm93bl92ZXJzaW9uGAIgASgEIk8KD0NhdGFsb2dNaXNtYXRjaBINCgVzaGFyZBgBIAEoDRItCgdjYXRhbG9nGAIgASgLMhwucWdyYXBoLndpcmUudjEuSW5kZXhDYXRhbG9nIlUKD0luZGV4ZWRQcmVmaXhlcxIXCg9jYXRhbG9nX3ZlcnNpb24YASABKAQSEAoIcHJlZml4ZXMYAiADKAkSFwoPdW5pcXVlX3ByZWZpeGVzGAMgAygJIr0BCg1Xcml0ZUluZGV4aW5nEi4KCHByZXZpb3VzGAEgASgLMhwucWdyYXBoLndpcmUudjEuQ29udGVudERlbHRhEjEKC292ZXJ3cml0dGVuGAIgAygLMhwucWdyYXBoLndpcmUudjEuQ29udGVudERlbHRhEhkKEW9taXRzX292ZXJ3cml0dGVuGAMgASgIEhYKDmNoYW5nZXNfZGlnZXN0GAQgASgMEhYKDnJlbGVhc2luZ19rZXlzGAUgAygJIl0KDENvbnRlbnREZWx0YRIRCglpc19hYnNlbnQYASABKAgSFAoMcHJlZml4X2J5dGVzGAIgASgNEg4KBm1pZGRsZRgDIAEoDBIUCgxzdWZmaXhfYnl0ZXMYBCABKA0iQwoPVW5pcXVlVmlvbGF0aW9uEg0KBWluZGV4GAEgASgJEgsKA2tleRgCIAEoCRIUCgxleGlzdGluZ19rZXkYAyABKAkinwIKDUluZGV4UmVnaXN0cnkSLQoHY2F0YWxvZxgBIAEoCzIcLnFncmFwaC53aXJlLnYxLkluZGV4Q2F0YWxvZxIZChFpbnN0YWxsZWRfdmVyc2lvbhgCIAEoBBIPCgdsYXN0X2lkGAMgASgEEiwKB3JlY29yZHMYBCADKAsyGy5xZ3JhcGgud2lyZS52MS5JbmRleFJlY29yZBIUCgxjaGFuZ2VfY291bnQYBSABKAQSNQoMbmFtZV9jaGFuZ2VzGAYgAygLMh8ucWdyYXBoLndpcmUudjEuSW5kZXhOYW1lQ2hhbmdlEh0KFXVubGlzdGVkX2NoYW5nZV9jb3VudBgHIAEoBBIZChFoYXNfdW5saXN0ZWRfZHJvcBgIIAEoCCJPCg9JbmRleE5hbWVDaGFuZ2USEQoJbmFtZV9oYXNoGAEgASgGEhQKDGNoYW5nZV9jb3VudBgCIAEoBBITCgt3YXNfZHJvcHBlZBgDIAEoCCLKAgoLSW5kZXhSZWNvcmQSCgoCaWQYASABKAQSMwoKZGVmaW5pdGlvbhgCIAEoCzIfLnFncmFwaC53aXJlLnYxLkluZGV4RGVmaW5pdGlvbhISCgppc19kcm9wcGVkGAMgASgIEg0KBWVycm9yGAQgASgJEhcKD2NoYW5nZWRfdmVyc2lvbhgFIAEoBBIsCgdjdXJzb3JzGAYgAygLMhsucWdyYXBoLndpcmUudjEuSW5kZXhDdXJzb3ISFAoMb2JqZWN0X2NvdW50GAcgASgEEjIKCXZpb2xhdGlvbhgIIAEoCzIfLnFncmFwaC53aXJlLnYxLlVuaXF1ZVZpb2xhdGlvbhIYChBpc19leHBpcnlfcGF1c2VkGAkgASgIEhMKC3JlcGxhY2VkX2lkGAogASgEEhcKD2NsdXN0ZXJfdmVyc2lvbhgLIAEoDSI+CgtJbmRleEN1cnNvchINCgVyYW5nZRgBIAEoDRIRCgllbmRfcmFuZ2UYAiABKA0SDQoFc3RhcnQYAyABKAkipgIKDEluZGV4UmVxdWVzdBIvCgZjcmVhdGUYASABKAsyHy5xZ3JhcGgud2lyZS52MS5JbmRleERlZmluaXRpb24SEQoEZHJvcBgCIAEoCUgAiAEBEhkKDHBhdXNlX2V4cGlyeRgGIAEoCUgBiAEBEhoKDXJlc3VtZV9leHBpcnkYByABKAlIAogBARIiChVleHBlY3RlZF9jaGFuZ2VfY291bnQYAyABKARIA4gBARIQCghyZXBsYWNlcxgEIAEoCBIfChdyZXF1aXJlc191bmRyb3BwZWRfbmFtZRgFIAEoCEIHCgVfZHJvcEIPCg1fcGF1c2VfZXhwaXJ5QhAKDl9yZXN1bWVfZXhwaXJ5QhgKFl9leHBlY3RlZF9jaGFuZ2VfY291bnQidAoNSW5kZXhSZXNwb25zZRIKCgJpZBgBIAEoBBIsCgdpbmRleGVzGAIgAygLMhsucWdyYXBoLndpcmUudjEuSW5kZXhTdGF0dXMSFAoMY2hhbmdlX2NvdW50GAMgASgEEhMKC2lzX291dGRhdGVkGAQgASgIIqcCCgtJbmRleFN0YXR1cxIKCgJpZBgBIAEoBBIzCgpkZWZpbml0aW9uGAIgASgLMh8ucWdyYXBoLndpcmUudjEuSW5kZXhEZWZpbml0aW9uEikKBXN0YXRlGAMgASgOMhoucWdyYXBoLndpcmUudjEuSW5kZXhTdGF0ZRIQCghwcm9ncmVzcxgEIAEoARIUCgxvYmplY3RfY291bnQYBSABKAQSDQoFZXJyb3IYBiABKAkSMgoJdmlvbGF0aW9uGAcgASgLMh8ucWdyYXBoLndpcmUudjEuVW5pcXVlVmlvbGF0aW9uEhgKEGlzX2V4cGlyeV9wYXVzZWQYCCABKAgSDwoHd2FybmluZxgJIAEoCRIWCg5pc19yZXBsYWNlbWVudBgKIAEoCCqMAQoKSW5kZXhTdGF0ZRIbChdJTkRFWF9TVEFURV9VTlNQRUNJRklFRBAAEhgKFElOREVYX1NUQVRFX0JVSUxESU5HEAESFQoRSU5ERVhfU1RBVEVfUkVBRFkQAhIYChRJTkRFWF9TVEFURV9EUk9QUElORxADEhYKEklOREVYX1NUQVRFX0ZBSUxFRBAEQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw");
 
 /**
  * IndexDefinition declares an index. Package index has the syntax of fields and conditions.
@@ -58,6 +58,13 @@ export type IndexDefinition = Message<"qgraph.wire.v1.IndexDefinition"> & {
    * @generated from field: optional uint32 expire_after_seconds = 7;
    */
   expireAfterSeconds?: number | undefined;
+
+  /**
+   * How texts and values become entries. The registry sets it. 0 before cluster version 3; see package index.
+   *
+   * @generated from field: uint32 encoding_version = 8;
+   */
+  encodingVersion: number;
 };
 
 /**
@@ -346,11 +353,32 @@ export type IndexRegistry = Message<"qgraph.wire.v1.IndexRegistry"> & {
   records: IndexRecord[];
 
   /**
-   * of the requests that have created or dropped an index
+   * of the requests to change an index
    *
    * @generated from field: uint64 change_count = 5;
    */
   changeCount: bigint;
+
+  /**
+   * the last one of each recent name, the oldest first
+   *
+   * @generated from field: repeated qgraph.wire.v1.IndexNameChange name_changes = 6;
+   */
+  nameChanges: IndexNameChange[];
+
+  /**
+   * that of the last request that name_changes does not cover
+   *
+   * @generated from field: uint64 unlisted_change_count = 7;
+   */
+  unlistedChangeCount: bigint;
+
+  /**
+   * a name that was dropped has left name_changes
+   *
+   * @generated from field: bool has_unlisted_drop = 8;
+   */
+  hasUnlistedDrop: boolean;
 };
 
 /**
@@ -359,6 +387,39 @@ export type IndexRegistry = Message<"qgraph.wire.v1.IndexRegistry"> & {
  */
 export const IndexRegistrySchema: GenMessage<IndexRegistry> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_index, 9);
+
+/**
+ * IndexNameChange is the last request about one name.
+ *
+ * @generated from message qgraph.wire.v1.IndexNameChange
+ */
+export type IndexNameChange = Message<"qgraph.wire.v1.IndexNameChange"> & {
+  /**
+   * @generated from field: fixed64 name_hash = 1;
+   */
+  nameHash: bigint;
+
+  /**
+   * of the registry, after that request
+   *
+   * @generated from field: uint64 change_count = 2;
+   */
+  changeCount: bigint;
+
+  /**
+   * by that request or an earlier one
+   *
+   * @generated from field: bool was_dropped = 3;
+   */
+  wasDropped: boolean;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.IndexNameChange.
+ * Use `create(IndexNameChangeSchema)` to create a new message.
+ */
+export const IndexNameChangeSchema: GenMessage<IndexNameChange> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_index, 10);
 
 /**
  * IndexRecord lasts from the request to create an index until it is dropped and has no entries.
@@ -417,6 +478,25 @@ export type IndexRecord = Message<"qgraph.wire.v1.IndexRecord"> & {
    * @generated from field: qgraph.wire.v1.UniqueViolation violation = 8;
    */
   violation?: UniqueViolation | undefined;
+
+  /**
+   * @generated from field: bool is_expiry_paused = 9;
+   */
+  isExpiryPaused: boolean;
+
+  /**
+   * the index with the same name that is dropped once this one is ready
+   *
+   * @generated from field: uint64 replaced_id = 10;
+   */
+  replacedId: bigint;
+
+  /**
+   * when the index was declared; 0 stands for 2
+   *
+   * @generated from field: uint32 cluster_version = 11;
+   */
+  clusterVersion: number;
 };
 
 /**
@@ -424,7 +504,7 @@ export type IndexRecord = Message<"qgraph.wire.v1.IndexRecord"> & {
  * Use `create(IndexRecordSchema)` to create a new message.
  */
 export const IndexRecordSchema: GenMessage<IndexRecord> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 10);
+  messageDesc(file_qgraph_wire_v1_index, 11);
 
 /**
  * IndexCursor is a position in a series of ranges: directories, or the partitions of an index.
@@ -455,10 +535,10 @@ export type IndexCursor = Message<"qgraph.wire.v1.IndexCursor"> & {
  * Use `create(IndexCursorSchema)` to create a new message.
  */
 export const IndexCursorSchema: GenMessage<IndexCursor> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 11);
+  messageDesc(file_qgraph_wire_v1_index, 12);
 
 /**
- * IndexRequest changes nothing unless one field is set. Its response lists the indexes.
+ * IndexRequest changes nothing unless one of create, drop, pause_expiry and resume_expiry is set. Its response lists the indexes.
  *
  * @generated from message qgraph.wire.v1.IndexRequest
  */
@@ -474,11 +554,36 @@ export type IndexRequest = Message<"qgraph.wire.v1.IndexRequest"> & {
   drop?: string | undefined;
 
   /**
-   * If set, the request applies only at this IndexRegistry.change_count, so that a delayed copy undoes no later request.
+   * @generated from field: optional string pause_expiry = 6;
+   */
+  pauseExpiry?: string | undefined;
+
+  /**
+   * @generated from field: optional string resume_expiry = 7;
+   */
+  resumeExpiry?: string | undefined;
+
+  /**
+   * If set, the request applies only if no other about its name has followed this IndexRegistry.change_count. So a
+   * delayed copy undoes no later request.
    *
    * @generated from field: optional uint64 expected_change_count = 3;
    */
   expectedChangeCount?: bigint | undefined;
+
+  /**
+   * create builds a new index beside the one with its name, and then drops that
+   *
+   * @generated from field: bool replaces = 4;
+   */
+  replaces: boolean;
+
+  /**
+   * create adds no index with a name that has ever been dropped
+   *
+   * @generated from field: bool requires_undropped_name = 5;
+   */
+  requiresUndroppedName: boolean;
 };
 
 /**
@@ -486,7 +591,7 @@ export type IndexRequest = Message<"qgraph.wire.v1.IndexRequest"> & {
  * Use `create(IndexRequestSchema)` to create a new message.
  */
 export const IndexRequestSchema: GenMessage<IndexRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 12);
+  messageDesc(file_qgraph_wire_v1_index, 13);
 
 /**
  * @generated from message qgraph.wire.v1.IndexResponse
@@ -524,7 +629,7 @@ export type IndexResponse = Message<"qgraph.wire.v1.IndexResponse"> & {
  * Use `create(IndexResponseSchema)` to create a new message.
  */
 export const IndexResponseSchema: GenMessage<IndexResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 13);
+  messageDesc(file_qgraph_wire_v1_index, 14);
 
 /**
  * @generated from message qgraph.wire.v1.IndexStatus
@@ -568,6 +673,25 @@ export type IndexStatus = Message<"qgraph.wire.v1.IndexStatus"> & {
    * @generated from field: qgraph.wire.v1.UniqueViolation violation = 7;
    */
   violation?: UniqueViolation | undefined;
+
+  /**
+   * @generated from field: bool is_expiry_paused = 8;
+   */
+  isExpiryPaused: boolean;
+
+  /**
+   * what the operator must do about the index, and why
+   *
+   * @generated from field: string warning = 9;
+   */
+  warning: string;
+
+  /**
+   * it shares its name with the index that it is to replace
+   *
+   * @generated from field: bool is_replacement = 10;
+   */
+  isReplacement: boolean;
 };
 
 /**
@@ -575,7 +699,7 @@ export type IndexStatus = Message<"qgraph.wire.v1.IndexStatus"> & {
  * Use `create(IndexStatusSchema)` to create a new message.
  */
 export const IndexStatusSchema: GenMessage<IndexStatus> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_index, 14);
+  messageDesc(file_qgraph_wire_v1_index, 15);
 
 /**
  * @generated from enum qgraph.wire.v1.IndexState
