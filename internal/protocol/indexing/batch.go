@@ -10,7 +10,8 @@ import (
 
 // Leaders check uniqueness only before and after a whole batch. A member could therefore take a value that a later
 // one releases, or that is taken and that a later one overwrites. Such a batch is refused (M1), and its members
-// run alone (M3).
+// run alone (M3). So is every batch with a builder's write of an entry: a later member may have replaced that entry,
+// or changed its object.
 var unsafeBatch = &wire.Failure{Code: wire.Code_CODE_INVALID, Message: "the batch may hide a member's violation of a unique index"}
 
 // isTransfer reports whether write passes a unique entry from one object to another.

@@ -56,6 +56,9 @@ func NewPlan(catalog *index.Catalog, commit *wire.Commit, knownVersion uint64, s
 		for _, write := range part.Writes {
 			hint := write.Indexing
 			write.Indexing = nil
+			if commit.IsBatch && index.IsEntryKey(write.Key) {
+				return &Plan{catalog: catalog, shardCount: shardCount, failure: unsafeBatch}
+			}
 			// Only the write of a move that changes the body has a hint.
 			if !catalog.CoversKey(write.Key) || write.Relocation != nil && hint == nil {
 				continue

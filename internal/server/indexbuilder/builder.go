@@ -37,8 +37,9 @@ type Builder struct {
 	ShardCount uint32
 	// PageSize is the most objects of one listing or transaction.
 	PageSize int
-	// IsSequential makes the builder start no goroutine.
-	IsSequential bool
+	// RunTasks calls run for each number below count, up to index.CursorCount at once, and returns the first error.
+	// If it is nil, the builder uses goroutines.
+	RunTasks func(ctx context.Context, count int, run func(ctx context.Context, number int) error) error
 }
 
 // WaitForWork returns nil once Step has something to do.
@@ -135,20 +136,14 @@ func (b Builder) runRound(ctx context.Context, record *wire.IndexRecord, catalog
 	return err
 }
 
-// runTasks calls run for each number below count, and returns the first error.
-func (b Builder) runTasks(count int, run func(number int) error) error {
-	if b.IsSequential {
-		for number := range count {
-			if err := run(number); err != nil {
-				return err
-			}
-		}
-		return nil
+func (b Builder) runTasks(ctx context.Context, count int, run func(ctx context.Context, number int) error) error {
+	if b.RunTasks != nil {
+		return b.RunTasks(ctx, count, run)
 	}
 	tasks, failed := errgroup.WithContext(context.Background())
 	tasks.SetLimit(index.CursorCount)
 	for number := 0; number < count && failed.Err() == nil; number++ {
-		tasks.Go(func() error { return run(number) })
+		tasks.Go(func() error { return run(ctx, number) })
 	}
 	return tasks.Wait()
 }

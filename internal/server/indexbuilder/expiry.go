@@ -66,13 +66,13 @@ type sweep struct {
 // sweepNextPages advances scans, and returns the first error.
 func (s *sweep) sweepNextPages(ctx context.Context, scans []*wire.ScanRequest) error {
 	pages, scanErrors := make([][]string, len(scans)), make([]error, len(scans))
-	_ = s.runTasks(len(scans), func(number int) error { // no task fails
+	_ = s.runTasks(ctx, len(scans), func(ctx context.Context, number int) error { // no task fails
 		pages[number], scanErrors[number] = s.listExpiredKeys(ctx, scans[number])
 		return nil
 	})
 	batches := s.formBatches(slices.Concat(pages...))
 	batchErrors := make([]error, len(batches))
-	_ = s.runTasks(len(batches), func(number int) error { // no task fails
+	_ = s.runTasks(ctx, len(batches), func(ctx context.Context, number int) error { // no task fails
 		batchErrors[number] = s.deleteAvailableObjects(ctx, batches[number])
 		return nil
 	})

@@ -19,6 +19,8 @@ const (
 	maxMovedKeyBytes = 512 << 10
 	// A transaction writes or deletes at most maxEntriesPerObject entries for each object of a page.
 	maxEntriesPerObject = 8
+	// A transaction writes unique entries without reading them in its first maxBlindRuns runs.
+	maxBlindRuns = 6
 )
 
 // round is the work on one index between two updates of its record.
@@ -63,7 +65,7 @@ func (r *round) deleteEntries(ctx context.Context) error {
 	locatePartition := func(number uint32) (uint32, string) {
 		return keyspace.FindShard(prefixes[number], r.ShardCount), prefixes[number]
 	}
-	return r.runTasks(len(r.record.Cursors), func(number int) error {
+	return r.runTasks(ctx, len(r.record.Cursors), func(ctx context.Context, number int) error {
 		return r.advanceCursor(ctx, r.record.Cursors[number], maxEntriesPerObject*r.PageSize, locatePartition, func(_ uint32, items []*wire.Item) (bool, error) {
 			return false, r.runTransaction(ctx, backgroundOptions, func(tx *txn.Tx) (err error) {
 				for _, item := range items {
@@ -81,7 +83,7 @@ func (r *round) backfill(ctx context.Context) error {
 	started := r.record.CloneVT()
 	moved, objectCounts := make([][]*wire.Item, len(started.Cursors)), make([]int, len(started.Cursors))
 	locateDirectory := func(shard uint32) (uint32, string) { return shard, r.index.Definition.Prefix }
-	err := r.runTasks(len(started.Cursors), func(number int) error {
+	err := r.runTasks(ctx, len(started.Cursors), func(ctx context.Context, number int) error {
 		movedKeyBytes := 0
 		return r.advanceCursor(ctx, r.record.Cursors[number], r.PageSize, locateDirectory, func(shard uint32, items []*wire.Item) (bool, error) {
 			local := batch{shard: shard}
@@ -103,7 +105,7 @@ func (r *round) backfill(ctx context.Context) error {
 		return nil
 	}
 	batches := groupByShard(slices.Concat(moved...), r.PageSize)
-	if err := r.runTasks(len(batches), func(number int) error { return r.indexBatch(ctx, batches[number]) }); err != nil {
+	if err := r.runTasks(ctx, len(batches), func(ctx context.Context, number int) error { return r.indexBatch(ctx, batches[number]) }); err != nil {
 		if r.record = started; r.recordFailure(err) {
 			return nil
 		}
@@ -142,12 +144,16 @@ type entry struct{ key, objectKey string }
 
 // writeEntries writes the first entries above afterKey. lastKey is empty unless more follow.
 func (r *round) writeEntries(ctx context.Context, objects batch, afterKey string) (lastKey string, err error) {
-	maxEntryCount := maxEntriesPerObject * r.PageSize
+	maxEntryCount, runCount := maxEntriesPerObject*r.PageSize, 0
 	err = r.runBatchTransaction(ctx, objects, func(tx *txn.Tx) error {
 		entries, err := r.readEntries(tx, objects, maxEntryCount)
 		entries = slices.DeleteFunc(entries, func(e entry) bool { return e.key <= afterKey })
 		if lastKey = ""; len(entries) > maxEntryCount {
 			entries, lastKey = entries[:maxEntryCount], entries[maxEntryCount-1].key
+		}
+		runCount++
+		if err == nil && runCount > maxBlindRuns && r.index.Definition.IsUnique {
+			err = r.checkUniqueness(tx, entries)
 		}
 		for _, e := range entries {
 			err = cmp.Or(err, tx.Put(e.key, []byte(e.objectKey)))
@@ -155,6 +161,23 @@ func (r *round) writeEntries(ctx context.Context, objects batch, afterKey string
 		return err
 	})
 	return lastKey, err
+}
+
+// checkUniqueness finds the violation for which a leader would refuse entries. A leader's refusal is final only if the
+// object has not changed by the next round trip (S8), which may never hold for a hot one. The error of a function is
+// validated under its advisory lock.
+func (r *round) checkUniqueness(tx *txn.Tx, entries []entry) error {
+	keys := make([]string, len(entries))
+	for i, e := range entries {
+		keys[i] = e.key
+	}
+	storedEntries, err := tx.GetMany(keys...)
+	for i, stored := range storedEntries {
+		if stored.Exists && string(stored.Value) != entries[i].objectKey {
+			return txn.ConvertFailure(wire.NewUniqueViolation(r.index.Definition.Name, entries[i].objectKey, string(stored.Value)))
+		}
+	}
+	return err
 }
 
 // readEntries returns the entries of objects in ascending order. Only those of a single object exceed maxEntryCount.

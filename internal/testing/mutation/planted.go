@@ -92,6 +92,7 @@ var Bugs = []Bug{
 	{"unique_entry_is_deleted_for_any_key", "protocol/participant/index_entries.go", "write.Delete, write.Content = false, bytes.Clone(stored.Content)", ""},
 	{"unique_entry_is_overwritten", "protocol/participant/index_entries.go", "existingKey == key ||", "!write.Delete ||"},
 	{"batch_overwrites_violation", "protocol/indexing/plan.go", "commit.IsBatch && batch.", "false && batch."},
+	{"batch_merges_builders_entries", "protocol/indexing/plan.go", "commit.IsBatch && index.IsEntryKey", "false && index.IsEntryKey"},
 	{"batch_transfers_unique_value", "protocol/indexing/plan.go", "commit.IsBatch && slices.", "false && slices."},
 	{"violation_follows_guess", "protocol/frontend/index_entries.go", "if isGuessed {", "if isGuessed && false {"},
 	{"backfill_lists_bodies", "server/indexbuilder/round.go", "ListsDirectory: true", "ListsDirectory: false"},

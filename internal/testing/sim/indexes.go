@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/server/indexbuilder"
@@ -20,7 +23,37 @@ type indexAdministration struct {
 
 func (a *indexAdministration) newBuilder(c *client) indexbuilder.Builder {
 	shardCount := uint32(a.simulation.config.shardCount)
-	return indexbuilder.Builder{Engine: c.engine, Runtime: c, ShardCount: shardCount, PageSize: a.pageSize, IsSequential: true}
+	return indexbuilder.Builder{Engine: c.engine, Runtime: c, ShardCount: shardCount, PageSize: a.pageSize, RunTasks: c.runBuilderTasks}
+}
+
+// runBuilderTasks is indexbuilder.Builder.RunTasks. The tasks share the client, as they share a server's session.
+func (c *client) runBuilderTasks(_ context.Context, count int, run func(context.Context, int) error) (err error) {
+	s, parent := c.simulation, c.simulation.runningTask
+	if parent.isStopped {
+		return context.Canceled
+	}
+	nextNumber, runningCount := 0, min(count, index.CursorCount)
+	for range runningCount {
+		c.startTask(func(t *task) {
+			for nextNumber < count && err == nil {
+				nextNumber++
+				taskErr := run(t, nextNumber-1)
+				err = cmp.Or(err, taskErr)
+			}
+			runningCount--
+			parent.wakeAt(s.now)
+		}).deadline = parent.deadline
+	}
+	deadline := parent.deadline
+	defer func() { parent.deadline = deadline }()
+	for runningCount > 0 && !parent.isStopped {
+		parent.deadline = never     // the caller uses the tasks' results, so it waits for them after a cancellation too
+		_ = parent.waitUntil(never) // the loop checks isStopped
+	}
+	if runningCount > 0 {
+		return context.Canceled
+	}
+	return err
 }
 
 func (a *indexAdministration) sendRequest(c *client, t *task, request *wire.IndexRequest) ([]*wire.IndexStatus, error) {
@@ -28,8 +61,8 @@ func (a *indexAdministration) sendRequest(c *client, t *task, request *wire.Inde
 	return response.GetIndexes(), err
 }
 
-// runToCompletion sends requests, and runs a builder until it has no work left.
-func (a *indexAdministration) runToCompletion(goal string, requests ...*wire.IndexRequest) {
+// runToCompletion sends requests, and runs a builder until it has no work left. It returns the indexes then.
+func (a *indexAdministration) runToCompletion(goal string, requests ...*wire.IndexRequest) (statuses []*wire.IndexStatus) {
 	s := a.simulation
 	c, lastError := s.addClient(0), errors.New("the builder has work left")
 	s.startTask(func(t *task) {
@@ -43,6 +76,9 @@ func (a *indexAdministration) runToCompletion(goal string, requests ...*wire.Ind
 			for hasWork := true; hasWork && err == nil; {
 				hasWork, err = a.newBuilder(c).Step(t)
 			}
+			if err == nil {
+				statuses, err = a.sendRequest(c, t, new(wire.IndexRequest))
+			}
 			if lastError = err; err != nil {
 				s.checkClientError(err)
 				_ = t.sleep(pollInterval) // the loop checks Err
@@ -50,6 +86,7 @@ func (a *indexAdministration) runToCompletion(goal string, requests ...*wire.Ind
 		}
 	})
 	s.waitUntil(goal, livenessTimeout, func() error { return lastError })
+	return statuses
 }
 
 // start runs an operator and one or two builders until the load ends.

@@ -39,6 +39,7 @@ var quickerTests = map[string]string{
 	"forget_without_agreement": "TestConcurrentForgetsLeaveAQuorum",
 
 	"expiry_trusts_its_scan":              "TestExpiryKeepsRenewedObjects",
+	"batch_merges_builders_entries":       "TestUniqueBuildFailsIfItsTransactionsShareABatch",
 	"violation_follows_guess":             "TestBlindWriteReleasesAUniqueValue",
 	"dropped_index_passes_validation":     "TestDropFailsTheValidationOfAnIndexRead",
 	"catalog_is_published_early":          "TestIndexesUnderRandomFaults",
