@@ -102,7 +102,7 @@ func (a *Attempt) UnmarshalText(text []byte) error { return (*txn.Attempt)(a).Un
 // exportError converts the error types of package txn to those of this package.
 func exportError(err error) error {
 	if pending, found := errors.AsType[*txn.PendingError](err); found {
-		return &PendingError{Attempt: Attempt(txn.TrimAttempt(pending.Attempt)), Cause: pending.Cause}
+		return &PendingError{Attempt: Attempt(pending.Attempt), Cause: pending.Cause}
 	}
 	if bound, found := errors.AsType[*txn.BoundError](err); found {
 		return (*BoundError)(bound)

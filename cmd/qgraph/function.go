@@ -148,8 +148,6 @@ func sendFunctionRequest(
 	var failures []error
 	for _, address := range connection.addresses {
 		response, err := callServer(address, functionProbeTimeout, &wire.AdminRequest{GetLayout: true})
-		// A server with cluster version 1 may have been drained from a cluster that has since been upgraded.
-		mayBeDrained := err == nil && !response.GetLayout().HasVersion(wire.Version2)
 		if err == nil {
 			response, err = callServer(address, functionRequestTimeout, &wire.AdminRequest{Functions: request})
 		}
@@ -160,8 +158,8 @@ func sendFunctionRequest(
 			return response.GetFunctions(), nil
 		}
 		refusal, isRefused := errors.AsType[*transport.RefusedError](err)
-		isUnsupported := isRefused && mayBeDrained && refusal.Failure.Code == wire.Code_CODE_INVALID
-		if isRefused && !isUnsupported && refusal.Failure.Code != wire.Code_CODE_UNAVAILABLE {
+		_, isOutdated := errors.AsType[*transport.Version1Error](err) // it may have been drained before the upgrade
+		if isRefused && !isOutdated && refusal.Failure.Code != wire.Code_CODE_UNAVAILABLE {
 			return nil, err
 		}
 		failures = append(failures, err)

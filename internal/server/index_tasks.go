@@ -42,7 +42,7 @@ func (s *Server) findRegistryShard() uint32 {
 func (s *Server) runIndexTasks(ctx context.Context) {
 	waitForLeadership := func(expected bool) {
 		for interval := minIndexTaskInterval; ctx.Err() == nil; interval = min(2*interval, maxIndexTaskInterval) {
-			if expected == (s.GetLayout().HasVersion(wire.Version2) && s.IsLeader(s.findRegistryShard())) {
+			if expected == s.IsLeader(s.findRegistryShard()) {
 				return
 			}
 			sleepUnlessCancelled(ctx, interval)

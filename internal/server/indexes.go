@@ -44,9 +44,6 @@ func (s *session) startIndexRequest(ctx context.Context, request *wire.Request) 
 
 func (s *Server) handleIndexRequest(ctx context.Context, principal *auth.Principal, request *wire.IndexRequest) *wire.Response {
 	layout, response := s.GetLayout(), new(wire.Response)
-	if (request.Create != nil || request.Drop != nil) && !layout.HasVersion(wire.Version2) {
-		return &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "there can be no index until every server has been upgraded")}
-	}
 	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
 	defer cancel()
 	connected, err := s.getMaintenanceSession(ctx)

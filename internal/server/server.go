@@ -118,6 +118,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	select {
 	case <-s.adopted:
+		if err := s.migrateVersion1(lifetime); err != nil {
+			return err
+		}
 		if s.revocations != nil {
 			s.revocations.CatchUp(ctx)
 			config.Authenticator.SetRoleSource(s.listRoles, s.hasCurrentRights)

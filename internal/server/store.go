@@ -58,8 +58,7 @@ func (s *Server) checkStoreAgainstLog(options pebblestore.Options) error {
 // preserveTables implements pebblestore.Options.PreserveTables with hard links.
 func (d *dataDirectory) preserveTables(paths []string) error {
 	directory := d.getPath(damagedTablesName)
-	// A binary of version 1 would take the excised keys for absent ones.
-	if err := errors.Join(d.raiseVersion(wire.Version2), createDirectory(d.fs, directory)); err != nil {
+	if err := createDirectory(d.fs, directory); err != nil {
 		return err
 	}
 	for _, path := range paths {

@@ -30,8 +30,7 @@ export function formatAttempt(clusterId: bigint, commit: Commit): string {
   const participants = new BinaryWriter();
   const shards = commit.parts.map((part) => part.shard);
   const retainingShard = commit.retainingShard ?? shards[0]!;
-  // The retaining shard comes first, and Go clients of release 141b739 require ascending shards. Resolve can do without the lower ones.
-  for (const shard of [retainingShard, ...shards.filter((other) => other > retainingShard)]) participants.uint32(shard);
+  for (const shard of [retainingShard, ...shards.filter((other) => other !== retainingShard)]) participants.uint32(shard);
   const pad = (value: bigint) => value.toString(16).padStart(16, "0");
   return `${commit.attemptTime.toString(16)}-${pad(commit.attemptNonce)}.${pad(clusterId)}.${base64Encode(participants.finish(), "url")}`;
 }

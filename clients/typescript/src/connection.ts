@@ -16,8 +16,6 @@ const idlePingMs = 2000;
 const acknowledgementDelayMs = 5;
 /** The operations that can end a transaction, and so must follow all that the client has seen. */
 const orderedOperations = new Set<wire.Request["operation"]["case"]>(["commit", "call", "validate", "traverse", "query"]);
-/** A server of the first release would call these invalid, although another server may run them. */
-const version2Operations = new Set<wire.Request["operation"]["case"]>(["feed", "indexes", "query", "call"]);
 
 /** A server's URL. ip selects one server if the URL's host name has several IP addresses. */
 export interface Endpoint {
@@ -137,15 +135,6 @@ export class Connection {
   /** Sends request once, and updates cache with the response. It rejects with connectionLostSignal if the connection ends first. */
   call(request: wire.Request, cache = this.cache): Promise<wire.Response> {
     if (this.isClosed) return Promise.reject(connectionLostSignal);
-    if (request.operation.case === "commit" && request.operation.value.groupChanges.length > 0 && this.welcome.binaryVersion < 2) {
-      // That server would commit without the groups.
-      const message = "objects cannot have groups until every server has been upgraded";
-      return Promise.resolve(create(wire.ResponseSchema, { failure: { code: wire.Code.UNAVAILABLE, message } }));
-    }
-    if (this.welcome.binaryVersion < 2 && version2Operations.has(request.operation.case)) {
-      const message = "the server has no change feed, indexes, queries or functions until it has been upgraded";
-      return Promise.resolve(create(wire.ResponseSchema, { failure: { code: wire.Code.UNAVAILABLE, message } }));
-    }
     request.id = ++this.#lastId;
     const { highest } = this.clientTime;
     const startsLiveQuery = request.operation.case === "watch" && request.operation.value.query !== undefined;
@@ -280,6 +269,7 @@ function decodeWelcome(data: ArrayBuffer): wire.Welcome {
   const welcome = fromBinary(wire.WelcomeSchema, new Uint8Array(data));
   if (welcome.failure) throw convertFailure(welcome.failure);
   if (welcome.clusterId === 0n) throw new QGraphError("unavailable", "the server belongs to no cluster yet");
+  if (!welcome.hasAdvisoryLocks) throw new QGraphError("unavailable", "the server runs at cluster version 1; first upgrade every server to release b69ded6");
   if (welcome.isRestoring) throw new QGraphError("unavailable", "the cluster has an unfinished restore");
   return welcome;
 }

@@ -15,9 +15,6 @@ import * as wire from "./wire.js";
 
 /** What the runs of one transaction share. */
 export interface TransactionState {
-  /** The runs that have held their reads. */
-  holdCount?: number;
-  heldKeys?: Set<string>;
   readonly id: bigint;
   readonly isReadOnly: boolean;
   readonly stats: Stats;
@@ -252,7 +249,7 @@ export class ReadSet {
     const speculative = this.listSpeculativeItems();
     if (speculative.length > 0) await requester.call({ case: "validate", value: { parts: this.buildParts().build() } });
     for (const item of speculative) this.items.set(getItemId(item), { ...item, speculativeBallot: 0n });
-    const transaction = isFinal ? (requester.lock?.id ?? (this.state.holdCount ? this.state.id : 0n)) : 0n;
+    const transaction = isFinal ? (requester.lock?.id ?? 0n) : 0n;
     await requester.call({ case: "validate", value: { parts: this.buildParts().build(), transaction } });
     if (isFinal) requester.lock = undefined;
   }

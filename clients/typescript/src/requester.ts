@@ -9,7 +9,7 @@ import type { AdvisoryLock } from "./lock.js";
 import type { Locations } from "./locations.js";
 import { Outage } from "./outage.js";
 import { newClusterChangedError, type Router } from "./router.js";
-import { Code, type Failure, type Item, type Part, type RangeRead, type ReadMode, type Request, RequestSchema, type Response } from "./wire.js";
+import { Code, type Failure, type Item, type Part, type RangeRead, type Request, RequestSchema, type Response } from "./wire.js";
 
 const lockedBackoff = { firstMs: 1, limitMs: 32 };
 const overloadBackoff = { firstMs: 2, limitMs: 4 };
@@ -44,9 +44,6 @@ export function getItemId({ key, counter }: ItemName): string {
 export interface ReadOptions {
   transaction?: bigint;
   isForUpdate?: boolean;
-  mode?: ReadMode;
-  holdMs?: number;
-  priority?: bigint;
 }
 
 /** Reports whether a server may treat request as background work. See internal/protocol/scheduler/cost.go. */

@@ -5,7 +5,6 @@ import { conflictSignal, grantSignal, hasCode, leftBatchSignal, PendingError, QG
 import { checkName, encodeText, limits, quote } from "./keyspace.js";
 import { Locker, type LockTable } from "./lock.js";
 import { decodeItem, encodeContent } from "./object.js";
-import { holdReads, releaseHolds } from "./hold.js";
 import type { Stats } from "./options.js";
 import { drawRandom } from "./random.js";
 import { ReadSet, type TransactionState } from "./reads.js";
@@ -30,7 +29,6 @@ export class Runner<T> implements TransactionState {
   readonly stats: Stats = { attempts: 0, cacheHits: 0, cacheMisses: 0, replayed: false, conflicts: [] };
   view: View | undefined;
   priority = 0n;
-  holdCount = 0;
   locker: Locker;
   member: Member | undefined;
   #secondLastRun: Run | undefined;
@@ -62,7 +60,6 @@ export class Runner<T> implements TransactionState {
     } finally {
       this.locker.releaseLock();
       this.view?.releaseLease();
-      releaseHolds(this);
     }
   }
 
@@ -122,7 +119,6 @@ export class Runner<T> implements TransactionState {
     const run = new Run(new ReadSet(this, sessionServer));
     run.reads.prefetch(requester.refreshedItems.splice(0));
     if (requester.lock) run.reads.prefetch(this.locker.lastRun!.reads.listReusableItems());
-    else if (!sessionServer.welcome.hasAdvisoryLocks && this.locker.lastRun) await holdReads(this, this.locker.lastRun, run);
     if (this.member) return run;
     const { lock } = requester;
     const { lastRun } = this.locker;

@@ -174,11 +174,10 @@ export class ViewRun {
 
   /** Validates parts, and returns all pages of their refresh. result is undefined if they were current. */
   async #fetchChanges(parts: wire.Part[], queries: AnsweredQuery[], isFinal: boolean): Promise<{ result?: wire.RefreshResult | undefined; changes: wire.Item[] }> {
-    const { requester, holdCount, id } = this.reads.state;
-    const transaction = isFinal && holdCount ? id : 0n; // ends the hold
+    const { requester } = this.reads.state;
     if (parts.length === 0) return { changes: [] };
     if (queries.length > limits.refreshedQueries) {
-      await requester.call({ case: "validate", value: { parts, transaction } });
+      await requester.call({ case: "validate", value: { parts } });
       return { changes: [] };
     }
     let refresh: wire.RefreshOptions = {
@@ -189,8 +188,7 @@ export class ViewRun {
       followedLabels: this.#followedKeyCount === 0 ? this.#listFollowedLabels() : [],
     };
     for (let changes: wire.Item[] = []; ; ) {
-      const { items, refresh: result } = await requester.call({ case: "validate", value: { parts, refresh, transaction } });
-      if (!result && refresh.continuation !== 0n) throw conflictSignal; // a server of an earlier release
+      const { items, refresh: result } = await requester.call({ case: "validate", value: { parts, refresh } });
       changes = changes.concat(items);
       if (!result?.continuation) return { result, changes };
       parts = [create(wire.PartSchema, { shard: parts[0]!.shard })];

@@ -1,28 +1,16 @@
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { once } from "node:events";
+import type { AddressInfo } from "node:net";
+import { test } from "node:test";
 import { Client } from "@dalmoor-freight/qgraph";
-import { create } from "@bufbuild/protobuf";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { WebSocketServer } from "ws";
 import { createAttemptId, formatAttempt } from "../dist/attempt.js";
-import { Connection } from "../dist/connection.js";
-import { CommitSchema, type Request } from "../dist/wire.js";
-import { TestCluster } from "./cluster.js";
+import { CommitSchema, WelcomeSchema } from "../dist/wire.js";
 
-let cluster: TestCluster;
-let client: Client;
-
-before(async () => {
-  cluster = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0");
-  client = await Client.connect({ urls: cluster.listUrls(), timeoutMs: 30_000 });
-});
-
-after(async () => {
-  client?.close();
-  await cluster.stop();
-});
-
-test("the shards in an attempt's text ascend from the retaining shard", () => {
+test("an attempt's text starts with the retaining shard", () => {
   const commit = create(CommitSchema, { attemptTime: 1n, attemptNonce: 2n, retainingShard: 2, parts: [{ shard: 0 }, { shard: 2 }, { shard: 7 }] });
-  assert.equal(formatAttempt(3n, commit), "1-0000000000000002.0000000000000003.Agc");
+  assert.equal(formatAttempt(3n, commit), "1-0000000000000002.0000000000000003.AgAH");
 });
 
 test("a nonce is derived from its time and secret as the server does it", () => {
@@ -30,21 +18,11 @@ test("a nonce is derived from its time and secret as the server does it", () => 
   assert.equal(createAttemptId("call", 1n, 2n).attemptNonce, 0x5c588c7654ecfd7bn);
 });
 
-test("a group is refused if the server tells no binary version", async (context) => {
-  await client.update((tx) => tx.put("truck/1", "value"));
-  const { call } = Connection.prototype;
-  context.mock.method(Connection.prototype, "call", function (this: Connection, request: Request) {
-    this.welcome.binaryVersion = 0;
-    return call.call(this, request);
-  });
-  await assert.rejects(client.update((tx) => tx.setGroup("truck/1", "depot")), { code: "unavailable", message: /until every server has been upgraded/ });
-});
-
-test("an operation of version 2 is unavailable if the server tells no binary version", async (context) => {
-  const { call } = Connection.prototype;
-  context.mock.method(Connection.prototype, "call", function (this: Connection, request: Request) {
-    this.welcome.binaryVersion = 0;
-    return call.call(this, request);
-  });
-  await assert.rejects(client.listIndexes(), { code: "unavailable", message: /until it has been upgraded/ });
+test("a server at cluster version 1 is refused", async (context) => {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
+  context.after(() => server.close());
+  server.on("connection", (socket) => socket.send(toBinary(WelcomeSchema, create(WelcomeSchema, { clusterId: 1n, shardCount: 1 }))));
+  await once(server, "listening");
+  const urls = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
+  await assert.rejects(Client.connect({ urls }), { code: "unavailable", message: /first upgrade every server to release b69ded6/ });
 });

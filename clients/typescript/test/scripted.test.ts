@@ -18,7 +18,7 @@ async function startServer(context: TestContext, openSession: (send: (batch: Bat
   await once(server, "listening");
   server.on("connection", async (socket) => {
     await once(socket, "message");
-    socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1, binaryVersion: 2 })));
+    socket.send(toBinary(wire.WelcomeSchema, create(wire.WelcomeSchema, { clusterId: 1n, shardCount: 1, hasAdvisoryLocks: true })));
     const send = (batch: Batch) => socket.send(toBinary(wire.ResponseBatchSchema, create(wire.ResponseBatchSchema, batch)));
     const answer = openSession(send, socket);
     socket.on("message", (data: Buffer) => {
@@ -272,18 +272,6 @@ test("the failovers during one wait do not add up to an outage", async (context)
   });
   const client = await connect(context, address, { pingTimeoutMs: 2000, cacheBytes: 0 });
   await client.update(async (tx) => (await tx.get("a"), validationCount > 6 || tx.wait()));
-});
-
-test("without advisory locks, a starving transaction holds its reads", async (context) => {
-  let isHeld = false;
-  const { address } = await startServer(context, () => (operation) => {
-    if (operation.case === "read") isHeld = operation.value.mode === wire.ReadMode.HOLD && operation.value.transaction !== 0n;
-    if (operation.case === "lock") return createFailure(wire.Code.INVALID);
-    return operation.case === "validate" && !(isHeld && operation.value.transaction !== 0n) ? createFailure(wire.Code.STALE) : answerRead(operation);
-  });
-  const client = await connect(context, address, { cacheBytes: 0, timeoutMs: 20_000 });
-  assert((await client.view((tx) => tx.get("a"))).exists);
-  assert((await client.update((tx) => tx.get("a"))).exists);
 });
 
 test("a live query starts after the frames that its client has seen", async (context) => {

@@ -105,7 +105,7 @@ func (r *restorer) run(ctx context.Context, input io.Reader) error {
 func (r *restorer) begin(ctx context.Context) (restoreState, error) {
 	isResumed, err := r.states.hasState(ctx)
 	if err == nil && !isResumed {
-		err = r.checkNewTarget(ctx)
+		err = r.checkUnused(ctx)
 	}
 	if err != nil {
 		return restoreState{}, err
@@ -167,18 +167,6 @@ func (r *restorer) callAdmin(ctx context.Context, request *wire.AdminRequest) (r
 		return err
 	})
 	return response, err
-}
-
-// checkNewTarget returns an error unless the cluster is empty, and its servers can refuse applications.
-func (r *restorer) checkNewTarget(ctx context.Context) error {
-	response, err := r.callAdmin(ctx, &wire.AdminRequest{GetLayout: true})
-	if err != nil {
-		return err
-	}
-	if !response.GetLayout().HasVersion(wire.Version2) {
-		return fmt.Errorf("a restore needs cluster version %d; upgrade every server first", wire.Version2)
-	}
-	return r.checkUnused(ctx)
 }
 
 // checkUnused returns errNotEmpty if the cluster has an object or an index.

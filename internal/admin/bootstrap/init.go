@@ -111,6 +111,9 @@ func buildLayout(config InitConfig, responses []*wire.AdminResponse) (*wire.Layo
 			// The increment takes a small part of the remaining IDs, so that many later attempts fit.
 			clusterID = preparedID + 1 + rand.Uint64N((math.MaxUint64-preparedID)>>12+1)
 		}
+		if response.InitState.GetBinaryVersion() < wire.Version2 {
+			return nil, fmt.Errorf("%s runs release 141b739 or earlier; upgrade that server", config.Addresses[index])
+		}
 		clusterVersion = min(clusterVersion, response.InitState.GetBinaryVersion())
 	}
 	layout, err := placement.NewLayout(clusterID, servers, config.ShardCount, config.FaultTolerance)

@@ -55,11 +55,11 @@ func sumObjectSizes(objects []queuedObject) (sizeBytes int) {
 }
 
 // write gets the group that the earlier objects of tx have set for each key in groupChanges, and updates it.
-func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChange, hasGroups bool) error {
+func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChange) error {
 	var object wire.SnapshotObject
 	err := object.UnmarshalVTUnsafe(o.encoded)
 	if o.isDeleted {
-		if hasGroups && keyspace.IsMovable(object.Key) { // a later Put of tx would keep the stored group
+		if keyspace.IsMovable(object.Key) { // a later Put of tx would keep the stored group
 			groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, IsDeclared: true}
 		}
 		return cmp.Or(err, tx.Delete(object.Key))
@@ -90,7 +90,6 @@ type Loader struct {
 	fail       context.CancelCauseFunc
 	batcher    *Batcher[queuedObject]
 	unfinished errgroup.Group // a goroutine per batch
-	hasGroups  bool           // false during an upgrade from cluster version 1
 
 	lastCommitTime atomic.Pointer[time.Time]
 }
@@ -102,7 +101,7 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 	if err != nil {
 		return nil, err
 	}
-	l := &Loader{hasGroups: !sessionServer.NeedsHolds}
+	l := new(Loader)
 	options.IsBackground = true
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	l.unfinished.SetLimit(maxUnfinishedBatches)
@@ -142,7 +141,7 @@ func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []q
 			}
 			groupChanges := map[string]*wire.GroupChange{}
 			for i := range objects {
-				if err := objects[i].write(tx, groupChanges, l.hasGroups); err != nil {
+				if err := objects[i].write(tx, groupChanges); err != nil {
 					return err
 				}
 			}

@@ -3,10 +3,8 @@ package bulk
 import (
 	"errors"
 	"math/rand/v2"
-	"strings"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -16,7 +14,7 @@ const retryTimeout = 2 * time.Minute
 func Retry(action func() error) error {
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(rand.N(100 * time.Millisecond)) {
 		err := action()
-		isTransient := errors.Is(err, txn.ErrOverloaded) || errors.Is(err, txn.ErrUnavailable) && !strings.Contains(err.Error(), wire.GroupRefusalMessage)
+		isTransient := errors.Is(err, txn.ErrOverloaded) || errors.Is(err, txn.ErrUnavailable)
 		if !isTransient || time.Now().After(deadline) {
 			return err
 		}

@@ -16,7 +16,7 @@ import (
 // there names the object's shard.
 func (v *verifier) checkLocations(ctx context.Context) error {
 	view, err := v.getView(ctx, time.Time{})
-	if err != nil || !view.layout.HasVersion(wire.Version2) { // before that version no object moves
+	if err != nil {
 		return err
 	}
 	var mutex sync.Mutex

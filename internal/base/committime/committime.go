@@ -8,7 +8,7 @@ package committime
 import "time"
 
 // Time has a microsecond of cluster time in its upper bits, and a depth in its lower depthBits (H2).
-// Zero is the time of a vote that was logged at cluster version 1.
+// Zero is the time of a vote in a data directory of cluster version 1.
 type Time = uint64
 
 const (
@@ -45,19 +45,10 @@ func IncrementDepth(t Time) Time {
 
 // Clock has the highest times that a process knows. Every batch between servers carries both, so they are
 // at least the times of all log entries and results that the process has.
-//
-// The zero Clock is not started. A process starts it when its layout reaches cluster version 2, or when it
-// observes the time of a process that has. So no process that has not started gets a message from one that has.
 type Clock struct {
 	highest       Time // of any vote, commit or closing
 	highestCommit Time
 }
-
-// Start makes IsStarted true.
-func (c *Clock) Start() { c.Observe(1) }
-
-// IsStarted reports whether votes get times.
-func (c *Clock) IsStarted() bool { return c.highest != 0 }
 
 // GetHighestTime returns the highest time that the clock has assigned or observed.
 func (c *Clock) GetHighestTime() Time { return c.highest }
@@ -82,10 +73,8 @@ func (c *Clock) Merge(other Clock) {
 }
 
 // Advance returns a time whose microsecond is at least clusterTime, and exceeds that of every time that
-// the clock knows (H2). It returns 0 if the clock is not started.
+// the clock knows (H2).
 func (c *Clock) Advance(clusterTime uint64) Time {
-	if c.IsStarted() {
-		c.highest = max(RoundUp(c.highest)+1, FromMicroseconds(clusterTime))
-	}
+	c.highest = max(RoundUp(c.highest)+1, FromMicroseconds(clusterTime))
 	return c.highest
 }

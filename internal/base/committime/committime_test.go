@@ -4,10 +4,6 @@ import "testing"
 
 func TestAdvanceExceedsEveryKnownMicrosecond(t *testing.T) {
 	var clock Clock
-	if got := clock.Advance(5); got != 0 {
-		t.Fatalf("a clock that is not started returned %d, expected 0", got)
-	}
-	clock.Start()
 	for _, step := range []struct {
 		observed              Time
 		clusterTime, expected uint64

@@ -6,7 +6,7 @@ import (
 )
 
 // AttemptKind is the checksum of an attempt's nonce: the XOR of its four 16-bit words. The nonce of an attempt of either
-// kind is derived from a secret that only its request carries (S16). Any other checksum is that of a random nonce.
+// kind is derived from a secret that only its request carries (S16).
 type AttemptKind uint16
 
 const (
@@ -17,11 +17,6 @@ const (
 // GetKind returns the checksum of the nonce of id.
 func (id AttemptID) GetKind() AttemptKind {
 	return AttemptKind(id.Nonce ^ id.Nonce>>16 ^ id.Nonce>>32 ^ id.Nonce>>48)
-}
-
-// NeedsSecret reports whether only a request with the secret of id may use it.
-func (id AttemptID) NeedsSecret() bool {
-	return id.GetKind() == CommitAttempt || id.GetKind() == CallAttempt
 }
 
 // DeriveNonce returns the nonce of an attempt: 48 bits of the SHA-256 of attemptTime and secret, below the 16 bits that

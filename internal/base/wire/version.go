@@ -7,7 +7,8 @@ import "fmt"
 type ClusterVersion = uint32
 
 const (
-	// Version1 is the version of a layout that names none.
+	// Version1 is the version of a layout that names none. This binary never sends or logs by its rules.
+	// It opens the data directories of such a cluster only if the whole cluster was stopped.
 	Version1 ClusterVersion = 1
 	// Version2 and Version3 are described in docs/formats.md.
 	Version2 ClusterVersion = 2
@@ -24,10 +25,14 @@ func (l *Layout) HasVersion(version ClusterVersion) bool {
 
 // CheckBinaryVersion returns an error if a server whose binary has binaryVersion cannot be part of the cluster.
 func (l *Layout) CheckBinaryVersion(binaryVersion ClusterVersion) error {
-	binaryVersion = max(binaryVersion, Version1)
-	if l.GetClusterVersion() <= binaryVersion {
+	requiredVersion := l.GetClusterVersion()
+	if !l.HasVersion(Version2) {
+		// A binary of Version2 would pass commit times on to peers of Version1, which misread them.
+		requiredVersion = Version3
+	}
+	if binaryVersion >= requiredVersion {
 		return nil
 	}
-	return fmt.Errorf("the server's binary has version %d, but the cluster has version %d; upgrade that server",
-		binaryVersion, l.GetClusterVersion())
+	return fmt.Errorf("the server's binary has version %d, but the cluster needs version %d; upgrade that server",
+		max(binaryVersion, Version1), requiredVersion)
 }

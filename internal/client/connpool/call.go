@@ -33,9 +33,6 @@ func (c *Connection) CallRaw(ctx context.Context, request *wire.Request) (*wire.
 }
 
 func (c *Connection) call(ctx context.Context, request *wire.Request, buffer *txn.ResponseBuffer) (response *wire.Response, sent bool, err error) {
-	if refusal := c.refuseUnsupportedRequest(request); refusal != nil {
-		return refusal, false, nil
-	}
 	started, err := c.startCall(request, buffer)
 	if err != nil {
 		return nil, false, err
@@ -47,25 +44,6 @@ func (c *Connection) call(ctx context.Context, request *wire.Request, buffer *tx
 		}
 	}
 	return response, true, err
-}
-
-// NeedsUpgrade reports whether the server of c runs the first release. It may have been removed from an upgraded cluster.
-func (c *Connection) NeedsUpgrade() bool { return c.binaryVersion < wire.Version2 }
-
-// refuseUnsupportedRequest returns nil if the server understands request. Otherwise the caller should try another server.
-func (c *Connection) refuseUnsupportedRequest(request *wire.Request) *wire.Response {
-	if !c.NeedsUpgrade() {
-		return nil
-	}
-	switch request.Operation.(type) {
-	case *wire.Request_Feed, *wire.Request_Indexes, *wire.Request_Query, *wire.Request_Call:
-		return &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_UNAVAILABLE,
-			"server %s has no change feed, indexes, queries or functions until it has been upgraded", c.address)}
-	}
-	if len(request.GetCommit().GetGroupChanges()) > 0 { // that server would commit without them
-		return wire.NewGroupRefusal()
-	}
-	return nil
 }
 
 // startCall encodes request before it returns. Unless buffer is nil, the caller must call wait.

@@ -30,7 +30,6 @@ type Connection struct {
 	sessionServer      txn.SessionServer
 	server             uint32 // its ID, or 0 if the server does not tell
 	ancestorClusterIDs []uint64
-	binaryVersion      wire.ClusterVersion // 0 if the server does not tell
 
 	// Guarded by pool.mutex, which is locked before mutex.
 	state     connectionState
@@ -78,13 +77,12 @@ func (c *Connection) HandleWelcome(welcome *wire.Welcome, duration time.Duration
 		return
 	}
 	c.state, c.server, c.ancestorClusterIDs = stateOpen, welcome.Server, welcome.ListAncestors()
-	c.binaryVersion = welcome.BinaryVersion
 	cacheBytes := p.config.CacheBytes
 	if c.IsDirect() {
 		cacheBytes = 0
 	}
 	c.sessionServer = txn.SessionServer{
-		ClusterID: welcome.ClusterId, ShardCount: welcome.ShardCount, NeedsHolds: !welcome.HasAdvisoryLocks,
+		ClusterID: welcome.ClusterId, ShardCount: welcome.ShardCount,
 		IdempotencyPrefix: strings.Clone(welcome.IdempotencyPrefix), Cache: txn.NewCache(cacheBytes),
 	}
 	c.detector.SetPath(duration/2, unreportedTimeout) // the TCP handshake and the Hello take a round trip each

@@ -23,8 +23,6 @@ const (
 	maxUnansweredCount = 10
 	minRetryDelay      = 2 * time.Millisecond
 	maxRetryDelay      = 200 * time.Millisecond
-	// upgradeTimeout covers the delay between the restart of the last server and the new cluster version.
-	upgradeTimeout = 10 * time.Second
 )
 
 // ErrInterrupted is wrapped by the errors after which a new snapshot may succeed.
@@ -184,13 +182,6 @@ func (s *Snapshot) runStep(ctx context.Context, shard int, step wire.SnapshotSte
 		case wire.Code_CODE_UNAVAILABLE:
 			if delay = maxRetryDelay; !step.NeedsLeader() {
 				unansweredCount++
-			}
-		case wire.Code_CODE_INVALID:
-			if !response.Snapshot.GetAwaitsUpgrade() {
-				return nil, fmt.Errorf("%w (the servers may be of an earlier release than this program)", txn.ConvertFailure(failure))
-			}
-			if runtime.GetMonotonicTime()-startedAt > upgradeTimeout {
-				return nil, errors.New(failure.Message)
 			}
 		default:
 			return nil, txn.ConvertFailure(failure)

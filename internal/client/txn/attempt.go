@@ -30,26 +30,12 @@ func newAttempt(clusterID uint64, commit *wire.Commit) Attempt {
 	return Attempt{wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, clusterID, string(participants)}
 }
 
-// TrimAttempt omits the participants below the retaining shard, which Resolve can do without. The rest ascend, as
-// clients of release 141b739 require of the text form.
-func TrimAttempt(attempt Attempt) Attempt {
-	shards := attempt.listParticipants()
-	var participants []byte
-	for _, shard := range shards {
-		if shard >= shards[0] {
-			participants = binary.AppendUvarint(participants, uint64(shard))
-		}
-	}
-	attempt.participants = string(participants)
-	return attempt
-}
-
 // GetAttemptID returns the ID by which servers know attempt.
 func GetAttemptID(attempt Attempt) wire.AttemptID { return attempt.id }
 
 // String returns the text form. It starts with the ID that the servers' messages use.
 func (a Attempt) String() string {
-	return fmt.Sprintf("%s.%016x.%s", a.id, a.clusterID, base64.RawURLEncoding.EncodeToString([]byte(TrimAttempt(a).participants)))
+	return fmt.Sprintf("%s.%016x.%s", a.id, a.clusterID, base64.RawURLEncoding.EncodeToString([]byte(a.participants)))
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -73,7 +59,7 @@ func (a *Attempt) UnmarshalText(text []byte) error {
 	if !valid {
 		return fmt.Errorf("%w: %.100q is not the text form of an attempt", ErrInvalid, text)
 	}
-	*a = TrimAttempt(parsed)
+	*a = parsed
 	return nil
 }
 

@@ -148,7 +148,6 @@ func (t *Tx) prepareRerun() error {
 			return err
 		}
 	}
-	t.planHold()
 	return nil
 }
 
@@ -288,7 +287,7 @@ func (t *Tx) beginRun() error {
 	if t.lock != nil {
 		t.beginLockedRun()
 	}
-	return t.holdReads()
+	return nil
 }
 
 // NewClusterChangedError reports that a request for one cluster met a server of another.
@@ -297,7 +296,6 @@ func NewClusterChangedError(expected, actual uint64) error {
 }
 
 func (t *Tx) finish() {
-	t.releaseHolds()
 	if t.sequence.isDetached {
 		return
 	}

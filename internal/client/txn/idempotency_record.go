@@ -25,7 +25,7 @@ const (
 
 	// datedFlag marks a time that a janitor took after the record's commit.
 	datedFlag uint64 = 1 << 63
-	// undatedTime is in the future for a janitor of cluster version 1, which therefore keeps the record.
+	// undatedTime is the time of a record that no janitor has dated yet.
 	undatedTime = datedFlag - 1
 )
 

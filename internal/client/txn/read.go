@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
@@ -179,7 +178,6 @@ func (t *Tx) countSavedCommit() {
 type readOptions struct {
 	isForUpdate          bool
 	throughSessionServer bool
-	holdTime             time.Duration // unless 0, the read has READ_MODE_HOLD
 	// isTransient promises that no item is used after its visit, apart from its strings and bytes.
 	isTransient bool
 	// afterResponse, unless it is nil, is called after the visits of each response. Its error ends the read.
@@ -200,9 +198,6 @@ func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Req
 	read.SkipsCache = t.skipsCache && options.isForUpdate
 	if t.lock != nil {
 		read.Transaction = t.lock.Lock
-	} else if options.holdTime > 0 {
-		read.Mode, read.HoldMs = wire.ReadMode_READ_MODE_HOLD, uint32(options.holdTime.Milliseconds())
-		read.Transaction, read.Priority = t.id, t.priority
 	}
 	if selection := t.engine.referents.selection.Load(); selection != nil && options.isTransient {
 		read.ReferentLabels, read.ReferentPositions = selection.labels, selection.positions

@@ -18,8 +18,6 @@ import (
 type SessionServer struct {
 	ClusterID  uint64
 	ShardCount uint32
-	// NeedsHolds is set if the connection began during an upgrade, when there are no advisory locks.
-	NeedsHolds bool
 	// IdempotencyPrefix starts the keys of the principal's idempotency records. Empty means the constant.
 	IdempotencyPrefix string
 	// Cache is new for each connection, because subscriptions end with the connection. The

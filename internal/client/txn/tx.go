@@ -31,7 +31,6 @@ type Tx struct {
 
 	view           viewState
 	locking        lockState
-	hold           holdState
 	lock           *heldLock // that the run has, or nil
 	member         *member   // set during the transaction's turn in a batch
 	committedBatch *batch    // set while the transaction commits a batch

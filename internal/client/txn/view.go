@@ -85,9 +85,6 @@ func (t *Tx) extendSet() error {
 func (t *Tx) refreshSet(isFinal bool) error {
 	set, request := t.view.set, &wire.ValidateRequest{Refresh: t.buildRefreshOptions(isFinal)}
 	t.view.set = consistentSet{}
-	if isFinal && t.hold.count > 0 {
-		request.Transaction = t.id
-	}
 	if len(set.items)+len(set.ranges)+t.readObjects+len(t.newRanges) > keyspace.MaxReadObjects {
 		set = consistentSet{}
 	}
@@ -130,9 +127,6 @@ func (t *Tx) fetchChanges(request *wire.ValidateRequest) (result *wire.RefreshRe
 		response, err := t.call(&wire.Request{Operation: &wire.Request_Validate{Validate: request}})
 		if err != nil {
 			return nil, nil, err
-		}
-		if response.Refresh == nil && request.Refresh.GetContinuation() != 0 { // a server of an earlier release
-			return nil, nil, errConflict
 		}
 		changes = append(changes, response.Items...)
 		if response.Refresh.GetContinuation() == 0 {

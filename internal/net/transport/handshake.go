@@ -30,6 +30,22 @@ func (e *RefusedError) Error() string {
 	return fmt.Sprintf("server %s refused: %s", e.Address, e.Failure.Message)
 }
 
+// Version1Error reports a server that runs by the rules of cluster version 1.
+type Version1Error struct {
+	Address   string
+	ClusterID uint64
+}
+
+func (e *Version1Error) Error() string { return "server " + e.Address + " " + version1Message }
+
+// Unwrap makes e a refusal that no retry ends.
+func (e *Version1Error) Unwrap() error {
+	return &RefusedError{Address: e.Address, Failure: wire.NewFailure(wire.Code_CODE_INVALID, "it %s", version1Message)}
+}
+
+const version1Message = "runs at cluster version 1; first upgrade every server to release b69ded6, " +
+	"or stop all servers and then start them with this release"
+
 // Listen opens a TCP listener whose connections inherit low retransmission timeouts. Pass each
 // connection to Accept.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
@@ -67,6 +83,8 @@ func sendHello(
 		err = &RefusedError{Address: address, Failure: welcome.Failure}
 	case welcome.ProtocolVersion != wire.ProtocolVersion:
 		err = &RefusedError{Address: address, Failure: newVersionFailure(wire.ProtocolVersion, welcome.ProtocolVersion)}
+	case hello.Peer == nil && welcome.ShardCount != 0 && !welcome.HasAdvisoryLocks:
+		err = &Version1Error{Address: address, ClusterID: welcome.ClusterId}
 	default:
 		if options.OnDial != nil {
 			options.OnDial(conn)

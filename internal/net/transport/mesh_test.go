@@ -48,7 +48,7 @@ func startTestServer(t *testing.T, id uint32, options Options) *testServer {
 		server.events <- event
 	}
 	server.mesh.Store(NewMesh(MeshConfig{
-		Server: id, Address: server.address, Layout: &wire.Layout{ClusterId: 7}, Options: options,
+		Server: id, Address: server.address, Layout: newLayout(), Options: options,
 		HandleBatch:       func(from uint32, batch *wire.PeerBatch) { addQueuedEvent(meshEvent{from, batch}) },
 		Poller:            startLockedPoller(t, &deliveryMutex),
 		HandlePolledBatch: func(from uint32, batch *wire.PeerBatch) { server.events <- meshEvent{from, batch.CloneVT()} },
@@ -65,7 +65,7 @@ func startTestServer(t *testing.T, id uint32, options Options) *testServer {
 }
 
 func newLayout(addresses ...string) *wire.Layout {
-	layout := &wire.Layout{ClusterId: 7}
+	layout := &wire.Layout{ClusterId: 7, ClusterVersion: wire.Version2}
 	for index, address := range addresses {
 		layout.Servers = append(layout.Servers, &wire.ServerInfo{Id: uint32(index + 1), Address: address})
 	}
@@ -234,14 +234,14 @@ func TestHandshakeChecksClusterAndTarget(t *testing.T) {
 
 func TestOldBinaryIsDisconnectedWhenTheClusterVersionRises(t *testing.T) {
 	server := startTestServer(t, 1, Options{})
-	oldPeer := &wire.PeerHello{ClusterId: 7, Server: 2, TargetServer: 1}
+	oldPeer := &wire.PeerHello{ClusterId: 7, Server: 2, TargetServer: 1, BinaryVersion: wire.Version2}
 	hello := &wire.Hello{ProtocolVersion: wire.ProtocolVersion, Peer: oldPeer}
 	conn, _, err := dialWithHello(t.Context(), server.address, hello)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	server.mesh.Load().SetLayout(&wire.Layout{ClusterId: 7, ClusterVersion: wire.Version2})
+	server.mesh.Load().SetLayout(&wire.Layout{ClusterId: 7, ClusterVersion: wire.Version3})
 	server.send(2, 1)
 	if conn.Receive(new(wire.PeerBatch)) == nil {
 		t.Error("the old binary received a batch")

@@ -56,7 +56,7 @@ func NewPlacer(state *nodestate.State, environment Environment, movesPerSecond i
 // DrawSample returns the sample of a transaction with the given parts, or nil. It keeps no memory of parts.
 func (p *Placer) DrawSample(parts []*wire.Part, contention Contention) *Sample {
 	layout := p.process.Layout
-	if len(parts) < 2 || p.moves.movesPerSecond == 0 || !layout.HasVersion(wire.Version2) || layout.IsRestoring() {
+	if len(parts) < 2 || p.moves.movesPerSecond == 0 || layout.IsRestoring() {
 		return nil
 	}
 	operationCount := 0

@@ -45,7 +45,7 @@ type testCluster struct {
 }
 
 func newTestCluster(t *testing.T) *testCluster {
-	c, layout := &testCluster{T: t}, &wire.Layout{ClusterVersion: wire.Version2, Shards: []*wire.ReplicaSet{{}, {}, {}}}
+	c, layout := &testCluster{T: t}, &wire.Layout{Shards: []*wire.ReplicaSet{{}, {}, {}}}
 	for shard := range uint32(serverCount) {
 		s := &testServer{state: nodestate.NewState(shard+1, uint64(shard+1), layout), leaderIndex: 1, timeLimit: 1 << 60}
 		s.links = link.NewTable(s.state, s)

@@ -187,7 +187,6 @@ func (t *Table) handleVoteReply(r *row, reply *wire.VoteReply) {
 	}
 	p.isPending, p.voteIndex, p.inherited = false, reply.Index, reply.Clock
 	r.commitTime = max(r.commitTime, reply.Time)
-	r.highestReplyTime = max(r.highestReplyTime, reply.ReplyTime)
 	p.version = cmp.Or(reply.Version, reply.Index)
 	if reply.Committed {
 		p.state = wire.AttemptState_ATTEMPT_STATE_COMMITTED
@@ -240,17 +239,11 @@ func (t *Table) commit(r *row) {
 		entry := vclock.Entry{Shard: r.participants[i].shard, Index: r.participants[i].voteIndex}
 		versions[i], r.ownClock = r.participants[i].version, r.ownClock.Append(entry)
 		t.merger.Add(entry, 0)
-		if r.commitTime == 0 { // cluster version 1
-			versions[i] = entry.Index
-		}
 	}
 	for i := range r.participants {
 		t.merger.Inherit(r.participants[i].inherited, t.watermarks)
 	}
 	r.clock = t.merger.Finish()
-	if r.phase != phasePreparing {
-		r.highestReplyTime = 0
-	}
 	t.process.CommitClock.ObserveCommit(r.commitTime)
 	if r.role == roleCoordinator {
 		t.process.Counters.CommitsCoordinated++

@@ -91,7 +91,7 @@ func (t *Table) sendDecisionRequest(r *row, p *participantState) {
 	}
 	t.links.SendDecisionRequest(p.server, &wire.DecisionRequest{
 		Id: r.id, Shard: p.shard, Kind: r.decisionRequestKind, AttemptTime: r.attempt.Time, AttemptNonce: r.attempt.Nonce, Run: r.run,
-		OwnClock: r.ownClock, Clock: r.clock, CommitTime: r.commitTime, HighestReplyTime: r.highestReplyTime,
+		OwnClock: r.ownClock, Clock: r.clock, CommitTime: r.commitTime,
 	})
 }
 

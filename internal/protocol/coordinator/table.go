@@ -66,8 +66,6 @@ type row struct {
 
 	ownClock, clock vclock.Clock
 	commitTime      committime.Time // the highest time of the votes that are known so far (H1)
-	// highestReplyTime replaces commitTime at cluster version 1. It is 0 unless vote replies decided the attempt.
-	highestReplyTime uint64
 
 	// A typical attempt needs no further allocation, and so no further cache miss.
 	inlineParticipants [inlineParticipantCount]participantState

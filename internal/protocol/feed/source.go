@@ -36,7 +36,7 @@ type resolution struct {
 
 func (s *source) handleRequest(request *wire.ShardChangesRequest, reply replyFunc) {
 	switch {
-	case !s.Process.Layout.RetainsChanges() || !s.Process.CommitClock.IsStarted():
+	case !s.Process.Layout.RetainsChanges():
 		reply(newRefusal(wire.Code_CODE_RETRY, "server %d does not retain changes yet", s.Process.Server))
 	case s.requestCount >= maxSourceRequestCount:
 		reply(newRefusal(wire.Code_CODE_OVERLOADED, "server %d has %d reads of its change log in progress", s.Process.Server, s.requestCount))

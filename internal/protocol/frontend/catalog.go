@@ -35,16 +35,13 @@ func listInstallations(catalog *wire.IndexCatalog, firstShard uint32, shardCount
 
 // installCatalog answers once every shard has logged catalog, or a later one.
 func (h *Frontend) installCatalog(op operation, catalog *wire.IndexCatalog) {
-	switch _, err := index.CompileCatalog(catalog); {
-	case err != nil:
+	if _, err := index.CompileCatalog(catalog); err != nil {
 		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)})
-	case !h.process.Layout.HasVersion(wire.Version2):
-		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "there can be no index until every server has been upgraded")})
-	default:
-		h.startCalls(op.session, listInstallations(catalog, 0, len(h.process.Layout.Shards)), false, func(response *wire.Response) {
-			h.finish(op, response)
-		})
+		return
 	}
+	h.startCalls(op.session, listInstallations(catalog, 0, len(h.process.Layout.Shards)), false, func(response *wire.Response) {
+		h.finish(op, response)
+	})
 }
 
 // fetchCatalog makes h.catalog at least as new as the last version that every shard has logged.

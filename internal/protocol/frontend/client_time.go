@@ -14,10 +14,7 @@ const maxClientTimeLead = 10 * time.Second
 // leader together with the request. A correct client is refused only until this server hears that time.
 func (h *Frontend) observeClientTime(clientTime committime.Time) *wire.Failure {
 	clock := &h.process.CommitClock
-	limit := clock.GetHighestTime()
-	if clock.IsStarted() {
-		limit = max(limit, committime.Add(committime.FromMicroseconds(h.process.GetClusterTime()), maxClientTimeLead))
-	}
+	limit := max(clock.GetHighestTime(), committime.Add(committime.FromMicroseconds(h.process.GetClusterTime()), maxClientTimeLead))
 	if clientTime > limit {
 		return wire.NewFailure(wire.Code_CODE_RETRY, "the client has seen the commit time %d, and server %d accepts at most %d",
 			clientTime, h.process.Server, limit)

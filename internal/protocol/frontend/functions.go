@@ -52,9 +52,6 @@ func hideUnreadableObject(failure *wire.Failure, canRead func(key string) bool) 
 }
 
 func (h *Frontend) routeFunctionCall(request *wire.CallRequest) (leader uint32, failure *wire.Failure) {
-	if !h.process.Layout.HasVersion(wire.Version2) {
-		return 0, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "functions cannot run until every server has been upgraded")
-	}
 	if request.AttemptTime > h.process.GetClusterTime()+uint64(wire.MaxTimestampOffset.Microseconds()) {
 		return 0, wire.NewFailure(wire.Code_CODE_ATTEMPT_TIME,
 			"attempt time %d is too far ahead of the cluster time", request.AttemptTime)

@@ -135,10 +135,6 @@ func (h *Frontend) listPlanningReads(commit *wire.Commit) (reads []*wire.Read) {
 
 // readForPlan fills plan.Items in as many rounds as the size of responses requires, and then applies plan.
 func (h *Frontend) readForPlan(op operation, plan *relocation.Plan, reads []*wire.Read, movedBytes uint64) {
-	if !h.process.Layout.HasVersion(wire.Version2) {
-		h.finish(op, wire.NewGroupRefusal())
-		return
-	}
 	var calls []call
 	for _, counter := range []string{wire.WholeObject, wire.LocationOnly} {
 		request := &wire.ReadRequest{SkipsCache: true}

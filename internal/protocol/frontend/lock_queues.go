@@ -149,9 +149,6 @@ func (q *lockQueue) estimateWait(aheadCount int, now time.Duration) time.Duratio
 }
 
 func (h *Frontend) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure {
-	if !h.process.Layout.HasVersion(wire.Version2) {
-		return wire.NewFailure(wire.Code_CODE_INVALID, "there are no advisory locks until every server has been upgraded")
-	}
 	for _, part := range r.Parts { // a transaction that cannot commit must not hold a lock
 		if h.routes.FindLeader(part.Shard) == 0 {
 			return wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", part.Shard)

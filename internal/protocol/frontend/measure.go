@@ -20,7 +20,7 @@ func (h *Frontend) needsMeasurement(commit *wire.Commit) bool {
 			}
 		}
 	}
-	return maxBytes > keyspace.MaxRewrittenBytes && len(commit.Parts) > 1 && h.process.Layout.HasVersion(wire.Version2)
+	return maxBytes > keyspace.MaxRewrittenBytes && len(commit.Parts) > 1
 }
 
 // measureAndCommit asks the leaders how many stored bytes commit rewrites, and refuses or starts it.

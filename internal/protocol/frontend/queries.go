@@ -21,9 +21,7 @@ const (
 // compileQuery calls done, possibly at once, with a plan or a failure. The plan's index may have been dropped since;
 // its leaders then refuse to scan it. Any other result for an index comes from a catalog that was fetched for it.
 func (h *Frontend) compileQuery(s *session, source *wire.Query, done func(*query.Plan, *wire.Failure)) {
-	if !h.process.Layout.HasVersion(wire.Version2) {
-		done(nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "there can be no query until every server has been upgraded"))
-	} else if plan, failure := h.compileWithCatalog(s, source); !needsCurrentCatalog(source, plan) {
+	if plan, failure := h.compileWithCatalog(s, source); !needsCurrentCatalog(source, plan) {
 		done(plan, failure)
 	} else {
 		h.fetchCatalog(s, func(response *wire.Response) {

@@ -2,19 +2,9 @@ package frontend
 
 import "github.com/dalmoor-freight/qgraph/internal/base/wire"
 
-var upgradeUnfinished = &wire.Failure{
-	Code: wire.Code_CODE_INVALID,
-	Message: "exports and backups need cluster version 2, which starts once every server runs this release; " +
-		"`qgraph status` shows the servers' versions",
-}
-
 // forwardSnapshotRequest passes one step of a snapshot to the server that has the pin, or to the
 // shard's leader if the step needs that. The client repeats a step that gets no answer.
 func (h *Frontend) forwardSnapshotRequest(op operation, request *wire.SnapshotRequest) {
-	if !h.process.CommitClock.IsStarted() {
-		h.finish(op, &wire.Response{Failure: upgradeUnfinished, Snapshot: &wire.SnapshotResponse{AwaitsUpgrade: true}})
-		return
-	}
 	if request.Owner = ""; op.session.canRead != nil {
 		request.Owner = op.session.principal
 	}

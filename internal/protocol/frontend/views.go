@@ -38,11 +38,10 @@ func (h *Frontend) validate(op operation, request *wire.ValidateRequest) {
 // validateReads validates a read set (S8), and refreshes a stale one if the request asks for that (V1).
 // evaluators, unless it is nil, has the queries of the set.
 func (h *Frontend) validateReads(op operation, request *wire.ValidateRequest, evaluators []*query.Evaluator, done func(*wire.Response)) {
-	canRefresh := request.Refresh != nil && h.process.Layout.HasVersion(wire.Version2)
 	s, sample := op.session, h.placer.DrawSample(request.Parts, op.contention)
 	group, startedAt := &callGroup{session: s}, h.process.Now
 	group.done = func(response *wire.Response) {
-		needsRefresh := canRefresh && response.Failure.GetCode() == wire.Code_CODE_STALE
+		needsRefresh := request.Refresh != nil && response.Failure.GetCode() == wire.Code_CODE_STALE
 		if needsRefresh || response.Failure == nil {
 			h.placer.SubmitSample(sample)
 		}
@@ -57,7 +56,7 @@ func (h *Frontend) validateReads(op operation, request *wire.ValidateRequest, ev
 	}
 	h.deferRelease(request, group)
 	calls := splitValidation(request)
-	if canRefresh {
+	if request.Refresh != nil {
 		markMainShard(calls)
 	}
 	h.startGroup(group, calls)

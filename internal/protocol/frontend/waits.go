@@ -5,8 +5,7 @@ import "github.com/dalmoor-freight/qgraph/internal/base/wire"
 // addWait reports whether the client will be woken once the reads of request may have changed. Otherwise it clears
 // request.Wait, and the client polls.
 func (h *Frontend) addWait(s *session, request *wire.ValidateRequest) bool {
-	canSubscribe := request.Wait != 0 && h.process.Layout.HasVersion(wire.Version2)
-	if !canSubscribe || !h.waits.Add(s.client, request.Wait, request.Parts, h.process.Now) {
+	if request.Wait != 0 && !h.waits.Add(s.client, request.Wait, request.Parts, h.process.Now) {
 		request.Wait = 0
 	}
 	return request.Wait != 0

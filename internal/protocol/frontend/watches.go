@@ -52,8 +52,6 @@ func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bo
 	switch selected := request.GetWatch().Query.GetRange(); {
 	case selected == nil:
 		answer(h.Watches.HandleRequest(s.client, request.GetWatch()))
-	case !h.process.Layout.HasVersion(wire.Version2):
-		return false
 	default:
 		detached := new(wire.Query) // the plan must not pin the network buffer
 		wire.MustDecode(wire.Encode(selected), detached)

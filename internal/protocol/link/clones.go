@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 // A process counts as disconnected once it has received nothing on a working link for this long.
@@ -54,12 +53,9 @@ func (r *incarnationRecord) overlaps(other *incarnationRecord) bool {
 
 // chooseCloneToStop returns the incarnation of the process that connected later. That is a new copy of the
 // data directory, or an original that returns after it was replaced. Each process reports the same time to
-// all servers, so they all choose the same one. Servers of version 1 compare only the incarnations.
+// all servers, so they all choose the same one.
 func (t *Table) chooseCloneToStop(first, second *incarnationRecord) uint64 {
-	order := 0
-	if t.process.Layout.HasVersion(wire.Version2) {
-		order = cmp.Compare(cmp.Or(first.connectedSinceMs, math.MaxUint64), cmp.Or(second.connectedSinceMs, math.MaxUint64))
-	}
+	order := cmp.Compare(cmp.Or(first.connectedSinceMs, math.MaxUint64), cmp.Or(second.connectedSinceMs, math.MaxUint64))
 	if cmp.Or(order, cmp.Compare(first.incarnation, second.incarnation)) > 0 {
 		return first.incarnation
 	}

@@ -3,8 +3,6 @@ package link
 import (
 	"testing"
 	"time"
-
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 // exchangePings lets peer hear e twice, so that e has echoed one of its batches. It returns the clone
@@ -49,7 +47,6 @@ func TestTheCloneThatConnectedLaterStops(t *testing.T) {
 	}{"new copy": {0, 1}, "replaced original": {2 * disconnectionTimeout, 0}} {
 		for _, incarnations := range [][2]uint64{{11, 12}, {12, 11}} {
 			first, second, peer := newEndpoint(1, incarnations[0]), newEndpoint(1, incarnations[1]), newEndpoint(2, 22)
-			peer.process.Layout.ClusterVersion = wire.Version2
 			exchangePings(first, peer)
 			for peer.process.Now <= test.firstSilence+time.Millisecond {
 				peer.process.Now += 100 * time.Millisecond
@@ -65,7 +62,6 @@ func TestTheCloneThatConnectedLaterStops(t *testing.T) {
 
 func TestLateBatchOfAStoppedCloneDoesNotStopTheReconnectedSurvivor(t *testing.T) {
 	survivor, clone, peer := newEndpoint(1, 11), newEndpoint(1, 12), newEndpoint(2, 22)
-	peer.process.Layout.ClusterVersion = wire.Version2
 	for range 2 {
 		exchangePings(survivor, peer)
 		exchangePings(clone, peer)

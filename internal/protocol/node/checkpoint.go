@@ -153,13 +153,12 @@ func (n *Node) writeCheckpointOnceSynced() {
 		return
 	}
 	n.captured = nil
-	layout := n.process.Layout
 	n.env.RunAsync(func() error {
 		batch := &storage.Batch{DeletedRanges: c.deletedRanges}
 		if !c.isPartial {
 			batch.Mutations = c.listChanges()
 		}
-		if err := addRecords(batch, c.records, layout); err != nil {
+		if err := addRecords(batch, c.records); err != nil {
 			return err
 		}
 		return n.store.Write(batch)

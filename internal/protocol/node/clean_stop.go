@@ -8,9 +8,7 @@ func (n *Node) StopCleanly() (sequence uint64) {
 	n.drainInboxes()
 	live := n.env
 	n.env = stoppedEnvironment{live}
-	if n.process.Layout.HasVersion(wire.Version2) {
-		live.AppendLog(n.paxos.TakeStopBatch())
-	}
+	live.AppendLog(n.paxos.TakeStopBatch())
 	return n.GetLogSequence()
 }
 

@@ -57,7 +57,7 @@ func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 	}
 	merged := current.CloneVT()
 	merged.Forgotten = forgotten
-	n.process.SetLayout(merged)
+	n.process.Layout = merged
 	n.layoutDigest = computeLayoutDigest(merged)
 	n.informedIncarnations = nil
 	maps.DeleteFunc(n.layoutConfirmations, func(server uint32, _ uint64) bool { return merged.IsRemoved(server) })

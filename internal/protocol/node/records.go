@@ -34,21 +34,15 @@ type storeRecord struct {
 	message interface{ MarshalVT() ([]byte, error) }
 }
 
-// addRecords adds records to batch. Before wire.Version2 it deletes all copies instead of writing any,
-// because a binary that does not update them may still run on this Store.
-func addRecords(batch *storage.Batch, records []storeRecord, layout *wire.Layout) error {
-	writesCopies := layout.HasVersion(wire.Version2)
-	if !writesCopies {
-		batch.DeletedRanges = append(batch.DeletedRanges, copyKeys)
-	}
+// addRecords adds records and their copies to batch.
+func addRecords(batch *storage.Batch, records []storeRecord) error {
 	for _, r := range records {
 		value, err := r.message.MarshalVT()
 		if err != nil {
 			return err
 		}
-		if batch.Mutations = append(batch.Mutations, storage.Mutation{Key: r.key, Value: value}); writesCopies {
-			batch.Mutations = append(batch.Mutations, storage.Mutation{Key: encodeCopyKey(r.key), Value: value})
-		}
+		batch.Mutations = append(batch.Mutations,
+			storage.Mutation{Key: r.key, Value: value}, storage.Mutation{Key: encodeCopyKey(r.key), Value: value})
 	}
 	return nil
 }

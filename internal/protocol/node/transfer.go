@@ -185,7 +185,8 @@ func (n *Node) readChunk(t *outgoingTransfer, finish scheduler.FinishCopy) {
 // chunk with items, because the last is acknowledged only when the install is durable.
 func (n *Node) sendMetadata(t *outgoingTransfer) {
 	partBytes := maxChunksInFlight * n.limits.TransferChunkBytes
-	if t.isFullySent = len(t.metadata) <= partBytes || !n.process.Layout.HasVersion(wire.Version2); t.isFullySent {
+	t.isFullySent = len(t.metadata) <= partBytes
+	if t.isFullySent {
 		n.sendChunk(t, &wire.CheckpointChunk{Metadata: t.metadata}, len(t.metadata))
 		return
 	}

@@ -39,21 +39,12 @@ type State struct {
 // NewState returns the state of a process. The incarnation seeds its random source.
 func NewState(server uint32, incarnation uint64, layout *wire.Layout) *State {
 	random := rand.New(rand.NewPCG(incarnation, uint64(server)))
-	s := &State{Server: server, Incarnation: incarnation, Now: 1, random: random, lastID: random.Uint64() >> 1}
+	s := &State{Server: server, Incarnation: incarnation, Layout: layout, Now: 1, random: random, lastID: random.Uint64() >> 1}
 	s.Scheduler = scheduler.New()
-	s.SetLayout(layout)
 	return s
 }
 
-// SetLayout replaces the layout. One of cluster version 2 starts the commit clock.
-func (s *State) SetLayout(layout *wire.Layout) {
-	s.Layout = layout
-	if layout.HasVersion(wire.Version2) {
-		s.CommitClock.Start()
-	}
-}
-
-// AdvanceCommitClock returns a time that exceeds all that the process knows, or 0 at cluster version 1.
+// AdvanceCommitClock returns a time that exceeds all that the process knows.
 func (s *State) AdvanceCommitClock() committime.Time {
 	return s.CommitClock.Advance(s.GetClusterTime())
 }

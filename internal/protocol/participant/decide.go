@@ -98,7 +98,7 @@ func (l *leader) advanceVote(from uint32, decisionRequest *wire.DecisionRequest,
 		decision.CommitTime = decisionRequest.CommitTime
 		decision.CounterSets = appendCounterSets(decision.CounterSets, v.lockOwner, v.Part, v.lockOwner.Version)
 		l.makeCommitVisible(v, decision.Clock)
-		l.publishCommit(v, decisionRequest.Clock, decisionRequest.CommitTime, decisionRequest.HighestReplyTime)
+		l.publishCommit(v, decisionRequest.Clock, decisionRequest.CommitTime)
 		l.logDecision(v, commitEntry, decision)
 		l.releaseLocks(v)
 		l.releaseDependents(v, decisionRequest.Clock, decisionRequest.CommitTime)

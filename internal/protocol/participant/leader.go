@@ -84,7 +84,6 @@ type vote struct {
 	firstKeyHash     uint64 // for prefetching
 	sessionServer    uint32
 	timeoutExtension time.Duration
-	replyTime        uint64 // at cluster version 1: the cluster time of this leader's VoteReply, or 0
 	votedAt          time.Duration
 	recoverAt        time.Duration
 
@@ -202,7 +201,7 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 		}
 	case kind == decidedVoteEntry:
 		l.makeCommitVisible(v, v.Clock)
-		l.publishCommit(v, v.Clock, v.Time, l.executor.Process.GetClusterTime())
+		l.publishCommit(v, v.Clock, v.Time)
 		l.sendVote(v)
 		l.closeVote(v)
 	case kind == lowWatermarkEntry:
@@ -235,11 +234,10 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 // sendVote tells the coordinator that v is chosen.
 func (l *leader) sendVote(v *vote) {
 	v.isUnreported = false
-	l.recordReplyTime(v)
 	l.executor.Links.SendVoteReply(v.Coordinator, &wire.VoteReply{
 		Run: v.Run, Shard: l.number, Index: v.index, Version: v.lockOwner.Version,
 		Clock: v.inheritedClock, Watermark: l.executor.watermarks[l.number], Committed: v.Decided,
-		Time: v.Time, ReplyTime: v.replyTime,
+		Time: v.Time,
 	})
 }
 

@@ -187,8 +187,7 @@ func (l *leader) appendVote(r *request) {
 		AttemptTime: prepare.AttemptTime, AttemptNonce: prepare.AttemptNonce, Run: prepare.Run, Priority: prepare.Priority,
 		Participants: prepare.Participants, RetainingShard: prepare.RetainingShard,
 		Part: part, Coordinator: r.from, Time: l.executor.Process.AdvanceCommitClock(),
-		// At cluster version 1, only a commit entry can have counters.
-		Decided: len(prepare.Participants) == 1 && len(dependencies) == 0 && (len(part.Adds) == 0 || l.executor.Process.Layout.HasVersion(wire.Version2)),
+		Decided: len(prepare.Participants) == 1 && len(dependencies) == 0,
 	}
 	for _, dependency := range dependencies {
 		v.Dependencies = append(v.Dependencies, dependency.index)

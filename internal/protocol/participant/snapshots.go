@@ -103,8 +103,8 @@ func (h *Host) handleSnapshotRequest(request *wire.SnapshotRequest, reply snapsh
 		s.expiresAt, p = h.process.Now+wire.SnapshotExpiry, s.pins[request.Shard]
 	}
 	switch step := request.Step; {
-	case wire.SnapshotStep_name[int32(step)] == "": // a server of cluster version 1 has forwarded it
-		reply(nil, wire.NewFailure(wire.Code_CODE_INVALID, "server %d has been upgraded; finish the upgrade, and use the new qgraph program", h.process.Server))
+	case wire.SnapshotStep_name[int32(step)] == "":
+		reply(nil, wire.NewFailure(wire.Code_CODE_INVALID, "snapshot step %d is unknown; upgrade the qgraph program", step))
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_PIN:
 		reply(h.openPin(s, request))
 	case step == wire.SnapshotStep_SNAPSHOT_STEP_BARRIER:

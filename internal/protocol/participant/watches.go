@@ -14,11 +14,6 @@ import (
 // IsServing implements watch.Leaders.
 func (h *Host) IsServing(shard uint32) bool { return h.findLeader(shard) != nil }
 
-// ConfirmBallot implements watch.Leaders.
-func (h *Host) ConfirmBallot(shard uint32, done func(isConfirmed bool)) {
-	h.shards[shard].replica.ConfirmBallotDeferred(done)
-}
-
 // VisitLockedKeys implements watch.Leaders. Of several votes that write a key, the first has the lowest time.
 func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64, isAdd bool)) {
 	l := h.findLeader(shard)
@@ -27,9 +22,6 @@ func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64,
 			continue
 		}
 		earliestTime := committime.ToMicroseconds(v.Time)
-		if !h.process.CommitClock.IsStarted() {
-			earliestTime = l.findEarliestReplyTime(v)
-		}
 		for _, write := range v.Part.Writes {
 			if l.locks.Find(write.Key).FindFirstWriter() == v.lockOwner {
 				visit(write.Key, earliestTime, false)
@@ -41,17 +33,18 @@ func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64,
 	}
 }
 
-// publishCommit tells watchers of v's writes and adds. highestReplyTime replaces commitTime at cluster version 1.
-func (l *leader) publishCommit(v *vote, clock []byte, commitTime committime.Time, highestReplyTime uint64) {
+// publishCommit tells watchers of v's writes and adds.
+func (l *leader) publishCommit(v *vote, clock []byte, commitTime committime.Time) {
 	l.recordChangeTimes(v, commitTime)
 	if !l.host.Watches.IsWatched(l.number) {
 		return
 	}
-	earliestTime, latestTime := l.findPublishedTimes(v, commitTime, highestReplyTime)
+	changeTime := committime.ToMicroseconds(commitTime)
 	changes := make([]*wire.WatchChange, len(v.Part.Writes))
 	for i, write := range v.Part.Writes { // v may be reused before they are published
 		change := l.buildWatchChange(write.Key, l.buildBody(write, v.lockOwner.Version, clock))
-		if change.Time, change.LatestTime = earliestTime, latestTime; change.NextShard != nil {
+		change.Time = changeTime
+		if change.NextShard != nil {
 			change.Item.Version = write.Relocation.GetVersion()
 		} else if write.Delete {
 			change.Item.Version = v.lockOwner.Version
@@ -64,7 +57,7 @@ func (l *leader) publishCommit(v *vote, clock []byte, commitTime committime.Time
 	if l.host.Watches.AreCountersWatched(l.number) {
 		for _, add := range v.Part.Adds {
 			item := &wire.Item{Key: add.Key, Counter: add.Counter, CounterValue: add.Delta}
-			changes = append(changes, &wire.WatchChange{Item: item, Time: earliestTime})
+			changes = append(changes, &wire.WatchChange{Item: item, Time: changeTime})
 		}
 	}
 	l.executor.RunExclusively(func() {

@@ -59,16 +59,13 @@ func (h *Host) getTimeLimitLead() time.Duration { return timeLimitLead + 2*h.syn
 // isTimeLimitDue reports whether the log needs a batch even if it has no record. The commit clock of an
 // idle cluster stands still, so that needs none.
 func (h *Host) isTimeLimitDue() bool {
-	clock := &h.process.CommitClock
-	return clock.IsStarted() && committime.Add(clock.GetHighestTime(), h.getTimeLimitLead()/2) > h.issuedTimeLimit
+	return committime.Add(h.process.CommitClock.GetHighestTime(), h.getTimeLimitLead()/2) > h.issuedTimeLimit
 }
 
 // raiseTimeLimit returns the time limit of the next batch.
 func (h *Host) raiseTimeLimit() committime.Time {
-	if clock := &h.process.CommitClock; clock.IsStarted() {
-		now := max(clock.GetHighestTime(), committime.FromMicroseconds(h.process.GetClusterTime()))
-		h.issuedTimeLimit = max(h.issuedTimeLimit, committime.Add(now, h.getTimeLimitLead()))
-	}
+	now := max(h.process.CommitClock.GetHighestTime(), committime.FromMicroseconds(h.process.GetClusterTime()))
+	h.issuedTimeLimit = max(h.issuedTimeLimit, committime.Add(now, h.getTimeLimitLead()))
 	return h.issuedTimeLimit
 }
 

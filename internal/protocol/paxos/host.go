@@ -176,13 +176,11 @@ func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	if batch.Inheritance != nil {
 		h.handleInheritance(from, batch)
 	}
-	h.recordLeaderVersions(batch.Routes)
 	for _, election := range batch.Elections {
 		switch election.Kind {
 		case wire.ElectionKind_ELECTION_KIND_POSITION_REPLY:
 			h.handlePositionReply(election) // needs no replica
 		case wire.ElectionKind_ELECTION_KIND_RETIRE:
-			h.storeRetirementPosition(from, election)
 			if r := h.replicas[election.Shard]; r != nil {
 				r.handleElection(from, election)
 			}

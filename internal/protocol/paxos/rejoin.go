@@ -35,11 +35,9 @@ type shardRejoin struct {
 	logIncarnations []uint64 // see recordLogIncarnation; replaced, never changed
 	hasPosition     bool     // this process has learned one
 	hasStartedEmpty bool     // this process has started without a log of the shard
-	hasOldLeader    bool     // the last leader that announced itself does not know position requests
 
 	requestedLeader uint32
 	requestedAt     time.Duration
-	answeringLeader uint32 // the last leader of version 1 that has given this process a position
 }
 
 // isMarkedEmpty reports whether the server is known to have lost the shard's log, and no process has rejoined since.
@@ -81,28 +79,16 @@ func (h *Host) CountUnjoinedShards() (count, awaitedCount int) {
 	return count, awaitedCount
 }
 
-// isRejoinAwaited exempts a shard whose leader cannot confirm a position, once it has given one. It also exempts one without a leader,
-// unless the disk has no record of it: after a power cut, one such shard would leave no server ready.
+// isRejoinAwaited exempts a shard without a leader, unless the disk has no record of it:
+// after a power cut, one such shard would leave no server ready.
 func (h *Host) isRejoinAwaited(shard uint32) bool {
 	rejoin := &h.rejoins[shard]
-	if rejoin.hasOldLeader && (rejoin.answeringLeader != 0 || h.isDesired(shard)) {
-		return false
-	}
 	isUnknown := rejoin.hasStartedEmpty && rejoin.chosenPosition.index == 0 || rejoin.isMarkedEmpty()
 	return isUnknown || h.owner.FindLeader(shard) != 0 || h.process.Now < h.rejoinStart+timeouts.Outage
 }
 
 func (h *Host) isDesired(shard uint32) bool {
 	return slices.Contains(h.process.Layout.Shards[shard].Servers, h.process.Server)
-}
-
-// recordLeaderVersions notes which leaders run a binary of version 1.
-func (h *Host) recordLeaderVersions(routes []*wire.Route) {
-	for _, route := range routes {
-		if route.Leader != 0 {
-			h.rejoins[route.Shard].hasOldLeader = !route.ReportsPosition
-		}
-	}
 }
 
 // requestPositions skips the shards that the layout gives this server, because it is about to vote in them.
@@ -122,17 +108,11 @@ func (h *Host) requestPositions() {
 		if leader == 0 || leader == rejoin.requestedLeader && h.process.Now-rejoin.requestedAt < positionRequestTimeout {
 			continue
 		}
-		kind := wire.ElectionKind_ELECTION_KIND_POSITION_REQUEST
-		if rejoin.hasOldLeader {
-			if leader == rejoin.answeringLeader {
-				continue
-			}
-			kind = wire.ElectionKind_ELECTION_KIND_PRE_VOTE // see storeRetirementPosition
-		}
 		rejoin.requestedLeader, rejoin.requestedAt = leader, h.process.Now
 		batch := h.links.Send(leader)
 		batch.Elections = append(batch.Elections, &wire.Election{
-			Shard: shard, Kind: kind, Ballot: &wire.Ballot{Incarnation: h.process.Incarnation}, LastBallot: &wire.Ballot{},
+			Shard: shard, Kind: wire.ElectionKind_ELECTION_KIND_POSITION_REQUEST,
+			Ballot: &wire.Ballot{Incarnation: h.process.Incarnation}, LastBallot: &wire.Ballot{},
 		})
 	}
 }
@@ -162,27 +142,11 @@ func (h *Host) handlePositionReply(reply *wire.Election) {
 }
 
 func (h *Host) storePosition(shard uint32, chosen position) {
-	h.logPosition(&wire.ChosenPosition{Shard: shard, Index: chosen.index, Ballot: chosen.ballot.Encode()})
-	h.rejoins[shard].hasPosition, h.rejoins[shard].hasStartedEmpty = true, false
-}
-
-// storeRetirementPosition takes a position from a leader of version 1, which answers an outsider's pre-vote with its
-// last chosen configuration. That leader may be deposed, so the server has not rejoined, and asks each later leader too.
-func (h *Host) storeRetirementPosition(from uint32, notice *wire.Election) {
-	if rejoin := &h.rejoins[notice.Shard]; rejoin.hasOldLeader && !h.hasRejoined(notice.Shard) {
-		if rejoin.chosenPosition.isBefore(position{DecodeBallot(notice.LastBallot), notice.LastIndex}) {
-			h.logPosition(&wire.ChosenPosition{
-				Shard: notice.Shard, Index: notice.LastIndex, Ballot: notice.LastBallot.CloneVT(), IsUnconfirmed: true,
-			})
-		}
-		rejoin.answeringLeader = from
-	}
-}
-
-func (h *Host) logPosition(learned *wire.ChosenPosition) {
+	learned := &wire.ChosenPosition{Shard: shard, Index: chosen.index, Ballot: chosen.ballot.Encode()}
 	h.RestorePositions([]*wire.ChosenPosition{learned})
-	executor := h.Executors[h.executorSet.GetIndex(learned.Shard)]
+	executor := h.Executors[h.executorSet.GetIndex(shard)]
 	executor.positions, h.positionSequence = append(executor.positions, learned), h.issuedSequence+1
+	h.rejoins[shard].hasPosition, h.rejoins[shard].hasStartedEmpty = true, false
 }
 
 // recordLogIncarnation precedes a process's first acknowledgement. A log that began empty may be that of a new server,

@@ -34,9 +34,6 @@ type queryCursor struct {
 }
 
 func (h *Hub) openCursor(w *watcher, definition *wire.LiveQuery, plan *query.Plan) *wire.Failure {
-	if !h.Process.Layout.HasVersion(wire.Version2) {
-		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "counters and queries cannot be watched until every server has been upgraded")
-	}
 	q, failure := h.openQuery(definition, plan)
 	if failure != nil {
 		return failure

@@ -68,8 +68,6 @@ type Hub struct {
 	upstreams    []*upstream
 	lastSequence uint64
 	pushCount    uint64
-	// usesCommitTimes is set once all upstreams were opened with a started commit clock.
-	usesCommitTimes bool
 
 	loadTable
 	queries queryTable
@@ -198,7 +196,6 @@ func (h *Hub) Tick() {
 	if h.closedCount > 0 {
 		h.watchers, h.closedCount = slices.DeleteFunc(h.watchers, func(w *watcher) bool { return w.isClosed }), 0
 	}
-	h.closeVersion1Upstreams()
 	h.followLeaders()
 	h.tickUpstreams()
 	h.limitBacklogs()

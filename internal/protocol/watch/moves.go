@@ -67,11 +67,10 @@ func (h *Hub) setState(k *movableKey, state keyState) {
 	}
 }
 
-// awaitLocation makes the watchers of k wait for an answer, except at cluster version 1, where no object moves.
+// awaitLocation makes the watchers of k wait for an answer.
 func (h *Hub) awaitLocation(k *movableKey) {
-	if k.sequence = 0; h.usesCommitTimes {
-		h.setState(k, keyUnlocated)
-	}
+	k.sequence = 0
+	h.setState(k, keyUnlocated)
 }
 
 func (h *Hub) trackKey(number uint32, t target) {

@@ -22,8 +22,6 @@ const (
 // Leaders is what a Publisher needs of the shards that its server leads.
 type Leaders interface {
 	IsServing(shard uint32) bool
-	// ConfirmBallot is paxos.Replica.ConfirmBallot of a serving shard.
-	ConfirmBallot(shard uint32, done func(isConfirmed bool))
 	// CloseTime is paxos.Replica.CloseTime of a serving shard.
 	CloseTime(shard uint32, proposed committime.Time, mayDefer bool, done func(closed committime.Time))
 	// VisitLockedKeys calls visit for each write and add of an undecided vote of a serving shard, with a lower
@@ -309,10 +307,6 @@ func (p *Publisher) closeTimes() {
 			continue
 		}
 		shard.isClosing = true
-		if !p.process.CommitClock.IsStarted() {
-			p.confirmClusterTime(uint32(number))
-			continue
-		}
 		p.leaders.CloseTime(uint32(number), proposed, true, func(closed committime.Time) {
 			shard.isClosing = false
 			shard.resolvedTime = max(shard.resolvedTime, committime.ToMicroseconds(closed))

@@ -2,7 +2,7 @@ package watch
 
 import "testing"
 
-// At cluster version 1, a new leader publishes a commit of an inherited vote with the lower bound 0.
+// A change with a LatestTime, such as the body of a moved object, has only a lower bound as its time.
 func TestRecoveredChangeIsNotOverwrittenByItsPredecessor(t *testing.T) {
 	h := startWatches(t)
 	predecessorTime := h.getTime() + 10

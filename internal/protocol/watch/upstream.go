@@ -118,7 +118,7 @@ func (h *Hub) sendSubscription(number uint32, targets []target, remove bool) (se
 		return h.lastSequence
 	}
 	subscription := &wire.WatchSubscription{Stream: u.id, OpensStream: !u.isOpened, Sequence: h.lastSequence, Shard: number, Remove: remove}
-	subscription.AsksLocations = h.usesCommitTimes && !remove
+	subscription.AsksLocations = !remove
 	for _, t := range targets {
 		k := h.movableKeys[t.text]
 		if k != nil {
@@ -232,7 +232,6 @@ func (h *Hub) HandleLinkChange(server uint32, isReset bool) {
 
 // HandleBatch processes the pushes in batch.
 func (h *Hub) HandleBatch(from uint32, batch *wire.PeerBatch) {
-	h.closeVersion1Upstreams()
 	for _, push := range batch.WatchPushes {
 		switch u := h.findUpstream(from); {
 		case u == nil || u.id != push.Stream:

@@ -61,12 +61,11 @@ func (h *harness) takeArrivedBatch() (batch *wire.PeerBatch) {
 	return batch
 }
 
-func (*harness) HandleLinkChange(uint32, bool)             {}
-func (*harness) IsServing(uint32) bool                     { return true }
-func (*harness) GetInheritedTime(uint32) uint64            { return 0 }
-func (h *harness) ConfirmBallot(_ uint32, done func(bool)) { done(!h.isUnconfirmed) }
-func (h *harness) getTime() uint64                         { return h.Process.GetClusterTime() }
-func (h *harness) publishNow(key, value string)            { h.publish(key, value, h.getTime(), 0) }
+func (*harness) HandleLinkChange(uint32, bool)  {}
+func (*harness) IsServing(uint32) bool          { return true }
+func (*harness) GetInheritedTime(uint32) uint64 { return 0 }
+func (h *harness) getTime() uint64              { return h.Process.GetClusterTime() }
+func (h *harness) publishNow(key, value string) { h.publish(key, value, h.getTime(), 0) }
 
 func (h *harness) CloseTime(_ uint32, proposed uint64, _ bool, done func(closed uint64)) {
 	if h.isUnconfirmed {

@@ -207,13 +207,7 @@ func (p *forgetProposer) listRunningServers(layout *wire.Layout) []*wire.ServerI
 func (p *forgetProposer) sendProposal(
 	ctx context.Context, layout *wire.Layout, proposal *wire.ForgetProposal,
 ) (states []*wire.ForgetState, hasMajority bool, err error) {
-	// During an upgrade, a server of version 1 is no acceptor, and counts as one that grants everything.
-	isGranted := map[uint32]bool{}
-	acceptors := slices.DeleteFunc(p.listRunningServers(layout), func(server *wire.ServerInfo) bool {
-		binaryVersion := p.survey.reports[server.Id].Status.BinaryVersion
-		isGranted[server.Id] = !layout.HasVersion(wire.Version2) && binaryVersion < wire.Version2
-		return isGranted[server.Id]
-	})
+	isGranted, acceptors := map[uint32]bool{}, p.listRunningServers(layout)
 	responses := p.callServers(ctx, acceptors, &wire.AdminRequest{ForgetProposal: proposal})
 	for _, server := range acceptors {
 		response := responses[server.Id]

@@ -19,9 +19,6 @@ var ErrOutdated = errors.New("another command has changed the cluster since the 
 func (c *Controller) editForOperator(ctx context.Context, expectedCount *uint64, edit func(*wire.Layout) error) (*wire.Layout, error) {
 	var refusal error
 	layout, err := c.editLayout(ctx, func(layout *wire.Layout) error {
-		if refusal = nil; !layout.HasVersion(wire.Version2) {
-			return edit(layout)
-		}
 		edited := layout.CloneVT()
 		refusal = edit(edited)
 		switch isChanged := refusal == nil && !wire.Equal(edited, layout); {

@@ -10,10 +10,7 @@ import (
 
 func TestDelayedDrainUndoesNoUndrain(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
-		f, controller := startCluster(t, 6)
-		upgraded := f.GetLayout().CloneVT()
-		upgraded.ClusterVersion, upgraded.Version = wire.Version2, upgraded.Version+1
-		f.MergeLayout(upgraded)
+		_, controller := startCluster(t, 6)
 		names, firstCount := []string{"s6"}, new(uint64)
 		requireResult(t, controller, &wire.AdminRequest{Undrain: names, ExpectedChangeCount: firstCount}, "")
 		layout, err := controller.HandleRequest(t.Context(), &wire.AdminRequest{Drain: names, ExpectedChangeCount: firstCount})

@@ -23,9 +23,6 @@ func applyRestoreStep(layout *wire.Layout, request *wire.RestoreRequest) error {
 	switch {
 	case isCurrent && layout.Restore.IsFinished: // a repeated or delayed request
 	case request.Step == wire.RestoreStep_RESTORE_STEP_BEGIN:
-		if !layout.HasVersion(wire.Version2) {
-			return fmt.Errorf("a restore needs cluster version %d; upgrade every server first", wire.Version2)
-		}
 		layout.Restore = &wire.Restore{Id: request.Id}
 	case request.Step == wire.RestoreStep_RESTORE_STEP_CANCEL:
 		if isCurrent {

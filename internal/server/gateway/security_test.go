@@ -164,8 +164,10 @@ func (c securedCluster) testWireRequests(t *testing.T, user caller) {
 	defer conn.Close()
 	shard := keyspace.FindShard(secretKey, welcome.ShardCount)
 	staleRead := []*wire.Part{{Shard: shard, Reads: []*wire.Read{{Key: secretKey, Absent: true}}}}
+	commit := &wire.Commit{Transaction: 1, Parts: staleRead}
+	commit.SetAttemptID(welcome.Time, 1)
 	for _, request := range []*wire.Request{
-		{Operation: &wire.Request_Commit{Commit: &wire.Commit{AttemptTime: welcome.Time, Transaction: 1, Parts: staleRead}}},
+		{Operation: &wire.Request_Commit{Commit: commit}},
 		{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: staleRead}}},
 		{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: []*wire.Part{{Shard: shard, Ranges: []*wire.RangeRead{{Start: "own/"}}}}}}},
 		{Operation: &wire.Request_Scan{Scan: &wire.ScanRequest{Shard: shard, Start: "own/"}}},

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph"
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
 	"github.com/dalmoor-freight/qgraph/internal/testing/history"
@@ -70,9 +69,7 @@ func (l *load) setUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if layout.HasVersion(wire.Version2) {
-		l.suite.EnableMoves()
-	}
+	l.suite.EnableMoves()
 	if config.UsesCalls {
 		if l.deployer, err = newDeployer(ctx, l); err != nil {
 			return err

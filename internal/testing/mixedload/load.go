@@ -56,7 +56,6 @@ type Config struct {
 	UsesOnlyBodies bool
 	// UsesIndexes makes the values JSON, for the indexes of Load.ListIndexes.
 	UsesIndexes bool
-	// UsesQueries needs cluster version 2.
 	UsesQueries bool
 	// GetTime is the clock of the history.
 	GetTime func() time.Duration

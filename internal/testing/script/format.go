@@ -8,10 +8,11 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// attemptTable tells which attempt a message is about. Attempt Tn has the nonce n.
+// attemptTable tells which attempt a message is about. Attempt Tn has the secret n.
 type attemptTable struct {
-	noncesByID   map[uint64]uint64 // of runs and decision requests
-	timesByNonce map[uint64]uint64
+	numbersByID    map[uint64]uint64 // of runs and decision requests
+	timesByNumber  map[uint64]uint64
+	numbersByNonce map[uint64]uint64 // a redacted nonce has the number 0
 }
 
 func formatEnum(value fmt.Stringer, prefix string) string {
@@ -98,7 +99,7 @@ func (c *cluster) describeMessage(decoded *wire.Messages) *message {
 		a := decoded.Accepts[0]
 		m := &message{kind: "accept", shard: a.Shard, text: "ballot=" + formatBallot(a.Round, a.Incarnation)}
 		for offset, data := range a.Entries {
-			m.text += fmt.Sprintf(" %d:%s", a.PreviousIndex+1+uint64(offset), formatEntry(data))
+			m.text += fmt.Sprintf(" %d:%s", a.PreviousIndex+1+uint64(offset), c.formatEntry(data))
 		}
 		if m.text += fmt.Sprint(" chosen=", a.ChosenIndex); len(a.Entries) == 0 {
 			m.kind = "empty-accept"
@@ -109,22 +110,22 @@ func (c *cluster) describeMessage(decoded *wire.Messages) *message {
 		return &message{kind: "accepted", shard: a.Shard, text: fmt.Sprint("ballot=", formatBallot(a.Round, a.Incarnation), " index=", a.Index, formatFlag(a.Rejected, "rejected"))}
 	case len(decoded.Prepares) > 0:
 		p := decoded.Prepares[0]
-		c.noncesByID[p.Run] = p.AttemptNonce
-		return &message{kind: "prepare", shard: p.Part.Shard, text: fmt.Sprintf("T%d participants=%v", p.AttemptNonce, p.Participants)}
+		c.numbersByID[p.Run] = c.numbersByNonce[p.AttemptNonce]
+		return &message{kind: "prepare", shard: p.Part.Shard, text: fmt.Sprintf("T%d participants=%v", c.numbersByNonce[p.AttemptNonce], p.Participants)}
 	case len(decoded.VoteReplies) > 0:
 		v := decoded.VoteReplies[0]
 		result := fmt.Sprint("index=", v.Index, formatFlag(v.Committed, "committed"))
 		if v.Failure != nil {
 			result = formatFailure(v.Failure)
 		}
-		return &message{kind: "vote", shard: v.Shard, text: fmt.Sprintf("T%d %s", c.noncesByID[v.Run], result)}
+		return &message{kind: "vote", shard: v.Shard, text: fmt.Sprintf("T%d %s", c.numbersByID[v.Run], result)}
 	case len(decoded.DecisionRequests) > 0:
 		q := decoded.DecisionRequests[0]
-		c.noncesByID[q.Id] = q.AttemptNonce
-		return &message{kind: formatEnum(q.Kind, "DECISION_REQUEST_KIND_"), shard: q.Shard, text: fmt.Sprint("T", q.AttemptNonce)}
+		c.numbersByID[q.Id] = c.numbersByNonce[q.AttemptNonce]
+		return &message{kind: formatEnum(q.Kind, "DECISION_REQUEST_KIND_"), shard: q.Shard, text: fmt.Sprint("T", c.numbersByNonce[q.AttemptNonce])}
 	case len(decoded.Answers) > 0:
 		a := decoded.Answers[0]
-		m := &message{kind: "answer", shard: a.Shard, text: fmt.Sprintf("T%d %s", c.noncesByID[a.Id], formatEnum(a.State, "ATTEMPT_STATE_"))}
+		m := &message{kind: "answer", shard: a.Shard, text: fmt.Sprintf("T%d %s", c.numbersByID[a.Id], formatEnum(a.State, "ATTEMPT_STATE_"))}
 		if a.State == wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED {
 			m.kind = "decide-answer"
 		}

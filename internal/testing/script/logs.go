@@ -18,7 +18,7 @@ type logPosition struct {
 type loggedEntry struct{ text, ballot string }
 
 // formatEntry gives a vote's attempt, and a decision's vote index or, if it has no vote, its attempt.
-func formatEntry(data []byte) string {
+func (t *attemptTable) formatEntry(data []byte) string {
 	switch kind := entryKinds[data[0]]; kind {
 	case "configuration":
 		var configuration wire.Configuration
@@ -30,11 +30,11 @@ func formatEntry(data []byte) string {
 	case "vote", "decided-vote":
 		var vote wire.Vote
 		wire.MustDecode(data[1:], &vote)
-		return fmt.Sprintf("%s(T%d)", kind, vote.AttemptNonce)
+		return fmt.Sprintf("%s(T%d)", kind, t.numbersByNonce[vote.AttemptNonce])
 	case "commit", "abort", "seal":
 		var decision wire.Decision
 		if wire.MustDecode(data[1:], &decision); decision.VoteIndex == 0 {
-			return fmt.Sprintf("abort(T%d)", decision.AttemptNonce)
+			return fmt.Sprintf("abort(T%d)", t.numbersByNonce[decision.AttemptNonce])
 		}
 		return fmt.Sprintf("%s(%d)", kind, decision.VoteIndex)
 	default:
@@ -69,7 +69,7 @@ func (s *server) recordEntries(batch *wire.LogBatch) {
 			for dropped := position; s.log[dropped].text != ""; dropped.index++ {
 				delete(s.log, dropped)
 			}
-			s.log[position] = loggedEntry{formatEntry(data), ballot}
+			s.log[position] = loggedEntry{s.cluster.formatEntry(data), ballot}
 		}
 	}
 }

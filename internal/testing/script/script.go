@@ -41,7 +41,7 @@ func RunAll(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		c := &cluster{
 			t: t, network: network{links: map[[2]uint32]*linkState{}}, chosenEntries: map[logPosition]string{},
-			attemptTable:   attemptTable{noncesByID: map[uint64]uint64{}, timesByNonce: map[uint64]uint64{}},
+			attemptTable:   attemptTable{numbersByID: map[uint64]uint64{}, timesByNumber: map[uint64]uint64{}, numbersByNonce: map[uint64]uint64{}},
 			absentVersions: map[string]uint64{},
 		}
 		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
@@ -116,7 +116,7 @@ func (c *cluster) runCommand(line command) {
 		c.printLogs(line.getNumber("shard"), uint64(max(line.getNumber("first"), 1)))
 	case "pending":
 		for _, attempt := range c.servers[line.getNumber("server")-1].node.GetStatus().PendingAttempts {
-			c.printf("shard=%d nonce=%d", attempt.Shard, attempt.AttemptNonce)
+			c.printf("shard=%d nonce=%d", attempt.Shard, c.numbersByNonce[attempt.AttemptNonce])
 		}
 	case "crash", "restart", "isolate":
 		c.servers[line.getNumber("server")-1].injectFault(line)
@@ -155,18 +155,20 @@ func (c *cluster) findKey(name string) (key string, shard uint32) {
 }
 
 // getAttempt gives an attempt the cluster time of its first use.
-func (c *cluster) getAttempt(line command, sender *server) wire.AttemptID {
-	nonce := uint64(line.getNumber("attempt"))
-	c.timesByNonce[nonce] = cmp.Or(c.timesByNonce[nonce], sender.node.GetClusterTime())
-	return wire.AttemptID{Time: c.timesByNonce[nonce], Nonce: nonce}
+func (c *cluster) getAttempt(line command, sender *server) (id wire.AttemptID, number uint64) {
+	number = uint64(line.getNumber("attempt"))
+	c.timesByNumber[number] = cmp.Or(c.timesByNumber[number], sender.node.GetClusterTime())
+	id = wire.AttemptID{Time: c.timesByNumber[number], Nonce: wire.DeriveNonce(wire.CommitAttempt, c.timesByNumber[number], number)}
+	c.numbersByNonce[id.Nonce] = number
+	return id, number
 }
 
 // buildParts reads the keys of absent= with the version of their last get.
-func (c *cluster) buildParts(line command, id wire.AttemptID) (parts []*wire.Part) {
+func (c *cluster) buildParts(line command, number uint64) (parts []*wire.Part) {
 	for _, name := range getArgument[[]string](line, "put") {
 		key, shard := c.findKey(name)
 		part := wire.OpenPart(&parts, shard)
-		part.Writes = append(part.Writes, &wire.Write{Key: key, Content: wire.Encode(&wire.Content{Value: fmt.Append(nil, "T", id.Nonce)})})
+		part.Writes = append(part.Writes, &wire.Write{Key: key, Content: wire.Encode(&wire.Content{Value: fmt.Append(nil, "T", number)})})
 	}
 	for _, name := range getArgument[[]string](line, "absent") {
 		key, shard := c.findKey(name)
@@ -178,12 +180,13 @@ func (c *cluster) buildParts(line command, id wire.AttemptID) (parts []*wire.Par
 
 func (s *server) sendRequest(line command) {
 	c := s.cluster
-	id := c.getAttempt(line, s)
-	request, name := &wire.Request{Id: uint64(len(s.requestNames) + 1)}, fmt.Sprint("T", id.Nonce)
+	id, number := c.getAttempt(line, s)
+	request, name := &wire.Request{Id: uint64(len(s.requestNames) + 1)}, fmt.Sprint("T", number)
 	switch line.Cmd {
 	case "commit":
 		request.Operation = &wire.Request_Commit{Commit: &wire.Commit{
-			AttemptTime: id.Time, AttemptNonce: id.Nonce, Transaction: id.Nonce, Priority: id.Nonce, Parts: c.buildParts(line, id),
+			AttemptTime: id.Time, AttemptNonce: id.Nonce, AttemptSecret: number, Transaction: number, Priority: number,
+			Parts: c.buildParts(line, number),
 		}}
 	case "resolve":
 		resolve := &wire.ResolveRequest{AttemptTime: id.Time, AttemptNonce: id.Nonce, Participants: line.getNumbers("participants")}
@@ -200,21 +203,22 @@ func (s *server) sendRequest(line command) {
 	s.queueInput(func() { s.node.HandleRequests(clientID, &wire.RequestBatch{Requests: []*wire.Request{request}}) })
 }
 
-// injectMessage uses the attempt's nonce as its run, and as the ID of its decision requests. The sender ignores the replies.
+// injectMessage uses the attempt's number as its run, and as the ID of its decision requests. The sender ignores the replies.
 func (c *cluster) injectMessage(line command) {
 	from := line.getNumber("from")
-	id, messages := c.getAttempt(line, c.servers[from-1]), new(wire.Messages)
+	id, number := c.getAttempt(line, c.servers[from-1])
+	messages := new(wire.Messages)
 	if line.Cmd == "prepare" {
 		messages.Prepares = []*wire.Prepare{{
-			AttemptTime: id.Time, AttemptNonce: id.Nonce, Run: id.Nonce, Transaction: id.Nonce, Priority: id.Nonce,
-			Participants: line.getNumbers("participants"), Part: c.buildParts(line, id)[0],
+			AttemptTime: id.Time, AttemptNonce: id.Nonce, Run: number, Transaction: number, Priority: number,
+			Participants: line.getNumbers("participants"), Part: c.buildParts(line, number)[0],
 		}}
 	} else {
 		kind, found := wire.DecisionRequestKind_value["DECISION_REQUEST_KIND_"+strings.ToUpper(getArgument[string](line, "kind"))]
 		if !found {
 			line.Fatalf(line.t, "the kind of decision request is unknown")
 		}
-		messages.DecisionRequests = []*wire.DecisionRequest{{Id: id.Nonce, Kind: wire.DecisionRequestKind(kind), AttemptTime: id.Time, AttemptNonce: id.Nonce, Run: id.Nonce}}
+		messages.DecisionRequests = []*wire.DecisionRequest{{Id: number, Kind: wire.DecisionRequestKind(kind), AttemptTime: id.Time, AttemptNonce: id.Nonce, Run: number}}
 	}
 	m := c.splitBatch(&wire.PeerBatch{Messages: wire.Encode(messages)})[0]
 	m.from, m.to, m.text = from, line.getNumber("to"), ""

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"io"
 	"testing"
 	"time"
 
@@ -10,24 +9,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
-
-// Watches and snapshots must stay consistent while some votes have times and others do not.
-func TestCommitClocksStartDuringFaults(t *testing.T) {
-	counters := runSeeds(t, max(*seedCount/10, 1), func(seed uint64, trace io.Writer) Result {
-		s := newSimulation(seed, trace)
-		s.config.firstClusterVersion, s.config.watcherCount = wire.Version1, 3
-		return s.runScript(func() {
-			s.runFor(s.config.faultPhase / 2)
-			s.startBurst(1)
-			s.runFor(s.random.drawAround(2 * (s.config.clientLatency + s.config.networkLatency)))
-			s.changeLayout(func(layout *wire.Layout) { layout.ClusterVersion = wire.Version2 })
-			s.runFor(s.config.faultPhase / 2)
-		})
-	})
-	if counters["sim_frames"] == 0 || counters["sim_snapshots"] == 0 {
-		t.Errorf("got %d frames and %d snapshots, expected some of each", counters["sim_frames"], counters["sim_snapshots"])
-	}
-}
 
 func configureTwoSites(c *config) {
 	configureSize(6, 1, 2)(c)

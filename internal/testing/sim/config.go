@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
@@ -15,8 +14,6 @@ const maxServerCount = 11
 // config is everything that a seed draws before the run starts.
 type config struct {
 	usesRealPlacement bool // instead of random replica sets
-	// firstClusterVersion is that of the first layout. Zero means wire.BinaryVersion.
-	firstClusterVersion wire.ClusterVersion
 
 	serverCount, faultTolerance, shardCount int
 	limits                                  node.Limits

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
@@ -26,7 +25,6 @@ func (v *server) damageBody(key string) {
 // Every object has intact copies on all servers but one.
 func TestReplicasWithDifferentDamageRepairEachOther(t *testing.T) {
 	s := startClusterWithCache(t, 1)
-	s.changeLayout(func(layout *wire.Layout) { layout.ClusterVersion = wire.Version2 })
 	var keys []string
 	for _, v := range s.servers {
 		keys = append(keys, fmt.Sprint("object/", v.id))

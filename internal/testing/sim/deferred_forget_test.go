@@ -92,7 +92,6 @@ func TestDeferredForgetDoesNotExcuseTheWitnessOfAFormerSet(t *testing.T) {
 	configure := test.configure
 	test.configure = func(c *config) {
 		configure(c)
-		c.firstClusterVersion = wire.Version2 // version 1 defers no request
 	}
 	test.run(t)
 }

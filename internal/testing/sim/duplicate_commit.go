@@ -20,7 +20,9 @@ func (s *simulation) findKey(shard int) string {
 // injectDuplicateCommit plays a client that breaks rule S3 and sends one attempt to several servers.
 // Its answers prove nothing, so only the log audit and the liveness checks judge the result.
 func (s *simulation) injectDuplicateCommit() {
-	commit := &wire.Commit{AttemptTime: s.maxClusterTime, AttemptNonce: s.random.Uint64(), Transaction: s.random.Uint64() | 1, Priority: s.maxClusterTime}
+	commit := &wire.Commit{Priority: s.maxClusterTime}
+	commit.SetAttemptID(s.maxClusterTime, s.random.Uint64())
+	commit.Transaction = s.random.Uint64() | 1
 	for shard := range s.config.shardCount {
 		if shard == s.config.shardCount-1 || s.random.drawBool(0.6) {
 			commit.Parts = append(commit.Parts, &wire.Part{Shard: uint32(shard), Writes: []*wire.Write{{Key: s.findKey(shard)}}})

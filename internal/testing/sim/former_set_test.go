@@ -30,11 +30,7 @@ func runWithFormerSet(t *testing.T, script func(*simulation, formerSet)) {
 }
 
 func newFormerSetScenario(faultTolerance int, script func(*simulation, formerSet)) scenario {
-	configure := func(c *config) {
-		configureSize(4*faultTolerance+2, faultTolerance, 1)(c)
-		c.firstClusterVersion = wire.Version1 + uint32(faultTolerance-1)
-	}
-	return scenario{configure: configure, script: func(s *simulation) {
+	return scenario{configure: configureSize(4*faultTolerance+2, faultTolerance, 1), script: func(s *simulation) {
 		s.waitForConvergence()
 		members, leader := s.listReplicaServers(0), s.waitForLeader(0)
 		f := formerSet{stale: leader.server, current: s.listOtherServers(members...)}
@@ -59,8 +55,6 @@ func newFormerSetScenario(faultTolerance int, script func(*simulation, formerSet
 		})
 		s.expectCommit(f.current, 5*time.Second, 0)
 		script(s, f)
-		s.layout = s.layout.CloneVT() // the final checks need the current cluster version
-		s.layout.Version, s.layout.ClusterVersion = s.layout.Version+1, wire.BinaryVersion
 	}}
 }
 
@@ -168,21 +162,6 @@ func TestFormerSetDoesNotRestartAfterAPowerCutWithAnOldDisk(t *testing.T) {
 	runWithFormerSet(t, restartFormerSetWithAnOldDisk)
 }
 
-func TestFormerSetDoesNotRestartAfterDisksWereReplacedUnderALeaderOfVersion1(t *testing.T) {
-	runWithFormerSet(t, func(s *simulation, f formerSet) {
-		s.editPeerBatch = func(_ *server, batch *wire.PeerBatch) {
-			for _, route := range batch.Routes {
-				route.ReportsPosition = false
-			}
-			batch.Elections = slices.DeleteFunc(batch.Elections, func(election *wire.Election) bool {
-				return election.Kind == wire.ElectionKind_ELECTION_KIND_POSITION_REQUEST
-			})
-		}
-		restartFormerSetWithAnOldDisk(s, f)
-		s.editPeerBatch = nil
-	})
-}
-
 // restartFormerSetWithAnOldDisk first replaces the disks of all other retired servers in turn.
 func restartFormerSetWithAnOldDisk(s *simulation, f formerSet) {
 	for _, v := range f.retired[1:] {
@@ -267,22 +246,6 @@ func TestFormerSetOnOldCopiesElectsNoLeader(t *testing.T) {
 	expectFormerLeader(t, func(s *simulation, f formerSet) {
 		for _, v := range f.retired {
 			s.restartOnDisk(v, v.oldDisks[0])
-		}
-	})
-}
-
-// An emptied server of version 1 stores no position, and reports an empty log only until it has received one.
-func TestFormerLeaderDoesNotLeadEmptiedServersOfVersion1(t *testing.T) {
-	expectFormerLeader(t, func(s *simulation, f formerSet) {
-		s.editPeerBatch = func(sender *server, batch *wire.PeerBatch) {
-			for _, election := range batch.Elections {
-				if slices.Contains(f.retired, sender) {
-					election.EmptyLog, election.LogIncarnations = election.EmptyLog && election.LastIndex == 0, nil
-				}
-			}
-		}
-		for _, v := range f.retired {
-			s.restartOnDisk(v, newDisk(v.oldDisks[0].layout))
 		}
 	})
 }

@@ -111,7 +111,7 @@ func TestExpiryPassesTheObjectsOfAnUnavailableShard(t *testing.T) {
 			configureSize(6, 1, 8)(c)
 			c.faults, c.limits, c.transactionCount, c.latencySpread = nil, node.DefaultLimits(64<<20), 1, 1
 			c.networkLatency, c.clientLatency, c.diskLatency = time.Millisecond, time.Millisecond, time.Millisecond
-			c.firstClusterVersion, c.watcherCount, c.takesSnapshots, c.limits.MovesPerSecond = wire.Version2, 0, false, 0
+			c.watcherCount, c.takesSnapshots, c.limits.MovesPerSecond = 0, false, 0
 			return s.runScript(func() { s.sweepBesideAnUnavailableShard(isGrouped) })
 		})
 	}

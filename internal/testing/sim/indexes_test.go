@@ -31,7 +31,6 @@ func TestIndexesUnderRandomFaults(t *testing.T) {
 // newIndexScenario runs script once the unique index "slot" is ready.
 func newIndexScenario(script func(*simulation, *indexAdministration)) scenario {
 	return scenario{
-		configure: func(c *config) { c.firstClusterVersion = wire.Version2 },
 		script: func(s *simulation) {
 			indexes := &indexAdministration{simulation: s, pageSize: 4}
 			definition := &wire.IndexDefinition{Name: "slot", Prefix: "slot/", Fields: []string{"slot"}, IsUnique: true}
@@ -117,9 +116,8 @@ func (s *simulation) renewLeases(c *client, t *task, key string) {
 
 func TestExpiryKeepsRenewedObjects(t *testing.T) {
 	scenario{
-		faults:    []string{"crash", "partition", "lost_reply"},
-		configure: func(c *config) { c.firstClusterVersion = wire.Version2 },
-		counters:  []string{"sim_expired_objects"},
+		faults:   []string{"crash", "partition", "lost_reply"},
+		counters: []string{"sim_expired_objects"},
 		script: func(s *simulation) {
 			indexes := &indexAdministration{simulation: s, pageSize: 2}
 			s.indexes = indexes // finishLoad waits for its task

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,7 +21,7 @@ func (s *simulation) addServer(layout *wire.Layout) *server {
 
 func (s *simulation) createLayout() {
 	s.layout = &wire.Layout{ClusterId: s.random.Uint64() | 1, Version: 1, FaultTolerance: uint32(s.config.faultTolerance)}
-	s.layout.ClusterVersion = cmp.Or(s.config.firstClusterVersion, wire.BinaryVersion)
+	s.layout.ClusterVersion = wire.BinaryVersion
 	if s.config.feed.startsAt == 0 {
 		s.layout.ChangeRetention = s.config.feed.retention
 	}

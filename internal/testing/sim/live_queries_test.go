@@ -16,7 +16,6 @@ func newLiveIndexScenario(script func(*simulation, *indexAdministration)) scenar
 	quiet.configure = func(c *config) {
 		configureQuietReplicaSet(c)
 		configureSize(5, 1, 8)(c)
-		c.firstClusterVersion = wire.Version2
 	}
 	return quiet
 }

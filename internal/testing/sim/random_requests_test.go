@@ -199,6 +199,9 @@ func (g *requestGenerator) sendRequest() {
 	if g.fillMessage(release.ProtoReflect()); g.random.drawBool(0.2) {
 		g.client.PostRelease(release)
 	}
+	if commit := request.GetCommit(); commit != nil {
+		commit.SetAttemptID(commit.AttemptTime, commit.AttemptNonce)
+	}
 	if call := request.GetCall(); call != nil {
 		call.SetAttemptID(call.AttemptTime, g.random.Uint64())
 		call.Caller = restrictedPrincipal.BuildCaller(call.Name)

@@ -127,10 +127,9 @@ func TestGroupChangeThatIsNotCommittedReleasesItsLock(t *testing.T) {
 	c := s.connectRestrictedClient()
 	for shard := range uint32(s.config.shardCount) {
 		for _, keys := range [][]string{{"a/1"}, {"a/1", "a/absent"}} { // the declared group overrules the change of a/1
-			commit := &wire.Commit{
-				AttemptTime: c.GetClusterTime(), AttemptNonce: s.random.Uint64(), Transaction: s.random.Uint64(),
-				Parts: []*wire.Part{{Shard: shard}},
-			}
+			commit := &wire.Commit{Parts: []*wire.Part{{Shard: shard}}}
+			commit.SetAttemptID(c.GetClusterTime(), s.random.Uint64())
+			commit.Transaction = s.random.Uint64()
 			for _, key := range keys {
 				commit.GroupChanges = append(commit.GroupChanges, &wire.GroupChange{Key: key, Group: 1})
 			}

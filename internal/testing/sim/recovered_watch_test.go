@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -49,8 +48,10 @@ func (s *simulation) followSum(c *client, t *task, keys []string) {
 func (s *simulation) startRawCommit(sessionServer *server, read *wire.Read, values map[int]string) wire.AttemptID {
 	c := s.addClient(0)
 	c.sessionServers = []*server{sessionServer}
-	id := wire.AttemptID{Time: s.maxClusterTime, Nonce: s.random.Uint64()}
-	commit := &wire.Commit{AttemptTime: id.Time, AttemptNonce: id.Nonce, Transaction: id.Nonce | 1, Priority: id.Time}
+	secret := s.random.Uint64()
+	commit := &wire.Commit{Transaction: secret | 1, Priority: s.maxClusterTime}
+	commit.SetAttemptID(s.maxClusterTime, secret)
+	id := wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}
 	for shard, value := range values {
 		write := &wire.Write{Key: s.findKey(shard), Content: wire.Encode(&wire.Content{Value: []byte(value)})}
 		wire.OpenPart(&commit.Parts, uint32(shard)).Writes = []*wire.Write{write}
@@ -87,31 +88,29 @@ func (s *simulation) readPreparedValue(sessionServer *server, key string) (read 
 // Recovery commits that vote after its predecessor's Decide. Meanwhile a lock on shard 3 keeps the watcher's frontier below both.
 func TestWatchOrdersRecoveredDependentVote(t *testing.T) {
 	replicaSets := [][]uint32{{1, 2, 3}, {4, 2, 3}, {4, 5, 2}, {2, 5, 1}, {4, 3, 1}}
-	for _, version := range []wire.ClusterVersion{wire.Version1, wire.Version2} {
-		t.Run(fmt.Sprint("version", version), scenario{configure: func(c *config) {
-			configureTwoSites(c)
-			configureSize(5, 1, len(replicaSets))(c)
-			c.firstClusterVersion, c.transactionCount, c.watcherCount, c.takesSnapshots = version, 1, 0, false
-		}, counters: []string{"dependent_votes", "recoveries", "sim_sum_frames"}, script: func(s *simulation) {
-			s.changeLayout(func(layout *wire.Layout) {
-				for shard, servers := range replicaSets {
-					layout.Shards[shard].Servers = servers
-				}
-			})
-			s.waitForConvergence()
-			s.setLatencyBetweenSites([2][]*server{s.servers[4:], s.servers[:3]}, 15*time.Millisecond)
-			keys := []string{s.findKey(0), s.findKey(1), s.findKey(2), s.findKey(3)}
-			watching := s.addClient(0)
-			watching.sessionServers = s.servers[2:3]
-			watching.startTask(func(t *task) { s.followSum(watching, t, keys) })
-			s.runFor(500 * time.Millisecond)
+	scenario{configure: func(c *config) {
+		configureTwoSites(c)
+		configureSize(5, 1, len(replicaSets))(c)
+		c.transactionCount, c.watcherCount, c.takesSnapshots = 1, 0, false
+	}, counters: []string{"dependent_votes", "recoveries", "sim_sum_frames"}, script: func(s *simulation) {
+		s.changeLayout(func(layout *wire.Layout) {
+			for shard, servers := range replicaSets {
+				layout.Shards[shard].Servers = servers
+			}
+		})
+		s.waitForConvergence()
+		s.setLatencyBetweenSites([2][]*server{s.servers[4:], s.servers[:3]}, 15*time.Millisecond)
+		keys := []string{s.findKey(0), s.findKey(1), s.findKey(2), s.findKey(3)}
+		watching := s.addClient(0)
+		watching.sessionServers = s.servers[2:3]
+		watching.startTask(func(t *task) { s.followSum(watching, t, keys) })
+		s.runFor(500 * time.Millisecond)
 
-			s.stalled = &stalledAttempt{id: s.startRawCommit(s.servers[0], nil, map[int]string{3: "0", 4: "0"}), endTime: s.now + time.Second}
-			s.startRawCommit(s.servers[4], nil, map[int]string{0: "1", 1: "1"})
-			s.startRawCommit(s.servers[0], s.readPreparedValue(s.servers[0], keys[0]), map[int]string{0: "2", 2: "1"})
-			s.runFor(5 * time.Millisecond)
-			s.killServer(s.servers[0], false, 2*time.Second)
-			s.runFor(3 * time.Second)
-		}}.run)
-	}
+		s.stalled = &stalledAttempt{id: s.startRawCommit(s.servers[0], nil, map[int]string{3: "0", 4: "0"}), endTime: s.now + time.Second}
+		s.startRawCommit(s.servers[4], nil, map[int]string{0: "1", 1: "1"})
+		s.startRawCommit(s.servers[0], s.readPreparedValue(s.servers[0], keys[0]), map[int]string{0: "2", 2: "1"})
+		s.runFor(5 * time.Millisecond)
+		s.killServer(s.servers[0], false, 2*time.Second)
+		s.runFor(3 * time.Second)
+	}}.run(t)
 }

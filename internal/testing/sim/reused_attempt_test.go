@@ -37,8 +37,8 @@ func TestHolderOfAnAttemptCannotCommitInItsName(t *testing.T) {
 	part := &wire.Part{Shard: 0, Writes: []*wire.Write{{Key: s.findKey(0), Delete: true}}}
 	commit := &wire.Commit{AttemptTime: id.Time, AttemptNonce: id.Nonce, Transaction: 1, Parts: []*wire.Part{part}}
 	call := &wire.CallRequest{AttemptTime: id.Time, AttemptNonce: id.Nonce, Name: "x", Key: s.findKey(0)}
-	if failure := s.exchangeRequest(t, holder, &wire.Request{Operation: &wire.Request_Commit{Commit: commit}}).Failure; failure.GetCode() != wire.Code_CODE_RETRY {
-		t.Errorf("the commit without the secret gave %v, expected CODE_RETRY", failure)
+	if failure := s.exchangeRequest(t, holder, &wire.Request{Operation: &wire.Request_Commit{Commit: commit}}).Failure; failure.GetCode() != wire.Code_CODE_INVALID {
+		t.Errorf("the commit without the secret gave %v, expected CODE_INVALID", failure)
 	}
 	if failure := s.exchangeRequest(t, holder, &wire.Request{Operation: &wire.Request_Call{Call: call}}).Failure; failure.GetCode() != wire.Code_CODE_INVALID {
 		t.Errorf("the call without the secret gave %v, expected CODE_INVALID", failure)
@@ -62,10 +62,10 @@ func TestCommitNeedsTheSecretOfARecentID(t *testing.T) {
 		time, nonce, secret uint64
 		expected            wire.Code
 	}{
-		{"random nonce", now, 1, 0, wire.Code_CODE_UNSPECIFIED},
+		{"random nonce", now, 1, 0, wire.Code_CODE_INVALID},
 		{"own secret", now, wire.DeriveNonce(wire.CommitAttempt, now, 1), 1, wire.Code_CODE_UNSPECIFIED},
-		{"other secret", now, wire.DeriveNonce(wire.CommitAttempt, now, 2), 3, wire.Code_CODE_RETRY},
-		{"ID of a call", now, wire.DeriveNonce(wire.CallAttempt, now, 4), 4, wire.Code_CODE_RETRY},
+		{"other secret", now, wire.DeriveNonce(wire.CommitAttempt, now, 2), 3, wire.Code_CODE_INVALID},
+		{"ID of a call", now, wire.DeriveNonce(wire.CallAttempt, now, 4), 4, wire.Code_CODE_INVALID},
 		{"old ID", old, wire.DeriveNonce(wire.CommitAttempt, old, 5), 5, wire.Code_CODE_ATTEMPT_TIME},
 	} {
 		part := &wire.Part{Shard: 0, Writes: []*wire.Write{{Key: s.findKey(0), Delete: true}}}

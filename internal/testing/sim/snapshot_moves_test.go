@@ -13,7 +13,6 @@ func TestSnapshotSurvivesTheMoveOfItsReplica(t *testing.T) {
 	runSeeds(t, 4, func(seed uint64, trace io.Writer) Result {
 		s := newQuietSimulation(seed, trace, 1)
 		configureSize(4, 1, 1)(&s.config)
-		s.config.firstClusterVersion = wire.Version2
 		return s.runScript(func() {
 			s.waitForConvergence()
 			err := s.runTransaction(nil, livenessTimeout, func(tx *txn.Tx) error { return tx.Put("pinned", nil) })

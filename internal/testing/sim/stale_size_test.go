@@ -109,12 +109,13 @@ func TestRefusalForSizeWaitsForUndecidedWrites(t *testing.T) {
 			s, keys := startClusterWithLargeObjects(t, shards...)
 			c := s.addClient(0)
 			c.sessionServers = s.servers[1:2]
-			commit := &wire.Commit{AttemptTime: s.maxClusterTime, AttemptNonce: 1, Transaction: 1, Parts: []*wire.Part{{Shard: 0}, {Shard: 1}}}
+			commit := &wire.Commit{Transaction: 1, Parts: []*wire.Part{{Shard: 0}, {Shard: 1}}}
+			commit.SetAttemptID(s.maxClusterTime, 1)
 			for _, key := range append(keys, s.findKey(1)) {
 				part := commit.Parts[keyspace.FindShard(key, 2)]
 				part.Writes = append(part.Writes, &wire.Write{Key: key})
 			}
-			s.stalled = &stalledAttempt{id: wire.AttemptID{Time: commit.AttemptTime, Nonce: 1}, endTime: s.now + 100*time.Millisecond}
+			s.stalled = &stalledAttempt{id: wire.AttemptID{Time: commit.AttemptTime, Nonce: commit.AttemptNonce}, endTime: s.now + 100*time.Millisecond}
 			s.isInjectingFaults = true
 			if response := s.exchangeRequest(t, c, &wire.Request{Operation: &wire.Request_Commit{Commit: commit}}); response.Failure != nil {
 				t.Fatal(response.Failure)

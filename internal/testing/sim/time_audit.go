@@ -54,9 +54,7 @@ func (s *simulation) recordClosing(number uint32, minMicroseconds uint64, predec
 func (s *simulation) recordResolvedTimes(batch *wire.PeerBatch) {
 	for _, push := range batch.WatchPushes {
 		for i, number := range push.Shards {
-			if s.config.firstClusterVersion != wire.Version1 {
-				s.recordClosing(number, push.ResolvedTimes[i], wire.AttemptID{})
-			}
+			s.recordClosing(number, push.ResolvedTimes[i], wire.AttemptID{})
 		}
 	}
 }

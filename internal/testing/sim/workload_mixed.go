@@ -19,14 +19,12 @@ func newMixedWorkload(s *simulation) workload {
 	config := s.config.mixedLoad
 	config.Seed, config.ShardCount = s.random.Uint64(), s.config.shardCount
 	config.GetTime, config.Counters = s.getTime, s.counters
-	config.MovesObjects = config.Seed%2 == 0 && s.layout.HasVersion(wire.Version2)
-	config.UsesIndexes = (config.UsesIndexes || config.Seed%7 < 2) && s.layout.HasVersion(wire.Version2)
-	if s.layout.HasVersion(wire.Version2) {
-		config.UsesQueries = true
-		config.CallProbability = []float64{0, 0, 0, 0.3, 0.8}[config.Seed%5]
-		if config.UsesOnlyBodies {
-			config.CallProbability = []float64{1, 1, 0.9}[config.Seed%3]
-		}
+	config.MovesObjects = config.Seed%2 == 0
+	config.UsesIndexes = config.UsesIndexes || config.Seed%7 < 2
+	config.UsesQueries = true
+	config.CallProbability = []float64{0, 0, 0, 0.3, 0.8}[config.Seed%5]
+	if config.UsesOnlyBodies {
+		config.CallProbability = []float64{1, 1, 0.9}[config.Seed%3]
 	}
 	generated := mixedload.New(config)
 	s.tracef("workload: %v", generated)
@@ -78,7 +76,7 @@ type mixedSource struct {
 
 func (s mixedSource) newWatchAudit() (watchAudit, txn.WatchOptions) {
 	client := s.caller.client
-	if simulation := client.simulation; simulation.config.firstClusterVersion != wire.Version1 && simulation.random.drawBool(0.5) {
+	if simulation := client.simulation; simulation.random.drawBool(0.5) {
 		audit := s.NewLiveQueryAudit(simulation.times.lastCommits[client.number])
 		return audit, audit.Options
 	}
