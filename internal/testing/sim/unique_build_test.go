@@ -26,7 +26,7 @@ func (s *simulation) putDuplicates(tx *txn.Tx) (err error) {
 }
 
 func configureDuplicates(c *config) {
-	c.shardCount, c.transactionCount, c.firstClusterVersion = 4, 10, wire.BinaryVersion
+	c.shardCount, c.transactionCount = 4, 10
 }
 
 func (s *simulation) expectFailedBuild(indexes *indexAdministration, requests ...*wire.IndexRequest) {
