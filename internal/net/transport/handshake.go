@@ -16,7 +16,9 @@ const (
 	// HandshakeTimeout bounds Dial and Accept.
 	HandshakeTimeout = 5 * time.Second
 
-	maxHelloBytes   = 16 << 10
+	// maxTokenBytes allows a token of an identity provider about 1,200 groups.
+	maxTokenBytes   = 64 << 10
+	maxHelloBytes   = maxTokenBytes + 1<<10
 	maxWelcomeBytes = 1 << 20
 )
 
@@ -59,6 +61,11 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 func sendHello(
 	ctx context.Context, stream net.Conn, address string, hello *wire.Hello, options Options,
 ) (*Conn, *wire.Welcome, error) {
+	if len(hello.Token) > maxTokenBytes {
+		_ = stream.Close() // nothing was sent
+		return nil, nil, &RefusedError{Address: address, Failure: wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED,
+			"the token has %d bytes; the limit is %d", len(hello.Token), maxTokenBytes)}
+	}
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	if stream = wrapSocket(stream); options.TLS != nil {
