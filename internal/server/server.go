@@ -245,6 +245,7 @@ func (s *Server) startServices(lifetime context.Context, stop <-chan struct{}) {
 	s.tasks.Go(func() { s.runVoteSurvey(ctx) })
 	s.startIdempotencyCollector(ctx)
 	s.tasks.Go(func() { s.runIndexTasks(ctx) })
+	s.tasks.Go(func() { s.runTimeMarkers(ctx) })
 	for _, service := range s.config.Services {
 		s.tasks.Go(func() {
 			if err := service(ctx, s); err != nil && ctx.Err() == nil {

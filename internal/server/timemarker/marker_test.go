@@ -1,0 +1,75 @@
+package timemarker_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/server/timemarker"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// readUntilIdle follows the complete feed from cursor until its last change is a marker, and three intervals pass without another.
+func readUntilIdle(ctx context.Context, t *testing.T, feed changefeed.Client, cursor string) (markers []*wire.TimeMarker) {
+	for isMarked := false; ; {
+		page, err := feed.ReadPage(ctx, &wire.ReadFeedRequest{After: cursor, IsComplete: true, WaitMs: changefeed.ConvertDuration(3 * timemarker.Interval)})
+		requireNoError(t, err)
+		if cursor = page.Cursor; isMarked && len(page.Transactions) == 0 {
+			return markers
+		}
+		for _, transaction := range page.Transactions {
+			if isMarked = transaction.Changes[0].Key == keyspace.TimeMarkerKey; isMarked {
+				content, marker := new(wire.Content), new(wire.TimeMarker)
+				requireNoError(t, wire.Decode(transaction.Changes[0].Content, content))
+				requireNoError(t, wire.Decode(content.Value, marker))
+				markers = append(markers, marker)
+			}
+		}
+	}
+}
+
+func TestMarkersEncloseACommitAndStopWhileTheClusterIsIdle(t *testing.T) {
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 8})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	connected, err := session.Connect(ctx, session.Config{Addresses: local.GetAddresses()})
+	requireNoError(t, err)
+	defer connected.Close()
+	requireNoError(t, connected.SetChangeRetention(ctx, &wire.ChangeRetention{MaxAgeMs: 3_600_000, MaxBytes: wire.DefaultRetentionBytes}))
+	feed := changefeed.Client{Runtime: connected}
+	readUntilIdle(ctx, t, feed, feedcursor.Earliest)
+	idle, err := feed.ReadPage(ctx, &wire.ReadFeedRequest{After: feedcursor.Latest})
+	requireNoError(t, err)
+
+	startedAt := time.Now()
+	requireNoError(t, connected.Engine.Run(ctx, txn.Options{}, func(tx *txn.Tx) error { return tx.Put("key", nil) }))
+	acknowledgedAt := time.Now()
+	markers := readUntilIdle(ctx, t, feed, idle.Cursor)
+	page, err := feed.ReadPage(ctx, &wire.ReadFeedRequest{After: feedcursor.Earliest})
+	if requireNoError(t, err); len(page.Transactions) != 1 {
+		t.Fatalf("an application reads %v, expected only its own commit", page.Transactions)
+	}
+	commitCursor, before, after := page.Transactions[0].Cursor, markers[0].LastIdle, markers[len(markers)-1].Current
+	if before == nil || before.Cursor >= commitCursor || before.StartedAtUs > acknowledgedAt.UnixMicro() {
+		t.Errorf("the idle period ends with %v, expected a cursor before the commit %s of %v", before, commitCursor, acknowledgedAt)
+	}
+	if after.Cursor < commitCursor || after.FinishedAtUs < startedAt.UnixMicro() || after.StartedAtUs > time.Now().UnixMicro() {
+		t.Errorf("the last marker is %v, expected a cursor after the commit %s of %v", after, commitCursor, startedAt)
+	}
+}
