@@ -67,9 +67,6 @@ func TestOperatorChecksWaitForTheChangeLog(t *testing.T) {
 		next.start(t)
 	}
 
-	for _, next := range replicas {
-		waitForPage(t, next.config.HTTPAddress, "/healthz", "not ready: the server is still copying the change log of 1 shards")
-	}
 	dataset{}.waitForWrite(t, addresses)
 	waitForPage(t, replicas[0].config.HTTPAddress, "/restartz",
 		fmt.Sprintf("not safe to restart: without %s, 1 of 1 shards would have no complete change log", replicas[0].config.Name))

@@ -115,21 +115,5 @@ func (s *Server) describeUnfinishedCatchUp(layout *wire.Layout, status *wire.Nod
 	if reason := describeMissingVotes(layout, status); reason != "" {
 		return reason
 	}
-	if reason := s.describeAwaitingShards(layout, status); reason != "" {
-		return reason
-	}
-	return s.describeMissingChanges(status)
-}
-
-// describeMissingChanges requires that the process, which votes in all its shards, has had a complete change log once.
-// Later gaps do not count: a rebuild gives most servers one at the same time, and each would leave its load balancer.
-func (s *Server) describeMissingChanges(status *wire.NodeStatus) string {
-	gapCount := status.Gauges[wire.ChangeGapsGauge]
-	if gapCount == 0 {
-		s.completeChangeLogIncarnation.Store(status.Incarnation)
-	}
-	if s.completeChangeLogIncarnation.Load() == status.Incarnation {
-		return ""
-	}
-	return fmt.Sprintf("the server is still copying the change log of %d shards", gapCount)
+	return s.describeAwaitingShards(layout, status)
 }

@@ -175,6 +175,60 @@ func (x *ChangePosition) GetHighestTime() uint64 {
 	return 0
 }
 
+// ChangeLogEnd names the retained changes of a shard at one log index: those before position, with a time above
+// unretained_time.
+type ChangeLogEnd struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Position       *ChangePosition        `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	UnretainedTime uint64                 `protobuf:"varint,2,opt,name=unretained_time,json=unretainedTime,proto3" json:"unretained_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ChangeLogEnd) Reset() {
+	*x = ChangeLogEnd{}
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeLogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeLogEnd) ProtoMessage() {}
+
+func (x *ChangeLogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeLogEnd.ProtoReflect.Descriptor instead.
+func (*ChangeLogEnd) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChangeLogEnd) GetPosition() *ChangePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *ChangeLogEnd) GetUnretainedTime() uint64 {
+	if x != nil {
+		return x.UnretainedTime
+	}
+	return 0
+}
+
 // ChangeBlock has the consecutive changes of one shard between two positions.
 type ChangeBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +242,7 @@ type ChangeBlock struct {
 
 func (x *ChangeBlock) Reset() {
 	*x = ChangeBlock{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +254,7 @@ func (x *ChangeBlock) String() string {
 func (*ChangeBlock) ProtoMessage() {}
 
 func (x *ChangeBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +267,7 @@ func (x *ChangeBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBlock.ProtoReflect.Descriptor instead.
 func (*ChangeBlock) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{2}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChangeBlock) GetStart() *ChangePosition {
@@ -250,7 +304,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +316,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +329,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{3}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SegmentHeader) GetLowestTime() uint64 {
@@ -317,7 +371,7 @@ type ChangeRange struct {
 
 func (x *ChangeRange) Reset() {
 	*x = ChangeRange{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +383,7 @@ func (x *ChangeRange) String() string {
 func (*ChangeRange) ProtoMessage() {}
 
 func (x *ChangeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +396,7 @@ func (x *ChangeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRange.ProtoReflect.Descriptor instead.
 func (*ChangeRange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeRange) GetShard() uint32 {
@@ -378,7 +432,7 @@ type ShardChangesRequest struct {
 
 func (x *ShardChangesRequest) Reset() {
 	*x = ShardChangesRequest{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +444,7 @@ func (x *ShardChangesRequest) String() string {
 func (*ShardChangesRequest) ProtoMessage() {}
 
 func (x *ShardChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +457,7 @@ func (x *ShardChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChangesRequest.ProtoReflect.Descriptor instead.
 func (*ShardChangesRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardChangesRequest) GetShards() []uint32 {
@@ -441,7 +495,7 @@ type ShardChangesResponse struct {
 
 func (x *ShardChangesResponse) Reset() {
 	*x = ShardChangesResponse{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +507,7 @@ func (x *ShardChangesResponse) String() string {
 func (*ShardChangesResponse) ProtoMessage() {}
 
 func (x *ShardChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +520,7 @@ func (x *ShardChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChangesResponse.ProtoReflect.Descriptor instead.
 func (*ShardChangesResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardChangesResponse) GetShards() []*ShardChanges {
@@ -521,7 +575,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +587,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +600,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardChanges) GetShard() uint32 {
@@ -568,14 +622,14 @@ type ChangeCopyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Blocks        []*ChangeBlock         `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	IsUnapplied   bool                   `protobuf:"varint,2,opt,name=is_unapplied,json=isUnapplied,proto3" json:"is_unapplied,omitempty"` // the sender's replica has yet to reach the range's end
-	IsExpired     bool                   `protobuf:"varint,3,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`       // the sender is a replica, and its retention has passed the range's end
+	IsExpired     bool                   `protobuf:"varint,3,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`       // the expiry time has passed the range's end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeCopyResponse) Reset() {
 	*x = ChangeCopyResponse{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +641,7 @@ func (x *ChangeCopyResponse) String() string {
 func (*ChangeCopyResponse) ProtoMessage() {}
 
 func (x *ChangeCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +654,7 @@ func (x *ChangeCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeCopyResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeCopyResponse) GetBlocks() []*ChangeBlock {
@@ -641,7 +695,10 @@ const file_qgraph_wire_v1_change_log_proto_rawDesc = "" +
 	"\x06origin\x18\b \x01(\fR\x06origin\"I\n" +
 	"\x0eChangePosition\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
-	"\fhighest_time\x18\x02 \x01(\x04R\vhighestTime\"\x91\x01\n" +
+	"\fhighest_time\x18\x02 \x01(\x04R\vhighestTime\"s\n" +
+	"\fChangeLogEnd\x12:\n" +
+	"\bposition\x18\x01 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\bposition\x12'\n" +
+	"\x0funretained_time\x18\x02 \x01(\x04R\x0eunretainedTime\"\x91\x01\n" +
 	"\vChangeBlock\x124\n" +
 	"\x05start\x18\x01 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x05start\x122\n" +
 	"\x15lowest_remaining_time\x18\x02 \x01(\x04R\x13lowestRemainingTime\x12\x18\n" +
@@ -689,34 +746,36 @@ func file_qgraph_wire_v1_change_log_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_change_log_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_qgraph_wire_v1_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_qgraph_wire_v1_change_log_proto_goTypes = []any{
 	(*LoggedChange)(nil),         // 0: qgraph.wire.v1.LoggedChange
 	(*ChangePosition)(nil),       // 1: qgraph.wire.v1.ChangePosition
-	(*ChangeBlock)(nil),          // 2: qgraph.wire.v1.ChangeBlock
-	(*SegmentHeader)(nil),        // 3: qgraph.wire.v1.SegmentHeader
-	(*ChangeRange)(nil),          // 4: qgraph.wire.v1.ChangeRange
-	(*ShardChangesRequest)(nil),  // 5: qgraph.wire.v1.ShardChangesRequest
-	(*ShardChangesResponse)(nil), // 6: qgraph.wire.v1.ShardChangesResponse
-	(*ShardChanges)(nil),         // 7: qgraph.wire.v1.ShardChanges
-	(*ChangeCopyResponse)(nil),   // 8: qgraph.wire.v1.ChangeCopyResponse
-	(*Write)(nil),                // 9: qgraph.wire.v1.Write
-	(*Add)(nil),                  // 10: qgraph.wire.v1.Add
+	(*ChangeLogEnd)(nil),         // 2: qgraph.wire.v1.ChangeLogEnd
+	(*ChangeBlock)(nil),          // 3: qgraph.wire.v1.ChangeBlock
+	(*SegmentHeader)(nil),        // 4: qgraph.wire.v1.SegmentHeader
+	(*ChangeRange)(nil),          // 5: qgraph.wire.v1.ChangeRange
+	(*ShardChangesRequest)(nil),  // 6: qgraph.wire.v1.ShardChangesRequest
+	(*ShardChangesResponse)(nil), // 7: qgraph.wire.v1.ShardChangesResponse
+	(*ShardChanges)(nil),         // 8: qgraph.wire.v1.ShardChanges
+	(*ChangeCopyResponse)(nil),   // 9: qgraph.wire.v1.ChangeCopyResponse
+	(*Write)(nil),                // 10: qgraph.wire.v1.Write
+	(*Add)(nil),                  // 11: qgraph.wire.v1.Add
 }
 var file_qgraph_wire_v1_change_log_proto_depIdxs = []int32{
-	9,  // 0: qgraph.wire.v1.LoggedChange.writes:type_name -> qgraph.wire.v1.Write
-	10, // 1: qgraph.wire.v1.LoggedChange.adds:type_name -> qgraph.wire.v1.Add
-	1,  // 2: qgraph.wire.v1.ChangeBlock.start:type_name -> qgraph.wire.v1.ChangePosition
-	4,  // 3: qgraph.wire.v1.SegmentHeader.ranges:type_name -> qgraph.wire.v1.ChangeRange
-	1,  // 4: qgraph.wire.v1.ChangeRange.start:type_name -> qgraph.wire.v1.ChangePosition
-	1,  // 5: qgraph.wire.v1.ChangeRange.end:type_name -> qgraph.wire.v1.ChangePosition
-	7,  // 6: qgraph.wire.v1.ShardChangesResponse.shards:type_name -> qgraph.wire.v1.ShardChanges
-	2,  // 7: qgraph.wire.v1.ChangeCopyResponse.blocks:type_name -> qgraph.wire.v1.ChangeBlock
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 0: qgraph.wire.v1.LoggedChange.writes:type_name -> qgraph.wire.v1.Write
+	11, // 1: qgraph.wire.v1.LoggedChange.adds:type_name -> qgraph.wire.v1.Add
+	1,  // 2: qgraph.wire.v1.ChangeLogEnd.position:type_name -> qgraph.wire.v1.ChangePosition
+	1,  // 3: qgraph.wire.v1.ChangeBlock.start:type_name -> qgraph.wire.v1.ChangePosition
+	5,  // 4: qgraph.wire.v1.SegmentHeader.ranges:type_name -> qgraph.wire.v1.ChangeRange
+	1,  // 5: qgraph.wire.v1.ChangeRange.start:type_name -> qgraph.wire.v1.ChangePosition
+	1,  // 6: qgraph.wire.v1.ChangeRange.end:type_name -> qgraph.wire.v1.ChangePosition
+	8,  // 7: qgraph.wire.v1.ShardChangesResponse.shards:type_name -> qgraph.wire.v1.ShardChanges
+	3,  // 8: qgraph.wire.v1.ChangeCopyResponse.blocks:type_name -> qgraph.wire.v1.ChangeBlock
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_change_log_proto_init() }
@@ -731,7 +790,7 @@ func file_qgraph_wire_v1_change_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_change_log_proto_rawDesc), len(file_qgraph_wire_v1_change_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

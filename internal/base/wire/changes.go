@@ -19,6 +19,9 @@ func (r *Response) UpdateRetainsChanges(known *atomic.Bool) {
 	}
 }
 
+// IndexOnlyOrigin is the Part.Origin of a part that writes only index entries. It must not be modified.
+var IndexOnlyOrigin = Encode(&ChangeOrigin{IsIndexOnly: true})
+
 // SplitChanges iterates over a ChangeBlock.Changes that a server has encoded. It yields each change's commit time, and
 // its encoding with the length prefix.
 func SplitChanges(changes []byte) iter.Seq2[uint64, []byte] {
@@ -62,7 +65,7 @@ func OmitLastWrites(members []*BatchMember) {
 	}
 }
 
-// ChangeGapsGauge names the gauge of the replicas whose server has not saved all their retained changes yet.
+// ChangeGapsGauge names the gauge of the replicas that have lost retained changes, and are copying them again.
 const ChangeGapsGauge = "change_log_gaps"
 
 // GetMaxAge returns MaxAgeMs as a duration.

@@ -1011,10 +1011,8 @@ type AcceptorState struct {
 	ConfigurationBallot *Ballot                `protobuf:"bytes,6,opt,name=configuration_ballot,json=configurationBallot,proto3" json:"configuration_ballot,omitempty"`
 	Suffix              []*Accept              `protobuf:"bytes,7,rep,name=suffix,proto3" json:"suffix,omitempty"` // the entries after applied_index
 	Tombstone           bool                   `protobuf:"varint,8,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
-	// While changes are retained: the last chosen entries of the most recent ballots before applied_ballot (H7).
-	BallotEnds    []*LogPosition `protobuf:"bytes,170,rep,name=ballot_ends,json=ballotEnds,proto3" json:"ballot_ends,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AcceptorState) Reset() {
@@ -1101,13 +1099,6 @@ func (x *AcceptorState) GetTombstone() bool {
 		return x.Tombstone
 	}
 	return false
-}
-
-func (x *AcceptorState) GetBallotEnds() []*LogPosition {
-	if x != nil {
-		return x.BallotEnds
-	}
-	return nil
 }
 
 type ShardState struct {
@@ -1398,7 +1389,7 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\flog_sequence\x18\x04 \x01(\x04R\vlogSequence\"\xf3\x03\n" +
+	"\flog_sequence\x18\x04 \x01(\x04R\vlogSequence\"\xbc\x03\n" +
 	"\rAcceptorState\x120\n" +
 	"\apromise\x18\x01 \x01(\v2\x16.qgraph.wire.v1.BallotR\apromise\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12=\n" +
@@ -1407,9 +1398,7 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x13configuration_index\x18\x05 \x01(\x04R\x12configurationIndex\x12I\n" +
 	"\x14configuration_ballot\x18\x06 \x01(\v2\x16.qgraph.wire.v1.BallotR\x13configurationBallot\x12.\n" +
 	"\x06suffix\x18\a \x03(\v2\x16.qgraph.wire.v1.AcceptR\x06suffix\x12\x1c\n" +
-	"\ttombstone\x18\b \x01(\bR\ttombstone\x12=\n" +
-	"\vballot_ends\x18\xaa\x01 \x03(\v2\x1b.qgraph.wire.v1.LogPositionR\n" +
-	"ballotEnds\"\x9c\x04\n" +
+	"\ttombstone\x18\b \x01(\bR\ttombstoneJ\x06\b\xaa\x01\x10\xab\x01\"\x9c\x04\n" +
 	"\n" +
 	"ShardState\x12#\n" +
 	"\rlow_watermark\x18\x01 \x01(\x04R\flowWatermark\x126\n" +
@@ -1466,9 +1455,8 @@ var file_qgraph_wire_v1_disk_proto_goTypes = []any{
 	(*Counter)(nil),           // 18: qgraph.wire.v1.Counter
 	(*Configuration)(nil),     // 19: qgraph.wire.v1.Configuration
 	(*Accept)(nil),            // 20: qgraph.wire.v1.Accept
-	(*LogPosition)(nil),       // 21: qgraph.wire.v1.LogPosition
-	(*IndexCatalog)(nil),      // 22: qgraph.wire.v1.IndexCatalog
-	(*ChangePosition)(nil),    // 23: qgraph.wire.v1.ChangePosition
+	(*IndexCatalog)(nil),      // 21: qgraph.wire.v1.IndexCatalog
+	(*ChangePosition)(nil),    // 22: qgraph.wire.v1.ChangePosition
 }
 var file_qgraph_wire_v1_disk_proto_depIdxs = []int32{
 	5,  // 0: qgraph.wire.v1.LogBatch.promises:type_name -> qgraph.wire.v1.Promise
@@ -1490,15 +1478,14 @@ var file_qgraph_wire_v1_disk_proto_depIdxs = []int32{
 	19, // 16: qgraph.wire.v1.AcceptorState.configuration:type_name -> qgraph.wire.v1.Configuration
 	15, // 17: qgraph.wire.v1.AcceptorState.configuration_ballot:type_name -> qgraph.wire.v1.Ballot
 	20, // 18: qgraph.wire.v1.AcceptorState.suffix:type_name -> qgraph.wire.v1.Accept
-	21, // 19: qgraph.wire.v1.AcceptorState.ballot_ends:type_name -> qgraph.wire.v1.LogPosition
-	14, // 20: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
-	22, // 21: qgraph.wire.v1.ShardState.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	23, // 22: qgraph.wire.v1.ShardState.change_position:type_name -> qgraph.wire.v1.ChangePosition
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 19: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
+	21, // 20: qgraph.wire.v1.ShardState.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	22, // 21: qgraph.wire.v1.ShardState.change_position:type_name -> qgraph.wire.v1.ChangePosition
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_disk_proto_init() }

@@ -422,13 +422,6 @@ func (m *AcceptorState) CloneVT() *AcceptorState {
 		}
 		r.Suffix = tmpContainer
 	}
-	if rhs := m.BallotEnds; rhs != nil {
-		tmpContainer := make([]*LogPosition, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.BallotEnds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1460,20 +1453,6 @@ func (m *AcceptorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.BallotEnds) > 0 {
-		for iNdEx := len(m.BallotEnds) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.BallotEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xa
-			i--
-			dAtA[i] = 0xd2
-		}
-	}
 	if m.Tombstone {
 		i--
 		if m.Tombstone {
@@ -2177,12 +2156,6 @@ func (m *AcceptorState) SizeVT() (n int) {
 	}
 	if m.Tombstone {
 		n += 2
-	}
-	if len(m.BallotEnds) > 0 {
-		for _, e := range m.BallotEnds {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4991,40 +4964,6 @@ func (m *AcceptorState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Tombstone = bool(v != 0)
-		case 170:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BallotEnds", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BallotEnds = append(m.BallotEnds, &LogPosition{})
-			if err := m.BallotEnds[len(m.BallotEnds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -244,6 +244,7 @@ type PeerBatch struct {
 	BarrierRequests    []*BarrierRequest           `protobuf:"bytes,71,rep,name=barrier_requests,json=barrierRequests,proto3" json:"barrier_requests,omitempty"`
 	BarrierReplies     []*BarrierReply             `protobuf:"bytes,72,rep,name=barrier_replies,json=barrierReplies,proto3" json:"barrier_replies,omitempty"`
 	FeedRequests       []*PeerFeedRequest          `protobuf:"bytes,170,rep,name=feed_requests,json=feedRequests,proto3" json:"feed_requests,omitempty"`
+	ChangeExpiryTime   uint64                      `protobuf:"varint,171,opt,name=change_expiry_time,json=changeExpiryTime,proto3" json:"change_expiry_time,omitempty"` // sent with pings: the changes through this commit time have expired (H7)
 	WatermarkQueries   []uint32                    `protobuf:"varint,29,rep,packed,name=watermark_queries,json=watermarkQueries,proto3" json:"watermark_queries,omitempty"`
 	WatermarkShards    []uint32                    `protobuf:"varint,30,rep,packed,name=watermark_shards,json=watermarkShards,proto3" json:"watermark_shards,omitempty"`
 	Watermarks         []uint64                    `protobuf:"varint,31,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"` // parallel to watermark_shards
@@ -535,6 +536,13 @@ func (x *PeerBatch) GetFeedRequests() []*PeerFeedRequest {
 		return x.FeedRequests
 	}
 	return nil
+}
+
+func (x *PeerBatch) GetChangeExpiryTime() uint64 {
+	if x != nil {
+		return x.ChangeExpiryTime
+	}
+	return 0
 }
 
 func (x *PeerBatch) GetWatermarkQueries() []uint32 {
@@ -1126,7 +1134,6 @@ type Election struct {
 	Configuration   *Configuration `protobuf:"bytes,10,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	HasBetterLog    bool           `protobuf:"varint,11,opt,name=has_better_log,json=hasBetterLog,proto3" json:"has_better_log,omitempty"`                // in a refusal: the acceptor's log is better than the candidate's
 	LogIncarnations []uint64       `protobuf:"fixed64,12,rep,packed,name=log_incarnations,json=logIncarnations,proto3" json:"log_incarnations,omitempty"` // in a reply; see ReplicaStatus
-	BallotEnds      []*LogPosition `protobuf:"bytes,170,rep,name=ballot_ends,json=ballotEnds,proto3" json:"ballot_ends,omitempty"`                        // in a RETIRE; see AcceptorState
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1245,66 +1252,6 @@ func (x *Election) GetLogIncarnations() []uint64 {
 	return nil
 }
 
-func (x *Election) GetBallotEnds() []*LogPosition {
-	if x != nil {
-		return x.BallotEnds
-	}
-	return nil
-}
-
-// LogPosition identifies an entry of a shard's log.
-type LogPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Ballot        *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogPosition) Reset() {
-	*x = LogPosition{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogPosition) ProtoMessage() {}
-
-func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
-func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *LogPosition) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *LogPosition) GetBallot() *Ballot {
-	if x != nil {
-		return x.Ballot
-	}
-	return nil
-}
-
 // Inheritance lets the successor of a cleanly stopped process take over its vote (S11). Its three parts
 // are independent.
 type Inheritance struct {
@@ -1324,7 +1271,7 @@ type Inheritance struct {
 
 func (x *Inheritance) Reset() {
 	*x = Inheritance{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1283,7 @@ func (x *Inheritance) String() string {
 func (*Inheritance) ProtoMessage() {}
 
 func (x *Inheritance) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1296,7 @@ func (x *Inheritance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
 func (*Inheritance) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Inheritance) GetStopTime() uint64 {
@@ -1401,7 +1348,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1360,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1373,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1488,7 +1435,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1447,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1460,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Prepare) GetAttemptTime() uint64 {
@@ -1640,7 +1587,7 @@ type VoteReply struct {
 
 func (x *VoteReply) Reset() {
 	*x = VoteReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1599,7 @@ func (x *VoteReply) String() string {
 func (*VoteReply) ProtoMessage() {}
 
 func (x *VoteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1612,7 @@ func (x *VoteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteReply.ProtoReflect.Descriptor instead.
 func (*VoteReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VoteReply) GetRun() uint64 {
@@ -1757,7 +1704,7 @@ type DecisionRequest struct {
 
 func (x *DecisionRequest) Reset() {
 	*x = DecisionRequest{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1716,7 @@ func (x *DecisionRequest) String() string {
 func (*DecisionRequest) ProtoMessage() {}
 
 func (x *DecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1729,7 @@ func (x *DecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRequest.ProtoReflect.Descriptor instead.
 func (*DecisionRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecisionRequest) GetId() uint64 {
@@ -1875,7 +1822,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1834,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1847,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1991,7 +1938,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +1950,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +1963,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardRequest) GetId() uint64 {
@@ -2146,7 +2093,7 @@ type ShardResponse struct {
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2105,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2118,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardResponse) GetId() uint64 {
@@ -2283,7 +2230,7 @@ type ShardRelease struct {
 
 func (x *ShardRelease) Reset() {
 	*x = ShardRelease{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2242,7 @@ func (x *ShardRelease) String() string {
 func (*ShardRelease) ProtoMessage() {}
 
 func (x *ShardRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2255,7 @@ func (x *ShardRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRelease.ProtoReflect.Descriptor instead.
 func (*ShardRelease) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardRelease) GetShard() uint32 {
@@ -2344,7 +2291,7 @@ type ForwardedCommit struct {
 
 func (x *ForwardedCommit) Reset() {
 	*x = ForwardedCommit{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2303,7 @@ func (x *ForwardedCommit) String() string {
 func (*ForwardedCommit) ProtoMessage() {}
 
 func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2316,7 @@ func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCommit.ProtoReflect.Descriptor instead.
 func (*ForwardedCommit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ForwardedCommit) GetId() uint64 {
@@ -2395,22 +2342,25 @@ func (x *ForwardedCommit) GetPreparedShards() []uint32 {
 
 // CheckpointChunk is one piece of a shard's state. The last chunk carries the replica's metadata.
 type CheckpointChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Ballot        *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	Transfer      uint64                 `protobuf:"fixed64,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"` // storage keys without the shard and generation prefix
-	Values        [][]byte               `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
-	Metadata      []byte                 `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`                             // in the last chunk: an encoded ReplicaCheckpoint, or the rest of it
-	MetadataPart  []byte                 `protobuf:"bytes,8,opt,name=metadata_part,json=metadataPart,proto3" json:"metadata_part,omitempty"` // from cluster version 2: the next leading part of that
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Shard        uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Ballot       *Ballot                `protobuf:"bytes,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Transfer     uint64                 `protobuf:"fixed64,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Sequence     uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Keys         [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"` // storage keys without the shard and generation prefix
+	Values       [][]byte               `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
+	Metadata     []byte                 `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`                             // in the last chunk: an encoded ReplicaCheckpoint, or the rest of it
+	MetadataPart []byte                 `protobuf:"bytes,8,opt,name=metadata_part,json=metadataPart,proto3" json:"metadata_part,omitempty"` // from cluster version 2: the next leading part of that
+	// Alone in a first chunk, which the receiver acknowledges once it has copied these changes (H7). The sender captures
+	// its checkpoint only then.
+	ChangesEnd    *ChangeLogEnd `protobuf:"bytes,9,opt,name=changes_end,json=changesEnd,proto3" json:"changes_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2372,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2385,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{18}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointChunk) GetShard() uint32 {
@@ -2494,6 +2444,13 @@ func (x *CheckpointChunk) GetMetadataPart() []byte {
 	return nil
 }
 
+func (x *CheckpointChunk) GetChangesEnd() *ChangeLogEnd {
+	if x != nil {
+		return x.ChangesEnd
+	}
+	return nil
+}
+
 // DamageReport lists the sender's replicas that have unreadable items, and asks their leaders for checkpoints.
 type DamageReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2504,7 +2461,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2473,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2486,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DamageReport) GetShards() []uint32 {
@@ -2551,7 +2508,7 @@ type CheckpointReply struct {
 
 func (x *CheckpointReply) Reset() {
 	*x = CheckpointReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[20]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2520,7 @@ func (x *CheckpointReply) String() string {
 func (*CheckpointReply) ProtoMessage() {}
 
 func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[20]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2533,7 @@ func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReply.ProtoReflect.Descriptor instead.
 func (*CheckpointReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{20}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckpointReply) GetShard() uint32 {
@@ -2611,7 +2568,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xe6\x13\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\x95\x14\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2647,7 +2604,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x11snapshot_requests\x18F \x03(\v2(.qgraph.wire.v1.ForwardedSnapshotRequestR\x10snapshotRequests\x12I\n" +
 	"\x10barrier_requests\x18G \x03(\v2\x1e.qgraph.wire.v1.BarrierRequestR\x0fbarrierRequests\x12E\n" +
 	"\x0fbarrier_replies\x18H \x03(\v2\x1c.qgraph.wire.v1.BarrierReplyR\x0ebarrierReplies\x12E\n" +
-	"\rfeed_requests\x18\xaa\x01 \x03(\v2\x1f.qgraph.wire.v1.PeerFeedRequestR\ffeedRequests\x12+\n" +
+	"\rfeed_requests\x18\xaa\x01 \x03(\v2\x1f.qgraph.wire.v1.PeerFeedRequestR\ffeedRequests\x12-\n" +
+	"\x12change_expiry_time\x18\xab\x01 \x01(\x04R\x10changeExpiryTime\x12+\n" +
 	"\x11watermark_queries\x18\x1d \x03(\rR\x10watermarkQueries\x12)\n" +
 	"\x10watermark_shards\x18\x1e \x03(\rR\x0fwatermarkShards\x12\x1e\n" +
 	"\n" +
@@ -2709,7 +2667,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\bR\brejected\x12)\n" +
-	"\x10needs_checkpoint\x18\x06 \x01(\bR\x0fneedsCheckpoint\"\xb6\x04\n" +
+	"\x10needs_checkpoint\x18\x06 \x01(\bR\x0fneedsCheckpoint\"\xff\x03\n" +
 	"\bElection\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.qgraph.wire.v1.ElectionKindR\x04kind\x12.\n" +
@@ -2725,12 +2683,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\rconfiguration\x18\n" +
 	" \x01(\v2\x1d.qgraph.wire.v1.ConfigurationR\rconfiguration\x12$\n" +
 	"\x0ehas_better_log\x18\v \x01(\bR\fhasBetterLog\x12)\n" +
-	"\x10log_incarnations\x18\f \x03(\x06R\x0flogIncarnations\x12=\n" +
-	"\vballot_ends\x18\xaa\x01 \x03(\v2\x1b.qgraph.wire.v1.LogPositionR\n" +
-	"ballotEnds\"S\n" +
-	"\vLogPosition\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12.\n" +
-	"\x06ballot\x18\x02 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\"\xdd\x01\n" +
+	"\x10log_incarnations\x18\f \x03(\x06R\x0flogIncarnationsJ\x06\b\xaa\x01\x10\xab\x01\"\xdd\x01\n" +
 	"\vInheritance\x12\x1b\n" +
 	"\tstop_time\x18\x01 \x01(\x04R\bstopTime\x12/\n" +
 	"\x13grantor_incarnation\x18\x02 \x01(\x06R\x12grantorIncarnation\x12\x1c\n" +
@@ -2836,7 +2789,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x0fForwardedCommit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.qgraph.wire.v1.CommitR\x06commit\x12'\n" +
-	"\x0fprepared_shards\x18\x03 \x03(\rR\x0epreparedShards\"\xfc\x01\n" +
+	"\x0fprepared_shards\x18\x03 \x03(\rR\x0epreparedShards\"\xbb\x02\n" +
 	"\x0fCheckpointChunk\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\x06ballot\x18\x02 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\x12\x1a\n" +
@@ -2845,7 +2798,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x06 \x03(\fR\x06values\x12\x1a\n" +
 	"\bmetadata\x18\a \x01(\fR\bmetadata\x12#\n" +
-	"\rmetadata_part\x18\b \x01(\fR\fmetadataPart\"&\n" +
+	"\rmetadata_part\x18\b \x01(\fR\fmetadataPart\x12=\n" +
+	"\vchanges_end\x18\t \x01(\v2\x1c.qgraph.wire.v1.ChangeLogEndR\n" +
+	"changesEnd\"&\n" +
 	"\fDamageReport\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"y\n" +
 	"\x0fCheckpointReply\x12\x14\n" +
@@ -2891,7 +2846,7 @@ func file_qgraph_wire_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_qgraph_wire_v1_peer_proto_goTypes = []any{
 	(ElectionKind)(0),                // 0: qgraph.wire.v1.ElectionKind
 	(DecisionRequestKind)(0),         // 1: qgraph.wire.v1.DecisionRequestKind
@@ -2903,119 +2858,118 @@ var file_qgraph_wire_v1_peer_proto_goTypes = []any{
 	(*Accept)(nil),                   // 7: qgraph.wire.v1.Accept
 	(*Accepted)(nil),                 // 8: qgraph.wire.v1.Accepted
 	(*Election)(nil),                 // 9: qgraph.wire.v1.Election
-	(*LogPosition)(nil),              // 10: qgraph.wire.v1.LogPosition
-	(*Inheritance)(nil),              // 11: qgraph.wire.v1.Inheritance
-	(*Route)(nil),                    // 12: qgraph.wire.v1.Route
-	(*Prepare)(nil),                  // 13: qgraph.wire.v1.Prepare
-	(*VoteReply)(nil),                // 14: qgraph.wire.v1.VoteReply
-	(*DecisionRequest)(nil),          // 15: qgraph.wire.v1.DecisionRequest
-	(*Answer)(nil),                   // 16: qgraph.wire.v1.Answer
-	(*ShardRequest)(nil),             // 17: qgraph.wire.v1.ShardRequest
-	(*ShardResponse)(nil),            // 18: qgraph.wire.v1.ShardResponse
-	(*ShardRelease)(nil),             // 19: qgraph.wire.v1.ShardRelease
-	(*ForwardedCommit)(nil),          // 20: qgraph.wire.v1.ForwardedCommit
-	(*CheckpointChunk)(nil),          // 21: qgraph.wire.v1.CheckpointChunk
-	(*DamageReport)(nil),             // 22: qgraph.wire.v1.DamageReport
-	(*CheckpointReply)(nil),          // 23: qgraph.wire.v1.CheckpointReply
-	(*ForwardedCall)(nil),            // 24: qgraph.wire.v1.ForwardedCall
-	(*Response)(nil),                 // 25: qgraph.wire.v1.Response
-	(*WatchSubscription)(nil),        // 26: qgraph.wire.v1.WatchSubscription
-	(*WatchPush)(nil),                // 27: qgraph.wire.v1.WatchPush
-	(*ForwardedSnapshotRequest)(nil), // 28: qgraph.wire.v1.ForwardedSnapshotRequest
-	(*BarrierRequest)(nil),           // 29: qgraph.wire.v1.BarrierRequest
-	(*BarrierReply)(nil),             // 30: qgraph.wire.v1.BarrierReply
-	(*PeerFeedRequest)(nil),          // 31: qgraph.wire.v1.PeerFeedRequest
-	(*Layout)(nil),                   // 32: qgraph.wire.v1.Layout
-	(*Acknowledge)(nil),              // 33: qgraph.wire.v1.Acknowledge
-	(*Ballot)(nil),                   // 34: qgraph.wire.v1.Ballot
-	(*Configuration)(nil),            // 35: qgraph.wire.v1.Configuration
-	(*Part)(nil),                     // 36: qgraph.wire.v1.Part
-	(*Failure)(nil),                  // 37: qgraph.wire.v1.Failure
-	(*ReadRequest)(nil),              // 38: qgraph.wire.v1.ReadRequest
-	(*ScanRequest)(nil),              // 39: qgraph.wire.v1.ScanRequest
-	(*ShardLock)(nil),                // 40: qgraph.wire.v1.ShardLock
-	(*UsageRequest)(nil),             // 41: qgraph.wire.v1.UsageRequest
-	(*CatalogRequest)(nil),           // 42: qgraph.wire.v1.CatalogRequest
-	(*ShardView)(nil),                // 43: qgraph.wire.v1.ShardView
-	(*Marker)(nil),                   // 44: qgraph.wire.v1.Marker
-	(*Item)(nil),                     // 45: qgraph.wire.v1.Item
-	(*RangeRead)(nil),                // 46: qgraph.wire.v1.RangeRead
-	(*UsageReport)(nil),              // 47: qgraph.wire.v1.UsageReport
-	(*IndexCatalog)(nil),             // 48: qgraph.wire.v1.IndexCatalog
-	(*Redirect)(nil),                 // 49: qgraph.wire.v1.Redirect
-	(*ShardViewResult)(nil),          // 50: qgraph.wire.v1.ShardViewResult
-	(*Release)(nil),                  // 51: qgraph.wire.v1.Release
-	(*Commit)(nil),                   // 52: qgraph.wire.v1.Commit
+	(*Inheritance)(nil),              // 10: qgraph.wire.v1.Inheritance
+	(*Route)(nil),                    // 11: qgraph.wire.v1.Route
+	(*Prepare)(nil),                  // 12: qgraph.wire.v1.Prepare
+	(*VoteReply)(nil),                // 13: qgraph.wire.v1.VoteReply
+	(*DecisionRequest)(nil),          // 14: qgraph.wire.v1.DecisionRequest
+	(*Answer)(nil),                   // 15: qgraph.wire.v1.Answer
+	(*ShardRequest)(nil),             // 16: qgraph.wire.v1.ShardRequest
+	(*ShardResponse)(nil),            // 17: qgraph.wire.v1.ShardResponse
+	(*ShardRelease)(nil),             // 18: qgraph.wire.v1.ShardRelease
+	(*ForwardedCommit)(nil),          // 19: qgraph.wire.v1.ForwardedCommit
+	(*CheckpointChunk)(nil),          // 20: qgraph.wire.v1.CheckpointChunk
+	(*DamageReport)(nil),             // 21: qgraph.wire.v1.DamageReport
+	(*CheckpointReply)(nil),          // 22: qgraph.wire.v1.CheckpointReply
+	(*ForwardedCall)(nil),            // 23: qgraph.wire.v1.ForwardedCall
+	(*Response)(nil),                 // 24: qgraph.wire.v1.Response
+	(*WatchSubscription)(nil),        // 25: qgraph.wire.v1.WatchSubscription
+	(*WatchPush)(nil),                // 26: qgraph.wire.v1.WatchPush
+	(*ForwardedSnapshotRequest)(nil), // 27: qgraph.wire.v1.ForwardedSnapshotRequest
+	(*BarrierRequest)(nil),           // 28: qgraph.wire.v1.BarrierRequest
+	(*BarrierReply)(nil),             // 29: qgraph.wire.v1.BarrierReply
+	(*PeerFeedRequest)(nil),          // 30: qgraph.wire.v1.PeerFeedRequest
+	(*Layout)(nil),                   // 31: qgraph.wire.v1.Layout
+	(*Acknowledge)(nil),              // 32: qgraph.wire.v1.Acknowledge
+	(*Ballot)(nil),                   // 33: qgraph.wire.v1.Ballot
+	(*Configuration)(nil),            // 34: qgraph.wire.v1.Configuration
+	(*Part)(nil),                     // 35: qgraph.wire.v1.Part
+	(*Failure)(nil),                  // 36: qgraph.wire.v1.Failure
+	(*ReadRequest)(nil),              // 37: qgraph.wire.v1.ReadRequest
+	(*ScanRequest)(nil),              // 38: qgraph.wire.v1.ScanRequest
+	(*ShardLock)(nil),                // 39: qgraph.wire.v1.ShardLock
+	(*UsageRequest)(nil),             // 40: qgraph.wire.v1.UsageRequest
+	(*CatalogRequest)(nil),           // 41: qgraph.wire.v1.CatalogRequest
+	(*ShardView)(nil),                // 42: qgraph.wire.v1.ShardView
+	(*Marker)(nil),                   // 43: qgraph.wire.v1.Marker
+	(*Item)(nil),                     // 44: qgraph.wire.v1.Item
+	(*RangeRead)(nil),                // 45: qgraph.wire.v1.RangeRead
+	(*UsageReport)(nil),              // 46: qgraph.wire.v1.UsageReport
+	(*IndexCatalog)(nil),             // 47: qgraph.wire.v1.IndexCatalog
+	(*Redirect)(nil),                 // 48: qgraph.wire.v1.Redirect
+	(*ShardViewResult)(nil),          // 49: qgraph.wire.v1.ShardViewResult
+	(*Release)(nil),                  // 50: qgraph.wire.v1.Release
+	(*Commit)(nil),                   // 51: qgraph.wire.v1.Commit
+	(*ChangeLogEnd)(nil),             // 52: qgraph.wire.v1.ChangeLogEnd
 }
 var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
 	9,  // 0: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
-	20, // 1: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
-	24, // 2: qgraph.wire.v1.PeerBatch.forwarded_calls:type_name -> qgraph.wire.v1.ForwardedCall
-	25, // 3: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
-	19, // 4: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
-	12, // 5: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
-	26, // 6: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
-	27, // 7: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
-	28, // 8: qgraph.wire.v1.PeerBatch.snapshot_requests:type_name -> qgraph.wire.v1.ForwardedSnapshotRequest
-	29, // 9: qgraph.wire.v1.PeerBatch.barrier_requests:type_name -> qgraph.wire.v1.BarrierRequest
-	30, // 10: qgraph.wire.v1.PeerBatch.barrier_replies:type_name -> qgraph.wire.v1.BarrierReply
-	31, // 11: qgraph.wire.v1.PeerBatch.feed_requests:type_name -> qgraph.wire.v1.PeerFeedRequest
-	21, // 12: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
-	23, // 13: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
-	22, // 14: qgraph.wire.v1.PeerBatch.damage_report:type_name -> qgraph.wire.v1.DamageReport
-	32, // 15: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
+	19, // 1: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
+	23, // 2: qgraph.wire.v1.PeerBatch.forwarded_calls:type_name -> qgraph.wire.v1.ForwardedCall
+	24, // 3: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
+	18, // 4: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
+	11, // 5: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
+	25, // 6: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
+	26, // 7: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
+	27, // 8: qgraph.wire.v1.PeerBatch.snapshot_requests:type_name -> qgraph.wire.v1.ForwardedSnapshotRequest
+	28, // 9: qgraph.wire.v1.PeerBatch.barrier_requests:type_name -> qgraph.wire.v1.BarrierRequest
+	29, // 10: qgraph.wire.v1.PeerBatch.barrier_replies:type_name -> qgraph.wire.v1.BarrierReply
+	30, // 11: qgraph.wire.v1.PeerBatch.feed_requests:type_name -> qgraph.wire.v1.PeerFeedRequest
+	20, // 12: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
+	22, // 13: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
+	21, // 14: qgraph.wire.v1.PeerBatch.damage_report:type_name -> qgraph.wire.v1.DamageReport
+	31, // 15: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
 	6,  // 16: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
-	11, // 17: qgraph.wire.v1.PeerBatch.inheritance:type_name -> qgraph.wire.v1.Inheritance
+	10, // 17: qgraph.wire.v1.PeerBatch.inheritance:type_name -> qgraph.wire.v1.Inheritance
 	7,  // 18: qgraph.wire.v1.Messages.accepts:type_name -> qgraph.wire.v1.Accept
 	8,  // 19: qgraph.wire.v1.Messages.accepteds:type_name -> qgraph.wire.v1.Accepted
-	13, // 20: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
-	14, // 21: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
-	15, // 22: qgraph.wire.v1.Messages.decision_requests:type_name -> qgraph.wire.v1.DecisionRequest
-	16, // 23: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
-	17, // 24: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
-	18, // 25: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
+	12, // 20: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
+	13, // 21: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
+	14, // 22: qgraph.wire.v1.Messages.decision_requests:type_name -> qgraph.wire.v1.DecisionRequest
+	15, // 23: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
+	16, // 24: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
+	17, // 25: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
 	5,  // 26: qgraph.wire.v1.Messages.invalidations:type_name -> qgraph.wire.v1.Invalidation
-	33, // 27: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	32, // 27: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
 	3,  // 28: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
-	34, // 29: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
-	34, // 30: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
+	33, // 29: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
+	33, // 30: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
 	0,  // 31: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
-	34, // 32: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
-	34, // 33: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	34, // 34: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
-	35, // 35: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
-	10, // 36: qgraph.wire.v1.Election.ballot_ends:type_name -> qgraph.wire.v1.LogPosition
-	34, // 37: qgraph.wire.v1.LogPosition.ballot:type_name -> qgraph.wire.v1.Ballot
-	36, // 38: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
-	37, // 39: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
-	1,  // 40: qgraph.wire.v1.DecisionRequest.kind:type_name -> qgraph.wire.v1.DecisionRequestKind
-	2,  // 41: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
-	38, // 42: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
-	36, // 43: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
-	39, // 44: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
-	40, // 45: qgraph.wire.v1.ShardRequest.lock:type_name -> qgraph.wire.v1.ShardLock
-	41, // 46: qgraph.wire.v1.ShardRequest.usage:type_name -> qgraph.wire.v1.UsageRequest
-	42, // 47: qgraph.wire.v1.ShardRequest.catalog:type_name -> qgraph.wire.v1.CatalogRequest
-	36, // 48: qgraph.wire.v1.ShardRequest.measure:type_name -> qgraph.wire.v1.Part
-	43, // 49: qgraph.wire.v1.ShardRequest.view:type_name -> qgraph.wire.v1.ShardView
-	44, // 50: qgraph.wire.v1.ShardRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
-	37, // 51: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
-	45, // 52: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
-	46, // 53: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
-	47, // 54: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
-	48, // 55: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	45, // 56: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
-	45, // 57: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
-	49, // 58: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
-	50, // 59: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
-	51, // 60: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
-	52, // 61: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
-	34, // 62: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	33, // 32: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
+	33, // 33: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	33, // 34: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
+	34, // 35: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
+	35, // 36: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
+	36, // 37: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
+	1,  // 38: qgraph.wire.v1.DecisionRequest.kind:type_name -> qgraph.wire.v1.DecisionRequestKind
+	2,  // 39: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
+	37, // 40: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
+	35, // 41: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
+	38, // 42: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
+	39, // 43: qgraph.wire.v1.ShardRequest.lock:type_name -> qgraph.wire.v1.ShardLock
+	40, // 44: qgraph.wire.v1.ShardRequest.usage:type_name -> qgraph.wire.v1.UsageRequest
+	41, // 45: qgraph.wire.v1.ShardRequest.catalog:type_name -> qgraph.wire.v1.CatalogRequest
+	35, // 46: qgraph.wire.v1.ShardRequest.measure:type_name -> qgraph.wire.v1.Part
+	42, // 47: qgraph.wire.v1.ShardRequest.view:type_name -> qgraph.wire.v1.ShardView
+	43, // 48: qgraph.wire.v1.ShardRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
+	36, // 49: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
+	44, // 50: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
+	45, // 51: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
+	46, // 52: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
+	47, // 53: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	44, // 54: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
+	44, // 55: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
+	48, // 56: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
+	49, // 57: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
+	50, // 58: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
+	51, // 59: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
+	33, // 60: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
+	52, // 61: qgraph.wire.v1.CheckpointChunk.changes_end:type_name -> qgraph.wire.v1.ChangeLogEnd
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_peer_proto_init() }
@@ -3028,20 +2982,21 @@ func file_qgraph_wire_v1_peer_proto_init() {
 	file_qgraph_wire_v1_index_proto_init()
 	file_qgraph_wire_v1_layout_proto_init()
 	file_qgraph_wire_v1_call_proto_init()
+	file_qgraph_wire_v1_change_log_proto_init()
 	file_qgraph_wire_v1_client_proto_init()
 	file_qgraph_wire_v1_feed_proto_init()
 	file_qgraph_wire_v1_lock_proto_init()
 	file_qgraph_wire_v1_snapshot_proto_init()
 	file_qgraph_wire_v1_view_proto_init()
 	file_qgraph_wire_v1_watch_proto_init()
-	file_qgraph_wire_v1_peer_proto_msgTypes[10].OneofWrappers = []any{}
+	file_qgraph_wire_v1_peer_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_peer_proto_rawDesc), len(file_qgraph_wire_v1_peer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

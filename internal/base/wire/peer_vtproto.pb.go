@@ -45,6 +45,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.Epoch = m.Epoch
 	r.CatalogGeneration = m.CatalogGeneration
 	r.MetadataVersion = m.MetadataVersion
+	r.ChangeExpiryTime = m.ChangeExpiryTime
 	r.DamageReport = m.DamageReport.CloneVT()
 	r.ClockUs = m.ClockUs
 	r.LayoutDigest = m.LayoutDigest
@@ -409,13 +410,6 @@ func (m *Election) CloneVT() *Election {
 		copy(tmpContainer, rhs)
 		r.LogIncarnations = tmpContainer
 	}
-	if rhs := m.BallotEnds; rhs != nil {
-		tmpContainer := make([]*LogPosition, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.BallotEnds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -424,24 +418,6 @@ func (m *Election) CloneVT() *Election {
 }
 
 func (m *Election) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *LogPosition) CloneVT() *LogPosition {
-	if m == nil {
-		return (*LogPosition)(nil)
-	}
-	r := new(LogPosition)
-	r.Index = m.Index
-	r.Ballot = m.Ballot.CloneVT()
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *LogPosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -766,6 +742,7 @@ func (m *CheckpointChunk) CloneVT() *CheckpointChunk {
 	r.Ballot = m.Ballot.CloneVT()
 	r.Transfer = m.Transfer
 	r.Sequence = m.Sequence
+	r.ChangesEnd = m.ChangesEnd.CloneVT()
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -882,6 +859,13 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ChangeExpiryTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeExpiryTime))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
 	}
 	if len(m.FeedRequests) > 0 {
 		for iNdEx := len(m.FeedRequests) - 1; iNdEx >= 0; iNdEx-- {
@@ -1931,20 +1915,6 @@ func (m *Election) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.BallotEnds) > 0 {
-		for iNdEx := len(m.BallotEnds) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.BallotEnds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xa
-			i--
-			dAtA[i] = 0xd2
-		}
-	}
 	if len(m.LogIncarnations) > 0 {
 		for iNdEx := len(m.LogIncarnations) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2041,54 +2011,6 @@ func (m *Election) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Shard != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shard))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *LogPosition) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *LogPosition) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *LogPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Ballot != nil {
-		size, err := m.Ballot.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x12
-	}
-	if m.Index != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3182,6 +3104,16 @@ func (m *CheckpointChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangesEnd != nil {
+		size, err := m.ChangesEnd.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.MetadataPart) > 0 {
 		i -= len(m.MetadataPart)
 		copy(dAtA[i:], m.MetadataPart)
@@ -3612,6 +3544,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ChangeExpiryTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeExpiryTime))
+	}
 	if m.MetadataVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetadataVersion))
 	}
@@ -3843,29 +3778,6 @@ func (m *Election) SizeVT() (n int) {
 	}
 	if len(m.LogIncarnations) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LogIncarnations)*8)) + len(m.LogIncarnations)*8
-	}
-	if len(m.BallotEnds) > 0 {
-		for _, e := range m.BallotEnds {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *LogPosition) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Index != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
-	}
-	if m.Ballot != nil {
-		l = m.Ballot.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4322,6 +4234,10 @@ func (m *CheckpointChunk) SizeVT() (n int) {
 	}
 	l = len(m.MetadataPart)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangesEnd != nil {
+		l = m.ChangesEnd.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5981,6 +5897,25 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeExpiryTime", wireType)
+			}
+			m.ChangeExpiryTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeExpiryTime |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MetadataVersion", wireType)
@@ -7416,146 +7351,6 @@ func (m *Election) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogIncarnations", wireType)
 			}
-		case 170:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BallotEnds", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BallotEnds = append(m.BallotEnds, &LogPosition{})
-			if err := m.BallotEnds[len(m.BallotEnds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *LogPosition) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: LogPosition: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LogPosition: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
-			}
-			m.Index = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Index |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Ballot == nil {
-				m.Ballot = &Ballot{}
-			}
-			if err := m.Ballot.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10511,6 +10306,42 @@ func (m *CheckpointChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MetadataPart = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangesEnd", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ChangesEnd == nil {
+				m.ChangesEnd = &ChangeLogEnd{}
+			}
+			if err := m.ChangesEnd.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -458,6 +458,7 @@ func (m *ChangeOrigin) CloneVT() *ChangeOrigin {
 	r := new(ChangeOrigin)
 	r.WallTimeUs = m.WallTimeUs
 	r.Principal = m.Principal
+	r.IsIndexOnly = m.IsIndexOnly
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*BatchMember, len(rhs))
 		for k, v := range rhs {
@@ -1821,6 +1822,16 @@ func (m *ChangeOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIndexOnly {
+		i--
+		if m.IsIndexOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Members[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2932,6 +2943,9 @@ func (m *ChangeOrigin) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsIndexOnly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6156,6 +6170,26 @@ func (m *ChangeOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIndexOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIndexOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

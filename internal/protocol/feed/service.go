@@ -1,7 +1,7 @@
 // Package feed is the change feed (H7), as a deterministic state machine. Every server has all four roles:
 //
 //   - As a leader, it is the source of its shards' changes and resolved times (source.go).
-//   - As a replica, it copies the changes that a transfer has skipped (backfill.go).
+//   - As a replica, it copies the changes of a transfer or of a damaged segment (copier.go), and expires changes (expiry.go).
 //   - As a session server, it fetches all shards' changes (fetch.go), joins them into transactions (merge.go), and
 //     selects pages of those (read.go).
 //   - As the leader of the consumer table's shard, it stores the consumers' cursors (table.go), and leases their
@@ -69,12 +69,13 @@ type Session interface {
 
 // Config connects a Service to its server.
 type Config struct {
-	Process *nodestate.State
-	Links   *link.Table
-	Routes  *route.Table
-	Log     *changelog.Log
-	Leaders Leaders
-	Session Session
+	Process   *nodestate.State
+	Links     *link.Table
+	Routes    *route.Table
+	Log       *changelog.Log
+	Leaders   Leaders
+	Transfers Transfers
+	Session   Session
 	// SendRequest calls reply once. That takes at most a few seconds more than wait.
 	SendRequest func(server uint32, request *wire.PeerFeedRequest, wait time.Duration, reply func(*wire.Response))
 	RunAsync    storage.RunAsync
@@ -82,8 +83,8 @@ type Config struct {
 	RunExclusively func(function func())
 	// GetLayoutConfirmedTime returns a cluster time at which Process.Layout is known to have been current, or 0.
 	GetLayoutConfirmedTime func() uint64
-	// HasLayoutConfirmationsSince reports whether F other servers have had no later layout since clusterTime.
-	HasLayoutConfirmationsSince func(clusterTime uint64) bool
+	// AnnounceExpiry tells the other servers the expired time of Log.
+	AnnounceExpiry func()
 	// PageBytes is the size at which a page is full.
 	PageBytes int
 	// CacheBytes bounds each of: the transactions kept for further reads, and those of all consumers.
@@ -101,8 +102,9 @@ type replyFunc = func(*wire.Response)
 // Service is one server's part of the change feed.
 type Service struct {
 	*environment
-	source   source
-	backfill backfill
+	source  source
+	copier  copier
+	expirer expirer
 	// completeFetcher serves the reads of backups.
 	fetcher, completeFetcher fetcher
 	table                    consumerTable
@@ -118,7 +120,8 @@ func NewService(config Config) *Service {
 	s := &Service{environment: e, requestCounts: map[principalClass]int{}}
 	s.source, s.fetcher = source{environment: e}, fetcher{environment: e}
 	s.completeFetcher = fetcher{environment: e, isComplete: true}
-	s.backfill = backfill{environment: e, searches: map[uint32]*search{}}
+	s.copier = copier{environment: e, searches: map[uint32]*search{}}
+	s.expirer = expirer{environment: e, copier: &s.copier}
 	s.table = consumerTable{environment: e, fetcher: &s.fetcher}
 	return s
 }
@@ -126,6 +129,14 @@ func NewService(config Config) *Service {
 // deferReply returns a replyFunc that leaves the call of reply to RunContinuations. reply may then start requests.
 func (e *environment) deferReply(reply replyFunc) replyFunc {
 	return func(response *wire.Response) { e.continuations = append(e.continuations, func() { reply(response) }) }
+}
+
+// expireThrough raises the cluster's expiry time to commitTime, unless it is there already.
+func (e *environment) expireThrough(commitTime committime.Time) {
+	if commitTime > e.Log.GetExpiredTime() {
+		e.Log.ExpireThrough(commitTime)
+		e.AnnounceExpiry()
+	}
 }
 
 // HasContinuations reports whether RunContinuations has work.
@@ -144,13 +155,14 @@ func (s *Service) RunContinuations() {
 
 // HasWork reports whether a timer needs frequent ticks.
 func (s *Service) HasWork() bool {
-	return len(s.source.waiting)+len(s.fetcher.fetches)+len(s.completeFetcher.fetches) > 0
+	return len(s.source.waiting)+len(s.copier.searches)+len(s.fetcher.fetches)+len(s.completeFetcher.fetches) > 0
 }
 
 // Tick runs the timers. It needs exclusive access.
 func (s *Service) Tick() {
 	s.source.startRoundIfDue()
-	s.backfill.advance()
+	s.expirer.advance()
+	s.copier.advance()
 	for _, f := range [...]*fetcher{&s.fetcher, &s.completeFetcher} {
 		f.startDueFetches()
 		f.dropOldChunks()
@@ -158,10 +170,13 @@ func (s *Service) Tick() {
 	s.table.advance()
 }
 
+// CopyChanges starts to copy the changes of new gaps, without waiting for a tick. It needs exclusive access.
+func (s *Service) CopyChanges() { s.copier.advance() }
+
 // AddStatus adds the gauges and the consumers to status. It needs exclusive access.
 func (s *Service) AddStatus(status *wire.NodeStatus) {
 	status.Gauges["change_log_bytes"] = s.Log.GetStoredBytes() + uint64(s.Log.GetBufferedBytes())
-	status.Gauges[wire.ChangeGapsGauge] = uint64(s.backfill.countGaps())
+	status.Gauges[wire.ChangeGapsGauge] = uint64(len(s.Log.ListGaps()))
 	status.Gauges["feed_requests"] = uint64(s.requestCount)
 	status.Consumers = s.table.listConsumers(&wire.FeedCaller{IsAdmin: true})
 	var maxLagMs uint64
@@ -184,7 +199,7 @@ func (s *Service) HandleBatch(from uint32, batch *wire.PeerBatch) {
 			case request.ShardChanges != nil:
 				s.source.handleRequest(request.ShardChanges, reply)
 			case request.Copy != nil:
-				s.backfill.serveCopy(request.Copy, reply)
+				s.copier.serveCopy(request.Copy, reply)
 			default:
 				s.table.handleRequest(request.Consumer.CloneVT(), reply)
 			}

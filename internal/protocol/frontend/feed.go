@@ -2,8 +2,10 @@ package frontend
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -24,6 +26,7 @@ func (h *Frontend) serveFeed(s *session, request *wire.Request) {
 }
 
 // attachOrigin marks every part of commit as retained (H7). The first part with a change also gets the principal and the members.
+// A replica of cluster version 2 would count a part with only index entries as a change, so such a part is marked from version 3.
 func (h *Frontend) attachOrigin(s *session, commit *wire.Commit) {
 	origin := wire.ChangeOrigin{WallTimeUs: h.process.GetWallTime()}
 	timeBytes := origin.SizeVT()
@@ -33,10 +36,19 @@ func (h *Frontend) attachOrigin(s *session, commit *wire.Commit) {
 	}
 	encoded := wire.Encode(&origin)
 	for _, part := range commit.Parts {
-		if part.Origin = encoded[:timeBytes:timeBytes]; len(part.Writes)+len(part.Adds) > 0 {
-			part.Origin, encoded = encoded, part.Origin
+		switch {
+		case len(part.Writes)+len(part.Adds) == 0:
+			part.Origin = encoded[:timeBytes:timeBytes]
+		case writesOnlyIndexEntries(part) && h.process.Layout.HasVersion(wire.Version3):
+			part.Origin = wire.IndexOnlyOrigin
+		default:
+			part.Origin, encoded = encoded, encoded[:timeBytes:timeBytes]
 		}
 	}
+}
+
+func writesOnlyIndexEntries(part *wire.Part) bool {
+	return len(part.Adds) == 0 && !slices.ContainsFunc(part.Writes, func(write *wire.Write) bool { return !index.IsEntryKey(write.Key) })
 }
 
 // SendFeedRequest sends request to server, which may be this one. reply gets CODE_IN_DOUBT if the response may be lost,

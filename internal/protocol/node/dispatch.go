@@ -25,6 +25,7 @@ func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
 	}
 	n.process.Scheduler.ReadSignals(from, batch)
 	n.handleLayout(from, batch)
+	n.changes.ExpireThrough(batch.ChangeExpiryTime)
 	n.readCatalogGeneration(from, batch)
 	n.dispatch(from, batch)
 	for _, relayed := range batch.Relayed {

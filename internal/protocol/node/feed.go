@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/feed"
 	"github.com/dalmoor-freight/qgraph/internal/storage/changelog"
 )
@@ -23,11 +24,28 @@ func (n *Node) startFeed() {
 		Process: n.process, Links: n.links, Routes: n.routes, Log: n.changes, Leaders: n.shards,
 		SendRequest: n.frontend.SendFeedRequest, Session: n.frontend.OpenInternalSession("(consumers)"),
 		RunAsync: n.env.RunAsync, RunExclusively: n.executors.RunExclusively,
-		GetLayoutConfirmedTime: n.getLayoutConfirmedTime, HasLayoutConfirmationsSince: n.hasLayoutConfirmationsSince,
+		GetLayoutConfirmedTime: n.getLayoutConfirmedTime, AnnounceExpiry: n.pingAllServers, Transfers: (*awaitingTransfers)(n),
 		PageBytes: n.limits.FeedPageBytes, CacheBytes: n.limits.FeedCacheBytes,
 	})
 	n.frontend.ServeFeed = n.feed.HandleRequest
 }
+
+// awaitingTransfers implements feed.Transfers.
+type awaitingTransfers Node
+
+func (n *awaitingTransfers) ListAwaitedGaps() (gaps []feed.Gap) {
+	for _, t := range n.incoming {
+		if gap := (*Node)(n).findAwaitedGap(t); gap != nil {
+			gaps = append(gaps, feed.Gap{ChangeRange: gap, Sender: t.server})
+		}
+	}
+	return gaps
+}
+
+func (n *awaitingTransfers) HandleFilledGaps() { (*Node)(n).advanceIncoming() }
+
+// GetChangeExpiryTime returns the time through which the node knows changes to have expired.
+func (n *Node) GetChangeExpiryTime() committime.Time { return n.changes.GetExpiredTime() }
 
 // SetWallTime tells the time of day at the last SetTime. The change feed labels commits with it.
 func (n *Node) SetWallTime(now time.Time) {

@@ -38,6 +38,9 @@ type incomingTransfer struct {
 	itemBytes                        int // of unwritten and of the batch that is being written
 	metadata                         []byte
 	hasLastChunk                     bool
+	// changesEnd, unless nil, names the changes that the server needs before it acknowledges its last received chunk.
+	changesEnd *wire.ChangeLogEnd
+	received   *wire.ReplicaCheckpoint // decoded from metadata, after the last chunk
 
 	activeAt, repliedAt, writtenAt   time.Duration
 	hasWritten, isInstalled, isEnded bool
@@ -81,7 +84,28 @@ func (n *Node) handleChunk(from uint32, chunk *wire.CheckpointChunk) {
 	if len(chunk.Keys) > 0 {
 		t.unwritten, t.itemBytes = append(t.unwritten, chunk), t.itemBytes+chunk.SizeVT()
 	}
+	t.changesEnd = chunk.ChangesEnd
+	if t.hasLastChunk {
+		t.received = &wire.ReplicaCheckpoint{}
+		if wire.Decode(t.metadata, t.received) != nil {
+			n.abandonIncoming(t)
+			return
+		}
+		t.changesEnd = &wire.ChangeLogEnd{Position: t.received.Shard.GetChangePosition(), UnretainedTime: t.received.Shard.GetUnretainedTime()}
+	}
+	if n.findAwaitedGap(t) != nil {
+		n.feed.CopyChanges()
+	}
 	n.advanceIncoming()
+}
+
+// findAwaitedGap returns changes that t has to wait for, or nil. A replica is installed only with all the shard's retained
+// changes, so every voter has them or the log entries that produce them, and any other server may discard its copy (H7).
+func (n *Node) findAwaitedGap(t *incomingTransfer) *wire.ChangeRange {
+	if t.isEnded || t.isInstalled || t.changesEnd == nil {
+		return nil
+	}
+	return n.changes.GetShard(t.data.replica.GetShard()).FindGapBefore(t.changesEnd)
 }
 
 // openIncoming returns the current transfer of chunk's shard, which a first chunk starts, or nil.
@@ -111,7 +135,7 @@ func (n *Node) openIncoming(from uint32, chunk *wire.CheckpointChunk) *incomingT
 	return t
 }
 
-// advanceIncoming installs the transfers whose items are all in the Store, acknowledges the chunks for
+// advanceIncoming installs the transfers whose items are all in the Store and whose changes have arrived, acknowledges the chunks for
 // which the buffer has room, and starts the write of the transfer that has waited longest.
 func (n *Node) advanceIncoming() {
 	isBufferFull, unreadable := n.countBufferedBytes() > n.limits.TransferBufferBytes, n.store.GetUnreadableRanges()
@@ -126,6 +150,7 @@ func (n *Node) advanceIncoming() {
 			if next == nil || t.writtenAt < next.writtenAt {
 				next = t
 			}
+		case n.findAwaitedGap(t) != nil:
 		case t.isComplete():
 			n.install(t)
 		case t.isWaitingForDisk():
@@ -165,15 +190,13 @@ func (n *Node) writeItems(t *incomingTransfer, deletesKeysFirst bool) {
 // install replaces the replica's state, and acknowledges the last chunk once that is durable. If the
 // replica needs only the items, install repairs it instead.
 func (n *Node) install(t *incomingTransfer) {
-	data := t.data
-	var received wire.ReplicaCheckpoint
+	data, received := t.data, t.received
 	switch {
-	case wire.Decode(t.metadata, &received) != nil || data.replica.GetPromise() != t.ballot:
+	case data.replica.GetPromise() != t.ballot:
 		n.abandonIncoming(t)
 	case data.replica.NeedsCheckpoint(received.Acceptor):
 		t.isInstalled = true
 		n.acknowledgeChunks(t, t.receivedCount-1)
-		data.replica.ApplyEntriesChosenIn(received.Acceptor)
 		n.replaceData(data, received.Shard, t.id)
 		data.shard.RaiseWatermark(received.Acceptor.GetAppliedIndex())
 		if data.replica.BeginInstall(received.Acceptor); data.replica.IsVoter() {
@@ -184,7 +207,7 @@ func (n *Node) install(t *incomingTransfer) {
 			data.replica.FinishInstall()
 			n.finishIncoming(t)
 		}})
-	case n.repairReplica(data, &received, t.id):
+	case n.repairReplica(data, received, t.id):
 		n.finishIncoming(t)
 	default:
 		n.abandonIncoming(t)
@@ -212,11 +235,14 @@ func (n *Node) abandonIncoming(t *incomingTransfer) {
 }
 
 func (t *incomingTransfer) end() {
-	t.isEnded, t.unwritten, t.itemBytes, t.metadata = true, nil, 0, nil
+	t.isEnded, t.unwritten, t.itemBytes, t.metadata, t.received = true, nil, 0, nil, nil
 	t.releaseLog()
 }
 
 func (n *Node) tickIncoming() {
+	if len(n.incoming) > 0 {
+		n.advanceIncoming() // awaited changes may have expired
+	}
 	for _, t := range n.incoming {
 		switch {
 		case t.isEnded:

@@ -34,18 +34,3 @@ func (n *Node) getLayoutConfirmedTime() uint64 {
 	slices.Sort(times)
 	return times[(len(times)-1)/2]
 }
-
-// hasLayoutConfirmationsSince reports whether F other servers have had no later layout at or after clusterTime. Unlike
-// getLayoutConfirmedTime, that holds on every server that takes part in commits.
-func (n *Node) hasLayoutConfirmationsSince(clusterTime uint64) bool {
-	missingCount := n.process.Layout.FaultTolerance
-	for _, confirmedTime := range n.layoutConfirmations {
-		if missingCount == 0 {
-			break
-		}
-		if confirmedTime >= clusterTime {
-			missingCount--
-		}
-	}
-	return missingCount == 0
-}

@@ -149,7 +149,7 @@ func (n *Node) runTimers() {
 
 func (n *Node) sendToServer(server uint32, batch *wire.PeerBatch) {
 	if batch.Ping {
-		batch.LayoutDigest = n.layoutDigest
+		batch.LayoutDigest, batch.ChangeExpiryTime = n.layoutDigest, n.changes.GetExpiredTime()
 	}
 	n.attachRestoreLayout(server, batch)
 	n.process.Scheduler.WriteSignals(batch)

@@ -50,7 +50,7 @@ type outgoingTransfer struct {
 	id         uint64          // 0 while queued
 	cursor     *storage.Cursor // nil once it is exhausted
 	metadata   []byte          // the part that follows those that were sent
-	releaseLog func()
+	releaseLog func()          // nil until the checkpoint is captured
 
 	sentCount              uint64
 	unacknowledgedSizes    []int // in bytes, of the last chunks that were sent
@@ -109,8 +109,11 @@ func (n *Node) advanceTransfers() {
 		if isQueued && hasRoom && t.window.openCount < maxOpenTransfers && n.process.Now >= t.window.startsAt {
 			n.startOutgoing(t)
 		}
-		if t.id == 0 {
+		if t.id == 0 || t.releaseLog == nil && len(t.unacknowledgedSizes) > 0 {
 			continue
+		}
+		if t.releaseLog == nil {
+			n.captureOutgoing(t)
 		}
 		// Each started transfer may have one chunk in flight, so that it does not time out at the receiver.
 		if streamCount++; hasRoom || len(t.unacknowledgedSizes) == 0 {
@@ -120,15 +123,24 @@ func (n *Node) advanceTransfers() {
 	n.outgoing = slices.DeleteFunc(n.outgoing, func(t *outgoingTransfer) bool { return t.isEnded })
 }
 
-// startOutgoing captures the chosen state: undecided votes, seals, outcome records, the low watermark and
-// the configuration, and a cursor over the items at the same log index (S13).
+// startOutgoing first lets the receiver copy the retained changes that it lacks. Those may be far larger than the items,
+// and a checkpoint that waited for them would hold the log and a snapshot of the Store for as long.
 func (n *Node) startOutgoing(t *outgoingTransfer) {
+	t.window.openCount++
+	t.id, t.activeAt = n.process.DrawID(), n.process.Now
+	if end := n.changes.GetShard(t.data.replica.GetShard()).CaptureEnd(); end != nil {
+		n.sendChunk(t, &wire.CheckpointChunk{ChangesEnd: end}, 0)
+	}
+}
+
+// captureOutgoing captures the chosen state: undecided votes, seals, outcome records, the low watermark and
+// the configuration, and a cursor over the items at the same log index (S13).
+func (n *Node) captureOutgoing(t *outgoingTransfer) {
 	metadata, err := (&wire.ReplicaCheckpoint{Acceptor: t.data.replica.CaptureChosenState(), Shard: t.data.shard.CaptureState()}).MarshalVT()
 	if err != nil {
 		panic(fmt.Sprintf("encoding a checkpoint: %v", err))
 	}
-	t.window.openCount++
-	t.id, t.metadata, t.activeAt = n.process.DrawID(), metadata, n.process.Now
+	t.metadata, t.activeAt = metadata, n.process.Now
 	t.cursor, t.releaseLog = t.data.shard.GetPartition().OpenFullCursor(), t.data.replica.RetainLog()
 }
 
@@ -216,8 +228,10 @@ func (n *Node) endOutgoing(t *outgoingTransfer) {
 		return
 	}
 	t.isEnded = true
-	if t.id != 0 {
+	if t.releaseLog != nil {
 		t.releaseLog()
+	}
+	if t.id != 0 {
 		t.recordAcknowledgement(t.sentCount)
 		t.window.openCount--
 	}

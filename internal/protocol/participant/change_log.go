@@ -1,7 +1,11 @@
 package participant
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -15,13 +19,32 @@ func (s *Shard) logChange(v *wire.Vote, commitTime committime.Time, version uint
 	switch {
 	case len(part.Origin) == 0:
 		s.changes.SkipCommit(commitTime)
-	case len(part.Writes) == 1 && part.Writes[0].Key == keyspace.ConsumerTableKey:
+	case bytes.Equal(part.Origin, wire.IndexOnlyOrigin), len(part.Writes) == 1 && part.Writes[0].Key == keyspace.ConsumerTableKey:
 	case len(part.Writes)+len(part.Adds) > 0:
 		s.changes.Append(&wire.LoggedChange{
 			CommitTime: commitTime, Index: s.replica.GetAppliedIndex(), AttemptTime: v.AttemptTime, AttemptNonce: v.AttemptNonce,
-			Version: version, Writes: part.Writes, Adds: part.Adds, Origin: part.Origin,
+			Version: version, Writes: selectLoggedWrites(part.Writes), Adds: part.Adds, Origin: part.Origin,
 		})
 	}
+}
+
+// selectLoggedWrites omits what no reader of the feed gets, so that it does not count towards the size limit: index entries,
+// forwarding records, and the content of an object that only moves.
+func selectLoggedWrites(writes []*wire.Write) []*wire.Write {
+	if !slices.ContainsFunc(writes, func(write *wire.Write) bool { return write.Relocation != nil || index.IsEntryKey(write.Key) }) {
+		return writes
+	}
+	selected := make([]*wire.Write, 0, len(writes))
+	for _, write := range writes {
+		switch {
+		case index.IsEntryKey(write.Key), write.Relocation != nil && write.Delete:
+		case write.Relocation.GetVersion() != 0:
+			selected = append(selected, &wire.Write{Key: write.Key, Placement: write.Placement, Relocation: &wire.Relocation{Version: write.Relocation.Version}})
+		default:
+			selected = append(selected, write)
+		}
+	}
+	return selected
 }
 
 // ResolveChanges implements feed.Leaders.

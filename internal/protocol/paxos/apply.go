@@ -80,12 +80,8 @@ func (r *Replica) applyBacklog() {
 
 func (r *Replica) applyChosen(chosenIndex uint64) {
 	for r.appliedIndex < chosenIndex {
-		next := r.log.getEntry(r.appliedIndex + 1)
-		if next.ballot != r.log.getEntry(r.appliedIndex).ballot {
-			r.recordBallotEnd()
-		}
 		r.appliedIndex++
-		data := next.data
+		data := r.log.getEntry(r.appliedIndex).data
 		if data[0] == configurationEntry {
 			r.applyConfiguration()
 		}

@@ -10,7 +10,7 @@ import (
 // CaptureChosenState returns the log's position at the applied index, for a transfer.
 func (r *Replica) CaptureChosenState() *wire.AcceptorState {
 	state := &wire.AcceptorState{AppliedIndex: r.appliedIndex, AppliedBallot: r.log.getEntry(r.appliedIndex).ballot.Encode()}
-	if state.BallotEnds = r.ballotEnds; r.appliedIndex > 0 {
+	if r.appliedIndex > 0 {
 		c := r.log.configurations[0]
 		state.Configuration, state.ConfigurationIndex, state.ConfigurationBallot = c.Configuration, c.index, c.ballot.Encode()
 	}
@@ -38,7 +38,6 @@ func (r *Replica) RestoreCheckpoint(state *wire.AcceptorState) {
 	}
 	r.replayPromise(DecodeBallot(state.Promise))
 	r.appliedIndex, r.chosenIndex, r.isTombstone = state.AppliedIndex, state.AppliedIndex, state.Tombstone
-	r.ballotEnds = state.BallotEnds
 	r.log = shardLog{baseIndex: state.AppliedIndex, base: entry{ballot: DecodeBallot(state.AppliedBallot)}, lastBallot: DecodeBallot(state.AppliedBallot)}
 	if state.Configuration != nil {
 		r.log.configurations = []loggedConfiguration{{state.Configuration, state.ConfigurationIndex, DecodeBallot(state.ConfigurationBallot)}}

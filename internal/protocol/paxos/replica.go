@@ -34,8 +34,6 @@ type Replica struct {
 
 	damagedServers []uint32 // see damage.go
 
-	ballotEnds []*wire.LogPosition // see ballot_ends.go
-
 	// While there is no leader:
 	campaignAt          time.Duration
 	failedCampaignCount int

@@ -33,7 +33,7 @@ func (r *Replica) sendRetire(server uint32) {
 	last := r.log.getLastConfiguration()
 	r.sendElection(server, &wire.Election{
 		Shard: r.shard, Kind: wire.ElectionKind_ELECTION_KIND_RETIRE, Ballot: r.promise.Encode(),
-		LastIndex: last.index, LastBallot: last.ballot.Encode(), Configuration: last.Configuration, BallotEnds: r.ballotEnds,
+		LastIndex: last.index, LastBallot: last.ballot.Encode(), Configuration: last.Configuration,
 	})
 }
 
@@ -61,7 +61,6 @@ func (r *Replica) handleRetire(from uint32, message *wire.Election) {
 		r.raisePromise(ballot, from)
 	}
 	r.stepDown(0)
-	r.applyEntriesChosenThrough(position{retiring, message.LastIndex}, message.BallotEnds)
 	r.RestoreCheckpoint(&wire.AcceptorState{
 		Promise: r.promise.Encode(), AppliedIndex: message.LastIndex, AppliedBallot: message.LastBallot, Tombstone: true,
 		Configuration: message.Configuration, ConfigurationIndex: message.LastIndex, ConfigurationBallot: message.LastBallot,

@@ -2,9 +2,11 @@ package changelog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage/pebblestore"
 )
@@ -28,17 +30,19 @@ func TestOldCopiesExpireWithoutTheNewOnes(t *testing.T) {
 		}
 		return l
 	}
+	oldTime, newTime := committime.Add(0, time.Second), committime.Add(0, 50*time.Second)
 	source, rebuilt := openLog().GetShard(0), openLog()
-	for _, commitTime := range []uint64{100, 5000} {
+	for _, commitTime := range []uint64{oldTime, newTime} {
 		source.Append(&wire.LoggedChange{CommitTime: commitTime})
 	}
-	rebuilt.CopySpan = 1000
+	rebuilt.Retention = &wire.ChangeRetention{MaxAgeMs: 100_000, MaxBytes: 1 << 30}
 	for _, b := range source.buffered[applied] {
 		rebuilt.GetShard(0).AddCopies(b.encode(0), []*wire.ChangeBlock{{Start: b.start.encode(), Changes: b.changes}})
 	}
-	rebuilt.ListGaps()
+	rebuilt.RequestFlush()
+	rebuilt.ExpireThrough(rebuilt.FindExpiryTime(rebuilt.Retention, uint64((120 * time.Second).Microseconds()), nil))
 	rebuilt.StartWrites()
-	if rebuilt.EnforceRetention(2000, 1<<30, true); rebuilt.GetExpiredTime() != 100 || len(rebuilt.segments) != 1 {
-		t.Errorf("changes through %d have expired and %d segments remain, expected 100 and 1", rebuilt.GetExpiredTime(), len(rebuilt.segments))
+	if rebuilt.GetExpiredTime() != oldTime || len(rebuilt.segments) != 1 {
+		t.Errorf("changes through %d have expired and %d segments remain, expected %d and 1", rebuilt.GetExpiredTime(), len(rebuilt.segments), oldTime)
 	}
 }

@@ -1,16 +1,16 @@
 // Package changelog is a server's change log (H7): the commits that its replicas have applied, by shard.
 //
 // A shard's changes are numbered in the order of its chosen log, so all replicas agree on them. They collect in blocks
-// in memory. The blocks of all shards are then written as one immutable segment, and expire with it.
+// in memory. The blocks of all shards are then written as one immutable segment, which is deleted once all its
+// changes have expired.
 //
 // Invariants:
 //   - A checkpoint is written only after the changes that it covers (RequestFlush). Replay repeats the later ones.
-//   - A shard knows which changes it has. After a transfer or damage it has a gap, which is reported and never skipped.
+//   - A shard knows which changes it has. After damage it has a gap, which is reported and never skipped.
 //   - No change is in two blocks.
 package changelog
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -19,7 +19,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
-// source tells how a server got a change. Copies get segments of their own, because they expire earlier.
+// source tells how a server got a change. Copies get segments of their own, because they are older.
 type source int
 
 const (
@@ -27,9 +27,6 @@ const (
 	copied
 	sourceCount
 )
-
-// minSegmentCount is how many segments fit the retention's size limit, so that expiry drops only a fraction of it.
-const minSegmentCount = 8
 
 // Config configures a Log.
 type Config struct {
@@ -54,16 +51,15 @@ type Log struct {
 	segments    []*segment // by ascending highestTime; readers share the array, so no element is overwritten
 	storedBytes uint64
 	lastNumber  uint64 // of a segment
-	// expiredTime is at least the time of every change that the server has dropped or given up on.
+	// expiredTime is the cluster's expiry time, as far as this server knows it. It never falls.
 	expiredTime      committime.Time
 	savedExpiredTime committime.Time    // in the expiry header
 	expiredKeys      []storage.KeyRange // still to be deleted
-	retentionBytes   uint64
-	// CopySpan, unless 0, divides time into the intervals whose copies may share a segment, and so expire together.
-	CopySpan committime.Time
+	// Retention sets the granularity of new segments. It expires nothing, so it may be outdated or nil.
+	Retention *wire.ChangeRetention
 
-	isWriting, isRepairing, isWritingCopies bool
-	requestedFlushCount, flushCount         uint64
+	isWriting, isRepairing          bool
+	requestedFlushCount, flushCount uint64
 }
 
 // Open returns the log that config.Store has.
@@ -86,9 +82,6 @@ func (l *Log) GetShard(number uint32) *Shard { return &l.shards[number] }
 // GetStoredBytes returns the size of the changes in segments, before compression.
 func (l *Log) GetStoredBytes() uint64 { return l.storedBytes }
 
-// GetExpiredTime returns a time that no dropped change exceeds.
-func (l *Log) GetExpiredTime() committime.Time { return l.expiredTime }
-
 // GetBufferedBytes returns the size of the changes that wait in memory for a segment.
 func (l *Log) GetBufferedBytes() int {
 	return int(l.bufferedBytes[applied].Load() + l.bufferedBytes[copied].Load())
@@ -100,49 +93,27 @@ func (l *Log) IsFull() bool { return l.bufferedBytes[applied].Load() > 2*int64(l
 // HasRoomForCopies reports whether Shard.AddCopies may be called.
 func (l *Log) HasRoomForCopies() bool { return l.bufferedBytes[copied].Load() < int64(l.SegmentBytes) }
 
-// HasUnsavedCopies reports whether a restart would find a gap that Shard.AddCopies has filled.
-func (l *Log) HasUnsavedCopies() bool {
-	return l.isWritingCopies || l.isRepairing || l.bufferedBytes[copied].Load() > 0
-}
+// HasBufferedCopies reports whether Shard.AddCopies has added changes since the last write began.
+func (l *Log) HasBufferedCopies() bool { return l.bufferedBytes[copied].Load() > 0 }
 
-// ListGaps returns each shard's last range of retained changes that the server lacks, the newest first.
+// ListGaps returns, for each replica that lacks retained changes, the last range of those.
 func (l *Log) ListGaps() (gaps []*wire.ChangeRange) {
 	if !l.mayHaveGaps.Load() {
 		return nil
 	}
 	for number := range l.shards {
-		if s := &l.shards[number]; s.hasRetainedGap() {
-			gaps = append(gaps, s.findLastGap().encode(s.number))
+		s := &l.shards[number]
+		if gap := s.findRetainedGap(s.position, s.unretainedTime); gap != nil {
+			gaps = append(gaps, gap)
 		}
 	}
 	l.mayHaveGaps.Store(len(gaps) > 0)
-	slices.SortStableFunc(gaps, func(a, b *wire.ChangeRange) int { return cmp.Compare(b.End.HighestTime, a.End.HighestTime) })
 	return gaps
 }
 
-// ExpireThrough makes the server treat all changes through commitTime as expired.
-func (l *Log) ExpireThrough(commitTime committime.Time) {
-	l.expiredTime = max(l.expiredTime, commitTime)
-}
-
-// EnforceRetention drops the segments whose changes are all below oldestTime, and if limitsSize, the oldest of those
-// beyond maxBytes. In any case maxBytes bounds the size of new segments.
-func (l *Log) EnforceRetention(oldestTime committime.Time, maxBytes uint64, limitsSize bool) {
-	l.retentionBytes = maxBytes
-	for len(l.segments) > 0 && (l.segments[0].highestTime < oldestTime || limitsSize && l.storedBytes > maxBytes) && !l.isRepairing {
-		oldest := l.segments[0]
-		l.segments, l.storedBytes = l.segments[1:], l.storedBytes-oldest.byteCount
-		l.ExpireThrough(oldest.highestTime)
-		l.expiredKeys = append(l.expiredKeys, getSegmentKeys(oldest.number))
-	}
-	if len(l.segments) == 0 {
-		l.segments = nil
-	}
-}
-
-// RequestFlush starts to write the changes that the replicas have applied so far. Its result is for IsFlushed.
+// RequestFlush starts to write the changes that are in memory. Its result is for IsFlushed.
 func (l *Log) RequestFlush() (flushCount uint64) {
-	if l.bufferedBytes[applied].Load() > 0 {
+	if l.GetBufferedBytes() > 0 {
 		l.requestedFlushCount++
 		l.StartWrites()
 	}
@@ -154,29 +125,28 @@ func (l *Log) IsFlushed(flushCount uint64) bool { return l.flushCount >= flushCo
 
 // StartWrites starts the next write of the Store that is due, unless one is in progress.
 func (l *Log) StartWrites() {
-	segmentBytes := int64(max(min(uint64(l.SegmentBytes), l.retentionBytes/minSegmentCount), 1))
-	switch copiedBytes := l.bufferedBytes[copied].Load(); {
+	l.dropExpiredSegments()
+	switch {
 	case l.isWriting:
 	case l.Store.GetUnreadableRanges().Overlaps(allKeys):
 		l.repair()
 	case l.flushCount < l.requestedFlushCount:
-		l.writeSegment(applied)
+		l.writeSegments()
 	case l.savedExpiredTime < l.expiredTime: // before the deletion, which a restart would otherwise take for a gap
 		l.savedExpiredTime = l.expiredTime
-		header := segmentBuilder{number: expiryHeaderNumber, expiredTime: l.expiredTime}
+		header := segmentBuilder{number: expiryHeaderNumber}
+		expiredTime := l.expiredTime
 		l.runWrite(func() error {
-			_, err := header.write(l.Store)
+			_, err := writeSegments(l.Store, []segmentBuilder{header}, expiredTime)
 			return err
 		}, func() {})
 	case len(l.expiredKeys) > 0:
 		batch := &storage.Batch{DeletedRanges: l.expiredKeys}
 		l.expiredKeys = nil
 		l.runWrite(func() error { return l.Store.Write(batch) }, func() {})
-	case l.bufferedBytes[applied].Load() >= segmentBytes:
+	case l.GetBufferedBytes() >= l.getSegmentBytes():
 		l.requestedFlushCount++
-		l.writeSegment(applied)
-	case copiedBytes >= segmentBytes || copiedBytes > 0 && !l.mayHaveGaps.Load():
-		l.writeSegment(copied)
+		l.writeSegments()
 	}
 }
 
@@ -189,59 +159,45 @@ func (l *Log) runWrite(work func() error, done func()) {
 	})
 }
 
-func (l *Log) writeSegment(from source) {
-	l.lastNumber++
-	builder, flushCount := segmentBuilder{number: l.lastNumber, expiredTime: l.expiredTime}, l.requestedFlushCount
-	isDeferred := func(block) bool { return false }
-	if from == copied && l.CopySpan > 0 {
-		span := l.findLargestCopySpan()
-		isDeferred = func(b block) bool { return b.end.highestTime/l.CopySpan != span }
-	}
-	deferredBytes := 0
+// writeSegments writes all buffered blocks in one batch: one segment of applied changes, and several of copies.
+func (l *Log) writeSegments() {
+	var blocks [sourceCount][]shardBlock
 	for number := range l.shards {
 		s := &l.shards[number]
-		blocks := s.buffered[from]
-		s.buffered[from] = nil
-		for _, b := range blocks {
-			if isDeferred(b) {
-				s.buffered[from], deferredBytes = append(s.buffered[from], b), deferredBytes+len(b.changes)
-			} else {
-				s.writing = append(s.writing, b)
+		s.isWritingRepair, s.hasBufferedRepair = s.hasBufferedRepair, false
+		for from, buffered := range s.buffered {
+			for _, b := range buffered {
+				blocks[from] = append(blocks[from], shardBlock{s.number, b})
 			}
-		}
-		if len(s.writing) > 0 {
-			builder.shards = append(builder.shards, shardBlocks{s.number, slices.Clone(s.writing)})
+			s.writing, s.buffered[from] = append(s.writing, buffered...), nil
 		}
 	}
-	l.bufferedBytes[from].Store(int64(deferredBytes))
-	l.isWritingCopies = from == copied
-	var written *segment
+	var builders []segmentBuilder
+	for _, segmentBlocks := range append(l.splitCopies(blocks[copied]), blocks[applied]) {
+		if len(segmentBlocks) > 0 {
+			l.lastNumber++
+			builders = append(builders, segmentBuilder{l.lastNumber, segmentBlocks})
+		}
+	}
+	l.bufferedBytes[applied].Store(0)
+	l.bufferedBytes[copied].Store(0)
+	flushCount, expiredTime := l.requestedFlushCount, l.expiredTime
+	var written []*segment
 	l.runWrite(func() (err error) {
-		written, err = builder.write(l.Store)
+		written, err = writeSegments(l.Store, builders, expiredTime)
 		return err
 	}, func() {
-		for _, s := range builder.shards {
-			l.shards[s.shard].writing = nil
+		for number := range l.shards {
+			l.shards[number].writing, l.shards[number].isWritingRepair = nil, false
 		}
-		index, _ := slices.BinarySearchFunc(l.segments, written, compareSegments)
-		l.segments, l.storedBytes = slices.Insert(slices.Clip(l.segments), index, written), l.storedBytes+written.byteCount
-		l.flushCount, l.isWritingCopies = flushCount, false
+		l.segments = slices.Clone(l.segments)
+		for _, added := range written {
+			index, _ := slices.BinarySearchFunc(l.segments, added, compareSegments)
+			l.segments, l.storedBytes = slices.Insert(l.segments, index, added), l.storedBytes+added.byteCount
+		}
+		l.flushCount = flushCount
 		l.HandleFlush()
 	})
-}
-
-// findLargestCopySpan returns the number of the CopySpan with the most buffered copies.
-func (l *Log) findLargestCopySpan() (largest committime.Time) {
-	byteCounts := map[committime.Time]int{}
-	for number := range l.shards {
-		for _, b := range l.shards[number].buffered[copied] {
-			span := b.end.highestTime / l.CopySpan
-			if byteCounts[span] += len(b.changes); byteCounts[span] > byteCounts[largest] {
-				largest = span
-			}
-		}
-	}
-	return largest
 }
 
 // repair deletes the segments that have unreadable keys, which leaves gaps.

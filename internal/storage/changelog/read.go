@@ -12,6 +12,11 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
+type shardBlocks struct {
+	shard  uint32
+	blocks []block
+}
+
 // view is the state of a Log at one instant, for one read on another goroutine.
 type view struct {
 	memory   []shardBlocks

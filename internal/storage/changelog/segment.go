@@ -74,43 +74,52 @@ func (s *segment) scanBlocks(snapshot storage.Snapshot, shard uint32, start posi
 	return errors.Join(err, decodeErr)
 }
 
-type shardBlocks struct {
-	shard  uint32
-	blocks []block
+type shardBlock struct {
+	shard uint32
+	block
 }
 
 // segmentBuilder has the content of a segment that is still to be written.
 type segmentBuilder struct {
-	number      uint64
-	expiredTime committime.Time
-	shards      []shardBlocks // ascending
+	number uint64
+	blocks []shardBlock
 }
 
-// write blocks until the segment is durable.
-func (b *segmentBuilder) write(store storage.Store) (*segment, error) {
-	header := &wire.SegmentHeader{LowestTime: math.MaxUint64, ExpiredTime: b.expiredTime}
-	mutations := []storage.Mutation{{Key: encodeHeaderKey(b.number)}}
-	for _, s := range b.shards {
-		slices.SortFunc(s.blocks, func(a, b block) int { return cmp.Compare(a.start.count, b.start.count) })
-		var intervals intervalSet
-		first, lowestTime := len(mutations), committime.Time(math.MaxUint64)
-		for _, next := range slices.Backward(s.blocks) {
-			intervals.add(next.interval)
-			lowestTime = min(lowestTime, next.lowestTime)
-			key := encodeBlockKey(b.number, s.shard, next.end)
-			value := wire.Encode(&wire.ChangeBlock{Start: next.start.encode(), LowestRemainingTime: lowestTime, Changes: next.changes})
-			mutations = append(mutations, storage.Mutation{Key: key, Value: value})
-			header.ByteCount += uint64(len(key) + len(value))
-		}
-		slices.Reverse(mutations[first:])
-		header.LowestTime = min(header.LowestTime, lowestTime)
-		for _, i := range intervals {
-			header.Ranges = append(header.Ranges, i.encode(s.shard))
-		}
+// writeSegments blocks until the segments are durable.
+func writeSegments(store storage.Store, builders []segmentBuilder, expiredTime committime.Time) (written []*segment, _ error) {
+	batch := &storage.Batch{}
+	for _, builder := range builders {
+		written = append(written, builder.addTo(batch, expiredTime))
 	}
+	return written, store.Write(batch)
+}
+
+// addTo appends the segment's header and blocks to batch, in the order of their keys.
+func (b segmentBuilder) addTo(batch *storage.Batch, expiredTime committime.Time) *segment {
+	slices.SortFunc(b.blocks, func(a, b shardBlock) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.start.count, b.start.count))
+	})
+	header := &wire.SegmentHeader{LowestTime: math.MaxUint64, ExpiredTime: expiredTime}
+	mutations, lowestTime := make([]storage.Mutation, 1+len(b.blocks)), committime.Time(0)
+	for i, next := range slices.Backward(b.blocks) {
+		isLastOfShard := i+1 == len(b.blocks) || b.blocks[i+1].shard != next.shard
+		if isLastOfShard || next.lowestTime < lowestTime {
+			lowestTime = next.lowestTime
+		}
+		if isLastOfShard || b.blocks[i+1].start != next.end {
+			header.Ranges = append(header.Ranges, next.encode(next.shard))
+		}
+		header.Ranges[len(header.Ranges)-1].Start = next.start.encode()
+		key := encodeBlockKey(b.number, next.shard, next.end)
+		value := wire.Encode(&wire.ChangeBlock{Start: next.start.encode(), LowestRemainingTime: lowestTime, Changes: next.changes})
+		mutations[1+i] = storage.Mutation{Key: key, Value: value}
+		header.LowestTime, header.ByteCount = min(header.LowestTime, lowestTime), header.ByteCount+uint64(len(key)+len(value))
+	}
+	slices.Reverse(header.Ranges)
 	header.ByteCount += uint64(header.SizeVT())
-	mutations[0].Value = wire.Encode(header)
-	return newSegment(b.number, header), store.Write(&storage.Batch{Mutations: mutations})
+	mutations[0] = storage.Mutation{Key: encodeHeaderKey(b.number), Value: wire.Encode(header)}
+	batch.Mutations = append(batch.Mutations, mutations...)
+	return newSegment(b.number, header)
 }
 
 // storedSegments summarizes the headers in a Store.

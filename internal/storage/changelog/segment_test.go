@@ -22,7 +22,7 @@ func TestSegmentThatIsDamagedBeforeAStartIsDropped(t *testing.T) {
 	store, err := pebblestore.Open(options)
 	requireSuccess(err)
 	for number := range uint64(2) {
-		_, err := (&segmentBuilder{number: 1 + number}).write(store)
+		_, err := writeSegments(store, []segmentBuilder{{number: 1 + number}}, 0)
 		requireSuccess(err)
 	}
 	names, err := fs.List(options.Directory)

@@ -22,7 +22,9 @@ type Shard struct {
 	// Each change in present is in a block or segment, unless Log.expiredTime covers it.
 	present  intervalSet
 	buffered [sourceCount][]block
-	writing  []block // of the segment that is being written
+	writing  []block // of the segments that are being written
+	// A repair is a copy of a change that the replica had already applied.
+	hasBufferedRepair, isWritingRepair bool
 }
 
 // CaptureState adds the replicated state of s to state.
@@ -32,7 +34,7 @@ func (s *Shard) CaptureState(state *wire.ShardState) {
 	}
 }
 
-// RestoreState follows a change of the replica to state, which may be nil. That may leave a gap.
+// RestoreState follows a change of the replica to state, which may be nil.
 func (s *Shard) RestoreState(state *wire.ShardState) {
 	s.position, s.unretainedTime = decodePosition(state.GetChangePosition()), state.GetUnretainedTime()
 	s.isRetired = state == nil
@@ -76,7 +78,7 @@ func (s *Shard) openBlock(start position, size int) *block {
 
 // RequestFlush is Log.RequestFlush, but starts no write unless this shard has a change that needs one.
 func (s *Shard) RequestFlush() (flushCount uint64) {
-	if len(s.buffered[applied]) > 0 {
+	if len(s.buffered[applied])+len(s.buffered[copied]) > 0 {
 		return s.log.RequestFlush()
 	}
 	return s.log.requestedFlushCount
@@ -91,19 +93,38 @@ func (s *Shard) HasApplied(end *wire.ChangePosition) bool { return s.position.co
 // HasChangesAfter reports whether the server has every change of the replica with a time above after, which is at
 // least GetUnretainedTime.
 func (s *Shard) HasChangesAfter(after committime.Time) bool {
-	return !s.log.isRepairing && !s.isRetired && s.findLastGap().end.highestTime <= after
+	return !s.log.isRepairing && !s.isRetired && s.findLastGap(s.position).end.highestTime <= after
 }
 
-// LacksChanges reports whether the shard has a gap, or would have one after a restart.
+// CaptureEnd returns the replica's end, or nil if it has no retained change.
+func (s *Shard) CaptureEnd() *wire.ChangeLogEnd {
+	if s.position.highestTime <= s.GetUnretainedTime() {
+		return nil
+	}
+	return &wire.ChangeLogEnd{Position: s.position.encode(), UnretainedTime: s.GetUnretainedTime()}
+}
+
+// FindGapBefore returns the last range of retained changes before end that the server lacks, or nil. end may be nil.
+func (s *Shard) FindGapBefore(end *wire.ChangeLogEnd) *wire.ChangeRange {
+	return s.findRetainedGap(decodePosition(end.GetPosition()), end.GetUnretainedTime())
+}
+
+// LacksChanges reports whether the replica has a gap, or would have one after a restart.
 func (s *Shard) LacksChanges() bool {
-	return s.hasRetainedGap() || s.log.isRepairing || len(s.buffered[copied]) > 0 || s.log.isWritingCopies && len(s.writing) > 0
+	return s.findRetainedGap(s.position, s.unretainedTime) != nil || s.log.isRepairing || s.hasBufferedRepair || s.isWritingRepair
 }
 
-func (s *Shard) hasRetainedGap() bool { return s.findLastGap().end.highestTime > s.GetUnretainedTime() }
+func (s *Shard) findRetainedGap(end position, unretainedTime committime.Time) *wire.ChangeRange {
+	gap := s.findLastGap(end)
+	if gap.end.highestTime <= max(unretainedTime, s.log.expiredTime) {
+		return nil
+	}
+	return gap.encode(s.number)
+}
 
-// findLastGap returns the last interval before s.position that is not present, or an empty one.
-func (s *Shard) findLastGap() interval {
-	gap := interval{end: s.position}
+// findLastGap returns the last interval before end that is not present, or an empty one.
+func (s *Shard) findLastGap(end position) interval {
+	gap := interval{end: end}
 	for _, present := range slices.Backward(s.present) {
 		if present.end.count < gap.end.count {
 			gap.start = present.end
@@ -124,6 +145,7 @@ func (s *Shard) AddCopies(gap *wire.ChangeRange, blocks []*wire.ChangeBlock) (ad
 			s.present.add(b.interval)
 			s.buffered[copied] = append(s.buffered[copied], b)
 			addedBytes += len(b.changes)
+			s.hasBufferedRepair = s.hasBufferedRepair || b.start.count < s.position.count
 		}
 	}
 	s.log.bufferedBytes[copied].Add(int64(addedBytes))

@@ -11,7 +11,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // feedScript commits keys without other load, by default on four servers with one shard. They have F=1, keep almost no
@@ -103,12 +102,16 @@ func (s *feedScript) findRoles() (leader *server, followers []*server) {
 	return leader, slices.DeleteFunc(s.listReplicaServers(0), func(v *server) bool { return v == leader })
 }
 
-func dropCopyRequests(_ *server, batch *wire.PeerBatch) {
-	batch.FeedRequests = slices.DeleteFunc(batch.FeedRequests, func(request *wire.PeerFeedRequest) bool { return request.Copy != nil })
+// dropRepairRequests lets a server copy changes only for a transfer, and not once its replica lacks them.
+func dropRepairRequests(sender *server, batch *wire.PeerBatch) {
+	batch.FeedRequests = slices.DeleteFunc(batch.FeedRequests, func(request *wire.PeerFeedRequest) bool {
+		return request.Copy != nil &&
+			(len(sender.processes) == 0 || slices.ContainsFunc(sender.processes[0].getStatus().Replicas, (*wire.ReplicaStatus).GetLacksChanges))
+	})
 }
 
 // Only the leader and one follower accept a commit. That follower then discards its log and crashes, and the leader's
-// disk is lost before any server has copied the change.
+// disk is lost before any replica has repaired its change log.
 func TestChangeSurvivesOneLostDiskAfterItsAcceptorDiscardsItsLog(t *testing.T) {
 	for name, c := range map[string]logDiscardCase{
 		"install/applied":                {isApplied: true},
@@ -124,18 +127,9 @@ func TestChangeSurvivesOneLostDiskAfterItsAcceptorDiscardsItsLog(t *testing.T) {
 	}
 }
 
-// A checkpoint has the ends of only 32 ballots, so after 33 leaders it lacks that of the acceptor's unapplied entry.
 func TestChangeSurvivesOneLostDiskAfterItsAcceptorMissesManyLeaders(t *testing.T) {
-	retention := newRetention(time.Hour, 1<<30)
-	t.Run("32", func(t *testing.T) {
-		runFeedScript(t, retention, func(s *feedScript) {
-			s.expectCommittedKeys(s.loseDiskAfterLogDiscard(logDiscardCase{leaderChangeCount: 32}))
-		})
-	})
-	t.Run("33", func(t *testing.T) {
-		runFeedScript(t, retention, func(s *feedScript) {
-			knownbug.ExpectFailure(t, s.checkCommittedKeys(s.loseDiskAfterLogDiscard(logDiscardCase{leaderChangeCount: 33})))
-		})
+	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
+		s.expectCommittedKeys(s.loseDiskAfterLogDiscard(logDiscardCase{leaderChangeCount: 33}))
 	})
 }
 
@@ -149,7 +143,7 @@ func (s *feedScript) loseDiskAfterLogDiscard(c logDiscardCase) string {
 	cursor := s.getLatestCursor()
 	leader, followers := s.findRoles()
 	acceptor, absent := followers[0], followers[1]
-	s.editPeerBatch = dropCopyRequests
+	s.editPeerBatch = dropRepairRequests
 	s.separateServers([]*server{absent}, s.listOtherServers(absent))
 	s.commitKey(leader)
 	s.runFor(time.Second)

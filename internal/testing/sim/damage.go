@@ -23,7 +23,9 @@ func (s *simulation) injectDamagedBlocks() {
 			store.damaged = previous
 			continue
 		}
-		v.hasLostChanges = v.hasLostChanges || keys.Overlaps(changeKeys)
+		if keys.Overlaps(changeKeys) {
+			v.hasLostChanges, v.hadDamagedChanges = true, true
+		}
 		s.tracef("server %d has a damaged block with the keys from %x to %x", v.id, keys.Start, keys.End)
 		s.runAfter(s.drawFaultDuration(), store.scrub)
 	}

@@ -31,6 +31,7 @@ type feedLoad struct {
 	feeds     []*followedFeed
 	feedTasks []*task
 	consumer  consumerAudit
+	expiry    expiryAudit
 }
 
 // followedFeed has the consecutive pages of one reader.
@@ -159,6 +160,7 @@ func (s *simulation) finishFeed() {
 		s.startFeedTask(func(c changefeed.Client, t *task) { s.checkClientError(c.DeleteConsumer(t, consumerName)) })
 		s.waitForFeedTasks("the deletion of the consumer")
 	}
+	s.expiry.isStopped = true
 	s.changeLayout(func(layout *wire.Layout) { layout.ChangeRetention = nil })
 }
 
@@ -173,16 +175,16 @@ func (s *simulation) waitForFeedTasks(goal string) {
 
 var changeKeys = storage.KeyRange{Start: []byte{storage.ChangeKeyPrefix}, End: []byte{storage.ChangeKeyPrefix + 1}}
 
-// lacksChanges reports whether v counts towards the fault bound of the change log: it has lost changes, and has not
-// copied them again. A run that tolerates expired cursors needs no such bound.
+// lacksChanges reports whether v counts towards the fault bound because its change log was damaged, and it has not copied
+// those changes again.
 func (s *simulation) lacksChanges(v *server) bool {
-	if s.config.feed.retention == nil || s.config.feed.mayExpire {
+	if s.config.feed.retention == nil {
 		return false
 	}
 	isDamaged := v.disk.store.damaged.Overlaps(changeKeys)
 	if v.hasLostChanges && !isDamaged && len(v.processes) == 1 && !v.processes[0].isFlushPending {
 		status := v.processes[0].node.GetStatus()
-		v.hasLostChanges = !status.Ready || status.Gauges[wire.ChangeGapsGauge] > 0
+		v.hasLostChanges = !status.Ready || slices.ContainsFunc(status.Replicas, (*wire.ReplicaStatus).GetLacksChanges)
 	}
 	return v.hasLostChanges || isDamaged
 }

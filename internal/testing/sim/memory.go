@@ -19,7 +19,7 @@ var selfLimitedTables = []string{
 	"hashtable.Table[uint64,uint32].", // of relocation.Cache
 	"hashtable.Table[uint32,github.com/dalmoor-freight/qgraph/internal/protocol/subscription.cachedCopy].",
 	"hashtable.Table[github.com/dalmoor-freight/qgraph/internal/storage.ColumnFamily,",
-	"index.Index.partitionPrefixes", "paxos.member.inherited", "paxos.Replica.ballotEnds",
+	"index.Index.partitionPrefixes", "paxos.member.inherited",
 	"btree.", "inheritance.", "paxos.shardLog.entries",
 	"versions.Budget.", "versions.Ranges.", "wire.",
 }

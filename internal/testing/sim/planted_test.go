@@ -23,8 +23,14 @@ var (
 
 // quickerTests names a scenario for each bug that TestSeeds catches only after hundreds of seeds.
 var quickerTests = map[string]string{
-	"unretained_commit_keeps_cursors": "TestCursorBeforeAMissingCommitExpires",
-	"expiry_keeps_cursors":            "TestCursorBeforeAMissingCommitExpires",
+	"unretained_commit_keeps_cursors":   "TestCursorBeforeAMissingCommitExpires",
+	"change_gap_is_skipped":             "TestGapsOfAllReplicasAreFilledFromAFormerReplica",
+	"gap_abandoned_during_outage":       "TestGapsOfAllReplicasAreFilledFromAFormerReplica",
+	"install_omits_changes":             "TestChangeSurvivesOneLostDiskAfterItsAcceptorMissesManyLeaders",
+	"size_limit_counts_expired_changes": "TestRebuiltServerExpiresNoRecentCursor",
+	"expiry_time_is_not_shared":         "TestServersAgreeOnTheExpiryTime",
+	"index_entries_are_changes":         "TestIndexEntriesDoNotFillTheChangeLog",
+	"expiry_keeps_cursors":              "TestCursorBeforeAMissingCommitExpires",
 
 	"forwarding_removal_is_no_deletion":   "TestAbsenceIsStaleAfterACreationInAGroupAndADeletion",
 	"inherited_deletion_restores_version": "TestGeneratedLoadAroundStalledDeletions",

@@ -77,6 +77,7 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 		if p.node.Flush() {
 			p.scheduleFlush()
 		}
+		s.checkChangeExpiry(p)
 	}
 	var err error
 	config := node.Config{Server: owner.id, Incarnation: p.incarnation, Layout: d.layout, Store: d.store, Limits: s.config.limits}

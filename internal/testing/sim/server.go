@@ -26,10 +26,11 @@ type server struct {
 
 	// isFaulty counts the server towards the fault bound: it has lost disk state, runs twice or is
 	// forgotten.
-	isFaulty       bool
-	mayBeCorrupt   bool
-	hasLostChanges bool   // see lacksChanges
-	rejoinSequence uint64 // the log batch whose sync clears isFaulty, or 0
+	isFaulty          bool
+	mayBeCorrupt      bool
+	hasLostChanges    bool   // see lacksChanges
+	hadDamagedChanges bool   // so an old copy of its disk may have a gap
+	rejoinSequence    uint64 // the log batch whose sync clears isFaulty, or 0
 }
 
 // findProcess returns the process that sender reaches, or nil.
@@ -137,7 +138,7 @@ func (s *simulation) markFaulty(v *server) bool {
 	if s.countFaultyReplicas(v) >= s.config.faultTolerance {
 		return false
 	}
-	v.isFaulty, v.hasLostChanges, v.rejoinSequence = true, true, 0
+	v.isFaulty, v.hasLostChanges, v.rejoinSequence = true, v.hadDamagedChanges, 0
 	return true
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // A server misses a change of the retention, catches up before it learns the layout, and later leads.
@@ -43,7 +42,7 @@ func TestServerWithAStaleLayoutExpiresNoChange(t *testing.T) {
 }
 
 // The replicas have dropped the oldest changes for their size. A server that is down must not keep a rebuilt replica
-// searching for those, since its /healthz waits for that.
+// searching for those, since its install waits for that.
 func TestGapBeyondTheRetentionEndsWhileAServerIsDown(t *testing.T) {
 	runFeedScript(t, newRetention(time.Hour, 8<<10), func(s *feedScript) {
 		leader, followers := s.findRoles()
@@ -133,11 +132,8 @@ func TestServersWithoutShard0ApplyNoStaleSizeLimit(t *testing.T) {
 					s.runFor(300 * time.Millisecond)
 				}
 				s.connectServers(s.servers...)
-				if s.waitForConvergence(); isPartitioned {
-					knownbug.ExpectFailure(t, s.checkCommittedKeys(cursor))
-				} else {
-					s.expectCommittedKeys(cursor)
-				}
+				s.waitForConvergence()
+				s.expectCommittedKeys(cursor)
 			})
 		})
 	}

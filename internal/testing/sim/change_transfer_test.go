@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+// commitKeys commits 1 KiB per key, at a rate that expiry can follow.
+func (s *feedScript) commitKeys(sessionServer *server, count int) {
+	for range count {
+		s.commitKey(sessionServer)
+		s.runFor(50 * time.Millisecond)
+	}
+}
+
+func getGauge(v *server, name string) uint64 { return v.processes[0].getStatus().Gauges[name] }
+
+// deleteChanges restarts v without the change log that its checkpoint covers, as an earlier release left a new replica.
+func (s *feedScript) deleteChanges(v *server) {
+	s.saveCheckpoint(v)
+	s.killServer(v, false, time.Hour)
+	if err := v.disk.store.Write(&storage.Batch{DeletedRanges: []storage.KeyRange{changeKeys}}); err != nil {
+		s.failf("deleting the change log of server %d: %w", v.id, err)
+	}
+	s.startProcess(v, v.disk)
+}
+
+// The change log is at its size limit, so the rebuilt server's copies must expire in the order of their times.
+func TestRebuiltServerExpiresNoRecentCursor(t *testing.T) {
+	const maxKibibytes = 64
+	runFeedScript(t, newRetention(72*time.Hour, maxKibibytes<<10), func(s *feedScript) {
+		leader, followers := s.findRoles()
+		s.commitKeys(leader, maxKibibytes*5/4)
+		cursor := s.getLatestCursor()
+		s.committedKeys = nil
+		s.commitKeys(leader, 1)
+		s.rejoinOnDisk(followers[0], newDisk(s.layout))
+		s.commitKeys(leader, maxKibibytes*3/4)
+		s.moveLeadership(followers[0], []*server{leader, followers[1]})
+		s.expectCommittedKeys(cursor)
+		if logBytes := getGauge(followers[0], "change_log_bytes"); logBytes > maxKibibytes<<10*3/2 {
+			s.failf("the rebuilt server's change log has %d bytes, with a limit of %d KiB", logBytes, maxKibibytes)
+		}
+	})
+}
+
+func TestServersAgreeOnTheExpiryTime(t *testing.T) {
+	runFeedScript(t, newRetention(time.Hour, 8<<10), func(s *feedScript) {
+		leader, _ := s.findRoles()
+		s.commitKeys(leader, 20)
+		s.runFor(5 * time.Second)
+		for p := range s.allProcesses {
+			if expiryTime := p.node.GetChangeExpiryTime(); expiryTime == 0 || expiryTime != s.expiry.expiryTime {
+				s.failf("%v has the expiry time %d, and another server %d", p, expiryTime, s.expiry.expiryTime)
+			}
+		}
+	})
+}
+
+func TestIndexEntriesDoNotFillTheChangeLog(t *testing.T) {
+	runFeedScriptWithSize(t, 3, 4, newRetention(time.Hour, 1<<30), func(s *feedScript) {
+		const objectCount = 2000
+		err := s.runTransaction(nil, livenessTimeout, func(tx *txn.Tx) (err error) {
+			for number := range objectCount {
+				err = errors.Join(err, tx.Put(fmt.Sprint("shipment/", number), fmt.Appendf(nil, `{"weight":%d}`, number)))
+			}
+			return err
+		})
+		if err != nil {
+			s.failf("committing the objects: %w", err)
+		}
+		s.runFor(time.Second)
+		previousBytes := getGauge(s.servers[0], "change_log_bytes")
+		definition := &wire.IndexDefinition{Name: "weight", Prefix: "shipment/", Fields: []string{"weight"}}
+		(&indexAdministration{simulation: s.simulation, pageSize: 100}).runToCompletion("the build", &wire.IndexRequest{Create: definition})
+		s.runFor(time.Second)
+		if addedBytes := getGauge(s.servers[0], "change_log_bytes") - previousBytes; addedBytes > objectCount {
+			s.failf("the build of %d entries added %d bytes to the change log", objectCount, addedBytes)
+		}
+	})
+}
+
+func TestReturningReplicaCopiesOnlyTheChangesThatItMissed(t *testing.T) {
+	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
+		cursor := s.getLatestCursor()
+		leader, followers := s.findRoles()
+		s.commitKeys(leader, 50)
+		s.saveCheckpoint(followers[0])
+		s.killServer(followers[0], false, time.Hour)
+		s.commitKeys(leader, 10)
+		s.runFor(time.Second)
+		s.startProcess(followers[0], followers[0].disk)
+		s.waitForCounter(followers[0], "checkpoints_installed")
+		if copiedBytes := followers[0].processes[0].getStatus().Counters["copied_change_bytes"]; copiedBytes < 10<<10 || copiedBytes > 20<<10 {
+			s.failf("the replica copied %d bytes of changes, after it missed 10 KiB of 60", copiedBytes)
+		}
+		s.moveLeadership(followers[0], []*server{leader, followers[1]})
+		s.expectCommittedKeys(cursor)
+	})
+}
+
+func TestGapsOfAllReplicasAreFilledFromAFormerReplica(t *testing.T) {
+	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
+		cursor := s.getLatestCursor()
+		leader, followers := s.findRoles()
+		s.commitKeys(leader, 10)
+		s.runFor(time.Second)
+		former := followers[0]
+		s.replaceReplica(0, former)
+		s.waitForConvergence()
+		s.separateServers([]*server{former}, s.listOtherServers(former))
+		s.editPeerBatch = dropRepairRequests
+		for _, v := range s.listReplicaServers(0) {
+			s.deleteChanges(v)
+			s.runFor(3 * time.Second)
+		}
+		s.editPeerBatch = nil
+		if page, err := s.readFeedPage(cursor); !errors.Is(err, txn.ErrUnavailable) {
+			s.failf("got the page %v and the error %s while the only copy is unreachable, expected ErrUnavailable", page, fmt.Sprint(err))
+		}
+		s.connectServers(s.servers...)
+		s.waitForConvergence()
+		s.expectCommittedKeys(cursor)
+	})
+}
+
+// That is outside the fault bound. The cursor must fail, and the two new replicas must not wait for each other.
+func TestChangesThatNoServerHasBlockNoTransfer(t *testing.T) {
+	runFeedScriptWithSize(t, 5, 1, newRetention(time.Hour, 1<<30), func(s *feedScript) {
+		s.expiry.isStopped = true
+		cursor := s.getLatestCursor()
+		leader, _ := s.findRoles()
+		s.commitKeys(leader, 10)
+		s.runFor(time.Second)
+		s.editPeerBatch = dropRepairRequests
+		replicas := s.listReplicaServers(0)
+		for _, v := range replicas {
+			s.deleteChanges(v)
+			s.runFor(3 * time.Second)
+		}
+		s.changeLayout(func(layout *wire.Layout) {
+			layout.Shards[0].Servers = []uint32{leader.id}
+			for _, v := range s.servers {
+				if !slices.Contains(replicas, v) {
+					layout.Shards[0].Servers = append(layout.Shards[0].Servers, v.id)
+				}
+			}
+		})
+		s.waitForConvergence()
+		if _, err := s.readFeedPage(cursor); !errors.Is(err, txn.ErrCursorExpired) {
+			s.failf("got the error %s for a cursor before the lost changes, expected an expired cursor", fmt.Sprint(err))
+		}
+	})
+}
