@@ -56,6 +56,8 @@ type Server struct {
 	maintenance  maintenanceSession
 	voteSurvey   voteSurvey
 
+	completeChangeLogIncarnation atomic.Uint64 // see describeMissingChanges
+
 	rightsFreshness revocation.Freshness // unused without TLS
 
 	isNew            bool // the directory had no identity at process start
