@@ -109,7 +109,7 @@ func (o *clusterOperation) sendRequest(ctx context.Context, request *wire.AdminR
 		response, err := o.caller.Call(requestCtx, address, request)
 		cancel()
 		if refused, isRefused := errors.AsType[*transport.RefusedError](err); isRefused && refused.Failure.Code != wire.Code_CODE_UNAVAILABLE {
-			return nil, len(failures) > 0 && refused.Failure.Code != wire.Code_CODE_INVALID, errors.New(refused.Failure.Message)
+			return nil, len(failures) > 0 && refused.Failure.Code != wire.Code_CODE_INVALID, bareRefusalError{refused}
 		} else if err == nil {
 			o.addresses = slices.Concat(o.addresses[index:], o.addresses[:index])
 			return response, len(failures) > 0, nil
@@ -118,6 +118,12 @@ func (o *clusterOperation) sendRequest(ctx context.Context, request *wire.AdminR
 	}
 	return nil, true, errors.Join(failures...)
 }
+
+// bareRefusalError is a refusal that any server would give, so its message omits the address.
+type bareRefusalError struct{ *transport.RefusedError }
+
+func (e bareRefusalError) Error() string { return e.Failure.Message }
+func (e bareRefusalError) Unwrap() error { return e.RefusedError }
 
 // sendChange is sendRequest for a request that a later one can undo.
 func (o *clusterOperation) sendChange(ctx context.Context, request *wire.AdminRequest) (*wire.Layout, error) {

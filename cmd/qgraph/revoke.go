@@ -2,23 +2,13 @@ package main
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
-	"github.com/dalmoor-freight/qgraph/internal/server/revocation"
 )
-
-// revocationTimeout bounds the request to one server.
-const revocationTimeout = 10 * time.Second
-
-// maxRevocationQueryCount bounds the attempts to reserve a generation through one server.
-const maxRevocationQueryCount = 2
 
 func newCertsRevokeCommand(issuer *auth.Issuer) *cobra.Command {
 	command := &cobra.Command{
@@ -61,57 +51,11 @@ func setRevocationAction(command *cobra.Command, issuer *auth.Issuer, isRevoked 
 			return reportFile(command, nil, path, "the cluster is unchanged: "+offlineAdvice)
 		}
 		connection.caPath = cmp.Or(connection.caPath, path)
-		err := sendRevocationChange(command, connection, &wire.RevocationChange{Name: name, IsRevoked: isRevoked})
+		change := &wire.RevocationChange{Name: name, IsRevoked: isRevoked}
+		err := sendMetadataChange(command, connection, &wire.AdminRequest{ChangeRevocation: change})
 		if err != nil {
 			return fmt.Errorf("wrote %s, but the cluster has not confirmed the change: %w", path, err)
 		}
 		return reportFile(command, nil, path, "the cluster has applied the change")
 	}
-}
-
-// sendRevocationChange tries each address until a server confirms change.
-func sendRevocationChange(command *cobra.Command, connection *connectionFlags, change *wire.RevocationChange) error {
-	caller, err := connection.newCaller()
-	if err != nil {
-		return err
-	}
-	var failures []error
-	callServer := func(address string, change *wire.RevocationChange) (*wire.AdminResponse, error) {
-		ctx, cancel := context.WithTimeout(command.Context(), revocationTimeout)
-		defer cancel()
-		return caller.Call(ctx, address, &wire.AdminRequest{ChangeRevocation: change})
-	}
-	sendToServer := func(address string) (*wire.AdminResponse, error) {
-		for queryCount := 0; change.ExpectedGeneration == nil; queryCount++ {
-			if queryCount == maxRevocationQueryCount {
-				return nil, revocation.ErrNotReserved
-			}
-			response, err := callServer(address, &wire.RevocationChange{Name: change.Name, IsRevoked: change.IsRevoked, IsQuery: true})
-			if err != nil {
-				return nil, err
-			}
-			if response.IsGenerationReserved {
-				change.ExpectedGeneration = &response.Generation // all copies have the same, so that none undoes a later change
-				break
-			}
-			// A revoke takes effect on a minority too. If this succeeds, the server has regained a majority.
-			provisional := &wire.RevocationChange{Name: change.Name, IsRevoked: change.IsRevoked, ExpectedGeneration: &response.Generation}
-			if _, err := callServer(address, provisional); err != nil {
-				return nil, err
-			}
-		}
-		return callServer(address, change)
-	}
-	for _, address := range connection.addresses {
-		response, err := sendToServer(address)
-		if err != nil {
-			failures = append(failures, err)
-			continue
-		}
-		for _, server := range response.UnconfirmedServers {
-			command.PrintErrln("a server did not answer, and applies the change when it rejoins:", server)
-		}
-		return nil
-	}
-	return errors.Join(failures...)
 }

@@ -47,14 +47,10 @@ func newRoleSetCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func sendRoleChange(command *cobra.Command, connection *connectionFlags, change *wire.RoleChange, verb string) error {
-	operation, err := newClusterOperation(command, connection)
-	if err != nil {
+	if err := sendMetadataChange(command, connection, &wire.AdminRequest{ChangeRole: change}); err != nil {
 		return err
 	}
-	if _, err := operation.sendChange(command.Context(), &wire.AdminRequest{ChangeRole: change}); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "%s role %s\n", verb, change.Role.Name)
+	_, err := fmt.Fprintf(command.OutOrStdout(), "%s role %s\n", verb, change.Role.Name)
 	return err
 }
 

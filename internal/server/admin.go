@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -27,7 +28,7 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 	case request.GetLayout || request.GetStatus:
 		if request.GetLayout {
 			response.InitState = s.describeInitState()
-			response.Layout = s.GetLayout()
+			response.Layout = s.addMetadataToLayout(s.GetLayout())
 			response.DeclaredAddresses = s.collectDeclaredAddresses(response.Layout)
 		}
 		if request.GetStatus {
@@ -37,8 +38,22 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		if request.WithShardBytes {
 			response.ShardBytes = s.estimateShardBytes(ctx, response.Status)
 		}
-	case request.ExchangeRevocations != nil || request.ChangeRevocation != nil:
-		return response, s.handleRevocationRequest(ctx, request, response)
+	case request.ChangeRole != nil:
+		return response, s.changeRole(ctx, request, response)
+	case request.ChangeRevocation != nil:
+		return response, s.changeRevocation(ctx, request, response)
+	case request.FindFileRevocation != "":
+		response.HasFileRevocation = slices.Contains(s.listFileRevocations(), request.FindFileRevocation)
+	case request.GetMetadataVersion || request.PublishMetadata:
+		return response, s.handleMetadataRead(ctx, request, response)
+	case request.ExchangeMetadata != nil:
+		var failure *wire.Failure
+		response.Metadata, failure = s.metadata.HandleExchange(request.ExchangeMetadata)
+		return response, failure
+	case request.ExchangeRevocations != nil:
+		var failure *wire.Failure
+		response.Revocations, failure = s.legacyRights.HandleExchange(request.ExchangeRevocations)
+		return response, failure
 	case request.Functions.GetRestoreId() != 0 && !s.GetLayout().IsRestoringID(request.Functions.RestoreId):
 		return response, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s knows of no unfinished restore with this ID", s.config.Name)
 	case request.Functions != nil:
@@ -61,4 +76,15 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "the admin request names no operation that this server knows")
 	}
 	return response, nil
+}
+
+// addMetadataToLayout returns layout with the current metadata in the fields that had it below cluster version 3. They are
+// stale in the stored layout, and commands display them.
+func (s *Server) addMetadataToLayout(layout *wire.Layout) *wire.Layout {
+	if layout == nil || s.metadata.GetVersion() == 0 {
+		return layout
+	}
+	layout = layout.CloneVT()
+	layout.Roles = s.listRoles()
+	return layout
 }

@@ -31,6 +31,7 @@ func startCallRunner(i *instance) *callRunner {
 		AcquireFunction: i.server.acquireFunction, StartTask: (&goroutinePool{instance: i}).startTask,
 	})
 	i.node.SetCallRunner(r.startCall)
+	i.node.SetMetadataCache(i.server.metadata)
 	i.node.SetFunctionCatalog(i.server.functions)
 	return r
 }

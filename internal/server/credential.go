@@ -6,12 +6,15 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 	"github.com/dalmoor-freight/qgraph/internal/server/audit"
 )
 
-// Authenticate implements gateway.Backend. It is Authenticator.Authenticate, and logs a refusal.
+// Authenticate implements gateway.Backend. It is Authenticator.Authenticate with current rights, and logs a refusal.
 func (s *Server) Authenticate(address string, connection *tls.ConnectionState, token string) (*auth.Principal, error) {
-	principal, err := s.config.Authenticator.Authenticate(connection, token)
+	principal, err := s.authenticateWithCurrentRights(func() (*auth.Principal, error) {
+		return s.config.Authenticator.Authenticate(connection, token)
+	})
 	if err != nil && !errors.Is(err, auth.ErrNoCredential) && !errors.Is(err, auth.ErrProviderUnavailable) {
 		s.audit.RecordRefusedToken(address, connection, token, err)
 	}
@@ -28,6 +31,11 @@ func (s *session) watchCredential(credential *auth.Principal) {
 	}
 	s.credential.Store(credential)
 	s.stopWatchingCredential = s.server.config.Authenticator.WatchValidity(credential, func(error) { s.conn.Close() })
+}
+
+// closeOnRevocation closes a connection with another server if that server's certificate is revoked.
+func (s *Server) closeOnRevocation(conn *transport.Conn) {
+	s.config.Authenticator.WatchRevocation(conn.GetTLSState(), conn.Done(), conn.Close)
 }
 
 // renewToken answers Request.renew_token.

@@ -1,11 +1,7 @@
 package server
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"hash/crc32"
-	"io"
 	"io/fs"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -17,7 +13,8 @@ const forgetStateName = "forget-state"
 // loadForgetState returns nil if the directory has no state for the server's cluster. Like an empty disk, a
 // damaged file costs only this server's part in an agreement that is in progress.
 func (s *Server) loadForgetState() *wire.ForgetState {
-	state, err := s.directory.readForgetState()
+	state := new(wire.ForgetState)
+	err := s.directory.readMessage(forgetStateName, state)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.logger.Warn("ignoring an unreadable file", "path", s.directory.getPath(forgetStateName), "error", err)
 	}
@@ -27,35 +24,11 @@ func (s *Server) loadForgetState() *wire.ForgetState {
 	return state
 }
 
-func (d *dataDirectory) readForgetState() (*wire.ForgetState, error) {
-	file, err := d.fs.Open(d.getPath(forgetStateName))
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return nil, err
-	}
-	end := len(data) - checksumBytes
-	if end < 0 || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
-		return nil, errors.New("its checksum is wrong")
-	}
-	state := new(wire.ForgetState)
-	return state, wire.Decode(data[:end], state)
-}
-
 // saveForgetState returns once state is durable. A failed write stops the server (S14).
 func (s *Server) saveForgetState(state *wire.ForgetState) error {
 	state = state.CloneVT()
 	state.ClusterId = s.GetLayout().ClusterId
-	data := wire.Encode(state)
-	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
-	err := s.directory.replaceFile(forgetStateName, data)
-	if err != nil {
-		err = fmt.Errorf("write %s: %w", s.directory.getPath(forgetStateName), err)
-		s.fail(err)
-	}
-	return err
+	return s.saveMessage(forgetStateName, state)
 }
 
 // handleForgetProposal handles AdminRequest.forget_proposal, and fills in response.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,68 +11,80 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
-const (
-	// rightsTimeout is how long an administrative request waits for the server to fetch roles and revocations.
-	rightsTimeout = time.Second
-	// repairRightsTimeout replaces it for the requests of an outage, in which a fetch may wait for silent servers.
-	repairRightsTimeout = 3 * time.Second
-)
+// A server that was down or paused may have missed a change of roles or revocations. Until it has caught up, it cannot
+// tell a valid credential from a revoked one, so it serves only other servers, with whose help it catches up.
+
+// rightsTimeout is how long an authentication or an administrative request waits for the server to catch up.
+const rightsTimeout = time.Second
 
 const outdatedRightsMessage = "has not fetched the current roles and revocations from the other servers yet"
 
-// fetchRights reports whether the server now has the current roles and revocations. A server that reaches a shard through
-// a partial partition may be unable to dial F peers. One exchange then suffices, which a peer may start.
-func (s *Server) fetchRights(ctx context.Context) bool {
-	isShardReachable := func() bool { return s.GetStatus(ctx).GetRoutableShardCount() > 0 }
-	if s.rightsFreshness.IsFailing() && isShardReachable() {
-		return s.revocations.ExchangeWithAnyPeer(ctx) && isShardReachable()
-	}
-	return s.revocations.FetchChanges(ctx)
+// outdatedRightsError refuses a credential that may be valid.
+type outdatedRightsError struct{ serverName string }
+
+func (e outdatedRightsError) Error() string {
+	return fmt.Sprintf("server %s %s, and accepts only a server's certificate until then", e.serverName, outdatedRightsMessage)
+}
+
+// Unwrap makes the refusal one that is worth a retry.
+func (outdatedRightsError) Unwrap() error { return auth.ErrProviderUnavailable }
+
+// startRightsTasks precedes the first instance of a server with TLS.
+func (s *Server) startRightsTasks(ctx, lifetime context.Context) {
+	_ = s.metadata.FetchFromPeers(ctx) // so that the instance refuses a revoked server; CatchUp repeats it
+	s.config.Authenticator.SetRoleSource(s.listRoles, s.hasCurrentRights)
+	s.tasks.Go(func() { s.rightsFreshness.Run(lifetime, s.metadata.CatchUp, s.logger) })
+	s.tasks.Go(func() { s.legacyRights.Run(lifetime) })
+	s.tasks.Go(func() { s.runFileRevocations(lifetime) })
 }
 
 func (s *Server) hasCurrentRights() bool {
-	return s.revocations == nil || s.rightsFreshness.IsCurrent()
+	return s.config.Authenticator == nil || s.rightsFreshness.IsCurrent()
 }
 
-// needsCurrentRights is false for the requests with which an operator creates or inspects a cluster.
-func (s *session) needsCurrentRights(request *wire.Request) bool {
-	if s.server.revocations == nil || s.principal.IsServer {
-		return false
+// hasOutdatedRights is false for a server without a cluster, which has no rights to learn and no data to protect.
+func (s *Server) hasOutdatedRights() bool { return !s.hasCurrentRights() && s.GetLayout() != nil }
+
+// waitForCurrentRights reports whether the rights are no longer outdated within rightsTimeout.
+func (s *Server) waitForCurrentRights() bool {
+	for deadline := time.Now().Add(rightsTimeout); s.hasOutdatedRights(); time.Sleep(healthPollInterval) {
+		if time.Now().After(deadline) {
+			return false
+		}
 	}
-	admin, layout := request.GetAdmin(), s.server.GetLayout()
-	if admin == nil || layout == nil {
-		return s.instance != nil
-	}
-	remainder := admin.CloneVT()
-	remainder.GetLayout, remainder.GetStatus, remainder.WithShardBytes, remainder.GetWallTime, remainder.Init = false, false, false, false, nil
-	if merged := admin.MergeLayout; merged.GetVersion() <= layout.Version && len(merged.GetForgotten()) == 0 {
-		remainder.MergeLayout = nil // the second step of `qgraph init`, at a server that has adopted the layout
-	}
-	return remainder.SizeVT() > 0
+	return true
 }
 
-// checkCurrentRights refuses request if the session's rights may have changed while the server was down or paused.
+// authenticateWithCurrentRights calls authenticate, which depends on the server's roles and revocations. It accepts
+// no client unless those were current before that call.
+func (s *Server) authenticateWithCurrentRights(authenticate func() (*auth.Principal, error)) (*auth.Principal, error) {
+	wasOutdated := s.hasOutdatedRights()
+	principal, err := authenticate()
+	switch {
+	case !wasOutdated || err == nil && principal.IsServer || err != nil && !errors.Is(err, auth.ErrProviderUnavailable):
+		return principal, err
+	case s.waitForCurrentRights():
+		return authenticate()
+	}
+	return nil, outdatedRightsError{s.config.Name}
+}
+
+// checkCurrentRights refuses request if the session's rights may have changed while the server was paused.
 func (s *session) checkCurrentRights(request *wire.Request) *wire.Failure {
-	if !s.needsCurrentRights(request) {
+	if s.server.config.Authenticator == nil || s.principal.IsServer || s.instance == nil && s.server.GetLayout() == nil {
 		return nil
 	}
-	freshness := &s.server.rightsFreshness
 	if mayBlock(request) {
-		timeout := rightsTimeout
-		if admin := request.GetAdmin(); admin.GetForget() != "" || admin.GetChangeRevocation() != nil {
-			timeout = repairRightsTimeout
-		}
-		for deadline := time.Now().Add(timeout); !freshness.IsCurrent() && time.Now().Before(deadline); {
-			time.Sleep(healthPollInterval)
-		}
+		s.server.waitForCurrentRights()
 	}
+	freshness := &s.server.rightsFreshness
 	epoch := freshness.GetEpoch()
 	if epoch == 0 {
 		code := wire.Code_CODE_RETRY
-		if mayBlock(request) || freshness.IsFailing() && s.instance.isUnhealthySessionServer.Load() {
+		if mayBlock(request) || s.instance == nil || freshness.IsFailing() && s.instance.isUnhealthySessionServer.Load() {
 			code = wire.Code_CODE_UNAVAILABLE
 		}
-		return wire.NewFailure(code, "server %s %s", s.server.config.Name, outdatedRightsMessage)
+		return wire.NewFailure(code, "%v", outdatedRightsError{s.server.config.Name})
 	}
 	if err := s.recheckPrincipal(epoch); errors.Is(err, auth.ErrRolesChanged) {
 		return wire.NewFailure(wire.Code_CODE_RETRY, "%v", err) // until watchCredential closes the connection
@@ -99,7 +112,7 @@ func (s *session) recheckPrincipal(epoch uint64) error {
 // during a pause. Those changes need no new request, which checkCurrentRights would refuse.
 func (s *session) maySendBatch(batch *wire.ResponseBatch) bool {
 	hasFeedPage := func(response *wire.Response) bool { return len(response.Feed.GetPage()) > 0 }
-	if s.server.revocations == nil || s.principal.IsServer || len(batch.WatchFrames) == 0 && !slices.ContainsFunc(batch.Responses, hasFeedPage) {
+	if s.server.config.Authenticator == nil || s.principal.IsServer || len(batch.WatchFrames) == 0 && !slices.ContainsFunc(batch.Responses, hasFeedPage) {
 		return true
 	}
 	epoch := s.server.rightsFreshness.GetEpoch()

@@ -30,7 +30,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/server/audit"
 	"github.com/dalmoor-freight/qgraph/internal/server/controller"
 	"github.com/dalmoor-freight/qgraph/internal/server/deployment"
-	"github.com/dalmoor-freight/qgraph/internal/server/revocation"
+	"github.com/dalmoor-freight/qgraph/internal/server/legacyrights"
+	"github.com/dalmoor-freight/qgraph/internal/server/metadatacache"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
@@ -48,7 +49,8 @@ type Server struct {
 	injector     *transport.Injector
 	descriptors  descriptorBudget
 	connections  *connlimit.Limiter
-	revocations  *revocation.Replicator // nil without TLS
+	metadata     *metadatacache.Cache
+	legacyRights *legacyrights.Rights
 	functions    *deployment.Registry
 	metrics      *metrics
 	fail         context.CancelCauseFunc // stops the server with an error
@@ -58,7 +60,7 @@ type Server struct {
 
 	completeChangeLogIncarnation atomic.Uint64 // see describeMissingChanges
 
-	rightsFreshness revocation.Freshness // unused without TLS
+	rightsFreshness metadatacache.Freshness // unused without TLS
 
 	isNew            bool // the directory had no identity at process start
 	hasMemberAddress bool // isAtMemberAddress held at process start, so the other servers can dial the listener
@@ -66,7 +68,7 @@ type Server struct {
 	adopted chan struct{} // closed once the directory has an identity
 	started chan struct{} // closed once the first instance runs
 
-	peerLayout     atomic.Pointer[wire.Layout]           // see fetchRoles
+	roles          atomic.Pointer[decodedRoles]          // see listRoles
 	instance       atomic.Pointer[instance]              // nil while none runs
 	controller     atomic.Pointer[controller.Controller] // nil until the first instance runs
 	foreignCluster atomic.Uint64                         // the last other cluster of which a server has dialled this one
@@ -97,7 +99,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.Authenticator != nil {
 		s.tasks.Go(func() { config.Authenticator.RunOIDC(lifetime, s.logger) })
 		s.tasks.Go(func() { config.Authenticator.RunReloader(lifetime, config.ReloadSignals, s.logger) })
-		s.tasks.Go(func() { s.revocations.Run(lifetime) })
 	}
 	s.tasks.Go(func() { s.acceptConnections(lifetime) })
 	if s.httpListener != nil {
@@ -121,10 +122,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		if err := s.migrateVersion1(lifetime); err != nil {
 			return err
 		}
-		if s.revocations != nil {
-			s.revocations.CatchUp(ctx)
-			config.Authenticator.SetRoleSource(s.listRoles, s.hasCurrentRights)
-			s.tasks.Go(func() { s.rightsFreshness.Run(lifetime, s.fetchRights) })
+		if config.Authenticator != nil {
+			s.startRightsTasks(ctx, lifetime)
 		}
 		return s.runInstances(lifetime, ctx.Done())
 	case <-lifetime.Done():
@@ -144,7 +143,7 @@ func (s *Server) open(ctx context.Context) (err error) {
 	if s.isNew = s.directory.getIdentity() == nil; !s.isNew {
 		close(s.adopted)
 	}
-	if err := s.openRevocations(); err != nil {
+	if err := s.openMetadata(); err != nil {
 		return err
 	}
 	if s.config.EnableFaults || s.config.Conditions != (transport.Conditions{}) {
@@ -242,6 +241,7 @@ func (s *Server) startServices(lifetime context.Context, stop <-chan struct{}) {
 		}
 	})
 	s.startController(ctx)
+	s.tasks.Go(func() { s.metadata.Run(ctx) })
 	s.tasks.Go(func() { s.runVoteSurvey(ctx) })
 	s.startIdempotencyCollector(ctx)
 	s.tasks.Go(func() { s.runIndexTasks(ctx) })

@@ -169,8 +169,8 @@ func (s *session) answerLocally(ctx context.Context, request *wire.Request, shar
 	response := &wire.Response{Id: request.Id, Failure: failure}
 	if failure == nil {
 		response.Admin, response.Failure = s.server.handleAdminRequest(ctx, request.GetAdmin())
-		if admin := request.GetAdmin(); !response.Admin.GetIsOutdated() && !admin.ChangeRevocation.GetIsQuery() {
-			admin.ExpectedChangeCount = nil // it is no part of the action's name
+		if admin := request.GetAdmin(); !response.Admin.GetIsOutdated() {
+			admin.ExpectedChangeCount, admin.MetadataCondition = nil, nil // they are no part of the action's name
 			s.auditRequest(request, response.Failure)
 		}
 	} else {
@@ -188,6 +188,9 @@ func (s *session) checkRequest(request *wire.Request, shardCount uint32) *wire.F
 		// A revoked administrator must not undo the revocation before its connection is closed.
 		if err := s.server.config.Authenticator.CheckValidity(s.credential.Load()); err != nil {
 			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%v", err)
+		}
+		if request.GetAdmin().ExchangeMetadata != nil && !s.principal.IsServer {
+			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%q may not exchange metadata: that needs a server certificate", s.principal.Name)
 		}
 	case s.instance == nil:
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s has no cluster yet; run `qgraph init`", s.server.config.Name)

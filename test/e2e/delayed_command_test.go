@@ -55,7 +55,7 @@ func (i *commandInterceptor) serveConnection(t *testing.T, conn *transport.Conn)
 			return err
 		}
 		for _, request := range batch.Requests {
-			if admin := request.GetAdmin(); admin != nil && !admin.GetLayout && !admin.GetStatus && !admin.ChangeRevocation.GetIsQuery() {
+			if admin := request.GetAdmin(); admin != nil && !admin.GetLayout && !admin.GetStatus && !admin.GetMetadataVersion {
 				i.requests <- admin.CloneVT()
 				return io.EOF
 			}
@@ -121,8 +121,6 @@ func TestDelayedCommandUndoesNoLaterOne(t *testing.T) {
 	} {
 		if test.isRepeated {
 			expectSuccess(t, buildCommand(test.delayed, interceptor.address+","+c.servers[1].address)...)
-		} else if strings.HasPrefix(test.delayed, "certs") {
-			expectFailure(t, "has not confirmed the change", buildCommand(test.delayed, interceptor.address)...)
 		} else {
 			expectFailure(t, "the outcome is unknown", buildCommand(test.delayed, interceptor.address)...)
 		}

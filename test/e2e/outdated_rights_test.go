@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/metadata"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
@@ -69,16 +72,23 @@ func TestLoneServerAcceptsNoChangeFromARevokedToken(t *testing.T) {
 			if isPaused {
 				stop, start = c.Pause, c.Resume
 			}
+			conn := dialThirdServer(t, c, revoked)
+			layout, err := c.GetCaller().FetchLayout(newStepContext(t), c.GetAddresses()[2])
+			requireNoError(t, err)
 			requireNoError(t, stop(2))
 			revokeToken()
 			requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), start(2)))
-			conn := dialThirdServer(t, c, revoked)
-			callAdmin := func(request *wire.AdminRequest) (*wire.Response, error) {
-				return conn.Call(newStepContext(t), "", &wire.Request{Id: 2, Operation: &wire.Request_Admin{Admin: request}})
+			callAdmin := func(token string, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+				return transport.CallAdmin(newStepContext(t), c.GetAddresses()[2], token, transport.Options{TLS: c.trustOnly}, request)
 			}
-			response, err := callAdmin(&wire.AdminRequest{GetLayout: true})
-			requireNoError(t, err)
-			layout := response.Admin.Layout.CloneVT()
+			expectRefusal := func(err error) error {
+				if err == nil {
+					t.Fatal("the request of a revoked token succeeded")
+				} else if !strings.Contains(err.Error(), outdatedRightsMessage) {
+					return fmt.Errorf("got %w, expected a refusal because of outdated rights", err)
+				}
+				return nil
+			}
 			layout.Forgotten = []uint32{1}
 			for _, request := range []*wire.AdminRequest{
 				{Forget: "s1"},
@@ -86,21 +96,30 @@ func TestLoneServerAcceptsNoChangeFromARevokedToken(t *testing.T) {
 				{ExchangeRevocations: &wire.Revocations{ClusterId: layout.ClusterId, Generations: map[string]uint64{"carol": 2}}},
 				{MergeLayout: layout},
 			} {
-				if _, err := callAdmin(request); err == nil || !strings.Contains(err.Error(), "has not fetched the current roles") {
-					t.Errorf("%.60v gave %v, expected a refusal because of outdated rights", request, err)
+				if isPaused { // on the connection from before the pause
+					_, err := conn.Call(newStepContext(t), "", &wire.Request{Id: 2, Operation: &wire.Request_Admin{Admin: request}})
+					requireNoError(t, expectRefusal(err))
+					continue
 				}
+				waitUntil(t, func() error {
+					_, err := callAdmin(revoked, request)
+					return expectRefusal(err)
+				})
 			}
 
 			// One more server is a majority, with which both commands can take effect.
 			requireNoError(t, c.Restart(0))
 			waitUntil(t, func() error { return c.checkHTTPRead(t, 2, revoked, "is revoked") })
-			conn = dialThirdServer(t, c, operator)
-			for _, request := range []*wire.AdminRequest{{ChangeRevocation: &wire.RevocationChange{Name: "dave", IsRevoked: true}}, {Forget: "s2"}} {
-				waitUntil(t, func() error {
-					_, err := callAdmin(request)
-					return err
-				})
-			}
+			callAsOperator := func(_ context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) { return callAdmin(operator, request) }
+			waitUntil(t, func() error {
+				_, err := callAdmin(operator, &wire.AdminRequest{Forget: "s2"})
+				return err
+			})
+			waitUntil(t, func() error {
+				change := &wire.RevocationChange{Name: "dave", IsRevoked: true}
+				_, err := metadata.SendChange(t.Context(), callAsOperator, &wire.AdminRequest{ChangeRevocation: change})
+				return err
+			})
 		})
 	}
 }

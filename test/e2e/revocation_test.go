@@ -73,26 +73,18 @@ func TestServerThatMissedRevocationNeverAcceptsCredential(t *testing.T) {
 	requireNoError(t, os.RemoveAll(absent.dataDirectory))
 	restartAndExpectRefusal()
 
+	// Alone, the server refuses the names that it has saved or that its CA file has, and can accept no other.
 	c.servers[0].kill()
 	c.servers[1].kill()
-	restartAndExpectRefusal()
-
 	absent.start(t)
-	waitUntil(t, func() error { _, err := c.dial(t, 2, validToken); return err })
-	expectFailure(t, "has not fetched the current roles", c.buildCertsCommand("revoke", "dave", 2)...)
+	c.waitForResponse(t, 2, "/metrics", revokedToken, "is revoked")
+	requireNoError(t, c.checkResponse(t, 2, "/metrics", validToken, outdatedRightsMessage))
+	expectFailure(t, outdatedRightsMessage, c.buildCertsCommand("revoke", "dave", 2)...)
 	copyPEMFile(t, absent.caPath, c.issuer.GetTrustPath()) // the command has added the name
 	c.waitForResponse(t, 2, "/metrics", validToken, "is revoked")
-
-	// A server that has current rights applies a revocation even if it is alone.
 	c.servers[0].start(t)
+	c.servers[1].start(t)
 	c.waitForResponse(t, 0, "/metrics", validToken, "is revoked")
-	waitUntil(t, func() error {
-		_, _, err := runCommand(t, c.buildCertsCommand("revoke", "dave", 2)...)
-		return err
-	})
-	c.servers[0].kill()
-	expectFailure(t, "1 of 3 servers", c.buildCertsCommand("revoke", "erin", 2)...)
-	requireNoError(t, c.checkResponse(t, 2, "/metrics", c.issueToken(t, "erin"), "is revoked"))
 }
 
 func TestRevokedServerIsRefusedByCommandsAndPeers(t *testing.T) {

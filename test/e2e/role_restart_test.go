@@ -13,8 +13,9 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
+
+const outdatedRightsMessage = "has not fetched the current roles"
 
 // changeRoleWhileServerIsDown leaves the third server stopped, and returns tokens for the role's former and current group.
 func changeRoleWhileServerIsDown(t *testing.T) (c tlsCluster, former, current string) {
@@ -75,7 +76,7 @@ func buildReadRequest() *wire.Request {
 	return &wire.Request{Id: 1, Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{"truck/1"}}}}
 }
 
-// withdrawnCredential is a token that has lost its right to read "truck/1", with a connection to the third server.
+// withdrawnCredential is a token that has lost its right to read "truck/1", with a connection to the third server or nil.
 type withdrawnCredential struct {
 	token           string
 	expectedRefusal string
@@ -101,7 +102,7 @@ func (w withdrawnCredential) expectRefusals(t *testing.T, c tlsCluster) {
 			return
 		case !isRefused:
 			conn = nil
-		case conn != w.conn && refusal.Failure.Code == wire.Code_CODE_PERMISSION_DENIED && strings.Contains(err.Error(), w.expectedRefusal):
+		case (conn == nil || conn != w.conn) && refusal.Failure.Code == wire.Code_CODE_PERMISSION_DENIED && strings.Contains(err.Error(), w.expectedRefusal):
 			return
 		}
 	}
@@ -143,10 +144,10 @@ func TestServerThatStartsFirstAppliesNoOutdatedRoles(t *testing.T) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for token, expectedRefusal := range map[string]string{former: "no role has a group", revoked: "is revoked"} {
-		withdrawn := withdrawnCredential{token, expectedRefusal, dialThirdServer(t, c, token)}
+		withdrawn := withdrawnCredential{token: token, expectedRefusal: expectedRefusal}
 		readers.Go(func() { withdrawn.expectRefusals(t, c) })
 	}
-	requireNoError(t, c.checkHTTPRead(t, 2, current, "503 Service Unavailable"))
+	waitUntil(t, func() error { return c.checkHTTPRead(t, 2, current, "503 Service Unavailable") })
 	requireNoError(t, errors.Join(c.Restart(0), c.Restart(1)))
 	waitUntil(t, func() error { return c.checkHTTPRead(t, 2, current, "200 OK") })
 }
@@ -192,7 +193,7 @@ func TestReturningServerAppliesAWithdrawnReadRight(t *testing.T) {
 			requireNoError(t, c.Kill(2))
 			setReadPrefix("depot/")
 			requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
-			withdrawn.conn, startOthers = connectToThirdServer(t, c, token), func() error { return errors.Join(c.Restart(0), c.Restart(1)) }
+			startOthers = func() error { return errors.Join(c.Restart(0), c.Restart(1)) }
 		}
 		var reader sync.WaitGroup
 		reader.Go(func() { withdrawn.expectRefusals(t, c) })
@@ -208,15 +209,23 @@ func TestLoneServerRefusesTheStatusRequestOfARevokedToken(t *testing.T) {
 	requireNoError(t, c.Kill(2))
 	revokeToken()
 	requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
-	dialThirdServer(t, c, issueOperatorToken(t, c))
 
-	var bug error
-	address := c.GetAddresses()[2]
-	if conn, _, err := transport.Dial(newStepContext(t), address, revoked, transport.Options{TLS: c.trustOnly}); err == nil {
-		defer conn.Close()
-		if _, err := conn.Call(newStepContext(t), address, buildStatusRequest()); err == nil {
-			bug = errors.New("the restarted server answers the status request of a revoked token")
-		}
+	// The server's own certificate still gives its operator the status.
+	issuer, address := c.GetIssuer(), c.GetAddresses()[2]
+	serverTLS, err := auth.LoadClientTLS(issuer.GetTrustPath(), issuer.GetServerPath("s3"))
+	requireNoError(t, err)
+	waitUntil(t, func() error {
+		_, err := transport.CallAdmin(newStepContext(t), address, "", transport.Options{TLS: serverTLS}, &wire.AdminRequest{GetStatus: true})
+		return err
+	})
+	_, err = transport.CallAdmin(newStepContext(t), address, revoked, transport.Options{TLS: c.trustOnly}, &wire.AdminRequest{GetStatus: true})
+	if err == nil || !strings.Contains(err.Error(), outdatedRightsMessage) {
+		t.Errorf("the status request of a revoked token gave %v, expected a refusal because of outdated rights", err)
 	}
-	knownbug.ExpectFailure(t, bug)
+	secured := securedCluster{clientTLS: c.trustOnly, servers: []*securedServer{{httpAddress: c.GetServers()[2].HTTPAddress}}}
+	for path, expected := range map[string]string{
+		"/metrics": outdatedRightsMessage, "/debug/pprof/": outdatedRightsMessage, "/status": outdatedRightsMessage, "/livez": "200 OK",
+	} {
+		requireNoError(t, secured.checkResponse(t, 0, path, revoked, expected))
+	}
 }

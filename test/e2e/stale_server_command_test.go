@@ -36,7 +36,7 @@ func startCutOffServer(t *testing.T, c *securedCluster) string {
 			}
 			for _, request := range batch.Requests {
 				response := &wire.Response{Id: request.Id, Admin: &wire.AdminResponse{Layout: layout}}
-				if admin := request.GetAdmin(); !admin.GetChangeRevocation().GetIsQuery() && (!admin.GetGetLayout() || admin.IsLinearizable) {
+				if admin := request.GetAdmin(); !admin.GetGetLayout() || admin.IsLinearizable {
 					response.Admin, response.Failure = nil, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "the server is cut off")
 				}
 				answers.Responses = append(answers.Responses, response)

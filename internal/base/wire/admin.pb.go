@@ -77,10 +77,15 @@ func (RestoreStep) EnumDescriptor() ([]byte, []int) {
 type AdminRequest struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Init                *Layout                `protobuf:"bytes,1,opt,name=init,proto3" json:"init,omitempty"`                                                           // store this new cluster's layout; once all its servers have, merge_layout starts them
-	ExchangeRevocations *Revocations           `protobuf:"bytes,60,opt,name=exchange_revocations,json=exchangeRevocations,proto3" json:"exchange_revocations,omitempty"` // between servers; the response has the receiver's
+	ExchangeRevocations *Revocations           `protobuf:"bytes,60,opt,name=exchange_revocations,json=exchangeRevocations,proto3" json:"exchange_revocations,omitempty"` // between servers below cluster version 3; the response has the receiver's
 	ChangeRevocation    *RevocationChange      `protobuf:"bytes,61,opt,name=change_revocation,json=changeRevocation,proto3" json:"change_revocation,omitempty"`
 	Functions           *FunctionRequest       `protobuf:"bytes,130,opt,name=functions,proto3" json:"functions,omitempty"`
-	ChangeRole          *RoleChange            `protobuf:"bytes,180,opt,name=change_role,json=changeRole,proto3" json:"change_role,omitempty"` // the response has the layout
+	ChangeRole          *RoleChange            `protobuf:"bytes,180,opt,name=change_role,json=changeRole,proto3" json:"change_role,omitempty"`
+	MetadataCondition   *MetadataCondition     `protobuf:"bytes,190,opt,name=metadata_condition,json=metadataCondition,proto3" json:"metadata_condition,omitempty"`       // required by each request that changes the metadata
+	GetMetadataVersion  bool                   `protobuf:"varint,191,opt,name=get_metadata_version,json=getMetadataVersion,proto3" json:"get_metadata_version,omitempty"` // from the metadata's shard
+	PublishMetadata     bool                   `protobuf:"varint,192,opt,name=publish_metadata,json=publishMetadata,proto3" json:"publish_metadata,omitempty"`            // the same, and then give the metadata to every server
+	ExchangeMetadata    *MetadataExchange      `protobuf:"bytes,193,opt,name=exchange_metadata,json=exchangeMetadata,proto3" json:"exchange_metadata,omitempty"`          // between servers
+	FindFileRevocation  string                 `protobuf:"bytes,194,opt,name=find_file_revocation,json=findFileRevocation,proto3" json:"find_file_revocation,omitempty"`  // between servers: a credential's name
 	GetLayout           bool                   `protobuf:"varint,2,opt,name=get_layout,json=getLayout,proto3" json:"get_layout,omitempty"`
 	IsLinearizable      bool                   `protobuf:"varint,182,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"` // modifies get_layout: read it from shard 0, or fail
 	GetStatus           bool                   `protobuf:"varint,3,opt,name=get_status,json=getStatus,proto3" json:"get_status,omitempty"`
@@ -98,7 +103,7 @@ type AdminRequest struct {
 	Restore             *RestoreRequest        `protobuf:"bytes,41,opt,name=restore,proto3" json:"restore,omitempty"`                                                    // the response has the layout
 	Promote             *Promotion             `protobuf:"bytes,300,opt,name=promote,proto3" json:"promote,omitempty"`                                                   // from cluster version 3; the response has the layout
 	SetChangeRetention  *ChangeRetention       `protobuf:"bytes,170,opt,name=set_change_retention,json=setChangeRetention,proto3" json:"set_change_retention,omitempty"` // an empty one ends the retention; the response has the layout
-	// Modifies change_role, drain, undrain and set_change_retention. If set, the request changes only a layout with this
+	// Modifies drain, undrain and set_change_retention. If set, the request changes only a layout with this
 	// operator_change_count, so that a delayed copy undoes no later request.
 	ExpectedChangeCount *uint64        `protobuf:"varint,181,opt,name=expected_change_count,json=expectedChangeCount,proto3,oneof" json:"expected_change_count,omitempty"`
 	StartDigest         *DigestRequest `protobuf:"bytes,26,opt,name=start_digest,json=startDigest,proto3" json:"start_digest,omitempty"` // sent to the shard's leader
@@ -170,6 +175,41 @@ func (x *AdminRequest) GetChangeRole() *RoleChange {
 		return x.ChangeRole
 	}
 	return nil
+}
+
+func (x *AdminRequest) GetMetadataCondition() *MetadataCondition {
+	if x != nil {
+		return x.MetadataCondition
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetGetMetadataVersion() bool {
+	if x != nil {
+		return x.GetMetadataVersion
+	}
+	return false
+}
+
+func (x *AdminRequest) GetPublishMetadata() bool {
+	if x != nil {
+		return x.PublishMetadata
+	}
+	return false
+}
+
+func (x *AdminRequest) GetExchangeMetadata() *MetadataExchange {
+	if x != nil {
+		return x.ExchangeMetadata
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetFindFileRevocation() string {
+	if x != nil {
+		return x.FindFileRevocation
+	}
+	return ""
 }
 
 func (x *AdminRequest) GetGetLayout() bool {
@@ -313,27 +353,28 @@ func (x *AdminRequest) GetGetDigest() *DigestRequest {
 }
 
 type AdminResponse struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Layout               *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
-	Revocations          *Revocations           `protobuf:"bytes,60,opt,name=revocations,proto3" json:"revocations,omitempty"`                                         // without entries if its digest equals the request's
-	UnconfirmedServers   []string               `protobuf:"bytes,61,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"` // for change_revocation: a server's name and the cause
-	Functions            *FunctionResponse      `protobuf:"bytes,130,opt,name=functions,proto3" json:"functions,omitempty"`
-	IsOutdated           bool                   `protobuf:"varint,181,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`                                // the request had no effect, because of its expected_change_count; layout is set
-	Generation           uint64                 `protobuf:"varint,62,opt,name=generation,proto3" json:"generation,omitempty"`                                                   // for a change_revocation that is a query
-	IsGenerationReserved bool                   `protobuf:"varint,63,opt,name=is_generation_reserved,json=isGenerationReserved,proto3" json:"is_generation_reserved,omitempty"` // a majority has reserved generation; otherwise a change with it confirms nothing
-	Status               *NodeStatus            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	WallTimeMs           int64                  `protobuf:"varint,50,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"` // Unix time
-	ServerName           string                 `protobuf:"bytes,3,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`     // also set by a server that has no cluster yet
-	Zone                 string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	HttpAddress          string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	InitState            *InitState             `protobuf:"bytes,40,opt,name=init_state,json=initState,proto3" json:"init_state,omitempty"`                                                                                                    // with get_layout, from a server that has no cluster yet
-	DeclaredAddresses    map[uint32]string      `protobuf:"bytes,41,rep,name=declared_addresses,json=declaredAddresses,proto3" json:"declared_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // with get_layout, by server: those that differ from the layout's
-	Rebalancing          *RebalancingStatus     `protobuf:"bytes,20,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                                                                                                                 // with get_status, from the server that runs the controller
-	ShardBytes           map[uint32]uint64      `protobuf:"bytes,21,rep,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                     // by shard: the estimated size on disk
-	ForgetState          *ForgetState           `protobuf:"bytes,70,opt,name=forget_state,json=forgetState,proto3" json:"forget_state,omitempty"`                                                                                              // with get_status, and with the layout after forget_proposal
-	Digest               *Digest                `protobuf:"bytes,22,opt,name=digest,proto3" json:"digest,omitempty"`                                                                                                                           // unset unless the replica's last digest entry has the requested id
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Layout             *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	Revocations        *Revocations           `protobuf:"bytes,60,opt,name=revocations,proto3" json:"revocations,omitempty"`                                         // without entries if its digest equals the request's
+	UnconfirmedServers []string               `protobuf:"bytes,61,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"` // that may lack the metadata: a server's name and the cause
+	Functions          *FunctionResponse      `protobuf:"bytes,130,opt,name=functions,proto3" json:"functions,omitempty"`
+	IsOutdated         bool                   `protobuf:"varint,181,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`                        // the request had no effect, because of its metadata_condition or, with layout, its expected_change_count
+	MetadataVersion    uint64                 `protobuf:"varint,190,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`         // after a request that reads or changes the metadata
+	Metadata           *Metadata              `protobuf:"bytes,191,opt,name=metadata,proto3" json:"metadata,omitempty"`                                               // for exchange_metadata
+	HasFileRevocation  bool                   `protobuf:"varint,192,opt,name=has_file_revocation,json=hasFileRevocation,proto3" json:"has_file_revocation,omitempty"` // the server's CA file has the name of find_file_revocation
+	Status             *NodeStatus            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	WallTimeMs         int64                  `protobuf:"varint,50,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"` // Unix time
+	ServerName         string                 `protobuf:"bytes,3,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`     // also set by a server that has no cluster yet
+	Zone               string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	HttpAddress        string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	InitState          *InitState             `protobuf:"bytes,40,opt,name=init_state,json=initState,proto3" json:"init_state,omitempty"`                                                                                                    // with get_layout, from a server that has no cluster yet
+	DeclaredAddresses  map[uint32]string      `protobuf:"bytes,41,rep,name=declared_addresses,json=declaredAddresses,proto3" json:"declared_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // with get_layout, by server: those that differ from the layout's
+	Rebalancing        *RebalancingStatus     `protobuf:"bytes,20,opt,name=rebalancing,proto3" json:"rebalancing,omitempty"`                                                                                                                 // with get_status, from the server that runs the controller
+	ShardBytes         map[uint32]uint64      `protobuf:"bytes,21,rep,name=shard_bytes,json=shardBytes,proto3" json:"shard_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                     // by shard: the estimated size on disk
+	ForgetState        *ForgetState           `protobuf:"bytes,70,opt,name=forget_state,json=forgetState,proto3" json:"forget_state,omitempty"`                                                                                              // with get_status, and with the layout after forget_proposal
+	Digest             *Digest                `protobuf:"bytes,22,opt,name=digest,proto3" json:"digest,omitempty"`                                                                                                                           // unset unless the replica's last digest entry has the requested id
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -401,16 +442,23 @@ func (x *AdminResponse) GetIsOutdated() bool {
 	return false
 }
 
-func (x *AdminResponse) GetGeneration() uint64 {
+func (x *AdminResponse) GetMetadataVersion() uint64 {
 	if x != nil {
-		return x.Generation
+		return x.MetadataVersion
 	}
 	return 0
 }
 
-func (x *AdminResponse) GetIsGenerationReserved() bool {
+func (x *AdminResponse) GetMetadata() *Metadata {
 	if x != nil {
-		return x.IsGenerationReserved
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetHasFileRevocation() bool {
+	if x != nil {
+		return x.HasFileRevocation
 	}
 	return false
 }
@@ -768,7 +816,7 @@ func (x *Promotion) GetRestoreId() uint64 {
 	return 0
 }
 
-// Revocations is a server's copy of the cluster's revocation list.
+// Revocations is a server's copy of the revocation list of a cluster below version 3.
 type Revocations struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -892,14 +940,11 @@ func (x *RoleChange) GetIsDeleted() bool {
 }
 
 type RevocationChange struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	IsRevoked bool                   `protobuf:"varint,2,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
-	IsQuery   bool                   `protobuf:"varint,3,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"` // only reserve and return a generation
-	// From the query. The change sets this generation, plus 1 if it revokes, so that a delayed copy undoes no later change.
-	ExpectedGeneration *uint64 `protobuf:"varint,4,opt,name=expected_generation,json=expectedGeneration,proto3,oneof" json:"expected_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsRevoked     bool                   `protobuf:"varint,2,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevocationChange) Reset() {
@@ -944,20 +989,6 @@ func (x *RevocationChange) GetIsRevoked() bool {
 		return x.IsRevoked
 	}
 	return false
-}
-
-func (x *RevocationChange) GetIsQuery() bool {
-	if x != nil {
-		return x.IsQuery
-	}
-	return false
-}
-
-func (x *RevocationChange) GetExpectedGeneration() uint64 {
-	if x != nil && x.ExpectedGeneration != nil {
-		return *x.ExpectedGeneration
-	}
-	return 0
 }
 
 // DigestRequest is also the log entry that makes each replica of a shard digest its state.
@@ -1332,15 +1363,19 @@ var File_qgraph_wire_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\"\x9f\n" +
-	"\n" +
+	"\x1aqgraph/wire/v1/admin.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/function.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x1dqgraph/wire/v1/metadata.proto\"\xd4\f\n" +
 	"\fAdminRequest\x12*\n" +
 	"\x04init\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x04init\x12N\n" +
 	"\x14exchange_revocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\x13exchangeRevocations\x12M\n" +
 	"\x11change_revocation\x18= \x01(\v2 .qgraph.wire.v1.RevocationChangeR\x10changeRevocation\x12>\n" +
 	"\tfunctions\x18\x82\x01 \x01(\v2\x1f.qgraph.wire.v1.FunctionRequestR\tfunctions\x12<\n" +
 	"\vchange_role\x18\xb4\x01 \x01(\v2\x1a.qgraph.wire.v1.RoleChangeR\n" +
-	"changeRole\x12\x1d\n" +
+	"changeRole\x12Q\n" +
+	"\x12metadata_condition\x18\xbe\x01 \x01(\v2!.qgraph.wire.v1.MetadataConditionR\x11metadataCondition\x121\n" +
+	"\x14get_metadata_version\x18\xbf\x01 \x01(\bR\x12getMetadataVersion\x12*\n" +
+	"\x10publish_metadata\x18\xc0\x01 \x01(\bR\x0fpublishMetadata\x12N\n" +
+	"\x11exchange_metadata\x18\xc1\x01 \x01(\v2 .qgraph.wire.v1.MetadataExchangeR\x10exchangeMetadata\x121\n" +
+	"\x14find_file_revocation\x18\xc2\x01 \x01(\tR\x12findFileRevocation\x12\x1d\n" +
 	"\n" +
 	"get_layout\x18\x02 \x01(\bR\tgetLayout\x12(\n" +
 	"\x0fis_linearizable\x18\xb6\x01 \x01(\bR\x0eisLinearizable\x12\x1d\n" +
@@ -1364,18 +1399,17 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\fstart_digest\x18\x1a \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\vstartDigest\x12<\n" +
 	"\n" +
 	"get_digest\x18\x1b \x01(\v2\x1d.qgraph.wire.v1.DigestRequestR\tgetDigestB\x18\n" +
-	"\x16_expected_change_count\"\xbf\b\n" +
+	"\x16_expected_change_count\"\x89\t\n" +
 	"\rAdminResponse\x12.\n" +
 	"\x06layout\x18\x01 \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x12=\n" +
 	"\vrevocations\x18< \x01(\v2\x1b.qgraph.wire.v1.RevocationsR\vrevocations\x12/\n" +
 	"\x13unconfirmed_servers\x18= \x03(\tR\x12unconfirmedServers\x12?\n" +
 	"\tfunctions\x18\x82\x01 \x01(\v2 .qgraph.wire.v1.FunctionResponseR\tfunctions\x12 \n" +
 	"\vis_outdated\x18\xb5\x01 \x01(\bR\n" +
-	"isOutdated\x12\x1e\n" +
-	"\n" +
-	"generation\x18> \x01(\x04R\n" +
-	"generation\x124\n" +
-	"\x16is_generation_reserved\x18? \x01(\bR\x14isGenerationReserved\x122\n" +
+	"isOutdated\x12*\n" +
+	"\x10metadata_version\x18\xbe\x01 \x01(\x04R\x0fmetadataVersion\x125\n" +
+	"\bmetadata\x18\xbf\x01 \x01(\v2\x18.qgraph.wire.v1.MetadataR\bmetadata\x12/\n" +
+	"\x13has_file_revocation\x18\xc0\x01 \x01(\bR\x11hasFileRevocation\x122\n" +
 	"\x06status\x18\x02 \x01(\v2\x1a.qgraph.wire.v1.NodeStatusR\x06status\x12 \n" +
 	"\fwall_time_ms\x182 \x01(\x03R\n" +
 	"wallTimeMs\x12\x1f\n" +
@@ -1396,7 +1430,7 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
 	"\x0fShardBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b>\x10?J\x04\b?\x10@\"\x9d\x03\n" +
 	"\x11RebalancingStatus\x126\n" +
 	"\x17remaining_replica_count\x18\x01 \x01(\rR\x15remainingReplicaCount\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x12,\n" +
@@ -1435,14 +1469,11 @@ const file_qgraph_wire_v1_admin_proto_rawDesc = "" +
 	"RoleChange\x12(\n" +
 	"\x04role\x18\x01 \x01(\v2\x14.qgraph.wire.v1.RoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x02 \x01(\bR\tisDeleted\"\xae\x01\n" +
+	"is_deleted\x18\x02 \x01(\bR\tisDeleted\"Q\n" +
 	"\x10RevocationChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x02 \x01(\bR\tisRevoked\x12\x19\n" +
-	"\bis_query\x18\x03 \x01(\bR\aisQuery\x124\n" +
-	"\x13expected_generation\x18\x04 \x01(\x04H\x00R\x12expectedGeneration\x88\x01\x01B\x16\n" +
-	"\x14_expected_generation\"\\\n" +
+	"is_revoked\x18\x02 \x01(\bR\tisRevokedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\\\n" +
 	"\rDigestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12%\n" +
@@ -1520,12 +1551,15 @@ var file_qgraph_wire_v1_admin_proto_goTypes = []any{
 	nil,                       // 18: qgraph.wire.v1.Revocations.ReservationsEntry
 	(*Layout)(nil),            // 19: qgraph.wire.v1.Layout
 	(*FunctionRequest)(nil),   // 20: qgraph.wire.v1.FunctionRequest
-	(*ServerInfo)(nil),        // 21: qgraph.wire.v1.ServerInfo
-	(*ChangeRetention)(nil),   // 22: qgraph.wire.v1.ChangeRetention
-	(*FunctionResponse)(nil),  // 23: qgraph.wire.v1.FunctionResponse
-	(*NodeStatus)(nil),        // 24: qgraph.wire.v1.NodeStatus
-	(*Role)(nil),              // 25: qgraph.wire.v1.Role
-	(*Ballot)(nil),            // 26: qgraph.wire.v1.Ballot
+	(*MetadataCondition)(nil), // 21: qgraph.wire.v1.MetadataCondition
+	(*MetadataExchange)(nil),  // 22: qgraph.wire.v1.MetadataExchange
+	(*ServerInfo)(nil),        // 23: qgraph.wire.v1.ServerInfo
+	(*ChangeRetention)(nil),   // 24: qgraph.wire.v1.ChangeRetention
+	(*FunctionResponse)(nil),  // 25: qgraph.wire.v1.FunctionResponse
+	(*Metadata)(nil),          // 26: qgraph.wire.v1.Metadata
+	(*NodeStatus)(nil),        // 27: qgraph.wire.v1.NodeStatus
+	(*Role)(nil),              // 28: qgraph.wire.v1.Role
+	(*Ballot)(nil),            // 29: qgraph.wire.v1.Ballot
 }
 var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
 	19, // 0: qgraph.wire.v1.AdminRequest.init:type_name -> qgraph.wire.v1.Layout
@@ -1533,37 +1567,40 @@ var file_qgraph_wire_v1_admin_proto_depIdxs = []int32{
 	9,  // 2: qgraph.wire.v1.AdminRequest.change_revocation:type_name -> qgraph.wire.v1.RevocationChange
 	20, // 3: qgraph.wire.v1.AdminRequest.functions:type_name -> qgraph.wire.v1.FunctionRequest
 	8,  // 4: qgraph.wire.v1.AdminRequest.change_role:type_name -> qgraph.wire.v1.RoleChange
-	21, // 5: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
-	13, // 6: qgraph.wire.v1.AdminRequest.forget_proposal:type_name -> qgraph.wire.v1.ForgetProposal
-	19, // 7: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
-	5,  // 8: qgraph.wire.v1.AdminRequest.restore:type_name -> qgraph.wire.v1.RestoreRequest
-	6,  // 9: qgraph.wire.v1.AdminRequest.promote:type_name -> qgraph.wire.v1.Promotion
-	22, // 10: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
-	10, // 11: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
-	10, // 12: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
-	19, // 13: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
-	7,  // 14: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
-	23, // 15: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
-	24, // 16: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
-	4,  // 17: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
-	15, // 18: qgraph.wire.v1.AdminResponse.declared_addresses:type_name -> qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
-	3,  // 19: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
-	16, // 20: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
-	14, // 21: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
-	11, // 22: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
-	0,  // 23: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
-	17, // 24: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
-	18, // 25: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
-	25, // 26: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
-	12, // 27: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
-	26, // 28: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
-	26, // 29: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
-	13, // 30: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	21, // 5: qgraph.wire.v1.AdminRequest.metadata_condition:type_name -> qgraph.wire.v1.MetadataCondition
+	22, // 6: qgraph.wire.v1.AdminRequest.exchange_metadata:type_name -> qgraph.wire.v1.MetadataExchange
+	23, // 7: qgraph.wire.v1.AdminRequest.join:type_name -> qgraph.wire.v1.ServerInfo
+	13, // 8: qgraph.wire.v1.AdminRequest.forget_proposal:type_name -> qgraph.wire.v1.ForgetProposal
+	19, // 9: qgraph.wire.v1.AdminRequest.merge_layout:type_name -> qgraph.wire.v1.Layout
+	5,  // 10: qgraph.wire.v1.AdminRequest.restore:type_name -> qgraph.wire.v1.RestoreRequest
+	6,  // 11: qgraph.wire.v1.AdminRequest.promote:type_name -> qgraph.wire.v1.Promotion
+	24, // 12: qgraph.wire.v1.AdminRequest.set_change_retention:type_name -> qgraph.wire.v1.ChangeRetention
+	10, // 13: qgraph.wire.v1.AdminRequest.start_digest:type_name -> qgraph.wire.v1.DigestRequest
+	10, // 14: qgraph.wire.v1.AdminRequest.get_digest:type_name -> qgraph.wire.v1.DigestRequest
+	19, // 15: qgraph.wire.v1.AdminResponse.layout:type_name -> qgraph.wire.v1.Layout
+	7,  // 16: qgraph.wire.v1.AdminResponse.revocations:type_name -> qgraph.wire.v1.Revocations
+	25, // 17: qgraph.wire.v1.AdminResponse.functions:type_name -> qgraph.wire.v1.FunctionResponse
+	26, // 18: qgraph.wire.v1.AdminResponse.metadata:type_name -> qgraph.wire.v1.Metadata
+	27, // 19: qgraph.wire.v1.AdminResponse.status:type_name -> qgraph.wire.v1.NodeStatus
+	4,  // 20: qgraph.wire.v1.AdminResponse.init_state:type_name -> qgraph.wire.v1.InitState
+	15, // 21: qgraph.wire.v1.AdminResponse.declared_addresses:type_name -> qgraph.wire.v1.AdminResponse.DeclaredAddressesEntry
+	3,  // 22: qgraph.wire.v1.AdminResponse.rebalancing:type_name -> qgraph.wire.v1.RebalancingStatus
+	16, // 23: qgraph.wire.v1.AdminResponse.shard_bytes:type_name -> qgraph.wire.v1.AdminResponse.ShardBytesEntry
+	14, // 24: qgraph.wire.v1.AdminResponse.forget_state:type_name -> qgraph.wire.v1.ForgetState
+	11, // 25: qgraph.wire.v1.AdminResponse.digest:type_name -> qgraph.wire.v1.Digest
+	0,  // 26: qgraph.wire.v1.RestoreRequest.step:type_name -> qgraph.wire.v1.RestoreStep
+	17, // 27: qgraph.wire.v1.Revocations.generations:type_name -> qgraph.wire.v1.Revocations.GenerationsEntry
+	18, // 28: qgraph.wire.v1.Revocations.reservations:type_name -> qgraph.wire.v1.Revocations.ReservationsEntry
+	28, // 29: qgraph.wire.v1.RoleChange.role:type_name -> qgraph.wire.v1.Role
+	12, // 30: qgraph.wire.v1.Digest.items:type_name -> qgraph.wire.v1.ItemDigest
+	29, // 31: qgraph.wire.v1.ForgetProposal.ballot:type_name -> qgraph.wire.v1.Ballot
+	29, // 32: qgraph.wire.v1.ForgetState.promise:type_name -> qgraph.wire.v1.Ballot
+	13, // 33: qgraph.wire.v1.ForgetState.accepted:type_name -> qgraph.wire.v1.ForgetProposal
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_admin_proto_init() }
@@ -1573,8 +1610,8 @@ func file_qgraph_wire_v1_admin_proto_init() {
 	}
 	file_qgraph_wire_v1_function_proto_init()
 	file_qgraph_wire_v1_layout_proto_init()
+	file_qgraph_wire_v1_metadata_proto_init()
 	file_qgraph_wire_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_qgraph_wire_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -31,6 +31,11 @@ func (m *AdminRequest) CloneVT() *AdminRequest {
 	r.ChangeRevocation = m.ChangeRevocation.CloneVT()
 	r.Functions = m.Functions.CloneVT()
 	r.ChangeRole = m.ChangeRole.CloneVT()
+	r.MetadataCondition = m.MetadataCondition.CloneVT()
+	r.GetMetadataVersion = m.GetMetadataVersion
+	r.PublishMetadata = m.PublishMetadata
+	r.ExchangeMetadata = m.ExchangeMetadata.CloneVT()
+	r.FindFileRevocation = m.FindFileRevocation
 	r.GetLayout = m.GetLayout
 	r.IsLinearizable = m.IsLinearizable
 	r.GetStatus = m.GetStatus
@@ -82,8 +87,9 @@ func (m *AdminResponse) CloneVT() *AdminResponse {
 	r.Revocations = m.Revocations.CloneVT()
 	r.Functions = m.Functions.CloneVT()
 	r.IsOutdated = m.IsOutdated
-	r.Generation = m.Generation
-	r.IsGenerationReserved = m.IsGenerationReserved
+	r.MetadataVersion = m.MetadataVersion
+	r.Metadata = m.Metadata.CloneVT()
+	r.HasFileRevocation = m.HasFileRevocation
 	r.Status = m.Status.CloneVT()
 	r.WallTimeMs = m.WallTimeMs
 	r.ServerName = m.ServerName
@@ -280,11 +286,6 @@ func (m *RevocationChange) CloneVT() *RevocationChange {
 	r := new(RevocationChange)
 	r.Name = m.Name
 	r.IsRevoked = m.IsRevoked
-	r.IsQuery = m.IsQuery
-	if rhs := m.ExpectedGeneration; rhs != nil {
-		tmpVal := *rhs
-		r.ExpectedGeneration = &tmpVal
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -466,6 +467,63 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x12
 		i--
 		dAtA[i] = 0xe2
+	}
+	if len(m.FindFileRevocation) > 0 {
+		i -= len(m.FindFileRevocation)
+		copy(dAtA[i:], m.FindFileRevocation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FindFileRevocation)))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x92
+	}
+	if m.ExchangeMetadata != nil {
+		size, err := m.ExchangeMetadata.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.PublishMetadata {
+		i--
+		if m.PublishMetadata {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.GetMetadataVersion {
+		i--
+		if m.GetMetadataVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.MetadataCondition != nil {
+		size, err := m.MetadataCondition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.IsLinearizable {
 		i--
@@ -757,6 +815,37 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFileRevocation {
+		i--
+		if m.HasFileRevocation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Metadata != nil {
+		size, err := m.Metadata.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xfa
+	}
+	if m.MetadataVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetadataVersion))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IsOutdated {
 		i--
 		if m.IsOutdated {
@@ -792,25 +881,6 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
-	}
-	if m.IsGenerationReserved {
-		i--
-		if m.IsGenerationReserved {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf8
-	}
-	if m.Generation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
 	}
 	if len(m.UnconfirmedServers) > 0 {
 		for iNdEx := len(m.UnconfirmedServers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1383,21 +1453,6 @@ func (m *RevocationChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ExpectedGeneration != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ExpectedGeneration))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.IsQuery {
-		i--
-		if m.IsQuery {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.IsRevoked {
 		i--
 		if m.IsRevoked {
@@ -1893,6 +1948,24 @@ func (m *AdminRequest) SizeVT() (n int) {
 	if m.IsLinearizable {
 		n += 3
 	}
+	if m.MetadataCondition != nil {
+		l = m.MetadataCondition.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GetMetadataVersion {
+		n += 3
+	}
+	if m.PublishMetadata {
+		n += 3
+	}
+	if m.ExchangeMetadata != nil {
+		l = m.ExchangeMetadata.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FindFileRevocation)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Promote != nil {
 		l = m.Promote.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1968,12 +2041,6 @@ func (m *AdminResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Generation != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
-	}
-	if m.IsGenerationReserved {
-		n += 3
-	}
 	if m.ForgetState != nil {
 		l = m.ForgetState.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1983,6 +2050,16 @@ func (m *AdminResponse) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsOutdated {
+		n += 3
+	}
+	if m.MetadataVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetadataVersion))
+	}
+	if m.Metadata != nil {
+		l = m.Metadata.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasFileRevocation {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2151,12 +2228,6 @@ func (m *RevocationChange) SizeVT() (n int) {
 	}
 	if m.IsRevoked {
 		n += 2
-	}
-	if m.IsQuery {
-		n += 2
-	}
-	if m.ExpectedGeneration != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ExpectedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3046,6 +3117,154 @@ func (m *AdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLinearizable = bool(v != 0)
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataCondition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MetadataCondition == nil {
+				m.MetadataCondition = &MetadataCondition{}
+			}
+			if err := m.MetadataCondition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetMetadataVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GetMetadataVersion = bool(v != 0)
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublishMetadata", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PublishMetadata = bool(v != 0)
+		case 193:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExchangeMetadata", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExchangeMetadata == nil {
+				m.ExchangeMetadata = &MetadataExchange{}
+			}
+			if err := m.ExchangeMetadata.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 194:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindFileRevocation", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FindFileRevocation = stringValue
+			iNdEx = postIndex
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Promote", wireType)
@@ -3728,45 +3947,6 @@ func (m *AdminResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnconfirmedServers = append(m.UnconfirmedServers, stringValue)
 			iNdEx = postIndex
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 63:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsGenerationReserved", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsGenerationReserved = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForgetState", wireType)
@@ -3859,6 +4039,81 @@ func (m *AdminResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOutdated = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetadataVersion", wireType)
+			}
+			m.MetadataVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetadataVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 191:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Metadata", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Metadata == nil {
+				m.Metadata = &Metadata{}
+			}
+			if err := m.Metadata.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFileRevocation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFileRevocation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5062,46 +5317,6 @@ func (m *RevocationChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRevoked = bool(v != 0)
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsQuery", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsQuery = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedGeneration", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ExpectedGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

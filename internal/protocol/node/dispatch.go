@@ -27,6 +27,7 @@ func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
 	n.handleLayout(from, batch)
 	n.changes.ExpireThrough(batch.ChangeExpiryTime)
 	n.readCatalogGeneration(from, batch)
+	n.readMetadataVersion(from, batch)
 	n.dispatch(from, batch)
 	for _, relayed := range batch.Relayed {
 		layout := n.process.Layout

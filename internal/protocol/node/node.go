@@ -46,6 +46,7 @@ type Node struct {
 	replicas  []*replicaData // by shard
 	startTime time.Duration  // of the environment's clock
 	functions FunctionCatalog
+	metadata  MetadataCache // nil in the simulator
 
 	inboxes
 	checkpointer
@@ -154,6 +155,7 @@ func (n *Node) sendToServer(server uint32, batch *wire.PeerBatch) {
 	n.attachRestoreLayout(server, batch)
 	n.process.Scheduler.WriteSignals(batch)
 	n.writeCatalogGeneration(batch)
+	n.writeMetadataVersion(batch)
 	n.env.SendToServer(server, batch)
 }
 

@@ -70,6 +70,9 @@ type Config struct {
 	Node    Node
 	Network Network
 	Store   Store
+	// PrepareMigration, unless nil, precedes the change of layout to cluster version 3. It returns a Store that writes the
+	// cluster's metadata in the transaction of that change.
+	PrepareMigration func(ctx context.Context, layout *wire.Layout) (Store, error)
 	// GetDeclaredAddress, unless nil, returns the address that a server has declared and that the layout lacks, or "".
 	GetDeclaredAddress func(server uint32) string
 	// Runtime of nil means the system clock and goroutines.
@@ -148,9 +151,13 @@ func (c *Controller) Run(ctx context.Context) {
 // editLayout applies edit to a copy of the stored layout, commits it with the next version if it
 // differs, and publishes the result.
 func (c *Controller) editLayout(ctx context.Context, edit func(*wire.Layout) error) (*wire.Layout, error) {
+	return c.editLayoutInStore(ctx, c.Store, edit)
+}
+
+func (c *Controller) editLayoutInStore(ctx context.Context, store Store, edit func(*wire.Layout) error) (*wire.Layout, error) {
 	var edited *wire.Layout
 	var refusal error
-	err := c.Store.Update(ctx, func(stored []byte) ([]byte, error) {
+	err := store.Update(ctx, func(stored []byte) ([]byte, error) {
 		local, base := c.Node.GetLayout(), new(wire.Layout)
 		if err := wire.Decode(stored, base); err != nil {
 			return nil, err

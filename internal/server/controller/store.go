@@ -38,6 +38,8 @@ func (s *ClientStore) Update(ctx context.Context, edit func(stored []byte) ([]by
 type EngineStore struct {
 	Engine     *txn.Engine
 	ShardCount uint32
+	// WriteWithLayout, unless nil, runs in each transaction that replaces the object.
+	WriteWithLayout func(*txn.Tx) error
 }
 
 // Update implements Store.
@@ -51,6 +53,11 @@ func (s EngineStore) Update(ctx context.Context, edit func(stored []byte) ([]byt
 		edited, err := edit(object.Value)
 		if err != nil || edited == nil {
 			return err
+		}
+		if s.WriteWithLayout != nil {
+			if err := s.WriteWithLayout(tx); err != nil {
+				return err
+			}
 		}
 		return tx.Put(key, edited)
 	})

@@ -2,10 +2,15 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
+
+// migrationTimeout bounds Config.PrepareMigration, which may copy function modules.
+const migrationTimeout = 2 * time.Minute
 
 // RunUpgrade raises the cluster version to wire.BinaryVersion once this server leads shard 0 and every server runs
 // such a binary. It returns when the cluster has that version, or ctx ends.
@@ -33,20 +38,42 @@ func (c *Controller) areAllServersUpgraded(ctx context.Context) bool {
 	})) == 0
 }
 
-// raiseVersion first makes every server close its data directory to older binaries, and then changes the layout.
-// The edit fails if the stored layout has a server that did not take the first step, such as one that just joined.
+// raiseVersion first makes every server close its data directory to older binaries. None changes the metadata in its former
+// form from then on, so that can be collected. One transaction then stores it and changes the layout. That fails if the
+// stored layout has a server that did not take the first step, such as one that just joined, or an operator has changed it.
 func (c *Controller) raiseVersion(ctx context.Context) error {
 	prepared := c.callAll(ctx, c.Node.GetLayout(), &wire.AdminRequest{PrepareVersion: wire.BinaryVersion})
-	ctx, cancel := c.Runtime.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	_, err := c.editLayout(ctx, func(layout *wire.Layout) error {
+	checkPrepared := func(layout *wire.Layout) error {
 		for _, server := range layout.Servers {
 			if !layout.IsForgotten(server.Id) && prepared[server.Id].GetServerName() != server.Name {
 				return fmt.Errorf("server %s has not prepared version %d", server.Name, wire.BinaryVersion)
 			}
 		}
-		layout.ClusterVersion = max(layout.ClusterVersion, wire.BinaryVersion)
 		return nil
+	}
+	editLayout := func(store Store, edit func(*wire.Layout) error) (*wire.Layout, error) {
+		ctx, cancel := c.Runtime.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		return c.editLayoutInStore(ctx, store, edit)
+	}
+	migrated, err := editLayout(c.Store, checkPrepared)
+	if err != nil || migrated.HasVersion(wire.BinaryVersion) {
+		return err
+	}
+	store := c.Store
+	if c.PrepareMigration != nil {
+		migrationCtx, cancel := c.Runtime.WithTimeout(ctx, migrationTimeout)
+		defer cancel()
+		if store, err = c.PrepareMigration(migrationCtx, migrated); err != nil {
+			return err
+		}
+	}
+	_, err = editLayout(store, func(layout *wire.Layout) error {
+		if layout.OperatorChangeCount != migrated.OperatorChangeCount {
+			return errors.New("a command has changed the layout since its metadata was collected")
+		}
+		layout.ClusterVersion = max(layout.ClusterVersion, wire.BinaryVersion)
+		return checkPrepared(layout)
 	})
 	return err
 }

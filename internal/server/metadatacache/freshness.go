@@ -1,7 +1,8 @@
-package revocation
+package metadatacache
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,8 +10,9 @@ import (
 
 const (
 	// maxPause is the longest pause of the process that cannot hide a change, because commands wait that long for a server.
-	maxPause          = exchangeTimeout
+	maxPause          = ExchangeTimeout
 	freshnessInterval = 50 * time.Millisecond
+	warningInterval   = time.Minute
 )
 
 // Freshness tracks whether a server has fetched the revocations and roles that changed while its process was down or
@@ -23,30 +25,27 @@ type Freshness struct {
 	isFailing      atomic.Bool
 }
 
-// Run calls fetchChanges at the start and after each pause, until it reports success. It returns when ctx ends.
-func (f *Freshness) Run(ctx context.Context, fetchChanges func(context.Context) bool) {
+// Run calls catchUp at the start and after each pause, until it succeeds. It returns when ctx ends.
+func (f *Freshness) Run(ctx context.Context, catchUp func(context.Context) error, logger *slog.Logger) {
 	f.recordTick(time.Now())
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { runPeriodically(ctx, func() { f.recordTick(time.Now()) }) })
-	runPeriodically(ctx, func() {
-		if epoch := f.epoch.Load(); epoch != f.confirmedEpoch.Load() {
-			isFetched := fetchChanges(ctx)
-			if f.isFailing.Store(!isFetched); isFetched {
-				f.confirmedEpoch.Store(epoch)
-			}
+	tasks.Go(func() { runPeriodically(ctx, freshnessInterval, func() { f.recordTick(time.Now()) }) })
+	nextWarningTime := time.Now().Add(ExchangeTimeout) // servers that start together fail at first
+	runPeriodically(ctx, freshnessInterval, func() {
+		epoch := f.epoch.Load()
+		if epoch == f.confirmedEpoch.Load() {
+			return
+		}
+		err := catchUp(ctx)
+		f.isFailing.Store(err != nil)
+		if err == nil {
+			f.confirmedEpoch.Store(epoch)
+		} else if ctx.Err() == nil && time.Now().After(nextWarningTime) {
+			logger.Warn("refusing clients until the current roles and revocations are known", "error", err)
+			nextWarningTime = time.Now().Add(warningInterval)
 		}
 	})
-}
-
-func runPeriodically(ctx context.Context, step func()) {
-	for ctx.Err() == nil {
-		step()
-		select {
-		case <-ctx.Done():
-		case <-time.After(freshnessInterval):
-		}
-	}
 }
 
 func (f *Freshness) recordTick(now time.Time) {
@@ -74,5 +73,5 @@ func (f *Freshness) GetEpoch() uint64 {
 // IsCurrent reports whether GetEpoch is not 0.
 func (f *Freshness) IsCurrent() bool { return f.GetEpoch() != 0 }
 
-// IsFailing reports whether the last call of fetchChanges has failed.
+// IsFailing reports whether the last call of catchUp has failed.
 func (f *Freshness) IsFailing() bool { return f.isFailing.Load() }

@@ -1,0 +1,65 @@
+package metadatacache
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
+)
+
+// startFreshness returns a Freshness of which each catch-up waits for its result.
+func startFreshness(t *testing.T) (*Freshness, chan<- error) {
+	freshness, results := new(Freshness), make(chan error)
+	go freshness.Run(t.Context(), func(context.Context) error { return <-results }, slog.New(slog.DiscardHandler))
+	return freshness, results
+}
+
+func TestRightsAreOutdatedAfterStartAndPause(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		freshness, results := startFreshness(t)
+		defer close(results)
+		expectEpoch := func(state string, expected uint64) {
+			if synctest.Wait(); freshness.GetEpoch() != expected {
+				t.Fatalf("%s, the epoch is %d, expected %d", state, freshness.GetEpoch(), expected)
+			}
+		}
+		simulatePause := func() {
+			lastTickTime := time.Now().Add(-maxPause)
+			freshness.lastTickTime.Store(&lastTickTime)
+			expectEpoch("before the first tick after a pause", 0)
+			time.Sleep(2 * freshnessInterval)
+			expectEpoch("after a pause", 0)
+		}
+		results <- io.EOF
+		expectEpoch("after a failed fetch", 0)
+		results <- nil
+		time.Sleep(2 * maxPause)
+		expectEpoch("after a fetch", 1)
+		simulatePause()
+		simulatePause()
+		results <- nil
+		expectEpoch("after a fetch that began before the last pause", 0)
+		results <- nil
+		expectEpoch("after the next fetch", 3)
+	})
+}
+
+func TestRightsAreOutdatedAfterASuspendOfTheHost(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		freshness, results := startFreshness(t)
+		defer close(results)
+		results <- nil
+		synctest.Wait()
+		wasCurrent := freshness.IsCurrent()
+		freshness.lastTickWallNs.Add(-int64(maxPause)) // only the wall clock has advanced
+		isCurrentAtOnce := freshness.IsCurrent()
+		if time.Sleep(2 * freshnessInterval); !wasCurrent || isCurrentAtOnce || freshness.IsCurrent() {
+			t.Errorf("IsCurrent was %v before the suspend, %v after it and %v after a tick, expected true, false, false",
+				wasCurrent, isCurrentAtOnce, freshness.IsCurrent())
+		}
+	})
+}
