@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -94,6 +95,9 @@ var seedFailure = regexp.MustCompile(`seed (\d+): at .{1,120}`)
 // seedsPath has a line "BUG SEED" with the seed that last caught each bug. A missing or outdated line costs only a search.
 const seedsPath = "testdata/planted_seeds.txt"
 
+// variantCount is the number of variants of an outdated seed that are tried before all other seeds.
+const variantCount = 60
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	overlayPath := mutation.WriteSwitchedOverlay(t, mutation.Bugs)
 	if !*runsPlantedBugs {
@@ -115,49 +119,63 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// findDetectingSeed returns a seed that fails with the bug and passes without it. It tries lastSeed first, unless that is "".
-func findDetectingSeed(t *testing.T, plantedBinaryPath, bugName, lastSeed string) string {
-	run := func(binaryPath string, threadCount int, flags ...string) []byte {
-		command := exec.CommandContext(t.Context(), binaryPath, "-test.run", "^"+cmp.Or(quickerTests[bugName], "TestSeeds")+"$", "-failures", "1")
-		command.Args = append(command.Args, flags...)
+// findDetectingSeed returns a seed that fails with the bug and passes without it. Unless lastSeed is 0, it first tries
+// that seed and its variants, whose cluster and workload are known to suit the bug.
+func findDetectingSeed(t *testing.T, plantedBinaryPath, bugName string, lastSeed uint64) uint64 {
+	runSeedRange := func(binaryPath string, firstSeed uint64, seedCount int) (output []byte) {
+		command := exec.CommandContext(t.Context(), binaryPath, "-test.run", "^"+cmp.Or(quickerTests[bugName], "TestSeeds")+"$",
+			"-seed", fmt.Sprint(firstSeed), "-seeds", fmt.Sprint(seedCount), "-failures", "1")
+		threadCount := 1
+		if seedCount > variantCount {
+			threadCount = min(runtime.GOMAXPROCS(0), 4)
+		}
 		command.Env = append(command.Environ(), mutation.SwitchVariable+"="+bugName, fmt.Sprint("GOMAXPROCS=", threadCount))
-		output, _ := command.CombinedOutput() // one seed leaves some counters at zero, so only the output tells whether it has passed
+		output, _ = command.CombinedOutput() // a few seeds leave some counters at zero, so only the output tells whether they have passed
 		return output
 	}
-	checkWithoutBug := func(seed string) error {
-		if output := run(os.Args[0], 1, "-seed", seed, "-seeds", "1"); len(output) == 0 || seedFailure.Match(output) {
-			return fmt.Errorf("seed %s does not pass without the bug:\n%s", seed, output)
+	search := func(firstSeed uint64, seedCount int) (seed uint64, err error) {
+		output := runSeedRange(plantedBinaryPath, firstSeed, seedCount)
+		failure := seedFailure.FindSubmatch(output)
+		if failure == nil {
+			return 0, fmt.Errorf("no seed failed:\n%s", output)
 		}
-		return nil
+		t.Logf("in a search from seed %d: %s", firstSeed, failure[0])
+		if seed, err = strconv.ParseUint(string(failure[1]), 10, 64); err != nil {
+			return 0, err
+		}
+		if output := runSeedRange(os.Args[0], seed, 1); len(output) == 0 || seedFailure.Match(output) {
+			return 0, fmt.Errorf("seed %d does not pass without the bug:\n%s", seed, output)
+		}
+		return seed, nil
 	}
-	if lastSeed != "" {
-		failure := seedFailure.FindSubmatch(run(plantedBinaryPath, 1, "-seed", lastSeed, "-seeds", "1"))
-		if failure != nil && checkWithoutBug(string(failure[1])) == nil {
-			t.Logf("%s", failure[0])
-			return lastSeed
+	if lastSeed != 0 {
+		if seed, err := search(lastSeed, 1); err == nil {
+			return seed
+		}
+		if seed, err := search(getFirstVariant(lastSeed), variantCount); err == nil {
+			return seed
 		}
 	}
-	output := run(plantedBinaryPath, min(runtime.GOMAXPROCS(0), 4), "-seeds", "20000")
-	failure := seedFailure.FindSubmatch(output)
-	if failure == nil {
-		t.Fatalf("no seed failed:\n%s", output)
-	}
-	t.Logf("after a search, which -update-seeds would save: %s", failure[0])
-	if err := checkWithoutBug(string(failure[1])); err != nil {
+	seed, err := search(1, 20000)
+	if err != nil {
 		t.Fatal(err)
 	}
-	return string(failure[1])
+	return seed
 }
 
-// readPlantedSeeds returns a seed, or "", for each of mutation.Bugs.
-func readPlantedSeeds(t *testing.T) (seeds []string) {
+// readPlantedSeeds returns a seed, or 0, for each of mutation.Bugs.
+func readPlantedSeeds(t *testing.T) (seeds []uint64) {
 	content, err := os.ReadFile(seedsPath)
 	if err != nil {
 		t.Fatal(err)
 	}
-	seedsByName := map[string]string{}
+	seedsByName := map[string]uint64{}
 	for line := range strings.Lines(string(content)) {
-		name, seed, _ := strings.Cut(strings.TrimSpace(line), " ")
+		var name string
+		var seed uint64
+		if _, err := fmt.Sscan(line, &name, &seed); err != nil {
+			t.Fatalf("%s has the line %q, expected a name and a seed: %v", seedsPath, line, err)
+		}
 		seedsByName[name] = seed
 	}
 	for _, bug := range mutation.Bugs {
@@ -166,11 +184,11 @@ func readPlantedSeeds(t *testing.T) (seeds []string) {
 	return seeds
 }
 
-func writePlantedSeeds(t *testing.T, seeds []string) {
+func writePlantedSeeds(t *testing.T, seeds []uint64) {
 	var lines []string
 	for index, seed := range seeds {
-		if seed != "" {
-			lines = append(lines, mutation.Bugs[index].Name+" "+seed+"\n")
+		if seed != 0 {
+			lines = append(lines, fmt.Sprintln(mutation.Bugs[index].Name, seed))
 		}
 	}
 	slices.Sort(lines)

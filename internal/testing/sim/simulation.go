@@ -39,8 +39,8 @@ type Result struct {
 // that is nil.
 func Run(seed uint64, trace io.Writer) Result {
 	s := newSimulation(seed, trace)
-	s.config.enableGenerator(newRandom(seed, 3))
-	s.config.drawFeed(newRandom(seed, 17))
+	s.config.enableGenerator(newConfigRandom(seed, 3))
+	s.config.drawFeed(newConfigRandom(seed, 17))
 	return s.runScript(func() { s.runFor(s.config.faultPhase) })
 }
 
@@ -52,6 +52,8 @@ type simulation struct {
 	digest     *xxhash.Digest
 	counters   map[string]uint64
 	eventCount int
+	// workloadSeed selects the objects and operations of the mixed workload.
+	workloadSeed uint64
 	// editPeerBatch, unless nil, changes each batch from sender when it arrives.
 	editPeerBatch func(sender *server, batch *wire.PeerBatch)
 
@@ -77,9 +79,21 @@ type simulation struct {
 	err            error
 }
 
+// getFirstVariant returns the first of 2^32 consecutive seeds that draw the same cluster, workload and kinds of faults as
+// seed, each with a schedule of its own. A change of the protocol changes a seed's schedule, but not these draws.
+func getFirstVariant(seed uint64) uint64 {
+	if seed>>32 == 0 {
+		return seed << 32
+	}
+	return seed >> 32 << 32
+}
+
+// newConfigRandom returns a stream that all variants of seed share.
+func newConfigRandom(seed, stream uint64) random { return newRandom(getFirstVariant(seed)>>32, stream) }
+
 func newSimulation(seed uint64, trace io.Writer) *simulation {
 	return &simulation{
-		config: drawConfig(newRandom(seed, 1)), random: newRandom(seed, 2),
+		config: drawConfig(newConfigRandom(seed, 1)), workloadSeed: newConfigRandom(seed, 4).Uint64(), random: newRandom(seed, 2),
 		trace: trace, digest: xxhash.New(), counters: map[string]uint64{},
 	}
 }

@@ -12,7 +12,7 @@ func TestGeneratedLoadAroundStalledDeletions(t *testing.T) {
 		s := newSimulation(seed, trace)
 		c := &s.config
 		c.shardCount = 2 + int(seed%2) // a deletion needs a decision only if its attempt has several shards
-		c.enableGenerator(newRandom(seed, 3))
+		c.enableGenerator(newConfigRandom(seed, 3))
 		c.focusOnStalledDeletions()
 		return s.runScript(func() { s.runFor(c.faultPhase) })
 	})

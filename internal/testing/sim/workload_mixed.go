@@ -17,7 +17,7 @@ type mixedWorkload struct {
 
 func newMixedWorkload(s *simulation) workload {
 	config := s.config.mixedLoad
-	config.Seed, config.ShardCount = s.random.Uint64(), s.config.shardCount
+	config.Seed, config.ShardCount = s.workloadSeed, s.config.shardCount
 	config.GetTime, config.Counters = s.getTime, s.counters
 	config.MovesObjects = config.Seed%2 == 0
 	config.UsesIndexes = config.UsesIndexes || config.Seed%7 < 2
