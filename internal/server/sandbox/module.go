@@ -62,7 +62,7 @@ func (e *Engine) Load(ctx context.Context, code, machineCode []byte) (_ *Module,
 			m.Release()
 		}
 	}()
-	if m.machineCode, err = m.compile(ctx, rewritten.Code, machineCode); err != nil {
+	if m.machineCode, err = m.compileOrShare(ctx, rewritten.Code, machineCode); err != nil {
 		return nil, fmt.Errorf("compile the module: %w", err)
 	}
 	if err := instantiateImports(ctx, m.runtime, m.compiled); err != nil {

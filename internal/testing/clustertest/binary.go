@@ -44,7 +44,9 @@ var EnsureBinary = sync.OnceValues(func() (string, error) {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return path, err
 	}
-	if output, err := exec.Command("go", "build", "-o", path, "github.com/dalmoor-freight/qgraph/cmd/qgraph").CombinedOutput(); err != nil {
+	const module = "github.com/dalmoor-freight/qgraph"
+	linkerFlags := fmt.Sprintf("-ldflags=-w -X '%s/internal/server/sandbox.sharedCodeDirectory=%s'", module, directory.Name())
+	if output, err := exec.Command("go", "build", linkerFlags, "-o", path, module+"/cmd/qgraph").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
