@@ -130,7 +130,7 @@ func findDetectingSeed(t *testing.T, plantedBinaryPath, bugName string, lastSeed
 			threadCount = min(runtime.GOMAXPROCS(0), 4)
 		}
 		command.Env = append(command.Environ(), mutation.SwitchVariable+"="+bugName, fmt.Sprint("GOMAXPROCS=", threadCount))
-		output, _ = command.CombinedOutput() // a few seeds leave some counters at zero, so only the output tells whether they have passed
+		output, _ = command.CombinedOutput() // a scenario can also fail because a few seeds miss a path, so only the output counts
 		return output
 	}
 	search := func(firstSeed uint64, seedCount int) (seed uint64, err error) {

@@ -17,9 +17,12 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
 
+// defaultSeedCount is enough to take every rare path.
+const defaultSeedCount = 300
+
 var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
-	seedCount   = flag.Uint64("seeds", 300, "the number of seeds that TestSeeds runs, on all cores")
+	seedCount   = flag.Uint64("seeds", defaultSeedCount, "the number of seeds that TestSeeds runs, on all cores")
 	maxFailures = flag.Int("failures", 5, "stop after this many seeds have failed")
 	printsTrace = flag.Bool("trace", false, "run only the first seed, and print every fault and message")
 )
@@ -100,6 +103,9 @@ func TestSeeds(t *testing.T) {
 		return
 	}
 	t.Log(report)
+	if *seedCount < defaultSeedCount {
+		return
+	}
 	for _, name := range slices.Concat(rarePaths, mixedload.ListCounters()) {
 		if counters[name] == 0 {
 			t.Errorf("counter %s is zero after %d seeds", name, *seedCount)
