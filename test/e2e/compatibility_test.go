@@ -20,10 +20,12 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
-// Each testdata/COMMIT.zip has a data directory and a backup that the release of that commit wrote.
-// To add one: go test ./test/e2e -run TestWriteReleaseData -release-binary PATH -release-commit COMMIT
+// Each testdata/COMMIT.zip has a data directory and a backup that the release of that commit wrote. Since b69ded6 there
+// is also testdata/COMMIT-metadata.zip.zst, with a data directory, a backup and an archive that have every kind of metadata.
+// To add them: go test ./test/e2e -run TestWriteRelease -release-binary PATH -release-source DIRECTORY -release-commit COMMIT
 var (
 	releaseBinary = flag.String("release-binary", "", "the released qgraph for TestWriteReleaseData and TestRollingUpgrade")
+	releaseSource = flag.String("release-source", "", "the directory with the source of -release-binary, for building functions")
 	releaseCommit = flag.String("release-commit", "", "the commit of -release-binary")
 )
 
@@ -131,7 +133,7 @@ func commitUnacknowledged(t *testing.T, local *devcluster.Cluster) qgraph.Attemp
 }
 
 func TestWriteReleaseData(t *testing.T) {
-	if *releaseBinary == "" {
+	if *releaseCommit == "" {
 		t.Skip("writes test data; needs -release-binary and -release-commit")
 	}
 	directory := t.TempDir()

@@ -17,8 +17,12 @@ func echo(_ *qgraph.Tx, argument []byte) ([]byte, error) { return argument, nil 
 
 // writeUserModule returns the directory of a new module that has one file with source.
 func writeUserModule(t *testing.T, source string) string {
+	return writeModuleWithLibrary(t, "../..", source)
+}
+
+func writeModuleWithLibrary(t *testing.T, libraryDirectory, source string) string {
 	directory := t.TempDir()
-	root, err := filepath.Abs("../..")
+	root, err := filepath.Abs(libraryDirectory)
 	requireNoError(t, err)
 	files := map[string]string{"source.go": source}
 	for _, name := range []string{"go.mod", "go.sum"} {

@@ -49,7 +49,7 @@ func TestClusterVersionWaitsForAServerThatIsDown(t *testing.T) {
 	}
 	layout, err := placement.NewLayout(7, infos[:3], 8, 1)
 	requireNoError(t, err)
-	layout.ClusterVersion, layout.Servers = wire.Version1, infos // s4 is a member without replicas
+	layout.ClusterVersion, layout.Servers = wire.Version2, infos // s4 is a member without replicas
 	servers[3:].kill()
 	for _, request := range []*wire.AdminRequest{{Init: layout}, {MergeLayout: layout}} {
 		for _, server := range servers[:3] {
@@ -60,7 +60,7 @@ func TestClusterVersionWaitsForAServerThatIsDown(t *testing.T) {
 		}
 	}
 	time.Sleep(raiseDelay)
-	expected := "cluster version: 1; it rises to 2 once these servers are ready with that version, or forgotten: s4\n"
+	expected := "cluster version: 2; it rises to 3 once these servers are ready with that version, or forgotten: s4\n"
 	waitUntil(t, func() error {
 		if text, _, _ := runCommand(t, "status", servers.formatAddressFlag()); !strings.Contains(text, expected) {
 			return fmt.Errorf("status lacks %q:\n%s", expected, text)
@@ -79,11 +79,15 @@ func expectReleaseFailure(t *testing.T, expectedMessage string, arguments ...str
 	}
 }
 
-// To run it: go test ./test/e2e -run TestRollingUpgrade -release-binary PATH
-func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
+// To run these: go test ./test/e2e -run TestRollingUpgrade -release-binary PATH -release-source DIRECTORY
+func skipWithoutReleaseBinary(t *testing.T) {
 	if *releaseBinary == "" {
 		t.Skip("needs -release-binary, the path of the previous release")
 	}
+}
+
+func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
+	skipWithoutReleaseBinary(t)
 	local, err := devcluster.Start(newStepContext(t), devcluster.Config{
 		Binary: *releaseBinary, Directory: t.TempDir(), ServerCount: 5, ShardCount: 32, MemoryBytes: 256 << 20,
 	})
@@ -102,26 +106,31 @@ func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
 		t.Logf("longest transaction during the restart of %s: %v", server.name, load.awaitProgress(t))
 		return report
 	}
-	newBinary := clustertest.BuildBinary(t)
+	newBinary, finishReleasedClients := clustertest.BuildBinary(t), startReleasedClients(t, servers)
 	for index := range 4 {
 		restartWith(newBinary, index)
 	}
 	time.Sleep(raiseDelay)
 	report := restartWith(*releaseBinary, 0)
-	if report.ClusterVersion != 1 || report.Servers[0].Version != 1 || report.Servers[1].Version != wire.BinaryVersion {
+	if report.ClusterVersion != wire.Version2 || report.Servers[0].Version != wire.Version2 || report.Servers[1].Version != wire.BinaryVersion {
 		t.Fatalf("after the rollback of s1:\n%s", report.FormatText())
 	}
-	// s1 forwards the released steps of a snapshot to upgraded leaders, which cannot take them.
-	expectReleaseFailure(t, "has been upgraded", "backup", filepath.Join(t.TempDir(), "backup"), "--address", servers[0].address)
+	for _, binary := range []string{*releaseBinary, newBinary} {
+		backup := exec.CommandContext(newStepContext(t), binary, "backup", filepath.Join(t.TempDir(), "backup"), "--address", servers[0].address)
+		if output, err := backup.CombinedOutput(); err != nil {
+			t.Errorf("a backup with %s during the upgrade: %v\n%s", binary, err, output)
+		}
+	}
 	restartWith(newBinary, 0)
 	restartWith(newBinary, 4)
 	waitForLatestVersion(t, servers.listAddresses()...)
 	t.Logf("longest transaction while the cluster version rose: %v", load.awaitProgress(t))
+	finishReleasedClients()
 
 	moveObjectsUnderReleasedClients(t, servers, load)
 
 	requireNoError(t, servers[4].stop(syscall.SIGTERM))
-	expectReleaseFailure(t, "it has format version 2", servers[4].listArguments()...)
+	expectReleaseFailure(t, "it has format version 3", servers[4].listArguments()...)
 	wiped := *servers[4]
 	wiped.binary, wiped.dataDirectory = *releaseBinary, t.TempDir()
 	expectReleaseFailure(t, "upgrade that server", wiped.listArguments("--join", servers[0].address)...)
@@ -141,16 +150,40 @@ func TestRollingUpgradeAndRollbackUnderLoad(t *testing.T) {
 	expectSuccess(t, "verify", servers.formatAddressFlag())
 }
 
-// moveObjectsUnderReleasedClients moves the objects of load, and those of the released binary's `qgraph chaos`,
-// which checks all that its transactions and watches see.
+// runReleasedClients runs the released binary's `qgraph chaos`, which checks all that its transactions and watches see.
+func runReleasedClients(t *testing.T, servers serverProcesses) (report []byte, err error) {
+	return exec.CommandContext(newStepContext(t), *releaseBinary, "chaos", servers.formatAddressFlag(),
+		"--duration=10s", "--rate=300", "--groups=2", "--output", t.TempDir()).CombinedOutput()
+}
+
+// startReleasedClients repeats runReleasedClients until finish is called.
+func startReleasedClients(t *testing.T, servers serverProcesses) (finish func()) {
+	var isStopping atomic.Bool
+	var runs sync.WaitGroup
+	runs.Go(func() {
+		for !isStopping.Load() {
+			if report, err := runReleasedClients(t, servers); err != nil {
+				t.Errorf("the released clients ended with %v:\n%s", err, report)
+				return
+			}
+		}
+	})
+	finish = func() {
+		isStopping.Store(true)
+		runs.Wait()
+	}
+	t.Cleanup(finish)
+	return finish
+}
+
+// moveObjectsUnderReleasedClients moves the objects of load, and those of runReleasedClients.
 func moveObjectsUnderReleasedClients(t *testing.T, servers serverProcesses, load *transferLoad) {
 	const moverCount, movesPerExport, minMoveCount = 4, 50, 200
 	var report []byte
 	finished := make(chan error, 1)
 	go func() {
 		var err error
-		report, err = exec.CommandContext(newStepContext(t), *releaseBinary, "chaos", servers.formatAddressFlag(),
-			"--duration=10s", "--rate=300", "--groups=2", "--output", t.TempDir()).CombinedOutput()
+		report, err = runReleasedClients(t, servers)
 		finished <- err
 	}()
 	client := connect(t, qgraph.Config{Addresses: servers.listAddresses()})
