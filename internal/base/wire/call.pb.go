@@ -22,7 +22,7 @@ const (
 )
 
 // CallRequest runs a deployed function at the leader of shard. Like a commit, it is sent once, and Resolve
-// finds its outcome (C1). It needs cluster version 2.
+// finds its outcome (C1).
 type CallRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AttemptTime   uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`

@@ -246,7 +246,7 @@ type Welcome struct {
 	IsRestoring        bool     `protobuf:"varint,42,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"` // a restore is unfinished, so this session gets answers only to AdminRequest
 	// For PeerHello.target_server 0: the latest known addresses, by server ID. The sender's own is set only if declared.
 	ServerAddresses          map[uint32]string `protobuf:"bytes,43,rep,name=server_addresses,json=serverAddresses,proto3" json:"server_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	HasAdvisoryLocks         bool              `protobuf:"varint,44,opt,name=has_advisory_locks,json=hasAdvisoryLocks,proto3" json:"has_advisory_locks,omitempty"`                           // and refreshes; otherwise a starving transaction needs READ_MODE_HOLD
+	HasAdvisoryLocks         bool              `protobuf:"varint,44,opt,name=has_advisory_locks,json=hasAdvisoryLocks,proto3" json:"has_advisory_locks,omitempty"`                           // false only from a server at cluster version 1, which a client refuses
 	IsUnhealthySessionServer bool              `protobuf:"varint,12,opt,name=is_unhealthy_session_server,json=isUnhealthySessionServer,proto3" json:"is_unhealthy_session_server,omitempty"` // see ResponseBatch
 	HttpAddresses            []string          `protobuf:"bytes,7,rep,name=http_addresses,json=httpAddresses,proto3" json:"http_addresses,omitempty"`                                        // the same, for a client that connects by WebSocket
 	Server                   uint32            `protobuf:"varint,90,opt,name=server,proto3" json:"server,omitempty"`                                                                         // the ID of this server
@@ -1869,9 +1869,8 @@ func (x *Acknowledge) GetShard() uint32 {
 type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   uint64                 `protobuf:"fixed64,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Keys          []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	Shards        []uint32               `protobuf:"varint,110,rep,packed,name=shards,proto3" json:"shards,omitempty"` // in addition to those of keys
-	Watch         uint64                 `protobuf:"fixed64,15,opt,name=watch,proto3" json:"watch,omitempty"`          // instead: the id of a watch to close
+	Shards        []uint32               `protobuf:"varint,110,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Watch         uint64                 `protobuf:"fixed64,15,opt,name=watch,proto3" json:"watch,omitempty"` // instead: the id of a watch to close
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1911,13 +1910,6 @@ func (x *Release) GetTransaction() uint64 {
 		return x.Transaction
 	}
 	return 0
-}
-
-func (x *Release) GetKeys() []string {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
 }
 
 func (x *Release) GetShards() []uint32 {
@@ -2103,12 +2095,11 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\vAcknowledge\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"m\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"_\n" +
 	"\aRelease\x12 \n" +
-	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x16\n" +
+	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x16\n" +
 	"\x06shards\x18n \x03(\rR\x06shards\x12\x14\n" +
-	"\x05watch\x18\x0f \x01(\x06R\x05watch*9\n" +
+	"\x05watch\x18\x0f \x01(\x06R\x05watchJ\x04\b\x02\x10\x03*9\n" +
 	"\bReadMode\x12\x13\n" +
 	"\x0fREAD_MODE_PLAIN\x10\x00\x12\x12\n" +
 	"\x0eREAD_MODE_HOLD\x10\x02\"\x04\b\x01\x10\x01B6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"

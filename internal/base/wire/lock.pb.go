@@ -22,7 +22,7 @@ const (
 )
 
 // LockRequest describes the last run of a transaction, and asks for an advisory lock for its next run. The front
-// end answers several requests of one connection with one lock. It needs cluster version 2.
+// end answers several requests of one connection with one lock.
 type LockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`                                  // random; identifies the request in LockGrant.members

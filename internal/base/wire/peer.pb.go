@@ -222,7 +222,7 @@ type PeerBatch struct {
 	QueueingDelayUs   uint32 `protobuf:"varint,121,opt,name=queueing_delay_us,json=queueingDelayUs,proto3" json:"queueing_delay_us,omitempty"` // of the sender's event loop
 	NeedsRepair       bool   `protobuf:"varint,122,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`               // the sender has returned, or one of its voters needs a checkpoint
 	Time              uint64 `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
-	// The sender's commit clock; see package committime. All are 0 in a cluster of version 1.
+	// The sender's commit clock; see package committime.
 	HighestTime        uint64                      `protobuf:"varint,12,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`
 	HighestCommitTime  uint64                      `protobuf:"varint,13,opt,name=highest_commit_time,json=highestCommitTime,proto3" json:"highest_commit_time,omitempty"`
 	SyncedTimeLimit    uint64                      `protobuf:"varint,14,opt,name=synced_time_limit,json=syncedTimeLimit,proto3" json:"synced_time_limit,omitempty"`
@@ -1341,7 +1341,7 @@ type Route struct {
 	Leader          uint32                 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"` // 0: the sender led in this round and has stopped
 	Round           uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	Servers         []uint32               `protobuf:"varint,4,rep,packed,name=servers,proto3" json:"servers,omitempty"`
-	ReportsPosition bool                   `protobuf:"varint,5,opt,name=reports_position,json=reportsPosition,proto3" json:"reports_position,omitempty"` // the leader answers ELECTION_KIND_POSITION_REQUEST, at any cluster version
+	ReportsPosition bool                   `protobuf:"varint,5,opt,name=reports_position,json=reportsPosition,proto3" json:"reports_position,omitempty"` // the leader answers ELECTION_KIND_POSITION_REQUEST; b69ded6 checks this
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1576,10 +1576,9 @@ type VoteReply struct {
 	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Clock         []byte                 `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"` // inherited from the versions that the part read or overwrote
 	Watermark     uint64                 `protobuf:"varint,5,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	Version       uint64                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`                       // of its writes; 0: index
-	Time          uint64                 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`                             // of the vote; the highest of an attempt is its commit time (H1)
-	ReplyTime     uint64                 `protobuf:"varint,15,opt,name=reply_time,json=replyTime,proto3" json:"reply_time,omitempty"` // at cluster version 1: the cluster time of the reply
-	Committed     bool                   `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`                   // the only participant committed with its vote
+	Version       uint64                 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`     // of its writes; 0: index
+	Time          uint64                 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`           // of the vote; the highest of an attempt is its commit time (H1)
+	Committed     bool                   `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"` // the only participant committed with its vote
 	Failure       *Failure               `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1664,13 +1663,6 @@ func (x *VoteReply) GetTime() uint64 {
 	return 0
 }
 
-func (x *VoteReply) GetReplyTime() uint64 {
-	if x != nil {
-		return x.ReplyTime
-	}
-	return 0
-}
-
 func (x *VoteReply) GetCommitted() bool {
 	if x != nil {
 		return x.Committed
@@ -1687,19 +1679,18 @@ func (x *VoteReply) GetFailure() *Failure {
 
 // DecisionRequest is a message about an attempt that may be repeated. Each gets an Answer.
 type DecisionRequest struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Id               uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard            uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Kind             DecisionRequestKind    `protobuf:"varint,3,opt,name=kind,proto3,enum=qgraph.wire.v1.DecisionRequestKind" json:"kind,omitempty"`
-	AttemptTime      uint64                 `protobuf:"varint,4,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
-	AttemptNonce     uint64                 `protobuf:"fixed64,5,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
-	Run              uint64                 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`
-	OwnClock         []byte                 `protobuf:"bytes,7,opt,name=own_clock,json=ownClock,proto3" json:"own_clock,omitempty"`                             // for commit: the index of every vote
-	CommitTime       uint64                 `protobuf:"varint,9,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`                      // for commit (H1)
-	HighestReplyTime uint64                 `protobuf:"varint,15,opt,name=highest_reply_time,json=highestReplyTime,proto3" json:"highest_reply_time,omitempty"` // for commit, at cluster version 1: orders watched changes; 0 from recovery
-	Clock            []byte                 `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`                                                   // for commit: the clock to store with the writes
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Kind          DecisionRequestKind    `protobuf:"varint,3,opt,name=kind,proto3,enum=qgraph.wire.v1.DecisionRequestKind" json:"kind,omitempty"`
+	AttemptTime   uint64                 `protobuf:"varint,4,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
+	AttemptNonce  uint64                 `protobuf:"fixed64,5,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`
+	OwnClock      []byte                 `protobuf:"bytes,7,opt,name=own_clock,json=ownClock,proto3" json:"own_clock,omitempty"`        // for commit: the index of every vote
+	CommitTime    uint64                 `protobuf:"varint,9,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // for commit (H1)
+	Clock         []byte                 `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`                              // for commit: the clock to store with the writes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DecisionRequest) Reset() {
@@ -1784,13 +1775,6 @@ func (x *DecisionRequest) GetOwnClock() []byte {
 func (x *DecisionRequest) GetCommitTime() uint64 {
 	if x != nil {
 		return x.CommitTime
-	}
-	return 0
-}
-
-func (x *DecisionRequest) GetHighestReplyTime() uint64 {
-	if x != nil {
-		return x.HighestReplyTime
 	}
 	return 0
 }
@@ -1924,10 +1908,10 @@ type ShardRequest struct {
 	Lock           *ShardLock             `protobuf:"bytes,110,opt,name=lock,proto3" json:"lock,omitempty"`
 	Usage          *UsageRequest          `protobuf:"bytes,120,opt,name=usage,proto3" json:"usage,omitempty"`
 	Catalog        *CatalogRequest        `protobuf:"bytes,50,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	IsOnlyPart     bool                   `protobuf:"varint,121,opt,name=is_only_part,json=isOnlyPart,proto3" json:"is_only_part,omitempty"`          // validate is the whole read set
-	Measure        *Part                  `protobuf:"bytes,20,opt,name=measure,proto3" json:"measure,omitempty"`                                      // asks for the stored bytes that its reference edits and adds would rewrite
-	Transaction    uint64                 `protobuf:"fixed64,6,opt,name=transaction,proto3" json:"transaction,omitempty"`                             // for validate
-	View           *ShardView             `protobuf:"bytes,130,opt,name=view,proto3" json:"view,omitempty"`                                           // without read, it needs cluster version 2
+	IsOnlyPart     bool                   `protobuf:"varint,121,opt,name=is_only_part,json=isOnlyPart,proto3" json:"is_only_part,omitempty"` // validate is the whole read set
+	Measure        *Part                  `protobuf:"bytes,20,opt,name=measure,proto3" json:"measure,omitempty"`                             // asks for the stored bytes that its reference edits and adds would rewrite
+	Transaction    uint64                 `protobuf:"fixed64,6,opt,name=transaction,proto3" json:"transaction,omitempty"`                    // for validate
+	View           *ShardView             `protobuf:"bytes,130,opt,name=view,proto3" json:"view,omitempty"`
 	UnchangedSince *Marker                `protobuf:"bytes,131,opt,name=unchanged_since,json=unchangedSince,proto3" json:"unchanged_since,omitempty"` // for validate; see ValidateRequest
 	HasWait        bool                   `protobuf:"varint,132,opt,name=has_wait,json=hasWait,proto3" json:"has_wait,omitempty"`                     // for validate: subscribes the sender to the reads; see package waits
 	// The request is one of many in parallel, so its confirmation may wait for other traffic.
@@ -2350,7 +2334,7 @@ type CheckpointChunk struct {
 	Keys         [][]byte               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"` // storage keys without the shard and generation prefix
 	Values       [][]byte               `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
 	Metadata     []byte                 `protobuf:"bytes,7,opt,name=metadata,proto3" json:"metadata,omitempty"`                             // in the last chunk: an encoded ReplicaCheckpoint, or the rest of it
-	MetadataPart []byte                 `protobuf:"bytes,8,opt,name=metadata_part,json=metadataPart,proto3" json:"metadata_part,omitempty"` // from cluster version 2: the next leading part of that
+	MetadataPart []byte                 `protobuf:"bytes,8,opt,name=metadata_part,json=metadataPart,proto3" json:"metadata_part,omitempty"` // the next leading part of that
 	// Alone in a first chunk, which the receiver acknowledges once it has copied these changes (H7). The sender captures
 	// its checkpoint only then.
 	ChangesEnd    *ChangeLogEnd `protobuf:"bytes,9,opt,name=changes_end,json=changesEnd,proto3" json:"changes_end,omitempty"`
@@ -2713,7 +2697,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x0fretaining_shard\x18\v \x01(\rH\x00R\x0eretainingShard\x88\x01\x01\x12*\n" +
 	"\x11has_advisory_lock\x18n \x01(\bR\x0fhasAdvisoryLock\x12#\n" +
 	"\rlock_priority\x18o \x01(\x04R\flockPriorityB\x12\n" +
-	"\x10_retaining_shard\"\x9b\x02\n" +
+	"\x10_retaining_shard\"\x82\x02\n" +
 	"\tVoteReply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2721,11 +2705,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x05clock\x18\x04 \x01(\fR\x05clock\x12\x1c\n" +
 	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x18\n" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x12\n" +
-	"\x04time\x18\b \x01(\x04R\x04time\x12\x1d\n" +
-	"\n" +
-	"reply_time\x18\x0f \x01(\x04R\treplyTime\x12\x1c\n" +
+	"\x04time\x18\b \x01(\x04R\x04time\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x121\n" +
-	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\"\xcc\x02\n" +
+	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailureJ\x04\b\x0f\x10\x10\"\xa4\x02\n" +
 	"\x0fDecisionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x127\n" +
@@ -2735,9 +2717,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x03run\x18\x06 \x01(\x06R\x03run\x12\x1b\n" +
 	"\town_clock\x18\a \x01(\fR\bownClock\x12\x1f\n" +
 	"\vcommit_time\x18\t \x01(\x04R\n" +
-	"commitTime\x12,\n" +
-	"\x12highest_reply_time\x18\x0f \x01(\x04R\x10highestReplyTime\x12\x14\n" +
-	"\x05clock\x18\b \x01(\fR\x05clock\"\x88\x02\n" +
+	"commitTime\x12\x14\n" +
+	"\x05clock\x18\b \x01(\fR\x05clockJ\x04\b\x0f\x10\x10\"\x88\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x122\n" +

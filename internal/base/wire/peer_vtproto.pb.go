@@ -520,7 +520,6 @@ func (m *VoteReply) CloneVT() *VoteReply {
 	r.Watermark = m.Watermark
 	r.Version = m.Version
 	r.Time = m.Time
-	r.ReplyTime = m.ReplyTime
 	r.Committed = m.Committed
 	r.Failure = m.Failure.CloneVT()
 	if rhs := m.Clock; rhs != nil {
@@ -551,7 +550,6 @@ func (m *DecisionRequest) CloneVT() *DecisionRequest {
 	r.AttemptNonce = m.AttemptNonce
 	r.Run = m.Run
 	r.CommitTime = m.CommitTime
-	r.HighestReplyTime = m.HighestReplyTime
 	if rhs := m.OwnClock; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2339,11 +2337,6 @@ func (m *VoteReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReplyTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyTime))
-		i--
-		dAtA[i] = 0x78
-	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -2434,11 +2427,6 @@ func (m *DecisionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HighestReplyTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestReplyTime))
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.CommitTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTime))
@@ -3932,9 +3920,6 @@ func (m *VoteReply) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
-	if m.ReplyTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplyTime))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3973,9 +3958,6 @@ func (m *DecisionRequest) SizeVT() (n int) {
 	}
 	if m.CommitTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTime))
-	}
-	if m.HighestReplyTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestReplyTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8336,25 +8318,6 @@ func (m *VoteReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplyTime", wireType)
-			}
-			m.ReplyTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplyTime |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8570,25 +8533,6 @@ func (m *DecisionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTime |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HighestReplyTime", wireType)
-			}
-			m.HighestReplyTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HighestReplyTime |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

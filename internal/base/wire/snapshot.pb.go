@@ -270,16 +270,15 @@ func (x *SnapshotRequest) GetOwner() string {
 }
 
 type SnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Server        uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
-	Pin           uint64                 `protobuf:"fixed64,2,opt,name=pin,proto3" json:"pin,omitempty"`
-	Keys          []string               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`                                          // ascending
-	Values        [][]byte               `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`                                      // parallel to keys: each an encoded Content or CounterSet
-	HasMore       bool                   `protobuf:"varint,7,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`                    // for END_RETENTION: the pin has changes
-	Time          uint64                 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`                                         // for PIN: the highest commit time in the pinned items; for BARRIER: the cut
-	Index         uint64                 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`                                       // for RESOLVE
-	Changes       []*ShardChange         `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"`                                   // by ascending index
-	AwaitsUpgrade bool                   `protobuf:"varint,11,opt,name=awaits_upgrade,json=awaitsUpgrade,proto3" json:"awaits_upgrade,omitempty"` // with a failure: the step can succeed once the cluster has version 2
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Server  uint32                 `protobuf:"varint,1,opt,name=server,proto3" json:"server,omitempty"`
+	Pin     uint64                 `protobuf:"fixed64,2,opt,name=pin,proto3" json:"pin,omitempty"`
+	Keys    []string               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`                       // ascending
+	Values  [][]byte               `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`                   // parallel to keys: each an encoded Content or CounterSet
+	HasMore bool                   `protobuf:"varint,7,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"` // for END_RETENTION: the pin has changes
+	Time    uint64                 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`                      // for PIN: the highest commit time in the pinned items; for BARRIER: the cut
+	Index   uint64                 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`                    // for RESOLVE
+	Changes []*ShardChange         `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"`                // by ascending index
 	// For READ_BODIES, these are parallel to keys.
 	Placements    [][]byte `protobuf:"bytes,12,rep,name=placements,proto3" json:"placements,omitempty"`                              // each an encoded Placement
 	ForwardedTo   []uint32 `protobuf:"varint,13,rep,packed,name=forwarded_to,json=forwardedTo,proto3" json:"forwarded_to,omitempty"` // only with lists_locations; see SnapshotObject
@@ -371,13 +370,6 @@ func (x *SnapshotResponse) GetChanges() []*ShardChange {
 		return x.Changes
 	}
 	return nil
-}
-
-func (x *SnapshotResponse) GetAwaitsUpgrade() bool {
-	if x != nil {
-		return x.AwaitsUpgrade
-	}
-	return false
 }
 
 func (x *SnapshotResponse) GetPlacements() [][]byte {
@@ -983,7 +975,7 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	" \x01(\x04R\x03cut\x12'\n" +
 	"\x0flists_locations\x18\v \x01(\bR\x0elistsLocations\x12\x14\n" +
 	"\x05owner\x18\f \x01(\tR\x05ownerJ\x04\b\t\x10\n" +
-	"\"\xda\x02\n" +
+	"\"\xb9\x02\n" +
 	"\x10SnapshotResponse\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\rR\x06server\x12\x10\n" +
 	"\x03pin\x18\x02 \x01(\x06R\x03pin\x12\x12\n" +
@@ -993,12 +985,11 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\x04time\x18\b \x01(\x04R\x04time\x12\x14\n" +
 	"\x05index\x18\t \x01(\x04R\x05index\x125\n" +
 	"\achanges\x18\n" +
-	" \x03(\v2\x1b.qgraph.wire.v1.ShardChangeR\achanges\x12%\n" +
-	"\x0eawaits_upgrade\x18\v \x01(\bR\rawaitsUpgrade\x12\x1e\n" +
+	" \x03(\v2\x1b.qgraph.wire.v1.ShardChangeR\achanges\x12\x1e\n" +
 	"\n" +
 	"placements\x18\f \x03(\fR\n" +
 	"placements\x12!\n" +
-	"\fforwarded_to\x18\r \x03(\rR\vforwardedToJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"X\n" +
+	"\fforwarded_to\x18\r \x03(\rR\vforwardedToJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\v\x10\f\"X\n" +
 	"\vShardChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vcommit_time\x18\x02 \x01(\x04R\n" +

@@ -238,7 +238,7 @@ type Item struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Counter string                 `protobuf:"bytes,2,opt,name=counter,proto3" json:"counter,omitempty"`
-	// Grows with each write of the body: the microsecond of its vote, or at cluster version 1 the log index. For a counter, an opaque value that changes with
+	// Grows with each write of the body: the microsecond of its vote, or the log index if cluster version 1 wrote it. For a counter, an opaque value that changes with
 	// each add; for an absent item, one that changes when the object is deleted.
 	Version      uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Absent       bool   `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
@@ -531,12 +531,11 @@ type ScanRequest struct {
 	TimeoutMs            uint32 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                                    // the time left until the transaction's deadline; 0: none
 	Transaction          uint64 `protobuf:"fixed64,6,opt,name=transaction,proto3" json:"transaction,omitempty"`                                                // the advisory lock that the scan renews; 0: none
 	ThroughSessionServer bool   `protobuf:"varint,7,opt,name=through_session_server,json=throughSessionServer,proto3" json:"through_session_server,omitempty"` // see ReadRequest
-	// These need cluster version 2.
-	IsReverse      bool `protobuf:"varint,20,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`                // the page has the last keys, in descending order, and the next one ends at its start
-	ListsDirectory bool `protobuf:"varint,21,opt,name=lists_directory,json=listsDirectory,proto3" json:"lists_directory,omitempty"` // the items are the keys whose directory this shard is (P1), with the location of a moved object
-	CountsOnly     bool `protobuf:"varint,22,opt,name=counts_only,json=countsOnly,proto3" json:"counts_only,omitempty"`             // between servers: asks for ShardResponse.item_count instead of items
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsReverse            bool   `protobuf:"varint,20,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`                                   // the page has the last keys, in descending order, and the next one ends at its start
+	ListsDirectory       bool   `protobuf:"varint,21,opt,name=lists_directory,json=listsDirectory,proto3" json:"lists_directory,omitempty"`                    // the items are the keys whose directory this shard is (P1), with the location of a moved object
+	CountsOnly           bool   `protobuf:"varint,22,opt,name=counts_only,json=countsOnly,proto3" json:"counts_only,omitempty"`                                // between servers: asks for ShardResponse.item_count instead of items
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {

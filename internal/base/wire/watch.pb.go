@@ -32,7 +32,7 @@ type WatchRequest struct {
 	IntervalMs     uint32                 `protobuf:"varint,4,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`             // the least time between frames
 	Position       uint64                 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`                                   // of the last frame that the client has consumed
 	LoadedPosition uint64                 `protobuf:"varint,6,opt,name=loaded_position,json=loadedPosition,proto3" json:"loaded_position,omitempty"` // of the last frame whose reload_shards the client has read
-	Query          *LiveQuery             `protobuf:"bytes,7,opt,name=query,proto3" json:"query,omitempty"`                                          // instead of keys and prefixes; needs cluster version 2
+	Query          *LiveQuery             `protobuf:"bytes,7,opt,name=query,proto3" json:"query,omitempty"`                                          // instead of keys and prefixes
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -670,7 +670,7 @@ type WatchChange struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Item             *Item                  `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`                                                  // with a counter, it is an add, and counter_value is the delta
 	Time             uint64                 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`                                                 // the microsecond of the commit time, or its lower bound
-	LatestTime       uint64                 `protobuf:"varint,3,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`                   // the upper bound: of an answer, or at cluster version 1 if recovery decided
+	LatestTime       uint64                 `protobuf:"varint,3,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`                   // the upper bound of an answer, or of the body of a moved object
 	AnsweredSequence uint64                 `protobuf:"varint,4,opt,name=answered_sequence,json=answeredSequence,proto3" json:"answered_sequence,omitempty"` // if set, this is no commit but the key's state at that subscription
 	// If set, the shard to subscribe to instead. item then has only the key and the version that a move has kept.
 	NextShard        *uint32    `protobuf:"varint,5,opt,name=next_shard,json=nextShard,proto3,oneof" json:"next_shard,omitempty"`

@@ -2,7 +2,7 @@ package transport
 
 import (
 	"net"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -28,7 +28,7 @@ func TestEncodedFramesArriveInOrder(t *testing.T) {
 	defer sender.Close()
 	defer receiver.Close()
 	newRelease := func(index int) *wire.Release {
-		return &wire.Release{Transaction: uint64(index), Keys: []string{strings.Repeat(string(rune('a'+index%26)), index*index)}}
+		return &wire.Release{Transaction: uint64(index), Shards: slices.Repeat([]uint32{uint32(index % 26)}, index*index)}
 	}
 	for index := range frameCount {
 		frame, release := NewFrame(), newRelease(index)

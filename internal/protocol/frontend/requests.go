@@ -67,12 +67,8 @@ func (h *Frontend) HandleRequests(client uint32, batch *wire.RequestBatch) {
 func (s *session) recordActivity(now time.Duration) { s.requestedAt = now }
 
 func (h *Frontend) forwardRelease(release *wire.Release) {
-	shards := release.Shards
-	for _, key := range release.Keys {
-		shards = append(shards, h.chooseShard(key, 0, 0))
-	}
-	slices.Sort(shards)
-	for _, shard := range slices.Compact(shards) {
+	slices.Sort(release.Shards)
+	for _, shard := range slices.Compact(release.Shards) {
 		if int(shard) < len(h.process.Layout.Shards) {
 			h.sendRelease(shard, release.Transaction, 0)
 		}

@@ -8,13 +8,15 @@ import type { FunctionRequest, FunctionResponse } from "./function_pb.js";
 import { file_qgraph_wire_v1_function } from "./function_pb.js";
 import type { Ballot, ChangeRetention, Layout, NodeStatus, Role, ServerInfo } from "./layout_pb.js";
 import { file_qgraph_wire_v1_layout } from "./layout_pb.js";
+import type { Metadata, MetadataCondition, MetadataExchange } from "./metadata_pb.js";
+import { file_qgraph_wire_v1_metadata } from "./metadata_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file qgraph/wire/v1/admin.proto.
  */
 export const file_qgraph_wire_v1_admin: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEi2QcKDEFkbWluUmVxdWVzdBIkCgRpbml0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EjkKFGV4Y2hhbmdlX3Jldm9jYXRpb25zGDwgASgLMhsucWdyYXBoLndpcmUudjEuUmV2b2NhdGlvbnMSOwoRY2hhbmdlX3Jldm9jYXRpb24YPSABKAsyIC5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9uQ2hhbmdlEjMKCWZ1bmN0aW9ucxiCASABKAsyHy5xZ3JhcGgud2lyZS52MS5GdW5jdGlvblJlcXVlc3QSMAoLY2hhbmdlX3JvbGUYtAEgASgLMhoucWdyYXBoLndpcmUudjEuUm9sZUNoYW5nZRISCgpnZXRfbGF5b3V0GAIgASgIEhgKD2lzX2xpbmVhcml6YWJsZRi2ASABKAgSEgoKZ2V0X3N0YXR1cxgDIAEoCBIVCg1nZXRfd2FsbF90aW1lGDIgASgIEhgKEHdpdGhfc2hhcmRfYnl0ZXMYFCABKAgSKAoEam9pbhgVIAEoCzIaLnFncmFwaC53aXJlLnYxLlNlcnZlckluZm8SFgoOYmluYXJ5X3ZlcnNpb24YKiABKA0SDQoFZHJhaW4YFiADKAkSNwoPZm9yZ2V0X3Byb3Bvc2FsGEYgASgLMh4ucWdyYXBoLndpcmUudjEuRm9yZ2V0UHJvcG9zYWwSDwoHdW5kcmFpbhgXIAMoCRIOCgZmb3JnZXQYGCABKAkSGgoSZXhwZWN0ZWRfc2VydmVyX2lkGEcgASgNEiwKDG1lcmdlX2xheW91dBgZIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIXCg9wcmVwYXJlX3ZlcnNpb24YKCABKA0SLwoHcmVzdG9yZRgpIAEoCzIeLnFncmFwaC53aXJlLnYxLlJlc3RvcmVSZXF1ZXN0EisKB3Byb21vdGUYrAIgASgLMhkucWdyYXBoLndpcmUudjEuUHJvbW90aW9uEj4KFHNldF9jaGFuZ2VfcmV0ZW50aW9uGKoBIAEoCzIfLnFncmFwaC53aXJlLnYxLkNoYW5nZVJldGVudGlvbhIjChVleHBlY3RlZF9jaGFuZ2VfY291bnQYtQEgASgESACIAQESMwoMc3RhcnRfZGlnZXN0GBogASgLMh0ucWdyYXBoLndpcmUudjEuRGlnZXN0UmVxdWVzdBIxCgpnZXRfZGlnZXN0GBsgASgLMh0ucWdyYXBoLndpcmUudjEuRGlnZXN0UmVxdWVzdEIYChZfZXhwZWN0ZWRfY2hhbmdlX2NvdW50IsYGCg1BZG1pblJlc3BvbnNlEiYKBmxheW91dBgBIAEoCzIWLnFncmFwaC53aXJlLnYxLkxheW91dBIwCgtyZXZvY2F0aW9ucxg8IAEoCzIbLnFncmFwaC53aXJlLnYxLlJldm9jYXRpb25zEhsKE3VuY29uZmlybWVkX3NlcnZlcnMYPSADKAkSNAoJZnVuY3Rpb25zGIIBIAEoCzIgLnFncmFwaC53aXJlLnYxLkZ1bmN0aW9uUmVzcG9uc2USFAoLaXNfb3V0ZGF0ZWQYtQEgASgIEhIKCmdlbmVyYXRpb24YPiABKAQSHgoWaXNfZ2VuZXJhdGlvbl9yZXNlcnZlZBg/IAEoCBIqCgZzdGF0dXMYAiABKAsyGi5xZ3JhcGgud2lyZS52MS5Ob2RlU3RhdHVzEhQKDHdhbGxfdGltZV9tcxgyIAEoAxITCgtzZXJ2ZXJfbmFtZRgDIAEoCRIMCgR6b25lGAQgASgJEhQKDGh0dHBfYWRkcmVzcxgFIAEoCRItCgppbml0X3N0YXRlGCggASgLMhkucWdyYXBoLndpcmUudjEuSW5pdFN0YXRlElAKEmRlY2xhcmVkX2FkZHJlc3NlcxgpIAMoCzI0LnFncmFwaC53aXJlLnYxLkFkbWluUmVzcG9uc2UuRGVjbGFyZWRBZGRyZXNzZXNFbnRyeRI2CgtyZWJhbGFuY2luZxgUIAEoCzIhLnFncmFwaC53aXJlLnYxLlJlYmFsYW5jaW5nU3RhdHVzEkIKC3NoYXJkX2J5dGVzGBUgAygLMi0ucWdyYXBoLndpcmUudjEuQWRtaW5SZXNwb25zZS5TaGFyZEJ5dGVzRW50cnkSMQoMZm9yZ2V0X3N0YXRlGEYgASgLMhsucWdyYXBoLndpcmUudjEuRm9yZ2V0U3RhdGUSJgoGZGlnZXN0GBYgASgLMhYucWdyYXBoLndpcmUudjEuRGlnZXN0GjgKFkRlY2xhcmVkQWRkcmVzc2VzRW50cnkSCwoDa2V5GAEgASgNEg0KBXZhbHVlGAIgASgJOgI4ARoxCg9TaGFyZEJ5dGVzRW50cnkSCwoDa2V5GAEgASgNEg0KBXZhbHVlGAIgASgEOgI4ASKCAgoRUmViYWxhbmNpbmdTdGF0dXMSHwoXcmVtYWluaW5nX3JlcGxpY2FfY291bnQYASABKA0SFwoPcmVtYWluaW5nX2J5dGVzGAIgASgEEhoKEm1vdmluZ19zaGFyZF9jb3VudBgDIAEoDRIrCiNyZW1haW5pbmdfbGVhZGVyc2hpcF90cmFuc2Zlcl9jb3VudBgEIAEoDRIUCgxkb3duX3NlcnZlcnMYBSADKA0SFAoMbG9zdF9zZXJ2ZXJzGAYgAygNEhcKD3N0YWxsZWRfc2Vjb25kcxhGIAEoDRIQCghvYnN0YWNsZRgHIAEoCRITCgtpc19iYWxhbmNlZBgIIAEoCCJYCglJbml0U3RhdGUSFgoOYmluYXJ5X3ZlcnNpb24YASABKA0SGwoTcHJlcGFyZWRfY2x1c3Rlcl9pZBgCIAEoBhIWCg5qb2luX2FkZHJlc3NlcxgDIAMoCSJlCg5SZXN0b3JlUmVxdWVzdBIpCgRzdGVwGAEgASgOMhsucWdyYXBoLndpcmUudjEuUmVzdG9yZVN0ZXASCgoCaWQYAiABKAYSHAoUYW5jZXN0b3JfY2x1c3Rlcl9pZHMYAyADKAYiHwoJUHJvbW90aW9uEhIKCnJlc3RvcmVfaWQYASABKAYiogIKC1Jldm9jYXRpb25zEhIKCmNsdXN0ZXJfaWQYASABKAYSDgoGZGlnZXN0GAIgASgMEkEKC2dlbmVyYXRpb25zGAMgAygLMiwucWdyYXBoLndpcmUudjEuUmV2b2NhdGlvbnMuR2VuZXJhdGlvbnNFbnRyeRJDCgxyZXNlcnZhdGlvbnMYBCADKAsyLS5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9ucy5SZXNlcnZhdGlvbnNFbnRyeRoyChBHZW5lcmF0aW9uc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEaMwoRUmVzZXJ2YXRpb25zRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgEOgI4ASJECgpSb2xlQ2hhbmdlEiIKBHJvbGUYASABKAsyFC5xZ3JhcGgud2lyZS52MS5Sb2xlEhIKCmlzX2RlbGV0ZWQYAiABKAgigAEKEFJldm9jYXRpb25DaGFuZ2USDAoEbmFtZRgBIAEoCRISCgppc19yZXZva2VkGAIgASgIEhAKCGlzX3F1ZXJ5GAMgASgIEiAKE2V4cGVjdGVkX2dlbmVyYXRpb24YBCABKARIAIgBAUIWChRfZXhwZWN0ZWRfZ2VuZXJhdGlvbiJCCg1EaWdlc3RSZXF1ZXN0Eg0KBXNoYXJkGAEgASgNEgoKAmlkGAIgASgGEhYKDmxpc3RlZF9idWNrZXRzGAMgAygNItMBCgZEaWdlc3QSCgoCaWQYASABKAYSDQoFaW5kZXgYAiABKAQSEgoKaXNfZGFtYWdlZBgJIAEoCBITCgtpc19jb21wbGV0ZRgDIAEoCBISCgpzdGF0ZV9oYXNoGAQgASgGEhUKDWJ1Y2tldF9oYXNoZXMYBSADKAYSEgoKaXRlbV9jb3VudBgGIAEoBBIpCgVpdGVtcxgHIAMoCzIaLnFncmFwaC53aXJlLnYxLkl0ZW1EaWdlc3QSGwoTYXJlX2l0ZW1zX3RydW5jYXRlZBgIIAEoCCI+CgpJdGVtRGlnZXN0EhUKDWNvbHVtbl9mYW1pbHkYASABKA0SCwoDa2V5GAIgASgMEgwKBGhhc2gYAyABKAYicAoORm9yZ2V0UHJvcG9zYWwSJgoGYmFsbG90GAEgASgLMhYucWdyYXBoLndpcmUudjEuQmFsbG90EhEKCWZvcmdvdHRlbhgCIAMoDRIOCgZzZXJ2ZXIYAyABKA0SEwoLaXNfZGVmZXJyZWQYBCABKAgijgEKC0ZvcmdldFN0YXRlEicKB3Byb21pc2UYASABKAsyFi5xZ3JhcGgud2lyZS52MS5CYWxsb3QSMAoIYWNjZXB0ZWQYAiABKAsyHi5xZ3JhcGgud2lyZS52MS5Gb3JnZXRQcm9wb3NhbBIQCghkZWZlcnJlZBgEIAMoDRISCgpjbHVzdGVyX2lkGAUgASgGKnUKC1Jlc3RvcmVTdGVwEhwKGFJFU1RPUkVfU1RFUF9VTlNQRUNJRklFRBAAEhYKElJFU1RPUkVfU1RFUF9CRUdJThABEhcKE1JFU1RPUkVfU1RFUF9GSU5JU0gQAhIXChNSRVNUT1JFX1NURVBfQ0FOQ0VMEANCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_function, file_qgraph_wire_v1_layout]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS9hZG1pbi5wcm90bxIOcWdyYXBoLndpcmUudjEisAkKDEFkbWluUmVxdWVzdBIkCgRpbml0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EjkKFGV4Y2hhbmdlX3Jldm9jYXRpb25zGDwgASgLMhsucWdyYXBoLndpcmUudjEuUmV2b2NhdGlvbnMSOwoRY2hhbmdlX3Jldm9jYXRpb24YPSABKAsyIC5xZ3JhcGgud2lyZS52MS5SZXZvY2F0aW9uQ2hhbmdlEjMKCWZ1bmN0aW9ucxiCASABKAsyHy5xZ3JhcGgud2lyZS52MS5GdW5jdGlvblJlcXVlc3QSMAoLY2hhbmdlX3JvbGUYtAEgASgLMhoucWdyYXBoLndpcmUudjEuUm9sZUNoYW5nZRI+ChJtZXRhZGF0YV9jb25kaXRpb24YvgEgASgLMiEucWdyYXBoLndpcmUudjEuTWV0YWRhdGFDb25kaXRpb24SHQoUZ2V0X21ldGFkYXRhX3ZlcnNpb24YvwEgASgIEhkKEHB1Ymxpc2hfbWV0YWRhdGEYwAEgASgIEjwKEWV4Y2hhbmdlX21ldGFkYXRhGMEBIAEoCzIgLnFncmFwaC53aXJlLnYxLk1ldGFkYXRhRXhjaGFuZ2USHQoUZmluZF9maWxlX3Jldm9jYXRpb24YwgEgASgJEhIKCmdldF9sYXlvdXQYAiABKAgSGAoPaXNfbGluZWFyaXphYmxlGLYBIAEoCBISCgpnZXRfc3RhdHVzGAMgASgIEhUKDWdldF93YWxsX3RpbWUYMiABKAgSGAoQd2l0aF9zaGFyZF9ieXRlcxgUIAEoCBIoCgRqb2luGBUgASgLMhoucWdyYXBoLndpcmUudjEuU2VydmVySW5mbxIWCg5iaW5hcnlfdmVyc2lvbhgqIAEoDRINCgVkcmFpbhgWIAMoCRI3Cg9mb3JnZXRfcHJvcG9zYWwYRiABKAsyHi5xZ3JhcGgud2lyZS52MS5Gb3JnZXRQcm9wb3NhbBIPCgd1bmRyYWluGBcgAygJEg4KBmZvcmdldBgYIAEoCRIaChJleHBlY3RlZF9zZXJ2ZXJfaWQYRyABKA0SLAoMbWVyZ2VfbGF5b3V0GBkgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EhcKD3ByZXBhcmVfdmVyc2lvbhgoIAEoDRIvCgdyZXN0b3JlGCkgASgLMh4ucWdyYXBoLndpcmUudjEuUmVzdG9yZVJlcXVlc3QSKwoHcHJvbW90ZRisAiABKAsyGS5xZ3JhcGgud2lyZS52MS5Qcm9tb3Rpb24SPgoUc2V0X2NoYW5nZV9yZXRlbnRpb24YqgEgASgLMh8ucWdyYXBoLndpcmUudjEuQ2hhbmdlUmV0ZW50aW9uEiMKFWV4cGVjdGVkX2NoYW5nZV9jb3VudBi1ASABKARIAIgBARIzCgxzdGFydF9kaWdlc3QYGiABKAsyHS5xZ3JhcGgud2lyZS52MS5EaWdlc3RSZXF1ZXN0EjEKCmdldF9kaWdlc3QYGyABKAsyHS5xZ3JhcGgud2lyZS52MS5EaWdlc3RSZXF1ZXN0QhgKFl9leHBlY3RlZF9jaGFuZ2VfY291bnQihAcKDUFkbWluUmVzcG9uc2USJgoGbGF5b3V0GAEgASgLMhYucWdyYXBoLndpcmUudjEuTGF5b3V0EjAKC3Jldm9jYXRpb25zGDwgASgLMhsucWdyYXBoLndpcmUudjEuUmV2b2NhdGlvbnMSGwoTdW5jb25maXJtZWRfc2VydmVycxg9IAMoCRI0CglmdW5jdGlvbnMYggEgASgLMiAucWdyYXBoLndpcmUudjEuRnVuY3Rpb25SZXNwb25zZRIUCgtpc19vdXRkYXRlZBi1ASABKAgSGQoQbWV0YWRhdGFfdmVyc2lvbhi+ASABKAQSKwoIbWV0YWRhdGEYvwEgASgLMhgucWdyYXBoLndpcmUudjEuTWV0YWRhdGESHAoTaGFzX2ZpbGVfcmV2b2NhdGlvbhjAASABKAgSKgoGc3RhdHVzGAIgASgLMhoucWdyYXBoLndpcmUudjEuTm9kZVN0YXR1cxIUCgx3YWxsX3RpbWVfbXMYMiABKAMSEwoLc2VydmVyX25hbWUYAyABKAkSDAoEem9uZRgEIAEoCRIUCgxodHRwX2FkZHJlc3MYBSABKAkSLQoKaW5pdF9zdGF0ZRgoIAEoCzIZLnFncmFwaC53aXJlLnYxLkluaXRTdGF0ZRJQChJkZWNsYXJlZF9hZGRyZXNzZXMYKSADKAsyNC5xZ3JhcGgud2lyZS52MS5BZG1pblJlc3BvbnNlLkRlY2xhcmVkQWRkcmVzc2VzRW50cnkSNgoLcmViYWxhbmNpbmcYFCABKAsyIS5xZ3JhcGgud2lyZS52MS5SZWJhbGFuY2luZ1N0YXR1cxJCCgtzaGFyZF9ieXRlcxgVIAMoCzItLnFncmFwaC53aXJlLnYxLkFkbWluUmVzcG9uc2UuU2hhcmRCeXRlc0VudHJ5EjEKDGZvcmdldF9zdGF0ZRhGIAEoCzIbLnFncmFwaC53aXJlLnYxLkZvcmdldFN0YXRlEiYKBmRpZ2VzdBgWIAEoCzIWLnFncmFwaC53aXJlLnYxLkRpZ2VzdBo4ChZEZWNsYXJlZEFkZHJlc3Nlc0VudHJ5EgsKA2tleRgBIAEoDRINCgV2YWx1ZRgCIAEoCToCOAEaMQoPU2hhcmRCeXRlc0VudHJ5EgsKA2tleRgBIAEoDRINCgV2YWx1ZRgCIAEoBDoCOAFKBAg+ED9KBAg/EEAiggIKEVJlYmFsYW5jaW5nU3RhdHVzEh8KF3JlbWFpbmluZ19yZXBsaWNhX2NvdW50GAEgASgNEhcKD3JlbWFpbmluZ19ieXRlcxgCIAEoBBIaChJtb3Zpbmdfc2hhcmRfY291bnQYAyABKA0SKwojcmVtYWluaW5nX2xlYWRlcnNoaXBfdHJhbnNmZXJfY291bnQYBCABKA0SFAoMZG93bl9zZXJ2ZXJzGAUgAygNEhQKDGxvc3Rfc2VydmVycxgGIAMoDRIXCg9zdGFsbGVkX3NlY29uZHMYRiABKA0SEAoIb2JzdGFjbGUYByABKAkSEwoLaXNfYmFsYW5jZWQYCCABKAgiWAoJSW5pdFN0YXRlEhYKDmJpbmFyeV92ZXJzaW9uGAEgASgNEhsKE3ByZXBhcmVkX2NsdXN0ZXJfaWQYAiABKAYSFgoOam9pbl9hZGRyZXNzZXMYAyADKAkiZQoOUmVzdG9yZVJlcXVlc3QSKQoEc3RlcBgBIAEoDjIbLnFncmFwaC53aXJlLnYxLlJlc3RvcmVTdGVwEgoKAmlkGAIgASgGEhwKFGFuY2VzdG9yX2NsdXN0ZXJfaWRzGAMgAygGIh8KCVByb21vdGlvbhISCgpyZXN0b3JlX2lkGAEgASgGIqICCgtSZXZvY2F0aW9ucxISCgpjbHVzdGVyX2lkGAEgASgGEg4KBmRpZ2VzdBgCIAEoDBJBCgtnZW5lcmF0aW9ucxgDIAMoCzIsLnFncmFwaC53aXJlLnYxLlJldm9jYXRpb25zLkdlbmVyYXRpb25zRW50cnkSQwoMcmVzZXJ2YXRpb25zGAQgAygLMi0ucWdyYXBoLndpcmUudjEuUmV2b2NhdGlvbnMuUmVzZXJ2YXRpb25zRW50cnkaMgoQR2VuZXJhdGlvbnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAQ6AjgBGjMKEVJlc2VydmF0aW9uc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEiRAoKUm9sZUNoYW5nZRIiCgRyb2xlGAEgASgLMhQucWdyYXBoLndpcmUudjEuUm9sZRISCgppc19kZWxldGVkGAIgASgIIkAKEFJldm9jYXRpb25DaGFuZ2USDAoEbmFtZRgBIAEoCRISCgppc19yZXZva2VkGAIgASgISgQIAxAESgQIBBAFIkIKDURpZ2VzdFJlcXVlc3QSDQoFc2hhcmQYASABKA0SCgoCaWQYAiABKAYSFgoObGlzdGVkX2J1Y2tldHMYAyADKA0i0wEKBkRpZ2VzdBIKCgJpZBgBIAEoBhINCgVpbmRleBgCIAEoBBISCgppc19kYW1hZ2VkGAkgASgIEhMKC2lzX2NvbXBsZXRlGAMgASgIEhIKCnN0YXRlX2hhc2gYBCABKAYSFQoNYnVja2V0X2hhc2hlcxgFIAMoBhISCgppdGVtX2NvdW50GAYgASgEEikKBWl0ZW1zGAcgAygLMhoucWdyYXBoLndpcmUudjEuSXRlbURpZ2VzdBIbChNhcmVfaXRlbXNfdHJ1bmNhdGVkGAggASgIIj4KCkl0ZW1EaWdlc3QSFQoNY29sdW1uX2ZhbWlseRgBIAEoDRILCgNrZXkYAiABKAwSDAoEaGFzaBgDIAEoBiJwCg5Gb3JnZXRQcm9wb3NhbBImCgZiYWxsb3QYASABKAsyFi5xZ3JhcGgud2lyZS52MS5CYWxsb3QSEQoJZm9yZ290dGVuGAIgAygNEg4KBnNlcnZlchgDIAEoDRITCgtpc19kZWZlcnJlZBgEIAEoCCKOAQoLRm9yZ2V0U3RhdGUSJwoHcHJvbWlzZRgBIAEoCzIWLnFncmFwaC53aXJlLnYxLkJhbGxvdBIwCghhY2NlcHRlZBgCIAEoCzIeLnFncmFwaC53aXJlLnYxLkZvcmdldFByb3Bvc2FsEhAKCGRlZmVycmVkGAQgAygNEhIKCmNsdXN0ZXJfaWQYBSABKAYqdQoLUmVzdG9yZVN0ZXASHAoYUkVTVE9SRV9TVEVQX1VOU1BFQ0lGSUVEEAASFgoSUkVTVE9SRV9TVEVQX0JFR0lOEAESFwoTUkVTVE9SRV9TVEVQX0ZJTklTSBACEhcKE1JFU1RPUkVfU1RFUF9DQU5DRUwQA0I2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_function, file_qgraph_wire_v1_layout, file_qgraph_wire_v1_metadata]);
 
 /**
  * AdminRequest is answered by package server, outside the protocol state machine. One field is set.
@@ -30,7 +32,7 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
   init?: Layout | undefined;
 
   /**
-   * between servers; the response has the receiver's
+   * between servers below cluster version 3; the response has the receiver's
    *
    * @generated from field: qgraph.wire.v1.Revocations exchange_revocations = 60;
    */
@@ -47,11 +49,44 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
   functions?: FunctionRequest | undefined;
 
   /**
-   * the response has the layout
-   *
    * @generated from field: qgraph.wire.v1.RoleChange change_role = 180;
    */
   changeRole?: RoleChange | undefined;
+
+  /**
+   * required by each request that changes the metadata
+   *
+   * @generated from field: qgraph.wire.v1.MetadataCondition metadata_condition = 190;
+   */
+  metadataCondition?: MetadataCondition | undefined;
+
+  /**
+   * from the metadata's shard
+   *
+   * @generated from field: bool get_metadata_version = 191;
+   */
+  getMetadataVersion: boolean;
+
+  /**
+   * the same, and then give the metadata to every server
+   *
+   * @generated from field: bool publish_metadata = 192;
+   */
+  publishMetadata: boolean;
+
+  /**
+   * between servers
+   *
+   * @generated from field: qgraph.wire.v1.MetadataExchange exchange_metadata = 193;
+   */
+  exchangeMetadata?: MetadataExchange | undefined;
+
+  /**
+   * between servers: a credential's name
+   *
+   * @generated from field: string find_file_revocation = 194;
+   */
+  findFileRevocation: string;
 
   /**
    * @generated from field: bool get_layout = 2;
@@ -163,7 +198,7 @@ export type AdminRequest = Message<"qgraph.wire.v1.AdminRequest"> & {
   setChangeRetention?: ChangeRetention | undefined;
 
   /**
-   * Modifies change_role, drain, undrain and set_change_retention. If set, the request changes only a layout with this
+   * Modifies drain, undrain and set_change_retention. If set, the request changes only a layout with this
    * operator_change_count, so that a delayed copy undoes no later request.
    *
    * @generated from field: optional uint64 expected_change_count = 181;
@@ -209,7 +244,7 @@ export type AdminResponse = Message<"qgraph.wire.v1.AdminResponse"> & {
   revocations?: Revocations | undefined;
 
   /**
-   * for change_revocation: a server's name and the cause
+   * that may lack the metadata: a server's name and the cause
    *
    * @generated from field: repeated string unconfirmed_servers = 61;
    */
@@ -221,25 +256,32 @@ export type AdminResponse = Message<"qgraph.wire.v1.AdminResponse"> & {
   functions?: FunctionResponse | undefined;
 
   /**
-   * the request had no effect, because of its expected_change_count; layout is set
+   * the request had no effect, because of its metadata_condition or, with layout, its expected_change_count
    *
    * @generated from field: bool is_outdated = 181;
    */
   isOutdated: boolean;
 
   /**
-   * for a change_revocation that is a query
+   * after a request that reads or changes the metadata
    *
-   * @generated from field: uint64 generation = 62;
+   * @generated from field: uint64 metadata_version = 190;
    */
-  generation: bigint;
+  metadataVersion: bigint;
 
   /**
-   * a majority has reserved generation; otherwise a change with it confirms nothing
+   * for exchange_metadata
    *
-   * @generated from field: bool is_generation_reserved = 63;
+   * @generated from field: qgraph.wire.v1.Metadata metadata = 191;
    */
-  isGenerationReserved: boolean;
+  metadata?: Metadata | undefined;
+
+  /**
+   * the server's CA file has the name of find_file_revocation
+   *
+   * @generated from field: bool has_file_revocation = 192;
+   */
+  hasFileRevocation: boolean;
 
   /**
    * @generated from field: qgraph.wire.v1.NodeStatus status = 2;
@@ -477,7 +519,7 @@ export const PromotionSchema: GenMessage<Promotion> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_admin, 5);
 
 /**
- * Revocations is a server's copy of the cluster's revocation list.
+ * Revocations is a server's copy of the revocation list of a cluster below version 3.
  *
  * @generated from message qgraph.wire.v1.Revocations
  */
@@ -553,20 +595,6 @@ export type RevocationChange = Message<"qgraph.wire.v1.RevocationChange"> & {
    * @generated from field: bool is_revoked = 2;
    */
   isRevoked: boolean;
-
-  /**
-   * only reserve and return a generation
-   *
-   * @generated from field: bool is_query = 3;
-   */
-  isQuery: boolean;
-
-  /**
-   * From the query. The change sets this generation, plus 1 if it revokes, so that a delayed copy undoes no later change.
-   *
-   * @generated from field: optional uint64 expected_generation = 4;
-   */
-  expectedGeneration?: bigint | undefined;
 };
 
 /**

@@ -14,7 +14,7 @@ export const file_qgraph_wire_v1_call: GenFile = /*@__PURE__*/
 
 /**
  * CallRequest runs a deployed function at the leader of shard. Like a commit, it is sent once, and Resolve
- * finds its outcome (C1). It needs cluster version 2.
+ * finds its outcome (C1).
  *
  * @generated from message qgraph.wire.v1.CallRequest
  */

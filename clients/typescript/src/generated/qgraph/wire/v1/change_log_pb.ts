@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/change_log.proto.
  */
 export const file_qgraph_wire_v1_change_log: GenFile = /*@__PURE__*/
-  fileDesc("Ch9xZ3JhcGgvd2lyZS92MS9jaGFuZ2VfbG9nLnByb3RvEg5xZ3JhcGgud2lyZS52MSLKAQoMTG9nZ2VkQ2hhbmdlEhMKC2NvbW1pdF90aW1lGAEgASgGEg0KBWluZGV4GAIgASgEEhQKDGF0dGVtcHRfdGltZRgDIAEoBBIVCg1hdHRlbXB0X25vbmNlGAQgASgGEg8KB3ZlcnNpb24YBSABKAQSJQoGd3JpdGVzGAYgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSIQoEYWRkcxgHIAMoCzITLnFncmFwaC53aXJlLnYxLkFkZBIOCgZvcmlnaW4YCCABKAwiNQoOQ2hhbmdlUG9zaXRpb24SDQoFY291bnQYASABKAQSFAoMaGlnaGVzdF90aW1lGAIgASgEImwKC0NoYW5nZUJsb2NrEi0KBXN0YXJ0GAEgASgLMh4ucWdyYXBoLndpcmUudjEuQ2hhbmdlUG9zaXRpb24SHQoVbG93ZXN0X3JlbWFpbmluZ190aW1lGAIgASgEEg8KB2NoYW5nZXMYAyABKAwiewoNU2VnbWVudEhlYWRlchITCgtsb3dlc3RfdGltZRgBIAEoBBISCgpieXRlX2NvdW50GAIgASgEEisKBnJhbmdlcxgDIAMoCzIbLnFncmFwaC53aXJlLnYxLkNoYW5nZVJhbmdlEhQKDGV4cGlyZWRfdGltZRgEIAEoBCJ4CgtDaGFuZ2VSYW5nZRINCgVzaGFyZBgBIAEoDRItCgVzdGFydBgCIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEisKA2VuZBgDIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uIkcKE1NoYXJkQ2hhbmdlc1JlcXVlc3QSDgoGc2hhcmRzGAEgAygNEg0KBWFmdGVyGAIgASgEEhEKCW1heF9ieXRlcxgDIAEoDSKxAQoUU2hhcmRDaGFuZ2VzUmVzcG9uc2USLAoGc2hhcmRzGAEgAygLMhwucWdyYXBoLndpcmUudjEuU2hhcmRDaGFuZ2VzEg8KB3Rocm91Z2gYAiABKAQSFAoMaXNfdHJ1bmNhdGVkGAMgASgIEhcKD3VucmV0YWluZWRfdGltZRgEIAEoBBIUCgxoaWdoZXN0X3RpbWUYBSABKAQSFQoNc2xvd2VzdF9zaGFyZBgGIAEoDSIuCgxTaGFyZENoYW5nZXMSDQoFc2hhcmQYASABKA0SDwoHY2hhbmdlcxgCIAEoDCJrChJDaGFuZ2VDb3B5UmVzcG9uc2USKwoGYmxvY2tzGAEgAygLMhsucWdyYXBoLndpcmUudjEuQ2hhbmdlQmxvY2sSFAoMaXNfdW5hcHBsaWVkGAIgASgIEhIKCmlzX2V4cGlyZWQYAyABKAhCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_transaction]);
+  fileDesc("Ch9xZ3JhcGgvd2lyZS92MS9jaGFuZ2VfbG9nLnByb3RvEg5xZ3JhcGgud2lyZS52MSLKAQoMTG9nZ2VkQ2hhbmdlEhMKC2NvbW1pdF90aW1lGAEgASgGEg0KBWluZGV4GAIgASgEEhQKDGF0dGVtcHRfdGltZRgDIAEoBBIVCg1hdHRlbXB0X25vbmNlGAQgASgGEg8KB3ZlcnNpb24YBSABKAQSJQoGd3JpdGVzGAYgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSIQoEYWRkcxgHIAMoCzITLnFncmFwaC53aXJlLnYxLkFkZBIOCgZvcmlnaW4YCCABKAwiNQoOQ2hhbmdlUG9zaXRpb24SDQoFY291bnQYASABKAQSFAoMaGlnaGVzdF90aW1lGAIgASgEIlkKDENoYW5nZUxvZ0VuZBIwCghwb3NpdGlvbhgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEhcKD3VucmV0YWluZWRfdGltZRgCIAEoBCJsCgtDaGFuZ2VCbG9jaxItCgVzdGFydBgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEh0KFWxvd2VzdF9yZW1haW5pbmdfdGltZRgCIAEoBBIPCgdjaGFuZ2VzGAMgASgMInsKDVNlZ21lbnRIZWFkZXISEwoLbG93ZXN0X3RpbWUYASABKAQSEgoKYnl0ZV9jb3VudBgCIAEoBBIrCgZyYW5nZXMYAyADKAsyGy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VSYW5nZRIUCgxleHBpcmVkX3RpbWUYBCABKAQieAoLQ2hhbmdlUmFuZ2USDQoFc2hhcmQYASABKA0SLQoFc3RhcnQYAiABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbhIrCgNlbmQYAyABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbiJHChNTaGFyZENoYW5nZXNSZXF1ZXN0Eg4KBnNoYXJkcxgBIAMoDRINCgVhZnRlchgCIAEoBBIRCgltYXhfYnl0ZXMYAyABKA0isQEKFFNoYXJkQ2hhbmdlc1Jlc3BvbnNlEiwKBnNoYXJkcxgBIAMoCzIcLnFncmFwaC53aXJlLnYxLlNoYXJkQ2hhbmdlcxIPCgd0aHJvdWdoGAIgASgEEhQKDGlzX3RydW5jYXRlZBgDIAEoCBIXCg91bnJldGFpbmVkX3RpbWUYBCABKAQSFAoMaGlnaGVzdF90aW1lGAUgASgEEhUKDXNsb3dlc3Rfc2hhcmQYBiABKA0iLgoMU2hhcmRDaGFuZ2VzEg0KBXNoYXJkGAEgASgNEg8KB2NoYW5nZXMYAiABKAwiawoSQ2hhbmdlQ29weVJlc3BvbnNlEisKBmJsb2NrcxgBIAMoCzIbLnFncmFwaC53aXJlLnYxLkNoYW5nZUJsb2NrEhQKDGlzX3VuYXBwbGllZBgCIAEoCBISCgppc19leHBpcmVkGAMgASgIQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction]);
 
 /**
  * LoggedChange is one shard's part of a committed attempt.
@@ -103,6 +103,31 @@ export const ChangePositionSchema: GenMessage<ChangePosition> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_change_log, 1);
 
 /**
+ * ChangeLogEnd names the retained changes of a shard at one log index: those before position, with a time above
+ * unretained_time.
+ *
+ * @generated from message qgraph.wire.v1.ChangeLogEnd
+ */
+export type ChangeLogEnd = Message<"qgraph.wire.v1.ChangeLogEnd"> & {
+  /**
+   * @generated from field: qgraph.wire.v1.ChangePosition position = 1;
+   */
+  position?: ChangePosition | undefined;
+
+  /**
+   * @generated from field: uint64 unretained_time = 2;
+   */
+  unretainedTime: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ChangeLogEnd.
+ * Use `create(ChangeLogEndSchema)` to create a new message.
+ */
+export const ChangeLogEndSchema: GenMessage<ChangeLogEnd> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_change_log, 2);
+
+/**
  * ChangeBlock has the consecutive changes of one shard between two positions.
  *
  * @generated from message qgraph.wire.v1.ChangeBlock
@@ -133,7 +158,7 @@ export type ChangeBlock = Message<"qgraph.wire.v1.ChangeBlock"> & {
  * Use `create(ChangeBlockSchema)` to create a new message.
  */
 export const ChangeBlockSchema: GenMessage<ChangeBlock> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 2);
+  messageDesc(file_qgraph_wire_v1_change_log, 3);
 
 /**
  * SegmentHeader lists what a segment of the change log has.
@@ -169,7 +194,7 @@ export type SegmentHeader = Message<"qgraph.wire.v1.SegmentHeader"> & {
  * Use `create(SegmentHeaderSchema)` to create a new message.
  */
 export const SegmentHeaderSchema: GenMessage<SegmentHeader> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 3);
+  messageDesc(file_qgraph_wire_v1_change_log, 4);
 
 /**
  * @generated from message qgraph.wire.v1.ChangeRange
@@ -196,7 +221,7 @@ export type ChangeRange = Message<"qgraph.wire.v1.ChangeRange"> & {
  * Use `create(ChangeRangeSchema)` to create a new message.
  */
 export const ChangeRangeSchema: GenMessage<ChangeRange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 4);
+  messageDesc(file_qgraph_wire_v1_change_log, 5);
 
 /**
  * ShardChangesRequest is Changes(shard, after), for shards that the receiver leads.
@@ -227,7 +252,7 @@ export type ShardChangesRequest = Message<"qgraph.wire.v1.ShardChangesRequest"> 
  * Use `create(ShardChangesRequestSchema)` to create a new message.
  */
 export const ShardChangesRequestSchema: GenMessage<ShardChangesRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 5);
+  messageDesc(file_qgraph_wire_v1_change_log, 6);
 
 /**
  * @generated from message qgraph.wire.v1.ShardChangesResponse
@@ -281,7 +306,7 @@ export type ShardChangesResponse = Message<"qgraph.wire.v1.ShardChangesResponse"
  * Use `create(ShardChangesResponseSchema)` to create a new message.
  */
 export const ShardChangesResponseSchema: GenMessage<ShardChangesResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 6);
+  messageDesc(file_qgraph_wire_v1_change_log, 7);
 
 /**
  * @generated from message qgraph.wire.v1.ShardChanges
@@ -305,7 +330,7 @@ export type ShardChanges = Message<"qgraph.wire.v1.ShardChanges"> & {
  * Use `create(ShardChangesSchema)` to create a new message.
  */
 export const ShardChangesSchema: GenMessage<ShardChanges> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 7);
+  messageDesc(file_qgraph_wire_v1_change_log, 8);
 
 /**
  * ChangeCopyResponse has blocks of a requested ChangeRange.
@@ -326,7 +351,7 @@ export type ChangeCopyResponse = Message<"qgraph.wire.v1.ChangeCopyResponse"> & 
   isUnapplied: boolean;
 
   /**
-   * the sender is a replica, and its retention has passed the range's end
+   * the expiry time has passed the range's end
    *
    * @generated from field: bool is_expired = 3;
    */
@@ -338,5 +363,5 @@ export type ChangeCopyResponse = Message<"qgraph.wire.v1.ChangeCopyResponse"> & 
  * Use `create(ChangeCopyResponseSchema)` to create a new message.
  */
 export const ChangeCopyResponseSchema: GenMessage<ChangeCopyResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 8);
+  messageDesc(file_qgraph_wire_v1_change_log, 9);
 

@@ -16,7 +16,7 @@ export const file_qgraph_wire_v1_lock: GenFile = /*@__PURE__*/
 
 /**
  * LockRequest describes the last run of a transaction, and asks for an advisory lock for its next run. The front
- * end answers several requests of one connection with one lock. It needs cluster version 2.
+ * end answers several requests of one connection with one lock.
  *
  * @generated from message qgraph.wire.v1.LockRequest
  */

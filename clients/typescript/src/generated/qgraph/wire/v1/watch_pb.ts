@@ -63,7 +63,7 @@ export type WatchRequest = Message<"qgraph.wire.v1.WatchRequest"> & {
   loadedPosition: bigint;
 
   /**
-   * instead of keys and prefixes; needs cluster version 2
+   * instead of keys and prefixes
    *
    * @generated from field: qgraph.wire.v1.LiveQuery query = 7;
    */
@@ -427,7 +427,7 @@ export type WatchChange = Message<"qgraph.wire.v1.WatchChange"> & {
   time: bigint;
 
   /**
-   * the upper bound: of an answer, or at cluster version 1 if recovery decided
+   * the upper bound of an answer, or of the body of a moved object
    *
    * @generated from field: uint64 latest_time = 3;
    */
