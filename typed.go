@@ -7,14 +7,18 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dalmoor-freight/qgraph/internal/client/fastjson"
 	"github.com/dalmoor-freight/qgraph/internal/client/jsonedit"
 )
+
+// UnknownFields, embedded in a struct, holds the stored members that the struct lacks or would not write back unchanged.
+// DecodeJSON, GetJSON and ModifyJSON fill it, and PutJSON and ModifyJSON write its members. They go wherever the struct is
+// copied, and a new struct has none. encoding/json ignores it. Structs that hold members are equal only if one is a copy.
+type UnknownFields = jsonedit.UnknownFields
 
 // DecodeJSON decodes the value of object. It returns ErrNotFound if the object is absent.
 func DecodeJSON[T any](object Object) (T, error) {
 	var value T
-	err := decodeValue(object, "JSON", func(data []byte) error { return fastjson.Unmarshal(data, &value) })
+	err := decodeValue(object, "JSON", func(data []byte) error { return jsonedit.Unmarshal(data, &value) })
 	return value, err
 }
 
@@ -29,21 +33,20 @@ func GetJSON[T any](tx *Tx, key string) (value T, err error) {
 
 // PutJSON is Tx.Put with the JSON encoding of value.
 func PutJSON(tx *Tx, key string, value any, refs ...Ref) error {
-	data, err := fastjson.Marshal(value)
+	data, err := jsonedit.Marshal(value)
 	if err != nil {
 		return refuseEncoding(tx, key, "JSON", err)
 	}
 	return tx.Put(key, data, refs...)
 }
 
-// ModifyJSON decodes an object's value, lets modify change it, and writes the changes back. It keeps all
-// that modify did not change: the references, members that T lacks at any depth, and the digits of numbers.
-// modify may call AddRef and RemoveRef on key. If it replaces or deletes the value through tx, the error is ErrInvalid.
-// In an interface value, an integer whose magnitude is 2^53 or more is a json.Number, not a float64.
+// ModifyJSON decodes an object's value, lets modify change it, and writes every field of T, as PutJSON does. It keeps the
+// references, and the members of the root that T lacks or would not write back unchanged. A nested struct keeps such members
+// in an embedded UnknownFields. If it has none, the error is ErrInvalid, names the member, and modify does not run.
+// To drop members, use GetJSON and PutJSON.
 //
-// If modify moves or removes array elements, their unknown members follow them by the field "id", or else
-// by a string or ID field with distinct values, or else by equality. If that is ambiguous, the error is
-// ErrInvalid. To drop unknown members, use GetJSON and PutJSON.
+// modify may call AddRef and RemoveRef on key. If it replaces or deletes the value through tx, the error is ErrInvalid.
+// In an interface value, a number that float64 would change, or an integer of magnitude 2^53 or more, is a json.Number.
 func ModifyJSON[T any](tx *Tx, key string, modify func(*T) error) error {
 	object, err := tx.Get(key)
 	if err != nil {
@@ -54,7 +57,10 @@ func ModifyJSON[T any](tx *Tx, key string, modify func(*T) error) error {
 		document, err = jsonedit.Decode[T](data)
 		return err
 	})
-	if err != nil {
+	if loss, isLoss := errors.AsType[*jsonedit.LossError](err); isLoss {
+		return refuseWrite(tx, key, fmt.Errorf("%w: ModifyJSON would lose data of %q: %w; declare that member as it is stored, "+
+			"or embed qgraph.UnknownFields in its struct", ErrInvalid, key, loss))
+	} else if err != nil {
 		return err
 	}
 	if err := modify(&document.Value); err != nil {

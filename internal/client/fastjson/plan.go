@@ -46,8 +46,6 @@ type plan struct {
 	size       int
 	element    *plan // of a pointer or a slice
 	fields     []field
-	// isPatchable reports a struct that contains no kindDelegated at any depth. Only getPlan sets it.
-	isPatchable bool
 }
 
 type field struct {
@@ -92,12 +90,7 @@ func findOrBuildPlan(goType reflect.Type) *plan {
 	if cached, found := plans.Load(goType); found {
 		return cached.(*plan)
 	}
-	builder := planBuilder{}
-	root := builder.buildPlan(goType)
-	root.isPatchable = root.kind == kindStruct
-	for _, part := range builder {
-		root.isPatchable = root.isPatchable && part.kind != kindDelegated
-	}
+	root := planBuilder{}.buildPlan(goType)
 	plans.Store(goType, root)
 	return root
 }
@@ -148,13 +141,13 @@ func classifyType(goType reflect.Type) kind {
 	return kindDelegated
 }
 
-// addFields reports false for a struct with an embedded field, an unusual tag, or names that differ only in case.
+// addFields reports false for a struct with embedded members, an unusual tag, or names that differ only in case.
 func (b planBuilder) addFields(p *plan) bool {
 	const nameCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-.$@"
 	for i := range p.goType.NumField() {
 		goField := p.goType.Field(i)
 		tag := goField.Tag.Get("json")
-		if tag == "-" || !goField.IsExported() && !goField.Anonymous {
+		if tag == "-" || !goField.IsExported() && !goField.Anonymous || tag == "" && goField.Anonymous && hasNoMembers(goField.Type) {
 			continue
 		}
 		name, options, _ := strings.Cut(tag, ",")
@@ -166,6 +159,12 @@ func (b planBuilder) addFields(p *plan) bool {
 		p.fields = append(p.fields, field{name, `"` + name + `":`, goField.Offset, options != "", b.buildPlan(goField.Type)})
 	}
 	return true
+}
+
+// hasNoMembers reports whether goType is a struct that adds no member to one that embeds it.
+func hasNoMembers(goType reflect.Type) bool {
+	return goType.Kind() == reflect.Struct &&
+		!slices.ContainsFunc(reflect.VisibleFields(goType), func(f reflect.StructField) bool { return f.IsExported() || f.Anonymous })
 }
 
 // findField returns the index of the field that a member with name decodes to, or -1.

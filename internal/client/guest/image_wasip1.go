@@ -15,6 +15,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/client/fastjson"
+	"github.com/dalmoor-freight/qgraph/internal/client/jsonedit"
 )
 
 // maxStackBytes bounds recursion, and with it the host's native stack.
@@ -54,6 +55,7 @@ func fillTypeCaches() {
 		if isDataType(candidate) {
 			_, _ = json.Marshal(reflect.Zero(reflect.PointerTo(candidate)).Interface()) // nil runs no method, and has no error
 			fastjson.AnalyzeType(candidate)
+			jsonedit.AnalyzeType(candidate)
 		}
 	}
 	protoregistry.GlobalTypes.RangeMessages(func(message protoreflect.MessageType) bool {

@@ -1,14 +1,13 @@
-// Package jsonedit changes a JSON text through a Go value, and keeps all that the change does not touch:
-// members that the Go type lacks, the digits of numbers, and the order of members.
+// Package jsonedit changes a JSON text through a Go value, and loses no stored value silently.
 //
-// It is a three-way merge. The baseline is the encoding of the value before the change. The differences
-// between the baseline and the encoding of the modified value are applied to the original text.
+// The result is the encoding of the Go value. A stored member that this encoding would lose or change is kept by a
+// holder: the root, or a struct that embeds UnknownFields. Without a holder, Decode fails. No value is ever matched
+// with another by its position or content, so the caller may move, replace and remove values freely.
 package jsonedit
 
 import (
-	"bytes"
-	"fmt"
 	"reflect"
+	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/fastjson"
 )
@@ -18,66 +17,69 @@ type Document[T any] struct {
 	// Value is for the caller to modify.
 	Value T
 
-	original, baseline []byte
-	// If isPatchable is set, baselineValue replaces baseline, and fastjson.Patch merges without encoding all of Value.
-	isPatchable   bool
-	baselineValue T
+	// One of these describes the root: members if it is an object.
+	members *keptMembers
+	whole   keptValue
 }
 
-// Decode decodes text, which must not change while the Document is in use. It differs from json.Unmarshal
-// in one way: in an interface value, an integer whose magnitude is 2^53 or more is a json.Number.
+// Decode decodes text. It differs from Unmarshal in two ways. In an interface value, a number that float64 would
+// change is a json.Number. And the error is a *LossError if Encode would lose a stored value.
 func Decode[T any](text []byte) (*Document[T], error) {
-	document := &Document[T]{original: text}
-	if document.isPatchable = fastjson.DecodeForPatch(text, &document.Value, &document.baselineValue); document.isPatchable {
-		return document, nil
+	document := new(Document[T])
+	if err := decodeExactly(text, &document.Value); err != nil {
+		return nil, err
 	}
-	return document, document.decodeForMerge()
+	root, stored := reflect.ValueOf(&document.Value).Elem(), strings.TrimSpace(string(text))
+	filler := holderFiller{reportsLoss: true}
+	var err error
+	if document.members, err = filler.fillHolders(root, stored, true); err != nil || document.members != nil {
+		return document, err
+	}
+	baseline, err := encodeValue(root, nil)
+	if err == nil {
+		document.whole, err = filler.newKeptValue(stored, baseline, root.Type(), true)
+	}
+	return document, err
 }
 
-func (d *Document[T]) decodeForMerge() error {
-	err := decodeExactly(d.original, &d.Value)
-	if err == nil {
-		d.baseline, err = fastjson.Marshal(&d.Value)
+// Encode returns the encoding of Value, with the kept members.
+func (d *Document[T]) Encode() ([]byte, error) {
+	encoded, err := encodeValue(reflect.ValueOf(&d.Value).Elem(), d.members)
+	if err != nil {
+		return nil, err
+	}
+	if d.members != nil {
+		encoded, err = d.members.mergeInto(encoded)
+	} else {
+		encoded, err = d.whole.chooseText(encoded)
+	}
+	return []byte(encoded), err
+}
+
+// Unmarshal is json.Unmarshal for a target that is the zero T, and also fills each UnknownFields in it.
+func Unmarshal[T any](text []byte, target *T) error {
+	err := fastjson.Unmarshal(text, target)
+	if err == nil && describeType(reflect.TypeFor[T]()).containsHolder {
+		_, err = holderFiller{}.fillHolders(reflect.ValueOf(target).Elem(), strings.TrimSpace(string(text)), false)
 	}
 	return err
 }
 
-// Encode returns the original text with the changes to Value applied.
-func (d *Document[T]) Encode() ([]byte, error) {
-	if d.isPatchable {
-		var m merger
-		patched := fastjson.Patch(d.original, &d.baselineValue, &d.Value, m.mergeField)
-		if patched != nil && !mayContainObjects(patched, m.removedObjects) {
-			return patched, nil
-		}
-		var err error
-		if d.baseline, err = fastjson.Marshal(&d.baselineValue); err != nil {
-			return nil, err
-		}
+// Marshal is json.Marshal, and also writes the members of each UnknownFields in value.
+func Marshal(value any) ([]byte, error) {
+	encoded, err := fastjson.Marshal(value)
+	if err != nil || value == nil || !describeType(reflect.TypeOf(value)).mayContainHolder() {
+		return encoded, err
 	}
-	modified, err := fastjson.Marshal(&d.Value)
-	switch {
-	case err != nil:
-		return nil, err
-	case bytes.Equal(modified, d.baseline):
-		return d.original, nil
-	case bytes.Equal(d.original, d.baseline):
-		return modified, nil
-	}
-	merged, err := mergeDocument(bytes.TrimSpace(d.original), d.baseline, modified, reflect.TypeFor[T]())
-	if err != nil {
-		return nil, err
-	}
-	// A kept member can override the change, for example if T.UnmarshalJSON accepts two names for a field.
-	if !bytes.Equal(normalizeText[T](merged), normalizeText[T](modified)) {
-		return nil, fmt.Errorf("%T decodes members that it does not encode, and they would override the change", d.Value)
-	}
-	return merged, nil
+	merged, err := addKeptMembers(reflect.ValueOf(value), string(encoded), nil)
+	return []byte(merged), err
 }
 
-// normalizeText returns the encoding of the T that text decodes to, or nil if there is none.
-func normalizeText[T any](text []byte) []byte {
-	document := Document[T]{original: text}
-	_ = document.decodeForMerge() // an error leaves baseline nil
-	return document.baseline
+// encodeValue is Marshal for an addressable value. It leaves out the members of excluded, if value itself holds them.
+func encodeValue(value reflect.Value, excluded *keptMembers) (string, error) {
+	encoded, err := fastjson.Marshal(value.Addr().Interface())
+	if err != nil {
+		return "", err
+	}
+	return addKeptMembers(value, string(encoded), excluded)
 }

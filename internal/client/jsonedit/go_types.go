@@ -2,66 +2,178 @@ package jsonedit
 
 import (
 	"cmp"
+	"encoding"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"strings"
+	"sync"
+	"unicode"
 )
 
-// dereferenceType returns the type that goType points to, or else goType. The kind of nil is reflect.Invalid.
-func dereferenceType(goType reflect.Type) (reflect.Type, reflect.Kind) {
-	if goType == nil {
-		return nil, reflect.Invalid
-	}
-	for goType.Kind() == reflect.Pointer {
-		goType = goType.Elem()
-	}
-	return goType, goType.Kind()
+// typeDescription is how encoding/json treats a type that is not a pointer.
+type typeDescription struct {
+	goType reflect.Type
+	// isCustom means that the type has its own encoding, so nothing is known about its members.
+	isCustom bool
+	fields   []field // of a struct that is not custom
+	// holderIndex leads to the UnknownFields of a struct, or is nil.
+	holderIndex []int
+
+	// These include the type itself, and every type within it that is not within a custom one.
+	containsHolder, containsInterface bool
+	containsStruct                    bool // one that is not custom
 }
 
-// findElementType returns nil unless goType is a slice or an array, or points to one.
-func findElementType(goType reflect.Type) reflect.Type {
-	if goType, kind := dereferenceType(goType); kind == reflect.Slice || kind == reflect.Array {
-		return goType.Elem()
+// field is a struct field that encoding/json encodes, perhaps one of an embedded struct.
+type field struct {
+	name     string
+	index    []int
+	goType   reflect.Type
+	isTagged bool
+}
+
+var (
+	descriptions sync.Map // reflect.Type to *typeDescription
+
+	customInterfaces = []reflect.Type{
+		reflect.TypeFor[json.Marshaler](), reflect.TypeFor[json.Unmarshaler](),
+		reflect.TypeFor[encoding.TextMarshaler](), reflect.TypeFor[encoding.TextUnmarshaler](),
+	}
+)
+
+// AnalyzeType does the work of the first use of goType.
+func AnalyzeType(goType reflect.Type) { describeType(goType) }
+
+// describeType describes goType, or the type that it points to.
+func describeType(goType reflect.Type) *typeDescription {
+	if cached, found := descriptions.Load(goType); found {
+		return cached.(*typeDescription)
+	}
+	description := describeShallowly(goType)
+	description.summarizeParts(description, map[reflect.Type]bool{})
+	descriptions.Store(goType, description)
+	return description
+}
+
+func describeShallowly(goType reflect.Type) *typeDescription {
+	for goType.Kind() == reflect.Pointer && goType.Name() == "" {
+		goType = goType.Elem()
+	}
+	d := &typeDescription{goType: goType, isCustom: slices.ContainsFunc(customInterfaces, reflect.PointerTo(goType).Implements)}
+	if goType.Kind() != reflect.Struct {
+		return d
+	}
+	candidates := d.listCandidates(goType, nil, nil)
+	for _, candidate := range candidates {
+		if !d.isCustom && !slices.ContainsFunc(candidates, candidate.isHiddenBy) {
+			d.fields = append(d.fields, candidate)
+		}
+	}
+	return d
+}
+
+// summarizeParts adds part, and the types within it, to the summary of d.
+func (d *typeDescription) summarizeParts(part *typeDescription, visited map[reflect.Type]bool) {
+	if visited[part.goType] {
+		return
+	}
+	visited[part.goType] = true
+	d.containsHolder = d.containsHolder || part.holderIndex != nil
+	if part.isCustom {
+		return
+	}
+	switch part.goType.Kind() {
+	case reflect.Interface:
+		d.containsInterface = true
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		d.summarizeParts(describeShallowly(part.goType.Elem()), visited)
+	case reflect.Struct:
+		d.containsStruct = true
+		for _, f := range part.fields {
+			d.summarizeParts(describeShallowly(f.goType), visited)
+		}
+	default:
+	}
+}
+
+func (d *typeDescription) mayContainHolder() bool { return d.containsHolder || d.containsInterface }
+
+// listCandidates returns the fields of structType and of its embedded structs, hidden ones included, and sets
+// holderIndex. index leads to structType, through the types in outerTypes.
+func (d *typeDescription) listCandidates(structType reflect.Type, index []int, outerTypes []reflect.Type) (candidates []field) {
+	if slices.Contains(outerTypes, structType) {
+		return nil
+	}
+	for goField := range structType.Fields() {
+		fieldIndex, target := slices.Concat(index, goField.Index), goField.Type
+		if target.Kind() == reflect.Pointer && target.Name() == "" {
+			target = target.Elem()
+		}
+		tag, isEmbeddedStruct := goField.Tag.Get("json"), goField.Anonymous && target.Kind() == reflect.Struct
+		name, _, _ := strings.Cut(tag, ",")
+		if strings.ContainsFunc(name, isReservedInTag) {
+			name = ""
+		}
+		switch {
+		case goField.Type == reflect.TypeFor[UnknownFields]() && goField.IsExported() && (tag == "-" || goField.Anonymous && name == ""):
+			if d.holderIndex == nil || len(fieldIndex) < len(d.holderIndex) {
+				d.holderIndex = fieldIndex
+			}
+		case tag == "-" || !goField.IsExported() && !isEmbeddedStruct:
+		case isEmbeddedStruct && name == "":
+			candidates = append(candidates, d.listCandidates(target, fieldIndex, append(outerTypes, structType))...)
+		default:
+			candidates = append(candidates, field{cmp.Or(name, goField.Name), fieldIndex, goField.Type, name != ""})
+		}
+	}
+	return candidates
+}
+
+// isReservedInTag reports whether encoding/json ignores a name in a tag that has character.
+func isReservedInTag(character rune) bool {
+	return !unicode.IsLetter(character) && !unicode.IsDigit(character) && !strings.ContainsRune("!#$%&()*+-./:;<=>?@[]^_{|}~ ", character)
+}
+
+// isHiddenBy applies the rules of encoding/json for fields with one name: the shallowest wins, then a tagged one, and
+// otherwise none.
+func (f field) isHiddenBy(other field) bool {
+	if other.name != f.name || slices.Equal(other.index, f.index) {
+		return false
+	}
+	return len(other.index) < len(f.index) || len(other.index) == len(f.index) && (other.isTagged || !f.isTagged)
+}
+
+// findField returns the field that a member with name decodes to, or nil.
+func (d *typeDescription) findField(name string) *field {
+	index := slices.IndexFunc(d.fields, func(f field) bool { return f.name == name })
+	if index < 0 {
+		index = slices.IndexFunc(d.fields, func(f field) bool { return strings.EqualFold(f.name, name) })
+	}
+	if index < 0 {
+		return nil
+	}
+	return &d.fields[index]
+}
+
+// isKind reports whether d, which may be nil, describes a type of kind without its own encoding.
+func (d *typeDescription) isKind(kind reflect.Kind) bool {
+	return d != nil && !d.isCustom && d.goType.Kind() == kind
+}
+
+// getElementType returns nil unless d describes a slice, an array or a map.
+func (d *typeDescription) getElementType() reflect.Type {
+	if d.isKind(reflect.Slice) || d.isKind(reflect.Array) || d.isKind(reflect.Map) {
+		return d.goType.Elem()
 	}
 	return nil
 }
 
-// findMemberType returns the type of the map value or struct field that the member name decodes to, or nil.
-func findMemberType(parentType reflect.Type, name string) (memberType reflect.Type, isField bool) {
-	parentType, kind := dereferenceType(parentType)
-	if kind == reflect.Map {
-		return parentType.Elem(), false
+// findHolder returns the UnknownFields of value, which d describes, or an invalid value.
+func (d *typeDescription) findHolder(value reflect.Value) reflect.Value {
+	if d.holderIndex == nil {
+		return reflect.Value{}
 	}
-	if kind != reflect.Struct {
-		return nil, false
-	}
-	var exactMatch, foldedMatch reflect.StructField
-	for _, field := range reflect.VisibleFields(parentType) {
-		tagName, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		switch fieldName := cmp.Or(tagName, field.Name); {
-		case !field.IsExported() && !field.Anonymous:
-		case fieldName == name && (exactMatch.Type == nil || len(field.Index) < len(exactMatch.Index)):
-			exactMatch = field
-		case foldedMatch.Type == nil && strings.EqualFold(fieldName, name):
-			foldedMatch = field
-		}
-	}
-	memberType = cmp.Or(exactMatch.Type, foldedMatch.Type)
-	return memberType, memberType != nil
-}
-
-// encodeZeroStruct returns a JSON object that decodes to the zero value of the struct goType, or nil if there is none.
-func encodeZeroStruct(goType reflect.Type) []byte {
-	if goType.Kind() != reflect.Struct {
-		return nil
-	}
-	target := reflect.New(goType)
-	text, err := []byte("{}"), error(nil)
-	if _, hasMarshaler := target.Interface().(json.Marshaler); !hasMarshaler { // MarshalJSON need not accept a value that is omitted
-		text, err = json.Marshal(target.Interface())
-	}
-	if err != nil || !isObject(text) || json.Unmarshal(text, target.Interface()) != nil || !target.Elem().IsZero() {
-		return nil
-	}
-	return text
+	holder, _ := value.FieldByIndexErr(d.holderIndex) // invalid within a nil embedded pointer
+	return holder
 }

@@ -2,17 +2,22 @@ package jsonedit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"math"
 	"reflect"
+	"strconv"
 	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/fastjson"
 )
 
-// decodeExactly is json.Unmarshal, except that an interface value gets a json.Number for an integer whose
-// magnitude is 2^53 or more.
-func decodeExactly(text []byte, target any) error {
-	if !hasLongInteger(text) || !json.Valid(text) { // a json.Decoder would accept trailing text
-		return json.Unmarshal(text, target)
+// decodeExactly is json.Unmarshal for a target that is the zero T, except that it applies convertNumber to each number in
+// an interface value.
+func decodeExactly[T any](text []byte, target *T) error {
+	// A json.Decoder would accept trailing text.
+	if !describeType(reflect.TypeFor[T]()).containsInterface || !hasLongNumber(text) || !json.Valid(text) {
+		return fastjson.Unmarshal(text, target)
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
@@ -23,14 +28,18 @@ func decodeExactly(text []byte, target any) error {
 	return nil
 }
 
-// hasLongInteger reports whether text has more consecutive digits than float64 always represents.
-func hasLongInteger(text []byte) bool {
+// hasLongNumber reports whether text may have a number with more digits than float64 always represents.
+func hasLongNumber(text []byte) bool {
 	const maxExactDigits = 15
 	digitCount := 0
 	for _, character := range text {
-		if character < '0' || character > '9' {
+		switch {
+		case character >= '0' && character <= '9':
+			digitCount++
+		case character != '.':
 			digitCount = 0
-		} else if digitCount++; digitCount > maxExactDigits {
+		}
+		if digitCount > maxExactDigits {
 			return true
 		}
 	}
@@ -78,12 +87,36 @@ func convertNumbers(value reflect.Value, visitedPointers map[any]bool) {
 	}
 }
 
-// convertNumber returns number as a float64, unless it is an integer outside the range in which float64
-// represents every integer.
+// convertNumber returns number as a float64, unless that would be written as another number, or number is an integer
+// outside the range in which float64 represents every integer.
 func convertNumber(number json.Number) any {
 	converted, err := number.Float64()
-	if isInteger := !strings.ContainsAny(number.String(), ".eE"); err != nil || isInteger && math.Abs(converted) >= 1<<53 {
+	isLargeInteger := !strings.ContainsAny(number.String(), ".eE") && math.Abs(converted) >= 1<<53
+	if err != nil || isLargeInteger || !isSameScalar(number.String(), strconv.FormatFloat(converted, 'e', -1, 64)) {
 		return number
 	}
 	return converted
+}
+
+func isNumber(text string) bool {
+	return text != "" && (text[0] == '-' || text[0] >= '0' && text[0] <= '9')
+}
+
+// normalizeNumber returns one text for all spellings of a number.
+func normalizeNumber(text string) string {
+	unsigned, isNegative := strings.CutPrefix(strings.ToLower(text), "-")
+	mantissa, exponentText, _ := strings.Cut(unsigned, "e")
+	whole, fraction, _ := strings.Cut(mantissa, ".")
+	digits := strings.TrimLeft(whole+fraction, "0")
+	significant := strings.TrimRight(digits, "0")
+	exponent, err := strconv.ParseInt(cmp.Or(exponentText, "0"), 10, 32)
+	switch {
+	case digits == "":
+		return "0"
+	case err != nil:
+		return text
+	case isNegative:
+		significant = "-" + significant
+	}
+	return significant + "e" + strconv.FormatInt(exponent+int64(len(digits)-len(strings.TrimPrefix(significant, "-"))-len(fraction)), 10)
 }
