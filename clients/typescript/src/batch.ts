@@ -48,8 +48,7 @@ export class Member {
   }
 
   /** Ends the turn without adding anything to the batch. */
-  skipTurn(run: Run): void {
-    run.writes.discard();
+  skipTurn(): void {
     this.#endTurn();
   }
 
@@ -168,7 +167,7 @@ export class Batch implements Committable {
     if (!this.reads.merge(run.reads)) return this.#finish("conflicted");
     member.carriedRun = run;
     member.hasWrites = keepsWrites && run.writes.changes.size > 0;
-    if (!keepsWrites) return run.writes.discard();
+    if (!keepsWrites) return;
     for (const [key, change] of run.writes.changes) {
       const earlier = this.writes.changes.get(key);
       if (earlier && changesBody(earlier) && !change.isInherited) this.overwritten.set(key, [...(this.overwritten.get(key) ?? []), earlier]);

@@ -10,7 +10,7 @@ import type { Scope } from "./scope.js";
 import type { ScanOptions, Transaction, TraverseOptions } from "./transaction.js";
 import * as wire from "./wire.js";
 import { applyChange, type Bounds, type Change, hidesOperation, overflowsMemberDelta, replacesBody, withAdd, withContent, withGroup, withRefEdit } from "./writes.js";
-import { isKeyBetween, type WriteSet } from "./writeset.js";
+import type { WriteSet } from "./writeset.js";
 
 function checkKeys(name: string, keys: readonly string[]): void {
   if (!Array.isArray(keys)) throw new QGraphError("invalid", `${name} is of type ${typeof keys}, expected an array`);
@@ -22,26 +22,28 @@ export class TransactionHandle implements Transaction {
   readonly #run: Run;
   readonly #reads: ReadSet;
   readonly #scope: Scope;
+  readonly #writes: WriteSet;
 
   constructor(run: Run, scope: Scope) {
     this.#run = run;
     this.#reads = run.reads;
     this.#scope = scope;
+    this.#writes = scope.writes;
   }
 
   async get(key: string): Promise<GraphObject> {
     this.#checkRead(() => checkKey(key));
-    return this.#trackRead((scope) => this.#loadExisting(scope, key));
+    return this.#scope.trackRead(() => this.#loadExisting(key));
   }
 
   async getJson<T>(key: string): Promise<T> {
     this.#checkRead(() => checkKey(key));
-    return this.#trackRead(async (scope) => (await this.#loadExisting(scope, key)).json<T>());
+    return this.#scope.trackRead(async () => (await this.#loadExisting(key)).json<T>());
   }
 
   async getMany<const Keys extends readonly string[]>(keys: Keys) {
     this.#checkRead(() => checkKeys("keys", keys));
-    const objects = await this.#read(keys.length, (writes, scope) => this.#loadObjects(writes, keys, scope));
+    const objects = await this.#read(keys.length, () => this.#loadObjects(keys));
     return objects as { -readonly [Index in keyof Keys]: GraphObject };
   }
 
@@ -50,8 +52,8 @@ export class TransactionHandle implements Transaction {
       checkKey(key);
       checkName("counter name", counter, limits.counterNameBytes);
     });
-    return this.#trackRead(async ({ writes }) => {
-      const change = writes.getChange(key);
+    return this.#scope.trackRead(async () => {
+      const change = this.#writes.getChange(key);
       const loadValue = async () => (change?.clearsCounters ? 0n : (await this.#reads.loadOne({ key, counter })).counterValue);
       const value = (await this.#run.read(1, loadValue)) + (change?.adds?.get(counter)?.delta ?? 0n);
       if (value === BigInt.asIntN(64, value)) return value;
@@ -67,24 +69,16 @@ export class TransactionHandle implements Transaction {
       checkCount("limit", limit);
       return { after, limit };
     });
-    return this.#read(1, async (writes, scope) => {
+    return this.#read(1, async () => {
       let objects: GraphObject[] = [];
       const end = findPrefixEnd(prefix);
       const first = compareKeys(after, prefix) >= 0 ? `${after}\0` : prefix;
       let start = first;
       while (compareKeys(start, end) < 0 && objects.length < limit) {
-        const deletedKeys = writes.listKeysBetween(start, end).filter((key) => writes.getChange(key)?.isDelete);
+        const deletedKeys = this.#writes.listKeysBetween(start, end).filter((key) => this.#writes.getChange(key)?.isDelete);
         const page = await this.#reads.scanPage(prefix, start, end, limit - objects.length + deletedKeys.length);
-        if (writes.listOverlayKeysBetween(start, page.end).some((key) => writes.shouldWaitForOverlay(key))) await writes.waitForOverlay();
-        for (const key of writes.listOverlayKeysBetween(start, page.end)) writes.readChange(key); // the scan misses these changes
-        const keys = this.#mergeOwnPuts(writes, page.keys, start, page.end);
-        const pageStart = start;
-        scope.recordRangeRead(scope.describeEarlyRead(this.#scope), (key) => isKeyBetween(key, pageStart, page.end));
-        const pageObjects = keys.map((key) => this.#buildObject(writes, key)).filter((object) => object.exists);
-        const returnedKeys = pageObjects.slice(0, limit - objects.length).map((object) => object.key);
-        // A key that a nest has created does not count as reread: other code may still rely on its absence.
-        scope.recordRead(keys, this.#scope, returnedKeys.filter((key) => this.#reads.items.get(key)?.absent === false));
-        objects = objects.concat(pageObjects);
+        const keys = this.#mergeOwnPuts(page.keys, start, page.end);
+        objects = objects.concat(keys.map((key) => this.#buildObject(key)).filter((object) => object.exists));
         start = page.end;
       }
       this.#reads.viewRun?.recordLimitedScan(findShard(prefix, this.#reads.sessionServer.welcome.shardCount), first, start, end);
@@ -95,11 +89,10 @@ export class TransactionHandle implements Transaction {
   async query(query: Query): Promise<Page> {
     let encoded = this.#checkRead(() => encodeQuery(query));
     const { limit = Infinity, keysOnly } = query;
-    return this.#trackRead(async (scope) => {
-      const { writes } = scope;
+    return this.#scope.trackRead(async () => {
       const page: Page = { keys: [], objects: [], cursor: "" };
       while (page.keys.length < limit) {
-        const { keys, cursor } = await this.#readQuery(scope, encoded);
+        const { keys, cursor } = await this.#readQuery(encoded);
         [page.keys, page.cursor] = [page.keys.concat(keys), cursor];
         if (page.keys.length > limits.readObjects) {
           const message = `the query has over ${limits.readObjects} results; set limit, and read each page in a transaction of its own`;
@@ -108,14 +101,14 @@ export class TransactionHandle implements Transaction {
         if (cursor === "") break;
         encoded = { ...encoded, cursor, limit: encoded.limit && encoded.limit - BigInt(keys.length) };
       }
-      if (!keysOnly && page.keys.length > 0) page.objects = await this.#run.read(page.keys.length, () => this.#loadObjects(writes, page.keys, scope));
+      if (!keysOnly && page.keys.length > 0) page.objects = await this.#run.read(page.keys.length, () => this.#loadObjects(page.keys));
       return page;
     });
   }
 
   async count(query: Query): Promise<number> {
     const encoded = { ...this.#checkRead(() => encodeQuery(query)), countsOnly: true };
-    return this.#trackRead(async (scope) => (query.limit === 0 ? 0 : Number((await this.#readQuery(scope, encoded)).count)));
+    return this.#scope.trackRead(async () => (query.limit === 0 ? 0 : Number((await this.#readQuery(encoded)).count)));
   }
 
   async traverse(roots: readonly string[], options: TraverseOptions = {}): Promise<GraphObject[]> {
@@ -128,18 +121,18 @@ export class TransactionHandle implements Transaction {
     });
     // The walk runs here, so that it respects own writes. One request prefetches what is not local, or
     // as the first read of a view the whole walk, which then needs no validation.
-    return this.#read(1, async (writes, scope) => {
+    return this.#read(1, async () => {
       let objects: GraphObject[] = [];
       const visited = new Set<string>();
       const visit = (key: string) => !visited.has(key) && visited.size < limit && !isSystemKey(key) && visited.add(key);
       let hasPrefetched = false;
       for (let level = roots.filter(visit), remainingDepth = depth; level.length > 0 && remainingDepth >= 0; remainingDepth--) {
-        const isMissing = () => remainingDepth > 0 && !level.every((key) => this.#isLocal(writes, key));
+        const isMissing = () => remainingDepth > 0 && !level.every((key) => this.#isLocal(key));
         if (!hasPrefetched && (this.#reads.isStartOfView() || isMissing())) {
           hasPrefetched = true;
           await this.#reads.prefetchTraversal(level, labels, remainingDepth, limit - objects.length);
         }
-        const levelObjects = await this.#loadObjects(writes, level, scope);
+        const levelObjects = await this.#loadObjects(level);
         objects = objects.concat(levelObjects);
         if (remainingDepth > 0) this.#reads.viewRun?.recordFollowedKeys(level, labels, remainingDepth);
         const refs = levelObjects.flatMap((object) => object.refs).filter((ref) => labels.length === 0 || labels.includes(ref.label));
@@ -150,13 +143,13 @@ export class TransactionHandle implements Transaction {
   }
 
   wait(): never {
-    this.#scope.findCaller("read");
+    this.#scope.checkUsable();
     const message = "wait in a transaction that has read nothing would never return";
     throw (this.#run.runError = this.#reads.isEmpty() ? new QGraphError("invalid", message) : waitSignal);
   }
 
   put(key: string, value: string | Uint8Array, refs: readonly Ref[] = []): void {
-    this.#putContent(key, (change) => {
+    this.#modify(key, (change) => {
       if (typeof value !== "string") return withContent(key, change, value, refs);
       checkText("value", value, Infinity);
       return withContent(key, change, encodeText(value), refs);
@@ -164,30 +157,24 @@ export class TransactionHandle implements Transaction {
   }
 
   putJson(key: string, value: unknown, refs: readonly Ref[] = []): void {
-    this.#putContent(key, (change) => withContent(key, change, encodeText(encodeJson(value)), refs));
+    this.#modify(key, (change) => withContent(key, change, encodeText(encodeJson(value)), refs));
   }
 
   async modifyJson<T>(key: string, modify: (value: T) => T | void): Promise<void> {
     this.#checkRead(() => checkKey(key));
-    return this.#trackRead(async (scope) => {
-      const { writes } = scope;
-      await this.#run.read(1, () => this.#loadStored([key], [writes.getChange(key)]));
-      // The new content replaces that of an open nest too, so it must include that nest's change, unless that is undone.
-      while (writes.shouldWaitForOverlay(key)) await writes.waitForOverlay();
-      scope.checkRunning();
+    return this.#scope.trackRead(async () => {
+      await this.#run.read(1, () => this.#loadStored([key], [this.#writes.getChange(key)]));
+      this.#scope.checkUsable();
       // No await follows, so concurrent modifications of one key each see the previous one's result.
-      const findSource = () => writes.listChangingOverlays(key).at(-1) ?? writes;
-      const source = findSource();
-      if (source !== writes) scope.recordDependentPut(key, source);
-      const text = this.#buildObject(source, key).text();
+      const text = this.#buildObject(key).text();
       const encode = modifyJsonText(text, modify);
-      const current = this.#buildObject(source, key); // modify may have called addRef or removeRef
-      const isUnchanged = current.exists && current.text() === text && findSource() === source;
+      const current = this.#buildObject(key); // modify may have called addRef or removeRef
+      const isUnchanged = current.exists && current.text() === text;
       const update = (change: Change) => {
         if (isUnchanged) return withContent(key, change, encodeText(encode()), current.refs);
         throw new QGraphError("invalid", `the function of modifyJson has written or deleted the value of its own key ${quote(key)}`);
       };
-      this.#modify(key, update, scope);
+      this.#modify(key, update);
     });
   }
 
@@ -216,7 +203,7 @@ export class TransactionHandle implements Transaction {
   }
 
   async nest<T>(body: (transaction: Transaction) => T | Promise<T>): Promise<T> {
-    return this.#scope.findCaller("nest").nest((scope) => body(new TransactionHandle(this.#run, scope)), body.length > 0, this.#scope);
+    return this.#scope.nest((scope) => body(new TransactionHandle(this.#run, scope)));
   }
 
   /** Runs check on the arguments of a read. Its failure ends the run. */
@@ -229,61 +216,41 @@ export class TransactionHandle implements Transaction {
     }
   }
 
-  #trackRead<T>(read: (scope: Scope) => Promise<T>): Promise<T> {
-    const scope = this.#scope.findCaller("read");
-    return scope.trackRead(() => read(scope));
+  #read<T>(itemCount: number, load: () => Promise<T>): Promise<T> {
+    return this.#scope.trackRead(() => this.#run.read(itemCount, load));
   }
 
-  #read<T>(itemCount: number, load: (writes: WriteSet, scope: Scope) => Promise<T>): Promise<T> {
-    return this.#trackRead((scope) => this.#run.read(itemCount, () => load(scope.writes, scope)));
-  }
-
-  #readQuery(scope: Scope, query: wire.Query): Promise<wire.QueryResult> {
-    const { writes } = scope;
-    return this.#run.read(1, async () => {
-      const earlyRead = scope.describeEarlyRead(this.#scope, true);
-      const queryWrites = writes.byteCount === 0 ? [] : await this.#listQueryWrites(writes, query);
-      const result = await this.#reads.readQuery(query, queryWrites);
-      scope.recordRangeRead(earlyRead, (key) => key.startsWith(result.keyPrefix));
-      return result;
-    });
+  #readQuery(query: wire.Query): Promise<wire.QueryResult> {
+    return this.#run.read(1, async () => this.#reads.readQuery(query, this.#writes.byteCount === 0 ? [] : await this.#listQueryWrites(query)));
   }
 
   /** Returns the writes that may change the result of query (H10). An index needs the whole content of an edited object. */
-  async #listQueryWrites(writes: WriteSet, query: wire.Query): Promise<wire.Write[]> {
+  async #listQueryWrites(query: wire.Query): Promise<wire.Write[]> {
     const needsIndex = query.index !== "" || query.refersTo !== "";
-    const changes = [...new Set(writes.listKeys())].filter((key) => !isSystemKey(key)).map((key) => ({ key, ...writes.getChange(key) }));
+    const changes = [...new Set(this.#writes.listKeys())].filter((key) => !isSystemKey(key)).map((key) => ({ key, ...this.#writes.getChange(key) }));
     const replaced = changes.filter((change) => replacesBody(change) && (needsIndex || change.key.startsWith(query.prefix)));
     const editedKeys = changes.filter((change) => needsIndex && change.lastEdit && !replacesBody(change)).map((change) => change.key);
-    const edited = await this.#loadObjects(writes, editedKeys);
+    const edited = await this.#loadObjects(editedKeys);
     return [
       ...replaced.map(({ key, content, isDelete }) => create(wire.WriteSchema, { key, delete: isDelete, content: needsIndex ? content : undefined })),
       ...edited.map(({ key, exists, value, refs }) => create(wire.WriteSchema, { key, delete: !exists, content: encodeContent(value, refs) })),
     ];
   }
 
-  #isLocal(writes: WriteSet, key: string): boolean {
-    return this.#reads.items.has(key) || replacesBody(writes.getChange(key)) || this.#reads.findLocalItem({ key, counter: "" }) !== undefined;
+  #isLocal(key: string): boolean {
+    return this.#reads.items.has(key) || replacesBody(this.#writes.getChange(key)) || this.#reads.findLocalItem({ key, counter: "" }) !== undefined;
   }
 
-  async #loadExisting(scope: Scope, key: string): Promise<GraphObject> {
-    const [object] = await this.#run.read(1, () => this.#loadObjects(scope.writes, [key], scope));
+  async #loadExisting(key: string): Promise<GraphObject> {
+    const [object] = await this.#run.read(1, () => this.#loadObjects([key]));
     if (!object?.exists) throw newNotFoundError(key);
     return object;
   }
 
-  /** The result reflects the writes made before the call, even if others follow while it waits. reader is the scope that receives it, if any. */
-  async #loadObjects(writes: WriteSet, keys: readonly string[], reader?: Scope): Promise<GraphObject[]> {
-    let changes: (Change | undefined)[];
-    if (keys.some((key) => writes.shouldWaitForOverlay(key))) {
-      const loading = this.#loadStored(keys, keys.map((key) => writes.getChange(key)));
-      [changes] = await Promise.all([writes.readChangesAfterOverlay(keys, loading), loading]);
-      reader?.recordRead(keys, this.#scope);
-    } else {
-      changes = keys.map((key) => writes.readChange(key));
-      reader?.recordRead(keys, this.#scope);
-      await this.#loadStored(keys, changes);
-    }
+  /** The result reflects the writes made before the call, even if others follow while it waits. */
+  async #loadObjects(keys: readonly string[]): Promise<GraphObject[]> {
+    const changes = keys.map((key) => this.#writes.getChange(key));
+    await this.#loadStored(keys, changes);
     return keys.map((key, index) => this.#applyChange(key, changes[index]));
   }
 
@@ -293,8 +260,8 @@ export class TransactionHandle implements Transaction {
     return this.#reads.load(storedKeys.map((key) => ({ key, counter: "" })));
   }
 
-  #buildObject(writes: WriteSet, key: string): GraphObject {
-    return this.#applyChange(key, writes.readChange(key));
+  #buildObject(key: string): GraphObject {
+    return this.#applyChange(key, this.#writes.getChange(key));
   }
 
   #applyChange(key: string, change: Change | undefined): GraphObject {
@@ -304,26 +271,20 @@ export class TransactionHandle implements Transaction {
     return this.#reads.batch!.getVersion(key, stored).attachTo(object);
   }
 
-  #mergeOwnPuts(writes: WriteSet, keys: string[], start: string, end: string): string[] {
-    const putKeys = writes.listKeysBetween(start, end).filter((key) => writes.getChange(key)?.content);
+  #mergeOwnPuts(keys: string[], start: string, end: string): string[] {
+    const putKeys = this.#writes.listKeysBetween(start, end).filter((key) => this.#writes.getChange(key)?.content);
     return putKeys.length === 0 ? keys : [...new Set([...keys, ...putKeys])].sort(compareKeys);
   }
 
-  #putContent(key: string, update: (change: Change) => Change): void {
-    const scope = this.#scope.findCaller("write");
-    this.#modify(key, update, scope);
-    scope.recordPut(key, this.#scope);
-  }
-
-  #modify(key: string, update: (change: Change) => Change, scope = this.#scope.findCaller("write")): void {
+  #modify(key: string, update: (change: Change) => Change): void {
+    this.#scope.checkUsable();
     try {
       if (this.#run.isReadOnly) throw new QGraphError("read_only", `write of key ${quote(String(key))} in a read-only transaction`);
       checkKey(key);
-      scope.writes.updateChange(key, update);
-      if (scope.writes.hasChangedBody(key)) scope.recordWrite(key);
+      this.#writes.updateChange(key, update);
       const earlier = this.#reads.batch?.writes.getChange(key);
       const isStored = this.#reads.items.get(key)?.absent === false;
-      const next = scope.writes.getChange(key)!;
+      const next = this.#writes.getChange(key)!;
       // As one write, an earlier member's deletion and a put would keep the group of the stored object.
       const keepsGroup = earlier?.isDelete && next.content && isMovable(key) && !this.#reads.items.get(key)?.absent;
       if (earlier && (keepsGroup || hidesOperation(earlier, next, isStored) || this.#reads.batch!.memberChanges.hidesWrite(earlier, next))) throw leftBatchSignal;
@@ -333,7 +294,7 @@ export class TransactionHandle implements Transaction {
         this.#reads.state.locker.runsAlone ||= error !== leftBatchSignal;
         throw (this.#run.runError ??= leftBatchSignal);
       }
-      scope.writeError ??= error;
+      this.#scope.writeError ??= error;
       throw error;
     }
   }

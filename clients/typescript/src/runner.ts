@@ -84,7 +84,7 @@ export class Runner<T> implements TransactionState {
   /** Follows a run that ended with error during its turn. A failed read may be caused by the other members (M3). */
   #leaveBatch(member: Member, run: Run, error: unknown): void {
     run.runError ??= error;
-    member.skipTurn(run);
+    member.skipTurn();
     if (error === waitSignal) this.#forgetFailures(); // a run outside the batch finds what to wait for
     else if (error === leftBatchSignal) this.locker.recordLeave();
     else if (error !== conflictSignal) this.locker.runsAlone = true;

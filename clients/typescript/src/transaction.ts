@@ -63,6 +63,9 @@ export interface Transaction extends ReadTransaction {
    * to automatic placement. `update` throws "not_found" if the object is absent.
    */
   setGroup(key: string, group: string): void;
-  /** Runs body, and undoes its writes if it throws. Concurrent calls run one after the other. */
+  /**
+   * Runs body, and undoes its writes if it throws. body must use its own argument: until the result settles, any use of
+   * this transaction fails it with "invalid". So does a call of nest while a read is in progress.
+   */
   nest<T>(body: (transaction: Transaction) => T | Promise<T>): Promise<T>;
 }

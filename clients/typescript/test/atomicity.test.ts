@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type Transaction } from "@dalmoor-freight/qgraph";
@@ -18,71 +17,8 @@ after(async () => {
   await cluster.stop();
 });
 
-const failure = new Error("the function's own error");
 const listNames = async (prefix: string) => (await client.view((tx) => tx.scan(prefix))).map(({ key }) => key.slice(prefix.length));
 const getObject = (key: string) => client.view((tx) => tx.get(key));
-
-for (const usesArgument of [false, true]) {
-  test(`concurrent nests are independent, through the ${usesArgument ? "argument" : "outer transaction"}`, async () => {
-    const prefix = `{nest-${usesArgument}}/`;
-    await client.update((tx) => tx.putJson(`${prefix}count`, 0));
-    const putNested = (outer: Transaction, name: string) =>
-      outer.nest(async (nested) => {
-        const tx = usesArgument ? nested : outer;
-        tx.putJson(`${prefix}count`, (await tx.getJson<number>(`${prefix}count`)) + 1);
-        await tx.nest(() => tx.put(prefix + name, ""));
-        if (name === "failing") throw failure;
-      });
-    const results = await client.update((tx) => Promise.allSettled(["first", "failing", "last"].map((name) => putNested(tx, name))));
-    assert.deepEqual(results.map((result) => result.status), ["fulfilled", "rejected", "fulfilled"]);
-    assert.deepEqual(await listNames(prefix), ["count", "first", "last"]);
-    assert.equal((await getObject(`${prefix}count`)).json(), 2);
-  });
-}
-
-test("a failing nest neither undoes the writes of concurrent code nor shows it its own", async () => {
-  await client.update(async (tx) => {
-    tx.put("{beside}/depot", "");
-    const nested = tx.nest(async () => {
-      tx.put("{beside}/inner", "");
-      tx.add("{beside}/depot", "count", 10);
-      await sleep(50);
-      throw failure;
-    });
-    const writeOutside = async () => {
-      await sleep(1);
-      tx.add("{beside}/depot", "count", 1);
-      const [inner] = await tx.getMany(["{beside}/inner"]);
-      if (!inner.exists) tx.put("{beside}/outer", "");
-    };
-    await Promise.all([assert.rejects(nested, failure), writeOutside()]);
-  });
-  assert.deepEqual(await listNames("{beside}/"), ["depot", "outer"]);
-  assert.equal(await client.view((tx) => tx.getCounter("{beside}/depot", "count")), 1n);
-});
-
-test("the browser build keeps concurrent nests independent, or refuses the transaction", async () => {
-  const program = `import { Client } from "@dalmoor-freight/qgraph";
-    const client = await Client.connect({ urls: ${JSON.stringify(cluster.listUrls())} });
-    const put = async (tx, key) => {
-      await tx.getMany([key]);
-      tx.put(key, "");
-      if (key.endsWith("failing")) throw new Error("refused");
-    };
-    const update = (names, nest) => client.update((tx) => Promise.allSettled(names.map((name) => nest(tx, name))))
-      .then(() => "committed", (error) => error.code);
-    console.log(
-      await update(["a", "failing", "b"], async (tx, name) => {
-        await tx.getMany([name]);
-        await tx.nest((nested) => put(nested, "{browser}/argument/" + name));
-      }),
-      await update(["a", "b"], (tx, name) => tx.nest(() => put(tx, "{browser}/outer/" + name))),
-      await update(["a", "failing", "b"], (tx, name) => tx.nest(() => put(tx, "{browser}/refused/" + name))));
-    client.close();`;
-  const flags = ["--conditions=browser", "--experimental-websocket", "--no-warnings", "--input-type=module"];
-  assert.equal(execFileSync("node", [...flags, "--eval", program], { encoding: "utf8" }), "committed committed invalid\n");
-  assert.deepEqual(await listNames("{browser}/"), ["argument/a", "argument/b", "outer/a", "outer/b"]);
-});
 
 test("work that is not awaited commits wholly or not at all", async () => {
   await client.update((tx) => tx.put("cached", ""));

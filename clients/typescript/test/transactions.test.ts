@@ -104,7 +104,7 @@ test("errors and limits prevent the commit", async () => {
   const finished = await client.update((tx) => tx);
   assert.throws(() => finished.put("never", ""), { code: "transaction_done" });
   await client.update(async (tx) => {
-    await assert.rejects(tx.nest(() => (tx.put("never", ""), Promise.reject(own))), own);
+    await assert.rejects(tx.nest((nested) => (nested.put("never", ""), Promise.reject(own))), own);
     tx.put("outer", "");
   });
   assert.deepEqual((await other.view((tx) => tx.getMany(["never", "outer"]))).map((object) => object.exists), [false, true]);

@@ -13,10 +13,8 @@ before(async () => {
 after(() => cluster.stop());
 
 for (const [build, flags] of Object.entries({ "Node.js": [], browser: ["--conditions=browser", "--experimental-websocket"] })) {
-  const runProgram = async (fileName: string) => {
-    const programPath = fileURLToPath(new URL(fileName, import.meta.url));
+  test(`the ${build} build passes nest_cases.ts`, async () => {
+    const programPath = fileURLToPath(new URL("nest_cases.ts", import.meta.url));
     await promisify(execFile)("node", [...flags, "--import=tsx", programPath, ...cluster.listUrls()]);
-  };
-  test(`the ${build} build loses no write of a nest or of concurrent code on the same key`, () => runProgram("nest_pairs.ts"));
-  test(`the ${build} build commits exactly the successful writes of random programs with nests`, () => runProgram("nest_programs.ts"));
+  });
 }

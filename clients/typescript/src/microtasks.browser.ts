@@ -1,0 +1,11 @@
+/** Resolves once all queued promise callbacks have run. A background tab would delay a timer by a second. */
+export function drainMicrotasks(): Promise<void> {
+  const { port1: receiver, port2: sender } = new MessageChannel();
+  return new Promise((resolve) => {
+    receiver.onmessage = () => {
+      receiver.close();
+      resolve();
+    };
+    sender.postMessage(undefined);
+  });
+}

@@ -1,0 +1,9 @@
+import { nextTick } from "node:process";
+
+/**
+ * Resolves once all queued promise callbacks, and those that they queue, have run. It lets no other event
+ * come first, because a batch waits for it once per member.
+ */
+export function drainMicrotasks(): Promise<void> {
+  return new Promise((resolve) => queueMicrotask(() => nextTick(resolve)));
+}
