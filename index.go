@@ -13,10 +13,11 @@ import (
 
 // CreateIndex declares an index, and returns once it is ready. Writers go on meanwhile, and the build continues
 // if ctx ends. It changes nothing if an equal index exists, and fails with ErrInvalid if a different one has the name.
-// If existing objects violate a unique index, the error is a *UniqueViolationError. It needs the admin right.
+// If existing objects violate a unique index, the error is a *UniqueViolationError. An ambiguous field or condition, and an
+// existing value that does not fit, give ErrInvalid. It needs the admin right.
 //
 // If the request gets no answer, the error's message says that the outcome is unknown. The request may then take effect
-// until another CreateIndex or DropIndex succeeds, or a DropIndex returns ErrNotFound.
+// until another CreateIndex or DropIndex of that name succeeds, or a DropIndex of it returns ErrNotFound.
 func (c *Client) CreateIndex(ctx context.Context, declared Index) (err error) {
 	definition := &wire.IndexDefinition{
 		Name: declared.Name, Prefix: declared.Prefix, Fields: declared.Fields, Conditions: declared.Where,
@@ -39,6 +40,7 @@ func (c *Client) ListIndexes(ctx context.Context) ([]IndexStatus, error) {
 		statuses = append(statuses, IndexStatus{
 			Index: exportIndex(status.Definition),
 			State: IndexState(status.State.FormatName()), Progress: status.Progress, ObjectCount: status.ObjectCount, Error: status.Error,
+			ExpiryPaused: status.IsExpiryPaused, Warning: status.Warning,
 		})
 	}
 	return statuses, err

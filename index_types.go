@@ -10,10 +10,11 @@ type Index struct {
 	// Prefix selects the objects. Empty means all.
 	Prefix string
 	// Fields has 1 to 4 values by which the objects are ordered. "a.b" is a member of the object's JSON value, and
-	// "a.b:time" one that has an RFC 3339 time. "label:ref" is the key of each reference with that label, and "*:ref"
-	// that of each reference. A value that is missing or does not fit counts as null.
+	// "a.b:time" one that has a time with a zone, or a date. "a.b:utctime" also takes a time without a zone, as UTC.
+	// "label:ref" is the key of each reference with that label, and "*:ref" that of each reference. A missing value is null.
 	Fields []string
 	// Where restricts the index to the objects that meet all its conditions, such as `status = open` or `truck:ref = null`.
+	// Each is one comparison with a JSON value or a single word, so a string with a space needs double quotes.
 	Where []string
 	// Unique refuses a transaction that would give two objects the same values, unless one of those is null.
 	Unique bool
@@ -44,4 +45,8 @@ type IndexStatus struct {
 	ObjectCount uint64
 	// Error is the cause of IndexFailed.
 	Error string
+	// ExpiryPaused is set if the index deletes nothing despite ExpireAfter, as after a restore.
+	ExpiryPaused bool
+	// Warning, unless it is empty, says what an operator must do about the index, and why.
+	Warning string
 }

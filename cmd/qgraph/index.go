@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -18,12 +19,13 @@ import (
 func newIndexCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "index",
-		Short: "Create, list and drop indexes",
+		Short: "Create, list and drop indexes, and pause or resume their expiry",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	connection := addConnectionFlags(command)
-	command.AddCommand(newIndexCreateCommand(connection), newIndexListCommand(connection), newIndexDropCommand(connection))
+	command.AddCommand(newIndexCreateCommand(connection), newIndexListCommand(connection), newIndexDropCommand(connection),
+		newIndexExpiryCommand(connection, true), newIndexExpiryCommand(connection, false))
 	return command
 }
 
@@ -53,12 +55,13 @@ func newIndexCreateCommand(connection *connectionFlags) *cobra.Command {
 	}
 	definition, flags := new(wire.IndexDefinition), command.Flags()
 	flags.StringVar(&definition.Prefix, "prefix", "", "index only the objects whose keys start with this `PREFIX`")
-	flags.StringArrayVar(&definition.Fields, "field", nil, "order by this `FIELD`: a path such as a.b, PATH:time, LABEL:ref or *:ref; repeat it for up to 4")
-	flags.StringArrayVar(&definition.Conditions, "where", nil, "index only the objects that meet this `CONDITION`, such as 'status = open'; may be repeated")
+	flags.StringArrayVar(&definition.Fields, "field", nil, "order by this `FIELD`: a path such as a.b, PATH:time, PATH:utctime, LABEL:ref or *:ref; repeat it for up to 4")
+	flags.StringArrayVar(&definition.Conditions, "where", nil, "index only the objects that meet this `CONDITION`, such as 'status = open' or 'depot != \"New York\"'; repeat it for several")
 	flags.BoolVar(&definition.IsUnique, "unique", false, "refuse a write that gives two objects the same values")
 	flags.Uint32Var(&definition.PartitionCount, "partitions", 0,
 		fmt.Sprintf("spread the index over up to this many shards, from %d to %d (default %d)", index.MinPartitionCount, index.MaxPartitionCount, index.DefaultPartitionCount))
 	lifetime := flags.Duration("expire-after", 0, "delete each object this long after the time in its first field, such as 720h or 0s (default: never)")
+	replaces := flags.Bool("replace", false, "build the index beside one with that name, which serves queries and is enforced until the new one is ready")
 	noWait := flags.Bool("no-wait", false, "return at once; the list command shows the progress")
 	_ = command.MarkFlagRequired("field") // fails only for an unknown flag
 	command.RunE = connection.withEngine(func(command *cobra.Command, engine *txn.Engine, arguments []string) (err error) {
@@ -67,17 +70,22 @@ func newIndexCreateCommand(connection *connectionFlags) *cobra.Command {
 				return err
 			}
 		}
-		var status *wire.IndexStatus
-		if definition.Name = arguments[0]; *noWait {
-			status, err = engine.CreateIndex(command.Context(), definition, func(*wire.IndexStatus) bool { return false })
-		} else {
-			progress := newProgressPrinter(command.ErrOrStderr())
-			status, err = backup.CreateIndex(command.Context(), engine, definition, progress)
-			progress.finish()
+		definition.Name = arguments[0]
+		response, err := engine.ChangeIndex(command.Context(), &wire.IndexRequest{Create: definition, Replaces: *replaces})
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			_, err = fmt.Fprintf(command.OutOrStdout(), "index %s is %s\n", definition.Name, status.State.FormatName())
+		progress, keepWaiting := newProgressPrinter(command.ErrOrStderr()), func(*wire.IndexStatus) bool { return false }
+		if !*noWait {
+			keepWaiting = backup.StartBuildProgress(definition, progress)
 		}
+		status, err := engine.AwaitIndex(command.Context(), definition, response, keepWaiting)
+		progress.finish()
+		if err != nil {
+			return err
+		}
+		printIndexWarnings(command, status)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "index %s is %s\n", definition.Name, status.State.FormatName())
 		return err
 	})
 	return command
@@ -98,22 +106,40 @@ func newIndexListCommand(connection *connectionFlags) *cobra.Command {
 			for _, status := range statuses {
 				d := status.Definition
 				_, _ = fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%t\t%d\t%s\t%s\n", d.Name, d.Prefix, strings.Join(d.Fields, ", "),
-					cmp.Or(strings.Join(d.Conditions, ", "), "-"), d.IsUnique, d.PartitionCount, describeExpiry(d), describeIndexState(status))
+					cmp.Or(strings.Join(d.Conditions, ", "), "-"), d.IsUnique, d.PartitionCount, describeExpiry(status), describeIndexState(status))
 			}
-			return table.Flush()
+			err = table.Flush()
+			printIndexWarnings(command, statuses...)
+			return err
 		}),
 	}
 }
 
-func describeExpiry(definition *wire.IndexDefinition) string {
-	if definition.ExpireAfterSeconds == nil {
+func printIndexWarnings(command *cobra.Command, statuses ...*wire.IndexStatus) {
+	for _, status := range statuses {
+		if status.Warning != "" {
+			command.PrintErrf("warning: index %s: %s\n", status.Definition.Name, status.Warning)
+		}
+	}
+}
+
+func describeExpiry(status *wire.IndexStatus) string {
+	if status.Definition.ExpireAfterSeconds == nil {
 		return "-"
 	}
-	return (time.Duration(*definition.ExpireAfterSeconds) * time.Second).String()
+	lifetime := (time.Duration(*status.Definition.ExpireAfterSeconds) * time.Second).String()
+	if status.IsExpiryPaused {
+		return lifetime + " (paused)"
+	}
+	return lifetime
 }
 
 func describeIndexState(status *wire.IndexStatus) string {
-	switch name := status.State.FormatName(); status.State {
+	name := status.State.FormatName()
+	if status.IsReplacement {
+		name = "replacement " + name
+	}
+	switch status.State {
 	case wire.IndexState_INDEX_STATE_BUILDING:
 		return fmt.Sprintf("%s: %d%%, %d objects read", name, int(100*status.Progress), status.ObjectCount)
 	case wire.IndexState_INDEX_STATE_FAILED:
@@ -140,4 +166,35 @@ func newIndexDropCommand(connection *connectionFlags) *cobra.Command {
 			return nil
 		}),
 	}
+}
+
+func newIndexExpiryCommand(connection *connectionFlags, isPaused bool) *cobra.Command {
+	command, result := &cobra.Command{
+		Use:   "resume-expiry NAME...",
+		Short: "Let indexes delete expired objects again, as after a restore",
+		Long: "Let indexes delete expired objects again, as after a restore. Each deletes every object that has expired by now.\n" +
+			"`qgraph scan --index NAME --end TIME` lists them first.",
+		Args: cobra.MinimumNArgs(1),
+	}, "resumed"
+	if isPaused {
+		command.Use, command.Short, command.Long, result = "pause-expiry NAME...", "Keep indexes from deleting expired objects", "", "paused"
+	}
+	command.RunE = connection.withEngine(func(command *cobra.Command, engine *txn.Engine, names []string) error {
+		for _, name := range names {
+			request := &wire.IndexRequest{ResumeExpiry: &name}
+			if isPaused {
+				request = &wire.IndexRequest{PauseExpiry: &name}
+			}
+			if response, err := engine.ChangeIndex(command.Context(), request); err != nil {
+				return err
+			} else if response.Id == 0 { // the server has taken the request for a list
+				return errors.New("no expiry can be paused or resumed until every server has been upgraded")
+			}
+			if _, err := fmt.Fprintln(command.OutOrStdout(), result, "the expiry of", name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return command
 }

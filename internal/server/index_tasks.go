@@ -58,9 +58,11 @@ func (s *Server) runIndexTasks(ctx context.Context) {
 				return s.deleteExpiredObjects(ctx, builder, peers)
 			})
 		})
+		tasks.Go(func() { s.repeatIndexTask(taskCtx, "cannot read the indexes' warnings", s.updateIndexWarnings) })
 		waitForLeadership(false)
 		cancel()
 		tasks.Wait()
+		s.metrics.indexWarnings.Store(nil)
 		peers.CloseIdle()
 	}
 }
@@ -96,6 +98,22 @@ func stepBuilder(ctx context.Context, builder indexbuilder.Builder) error {
 		_, err = builder.Step(ctx)
 	}
 	return err
+}
+
+// updateIndexWarnings keeps the next warnings for the status, which must not wait for a shard.
+func (s *Server) updateIndexWarnings(ctx context.Context, builder indexbuilder.Builder) error {
+	previous := *cmp.Or(s.metrics.indexWarnings.Load(), new(map[string]string))
+	warnings, err := builder.WaitForWarnings(ctx, previous)
+	if err != nil {
+		return err
+	}
+	s.metrics.indexWarnings.Store(&warnings)
+	for name, warning := range warnings {
+		if warning != previous[name] {
+			s.logger.Warn("an index needs attention", "index", name, "warning", warning)
+		}
+	}
+	return nil
 }
 
 // deleteExpiredObjects sweeps each expiring index once. The next sweep follows at once only if there is a backlog.

@@ -35,7 +35,8 @@ func (s *session) startIndexRequest(ctx context.Context, request *wire.Request) 
 		defer server.indexRequestCount.Add(-1)
 		change := request.GetIndexes()
 		response := server.handleIndexRequest(ctx, s.principal, change)
-		if change.ExpectedChangeCount = nil; change.SizeVT() > 0 && !response.Indexes.GetIsOutdated() {
+		if _, isChange := change.GetChangedName(); isChange && !response.Indexes.GetIsOutdated() {
+			change.ExpectedChangeCount, change.RequiresUndroppedName = nil, false
 			server.audit.RecordAction(s.actor, audit.DescribeRequest(&wire.Request{Operation: request.Operation}), response.Failure)
 		}
 		sendResponse(response)
@@ -48,7 +49,7 @@ func (s *Server) handleIndexRequest(ctx context.Context, principal *auth.Princip
 	defer cancel()
 	connected, err := s.getMaintenanceSession(ctx)
 	if err == nil {
-		response.Indexes, err = indexbuilder.HandleRequest(ctx, connected.Engine, uint32(len(layout.Shards)), request)
+		response.Indexes, err = indexbuilder.HandleRequest(ctx, connected.Engine, uint32(len(layout.Shards)), layout.ClusterVersion, request)
 	}
 	if err == nil {
 		response.Indexes.Indexes = slices.DeleteFunc(response.Indexes.Indexes, func(status *wire.IndexStatus) bool {

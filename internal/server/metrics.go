@@ -26,6 +26,7 @@ type metrics struct {
 	slowClients         atomic.Uint64
 	erasedBeforeSeconds atomic.Uint64
 	expiredObjects      atomic.Uint64
+	indexWarnings       atomic.Pointer[map[string]string] // nil unless this server runs the index tasks
 	queueRefusals       atomic.Uint64
 	unavailableRefusals atomic.Uint64
 	loopIterations      atomic.Uint64
@@ -67,6 +68,9 @@ func (m *metrics) observeLogSync(duration time.Duration) {
 
 // addToStatus adds the counters and gauges of the process to those of the node.
 func (m *metrics) addToStatus(status *wire.NodeStatus) {
+	if warnings := m.indexWarnings.Load(); warnings != nil {
+		status.IndexWarnings = *warnings
+	}
 	counters := map[string]uint64{
 		"log_syncs":                  m.logSyncs.Load(),
 		"log_sync_microseconds":      m.logSyncMicroseconds.Load(),

@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
@@ -230,9 +232,10 @@ func TestIndexInterfacesAndRights(t *testing.T) {
 	expectText(t, post("commit", duplicate), `409 {"code":"already_exists"`, `"uniqueViolation":{"index":"email","key":"user/4","existingKey":"user/1"}`)
 	expectText(t, post("createindex", `{"name": "age", "fields": ["age"]}`), "200 ", `"state":"ready"`)
 	expectText(t, post("createindex", `{"name": "bad", "fields": ["age"], "where": ["age"]}`), "400 ", `condition\"age\"isinvalid`)
-	expectText(t, post("listindexes", `{}`), `"name":"email"`, `"name":"age"`)
+	listed := post("listindexes", `{}`)
+	expectText(t, listed, `"name":"email"`, `"name":"age"`)
 	expectError(t, writer.DropIndex(newStepContext(t), "email"), qgraph.ErrPermissionDenied)
-	expectText(t, post("dropindex", `{"name": "email"}`), "200 ")
+	expectText(t, post("dropindex", `{"name": "email", "expectedVersion": `+gjson.Get(listed, "version").Raw+"}"), "200 ")
 	expectText(t, post("commit", duplicate), "200 ")
 	expectError(t, admin.DropIndex(newStepContext(t), "email"), qgraph.ErrNotFound)
 }

@@ -13,11 +13,14 @@ export interface Index {
   prefix?: string;
   /**
    * 1 to 4 values by which the objects are ordered. "a.b" is a member of the object's JSON value, and "a.b:time" one that
-   * has an RFC 3339 time. "label:ref" is the key of each reference with that label, and "*:ref" that of each reference.
-   * A value that is missing or does not fit counts as null.
+   * has a time with a zone, or a date. "a.b:utctime" also takes a time without a zone, as UTC. "label:ref" is the key of each
+   * reference with that label, and "*:ref" that of each reference. A missing value is null.
    */
   fields: readonly string[];
-  /** Restricts the index to the objects that meet all conditions, such as "status = open" or "truck:ref = null". */
+  /**
+   * Restricts the index to the objects that meet all conditions, such as "status = open" or "truck:ref = null". Each is one
+   * comparison with a JSON value or a single word, so a string with a space needs double quotes.
+   */
   where?: readonly string[];
   /** Refuses a transaction that would give two objects the same values, unless one of those is null. */
   unique?: boolean;
@@ -37,10 +40,14 @@ export interface IndexStatus extends Required<Omit<Index, "expireAfterSeconds">>
   objectCount: number;
   /** The cause of the state "failed". */
   error: string;
+  /** Is present if the index deletes nothing despite `expireAfterSeconds`, as after a restore. */
+  expiryPaused?: true;
+  /** Is present if an operator must do something about the index, and says what. */
+  warning?: string;
 }
 
 /** What an IndexStatus has beyond an Index. createIndex accepts one. */
-const statusMembers = ["state", "progress", "objectCount", "error"];
+const statusMembers = ["state", "progress", "objectCount", "error", "expiryPaused", "warning"];
 
 /** The refusals of a creation or drop that also fence its other copies. */
 const fencingCodes = ["not_found", "invalid", "too_large"];
@@ -53,7 +60,7 @@ async function sendRequest(requester: Requester, value: IndexRequest): Promise<w
   return (await requester.call({ case: "indexes", value })).indexes!;
 }
 
-/** sendRequest for a creation or a drop. No copy of `change` takes effect after the server's answer to this call or to a later one. */
+/** sendRequest for a creation or a drop. No copy of `change` takes effect after the server's answer to this call, or to a later one about its name. */
 async function sendChange(requester: Requester, change: IndexRequest): Promise<wire.IndexResponse> {
   // A failover of the list must not count as a repetition of `change`.
   let response = await sendRequest(new Requester(requester.router, requester.deadline, requester.budget), {});
@@ -69,7 +76,7 @@ async function sendChange(requester: Requester, change: IndexRequest): Promise<w
     const [previousId, id] = [findIndexId(previous, name), findIndexId(response, name)];
     if (change.drop !== undefined && id !== previousId) return { ...response, id: previousId };
     if (change.create && id === 0n) {
-      const cause = `a response was lost during other calls to create or drop indexes, so index ${JSON.stringify(name)} may have been created and dropped`;
+      const cause = `a response was lost during other calls about index ${JSON.stringify(name)}, so it may have been created and dropped`;
       throw new QGraphError("unavailable", `unavailable: the outcome is unknown: ${cause}`);
     }
   }
@@ -79,7 +86,7 @@ async function sendChange(requester: Requester, change: IndexRequest): Promise<w
 function markUnknownOutcome(error: unknown, isRepeated: boolean): unknown {
   const finalCodes = isRepeated ? fencingCodes : [...fencingCodes, "permission_denied", "overloaded"];
   if (!(error instanceof QGraphError) || finalCodes.includes(error.code)) return error;
-  const outcome = "the outcome is unknown: the request may take effect until another call to create or drop an index succeeds";
+  const outcome = "the outcome is unknown: the request may take effect until another call to change that index succeeds";
   return new QGraphError(error.code, `${error.message.replace(/^qgraph: /, "")}; ${outcome}`, { cause: error });
 }
 
@@ -125,15 +132,17 @@ export async function createIndex(requester: Requester, index: Index): Promise<v
   const response = await sendChange(requester, { create: { name, prefix, ...texts, ...counts, isUnique: Boolean(unique) } });
   const status = await pollIndex(requester, response, wire.IndexState.BUILDING);
   if (status?.violation) throw new UniqueViolationError(status.violation, status.error);
+  if (status?.hasUnfitValue) throw new QGraphError("invalid", `invalid: ${status.error}`);
   if (status?.error) throw new QGraphError("too_large", `too large: ${status.error}`);
   if (status?.state !== wire.IndexState.READY) throw new QGraphError("not_found", `index "${name}" was dropped while it was being built`);
 }
 
 export async function listIndexes(requester: Requester): Promise<IndexStatus[]> {
-  return (await sendRequest(requester, {})).indexes.map(({ definition, state, progress, objectCount, error }) => {
+  return (await sendRequest(requester, {})).indexes.map(({ definition, state, progress, objectCount, error, isExpiryPaused, warning }) => {
     const { name, prefix, fields, conditions: where, isUnique: unique, partitionCount: partitions, expireAfterSeconds } = definition!;
     const stateName = wire.IndexState[state].toLowerCase() as IndexStatus["state"];
-    return { name, prefix, fields, where, unique, partitions, expireAfterSeconds, state: stateName, progress, objectCount: Number(objectCount), error };
+    const notices = { ...(isExpiryPaused && { expiryPaused: true as const }), ...(warning !== "" && { warning }) };
+    return { name, prefix, fields, where, unique, partitions, expireAfterSeconds, state: stateName, progress, objectCount: Number(objectCount), error, ...notices };
   });
 }
 

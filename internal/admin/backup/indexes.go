@@ -26,7 +26,16 @@ func FindIndexRegistry(objects []*wire.SnapshotObject) (registry index.Registry,
 }
 
 // checkNoIndexes keeps an index of the new cluster from refusing the backup's objects, or the name of one of its indexes.
+// It also refuses servers that would ignore the pause of an expiry, or an encoding version.
 func (r *restorer) checkNoIndexes(ctx context.Context) error {
+	if len(r.summary.Indexes) > 0 {
+		response, err := r.callAdmin(ctx, &wire.AdminRequest{GetLayout: true})
+		if err != nil {
+			return err
+		} else if !response.GetLayout().HasVersion(wire.Version3) {
+			return fmt.Errorf("a restore of indexes needs cluster version %d; upgrade every server first", wire.Version3)
+		}
+	}
 	return bulk.Retry(func() error {
 		statuses, err := r.session.Engine.ListIndexes(ctx)
 		if len(statuses) > 0 {
@@ -36,21 +45,26 @@ func (r *restorer) checkNoIndexes(ctx context.Context) error {
 	})
 }
 
-// restoreIndexes builds indexes from the restored objects. One that was not ready in the backup may fail.
+// restoreIndexes builds indexes from the restored objects, with their expiry paused. An index that the objects do not
+// allow stays failed, and does not keep them from applications.
 func (r *restorer) restoreIndexes(ctx context.Context, indexes []*wire.CatalogIndex) error {
 	for _, listed := range indexes {
+		var status *wire.IndexStatus
 		err := bulk.Retry(func() error {
 			response, err := r.declareIndex(ctx, listed.Definition)
 			if err == nil {
-				_, err = r.session.Engine.AwaitIndex(ctx, listed.Definition, response, startBuildProgress(listed.Definition, r.progress))
+				status, err = r.session.Engine.AwaitIndex(ctx, listed.Definition, response, StartBuildProgress(listed.Definition, r.progress))
 			}
 			return err
 		})
-		isImpossible := errors.Is(err, txn.ErrUniqueViolation) || errors.Is(err, txn.ErrTooLarge)
-		if isImpossible && listed.State != wire.IndexState_INDEX_STATE_READY {
-			r.progress.Report(fmt.Sprintf("index %q cannot be built: %v", listed.Definition.Name, err))
-		} else if err != nil {
-			return fmt.Errorf("restore index %q: %w", listed.Definition.Name, err)
+		switch name := listed.Definition.Name; {
+		case errors.Is(err, txn.ErrUniqueViolation) || errors.Is(err, txn.ErrTooLarge) || errors.Is(err, txn.ErrInvalid):
+			r.progress.Report(fmt.Sprintf("warning: index %q cannot be built, so nothing maintains or enforces it: %v; "+
+				"all objects are restored; correct them, and create the index again", name, err))
+		case err != nil:
+			return fmt.Errorf("restore index %q: %w", name, err)
+		case status.Warning != "":
+			r.progress.Report(fmt.Sprintf("warning: index %q: %s", name, status.Warning))
 		}
 	}
 	return nil
@@ -80,7 +94,7 @@ func (r *restorer) editRegistry(ctx context.Context, edit func(index.Registry) *
 // invalidateIndexRequests makes the ExpectedChangeCount of every request in flight outdated.
 func (r *restorer) invalidateIndexRequests(ctx context.Context) error {
 	return r.editRegistry(ctx, func(registry index.Registry) *wire.Failure {
-		registry.ChangeCount++
+		registry.InvalidateRequests()
 		return nil
 	})
 }
@@ -88,7 +102,7 @@ func (r *restorer) invalidateIndexRequests(ctx context.Context) error {
 func (r *restorer) declareIndex(ctx context.Context, definition *wire.IndexDefinition) (*wire.IndexResponse, error) {
 	response := new(wire.IndexResponse)
 	err := r.editRegistry(ctx, func(registry index.Registry) (failure *wire.Failure) {
-		response.Id, failure = registry.CreateIndex(definition)
+		response.Id, failure = registry.RestoreIndex(definition)
 		return failure
 	})
 	if err == nil {
@@ -97,13 +111,8 @@ func (r *restorer) declareIndex(ctx context.Context, definition *wire.IndexDefin
 	return response, err
 }
 
-// CreateIndex is txn.Engine.CreateIndex with progress in percent.
-func CreateIndex(ctx context.Context, engine *txn.Engine, definition *wire.IndexDefinition, progress Progress) (*wire.IndexStatus, error) {
-	return engine.CreateIndex(ctx, definition, startBuildProgress(definition, progress))
-}
-
-// startBuildProgress returns the keepWaiting of a build.
-func startBuildProgress(definition *wire.IndexDefinition, progress Progress) func(*wire.IndexStatus) bool {
+// StartBuildProgress returns a keepWaiting for txn.Engine.AwaitIndex, which shows the progress in percent.
+func StartBuildProgress(definition *wire.IndexDefinition, progress Progress) func(*wire.IndexStatus) bool {
 	progress.Start(fmt.Sprintf("building index %q (percent)", definition.Name), 100)
 	shownPercent := 0
 	return func(status *wire.IndexStatus) bool {

@@ -6,24 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/jsontext"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // maxBracketCount bounds the recursion of gjson.Valid. encoding/json checks a line with more.
 const maxBracketCount = 10_000
 
-var (
-	// extendedJSONTypes are the wrappers in which mongoexport writes a scalar, as in {"$oid": "65a1"}.
-	extendedJSONTypes = []string{"$oid", "$uuid", "$date", "$numberInt", "$numberLong", "$numberDouble", "$numberDecimal"}
-	// jsonEscape matches a surrogate pair, a lone surrogate (the only match of 6 bytes), or another escape's start.
-	jsonEscape = regexp.MustCompile(`(?i)\\(ud[89ab]..\\ud[c-f]..|ud[89a-f]..|.)`)
-)
+// extendedJSONTypes are the wrappers in which mongoexport writes a scalar, as in {"$oid": "65a1"}.
+var extendedJSONTypes = []string{"$oid", "$uuid", "$date", "$numberInt", "$numberLong", "$numberDouble", "$numberDecimal"}
 
 func (r *reader) readJSONLines(lines *lineReader) error {
 	for {
@@ -86,12 +82,8 @@ func findMembers(object gjson.Result, path string) (found []gjson.Result) {
 
 // checkSurrogates refuses JSON text with an escape that decoding would replace with U+FFFD.
 func checkSurrogates(encoded string) error {
-	if strings.Contains(encoded, `\`) && (strings.Contains(encoded, `\ud`) || strings.Contains(encoded, `\uD`)) {
-		for _, escape := range jsonEscape.FindAllString(encoded, -1) {
-			if len(escape) == len(`\ud800`) {
-				return fmt.Errorf("%#.40q has the lone surrogate %s, which UTF-8 cannot represent", encoded, escape)
-			}
-		}
+	if escape := jsontext.FindLoneSurrogate(encoded); escape != "" {
+		return fmt.Errorf("%#.40q has the lone surrogate %s, which UTF-8 cannot represent", encoded, escape)
 	}
 	return nil
 }

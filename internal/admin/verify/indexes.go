@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
@@ -28,6 +29,9 @@ type indexCheck struct {
 	mutex      sync.Mutex
 	entries    pairTable
 	entryCount int
+	// unfitCount objects have a value that the index takes as null. unfitExample describes the one with unfitKey, the lowest.
+	unfitCount             int
+	unfitKey, unfitExample string
 }
 
 // CheckIndexes recomputes each ready index from a snapshot, and passes the differences to report.
@@ -41,6 +45,10 @@ func CheckIndexes(ctx context.Context, connected *session.Session, report func(f
 		findings := check.describeUnpaired()
 		for _, finding := range findings {
 			report(finding)
+		}
+		if check.unfitCount > 0 {
+			report(fmt.Sprintf("index %q takes the values of %d objects as null, because they do not fit; in %q, %s",
+				check.Definition.Name, check.unfitCount, check.unfitKey, check.unfitExample))
 		}
 		summary.IndexCount, summary.EntryCount = summary.IndexCount+1, summary.EntryCount+check.entryCount
 		summary.DifferingCount += min(len(findings), 1)
@@ -91,7 +99,14 @@ func (c *indexCheck) addObjects(objects []*wire.SnapshotObject) {
 		if err != nil { // no writer or builder accepts such an object
 			entryKeys = []string{object.Key}
 		}
+		unfit := c.DescribeUnfitValue(object.Key, object.Content)
 		c.mutex.Lock()
+		if unfit != "" {
+			if c.unfitCount == 0 || object.Key < c.unfitKey {
+				c.unfitKey, c.unfitExample = strings.Clone(object.Key), unfit
+			}
+			c.unfitCount++
+		}
 		for _, entryKey := range entryKeys {
 			c.entries.addItem(entryKey, object.Key, 1)
 		}

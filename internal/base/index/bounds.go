@@ -3,7 +3,6 @@ package index
 import (
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -17,8 +16,7 @@ var objectKeyField = field{text: "key", kind: referenceField}
 
 // ListsReferrers reports whether the index has an entry for every reference of every object that it covers, by target.
 func (x *Index) ListsReferrers() bool {
-	return len(x.fields) == 1 && x.fields[0].kind == referenceField && x.fields[0].label == anyLabel &&
-		len(x.conditions) == 0 && !x.Definition.IsUnique
+	return len(x.fields) == 1 && x.fields[0].selectsAnyLabel && len(x.conditions) == 0 && !x.Definition.IsUnique
 }
 
 // EncodeRange returns the sort keys [start, end) of the entries whose first fields have the values equal, and whose
@@ -86,11 +84,10 @@ func (f boundedField) encodeBound(literal string) (string, error) {
 }
 
 func (f boundedField) encodeOrderedString(text string) (string, error) {
-	encoded := encodeString(text, f.orderedBytes)
-	if encoded != encodeString(text, math.MaxInt) {
+	if !isFullyOrdered(text, f.orderedBytes) {
 		return "", fmt.Errorf("bound %.40q has %d bytes, but field %q is ordered only by its first %d", text, len(text), f.text, f.orderedBytes)
 	}
-	return encoded, nil
+	return encodeString(text, f.orderedBytes), nil
 }
 
 // findTypeRange returns the range of the values that have the JSON type of encoded, or all values for null and for "".

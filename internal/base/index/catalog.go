@@ -92,8 +92,8 @@ func (c *Catalog) CoversKey(key string) bool {
 	return c != nil && c.prefixes.CoversKey(key)
 }
 
-// DeriveChanges returns the effect on all indexes of replacing previous by next. It fails only if next is
-// past MaxEntryBytesPerObject, or adds an entry and fails CheckDeletable.
+// DeriveChanges returns the effect on all indexes of replacing previous by next. It fails with ErrUnfitValue, or
+// if next is past MaxEntryBytesPerObject, or adds an entry and fails CheckDeletable.
 func (c *Catalog) DeriveChanges(key string, previous, next wire.Body) (changes Changes, err error) {
 	var before, after *document
 	if previous.Exists {

@@ -3,15 +3,24 @@ package index
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+)
+
+// The values of wire.IndexDefinition.EncodingVersion. Version 0, of the indexes from before cluster version 3, reads only
+// RFC 3339 times and takes every value that does not fit as null.
+const (
+	// strictEncoding adds quoted names and further forms of times, and refuses the values that null would misrepresent.
+	strictEncoding = 1
+	lastEncoding   = strictEncoding
 )
 
 // The first bytes of encoded values. No encoded value is a prefix of another. They are part of the disk format.
@@ -37,22 +46,39 @@ const (
 // maxEncodedStringBytes bounds an encoded value: its tag, ordered bytes, last rune, hash and terminator.
 const maxEncodedStringBytes = 1 + orderedStringBytes + utf8.UTFMax + 32 + 1
 
-// encodeScalar returns false if value is an array, an object or out of range.
-func encodeScalar(value gjson.Result) (encoded string, ok bool) {
+var (
+	errNoScalar       = errors.New("expected a string, a number, a boolean or null")
+	errNumberRange    = fmt.Errorf("expected a number with at most %d significant digits and an exponent within ±%d", maxDigitCount, maxExponent)
+	errInvalidUnicode = errors.New("the string has invalid UTF-8 or a lone surrogate")
+)
+
+// encodeScalar fails if value is an array or an object, or has no exact encoding.
+func encodeScalar(value gjson.Result) (string, error) {
 	switch value.Type {
 	case gjson.Null:
-		return encodedNull, true
+		return encodedNull, nil
 	case gjson.False:
-		return encodedFalse, true
+		return encodedFalse, nil
 	case gjson.True:
-		return encodedTrue, true
+		return encodedTrue, nil
 	case gjson.Number:
-		return encodeNumber(value.Raw)
+		if encoded, ok := encodeNumber(value.Raw); ok {
+			return encoded, nil
+		}
+		return "", errNumberRange
 	case gjson.String:
-		return encodeString(value.Str, orderedStringBytes), utf8.ValidString(value.Str)
+		if !utf8.ValidString(value.Str) {
+			return "", errInvalidUnicode
+		}
+		return encodeString(value.Str, orderedStringBytes), nil
 	default:
-		return "", false
+		return "", errNoScalar
 	}
+}
+
+// isFullyOrdered reports whether encodeString replaces no part of text by a hash.
+func isFullyOrdered(text string, orderedBytes int) bool {
+	return encodeString(text, orderedBytes) == encodeString(text, math.MaxInt)
 }
 
 // encodeString replaces what follows the first orderedBytes by a hash, which keeps equality but not order.
@@ -101,35 +127,4 @@ func encodeNumber(text string) (encoded string, ok bool) {
 	}
 	number[0] = negativeTag
 	return string(append(number, '9'+1)), true
-}
-
-// encodeTime accepts RFC 3339, and a date, which stands for its midnight in UTC.
-func encodeTime(text string) (encoded string, ok bool) {
-	layout := time.RFC3339
-	if len(text) == len(time.DateOnly) {
-		layout = time.DateOnly
-	}
-	// time.Parse refuses a lower-case T or Z, and a leap second.
-	const secondsStart, secondsEnd = len("2006-01-02T15:04"), len("2006-01-02T15:04:05")
-	isLeapSecond := len(text) > secondsEnd && text[secondsStart:secondsEnd] == ":60"
-	if isLeapSecond {
-		text = text[:secondsStart] + ":59" + text[secondsEnd:]
-	}
-	parsed, err := time.Parse(layout, strings.ToUpper(text))
-	switch {
-	case err != nil:
-		return "", false
-	case isLeapSecond:
-		return encodeUnixTime(parsed.Unix(), parsed.Nanosecond()+int(time.Second)), parsed.UTC().Format(time.TimeOnly) == "23:59:59"
-	}
-	return encodeInstant(parsed), true
-}
-
-func encodeInstant(instant time.Time) string {
-	return encodeUnixTime(instant.Unix(), instant.Nanosecond())
-}
-
-func encodeUnixTime(seconds int64, nanoseconds int) string {
-	const secondsOffset = 1 << 36 // makes the year 0 positive
-	return fmt.Sprintf("%c%010x%08x", timeTag, seconds+secondsOffset, nanoseconds)
 }

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -26,34 +27,64 @@ type projection struct {
 
 var noReference = []string{""}
 
-func (x *Index) projectDocument(d *document) (p projection) {
+// projectDocument fails, with an empty projection, if that would depend on a value that does not fit.
+func (x *Index) projectDocument(d *document) (p projection, err error) {
 	if d == nil {
-		return projection{}
+		return projection{}, nil
 	}
 	for i := range x.conditions {
-		if !x.conditions[i].isMetBy(d) {
-			return projection{}
+		isMet, conditionErr := x.conditions[i].isMetBy(d)
+		if !isMet && conditionErr == nil {
+			return projection{}, nil
 		}
+		err = cmp.Or(err, conditionErr)
 	}
 	for i := range x.fields {
 		f, value := &x.fields[i], encodedNull
 		if f.kind != referenceField {
-			value = d.readMember(f)
+			var memberErr error
+			value, memberErr = d.readMember(f)
+			err = cmp.Or(err, memberErr)
 		} else if p.targets = d.listTargets(f); p.targets != nil {
 			continue
-		} else if f.label == anyLabel {
-			return projection{}
+		} else if f.selectsAnyLabel {
+			return projection{}, nil
 		}
-		if p.hasNull = p.hasNull || value == encodedNull; p.targets == nil {
+		p.hasNull = p.hasNull || value == encodedNull
+		if p.targets == nil {
 			p.head += value
 		} else {
 			p.tail += value
 		}
 	}
+	if err != nil {
+		return projection{}, err
+	}
 	if p.targets == nil {
 		p.targets = noReference
 	}
-	return p
+	return p, nil
+}
+
+// DescribeUnfitValue returns why a field or condition is null for an object that has a value for it, or "". content is
+// an encoded wire.Content.
+func (x *Index) DescribeUnfitValue(key string, content []byte) (description string) {
+	if !x.CoversKey(key) {
+		return ""
+	}
+	d := &document{content: content}
+	for i := range x.conditions {
+		c := &x.conditions[i]
+		cause := d.describeUnfitMember(&c.field)
+		if isMet, _ := c.isMetBy(d); !isMet && cause == "" {
+			return ""
+		}
+		description = cmp.Or(description, cause)
+	}
+	for i := range x.fields {
+		description = cmp.Or(description, d.describeUnfitMember(&x.fields[i]))
+	}
+	return description
 }
 
 func (p *projection) sortTargets() {
@@ -85,7 +116,7 @@ func (c *Catalog) CheckDeletable(key string, content []byte) error {
 		if !x.CoversKey(key) {
 			continue
 		}
-		p := x.projectDocument(d)
+		p, _ := x.projectDocument(d) // an object that does not fit has no entries
 		p.sortTargets()
 		byteCount += p.countBytes(key)
 		for _, target := range p.targets {
@@ -121,7 +152,7 @@ func (x *Index) buildEntryKey(key string, p *projection, target string) string {
 }
 
 // ListEntryKeys returns the keys of the entries of an existing object, whose content is an encoded
-// wire.Content. It fails only past MaxEntryBytesPerObject.
+// wire.Content. It fails with ErrUnfitValue, or past MaxEntryBytesPerObject.
 func (x *Index) ListEntryKeys(key string, content []byte) ([]string, error) {
 	if !x.CoversKey(key) {
 		return nil, nil
@@ -151,7 +182,11 @@ func (c Changes) ComputeDigest() []byte {
 
 // addChanges takes nil for an absent object.
 func (x *Index) addChanges(changes *Changes, key string, previous, next *document) error {
-	before, after := x.projectDocument(previous), x.projectDocument(next)
+	before, _ := x.projectDocument(previous) // if it does not fit, it precedes the index, and has no entries
+	after, err := x.projectDocument(next)
+	if err != nil {
+		return fmt.Errorf("%w, in object %q and index %q: %w", ErrUnfitValue, key, x.Definition.Name, err)
+	}
 	hasSameValues := before.head == after.head && before.tail == after.tail
 	if hasSameValues && slices.Equal(before.targets, after.targets) {
 		return nil

@@ -2,8 +2,8 @@ package index
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -11,86 +11,78 @@ import (
 	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/jsontext"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
+
+// ErrUnfitValue refuses an object with a value that an index can neither encode nor take as null.
+var ErrUnfitValue = errors.New("a value does not fit its field")
 
 type fieldKind uint8
 
 const (
 	scalarField    fieldKind = iota // "a.b"
-	timeField                       // "a.b:time"
+	timeField                       // "a.b:time" or "a.b:utctime"
 	referenceField                  // "label:ref", or "*:ref"
 )
 
-const anyLabel = "*"
-
 // field is a value of an object: a member of its JSON value, or the targets of its references.
 type field struct {
-	text  string
-	kind  fieldKind
-	path  []string
-	label string
-}
-
-func parseField(text string) (field, error) {
-	if len(text) > maxExpressionBytes || !utf8.ValidString(text) {
-		return field{}, fmt.Errorf("field %.100q is not valid UTF-8 of at most %d bytes", text, maxExpressionBytes)
-	}
-	if label, isReference := strings.CutSuffix(text, ":ref"); isReference {
-		return field{text: text, kind: referenceField, label: label}, nil
-	}
-	path, isTime := strings.CutSuffix(text, ":time")
-	parsed := field{text: text, path: strings.Split(path, ".")}
-	if isTime {
-		parsed.kind = timeField
-	}
-	if slices.Contains(parsed.path, "") || strings.Contains(path, ":") || path != strings.TrimSpace(path) {
-		return field{}, fmt.Errorf("field %q is invalid: expected PATH, PATH:time, LABEL:ref or *:ref, where PATH is member names joined by dots", text)
-	}
-	return parsed, nil
+	text            string
+	kind            fieldKind
+	isStrict        bool // its index has strictEncoding
+	path            []string
+	assumesUTC      bool // for a time without a zone
+	label           string
+	selectsAnyLabel bool
 }
 
 func (f *field) selectsLabel(label string) bool {
-	return f.kind == referenceField && (f.label == anyLabel || f.label == label)
+	return f.kind == referenceField && (f.selectsAnyLabel || f.label == label)
 }
 
-// encodeValue returns false if value does not fit the field.
-func (f *field) encodeValue(value gjson.Result) (encoded string, ok bool) {
+// encodeValue fails if value does not fit the field.
+func (f *field) encodeValue(value gjson.Result) (string, error) {
 	switch {
-	case f.kind == scalarField || value.Type == gjson.Null:
-		return encodeScalar(value)
-	case value.Type != gjson.String:
-		return "", false
+	case value.Type == gjson.Null:
+		return encodedNull, nil
 	case f.kind == timeField:
-		return encodeTime(value.Str)
+		return f.encodeTime(value.Str)
+	case f.kind == referenceField && value.Type != gjson.String:
+		return "", errors.New("expected a key or null")
+	case f.isStrict && strings.ContainsRune(value.Str, utf8.RuneError) && jsontext.FindLoneSurrogate(value.Raw) != "":
+		return "", errInvalidUnicode
 	}
 	return encodeScalar(value)
 }
 
-// encodeLiteral encodes the JSON text of a value in a query or a condition.
-func (f *field) encodeLiteral(literal string) (string, error) {
-	if encoded, ok := f.encodeValue(gjson.Parse(literal)); ok && json.Valid([]byte(literal)) {
-		return encoded, nil
+// takesAsNull reports whether value, which does not fit f, counts as null. Otherwise its object is refused. A value
+// without a nonzero digit, such as "", "unknown" or 0, cannot state a time.
+func (f *field) takesAsNull(value gjson.Result) bool {
+	if f.isStrict && f.kind == timeField {
+		return !strings.ContainsAny(value.Raw, "123456789")
 	}
-	expected := [...]string{
-		scalarField: "a string, a number, a boolean", timeField: "an RFC 3339 time, a date", referenceField: "a key",
-	}[f.kind]
-	return "", fmt.Errorf("value %.100q does not fit field %q: expected %s or null", literal, f.text, expected)
+	return !f.isStrict || value.Type == gjson.JSON
 }
 
-// QuoteLiteral returns text if it is JSON, and otherwise the JSON string that has text.
-func QuoteLiteral(text string) string {
-	if json.Valid([]byte(text)) {
-		return text
+// encodeLiteral encodes the JSON text of a value in a query or a condition.
+func (f *field) encodeLiteral(literal string) (string, error) {
+	encoded, err := f.encodeValue(gjson.Parse(literal))
+	if !json.Valid([]byte(literal)) {
+		err = errors.New("expected JSON")
 	}
-	return string(gjson.AppendJSONString(nil, text))
+	if err != nil {
+		return "", fmt.Errorf("value %.100q does not fit field %q: %w", literal, f.text, err)
+	}
+	return encoded, nil
 }
 
 // document is an object whose fields are being read.
 type document struct {
-	content  []byte // an encoded wire.Content
-	root     gjson.Result
-	isParsed bool
+	content          []byte // an encoded wire.Content
+	root             gjson.Result
+	isParsed         bool
+	hasByteOrderMark bool
 }
 
 // findValue returns the value in an encoded wire.Content.
@@ -104,33 +96,64 @@ func findValue(content []byte) (value string) {
 	return value
 }
 
-// readMember returns the encoded value of f, which is null if it is missing or does not fit.
-func (d *document) readMember(f *field) string {
+// findMember returns the value of f, which has the type gjson.Null if it is missing. isJSON is false if f cannot read the
+// object's value.
+func (d *document) findMember(f *field) (member gjson.Result, isJSON bool) {
 	if !d.isParsed {
-		d.isParsed = true
+		var value string
+		value, d.hasByteOrderMark = strings.CutPrefix(findValue(d.content), "\ufeff")
 		// Unlike gjson.Valid, json.Valid limits the depth of nesting.
-		if value := findValue(d.content); json.Valid([]byte(value)) {
+		if json.Valid([]byte(value)) {
 			d.root = gjson.Parse(value)
 		}
+		d.isParsed = true
 	}
-	current := d.root
+	if !d.root.Exists() || d.hasByteOrderMark && !f.isStrict {
+		return gjson.Result{}, false
+	}
+	member = d.root
 	for _, name := range f.path {
-		if !current.IsObject() {
-			return encodedNull
+		parent := member
+		member = gjson.Result{}
+		if !parent.IsObject() {
+			break
 		}
-		var member gjson.Result
-		current.ForEach(func(key, value gjson.Result) bool {
+		parent.ForEach(func(key, value gjson.Result) bool {
 			if key.Str == name { // the last duplicate counts, as in the clients' decoders
 				member = value
 			}
 			return true
 		})
-		current = member
 	}
-	if encoded, ok := f.encodeValue(current); ok {
-		return encoded
+	return member, true
+}
+
+// readMember returns the encoded value of f. It fails if that neither fits nor counts as null.
+func (d *document) readMember(f *field) (string, error) {
+	member, _ := d.findMember(f)
+	encoded, err := f.encodeValue(member)
+	switch {
+	case err == nil:
+		return encoded, nil
+	case f.takesAsNull(member):
+		return encodedNull, nil
 	}
-	return encodedNull
+	return encodedNull, fmt.Errorf("field %q is %#.100q: %w", f.text, member.Raw, err)
+}
+
+// describeUnfitMember returns why f is null although the object has a value for it, or "".
+func (d *document) describeUnfitMember(f *field) string {
+	if f.kind == referenceField {
+		return ""
+	}
+	member, isJSON := d.findMember(f)
+	if !isJSON && findValue(d.content) != "" {
+		return "its value is not JSON"
+	}
+	if _, err := f.encodeValue(member); err != nil {
+		return fmt.Sprintf("field %q is %#.100q: %v", f.text, member.Raw, err)
+	}
+	return ""
 }
 
 // listTargets returns the keys that the references of f lead to.
@@ -145,42 +168,26 @@ func (d *document) listTargets(f *field) (targets []string) {
 
 // condition compares a field with a constant.
 type condition struct {
-	field    field
-	operator string
-	operand  string // encoded
-}
-
-var conditionPattern = regexp.MustCompile(`(?s)^\s*([^=!<>]*?)\s*(==|!=|<=|>=|=|<|>)\s*([^=<>\s].*?)\s*$`)
-
-func parseCondition(text string) (parsed condition, err error) {
-	if len(text) > maxExpressionBytes || !utf8.ValidString(text) {
-		return condition{}, fmt.Errorf("condition %.100q is not valid UTF-8 of at most %d bytes", text, maxExpressionBytes)
-	}
-	match := conditionPattern.FindStringSubmatch(text)
-	if match == nil {
-		return condition{}, fmt.Errorf("condition %q is invalid: expected a field, one of = != < <= > >=, and a value", text)
-	}
-	parsed.operator = match[2]
-	if parsed.field, err = parseField(match[1]); err == nil {
-		parsed.operand, err = parsed.field.encodeLiteral(QuoteLiteral(match[3]))
-	}
-	if err != nil {
-		return condition{}, fmt.Errorf("condition %q: %w", text, err)
-	}
-	return parsed, nil
+	text        string
+	field       field
+	operator    string
+	operandText string
+	operand     string // encoded
 }
 
 // isMetBy is true of a reference field if any target matches. "!=" is always the negation of "=".
-func (c *condition) isMetBy(d *document) bool {
+func (c *condition) isMetBy(d *document) (_ bool, err error) {
 	var isMatch bool
 	if c.field.kind != referenceField {
-		isMatch = c.matchesValue(d.readMember(&c.field))
+		var value string
+		value, err = d.readMember(&c.field)
+		isMatch = c.matchesValue(value)
 	} else if targets := d.listTargets(&c.field); len(targets) == 0 {
 		isMatch = c.matchesValue(encodedNull)
 	} else {
 		isMatch = slices.ContainsFunc(targets, func(key string) bool { return c.matchesValue(encodeString(key, orderedStringBytes)) })
 	}
-	return isMatch != (c.operator == "!=")
+	return isMatch != (c.operator == "!="), err
 }
 
 // matchesValue orders only values of one JSON type.

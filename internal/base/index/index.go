@@ -12,7 +12,6 @@ package index
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -53,11 +52,12 @@ func Compile(source *wire.CatalogIndex) (*Index, error) {
 	x := &Index{ID: source.Id, State: source.State, Definition: definition}
 	referenceCount := 0
 	for _, text := range definition.Fields {
-		parsed, err := parseField(text)
+		parsed, err := parseField(text, definition.EncodingVersion)
 		if err != nil {
 			return nil, err
 		}
-		if x.fields = append(x.fields, parsed); parsed.kind == referenceField {
+		x.fields = append(x.fields, parsed)
+		if parsed.kind == referenceField {
 			referenceCount++
 		}
 	}
@@ -68,7 +68,7 @@ func Compile(source *wire.CatalogIndex) (*Index, error) {
 		return nil, fmt.Errorf("index %q expires objects, but its first field is %q, expected PATH:time", definition.Name, definition.Fields[0])
 	}
 	for _, text := range definition.Conditions {
-		parsed, err := parseCondition(text)
+		parsed, err := parseCondition(text, definition.EncodingVersion)
 		if err != nil {
 			return nil, err
 		}
@@ -87,6 +87,8 @@ func checkLimits(d *wire.IndexDefinition) error {
 			d.GetName())
 	case len(d.Prefix) > keyspace.MaxKeyBytes || !utf8.ValidString(d.Prefix) || strings.HasPrefix(d.Prefix, keyspace.SystemPrefix):
 		return fmt.Errorf("prefix %.100q of index %q is not the start of a valid key", d.Prefix, d.Name)
+	case d.EncodingVersion > lastEncoding:
+		return fmt.Errorf("index %q has encoding version %d, expected at most %d; it is from a later release", d.Name, d.EncodingVersion, lastEncoding)
 	case len(d.Fields) == 0 || len(d.Fields) > MaxFieldCount:
 		return fmt.Errorf("index %q has %d fields, expected 1 to %d", d.Name, len(d.Fields), MaxFieldCount)
 	case len(d.Conditions) > MaxConditionCount:
@@ -105,10 +107,24 @@ func (x *Index) CoversKey(key string) bool {
 	return strings.HasPrefix(key, x.Definition.Prefix) && !strings.HasPrefix(key, keyspace.SystemPrefix)
 }
 
+// hasField reports whether isMatch accepts a field of the index or of a condition.
+func (x *Index) hasField(isMatch func(*field) bool) bool {
+	for i := range x.fields {
+		if isMatch(&x.fields[i]) {
+			return true
+		}
+	}
+	for i := range x.conditions {
+		if isMatch(&x.conditions[i].field) {
+			return true
+		}
+	}
+	return false
+}
+
 // DependsOnLabel reports whether a reference with label can affect the entries of its object.
 func (x *Index) DependsOnLabel(label string) bool {
-	return slices.ContainsFunc(x.fields, func(f field) bool { return f.selectsLabel(label) }) ||
-		slices.ContainsFunc(x.conditions, func(c condition) bool { return c.field.selectsLabel(label) })
+	return x.hasField(func(f *field) bool { return f.selectsLabel(label) })
 }
 
 // EncodeValues returns the start of the sort keys whose first fields have values, each of which is a JSON scalar.

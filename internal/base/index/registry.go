@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -34,10 +33,6 @@ func (r Registry) FindListed(id uint64) *wire.CatalogIndex {
 	return findElement(r.Catalog.Indexes, func(listed *wire.CatalogIndex) bool { return listed.Id == id })
 }
 
-func (r Registry) findDeclared(name string) *wire.IndexRecord {
-	return findElement(r.Records, func(record *wire.IndexRecord) bool { return !record.IsDropped && record.Definition.Name == name })
-}
-
 func findElement[T any](elements []*T, isMatch func(*T) bool) *T {
 	if position := slices.IndexFunc(elements, isMatch); position >= 0 {
 		return elements[position]
@@ -45,47 +40,11 @@ func findElement[T any](elements []*T, isMatch func(*T) bool) *T {
 	return nil
 }
 
-// CreateIndex declares an index, and returns its ID. It changes nothing if an equal one exists, and replaces a failed one.
-func (r Registry) CreateIndex(definition *wire.IndexDefinition) (id uint64, _ *wire.Failure) {
-	definition = definition.CloneVT()
-	existing := r.findDeclared(definition.Name)
-	if existing != nil && existing.Error != "" {
-		existing.IsDropped, existing = true, nil
-	}
-	if definition.PartitionCount == 0 {
-		definition.PartitionCount = cmp.Or(existing.GetDefinition().GetPartitionCount(), DefaultPartitionCount)
-	}
-	switch _, err := Compile(&wire.CatalogIndex{Definition: definition}); {
-	case err != nil:
-		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
-	case existing != nil && bytes.Equal(wire.Encode(existing.Definition), wire.Encode(definition)):
-		return existing.Id, nil
-	case existing != nil:
-		return 0, wire.NewFailure(wire.Code_CODE_INVALID,
-			"index %q exists with another definition; drop it first, or choose another name", definition.Name)
-	case len(r.Records) >= MaxIndexCount:
-		return 0, wire.NewFailure(wire.Code_CODE_TOO_LARGE,
-			"the cluster has %d indexes, which is the limit; a dropped one counts until its entries are deleted", MaxIndexCount)
-	}
-	r.LastId++
-	r.Records = append(r.Records, &wire.IndexRecord{Id: r.LastId, Definition: definition})
-	return r.LastId, nil
-}
-
-// DropIndex starts the removal of an index, and returns its ID.
-func (r Registry) DropIndex(name string) (id uint64, _ *wire.Failure) {
-	record := r.findDeclared(name)
-	if record == nil {
-		return 0, wire.NewFailure(wire.Code_CODE_NOT_FOUND, "index %.100q does not exist", name)
-	}
-	record.IsDropped = true
-	return record.Id, nil
-}
-
-// ListDeclared returns the indexes that are ready or are being built.
+// ListDeclared returns the indexes that are ready or are being built, without unfinished replacements.
 func (r Registry) ListDeclared() (declared []*wire.CatalogIndex) {
 	for _, record := range r.Records {
-		if state := cmp.Or(r.FindListed(record.Id).GetState(), wire.IndexState_INDEX_STATE_BUILDING); !record.IsDropped && record.Error == "" {
+		if !record.IsDropped && record.Error == "" && record.ReplacedId == 0 {
+			state := cmp.Or(r.FindListed(record.Id).GetState(), wire.IndexState_INDEX_STATE_BUILDING)
 			declared = append(declared, &wire.CatalogIndex{Id: record.Id, Definition: record.Definition, State: state})
 		}
 	}
@@ -114,9 +73,11 @@ func (r Registry) PublishCatalog(shardCount uint32) (isChanged bool) {
 }
 
 func (r Registry) advanceState(record *wire.IndexRecord, shardCount uint32) (isChanged bool) {
-	hasSameName := func(other *wire.CatalogIndex) bool { return other.Definition.Name == record.Definition.Name }
+	blocksName := func(other *wire.CatalogIndex) bool {
+		return other.Definition.Name == record.Definition.Name && other.Id != record.ReplacedId
+	}
 	switch listed, isEnding := r.FindListed(record.Id), record.IsDropped || record.Error != ""; {
-	case record.ChangedVersion == 0 && !slices.ContainsFunc(r.Catalog.Indexes, hasSameName):
+	case record.ChangedVersion == 0 && !slices.ContainsFunc(r.Catalog.Indexes, blocksName):
 		listed = &wire.CatalogIndex{Id: record.Id, Definition: record.Definition, State: wire.IndexState_INDEX_STATE_BUILDING}
 		r.Catalog.Indexes, record.Cursors = append(r.Catalog.Indexes, listed), splitRanges(shardCount)
 	case listed == nil:
@@ -124,10 +85,14 @@ func (r Registry) advanceState(record *wire.IndexRecord, shardCount uint32) (isC
 	case isEnding && listed.State == wire.IndexState_INDEX_STATE_READY:
 		listed.State = wire.IndexState_INDEX_STATE_DROPPING
 	case isEnding:
-		r.Catalog.Indexes = slices.DeleteFunc(r.Catalog.Indexes, hasSameName)
+		r.Catalog.Indexes = slices.DeleteFunc(r.Catalog.Indexes, func(other *wire.CatalogIndex) bool { return other == listed })
 		record.Cursors = splitRanges(record.Definition.PartitionCount)
 	case listed.State == wire.IndexState_INDEX_STATE_BUILDING && len(record.Cursors) == 0:
 		listed.State = wire.IndexState_INDEX_STATE_READY
+		// The replaced index has an earlier record, so it stays readable until the next version: every catalog serves the name.
+		if replaced := r.FindRecord(record.ReplacedId); replaced != nil {
+			replaced.IsDropped, record.IsExpiryPaused, record.ReplacedId = true, replaced.IsExpiryPaused, 0
+		}
 	default:
 		return false
 	}
@@ -142,22 +107,35 @@ func splitRanges(rangeCount uint32) (cursors []*wire.IndexCursor) {
 	return cursors
 }
 
+// isRemoved reports whether no shard maintains the index of record.
+func (r Registry) isRemoved(record *wire.IndexRecord) bool {
+	return r.FindListed(record.Id) == nil && record.ChangedVersion <= r.InstalledVersion
+}
+
 // ListStatuses describes the indexes in order of creation. A state shows only once every shard enforces it.
 func (r Registry) ListStatuses(shardCount uint32) (statuses []*wire.IndexStatus) {
 	for _, record := range r.Records {
-		status := &wire.IndexStatus{Id: record.Id, Definition: record.Definition, ObjectCount: record.ObjectCount}
-		listed, isInstalled := r.FindListed(record.Id), record.ChangedVersion <= r.InstalledVersion
-		switch isRemoved := listed == nil && isInstalled; {
-		case record.IsDropped && isRemoved:
+		status := &wire.IndexStatus{
+			Id: record.Id, Definition: record.Definition, ObjectCount: record.ObjectCount, IsReplacement: record.ReplacedId != 0,
+			IsExpiryPaused: record.Definition.ExpireAfterSeconds != nil && !AllowsExpiry(record) && !record.IsDropped,
+		}
+		isMaintainedPredecessor := func(other *wire.IndexRecord) bool {
+			return other.Id < record.Id && other.Definition.Name == record.Definition.Name && !r.isRemoved(other)
+		}
+		switch listed := r.FindListed(record.Id); {
+		case record.IsDropped && r.isRemoved(record):
 			continue
 		case record.IsDropped:
 			status.State = wire.IndexState_INDEX_STATE_DROPPING
-		case record.Error != "" && isRemoved:
-			status.State, status.Error, status.Violation = wire.IndexState_INDEX_STATE_FAILED, record.Error, record.Violation
-		case listed.GetState() == wire.IndexState_INDEX_STATE_READY && isInstalled:
-			status.State, status.Progress = listed.State, 1
+		case record.Error != "" && r.isRemoved(record):
+			status.State, status.Error = wire.IndexState_INDEX_STATE_FAILED, record.Error
+			status.Violation, status.HasUnfitValue = record.Violation, record.HasUnfitValue
+		case listed.GetState() == wire.IndexState_INDEX_STATE_READY && record.ChangedVersion <= r.InstalledVersion &&
+			!slices.ContainsFunc(r.Records, isMaintainedPredecessor):
+			status.State, status.Progress, status.Warning = listed.State, 1, describeWarning(record)
 		default:
-			if status.State = wire.IndexState_INDEX_STATE_BUILDING; listed != nil {
+			status.State, status.Warning = wire.IndexState_INDEX_STATE_BUILDING, describeWarning(record)
+			if listed != nil {
 				status.Progress = 1 - float64(countRanges(record.Cursors))/float64(shardCount)
 			}
 		}

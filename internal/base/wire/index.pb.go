@@ -843,6 +843,7 @@ type IndexRecord struct {
 	IsExpiryPaused bool                   `protobuf:"varint,9,opt,name=is_expiry_paused,json=isExpiryPaused,proto3" json:"is_expiry_paused,omitempty"`
 	ReplacedId     uint64                 `protobuf:"varint,10,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`             // the index with the same name that is dropped once this one is ready
 	ClusterVersion uint32                 `protobuf:"varint,11,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // when the index was declared; 0 stands for 2
+	HasUnfitValue  bool                   `protobuf:"varint,12,opt,name=has_unfit_value,json=hasUnfitValue,proto3" json:"has_unfit_value,omitempty"`  // if that is the error
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -952,6 +953,13 @@ func (x *IndexRecord) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *IndexRecord) GetHasUnfitValue() bool {
+	if x != nil {
+		return x.HasUnfitValue
+	}
+	return false
 }
 
 // IndexCursor is a position in a series of ranges: directories, or the partitions of an index.
@@ -1116,6 +1124,7 @@ type IndexResponse struct {
 	Indexes       []*IndexStatus         `protobuf:"bytes,2,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	ChangeCount   uint64                 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"` // as in IndexRegistry
 	IsOutdated    bool                   `protobuf:"varint,4,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`    // the request had no effect, because of its expected_change_count
+	IsRedundant   bool                   `protobuf:"varint,5,opt,name=is_redundant,json=isRedundant,proto3" json:"is_redundant,omitempty"` // the same, but the index that it is to create exists; is_outdated is then not set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1178,6 +1187,13 @@ func (x *IndexResponse) GetIsOutdated() bool {
 	return false
 }
 
+func (x *IndexResponse) GetIsRedundant() bool {
+	if x != nil {
+		return x.IsRedundant
+	}
+	return false
+}
+
 type IndexStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1188,8 +1204,9 @@ type IndexStatus struct {
 	Error          string                 `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	Violation      *UniqueViolation       `protobuf:"bytes,7,opt,name=violation,proto3" json:"violation,omitempty"`
 	IsExpiryPaused bool                   `protobuf:"varint,8,opt,name=is_expiry_paused,json=isExpiryPaused,proto3" json:"is_expiry_paused,omitempty"`
-	Warning        string                 `protobuf:"bytes,9,opt,name=warning,proto3" json:"warning,omitempty"`                                    // what the operator must do about the index, and why
-	IsReplacement  bool                   `protobuf:"varint,10,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"` // it shares its name with the index that it is to replace
+	Warning        string                 `protobuf:"bytes,9,opt,name=warning,proto3" json:"warning,omitempty"`                                      // what the operator must do about the index, and why
+	IsReplacement  bool                   `protobuf:"varint,10,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`   // it shares its name with the index that it is to replace
+	HasUnfitValue  bool                   `protobuf:"varint,11,opt,name=has_unfit_value,json=hasUnfitValue,proto3" json:"has_unfit_value,omitempty"` // if that is the error
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1294,6 +1311,13 @@ func (x *IndexStatus) GetIsReplacement() bool {
 	return false
 }
 
+func (x *IndexStatus) GetHasUnfitValue() bool {
+	if x != nil {
+		return x.HasUnfitValue
+	}
+	return false
+}
+
 var File_qgraph_wire_v1_index_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_index_proto_rawDesc = "" +
@@ -1358,7 +1382,7 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12!\n" +
 	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vwas_dropped\x18\x03 \x01(\bR\n" +
-	"wasDropped\"\xc9\x03\n" +
+	"wasDropped\"\xf1\x03\n" +
 	"\vIndexRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
@@ -1375,7 +1399,8 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\vreplaced_id\x18\n" +
 	" \x01(\x04R\n" +
 	"replacedId\x12'\n" +
-	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\"V\n" +
+	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\x12&\n" +
+	"\x0fhas_unfit_value\x18\f \x01(\bR\rhasUnfitValue\"V\n" +
 	"\vIndexCursor\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x1b\n" +
 	"\tend_range\x18\x02 \x01(\rR\bendRange\x12\x14\n" +
@@ -1391,13 +1416,14 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\x05_dropB\x0f\n" +
 	"\r_pause_expiryB\x10\n" +
 	"\x0e_resume_expiryB\x18\n" +
-	"\x16_expected_change_count\"\x9a\x01\n" +
+	"\x16_expected_change_count\"\xbd\x01\n" +
 	"\rIndexResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\aindexes\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.IndexStatusR\aindexes\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x1f\n" +
 	"\vis_outdated\x18\x04 \x01(\bR\n" +
-	"isOutdated\"\x8f\x03\n" +
+	"isOutdated\x12!\n" +
+	"\fis_redundant\x18\x05 \x01(\bR\visRedundant\"\xb7\x03\n" +
 	"\vIndexStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12?\n" +
 	"\n" +
@@ -1411,7 +1437,8 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\x10is_expiry_paused\x18\b \x01(\bR\x0eisExpiryPaused\x12\x18\n" +
 	"\awarning\x18\t \x01(\tR\awarning\x12%\n" +
 	"\x0eis_replacement\x18\n" +
-	" \x01(\bR\risReplacement*\x8c\x01\n" +
+	" \x01(\bR\risReplacement\x12&\n" +
+	"\x0fhas_unfit_value\x18\v \x01(\bR\rhasUnfitValue*\x8c\x01\n" +
 	"\n" +
 	"IndexState\x12\x1b\n" +
 	"\x17INDEX_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +

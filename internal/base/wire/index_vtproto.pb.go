@@ -311,6 +311,7 @@ func (m *IndexRecord) CloneVT() *IndexRecord {
 	r.IsExpiryPaused = m.IsExpiryPaused
 	r.ReplacedId = m.ReplacedId
 	r.ClusterVersion = m.ClusterVersion
+	r.HasUnfitValue = m.HasUnfitValue
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*IndexCursor, len(rhs))
 		for k, v := range rhs {
@@ -391,6 +392,7 @@ func (m *IndexResponse) CloneVT() *IndexResponse {
 	r.Id = m.Id
 	r.ChangeCount = m.ChangeCount
 	r.IsOutdated = m.IsOutdated
+	r.IsRedundant = m.IsRedundant
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]*IndexStatus, len(rhs))
 		for k, v := range rhs {
@@ -424,6 +426,7 @@ func (m *IndexStatus) CloneVT() *IndexStatus {
 	r.IsExpiryPaused = m.IsExpiryPaused
 	r.Warning = m.Warning
 	r.IsReplacement = m.IsReplacement
+	r.HasUnfitValue = m.HasUnfitValue
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1156,6 +1159,16 @@ func (m *IndexRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnfitValue {
+		i--
+		if m.HasUnfitValue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
@@ -1412,6 +1425,16 @@ func (m *IndexResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRedundant {
+		i--
+		if m.IsRedundant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsOutdated {
 		i--
 		if m.IsOutdated {
@@ -1476,6 +1499,16 @@ func (m *IndexStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnfitValue {
+		i--
+		if m.HasUnfitValue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsReplacement {
 		i--
@@ -1878,6 +1911,9 @@ func (m *IndexRecord) SizeVT() (n int) {
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
+	if m.HasUnfitValue {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1958,6 +1994,9 @@ func (m *IndexResponse) SizeVT() (n int) {
 	if m.IsOutdated {
 		n += 2
 	}
+	if m.IsRedundant {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2000,6 +2039,9 @@ func (m *IndexStatus) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsReplacement {
+		n += 2
+	}
+	if m.HasUnfitValue {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4026,6 +4068,26 @@ func (m *IndexRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnfitValue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnfitValue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4552,6 +4614,26 @@ func (m *IndexResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOutdated = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRedundant", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRedundant = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4855,6 +4937,26 @@ func (m *IndexStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReplacement = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnfitValue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnfitValue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -137,4 +138,15 @@ func (f *Failure) HideExistingKey(canRead func(key string) bool) *Failure {
 // FormatName returns the name of s that users see.
 func (s IndexState) FormatName() string {
 	return strings.ToLower(strings.TrimPrefix(s.String(), "INDEX_STATE_"))
+}
+
+// GetChangedName returns the name of the index that r is to change. isChange is false if r only lists the indexes.
+func (r *IndexRequest) GetChangedName() (name string, isChange bool) {
+	if r.Drop == nil && r.Create != nil {
+		return r.Create.Name, true
+	}
+	if changed := cmp.Or(r.Drop, r.PauseExpiry, r.ResumeExpiry); changed != nil {
+		return *changed, true
+	}
+	return "", false
 }

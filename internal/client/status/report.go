@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -25,25 +26,26 @@ const (
 
 // Report is the state of a cluster. It is the output of `qgraph status --json`.
 type Report struct {
-	ClusterID      string          `json:"cluster_id"`
-	LayoutVersion  uint64          `json:"layout_version"`
-	ClusterVersion uint32          `json:"cluster_version"`
-	Restoring      bool            `json:"restoring"`         // a restore is unfinished, so applications are refused
-	CopyOf         string          `json:"copy_of,omitempty"` // the ID of the cluster whose backup was restored, until a promotion
-	FaultTolerance uint32          `json:"fault_tolerance"`
-	Ready          bool            `json:"ready"` // every shard has a leader and every server is ready
-	Summary        Summary         `json:"summary"`
-	Servers        []Server        `json:"servers"`
-	Shards         Shards          `json:"shards"`
-	Tolerance      Tolerance       `json:"tolerance"`
-	Pending        Pending         `json:"pending"`
-	Rebalancing    Rebalancing     `json:"rebalancing"`
-	Placement      Placement       `json:"placement"`
-	Loads          []PrincipalLoad `json:"load_by_principal"`
-	Changes        *Changes        `json:"changes"` // nil unless the change feed is enabled
-	HotKeys        []string        `json:"hot_keys"`
-	Conflicts      []Conflict      `json:"conflicts"`
-	Refusals       Refusals        `json:"refusals"`
+	ClusterID      string            `json:"cluster_id"`
+	LayoutVersion  uint64            `json:"layout_version"`
+	ClusterVersion uint32            `json:"cluster_version"`
+	Restoring      bool              `json:"restoring"`         // a restore is unfinished, so applications are refused
+	CopyOf         string            `json:"copy_of,omitempty"` // the ID of the cluster whose backup was restored, until a promotion
+	FaultTolerance uint32            `json:"fault_tolerance"`
+	Ready          bool              `json:"ready"` // every shard has a leader and every server is ready
+	Summary        Summary           `json:"summary"`
+	Servers        []Server          `json:"servers"`
+	Shards         Shards            `json:"shards"`
+	Tolerance      Tolerance         `json:"tolerance"`
+	Pending        Pending           `json:"pending"`
+	Rebalancing    Rebalancing       `json:"rebalancing"`
+	Placement      Placement         `json:"placement"`
+	Loads          []PrincipalLoad   `json:"load_by_principal"`
+	Changes        *Changes          `json:"changes"`        // nil unless the change feed is enabled
+	IndexWarnings  map[string]string `json:"index_warnings"` // by the name of the index
+	HotKeys        []string          `json:"hot_keys"`
+	Conflicts      []Conflict        `json:"conflicts"`
+	Refusals       Refusals          `json:"refusals"`
 	// LatencyBoundsMs holds the upper bound of each histogram bucket.
 	LatencyBoundsMs []float64 `json:"latency_bounds_ms"`
 
@@ -104,6 +106,7 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 		Restoring:      layout.IsRestoring(),
 		FaultTolerance: layout.FaultTolerance,
 		HotKeys:        []string{},
+		IndexWarnings:  map[string]string{},
 	}
 	if layout.IsUnpromotedCopy() {
 		report.CopyOf = fmt.Sprintf("%016x", layout.AncestorClusterIds[0])
@@ -129,6 +132,7 @@ func Aggregate(layout *wire.Layout, answers map[uint32]Answer) *Report {
 		server.IsForgetDeferred = server.State == ServerUnreachable && slices.Contains(deferred, info.Id)
 		report.Servers = append(report.Servers, server)
 		report.HotKeys = append(report.HotKeys, answers[info.Id].Status.GetHotKeys()...)
+		maps.Copy(report.IndexWarnings, answers[info.Id].Status.GetIndexWarnings())
 	}
 	slices.Sort(report.HotKeys)
 	report.HotKeys = slices.Compact(report.HotKeys)

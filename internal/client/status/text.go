@@ -3,6 +3,8 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -48,6 +50,9 @@ func (r *Report) FormatText() string {
 	fmt.Fprintf(&text, "placement: %s\n", r.Placement.formatText())
 	fmt.Fprintf(&text, "cluster version: %s\n", r.formatClusterVersion())
 	r.Changes.writeText(&text)
+	for _, name := range slices.Sorted(maps.Keys(r.IndexWarnings)) {
+		fmt.Fprintf(&text, "warning: index %s: %s\n", name, r.IndexWarnings[name])
+	}
 	if r.Restoring {
 		fmt.Fprintf(&text, "applications are refused: %s\n", wire.UnfinishedRestoreMessage)
 	}

@@ -12,8 +12,12 @@ import (
 
 var indexPollBackoff = backoff{10 * time.Millisecond, 250 * time.Millisecond}
 
-// ErrIndexOutcomeUnknown accompanies the cause of a failed CreateIndex or DropIndex whose request may have been applied, or may still be.
-var ErrIndexOutcomeUnknown = errors.New("the outcome is unknown")
+var (
+	// ErrIndexOutcomeUnknown accompanies the cause of a failed change of an index whose request may have been applied, or may still be.
+	ErrIndexOutcomeUnknown = errors.New("the outcome is unknown")
+	// ErrIndexRequestOutdated reports that a request with the caller's own expected version has had no effect.
+	ErrIndexRequestOutdated = errors.New("qgraph: the expected version is outdated")
+)
 
 // SendRequest sends a request that may be repeated, with the retries of a read. It adds nothing to the read set.
 func SendRequest(t *Tx, request *wire.Request) (*wire.Response, error) {
@@ -39,34 +43,69 @@ func (e *Engine) sendIndexRequest(ctx context.Context, request *wire.IndexReques
 	return result, isRepeated, err
 }
 
-// sendIndexChange is sendIndexRequest for a creation or a drop. No copy of request takes effect after the server's
-// answer to this call or to a later one.
-func (e *Engine) sendIndexChange(ctx context.Context, request *wire.IndexRequest) (response *wire.IndexResponse, isRepeated bool, err error) {
-	response, _, err = e.sendIndexRequest(ctx, new(wire.IndexRequest))
-	for isOutdated := true; err == nil && isOutdated; isOutdated = response.GetIsOutdated() {
-		var hasCopies bool
-		previous, conditional := response, request.CloneVT()
-		conditional.ExpectedChangeCount = &response.ChangeCount
-		response, hasCopies, err = e.sendIndexRequest(ctx, conditional)
-		isRepeated = isRepeated || hasCopies
-		if err != nil && !isFinalIndexError(err, isRepeated) {
-			return nil, isRepeated, fmt.Errorf("%w; %w: the request may take effect until another call to create or drop an index succeeds",
-				err, ErrIndexOutcomeUnknown)
-		} else if err != nil || !isRepeated || !response.IsOutdated {
-			continue
-		}
-		// An earlier copy may have applied, and another client may have undone it. A new request would apply it twice.
-		if request.Create != nil && findIndexID(response, request.Create.Name) == 0 {
-			return nil, true, fmt.Errorf("%w: %w: a response was lost during other calls to create or drop indexes, so index %q may have been created and dropped",
-				ErrUnavailable, ErrIndexOutcomeUnknown, request.Create.Name)
-		} else if id := findIndexID(previous, request.GetDrop()); request.Drop != nil && id != findIndexID(response, *request.Drop) {
-			return &wire.IndexResponse{Id: id, Indexes: response.Indexes}, true, nil
-		}
+// sendIndexChange is sendIndexRequest for a change at changeCount. isRepeated is set if an earlier copy of the change may
+// have had its effect. No copy takes effect after the server's answer to this call, or to a later one about its name.
+func (e *Engine) sendIndexChange(
+	ctx context.Context, request *wire.IndexRequest, changeCount uint64, isRepeated *bool,
+) (*wire.IndexResponse, error) {
+	conditional := request.CloneVT()
+	conditional.ExpectedChangeCount = &changeCount
+	response, hasCopies, err := e.sendIndexRequest(ctx, conditional)
+	*isRepeated = *isRepeated || hasCopies
+	if err != nil && !isFinalIndexError(err, *isRepeated) {
+		return nil, fmt.Errorf("%w; %w: the request may take effect until another call to change that index succeeds", err, ErrIndexOutcomeUnknown)
 	}
-	return response, isRepeated, err
+	return response, err
 }
 
-// isFinalIndexError reports whether err shows that no copy of a creation or drop can take effect.
+func newLostResponseError(request *wire.IndexRequest) error {
+	name, _ := request.GetChangedName()
+	return fmt.Errorf("%w: %w: a response was lost during other calls about index %q, so the request may have been applied and undone",
+		ErrUnavailable, ErrIndexOutcomeUnknown, name)
+}
+
+// ChangeIndex applies a request to change an index at most once, and does not wait for a build or a drop.
+func (e *Engine) ChangeIndex(ctx context.Context, request *wire.IndexRequest) (*wire.IndexResponse, error) {
+	name, _ := request.GetChangedName()
+	listed, err := e.FetchIndexes(ctx)
+	for isRepeated := false; err == nil; {
+		var response *wire.IndexResponse
+		response, err = e.sendIndexChange(ctx, request, listed.ChangeCount, &isRepeated)
+		switch {
+		case isRepeated && request.Drop != nil && errors.Is(err, ErrNotFound):
+			return new(wire.IndexResponse), nil
+		case !response.GetIsOutdated():
+			return response, err
+		case isRepeated:
+			// An earlier copy may have applied, and another client may have undone it. A new request would apply it twice.
+			if id := findIndexID(listed, name); request.Drop != nil && id != findIndexID(response, name) {
+				return &wire.IndexResponse{Id: id, Indexes: response.Indexes, ChangeCount: response.ChangeCount}, nil
+			} else if request.Drop == nil && (request.Create == nil || request.Replaces || findIndexID(response, name) == 0) {
+				return nil, newLostResponseError(request)
+			}
+		}
+		listed = response
+	}
+	return nil, err
+}
+
+// ChangeIndexAt is ChangeIndex for a caller that has seen changeCount. It fails with ErrIndexRequestOutdated if another
+// request about the name has followed that.
+func (e *Engine) ChangeIndexAt(ctx context.Context, request *wire.IndexRequest, changeCount uint64) (*wire.IndexResponse, error) {
+	isRepeated := false
+	response, err := e.sendIndexChange(ctx, request, changeCount, &isRepeated)
+	switch name, _ := request.GetChangedName(); {
+	case response.GetIsRedundant(): // it has not fenced the requests with a later count
+		return e.ChangeIndex(ctx, &wire.IndexRequest{Create: request.Create, RequiresUndroppedName: true})
+	case response.GetIsOutdated() && isRepeated:
+		return nil, newLostResponseError(request)
+	case response.GetIsOutdated():
+		return nil, fmt.Errorf("%w: another request about index %q has followed it; list the indexes again", ErrIndexRequestOutdated, name)
+	}
+	return response, err
+}
+
+// isFinalIndexError reports whether err shows that no copy of a change can take effect.
 func isFinalIndexError(err error, isRepeated bool) bool {
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid) || errors.Is(err, ErrTooLarge) {
 		return true // the refusal has fenced the other copies
@@ -85,9 +124,15 @@ func findIndexID(response *wire.IndexResponse, name string) uint64 {
 	return 0
 }
 
+// FetchIndexes returns ListIndexes, with the registry's change count.
+func (e *Engine) FetchIndexes(ctx context.Context) (*wire.IndexResponse, error) {
+	response, _, err := e.sendIndexRequest(ctx, new(wire.IndexRequest))
+	return response, err
+}
+
 // ListIndexes returns the indexes whose prefixes the client may read, in order of creation.
 func (e *Engine) ListIndexes(ctx context.Context) ([]*wire.IndexStatus, error) {
-	response, _, err := e.sendIndexRequest(ctx, new(wire.IndexRequest))
+	response, err := e.FetchIndexes(ctx)
 	return response.GetIndexes(), err
 }
 
@@ -96,7 +141,7 @@ func (e *Engine) ListIndexes(ctx context.Context) ([]*wire.IndexStatus, error) {
 func (e *Engine) CreateIndex(
 	ctx context.Context, definition *wire.IndexDefinition, keepWaiting func(*wire.IndexStatus) bool,
 ) (*wire.IndexStatus, error) {
-	response, _, err := e.sendIndexChange(ctx, &wire.IndexRequest{Create: definition})
+	response, err := e.ChangeIndex(ctx, &wire.IndexRequest{Create: definition})
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +162,8 @@ func (e *Engine) AwaitIndex(
 		return nil, fmt.Errorf("%w: index %q was dropped while it was being built", ErrNotFound, definition.Name)
 	case status.Violation != nil:
 		return nil, newUniqueViolationError(status.Violation)
+	case status.HasUnfitValue:
+		return nil, fmt.Errorf("%w: %s", ErrInvalid, status.Error)
 	case status.Error != "":
 		return nil, fmt.Errorf("%w: %s", ErrTooLarge, status.Error)
 	}
@@ -125,13 +172,16 @@ func (e *Engine) AwaitIndex(
 
 // DropIndex removes an index, and waits until no writer maintains it. Its entries are deleted afterwards.
 func (e *Engine) DropIndex(ctx context.Context, name string) error {
-	response, isRepeated, err := e.sendIndexChange(ctx, &wire.IndexRequest{Drop: &name})
-	if isRepeated && errors.Is(err, ErrNotFound) {
-		return nil
-	} else if err != nil {
+	response, err := e.ChangeIndex(ctx, &wire.IndexRequest{Drop: &name})
+	if err != nil {
 		return err
 	}
-	if _, err = e.pollIndex(ctx, response, func(*wire.IndexStatus) bool { return true }); err != nil {
+	return e.AwaitDrop(ctx, name, response)
+}
+
+// AwaitDrop is the rest of DropIndex, for an index whose drop response describes.
+func (e *Engine) AwaitDrop(ctx context.Context, name string, response *wire.IndexResponse) error {
+	if _, err := e.pollIndex(ctx, response, func(*wire.IndexStatus) bool { return true }); err != nil {
 		return fmt.Errorf("index %q is still being dropped: %w", name, err)
 	}
 	return nil

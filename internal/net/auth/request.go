@@ -63,8 +63,8 @@ func (p *Principal) CheckRequest(request *wire.Request) *wire.Failure {
 	case *wire.Request_Resolve:
 		return p.checkResolve(operation.Resolve)
 	case *wire.Request_Indexes: // the list has only the indexes with readable prefixes
-		if operation.Indexes.Create != nil || operation.Indexes.Drop != nil {
-			return p.deny("create or drop indexes: that needs the admin right")
+		if _, isChange := operation.Indexes.GetChangedName(); isChange {
+			return p.deny("create, change or drop indexes: that needs the admin right")
 		}
 		return nil
 	case *wire.Request_Query:

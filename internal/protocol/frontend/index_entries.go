@@ -68,11 +68,11 @@ func (h *Frontend) startIndexedCommit(op operation, commit *wire.Commit, plan re
 	switch failure := indexed.entries.FindFailure(commit); {
 	case failure == nil:
 		h.startCommit(op, commit, plan, indexed)
-	case failure.UniqueViolation != nil || failure.Code == wire.Code_CODE_TOO_LARGE:
+	case commit.IsBatch && failure.Code == wire.Code_CODE_INVALID: // its members run alone (M3)
+		h.refuseCommit(op, commit, failure)
+	default:
 		h.endLock(h.findGrantedLock(commit.Transaction), nil)
 		h.refuseEntries(op, commit, plan, indexed.entries, failure)
-	default:
-		h.refuseCommit(op, commit, failure)
 	}
 }
 

@@ -6,11 +6,13 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/jsontext"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// jsonCodec differs from Connect's in two ways. It refuses unknown fields, because a misspelled
-// "conditions" would make a commit unconditional, and it writes false, 0 and [] instead of omitting them.
+// jsonCodec differs from Connect's in three ways. It refuses unknown fields, because a misspelled
+// "conditions" would make a commit unconditional. It refuses a decimal that it would round, and
+// it writes false, 0 and [] instead of omitting them.
 type jsonCodec struct{ name string }
 
 func (c jsonCodec) Name() string { return c.name }
@@ -28,7 +30,13 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 			return fmt.Errorf("it has %d JSON values, above the limit of %d", count, wire.MaxElementCount)
 		}
 	}
-	return protojson.Unmarshal(data, message.(proto.Message))
+	if err := protojson.Unmarshal(data, message.(proto.Message)); err != nil {
+		return err
+	}
+	if number := jsontext.FindRoundedDecimal(data); number != "" {
+		return fmt.Errorf(`the number %.100s would be rounded to a double; in a query, write it as {"number": "DIGITS"}`, number)
+	}
+	return nil
 }
 
 // countJSONElements returns an upper bound of the values in data: each follows a comma or an opening bracket.

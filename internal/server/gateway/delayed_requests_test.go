@@ -41,7 +41,6 @@ func TestDelayedHTTPRequestUndoesNoLaterCall(t *testing.T) {
 	server := caller{url: local.GetURL(0)}
 	const nameBody = `{"name": "withdrawn"}`
 	for name, test := range map[string]struct{ createPath, createBody, deletePath, listPath string }{
-		"index":    {"/v1/createindex", `{"name": "withdrawn", "fields": ["age"]}`, "/v1/dropindex", "/v1/listindexes"},
 		"consumer": {"/v1/consumers/create", nameBody, "/v1/consumers/delete", "/v1/consumers/list"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -24,6 +24,7 @@ var errorCodes = []struct {
 	code     connect.Code
 }{
 	{txn.ErrIndexOutcomeUnknown, connect.CodeUnknown}, // precedes its causes, because proxies retry "unavailable"
+	{txn.ErrIndexRequestOutdated, connect.CodeAborted},
 	{errConditionFailed, connect.CodeAborted},
 	{errUnauthenticated, connect.CodeUnauthenticated},
 	{txn.ErrBound, connect.CodeFailedPrecondition},

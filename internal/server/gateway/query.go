@@ -95,6 +95,7 @@ func convertQuery(request *qgraphv1.QueryRequest) (query txn.Query, err error) {
 }
 
 // convertQueryValue refuses a number that decoding it as a double may have rounded to another integer.
+// jsonCodec has refused the other numbers that a double rounds.
 func convertQueryValue(value *structpb.Value) (any, error) {
 	const maxSafeInteger = 1<<53 - 1
 	switch kind := value.GetKind().(type) {
@@ -103,6 +104,9 @@ func convertQueryValue(value *structpb.Value) (any, error) {
 	case *structpb.Value_NullValue:
 		return json.RawMessage("null"), nil
 	case *structpb.Value_NumberValue:
+		if math.IsNaN(kind.NumberValue) {
+			return nil, fmt.Errorf("%w: the query has the number NaN, which no JSON value equals", txn.ErrInvalid)
+		}
 		if math.Abs(kind.NumberValue) > maxSafeInteger {
 			return nil, fmt.Errorf(`%w: the query has the number %g, which may have been rounded; write it as {"number": "DIGITS"}`, txn.ErrInvalid, kind.NumberValue)
 		}

@@ -127,7 +127,7 @@ func (b Builder) runRound(ctx context.Context, record *wire.IndexRecord, catalog
 		stored := registry.FindRecord(record.Id)
 		if isOutdated = stored == nil || !bytes.Equal(wire.Encode(stored), wire.Encode(record)); !isOutdated {
 			stored.Cursors, stored.ObjectCount = r.record.Cursors, r.record.ObjectCount
-			stored.Error, stored.Violation = r.record.Error, r.record.Violation
+			stored.Error, stored.Violation, stored.HasUnfitValue = r.record.Error, r.record.Violation, r.record.HasUnfitValue
 		}
 	})
 	if isOutdated || storeErr != nil {

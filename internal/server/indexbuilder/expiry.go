@@ -23,7 +23,7 @@ const sweptPagesPerPartition = keyspace.MaxKeysPerRead / DefaultPageSize
 func (b Builder) WaitForExpiringIndexes(ctx context.Context) (expiring []*index.Index, err error) {
 	_, err = updateRegistry(ctx, b.Engine, func(tx *txn.Tx, registry index.Registry) error {
 		expiring = slices.DeleteFunc(index.MustCompileCatalog(registry.Catalog).ListIndexes(), func(x *index.Index) bool {
-			return x.Definition.ExpireAfterSeconds == nil || !x.IsReadable() || registry.FindRecord(x.ID).IsDropped
+			return !x.IsReadable() || !index.AllowsExpiry(registry.FindRecord(x.ID))
 		})
 		if len(expiring) == 0 {
 			return tx.Wait()
@@ -144,9 +144,9 @@ func (s *sweep) deleteObjects(ctx context.Context, objects batch) error {
 		if err != nil {
 			return err
 		}
-		// No deletion follows the request to drop the index.
+		// No deletion follows the request to drop the index, or to pause its expiry.
 		registry, err := index.DecodeRegistry(read[0].Value)
-		if record := registry.FindRecord(s.index.ID); err != nil || record == nil || record.IsDropped {
+		if err != nil || !index.AllowsExpiry(registry.FindRecord(s.index.ID)) {
 			return err
 		}
 		for _, object := range read[1:] {

@@ -3,6 +3,7 @@ package indexbuilder
 import (
 	"bytes"
 	"context"
+	"maps"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -31,37 +32,15 @@ func updateRegistry(ctx context.Context, engine *txn.Engine, edit func(*txn.Tx, 
 	return registry, err
 }
 
-// HandleRequest records that an index is to be created or dropped, and lists the indexes. A Builder does the rest.
-func HandleRequest(ctx context.Context, engine *txn.Engine, shardCount uint32, request *wire.IndexRequest) (*wire.IndexResponse, error) {
+// HandleRequest records that an index is to be changed, and lists the indexes. A Builder does the rest.
+func HandleRequest(
+	ctx context.Context, engine *txn.Engine, shardCount uint32, clusterVersion wire.ClusterVersion, request *wire.IndexRequest,
+) (*wire.IndexResponse, error) {
 	var failure *wire.Failure
 	response := new(wire.IndexResponse)
 	registry, err := updateRegistry(ctx, engine, func(_ *txn.Tx, registry index.Registry) error {
-		*response, failure = wire.IndexResponse{}, nil
-		isConditional, previousLastID := request.ExpectedChangeCount != nil, registry.LastId
-		switch {
-		case isConditional && *request.ExpectedChangeCount != registry.ChangeCount:
-			// The count has changed during this call, so earlier calls are fenced. If the index exists, the call needs no
-			// write, and programs that declare it at the same time do not repeat their requests.
-			response.Id = findEqualIndex(registry, request.Create)
-			response.IsOutdated = response.Id == 0
-			return nil
-		case request.Create != nil:
-			// A refused creation must not drop a failed index of its name.
-			edited := index.Registry{IndexRegistry: registry.CloneVT()}
-			if response.Id, failure = edited.CreateIndex(request.Create); failure == nil {
-				registry.LastId, registry.Records = edited.LastId, edited.Records
-			}
-		case request.Drop != nil:
-			response.Id, failure = registry.DropIndex(*request.Drop)
-		default:
-			return nil
-		}
-		if failure != nil && !isConditional {
-			return txn.ConvertFailure(failure)
-		}
-		// A conditional request counts even if it changes nothing or is refused. That fences its own copies and earlier calls.
-		if isConditional || request.Drop != nil || registry.LastId != previousLastID {
-			registry.ChangeCount++
+		if _, isChange := request.GetChangedName(); isChange {
+			response.Id, response.IsOutdated, failure = registry.ApplyRequest(request, clusterVersion)
 		}
 		return nil
 	})
@@ -70,16 +49,32 @@ func HandleRequest(ctx context.Context, engine *txn.Engine, shardCount uint32, r
 	} else if failure != nil {
 		return nil, txn.ConvertFailure(failure)
 	}
+	// Another request about the name has been applied since the client's list, so its earlier calls are fenced. If the index
+	// exists, the call needs no write, and programs that declare it at the same time do not repeat their requests.
+	if response.IsOutdated && request.Create != nil && request.Drop == nil && !request.Replaces {
+		response.Id = registry.FindEqualIndex(request.Create)
+		response.IsOutdated, response.IsRedundant = response.Id == 0, response.Id != 0
+	}
 	response.Indexes, response.ChangeCount = registry.ListStatuses(shardCount), registry.ChangeCount
 	return response, nil
 }
 
-// findEqualIndex returns the ID of the index that makes the creation of definition a no-op, or 0. definition may be nil.
-func findEqualIndex(registry index.Registry, definition *wire.IndexDefinition) uint64 {
-	if definition != nil {
-		if id, _ := (index.Registry{IndexRegistry: registry.CloneVT()}).CreateIndex(definition); id <= registry.LastId {
-			return id
+// WaitForWarnings returns the warning or error of each index that has one, by name, once they differ from previous.
+func (b Builder) WaitForWarnings(ctx context.Context, previous map[string]string) (warnings map[string]string, err error) {
+	_, err = updateRegistry(ctx, b.Engine, func(tx *txn.Tx, registry index.Registry) error {
+		warnings = map[string]string{}
+		for _, status := range registry.ListStatuses(b.ShardCount) {
+			if status.Error != "" { // it names keys, which only the list restricts to their readers
+				status.Warning = "a build has failed; `qgraph index list` has the cause"
+			}
+			if name := status.Definition.Name; status.Warning != "" && warnings[name] == "" {
+				warnings[name] = status.Warning
+			}
 		}
-	}
-	return 0
+		if maps.Equal(warnings, previous) {
+			return tx.Wait()
+		}
+		return nil
+	})
+	return warnings, err
 }

@@ -3,6 +3,7 @@ package indexbuilder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -119,6 +120,10 @@ func (r *round) backfill(ctx context.Context) error {
 
 // recordFailure reports whether err means that the existing objects do not allow the index.
 func (r *round) recordFailure(err error) bool {
+	if errors.Is(err, index.ErrUnfitValue) {
+		r.record.Error, r.record.HasUnfitValue = err.Error(), true
+		return true
+	}
 	failure := txn.ConvertError(err)
 	if code := failure.GetCode(); code != wire.Code_CODE_UNIQUE_VIOLATION && code != wire.Code_CODE_TOO_LARGE {
 		return false
@@ -192,7 +197,9 @@ func (r *round) readEntries(tx *txn.Tx, objects batch, maxEntryCount int) (entri
 		if err == nil && len(entryKeys) > 0 {
 			err = r.catalog.CheckDeletable(object.Key, content)
 		}
-		if err != nil {
+		if errors.Is(err, index.ErrUnfitValue) {
+			return nil, err
+		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", txn.ErrTooLarge, err)
 		}
 		for _, key := range entryKeys {

@@ -38,10 +38,10 @@ func (r *indexRequestRecorder) Call(ctx context.Context, request *wire.Request, 
 		}
 		return nil, true, err
 	}
-	response, err := indexbuilder.HandleRequest(ctx, r.engine, sessionServer.ShardCount, request.GetIndexes())
+	response, err := indexbuilder.HandleRequest(ctx, r.engine, sessionServer.ShardCount, wire.BinaryVersion, request.GetIndexes())
 	if undo := r.undo; err == nil && undo != nil && request.GetIndexes().ExpectedChangeCount != nil {
 		r.undo = nil
-		_, err = indexbuilder.HandleRequest(ctx, r.engine, sessionServer.ShardCount, undo)
+		_, err = indexbuilder.HandleRequest(ctx, r.engine, sessionServer.ShardCount, wire.BinaryVersion, undo)
 		return &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "the response was lost")}, true, err
 	}
 	if err == nil && request.GetIndexes().Drop != nil && !response.IsOutdated {
@@ -62,13 +62,13 @@ func TestDelayedIndexRequestsUndoNoLaterOne(t *testing.T) {
 			} else {
 				_, err = engine.CreateIndex(running, definition, func(*wire.IndexStatus) bool { return false })
 			}
-			expected, listErr := indexbuilder.HandleRequest(running, c.engine, 1, new(wire.IndexRequest))
+			expected, listErr := indexbuilder.HandleRequest(running, c.engine, 1, wire.BinaryVersion, new(wire.IndexRequest))
 			if err != nil || listErr != nil {
 				t.Errorf("step %d returned %v, and the list %v", step, err, listErr)
 				return
 			}
 			for _, request := range recorder.requests {
-				if actual, err := indexbuilder.HandleRequest(running, c.engine, 1, request); err != nil || actual.ChangeCount != expected.ChangeCount {
+				if actual, err := indexbuilder.HandleRequest(running, c.engine, 1, wire.BinaryVersion, request); err != nil || actual.ChangeCount != expected.ChangeCount {
 					t.Errorf("after step %d, a copy of %v returned %v and %v, expected %v", step, request, actual, err, expected)
 					return
 				}
@@ -87,7 +87,7 @@ func TestIndexRequestWithALostResponseAppliesOnce(t *testing.T) {
 			return err
 		}
 		checkResult := func(err, expectedErr error, expectedCount uint64) {
-			listed, listErr := indexbuilder.HandleRequest(running, c.engine, 1, new(wire.IndexRequest))
+			listed, listErr := indexbuilder.HandleRequest(running, c.engine, 1, wire.BinaryVersion, new(wire.IndexRequest))
 			if !errors.Is(err, expectedErr) || listErr != nil || listed.ChangeCount != expectedCount {
 				t.Errorf("got %v, %v and %d changes, expected %v and %d changes", err, listErr, listed.GetChangeCount(), expectedErr, expectedCount)
 			}
@@ -158,7 +158,7 @@ func TestCallWithoutEffectFencesAnAbandonedIndexRequest(t *testing.T) {
 				t.Errorf("step %d: the calls returned %v and %v, expected a timeout and %v", step, abandonedErr, err, test.expectedErr)
 				return
 			}
-			response, err := indexbuilder.HandleRequest(running, c.engine, 1, abandoned)
+			response, err := indexbuilder.HandleRequest(running, c.engine, 1, wire.BinaryVersion, abandoned)
 			isDropping := func(status *wire.IndexStatus) bool { return status.State == wire.IndexState_INDEX_STATE_DROPPING }
 			if err != nil || len(response.Indexes) != test.expectedIndexCount || slices.ContainsFunc(response.Indexes, isDropping) {
 				t.Errorf("step %d: the delayed %v returned %v and %v, expected %d declared indexes", step, abandoned, response, err, test.expectedIndexCount)
@@ -173,7 +173,7 @@ func TestOutdatedCreationOfAnExistingIndexNeedsNoRepetition(t *testing.T) {
 	startSingleLeaderCluster(t).runTask(func(c *client, running *task) {
 		request := &wire.IndexRequest{Create: &wire.IndexDefinition{Name: "slot", Fields: []string{"slot"}}, ExpectedChangeCount: new(uint64)}
 		for range 2 {
-			if response, err := indexbuilder.HandleRequest(running, c.engine, 1, request); err != nil || response.IsOutdated || response.Id != 1 || response.ChangeCount != 1 {
+			if response, err := indexbuilder.HandleRequest(running, c.engine, 1, wire.BinaryVersion, request); err != nil || response.IsOutdated || response.Id != 1 || response.ChangeCount != 1 {
 				t.Errorf("got %v and %v, expected index 1 at change count 1", response, err)
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // distantClient lets other clients act during each of its round trips, and fails after maxDistantCalls.
@@ -81,9 +80,8 @@ func TestDeclarationsOfAnotherIndexDoNotStarveACreation(t *testing.T) {
 		}
 		recorder := &indexRequestRecorder{client: c}
 		err := createIndex(&distantClient{Runtime: recorder, runOtherCalls: func() error { return createIndex(recorder, "other") }}, "slot")
-		if err != nil && !errors.Is(err, errTooManyCalls) {
-			t.Errorf("got %v, expected success or %v", err, errTooManyCalls)
+		if err != nil {
+			t.Errorf("the creation returned %v, expected success", err)
 		}
-		knownbug.ExpectFailure(t, err)
 	})
 }

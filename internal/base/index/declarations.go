@@ -1,0 +1,219 @@
+package index
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// findDeclared returns the index that has name, or nil.
+func (r Registry) findDeclared(name string) *wire.IndexRecord {
+	return findElement(r.Records, func(record *wire.IndexRecord) bool {
+		return !record.IsDropped && record.ReplacedId == 0 && record.Definition.Name == name
+	})
+}
+
+func newNotFound(name string) *wire.Failure {
+	return wire.NewFailure(wire.Code_CODE_NOT_FOUND, "index %.100q does not exist", name)
+}
+
+// hasDefinition reports whether record, which may be nil, has the texts and options of definition and has not failed.
+func hasDefinition(record *wire.IndexRecord, definition *wire.IndexDefinition) bool {
+	if record == nil || record.Error != "" {
+		return false
+	}
+	compared := definition.CloneVT()
+	compared.PartitionCount = cmp.Or(compared.PartitionCount, record.Definition.PartitionCount)
+	compared.EncodingVersion = record.Definition.EncodingVersion
+	return slices.Equal(wire.Encode(compared), wire.Encode(record.Definition))
+}
+
+// FindEqualIndex returns the ID of the index that makes the creation of definition a no-op, or 0.
+func (r Registry) FindEqualIndex(definition *wire.IndexDefinition) uint64 {
+	if existing := r.findDeclared(definition.Name); hasDefinition(existing, definition) {
+		return existing.Id
+	}
+	return 0
+}
+
+// CreateIndex declares an index, and returns its ID. It changes nothing if an equal one exists or on a failure, and it
+// supersedes a failed one.
+func (r Registry) CreateIndex(definition *wire.IndexDefinition, clusterVersion wire.ClusterVersion) (id uint64, _ *wire.Failure) {
+	if id := r.FindEqualIndex(definition); id != 0 {
+		return id, nil
+	}
+	record, failure := newRecord(definition, clusterVersion)
+	if failure != nil {
+		return 0, failure
+	}
+	existing := r.findDeclared(definition.Name)
+	if existing != nil && existing.Error == "" {
+		return 0, wire.NewFailure(wire.Code_CODE_INVALID,
+			"index %q exists with another definition; replace it with `qgraph index create --replace`, drop it first, or choose another name", definition.Name)
+	}
+	return r.addRecord(record, existing)
+}
+
+// ReplaceIndex is CreateIndex, but a ready index with the name stays until the new one is ready. It rebuilds an equal
+// index only if that has a defect. It supersedes any other replacement of the index.
+func (r Registry) ReplaceIndex(definition *wire.IndexDefinition, clusterVersion wire.ClusterVersion) (id uint64, _ *wire.Failure) {
+	record, failure := newRecord(definition, clusterVersion)
+	if failure != nil {
+		return 0, failure
+	}
+	existing := r.findDeclared(definition.Name)
+	if existing != nil && definition.PartitionCount == 0 {
+		record.Definition.PartitionCount = existing.Definition.PartitionCount
+	}
+	pending := findElement(r.Records, func(other *wire.IndexRecord) bool {
+		return existing != nil && !other.IsDropped && other.ReplacedId == existing.Id
+	})
+	switch {
+	case hasDefinition(existing, definition) && describeDefect(existing) == "":
+		if pending != nil {
+			pending.IsDropped = true
+		}
+		return existing.Id, nil
+	case hasDefinition(pending, definition):
+		return pending.Id, nil
+	case r.FindListed(existing.GetId()).GetState() != wire.IndexState_INDEX_STATE_READY:
+		return r.addRecord(record, existing)
+	}
+	record.ReplacedId, record.IsExpiryPaused = existing.Id, existing.IsExpiryPaused
+	return r.addRecord(record, pending)
+}
+
+// RestoreIndex is CreateIndex for a definition from a backup, which keeps its meaning. Its expiry is paused. The cluster
+// must have wire.Version3.
+func (r Registry) RestoreIndex(definition *wire.IndexDefinition) (id uint64, _ *wire.Failure) {
+	if id := r.FindEqualIndex(definition); id != 0 {
+		return id, nil
+	}
+	if _, err := Compile(&wire.CatalogIndex{Definition: definition}); err != nil {
+		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	record := &wire.IndexRecord{Definition: definition.CloneVT(), ClusterVersion: wire.Version3, IsExpiryPaused: definition.ExpireAfterSeconds != nil}
+	return r.addRecord(record, r.findDeclared(definition.Name))
+}
+
+// newRecord gives definition the last encoding version that every server has, and checks it.
+func newRecord(definition *wire.IndexDefinition, clusterVersion wire.ClusterVersion) (*wire.IndexRecord, *wire.Failure) {
+	record := &wire.IndexRecord{Definition: definition.CloneVT(), ClusterVersion: clusterVersion}
+	record.Definition.PartitionCount = cmp.Or(definition.PartitionCount, DefaultPartitionCount)
+	checkDefinition := func(encoding uint32) error {
+		record.Definition.EncodingVersion = encoding
+		x, err := Compile(&wire.CatalogIndex{Definition: record.Definition})
+		if err != nil {
+			return err
+		}
+		return x.checkGrammar()
+	}
+	if err := checkDefinition(lastEncoding); err != nil {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
+	}
+	if clusterVersion < wire.Version3 && checkDefinition(0) != nil {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID,
+			"index %q has a quoted name, :utctime or a time other than RFC 3339, which needs every server to be upgraded", definition.Name)
+	}
+	return record, nil
+}
+
+// addRecord drops superseded, unless it is nil. A paused expiry stays so.
+func (r Registry) addRecord(record, superseded *wire.IndexRecord) (id uint64, _ *wire.Failure) {
+	if len(r.Records) >= MaxIndexCount {
+		return 0, wire.NewFailure(wire.Code_CODE_TOO_LARGE,
+			"the cluster has %d indexes, which is the limit; a dropped one counts until its entries are deleted", MaxIndexCount)
+	}
+	if superseded != nil {
+		superseded.IsDropped, record.IsExpiryPaused = true, record.IsExpiryPaused || superseded.IsExpiryPaused
+	}
+	r.LastId++
+	record.Id, r.Records = r.LastId, append(r.Records, record)
+	return record.Id, nil
+}
+
+// editRecords calls edit for the index with name and for its replacement, and returns the ID of the former.
+func (r Registry) editRecords(name string, edit func(*wire.IndexRecord)) (id uint64, _ *wire.Failure) {
+	declared := r.findDeclared(name)
+	if declared == nil {
+		return 0, newNotFound(name)
+	}
+	for _, record := range r.Records {
+		if record == declared || record.ReplacedId == declared.Id {
+			edit(record)
+		}
+	}
+	return declared.Id, nil
+}
+
+// DropIndex starts the removal of an index, and returns its ID.
+func (r Registry) DropIndex(name string) (id uint64, _ *wire.Failure) {
+	return r.editRecords(name, func(record *wire.IndexRecord) { record.IsDropped = true })
+}
+
+// SetExpiryPaused pauses or resumes the deletions of an index, and returns its ID.
+func (r Registry) SetExpiryPaused(name string, isPaused bool) (id uint64, _ *wire.Failure) {
+	if record := r.findDeclared(name); record != nil && record.Definition.ExpireAfterSeconds == nil {
+		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "index %q has no expiry", name)
+	} else if record != nil && !isPaused && hasAmbiguousCondition(record) {
+		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "the expiry of index %q cannot resume: %s", name, describeDefect(record))
+	}
+	return r.editRecords(name, func(record *wire.IndexRecord) { record.IsExpiryPaused = isPaused })
+}
+
+func compileRecord(record *wire.IndexRecord) *Index {
+	x, err := Compile(&wire.CatalogIndex{Id: record.Id, Definition: record.Definition})
+	if err != nil {
+		panic("a stored definition is invalid: " + err.Error())
+	}
+	return x
+}
+
+// hasAmbiguousCondition is true only of a definition from before cluster version 3. Its entries keep their meaning.
+func hasAmbiguousCondition(record *wire.IndexRecord) bool {
+	return record.Definition.EncodingVersion < strictEncoding && compileRecord(record).checkConditions() != nil
+}
+
+// AllowsExpiry reports whether the index of record, which may be nil, may delete objects once it is ready.
+func AllowsExpiry(record *wire.IndexRecord) bool {
+	return record != nil && record.Definition.ExpireAfterSeconds != nil && !record.IsDropped && !record.IsExpiryPaused &&
+		!hasAmbiguousCondition(record)
+}
+
+// describeDefect returns why an index from before cluster version 3 needs a replacement, or "".
+func describeDefect(record *wire.IndexRecord) string {
+	const remedy = "`qgraph index create --replace`"
+	x := compileRecord(record)
+	isLoose := record.Definition.EncodingVersion < strictEncoding
+	if err := x.checkGrammar(); isLoose && err != nil {
+		effect := "it may cover other objects than intended"
+		if record.Definition.ExpireAfterSeconds != nil && hasAmbiguousCondition(record) {
+			effect += ", so its expiry is stopped"
+		}
+		return fmt.Sprintf("%s; correct it with %s: %v", effect, remedy, err)
+	}
+	var defects []string
+	if isLoose && x.hasField(func(f *field) bool { return f.kind == timeField }) {
+		defects = append(defects, "it takes times other than RFC 3339 as null")
+	}
+	if record.Definition.IsUnique && record.ClusterVersion < wire.Version3 {
+		defects = append(defects, "its build may have missed a duplicate")
+	}
+	if len(defects) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("it is from an earlier release: %s; rebuild it with %s", strings.Join(defects, ", and "), remedy)
+}
+
+// describeWarning returns wire.IndexStatus.Warning.
+func describeWarning(record *wire.IndexRecord) string {
+	warning := describeDefect(record)
+	if record.IsExpiryPaused && record.Definition.ExpireAfterSeconds != nil && !hasAmbiguousCondition(record) {
+		paused := fmt.Sprintf("its expiry is paused; `qgraph index resume-expiry %s` deletes every object that has expired by then", record.Definition.Name)
+		return strings.TrimSuffix(paused+". Also, "+warning, ". Also, ")
+	}
+	return warning
+}

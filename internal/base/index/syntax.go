@@ -1,0 +1,98 @@
+package index
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+)
+
+// This file gives the text of a stored definition its meaning, which must never change within an encoding version:
+// every server derives entries from it. It accepts more than a new definition may have (grammar.go).
+
+// quotedPattern matches a JSON string.
+const quotedPattern = `"(?:[^"\\\x00-\x1f]|\\["\\/bfnrt]|\\u[0-9a-fA-F]{4})*"`
+
+var (
+	quotedNamePattern = regexp.MustCompile(`^(` + quotedPattern + `)(?:\.|$)`)
+	// conditionPatterns has the pattern of each encoding version.
+	conditionPatterns = [...]*regexp.Regexp{
+		regexp.MustCompile(`(?s)^\s*([^=!<>]*?)\s*(==|!=|<=|>=|=|<|>)\s*([^=<>\s].*?)\s*$`),
+		regexp.MustCompile(`(?s)^\s*((?:` + quotedPattern + `|[^=!<>"])*?)\s*(==|!=|<=|>=|=|<|>)\s*([^=<>\s].*?)\s*$`),
+	}
+)
+
+func parseField(text string, encoding uint32) (field, error) {
+	if len(text) > maxExpressionBytes || !utf8.ValidString(text) {
+		return field{}, fmt.Errorf("field %.100q is not valid UTF-8 of at most %d bytes", text, maxExpressionBytes)
+	}
+	parsed := field{text: text, isStrict: encoding >= strictEncoding}
+	if label, isReference := strings.CutSuffix(text, ":ref"); isReference {
+		parsed.kind, parsed.label, parsed.selectsAnyLabel = referenceField, label, label == "*"
+		if parsed.isStrict && isJSONString(label) {
+			parsed.label = gjson.Parse(label).Str
+		}
+		return parsed, nil
+	}
+	path, isTime := strings.CutSuffix(text, ":time")
+	if !isTime && parsed.isStrict {
+		path, parsed.assumesUTC = strings.CutSuffix(text, ":utctime")
+	}
+	if isTime || parsed.assumesUTC {
+		parsed.kind = timeField
+	}
+	parsed.path = splitPath(path, parsed.isStrict)
+	if parsed.path == nil || path != strings.TrimSpace(path) {
+		return field{}, fmt.Errorf("field %q is invalid: expected PATH, PATH:time, PATH:utctime, LABEL:ref or *:ref, where PATH is member names joined by dots", text)
+	}
+	return parsed, nil
+}
+
+func isJSONString(text string) bool { return strings.HasPrefix(text, `"`) && json.Valid([]byte(text)) }
+
+// splitPath returns nil if path is invalid.
+func splitPath(path string, allowsQuotes bool) (names []string) {
+	for hasNext := true; hasNext; {
+		var name string
+		if match := quotedNamePattern.FindStringSubmatch(path); allowsQuotes && match != nil {
+			name, path, hasNext = gjson.Parse(match[1]).Str, path[len(match[0]):], match[0] != match[1]
+		} else {
+			name, path, hasNext = strings.Cut(path, ".")
+			if name == "" || strings.Contains(name, ":") {
+				return nil
+			}
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+func parseCondition(text string, encoding uint32) (parsed condition, err error) {
+	if len(text) > maxExpressionBytes || !utf8.ValidString(text) {
+		return condition{}, fmt.Errorf("condition %.100q is not valid UTF-8 of at most %d bytes", text, maxExpressionBytes)
+	}
+	match := conditionPatterns[encoding].FindStringSubmatch(text)
+	if match == nil {
+		return condition{}, fmt.Errorf("condition %q is invalid: expected a field, one of = != < <= > >=, and a value", text)
+	}
+	parsed.text, parsed.operator, parsed.operandText = text, match[2], match[3]
+	parsed.field, err = parseField(match[1], encoding)
+	if err == nil {
+		parsed.operand, err = parsed.field.encodeLiteral(QuoteLiteral(parsed.operandText))
+	}
+	if err != nil {
+		return condition{}, fmt.Errorf("condition %q: %w", text, err)
+	}
+	return parsed, nil
+}
+
+// QuoteLiteral returns text if it is JSON, and otherwise the JSON string that has text.
+func QuoteLiteral(text string) string {
+	if json.Valid([]byte(text)) {
+		return text
+	}
+	return string(gjson.AppendJSONString(nil, text))
+}
