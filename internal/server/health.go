@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
 const (
@@ -114,6 +115,9 @@ func (s *Server) describeUnfinishedCatchUp(layout *wire.Layout, status *wire.Nod
 	}
 	if reason := describeMissingVotes(layout, status); reason != "" {
 		return reason
+	}
+	if status.Gauges[node.LaggingVoterGauge] > 0 {
+		return "the server has fallen behind, and is still copying some of its shards"
 	}
 	return s.describeAwaitingShards(layout, status)
 }

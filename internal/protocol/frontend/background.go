@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -107,9 +108,18 @@ func (h *Frontend) isUnderLock(request *wire.Request) bool {
 	return h.findRequestLock(request) != nil
 }
 
+// isUnderRepair reports whether a server of part's replica set needs repair.
+func (h *Frontend) isUnderRepair(part *wire.Part) bool {
+	shared := h.process.Scheduler
+	return slices.ContainsFunc(h.process.Layout.Shards[part.Shard].Servers, func(server uint32) bool {
+		return shared.PeerNeedsRepair(server) || server == h.process.Server && shared.NeedsRepair()
+	})
+}
+
 // submitRequest starts a background request when the scheduler allows it.
 func (h *Frontend) submitRequest(op operation, request *wire.Request) {
 	task, failure := scheduler.Task{Cost: op.cost, EndsTransaction: op.isCommit}, noSpareCapacity
+	task.DelaysRepair = slices.ContainsFunc(request.GetCommit().GetParts(), h.isUnderRepair)
 	if timeoutMs := cmp.Or(request.TimeoutMs, request.GetCall().GetTimeoutMs()); timeoutMs != 0 {
 		task.Deadline = h.process.Now + time.Duration(timeoutMs)*time.Millisecond/4*3
 	}

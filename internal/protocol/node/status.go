@@ -18,6 +18,9 @@ const (
 	AwaitedShardsGauge  = "unjoined_shards_awaited"
 )
 
+// LaggingVoterGauge is 1 while a voter on this server waits for a checkpoint, or receives one.
+const LaggingVoterGauge = "has_lagging_voter"
+
 // fitness decides whether the server should lead.
 type fitness struct {
 	isDegradedByRequest bool
@@ -65,6 +68,11 @@ func (n *Node) measureFullDuration() time.Duration {
 	return n.process.Now - n.storageFullSince
 }
 
+func (n *Node) hasLaggingVoter() bool {
+	isForVoter := func(t *incomingTransfer) bool { return !t.isEnded && t.data.replica.IsVoter() }
+	return n.paxos.HasLaggingVoter() || slices.ContainsFunc(n.incoming, isForVoter)
+}
+
 func (n *Node) checkHealth() {
 	n.links.SetStorageDelay(health.ComputeStorageDelay(n.readDelay, n.measureFullDuration()))
 	n.process.RecentSyncLatency = max(n.paxos.EstimateSyncLatency(), n.paxos.GetSyncDelay())
@@ -79,6 +87,7 @@ func (n *Node) checkHealth() {
 		n.links.SetCatchingUp(isCatchingUp)
 		n.pingAllServers()
 	}
+	n.process.Scheduler.SetNeedsRepair(isCatchingUp || n.hasLaggingVoter())
 
 	isDegraded := n.isDegradedByRequest || n.health.IsDegraded()
 	if isDegraded != n.links.IsDegraded(n.process.Server) {
@@ -115,6 +124,10 @@ func (n *Node) CaptureStatus() *wire.NodeStatus {
 			UnjoinedShardsGauge:         uint64(unjoinedCount),
 			AwaitedShardsGauge:          uint64(awaitedCount),
 		},
+	}
+	status.Gauges[LaggingVoterGauge] = 0
+	if n.hasLaggingVoter() {
+		status.Ready, status.Gauges[LaggingVoterGauge] = false, 1
 	}
 	for number, data := range n.replicas {
 		replica := n.getReplicaStatus(data)

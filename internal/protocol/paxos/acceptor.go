@@ -55,7 +55,7 @@ func (r *Replica) handleAccept(from uint32, accept *wire.Accept, encoded []byte)
 		if accept.PreviousIndex <= hint {
 			hint = r.appliedIndex
 		}
-		r.recordBehind()
+		r.recordBehind(accept)
 		r.rejectAccept(from, hint)
 		return
 	}
@@ -64,7 +64,7 @@ func (r *Replica) handleAccept(from uint32, accept *wire.Accept, encoded []byte)
 	}
 	matchIndex := r.storeEntries(accept)
 	if len(accept.Entries) > 0 && matchIndex < accept.ChosenIndex {
-		r.recordBehind()
+		r.recordBehind(accept)
 	}
 	if len(accept.Entries) > 0 || accept.ReplyRequested {
 		r.executor.continueAfterSync(continuation{replica: r, server: from, ballot: ballot, index: matchIndex})

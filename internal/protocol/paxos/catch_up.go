@@ -3,6 +3,8 @@ package paxos
 import (
 	"slices"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 // A follower that lacks chosen entries gets them in the background, unless its shard has no quorum without it. One
@@ -88,9 +90,17 @@ func (c *catchUp) advance(maxBytes int) bool {
 
 // recordBehind records that the replica lacks entries which its leader has chosen. If that lasts, the leader's next
 // probe renews the record.
-func (r *Replica) recordBehind() {
-	r.host.behindUntil.Store(int64(r.executor.Process.Now + r.getTimeout(4*replyTimeout)))
+func (r *Replica) recordBehind(accept *wire.Accept) {
+	until := int64(r.executor.Process.Now + r.getTimeout(4*replyTimeout))
+	r.host.behindUntil.Store(until)
+	if r.IsVoter() && r.log.getLastIndex() < accept.ReplicatedIndex {
+		r.host.voterLagsUntil.Store(until)
+	}
 }
+
+// HasLaggingVoter reports whether a voter has recently lacked entries that its leader has dropped. It cannot be part of
+// a quorum until it has a checkpoint.
+func (h *Host) HasLaggingVoter() bool { return h.process.Now < time.Duration(h.voterLagsUntil.Load()) }
 
 // IsBehind reports whether a replica has recently lacked entries that its leader had chosen.
 func (h *Host) IsBehind() bool { return h.process.Now < time.Duration(h.behindUntil.Load()) }

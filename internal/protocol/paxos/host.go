@@ -73,6 +73,7 @@ type Host struct {
 	logWriter
 	rejoinTable
 	behindUntil       atomic.Int64 // a time.Duration; see catch_up.go
+	voterLagsUntil    atomic.Int64 // likewise
 	catchUps          [][]catchUp  // by server
 	periodNumber      uint64
 	inflightBytes     serverCounters // of entries sent and not acknowledged

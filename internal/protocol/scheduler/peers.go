@@ -15,6 +15,7 @@ type signals struct {
 
 type peerReport struct {
 	signals
+	needsRepair bool
 	expiresAt time.Duration
 }
 
@@ -25,6 +26,7 @@ type peerTable []peerReport
 func (s *Scheduler) WriteSignals(batch *wire.PeerBatch) {
 	batch.SlowdownPercent = uint32(100 * s.rate.slowdown)
 	batch.QueueingDelayUs = uint32(s.limiter.queueingDelay.Microseconds())
+	batch.NeedsRepair = s.repair.isNeeded
 }
 
 // ReadSignals takes the signals of a batch from server.
@@ -34,7 +36,7 @@ func (s *Scheduler) ReadSignals(server uint32, batch *wire.PeerBatch) {
 		s.peers = append(s.peers, make(peerTable, missingCount)...)
 	}
 	received := signals{float64(batch.SlowdownPercent) / 100, time.Duration(batch.QueueingDelayUs) * time.Microsecond}
-	s.peers[server] = peerReport{received, s.now + quietPeriod/2}
+	s.peers[server] = peerReport{received, batch.NeedsRepair, s.now + quietPeriod/2}
 }
 
 // summarize returns the signals of the cluster. The slowdown is the root mean square, so that a job that slows down

@@ -5,7 +5,8 @@
 //
 // Background work is everything else: large requests, marked ones, and the server's own jobs. It waits in one fair
 // queue, and runs at the highest rate that does not slow the foreground down (rate.go). A request for many shards
-// is sent gradually (fan_out.go), so that leaders and followers see no burst.
+// is sent gradually (fan_out.go), so that leaders and followers see no burst. Bulk writes yield to a server that
+// is catching up (repair.go).
 //
 // journal/scheduler.md explains the constants.
 package scheduler
@@ -29,6 +30,8 @@ type Task struct {
 	Start func()
 	// EndsTransaction makes the task precede those of its flow that do not, so that its reads stay current.
 	EndsTransaction bool
+	// DelaysRepair marks a commit on a shard with a replica on a server that needs repair.
+	DelaysRepair bool
 	// Drop is called instead of Start once Deadline has passed. A Deadline of 0 never passes.
 	Deadline time.Duration
 	Drop     func()
@@ -61,6 +64,7 @@ type Scheduler struct {
 	limiter limiter
 	gate    gate
 	peers   peerTable
+	repair  repairState
 	usage   usageTable
 }
 
@@ -75,7 +79,7 @@ func New() *Scheduler {
 // Submit starts task, now or later.
 func (f *Flow) Submit(task Task) {
 	s := f.scheduler
-	if len(s.waiting) == 0 && s.canStartTask() {
+	if len(s.waiting) == 0 && s.canStartTask() && !s.isPaced(task) {
 		f.startTask(task)
 		return
 	}
@@ -106,6 +110,9 @@ func (f *Flow) IsIdle() bool { return len(f.tasks) == 0 }
 func (f *Flow) Spend(cost time.Duration) { f.Submit(Task{Cost: cost, Start: func() {}}) }
 
 func (f *Flow) startTask(task Task) {
+	if task.DelaysRepair {
+		f.scheduler.chargeBulkWrite(task.Cost)
+	}
 	f.Charge(task.Cost)
 	task.Start()
 }
@@ -144,17 +151,29 @@ func (s *Scheduler) Run(now time.Duration, clusterTime uint64) {
 	s.rate.advance(elapsed, clusterTime)
 	s.gate.beginFlush(elapsed)
 	s.runFanOuts()
+	s.startWaitingTasks()
+	if len(s.fanOuts) > 0 || len(s.waiting) > 0 && !s.hasBudget() {
+		s.rate.chargedAt, s.rate.exhaustedAt = now, now
+	}
+}
+
+func (s *Scheduler) startWaitingTasks() {
+	var paced []waitingFlow
 	for len(s.waiting) > 0 && s.canStartTask() {
 		next := heap.Pop(&s.waiting).(waitingFlow)
 		f, task := next.flow, next.flow.tasks[0]
+		if s.isPaced(task) {
+			paced = append(paced, next)
+			continue
+		}
 		s.virtualTime = max(s.virtualTime, next.virtualTime)
 		if f.tasks = fifo.RemoveAt(f.tasks, 0); len(f.tasks) > 0 {
 			heap.Push(&s.waiting, waitingFlow{f, max(f.virtualTime, s.virtualTime) + task.Cost})
 		}
 		f.startTask(task)
 	}
-	if len(s.fanOuts) > 0 || len(s.waiting) > 0 && !s.hasBudget() {
-		s.rate.chargedAt, s.rate.exhaustedAt = now, now
+	for _, waiting := range paced {
+		heap.Push(&s.waiting, waiting)
 	}
 }
 
