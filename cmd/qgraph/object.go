@@ -14,6 +14,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // setClientAction makes command connect and run action, both within --timeout.
@@ -39,18 +40,22 @@ func newGetCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	isRaw := command.Flags().Bool("raw", false, "print the exact bytes without a newline, even on a terminal")
-	asJSON := command.Flags().Bool("json", false, "print the key, the value and the references as JSON")
+	asJSON := command.Flags().Bool("json", false, "print the key, the value, the references and any counters as JSON")
 	command.MarkFlagsMutuallyExclusive("raw", "json")
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, arguments []string) error {
 		var object qgraph.Object
+		var counters []map[string]int64
 		err := client.View(ctx, func(tx *qgraph.Tx) (err error) {
 			object, err = tx.Get(arguments[0])
+			if err == nil && *asJSON {
+				counters, err = txn.ListCounters((*txn.Tx)(tx), arguments)
+			}
 			return err
 		})
 		switch output := command.OutOrStdout(); {
 		case err != nil:
 		case *asJSON:
-			err = writeObjectJSON(output, object)
+			err = writeObjectJSON(output, object, counters[0])
 		case *isRaw:
 			output, _ = getRawOutput(output)
 			_, err = output.Write(object.Value)
@@ -63,8 +68,12 @@ func newGetCommand() *cobra.Command {
 }
 
 // writeObjectJSON writes one line. A value that is not UTF-8 appears as value_base64.
-func writeObjectJSON(output io.Writer, object qgraph.Object) error {
-	return writeJSONLine(output, listObjectFields(object))
+func writeObjectJSON(output io.Writer, object qgraph.Object, counters map[string]int64) error {
+	fields := listObjectFields(object)
+	if len(counters) > 0 {
+		fields["counters"] = counters
+	}
+	return writeJSONLine(output, fields)
 }
 
 func listObjectFields(object qgraph.Object) map[string]any {

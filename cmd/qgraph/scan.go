@@ -15,6 +15,7 @@ import (
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // queryFlags are the flags of the commands that select a range.
@@ -136,7 +137,15 @@ func printPages(output io.Writer, runView viewRunner, query qgraph.Query) (curso
 			query.Limit = min(pageSize, limit-printedCount)
 		}
 		var page qgraph.Page
-		if err := runView(func(tx *qgraph.Tx) (err error) { page, err = tx.Query(query); return err }); err != nil {
+		var counters []map[string]int64
+		err := runView(func(tx *qgraph.Tx) (err error) {
+			page, err = tx.Query(query)
+			if err == nil && !query.KeysOnly {
+				counters, err = txn.ListCounters((*txn.Tx)(tx), page.Keys)
+			}
+			return err
+		})
+		if err != nil {
 			return cursor, err
 		}
 		byteCount := 1
@@ -145,7 +154,7 @@ func printPages(output io.Writer, runView viewRunner, query qgraph.Query) (curso
 				_, _ = fmt.Fprintln(buffered, key) // Flush returns the first error
 			} else {
 				byteCount += len(page.Objects[position].Value)
-				_ = writeObjectJSON(buffered, page.Objects[position])
+				_ = writeObjectJSON(buffered, page.Objects[position], counters[position])
 			}
 		}
 		if err := buffered.Flush(); err != nil || page.Cursor == "" {

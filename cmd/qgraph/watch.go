@@ -144,7 +144,7 @@ func writeFrameJSON(buffer *bufio.Writer, frame qgraph.Frame) {
 		_ = encoder.Encode(map[string][]string{"members": frame.Members, "removed": append([]string{}, frame.Removed...)})
 	}
 	for _, object := range frame.Objects {
-		_ = writeObjectJSON(buffer, object)
+		_ = writeObjectJSON(buffer, object, nil)
 	}
 	for _, counter := range frame.Counters {
 		_ = encoder.Encode(map[string]any{"key": counter.Key, "counter": counter.Name, "value": counter.Value})

@@ -169,6 +169,12 @@ func TestDevClusterAndObjectCommands(t *testing.T) {
 	expectOutput(t, "", "put", address, "truck/1", "Zürich %s $HOME", "--ref", "depot=depot/7")
 	expectOutput(t, "Zürich %s $HOME\n", "get", "--address", servers[3].Address, "truck/1")
 	expectOutput(t, `{"key":"truck/1","refs":[{"key":"depot/7","label":"depot"}],"value":"Zürich %s $HOME"}`+"\n", "get", "--json", address, "truck/1")
+	rowsPath := filepath.Join(t.TempDir(), "depots.jsonl")
+	depotLine := `{"counters":{"bays":0,"freeKg":5000},"key":"depot/7","refs":[],"value":"Leeds"}` + "\n"
+	requireNoError(t, os.WriteFile(rowsPath, []byte(depotLine), 0o600))
+	expectSuccess(t, "import", address, rowsPath)
+	expectOutput(t, depotLine, "get", "--json", address, "depot/7")
+	expectOutput(t, depotLine, "scan", address, "depot/")
 	expectOutput(t, "", "delete", address, "truck/1")
 	expectFailure(t, "not found", "get", address, "truck/1")
 	expectFailure(t, "limit", "put", address, strings.Repeat("k", 1025), "value")

@@ -30,6 +30,7 @@ func (c *checker) checkRequest(request *Request) *Failure {
 	shardCount := c.shardCount
 	switch operation := request.Operation.(type) {
 	case *Request_Read:
+		c.allowsWholeObjects = true
 		c.checkRead(operation.Read)
 	case *Request_Commit:
 		commit := operation.Commit
@@ -45,6 +46,7 @@ func (c *checker) checkRequest(request *Request) *Failure {
 		c.require(!commit.HasAdvisoryLock, "only servers set has_advisory_lock")
 		c.require(commit.Transaction != 0 && commit.AttemptTime != 0, "commit has no transaction ID or attempt time")
 	case *Request_Validate:
+		c.allowsWholeObjects = true
 		c.checkParts(operation.Validate.Parts)
 		c.require(c.writtenCount == 0, "validate request has writes")
 		c.checkRefresh(operation.Validate.Refresh)
@@ -86,15 +88,16 @@ func (c *checker) checkRequest(request *Request) *Failure {
 
 // checker keeps the first failure.
 type checker struct {
-	shardCount   uint32
-	allowsCalls  bool
-	allowsAnyRef bool // a backup of the first release may have references that clients cannot write
-	failure      *Failure
-	deltaBytes   int
-	readCount    int
-	rangeCount   int
-	writtenCount int
-	writtenBytes int
+	shardCount         uint32
+	allowsCalls        bool
+	allowsAnyRef       bool // a backup of the first release may have references that clients cannot write
+	allowsWholeObjects bool
+	failure            *Failure
+	deltaBytes         int
+	readCount          int
+	rangeCount         int
+	writtenCount       int
+	writtenBytes       int
 }
 
 func (c *checker) require(condition bool, message string) {
@@ -121,7 +124,7 @@ func (c *checker) checkKeyOfPart(part *Part, key string) {
 
 func (c *checker) checkCounterName(name string) {
 	c.checkLimit("counter name size in bytes", len(name), keyspace.MaxCounterNameBytes)
-	c.require(utf8.ValidString(name), "counter name is not valid UTF-8")
+	c.require(utf8.ValidString(name) || c.allowsWholeObjects && name == WholeObject, "counter name is not valid UTF-8")
 }
 
 func (c *checker) checkScan(scan *ScanRequest) {

@@ -7,7 +7,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
-// Servers read these items of an object like counters. No client can name them, because they are not UTF-8.
+// These items of an object are read like counters. No counter has their names, because they are not UTF-8. A client may
+// read and validate WholeObject, but name neither in a commit.
 const (
 	// WholeObject has a StoredObject as its content. Its version changes with any part of that.
 	WholeObject = "\xff"

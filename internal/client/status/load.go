@@ -17,7 +17,7 @@ type PrincipalLoad struct {
 	// Cores is an estimate from the size of the requests. BackgroundCores is its part for large and marked ones.
 	Cores           float64 `json:"cores"`
 	BackgroundCores float64 `json:"background_cores"`
-	// TopClient is the address of the connection with the highest load.
+	// TopClient is the address of the connection with the highest load. It is empty for a server's own work.
 	TopClient      string  `json:"top_client"`
 	TopClientCores float64 `json:"top_client_cores"`
 }
@@ -38,5 +38,5 @@ func summarizeLoads(answers map[uint32]Answer) []PrincipalLoad {
 
 func (l PrincipalLoad) formatText() string {
 	return fmt.Sprintf("%s: about %.2f cores (%.2f in the background), %.0f requests/s; %.2f cores from %s",
-		cmp.Or(l.Principal, "anonymous"), l.Cores, l.BackgroundCores, l.RequestsPerSecond, l.TopClientCores, l.TopClient)
+		cmp.Or(l.Principal, "anonymous"), l.Cores, l.BackgroundCores, l.RequestsPerSecond, l.TopClientCores, cmp.Or(l.TopClient, "a server's own work"))
 }

@@ -43,12 +43,18 @@ func (s service) Commit(ctx context.Context, request *qgraphv1.CommitRequest) (*
 // checkConditions records the conditions that do not hold in failure, and then returns errConditionFailed.
 func checkConditions(tx *txn.Tx, versions epoch, conditions []*qgraphv1.Condition, failure *qgraphv1.Failure) error {
 	var keys []string
+	var counters []txn.CounterName
 	for _, condition := range conditions {
 		if testsBody(condition) {
 			keys = append(keys, condition.Key)
+		} else if counter := condition.GetCounter(); counter != nil {
+			counters = append(counters, txn.CounterName{Key: condition.Key, Counter: counter.Name})
 		}
 	}
 	objects, err := readObjects(tx, keys)
+	if err == nil {
+		err = txn.PrefetchCounters(tx, counters)
+	}
 	if err != nil {
 		return err
 	}

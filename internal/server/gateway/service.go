@@ -97,6 +97,13 @@ func (s service) Get(ctx context.Context, request *qgraphv1.GetRequest) (*qgraph
 			return nil, err
 		}
 		response := &qgraphv1.GetResponse{Objects: versions.convertObjects(objects...)}
+		names := make([]txn.CounterName, len(request.Counters))
+		for index, name := range request.Counters {
+			names[index] = txn.CounterName{Key: name.Key, Counter: name.Counter}
+		}
+		if err := txn.PrefetchCounters(tx, names); err != nil {
+			return nil, err
+		}
 		for _, name := range request.Counters {
 			value, err := tx.GetCounter(name.Key, name.Counter)
 			if err != nil {
