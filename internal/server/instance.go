@@ -75,6 +75,7 @@ func newInstance(ctx context.Context, server *Server) (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
+	server.rightsFreshness.Invalidate() // the server takes no change of its rights until this instance runs
 	i := &instance{server: server, poller: poller, layoutChanged: make(chan struct{}, 1), drained: make(chan struct{}), sessions: map[uint32]*session{}}
 	i.ctx, i.cancel = context.WithCancelCause(ctx)
 	i.peerEvents = newQueue[event](min(server.config.MemoryBytes/32, maxPeerQueueBytes), poller.Wake)

@@ -33,9 +33,17 @@ func (outdatedRightsError) Unwrap() error { return auth.ErrProviderUnavailable }
 func (s *Server) startRightsTasks(ctx, lifetime context.Context) {
 	_ = s.metadata.FetchFromPeers(ctx) // so that the instance refuses a revoked server; CatchUp repeats it
 	s.config.Authenticator.SetRoleSource(s.listRoles, s.hasCurrentRights)
-	s.tasks.Go(func() { s.rightsFreshness.Run(lifetime, s.metadata.CatchUp, s.logger) })
+	s.tasks.Go(func() { s.rightsFreshness.Run(lifetime, s.catchUpRights, s.logger) })
 	s.tasks.Go(func() { s.legacyRights.Run(lifetime) })
 	s.tasks.Go(func() { s.runFileRevocations(lifetime) })
+}
+
+// catchUpRights fails while no instance runs: the server then refuses connections, so it would miss the next change.
+func (s *Server) catchUpRights(ctx context.Context) error {
+	if s.instance.Load() == nil {
+		return errors.New("the server is starting or stopping")
+	}
+	return s.metadata.CatchUp(ctx)
 }
 
 func (s *Server) hasCurrentRights() bool {

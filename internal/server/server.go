@@ -58,8 +58,6 @@ type Server struct {
 	maintenance  maintenanceSession
 	voteSurvey   voteSurvey
 
-	completeChangeLogIncarnation atomic.Uint64 // see describeMissingChanges
-
 	rightsFreshness metadatacache.Freshness // unused without TLS
 
 	isNew            bool // the directory had no identity at process start

@@ -110,7 +110,9 @@ func TestLoneServerAcceptsNoChangeFromARevokedToken(t *testing.T) {
 			// One more server is a majority, with which both commands can take effect.
 			requireNoError(t, c.Restart(0))
 			waitUntil(t, func() error { return c.checkHTTPRead(t, 2, revoked, "is revoked") })
-			callAsOperator := func(_ context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) { return callAdmin(operator, request) }
+			callAsOperator := func(_ context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+				return callAdmin(operator, request)
+			}
 			waitUntil(t, func() error {
 				_, err := callAdmin(operator, &wire.AdminRequest{Forget: "s2"})
 				return err

@@ -18,7 +18,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
-// securedCluster is three servers with TLS. Each has a CA file of its own, as on separate machines.
+// securedCluster is servers with TLS, by default three. Each has a CA file of its own, as on separate machines.
 type securedCluster struct {
 	issuer    auth.Issuer
 	clientTLS *tls.Config // has no certificate, and knows no revocation
@@ -28,7 +28,8 @@ type securedCluster struct {
 type securedServer struct {
 	address, httpAddress                       string
 	dataDirectory, caPath, httpCertificatePath string
-	arguments                                  []string // of sh
+	binary                                     string
+	arguments                                  []string
 	process                                    *exec.Cmd
 }
 
@@ -36,39 +37,57 @@ type securedServer struct {
 const securedDescriptorLimit = 256
 
 func startSecuredCluster(t *testing.T) *securedCluster {
+	c := startSecuredServers(t, clustertest.BuildBinary(t), 3)
+	expectSuccess(t, c.listInitArguments(4)...)
+	c.waitUntilHealthy(t)
+	return c
+}
+
+// startSecuredServers returns servers that have no cluster yet.
+func startSecuredServers(t *testing.T, binary string, serverCount int) *securedCluster {
 	c := &securedCluster{issuer: auth.Issuer{Directory: t.TempDir()}}
 	requireNoError(t, c.issuer.CreateAuthority())
 	requireNoError(t, c.issuer.IssueClient("operator", auth.Rights{Admin: true}, time.Hour))
 	var err error
 	c.clientTLS, err = auth.LoadClientTLS(c.issuer.GetTrustPath(), "")
 	requireNoError(t, err)
-	basePort, initArguments := reservePorts(t, 3), []string{"init", "--shards", "4", "--fault-tolerance", "1"}
-	for index := range 3 {
+	basePort := reservePorts(t, serverCount)
+	for index := range serverCount {
 		name, directory := fmt.Sprint("s", index+1), t.TempDir()
 		server := &securedServer{
 			address: fmt.Sprint("127.0.0.1:", basePort+2*index), httpAddress: fmt.Sprint("127.0.0.1:", basePort+2*index+1),
 			dataDirectory: filepath.Join(directory, "data"), caPath: filepath.Join(directory, "ca.pem"),
-			httpCertificatePath: filepath.Join(directory, "http.pem"),
+			httpCertificatePath: filepath.Join(directory, "http.pem"), binary: binary,
 		}
 		requireNoError(t, c.issuer.IssueServer(name, []string{"127.0.0.1"}, time.Hour))
 		copyPEMFile(t, server.caPath, c.issuer.GetTrustPath())
 		copyPEMFile(t, server.httpCertificatePath, c.issuer.GetServerPath(name))
 		server.arguments = []string{
-			"-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, securedDescriptorLimit), "sh",
-			clustertest.BuildBinary(t), "server", "--name", name, "--data-dir", server.dataDirectory,
+			"server", "--name", name, "--data-dir", server.dataDirectory,
 			"--listen", server.address, "--http-listen", server.httpAddress, "--tls-ca", server.caPath,
 			"--tls-cert", c.issuer.GetServerPath(name), "--http-tls-cert", server.httpCertificatePath,
 			"--memory", "128MiB", "--cpus", "2", "--checkpoint-interval", "500ms",
 		}
 		server.start(t)
-		c.servers, initArguments = append(c.servers, server), append(initArguments, "--address", server.address)
+		c.servers = append(c.servers, server)
 		c.waitForResponse(t, index, "/healthz", "", "no cluster yet")
 	}
-	expectSuccess(t, c.addCredentials(initArguments...)...)
+	return c
+}
+
+func (c *securedCluster) listInitArguments(shardCount int) []string {
+	arguments := []string{"init", fmt.Sprint("--shards=", shardCount), "--fault-tolerance=1"}
+	for _, server := range c.servers {
+		arguments = append(arguments, "--address", server.address)
+	}
+	return c.addCredentials(arguments...)
+}
+
+func (c *securedCluster) waitUntilHealthy(t *testing.T) {
+	t.Helper()
 	for index := range c.servers {
 		c.waitForResponse(t, index, "/healthz", "", "200 OK")
 	}
-	return c
 }
 
 func copyPEMFile(t *testing.T, targetPath, sourcePath string) {
@@ -78,7 +97,8 @@ func copyPEMFile(t *testing.T, targetPath, sourcePath string) {
 }
 
 func (s *securedServer) start(t *testing.T) {
-	s.process = exec.CommandContext(t.Context(), "sh", s.arguments...)
+	script := fmt.Sprintf(`ulimit -n %d && exec "$@"`, securedDescriptorLimit)
+	s.process = exec.CommandContext(t.Context(), "sh", append([]string{"-c", script, "sh", s.binary}, s.arguments...)...)
 	s.process.Stderr = t.Output()
 	requireNoError(t, s.process.Start())
 	t.Cleanup(s.kill)

@@ -20,7 +20,7 @@ const (
 type Freshness struct {
 	lastTickTime   atomic.Pointer[time.Time]
 	lastTickWallNs atomic.Int64  // the monotonic clock stops while the host is suspended
-	epoch          atomic.Uint64 // one more than the number of pauses
+	epoch          atomic.Uint64 // grows with the start and with each pause
 	confirmedEpoch atomic.Uint64
 	isFailing      atomic.Bool
 }
@@ -48,9 +48,12 @@ func (f *Freshness) Run(ctx context.Context, catchUp func(context.Context) error
 	})
 }
 
+// Invalidate has the effect of a pause.
+func (f *Freshness) Invalidate() { f.epoch.Add(1) }
+
 func (f *Freshness) recordTick(now time.Time) {
 	if f.isTickOverdue(now) {
-		f.epoch.Add(1)
+		f.Invalidate()
 	}
 	f.lastTickWallNs.Store(now.UnixNano())
 	f.lastTickTime.Store(&now)
