@@ -114,3 +114,19 @@ func TestOnlyServersExchangeMetadata(t *testing.T) {
 		}
 	}
 }
+
+// Each server in turn is the only one with the latest version, and at most one of them leads the metadata's shard.
+func TestBatchesSpreadTheMetadataVersion(t *testing.T) {
+	c := startSecuredCluster(t)
+	response, err := c.callAsServer(t, 0, &wire.AdminRequest{GetLayout: true})
+	requireNoError(t, err)
+	for source := range c.servers {
+		name, pushed := fmt.Sprint("user", source), &wire.Metadata{Version: uint64(source + 1)}
+		pushed.Put(wire.RevocationKind, name, nil)
+		_, err := c.callAsServer(t, source, &wire.AdminRequest{ExchangeMetadata: &wire.MetadataExchange{ClusterId: response.Layout.ClusterId, Pushed: pushed}})
+		requireNoError(t, err)
+		for index := range c.servers {
+			c.waitForResponse(t, index, "/metrics", c.issueToken(t, name), "is revoked")
+		}
+	}
+}

@@ -1,8 +1,8 @@
 // Package auth issues and verifies a cluster's credentials, and decides what each may do.
 //
 // A cluster has one certificate authority and one token signing key. Rights travel inside the certificate
-// or token. For the users of an OpenID Connect provider, they come from the roles in the layout. So a server
-// authenticates a client without reading any shard.
+// or token. For the users of an OpenID Connect provider, they come from the roles, which every server caches.
+// So a server authenticates a client without reading any shard.
 package auth
 
 import (
