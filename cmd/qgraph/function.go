@@ -12,6 +12,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/functionbuild"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/metadata"
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
@@ -82,13 +83,13 @@ func newFunctionListCommand(connection *connectionFlags) *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_List{List: true}}
-			response, err := sendFunctionRequest(command, connection, request)
+			response, err := sendFunctionRequest(command.Context(), connection, &wire.AdminRequest{Functions: request})
 			if err != nil {
 				return err
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 			_, _ = fmt.Fprintln(table, "NAME\tVERSION\tDEPLOYED\tMODULE\tPACKAGE") // Flush reports errors
-			for _, entry := range response.GetCatalog().GetEntries() {
+			for _, entry := range response.GetFunctions().GetCatalog().GetEntries() {
 				if entry.ModuleDigest != "" {
 					_, _ = fmt.Fprintf(table, "%s\t%d\t%s\t%.12s\t%s\n", entry.Name, entry.Version,
 						time.Unix(entry.DeployedAt, 0).UTC().Format(time.RFC3339), entry.ModuleDigest, entry.ImportPath)
@@ -119,29 +120,28 @@ func newFunctionRemoveCommand(connection *connectionFlags) *cobra.Command {
 	}
 }
 
-// sendFunctionChange gives request a reserved sequence, because a server may complete it after the command has ended.
+// sendFunctionChange returns once the cluster has stored request's change, and every server that answers has applied it.
 func sendFunctionChange(
 	command *cobra.Command, connection *connectionFlags, request *wire.FunctionRequest,
 ) (*wire.FunctionResponse, error) {
-	reservation := &wire.FunctionRequest{Operation: &wire.FunctionRequest_ReserveSequence{ReserveSequence: true}}
-	response, err := sendFunctionRequest(command, connection, reservation)
-	if err != nil {
-		return nil, err
+	callAnyServer := func(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {
+		return sendFunctionRequest(ctx, connection, request)
 	}
-	request.Sequence = response.GetSequence()
-	return sendFunctionRequest(command, connection, request)
+	response, err := metadata.SendChange(command.Context(), callAnyServer, &wire.AdminRequest{Functions: request})
+	if err == nil {
+		printUnconfirmedServers(command, response)
+	}
+	return response.GetFunctions(), err
 }
 
 // sendFunctionRequest tries each address until a server completes request, or refuses it for a lasting cause.
-func sendFunctionRequest(
-	command *cobra.Command, connection *connectionFlags, request *wire.FunctionRequest,
-) (*wire.FunctionResponse, error) {
+func sendFunctionRequest(ctx context.Context, connection *connectionFlags, request *wire.AdminRequest) (*wire.AdminResponse, error) {
 	caller, err := connection.newCaller()
 	if err != nil {
 		return nil, err
 	}
 	callServer := func(address string, timeout time.Duration, request *wire.AdminRequest) (*wire.AdminResponse, error) {
-		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		return caller.Call(ctx, address, request)
 	}
@@ -149,13 +149,10 @@ func sendFunctionRequest(
 	for _, address := range connection.addresses {
 		response, err := callServer(address, functionProbeTimeout, &wire.AdminRequest{GetLayout: true})
 		if err == nil {
-			response, err = callServer(address, functionRequestTimeout, &wire.AdminRequest{Functions: request})
+			response, err = callServer(address, functionRequestTimeout, request)
 		}
 		if err == nil {
-			for _, server := range response.GetFunctions().GetUnconfirmedServers() {
-				command.PrintErrln("a server did not answer, and applies the change when it reconnects:", server)
-			}
-			return response.GetFunctions(), nil
+			return response, nil
 		}
 		refusal, isRefused := errors.AsType[*transport.RefusedError](err)
 		_, isOutdated := errors.AsType[*transport.Version1Error](err) // it may have been drained before the upgrade

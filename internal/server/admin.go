@@ -54,12 +54,8 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		var failure *wire.Failure
 		response.Revocations, failure = s.legacyRights.HandleExchange(request.ExchangeRevocations)
 		return response, failure
-	case request.Functions.GetRestoreId() != 0 && !s.GetLayout().IsRestoringID(request.Functions.RestoreId):
-		return response, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %s knows of no unfinished restore with this ID", s.config.Name)
 	case request.Functions != nil:
-		var failure *wire.Failure
-		response.Functions, failure = s.functions.HandleRequest(ctx, request.Functions)
-		return response, failure
+		return response, s.functions.HandleRequest(ctx, request, response)
 	case request.ForgetProposal != nil:
 		return response, s.handleForgetProposal(request.ForgetProposal, response)
 	case controller.IsMembershipRequest(request):

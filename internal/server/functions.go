@@ -2,18 +2,21 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/functionstore"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 	"github.com/dalmoor-freight/qgraph/internal/server/deployment"
 	"github.com/dalmoor-freight/qgraph/internal/server/sandbox"
 )
 
 // functionsName is the entry of the data directory that holds the deployed functions.
 const functionsName = "functions"
+
+// moduleWriteTimeout bounds the transaction of a deployment, which is background work if its module is large.
+const moduleWriteTimeout = 30 * time.Second
 
 // getInstanceBudget returns the part of Config.MemoryBytes that the instances of functions may use.
 func (s *Server) getInstanceBudget() int64 { return int64(s.config.MemoryBytes) / 4 }
@@ -29,7 +32,7 @@ func (s *Server) estimateFunctionBytes() int64 {
 func (s *Server) startFunctions(lifetime context.Context) {
 	engine := sandbox.NewEngine(s.getInstanceBudget())
 	s.functions = deployment.Open(lifetime, deployment.Config{
-		ServerName: s.config.Name, GetLayout: s.GetLayout, CallPeer: s.sendFunctionRequest, Logger: s.logger,
+		Metadata: s.metadata, Store: functionStore{s}, Logger: s.logger,
 		Files: functionFiles{&dataDirectory{fs: s.config.FS, path: s.directory.getPath(functionsName)}, s.fail},
 		Compile: func(code, machineCode []byte) (deployment.Module, error) {
 			module, err := engine.Load(lifetime, code, machineCode)
@@ -42,16 +45,26 @@ func (s *Server) startFunctions(lifetime context.Context) {
 	s.tasks.Go(s.functions.Run)
 }
 
-func (s *Server) sendFunctionRequest(
-	ctx context.Context, peer *wire.ServerInfo, request *wire.FunctionRequest,
-) (*wire.FunctionResponse, error) {
-	response, err := transport.CallAdmin(ctx, peer.Address, "", s.getPeerOptions(), &wire.AdminRequest{Functions: request})
-	if refusal, isRefused := errors.AsType[*transport.RefusedError](err); isRefused {
-		return nil, txn.ConvertFailure(refusal.Failure)
-	} else if err == nil && response.ServerName != peer.Name {
-		return nil, fmt.Errorf("%s answers as server %s", peer.Address, response.ServerName)
+// functionStore implements deployment.Store.
+type functionStore struct{ server *Server }
+
+func (f functionStore) CheckChange(condition *wire.MetadataCondition) *wire.Failure {
+	return f.server.checkMetadataChange(condition)
+}
+
+func (f functionStore) ChangeMetadata(
+	ctx context.Context, condition *wire.MetadataCondition, response *wire.AdminResponse, edit deployment.Edit,
+) *wire.Failure {
+	return f.server.changeMetadataWithin(ctx, moduleWriteTimeout, condition, response,
+		func(tx *txn.Tx, draft *wire.Metadata) error { return edit(tx, draft) })
+}
+
+func (f functionStore) RunTransaction(ctx context.Context, function func(functionstore.Tx) error) error {
+	connected, err := f.server.getMaintenanceSession(ctx)
+	if err != nil {
+		return err
 	}
-	return response.GetFunctions(), err
+	return connected.Engine.Run(ctx, txn.Options{AllowSystemKeys: true}, func(tx *txn.Tx) error { return function(tx) })
 }
 
 // functionFiles implements deployment.Files. Its directory is created by the first write.

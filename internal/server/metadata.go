@@ -88,6 +88,15 @@ func (s *Server) checkMetadataAvailable() *wire.Failure {
 	return nil
 }
 
+// checkMetadataChange is checkMetadataAvailable for a request that changes the metadata.
+func (s *Server) checkMetadataChange(condition *wire.MetadataCondition) *wire.Failure {
+	if failure := s.checkMetadataAvailable(); failure != nil || condition != nil {
+		return failure
+	}
+	return wire.NewFailure(wire.Code_CODE_INVALID,
+		"the request names no version of the cluster's metadata; use the qgraph command or client of the servers' release")
+}
+
 // handleMetadataRead handles AdminRequest.get_metadata_version and publish_metadata.
 func (s *Server) handleMetadataRead(ctx context.Context, request *wire.AdminRequest, response *wire.AdminResponse) *wire.Failure {
 	if failure := s.checkMetadataAvailable(); failure != nil {
@@ -108,14 +117,17 @@ func (s *Server) handleMetadataRead(ctx context.Context, request *wire.AdminRequ
 // changeMetadata carries out a request with edit, as metadata.Update does, and fills in response. Unless it fails or sets
 // response.IsOutdated, every server but response.UnconfirmedServers has saved and applied the change.
 func (s *Server) changeMetadata(ctx context.Context, condition *wire.MetadataCondition, response *wire.AdminResponse, edit metadata.Edit) *wire.Failure {
-	if failure := s.checkMetadataAvailable(); failure != nil {
+	return s.changeMetadataWithin(ctx, metadataTimeout, condition, response, edit)
+}
+
+// changeMetadataWithin is changeMetadata with another timeout for its transaction.
+func (s *Server) changeMetadataWithin(
+	ctx context.Context, timeout time.Duration, condition *wire.MetadataCondition, response *wire.AdminResponse, edit metadata.Edit,
+) *wire.Failure {
+	if failure := s.checkMetadataChange(condition); failure != nil {
 		return failure
 	}
-	if condition == nil {
-		return wire.NewFailure(wire.Code_CODE_INVALID,
-			"the request names no version of the cluster's metadata; use the qgraph command or client of the servers' release")
-	}
-	updated, err := s.updateMetadata(ctx, condition, edit)
+	updated, err := s.updateMetadataWithin(ctx, timeout, condition, edit)
 	response.MetadataVersion, response.IsOutdated = updated.GetVersion(), errors.Is(err, metadata.ErrOutdated)
 	switch {
 	case response.IsOutdated:
@@ -129,7 +141,13 @@ func (s *Server) changeMetadata(ctx context.Context, condition *wire.MetadataCon
 
 // updateMetadata is metadata.Update, whose result this server also adopts.
 func (s *Server) updateMetadata(ctx context.Context, condition *wire.MetadataCondition, edit metadata.Edit) (*wire.Metadata, error) {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	return s.updateMetadataWithin(ctx, metadataTimeout, condition, edit)
+}
+
+func (s *Server) updateMetadataWithin(
+	ctx context.Context, timeout time.Duration, condition *wire.MetadataCondition, edit metadata.Edit,
+) (*wire.Metadata, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	connected, err := s.getMaintenanceSession(ctx)
 	if err != nil {

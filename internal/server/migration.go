@@ -9,6 +9,7 @@ import (
 	"io/fs"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/functionstore"
 	"github.com/dalmoor-freight/qgraph/internal/client/metadata"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/server/controller"
@@ -27,6 +28,7 @@ func (s *Server) listMigrations() map[wire.MetadataKind]migration {
 	return map[wire.MetadataKind]migration{
 		wire.RoleKind:       legacyrights.CollectRoles,
 		wire.RevocationKind: s.legacyRights.CollectRevocations,
+		functionstore.Kind:  s.functions.CollectFunctions,
 	}
 }
 

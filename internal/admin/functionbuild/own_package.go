@@ -8,6 +8,7 @@ import (
 	"runtime"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/metadata"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
 )
 
@@ -29,10 +30,14 @@ func (m *Module) Deploy(ctx context.Context, caller status.Caller, addresses []s
 	if err != nil {
 		return err
 	}
-	for _, address := range addresses {
-		if _, err = caller.Call(ctx, address, &wire.AdminRequest{Functions: request}); err == nil {
-			break
+	callAnyServer := func(ctx context.Context, request *wire.AdminRequest) (response *wire.AdminResponse, err error) {
+		for _, address := range addresses {
+			if response, err = caller.Call(ctx, address, request); err == nil {
+				break
+			}
 		}
+		return response, err
 	}
+	_, err = metadata.SendChange(ctx, callAnyServer, &wire.AdminRequest{Functions: request})
 	return err
 }

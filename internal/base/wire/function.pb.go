@@ -34,12 +34,8 @@ type FunctionRequest struct {
 	//	*FunctionRequest_GetModule
 	//	*FunctionRequest_Exchange
 	//	*FunctionRequest_Stage
-	//	*FunctionRequest_ReserveSequence
-	Operation isFunctionRequest_Operation `protobuf_oneof:"operation"`
-	// For deploy and remove: a reserved sequence, so that an abandoned request replaces no later change.
-	// 0: the change follows all that the server knows when it has compiled the module.
-	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	RestoreId     uint64 `protobuf:"fixed64,8,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"` // if set, the request is refused unless this Restore is unfinished
+	Operation     isFunctionRequest_Operation `protobuf_oneof:"operation"`
+	RestoreId     uint64                      `protobuf:"fixed64,8,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"` // if set, the request is refused unless this Restore is unfinished
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,22 +140,6 @@ func (x *FunctionRequest) GetStage() *ModuleSource {
 	return nil
 }
 
-func (x *FunctionRequest) GetReserveSequence() bool {
-	if x != nil {
-		if x, ok := x.Operation.(*FunctionRequest_ReserveSequence); ok {
-			return x.ReserveSequence
-		}
-	}
-	return false
-}
-
-func (x *FunctionRequest) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
 func (x *FunctionRequest) GetRestoreId() uint64 {
 	if x != nil {
 		return x.RestoreId
@@ -172,6 +152,7 @@ type isFunctionRequest_Operation interface {
 }
 
 type FunctionRequest_Deploy struct {
+	// These two need AdminRequest.metadata_condition.
 	Deploy *FunctionDeployment `protobuf:"bytes,1,opt,name=deploy,proto3,oneof"` // the response has the catalog and the new version
 }
 
@@ -192,16 +173,12 @@ type FunctionRequest_GetModule struct {
 }
 
 type FunctionRequest_Exchange struct {
-	// Between servers. The response has the receiver's catalog, without entries if the digests are equal.
+	// Between servers, below cluster version 3. The response has the receiver's catalog, without entries if the digests are equal.
 	Exchange *FunctionCatalog `protobuf:"bytes,5,opt,name=exchange,proto3,oneof"`
 }
 
 type FunctionRequest_Stage struct {
 	Stage *ModuleSource `protobuf:"bytes,6,opt,name=stage,proto3,oneof"` // between servers: fetch, compile and store this module
-}
-
-type FunctionRequest_ReserveSequence struct {
-	ReserveSequence bool `protobuf:"varint,9,opt,name=reserve_sequence,json=reserveSequence,proto3,oneof"` // the response has a sequence above those of all confirmed changes and reservations
 }
 
 func (*FunctionRequest_Deploy) isFunctionRequest_Operation() {}
@@ -218,17 +195,13 @@ func (*FunctionRequest_Exchange) isFunctionRequest_Operation() {}
 
 func (*FunctionRequest_Stage) isFunctionRequest_Operation() {}
 
-func (*FunctionRequest_ReserveSequence) isFunctionRequest_Operation() {}
-
 type FunctionResponse struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Catalog            *FunctionCatalog       `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	Module             []byte                 `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
-	Version            uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	UnconfirmedServers []string               `protobuf:"bytes,4,rep,name=unconfirmed_servers,json=unconfirmedServers,proto3" json:"unconfirmed_servers,omitempty"` // for deploy and remove: a server's name and the cause
-	Sequence           uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`                                              // for reserve_sequence
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Catalog       *FunctionCatalog       `protobuf:"bytes,1,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Module        []byte                 `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FunctionResponse) Reset() {
@@ -282,27 +255,13 @@ func (x *FunctionResponse) GetVersion() uint64 {
 	return 0
 }
 
-func (x *FunctionResponse) GetUnconfirmedServers() []string {
-	if x != nil {
-		return x.UnconfirmedServers
-	}
-	return nil
-}
-
-func (x *FunctionResponse) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-// FunctionDeployment is also a block of a backup.
+// FunctionDeployment is also a block of a backup of cluster version 2.
 type FunctionDeployment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ImportPath    string                 `protobuf:"bytes,1,opt,name=import_path,json=importPath,proto3" json:"import_path,omitempty"`
 	Module        []byte                 `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
-	Names         []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"` // the functions to install; empty means all that the module registers
-	MinVersion    uint64                 `protobuf:"varint,4,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	Names         []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`                              // in a backup: the functions that use the module
+	MinVersion    uint64                 `protobuf:"varint,4,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"` // in a backup: their highest version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,10 +376,10 @@ func (x *ModuleSource) GetServerName() string {
 	return ""
 }
 
-// FunctionCatalog is a server's copy of the list of functions.
+// FunctionCatalog is a list of functions.
 type FunctionCatalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`   // of all the sender's entries, even if they are omitted
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`   // for exchange: of all the sender's entries, even if they are omitted
 	Entries       []*FunctionEntry       `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"` // ascending by name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -470,7 +429,7 @@ func (x *FunctionCatalog) GetEntries() []*FunctionEntry {
 	return nil
 }
 
-// Of two entries with one name, the higher (version, module_digest, deployed_at, import_path) wins.
+// FunctionEntry is the value of a function in Metadata.
 type FunctionEntry struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -478,7 +437,7 @@ type FunctionEntry struct {
 	ModuleDigest string                 `protobuf:"bytes,3,opt,name=module_digest,json=moduleDigest,proto3" json:"module_digest,omitempty"` // empty if the function is removed
 	ImportPath   string                 `protobuf:"bytes,4,opt,name=import_path,json=importPath,proto3" json:"import_path,omitempty"`
 	DeployedAt   int64                  `protobuf:"varint,5,opt,name=deployed_at,json=deployedAt,proto3" json:"deployed_at,omitempty"` // Unix time in seconds
-	// Orders the entries of one name; 0: version. The entry with an empty name has the last reserved one.
+	// Below cluster version 3, it orders the entries of one name; 0: version. The entry with an empty name has the last reserved one.
 	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -560,7 +519,7 @@ var File_qgraph_wire_v1_function_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_function_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqgraph/wire/v1/function.proto\x12\x0eqgraph.wire.v1\"\xad\x03\n" +
+	"\x1dqgraph/wire/v1/function.proto\x12\x0eqgraph.wire.v1\"\xf0\x02\n" +
 	"\x0fFunctionRequest\x12<\n" +
 	"\x06deploy\x18\x01 \x01(\v2\".qgraph.wire.v1.FunctionDeploymentH\x00R\x06deploy\x12\x18\n" +
 	"\x06remove\x18\x02 \x01(\tH\x00R\x06remove\x12\x14\n" +
@@ -570,19 +529,16 @@ const file_qgraph_wire_v1_function_proto_rawDesc = "" +
 	"\n" +
 	"get_module\x18\x04 \x01(\tH\x00R\tgetModule\x12=\n" +
 	"\bexchange\x18\x05 \x01(\v2\x1f.qgraph.wire.v1.FunctionCatalogH\x00R\bexchange\x124\n" +
-	"\x05stage\x18\x06 \x01(\v2\x1c.qgraph.wire.v1.ModuleSourceH\x00R\x05stage\x12+\n" +
-	"\x10reserve_sequence\x18\t \x01(\bH\x00R\x0freserveSequence\x12\x1a\n" +
-	"\bsequence\x18\n" +
-	" \x01(\x04R\bsequence\x12\x1d\n" +
+	"\x05stage\x18\x06 \x01(\v2\x1c.qgraph.wire.v1.ModuleSourceH\x00R\x05stage\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\b \x01(\x06R\trestoreIdB\v\n" +
-	"\toperation\"\xcc\x01\n" +
+	"\toperationJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"\x8b\x01\n" +
 	"\x10FunctionResponse\x129\n" +
 	"\acatalog\x18\x01 \x01(\v2\x1f.qgraph.wire.v1.FunctionCatalogR\acatalog\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\fR\x06module\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
-	"\x13unconfirmed_servers\x18\x04 \x03(\tR\x12unconfirmedServers\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\"\x84\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x84\x01\n" +
 	"\x12FunctionDeployment\x12\x1f\n" +
 	"\vimport_path\x18\x01 \x01(\tR\n" +
 	"importPath\x12\x16\n" +
@@ -655,7 +611,6 @@ func file_qgraph_wire_v1_function_proto_init() {
 		(*FunctionRequest_GetModule)(nil),
 		(*FunctionRequest_Exchange)(nil),
 		(*FunctionRequest_Stage)(nil),
-		(*FunctionRequest_ReserveSequence)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -26,7 +26,6 @@ func (m *FunctionRequest) CloneVT() *FunctionRequest {
 		return (*FunctionRequest)(nil)
 	}
 	r := new(FunctionRequest)
-	r.Sequence = m.Sequence
 	r.RestoreId = m.RestoreId
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
@@ -107,15 +106,6 @@ func (m *FunctionRequest_Stage) CloneVT() isFunctionRequest_Operation {
 	return r
 }
 
-func (m *FunctionRequest_ReserveSequence) CloneVT() isFunctionRequest_Operation {
-	if m == nil {
-		return (*FunctionRequest_ReserveSequence)(nil)
-	}
-	r := new(FunctionRequest_ReserveSequence)
-	r.ReserveSequence = m.ReserveSequence
-	return r
-}
-
 func (m *FunctionResponse) CloneVT() *FunctionResponse {
 	if m == nil {
 		return (*FunctionResponse)(nil)
@@ -123,16 +113,10 @@ func (m *FunctionResponse) CloneVT() *FunctionResponse {
 	r := new(FunctionResponse)
 	r.Catalog = m.Catalog.CloneVT()
 	r.Version = m.Version
-	r.Sequence = m.Sequence
 	if rhs := m.Module; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Module = tmpBytes
-	}
-	if rhs := m.UnconfirmedServers; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.UnconfirmedServers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -280,11 +264,6 @@ func (m *FunctionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.Sequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.RestoreId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreId))
@@ -410,23 +389,6 @@ func (m *FunctionRequest_FindModule) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	dAtA[i] = 0x3a
 	return len(dAtA) - i, nil
 }
-func (m *FunctionRequest_ReserveSequence) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *FunctionRequest_ReserveSequence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i--
-	if m.ReserveSequence {
-		dAtA[i] = 1
-	} else {
-		dAtA[i] = 0
-	}
-	i--
-	dAtA[i] = 0x48
-	return len(dAtA) - i, nil
-}
 func (m *FunctionResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -456,20 +418,6 @@ func (m *FunctionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Sequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
-		i--
-		dAtA[i] = 0x28
-	}
-	if len(m.UnconfirmedServers) > 0 {
-		for iNdEx := len(m.UnconfirmedServers) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.UnconfirmedServers[iNdEx])
-			copy(dAtA[i:], m.UnconfirmedServers[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedServers[iNdEx])))
-			i--
-			dAtA[i] = 0x22
-		}
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -737,9 +685,6 @@ func (m *FunctionRequest) SizeVT() (n int) {
 	if m.RestoreId != 0 {
 		n += 9
 	}
-	if m.Sequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -819,15 +764,6 @@ func (m *FunctionRequest_FindModule) SizeVT() (n int) {
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
-func (m *FunctionRequest_ReserveSequence) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += 2
-	return n
-}
 func (m *FunctionResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -844,15 +780,6 @@ func (m *FunctionResponse) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
-	}
-	if len(m.UnconfirmedServers) > 0 {
-		for _, s := range m.UnconfirmedServers {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.Sequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1245,46 +1172,6 @@ func (m *FunctionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReserveSequence", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			b := bool(v != 0)
-			m.Operation = &FunctionRequest_ReserveSequence{ReserveSequence: b}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
-			}
-			m.Sequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Sequence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1418,61 +1305,6 @@ func (m *FunctionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedServers", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.UnconfirmedServers = append(m.UnconfirmedServers, stringValue)
-			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
-			}
-			m.Sequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Sequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2,8 +2,8 @@ package node
 
 import "github.com/dalmoor-freight/qgraph/internal/base/wire"
 
-// FunctionCatalog is the server's list of deployed functions. Every batch carries its generation, so a server that
-// has missed a deployment learns that before it can lead a shard again.
+// FunctionCatalog is the server's list of deployed functions in a cluster below version 3. Every batch carries its
+// generation, so a server that has missed a deployment learns that before it can lead a shard again.
 type FunctionCatalog interface {
 	GetGeneration() uint64
 	ObserveGeneration(server uint32, generation uint64)

@@ -32,7 +32,7 @@ func IsAuditedRequest(request *wire.AdminRequest, isFromServer bool) bool {
 	remainder := request.CloneVT()
 	remainder.GetLayout, remainder.GetStatus, remainder.WithShardBytes, remainder.GetWallTime = false, false, false, false
 	remainder.StartDigest, remainder.GetDigest, remainder.IsLinearizable, remainder.GetMetadataVersion = nil, nil, false, false
-	if functions.GetList() || functions.GetReserveSequence() || functions.GetFindModule() != "" {
+	if functions.GetList() || functions.GetFindModule() != "" {
 		remainder.Functions = nil
 	}
 	return remainder.SizeVT() > 0

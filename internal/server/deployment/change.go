@@ -1,166 +1,99 @@
 package deployment
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/functionstore"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
-const (
-	stagingTimeout = 3 * time.Minute
-	// maxEntryCount bounds the names in the catalog, those of removed functions included.
-	maxEntryCount = 10_000
-)
+// maxEntryCount bounds the names of functions, removed ones included.
+const maxEntryCount = 10_000
 
-// deploy installs a module in two phases. All reachable servers first compile and store it, and only then does
-// the catalog name it. So a module that a server refuses changes nothing, and no call waits for a compilation.
-func (r *Registry) deploy(ctx context.Context, request *wire.FunctionDeployment, sequence uint64) (*wire.FunctionResponse, error) {
-	module := slices.Clone(request.GetModule()) // the load may outlast the request's frame
-	if len(module) > maxModuleBytes {
-		return nil, fmt.Errorf("the compressed module has %d bytes; the limit is %d", len(module), maxModuleBytes)
+// deploy installs a module in two phases. All servers that answer first compile it, and only then does a transaction
+// switch to it. So a module that a server refuses changes nothing, and no call waits for a compilation.
+func (r *Registry) deploy(
+	ctx context.Context, condition *wire.MetadataCondition, request *wire.FunctionDeployment, response *wire.AdminResponse,
+) *wire.Failure {
+	if failure := r.Store.CheckChange(condition); failure != nil {
+		return failure
 	}
-	reachable, err := r.findReachablePeers(ctx)
+	// The load and the transaction may outlast the request's frame.
+	module, importPath := slices.Clone(request.GetModule()), strings.Clone(request.GetImportPath())
+	if len(module) > functionstore.MaxModuleBytes {
+		return wire.NewFailure(wire.Code_CODE_INVALID,
+			"the compressed module has %d bytes; the limit is %d", len(module), functionstore.MaxModuleBytes)
+	}
+	digest := functionstore.ComputeDigest(module)
+	names, err := r.stageModule(ctx, digest, module)
 	if err != nil {
-		return nil, err
+		return convertLoadError(ctx, err)
 	}
-	digest := computeDigest(module)
-	slot := r.modules.startLoad(digest, stagingRetention, func() ([]byte, error) { return module, nil })
-	if err := r.modules.writeFile(digest, module); err != nil { // the peers fetch it while it is compiled here
-		return nil, err
-	}
-	stagingError := r.stageOnPeers(ctx, reachable, digest)
-	if err := cmp.Or(slot.waitUntilLoaded(ctx), stagingError); err != nil {
-		return nil, err
-	}
-	names, err := r.selectNames(slot.module.ListNames(), request.Names, digest)
-	if err != nil {
-		return nil, err
-	}
-	version := max(r.catalog.getHighestVersion()+1, request.MinVersion)
-	entries := make([]*wire.FunctionEntry, len(names))
-	for i, name := range names {
-		entries[i] = &wire.FunctionEntry{
-			Name: name, Version: version, ModuleDigest: digest, ImportPath: request.ImportPath, DeployedAt: time.Now().Unix(),
-		}
-	}
-	return r.publishChange(ctx, entries, sequence)
-}
-
-// reserveSequence returns a sequence once a majority has stored it, so that each later reservation exceeds it.
-func (r *Registry) reserveSequence(ctx context.Context) (*wire.FunctionResponse, error) {
-	if _, err := r.findReachablePeers(ctx); err != nil {
-		return nil, err
-	}
-	reservation := &wire.FunctionEntry{Name: reservationName, Sequence: r.catalog.getHighestSequence() + 1}
-	if err := r.mergeEntries([]*wire.FunctionEntry{reservation}); err != nil {
-		return nil, err
-	}
-	_, err := r.findReachablePeers(ctx)
-	return &wire.FunctionResponse{Sequence: reservation.Sequence}, err
-}
-
-// publishChange is publishEntries with the sequence of a wire.FunctionRequest. A later change that this server has missed
-// prevails when the catalogs are merged.
-func (r *Registry) publishChange(ctx context.Context, entries []*wire.FunctionEntry, sequence uint64) (*wire.FunctionResponse, error) {
-	sequence = cmp.Or(sequence, r.catalog.getHighestSequence()+1)
-	for _, entry := range entries {
-		entry.Sequence = sequence
-		current := r.catalog.findEntry(entry.Name)
-		if getSequence(current) > sequence || getSequence(current) == sequence && current.ModuleDigest != entry.ModuleDigest {
-			return nil, fmt.Errorf("another deployment or removal has changed the function %q since this one began", entry.Name)
-		}
-	}
-	return r.publishEntries(ctx, entries)
-}
-
-// selectNames returns the names that a deployment of the module with digest installs, if they are within the limits.
-func (r *Registry) selectNames(registered, requested []string, digest string) ([]string, error) {
-	names := registered
-	if len(requested) > 0 {
-		names = requested
-	}
-	for _, name := range requested {
-		if !slices.Contains(registered, name) {
-			return nil, fmt.Errorf("the module does not register the function %q", name)
-		}
-	}
-	if digests := r.catalog.collectModuleDigests(names...); len(digests) >= maxModuleCount && !digests[digest] {
-		return nil, fmt.Errorf("the deployed functions use %d modules, which is the limit; remove some", len(digests))
-	}
-	if count := len(r.catalog.state.Load().Entries) + len(names); count > maxEntryCount {
-		return nil, fmt.Errorf("the cluster could have %d names of functions; the limit is %d", count, maxEntryCount)
-	}
-	return names, nil
-}
-
-func (r *Registry) remove(ctx context.Context, name string, sequence uint64) (*wire.FunctionResponse, error) {
-	if _, err := r.findReachablePeers(ctx); err != nil {
-		return nil, err
-	}
-	// A removed function is removed again, so that repeating an interrupted command completes it.
-	if name == reservationName || r.catalog.findEntry(name) == nil {
-		return nil, newUnknownFunctionError(name)
-	}
-	entry := &wire.FunctionEntry{Name: name, Version: r.catalog.getHighestVersion() + 1, DeployedAt: time.Now().Unix()}
-	return r.publishChange(ctx, []*wire.FunctionEntry{entry}, sequence)
-}
-
-// findReachablePeers fails without a majority. Afterwards, the catalog has the version of every confirmed change.
-func (r *Registry) findReachablePeers(ctx context.Context) ([]*wire.ServerInfo, error) {
-	peers := r.listPeers()
-	result := r.exchangeWithPeers(ctx, peers, len(peers))
-	return result.confirmed, r.requireMajority(result, peers, "answer")
-}
-
-// stageOnPeers returns nil if a majority has stored the module with digest, and none of peers has refused it.
-func (r *Registry) stageOnPeers(ctx context.Context, peers []*wire.ServerInfo, digest string) error {
-	ctx, cancel := context.WithTimeout(ctx, stagingTimeout)
-	defer cancel()
-	source := &wire.ModuleSource{Digest: digest, ServerName: r.config.ServerName}
-	request := &wire.FunctionRequest{Operation: &wire.FunctionRequest_Stage{Stage: source}}
-	quorum := computeWriteQuorum(r.listPeers())
-	result := pollPeers(ctx, peers, quorum,
-		func(elapsed time.Duration) time.Duration { return 2*elapsed + exchangeTimeout },
-		func(ctx context.Context, peer *wire.ServerInfo) error {
-			_, err := r.config.CallPeer(ctx, peer, request)
-			return err
-		})
-	for _, err := range result.failures {
-		if errors.Is(err, txn.ErrInvalid) {
+	var version uint64
+	failure := r.Store.ChangeMetadata(ctx, condition, response, func(tx functionstore.Tx, draft *wire.Metadata) (err error) {
+		if version, err = r.writeEntries(tx, draft, names, &wire.FunctionEntry{ModuleDigest: digest, ImportPath: importPath}); err != nil {
 			return err
 		}
-	}
-	return result.requireCount(quorum, "store the module")
-}
-
-func (r *Registry) handleStage(ctx context.Context, source *wire.ModuleSource) error {
-	peers := slices.DeleteFunc(r.listPeers(), func(peer *wire.ServerInfo) bool {
-		return peer.Name != source.GetServerName()
+		return functionstore.PutModule(tx, module)
 	})
-	digest := strings.Clone(source.GetDigest())
-	fetch := func() ([]byte, error) { return r.fetchModuleFrom(peers, digest) }
-	return r.modules.startLoad(digest, stagingRetention, fetch).waitUntilLoaded(ctx)
+	entries := r.getEntries()
+	if version == 0 { // an earlier copy of the request has been applied
+		version = findEntry(entries, names[0]).GetVersion()
+	}
+	response.Functions = &wire.FunctionResponse{Catalog: &wire.FunctionCatalog{Entries: entries}, Version: version}
+	return failure
 }
 
-// publishEntries returns once a majority has stored entries, which have one version, and every other server has too
-// or has failed to answer.
-func (r *Registry) publishEntries(ctx context.Context, entries []*wire.FunctionEntry) (*wire.FunctionResponse, error) {
-	if err := r.mergeEntries(entries); err != nil {
-		return nil, err
+func (r *Registry) remove(ctx context.Context, condition *wire.MetadataCondition, name string, response *wire.AdminResponse) *wire.Failure {
+	if failure := r.Store.CheckChange(condition); failure != nil {
+		return failure
 	}
-	peers := r.listPeers()
-	result := r.exchangeWithPeers(ctx, peers, len(peers))
-	if err := r.requireMajority(result, peers, "store the change"); err != nil {
-		return nil, fmt.Errorf("%w; it may still take effect", err)
+	name = strings.Clone(name)
+	return r.Store.ChangeMetadata(ctx, condition, response, func(tx functionstore.Tx, draft *wire.Metadata) error {
+		// A removed function is removed again, so that repeating an interrupted command succeeds.
+		if _, found := draft.Get(functionstore.Kind, name); !found {
+			return fmt.Errorf("%w: %s", txn.ErrInvalid, describeUnknownFunction(name))
+		}
+		_, err := r.writeEntries(tx, draft, []string{name}, new(wire.FunctionEntry))
+		return err
+	})
+}
+
+// writeEntries gives each of names the module and import path of template and the next version, which it returns.
+// It deletes the modules that no function uses afterwards.
+func (r *Registry) writeEntries(tx functionstore.Tx, draft *wire.Metadata, names []string, template *wire.FunctionEntry) (version uint64, _ error) {
+	if r.Metadata.GetLayout().IsRestoring() { // it writes modules before their functions
+		return 0, fmt.Errorf("%w: functions cannot change until the cluster's restore has finished", txn.ErrInvalid)
 	}
-	return &wire.FunctionResponse{
-		Catalog: r.catalog.state.Load(), Version: entries[0].Version, UnconfirmedServers: result.describeFailures(),
-	}, ctx.Err()
+	entries, err := functionstore.ListEntries(draft)
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range entries {
+		version = max(version, entry.Version)
+	}
+	version++
+	for _, name := range names {
+		entry := template.CloneVT()
+		entry.Name, entry.Version, entry.DeployedAt = name, version, time.Now().Unix()
+		draft.Put(functionstore.Kind, name, wire.Encode(entry))
+	}
+	changed, err := functionstore.ListEntries(draft)
+	if err != nil {
+		return 0, err
+	}
+	// A restore can exceed the limits, so only an increase is refused.
+	digests := functionstore.CollectDigests(changed)
+	switch {
+	case len(digests) > max(maxModuleCount, len(functionstore.CollectDigests(entries))):
+		return 0, fmt.Errorf("%w: the deployed functions use %d modules, which is the limit; remove some", txn.ErrInvalid, maxModuleCount)
+	case len(changed) > max(maxEntryCount, len(entries)):
+		return 0, fmt.Errorf("%w: the cluster would have %d names of functions; the limit is %d", txn.ErrInvalid, len(changed), maxEntryCount)
+	}
+	return version, functionstore.DeleteModulesExcept(tx, digests)
 }

@@ -2,9 +2,9 @@ package deployment
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,14 +12,13 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/dalmoor-freight/qgraph/internal/client/functionstore"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/server/sandbox"
 )
 
 const (
-	// maxModuleBytes lets a compressed module fit into one block of a backup.
-	maxModuleBytes = 7 << 20
-	maxCodeBytes   = 40 << 20
+	maxCodeBytes = 40 << 20
 	// maxModuleCount bounds the modules of deployed functions. As many more may be staged.
 	maxModuleCount = 32
 	// stagingRetention is how long a module is kept for a deployment that has not switched to it.
@@ -27,8 +26,6 @@ const (
 	moduleSuffix      = ".wasm.zst"
 	machineCodeSuffix = moduleSuffix + ".code"
 )
-
-func computeDigest(module []byte) string { return fmt.Sprintf("%x", sha256.Sum256(module)) }
 
 // moduleSlot is a module that is loaded, or being loaded.
 type moduleSlot struct {
@@ -53,6 +50,7 @@ func (s *moduleSlot) waitUntilLoaded(ctx context.Context) error {
 type moduleStore struct {
 	files   Files
 	compile func(code, machineCode []byte) (Module, error)
+	logger  *slog.Logger
 
 	// deployedLoadCount counts the loads in progress of modules that are already deployed, and not only staged.
 	deployedLoadCount atomic.Int32
@@ -74,7 +72,7 @@ func (s *moduleStore) readFile(digest string) ([]byte, error) {
 	s.fileMutex.Lock()
 	module, err := s.files.Read(digest + moduleSuffix)
 	s.fileMutex.Unlock()
-	if err == nil && computeDigest(module) != digest {
+	if err == nil && functionstore.ComputeDigest(module) != digest {
 		return nil, fmt.Errorf("the file of module %.12s is damaged", digest)
 	}
 	return module, err
@@ -107,6 +105,9 @@ func (s *moduleStore) startLoad(digest string, retention time.Duration, fetch fu
 
 func (s *moduleStore) fillSlot(slot *moduleSlot, digest string, fetch func() ([]byte, error)) {
 	module, err := s.loadModule(digest, fetch)
+	if err != nil && slot.isDeployed && !errors.Is(err, txn.ErrUnavailable) {
+		s.logger.Error("cannot load a deployed module; calls of its functions fail", "digest", digest, "error", err)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	slot.module, slot.err = module, err
@@ -192,8 +193,8 @@ func (s *moduleStore) sumMemoryBytes() (total int64) {
 	return total
 }
 
-// dropUnused deletes the modules that are neither in current nor staged.
-func (s *moduleStore) dropUnused(current *catalog) error {
+// dropUnused deletes the modules that are neither in the result of collectUsedDigests nor staged.
+func (s *moduleStore) dropUnused(collectUsedDigests func() map[string]bool) error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	names, err := s.files.List()
@@ -204,7 +205,7 @@ func (s *moduleStore) dropUnused(current *catalog) error {
 		}
 	}()
 	s.mutex.Lock()
-	usedDigests := current.collectModuleDigests()
+	usedDigests := collectUsedDigests()
 	for digest, slot := range s.slots {
 		switch {
 		case usedDigests[digest]:
@@ -226,7 +227,7 @@ func (s *moduleStore) dropUnused(current *catalog) error {
 	return err
 }
 
-// endStaging makes the module with digest last only as long as the catalog uses it.
+// endStaging makes the module with digest last only as long as a function uses it.
 func (s *moduleStore) endStaging(digest string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -135,11 +135,16 @@ func (c *Cache) ObserveVersion(server uint32, version uint64) {
 	}
 }
 
-// IsBehind reports whether a peer has announced a newer version than the copy's.
-func (c *Cache) IsBehind() bool {
-	announced := c.announced.Load()
-	return announced != nil && announced.version > c.GetVersion()
+// GetAnnouncedVersion returns 0, or the highest version that a peer has announced while the copy lacked it.
+func (c *Cache) GetAnnouncedVersion() uint64 {
+	if announced := c.announced.Load(); announced != nil {
+		return announced.version
+	}
+	return 0
 }
+
+// IsBehind reports whether a peer has announced a newer version than the copy's.
+func (c *Cache) IsBehind() bool { return c.GetAnnouncedVersion() > c.GetVersion() }
 
 // Refresh makes the copy at least as new as the stored metadata was when the call began.
 func (c *Cache) Refresh(ctx context.Context) error {

@@ -19,8 +19,8 @@ const (
 	reservationName = ""
 )
 
-// catalog is one server's list of functions. Copies can be merged in any order. It is safe for concurrent use.
-type catalog struct {
+// version2Catalog is one server's list of functions in a cluster below version 3. Copies can be merged in any order. It is safe for concurrent use.
+type version2Catalog struct {
 	files      Files
 	writeMutex sync.Mutex
 	state      atomic.Pointer[wire.FunctionCatalog] // immutable
@@ -28,7 +28,7 @@ type catalog struct {
 	generation atomic.Uint64
 }
 
-func (c *catalog) setState(state *wire.FunctionCatalog) {
+func (c *version2Catalog) setState(state *wire.FunctionCatalog) {
 	var generation uint64
 	for _, entry := range state.Entries {
 		if entry.Name != reservationName {
@@ -47,7 +47,7 @@ func newCatalogState(entries []*wire.FunctionEntry) *wire.FunctionCatalog {
 }
 
 // load reads the saved catalog. After an error, the catalog is empty.
-func (c *catalog) load() error {
+func (c *version2Catalog) load() error {
 	c.state.Store(newCatalogState(nil))
 	encoded, err := c.files.Read(catalogFileName)
 	if err != nil {
@@ -61,48 +61,20 @@ func (c *catalog) load() error {
 	return nil
 }
 
-// findModuleDigest returns "" unless a function with name is deployed.
-func (c *catalog) findModuleDigest(name string) string { return c.findEntry(name).GetModuleDigest() }
-
-// findEntry returns nil if the catalog has never had name.
-func (c *catalog) findEntry(name string) *wire.FunctionEntry {
-	entries := c.state.Load().Entries
-	index, found := slices.BinarySearchFunc(entries, name, func(entry *wire.FunctionEntry, name string) int {
-		return strings.Compare(entry.Name, name)
-	})
-	if !found {
-		return nil
-	}
-	return entries[index]
-}
-
-// collectModuleDigests returns the set of modules that deployed functions use, apart from excludedNames.
-func (c *catalog) collectModuleDigests(excludedNames ...string) map[string]bool {
-	digests := map[string]bool{}
-	for _, entry := range c.state.Load().Entries {
-		if entry.ModuleDigest != "" && !slices.Contains(excludedNames, entry.Name) {
-			digests[entry.ModuleDigest] = true
-		}
-	}
-	return digests
-}
-
-func (c *catalog) getHighestVersion() (version uint64) {
-	for _, entry := range c.state.Load().Entries {
-		version = max(version, entry.Version)
-	}
-	return version
-}
-
 func getSequence(entry *wire.FunctionEntry) uint64 {
 	return cmp.Or(entry.GetSequence(), entry.GetVersion())
 }
 
-func (c *catalog) getHighestSequence() (sequence uint64) {
+// listEntries returns the functions, removed ones included, ascending by name.
+func (c *version2Catalog) listEntries() (entries []*wire.FunctionEntry) {
 	for _, entry := range c.state.Load().Entries {
-		sequence = max(sequence, getSequence(entry))
+		if entry.Name != reservationName {
+			entry = entry.CloneVT()
+			entry.Sequence = 0
+			entries = append(entries, entry)
+		}
 	}
-	return sequence
+	return entries
 }
 
 func compareEntries(a, b *wire.FunctionEntry) int {
@@ -113,7 +85,7 @@ func compareEntries(a, b *wire.FunctionEntry) int {
 }
 
 // merge adopts those of entries that are newer than the catalog's. They take effect together, once they are saved.
-func (c *catalog) merge(entries []*wire.FunctionEntry) (hasChanged bool, err error) {
+func (c *version2Catalog) merge(entries []*wire.FunctionEntry) (hasChanged bool, err error) {
 	if len(entries) == 0 {
 		return false, nil
 	}
