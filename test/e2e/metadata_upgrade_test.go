@@ -126,7 +126,13 @@ func TestRollingUpgradeKeepsMetadata(t *testing.T) {
 		requireNoError(t, server.stop(syscall.SIGTERM))
 		server.binary = binary
 		authority.startServer(t, server)
-		authority.newRunner(t, binary, server).waitForStatus(wire.Version2)
+		// Like the runbook's wait for /healthz, this covers the compilation of the functions by another release.
+		waitUntil(t, func() error {
+			if report := authority.newRunner(t, binary, server).waitForStatus(wire.Version2); report.Get("servers.#(degraded==true)").Exists() {
+				return fmt.Errorf("a server is degraded:\n%s", report)
+			}
+			return nil
+		})
 		expectMetadata(authority.newRunner(t, *releaseBinary, server))
 	}
 
