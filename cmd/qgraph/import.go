@@ -94,10 +94,9 @@ func importObjects(ctx context.Context, connected *session.Session, input io.Rea
 	}
 	switch {
 	case errors.Is(err, txn.ErrUniqueViolation):
-		return "", fmt.Errorf("%w; %d rows were imported. Rows of different keys are written in any order: "+
-			"if other rows free these values, import those rows first, separately; otherwise correct the duplicate", err, count)
-	case err != nil && count > 0:
-		return "", fmt.Errorf("%w; %d rows were imported, and the import can be run again", err, count)
+		return "", fmt.Errorf("%w; %d rows were imported; correct the duplicate and run the import again", err, count)
+	case err != nil && count > 0: // the failure has cancelled the batches in flight, whose outcome is unknown
+		return "", fmt.Errorf("%w; at least %d rows were imported, and the import can be run again", err, count)
 	case err != nil:
 		return "", err
 	case badRowCount > 0:

@@ -4,44 +4,69 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
-// Each of the two shards gets one batch, which needs a plate that the other frees. So no order of the batches succeeds.
-func TestImportReusesUniqueValuesThatEarlierRowsFree(t *testing.T) {
-	const truckCount = 20
-	local := clustertest.Start(t, devcluster.Config{ServerCount: 1, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: 2})
-	address, path := formatAddressFlag(local), filepath.Join(t.TempDir(), "input.jsonl")
-	writeInput := func(rows string) string {
-		requireNoError(t, os.WriteFile(path, []byte(rows), 0o600))
-		return path
-	}
+// startPlateCluster has a unique index on the plates of trucks.
+func startPlateCluster(t *testing.T, shardCount int) (addressFlag string) {
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 1, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: shardCount})
 	index := qgraph.Index{Name: "plate", Prefix: "truck/", Fields: []string{"plate"}, Unique: true}
 	requireNoError(t, connectTo(t, local, 0).CreateIndex(newStepContext(t), index))
-	var oldRows, deletionRows, newRows string
-	for plate := range truckCount {
-		oldRows += fmt.Sprintf(`{"key":"truck/old%d","plate":%[1]d}`+"\n", plate)
-		deletionRows += fmt.Sprintf(`{"key":"truck/old%d","exists":false}`+"\n", plate)
-		newRows += fmt.Sprintf(`{"key":"truck/new%d","plate":%[1]d}`+"\n", plate)
-	}
-	expectSuccess(t, "import", writeInput(oldRows), address)
+	return formatAddressFlag(local)
+}
 
-	_, stderr, violation := runCommand(t, "import", writeInput(deletionRows+newRows), address)
-	if violation != nil {
-		if !strings.Contains(stderr, "unique index violated") || !strings.Contains(stderr, "import those rows first") {
-			t.Fatalf("got %q, expected a unique violation with advice on the order of rows", stderr)
-		}
-		expectSuccess(t, "import", writeInput(deletionRows), address)
-		expectSuccess(t, "import", writeInput(deletionRows+newRows), address)
+func writeRows(t *testing.T, rows ...string) (path string) {
+	path = filepath.Join(t.TempDir(), "input.jsonl")
+	requireNoError(t, os.WriteFile(path, []byte(strings.Join(rows, "")), 0o600))
+	return path
+}
+
+// formatRows returns count lines. format has the line's number as its first argument, and that plus offset as its second.
+func formatRows(count int, format string, offset int) string {
+	var rows strings.Builder
+	for number := range count {
+		fmt.Fprintf(&rows, format+"\n", number, number+offset)
 	}
-	if exported := expectSuccess(t, "export", address); strings.Count(exported, "truck/new") != truckCount || strings.Contains(exported, "truck/old") {
-		t.Errorf("got %s, expected only %d new trucks", exported, truckCount)
+	return rows.String()
+}
+
+// Each of the two shards gets batches that need plates that the other frees. So no order of the batches succeeds.
+func TestImportReusesUniqueValuesThatEarlierRowsFree(t *testing.T) {
+	const truckCount, oldRow, newRow = 1500, `{"key":"truck/old%d","plate":%d}`, `{"key":"truck/new%d","plate":%d}`
+	address := startPlateCluster(t, 2)
+	expectPlates := func(offset int) {
+		t.Helper()
+		keys := formatRows(truckCount, "truck/new%[1]d", 0)
+		expectOutput(t, keys, "scan", "--index=plate", "--keys-only", address)
+		expectOutput(t, "truck/new0\n", "scan", "--index=plate", fmt.Sprint("--equal=", offset), "--keys-only", address)
 	}
-	knownbug.ExpectFailure(t, violation)
+	expectSuccess(t, "import", writeRows(t, formatRows(truckCount, oldRow, 0)), address)
+	expectSuccess(t, "import", writeRows(t, formatRows(truckCount, `{"key":"truck/old%[1]d","exists":false}`, 0), formatRows(truckCount, newRow, 0)), address)
+	expectPlates(0)
+
+	// Each row takes the plate that the row before it has freed.
+	expectSuccess(t, "import", writeRows(t, formatRows(truckCount, newRow, -1)), address)
+	expectPlates(-1)
+
+	// Each key has three rows.
+	rows := []string{formatRows(truckCount, newRow, truckCount), formatRows(truckCount, newRow, 0), formatRows(truckCount, newRow, -1)}
+	expectSuccess(t, "import", writeRows(t, rows...), "--duplicates=last", address)
+	expectPlates(-1)
+}
+
+func TestImportReportsEveryRowThatItHasStoredAfterAViolation(t *testing.T) {
+	address := startPlateCluster(t, 16)
+	path := writeRows(t, `{"key":"truck/copy","plate":7}`+"\n", formatRows(20_000, `{"key":"truck/%d","plate":%d}`, 0))
+	_, stderr, err := runCommand(t, "import", path, address)
+	reported := regexp.MustCompile(`unique index violated.*truck/copy.*; (\d+) rows were imported`).FindStringSubmatch(stderr)
+	if err == nil || reported == nil {
+		t.Fatalf("got %v and %q, expected a unique violation with a count", err, stderr)
+	}
+	expectOutput(t, reported[1]+"\n", "scan", "truck/", "--count", address)
 }

@@ -42,6 +42,7 @@ type Object struct {
 // queuedObject has one buffer for an object, so that it keeps none of its input alive.
 type queuedObject struct {
 	encoded          []byte // a wire.SnapshotObject
+	rowNumber        uint64 // ascends in the order of the input
 	sizeBytes        int32  // with the overheads
 	replacesCounters bool
 	isDeleted        bool
@@ -80,16 +81,22 @@ func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChang
 	return err
 }
 
-// Loader writes objects concurrently. Of two objects with the same key the later one wins.
+// Loader writes objects concurrently. Of two objects with the same key the later one wins. Objects that a unique
+// index refuses are written again in the order of the input, so they may take values that earlier ones free.
 // A Loader is not safe for concurrent use.
 type Loader struct {
 	// CheckBatch may be set before the first object is added. It runs first in the transaction of each batch.
 	CheckBatch func(*txn.Tx) error
 
-	ctx        context.Context
-	fail       context.CancelCauseFunc
-	batcher    *Batcher[queuedObject]
-	unfinished errgroup.Group // a goroutine per batch
+	ctx            context.Context
+	fail           context.CancelCauseFunc
+	engine         *txn.Engine
+	options        txn.Options
+	reportProgress func(objectCount int)
+	batcher        *Batcher[queuedObject]
+	unfinished     errgroup.Group // a goroutine per batch
+	rowCount       uint64
+	deferred       deferredObjects
 
 	lastCommitTime atomic.Pointer[time.Time]
 }
@@ -101,8 +108,8 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 	if err != nil {
 		return nil, err
 	}
-	l := new(Loader)
 	options.IsBackground = true
+	l := &Loader{engine: connected.Engine, options: options, reportProgress: reportProgress}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	l.unfinished.SetLimit(maxUnfinishedBatches)
 	window := newCongestionWindow()
@@ -117,11 +124,19 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 				if previous != nil {
 					previous.Wait()
 				}
-				err := window.runBatch(sumObjectSizes(objects), func() error { return l.writeBatch(connected.Engine, options, objects) })
-				if err != nil {
+				// A batch follows the deferred ones of its block, because it may repeat their keys.
+				if l.deferred.hasBlock(blockIndex) {
+					l.deferred.add(blockIndex, objects)
+					return nil
+				}
+				err := window.runBatch(sumObjectSizes(objects), func() (err error) {
+					objects, err = l.writeBatch(objects)
+					return err
+				})
+				if errors.Is(err, txn.ErrUniqueViolation) {
+					l.deferred.add(blockIndex, objects)
+				} else if err != nil {
 					l.fail(err)
-				} else {
-					reportProgress(len(objects))
 				}
 				return nil
 			})
@@ -131,9 +146,10 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 	return l, nil
 }
 
-func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []queuedObject) error {
+// writeBatch returns the last objects, which are not known to be committed, with an error.
+func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _ error) {
 	runTransaction := func(ctx context.Context) error {
-		return engine.Run(ctx, options, func(tx *txn.Tx) error {
+		return l.engine.Run(ctx, l.options, func(tx *txn.Tx) error {
 			if l.CheckBatch != nil {
 				if err := l.CheckBatch(tx); err != nil {
 					return err
@@ -153,15 +169,16 @@ func (l *Loader) writeBatch(engine *txn.Engine, options txn.Options, objects []q
 	})
 	// Index entries and moved objects count towards a transaction's limits, and only the servers know their sizes.
 	if middle := len(objects) / 2; errors.Is(err, txn.ErrTooLarge) && middle > 0 {
-		if err := l.writeBatch(engine, options, objects[:middle]); err != nil {
-			return err
+		if unwritten, err := l.writeBatch(objects[:middle]); err != nil {
+			return objects[middle-len(unwritten):], err
 		}
-		return l.writeBatch(engine, options, objects[middle:])
+		return l.writeBatch(objects[middle:])
 	}
 	if err != nil {
-		return fmt.Errorf("write a batch of %d objects: %w", len(objects), err)
+		return objects, fmt.Errorf("write a batch of %d objects: %w", len(objects), err)
 	}
-	return nil
+	l.reportProgress(len(objects))
+	return nil, nil
 }
 
 // Add queues a copy of object. It returns the error of any earlier batch.
@@ -182,14 +199,24 @@ func (l *Loader) queueObject(object *wire.SnapshotObject, replacesCounters, isDe
 	encoded := wire.Encode(object)
 	// A transaction's size counts the key once per counter.
 	size := objectOverheadBytes + len(encoded) + len(object.Counters)*len(object.Key) + max(len(object.Counters)-1, 0)*counterOverheadBytes
-	l.batcher.Add(object.Key, object.Placement.GetGroup(), queuedObject{encoded, int32(size), replacesCounters, isDeleted}, size)
+	l.rowCount++
+	l.batcher.Add(object.Key, object.Placement.GetGroup(), queuedObject{encoded, l.rowCount, int32(size), replacesCounters, isDeleted}, size)
+	if l.deferred.isFull() {
+		return l.Flush()
+	}
 	return context.Cause(l.ctx)
 }
 
-// Flush returns nil once every object so far is committed.
+// Flush returns nil once every object so far is committed. A unique violation is found only while no other batch is in
+// flight, so the reported progress is then exact.
 func (l *Loader) Flush() error {
 	l.batcher.Flush()
 	_ = l.unfinished.Wait() // failures go to l.fail
+	if l.ctx.Err() == nil {
+		if err := l.writeInOrder(l.deferred.takeAll()); err != nil {
+			l.fail(err)
+		}
+	}
 	return context.Cause(l.ctx)
 }
 

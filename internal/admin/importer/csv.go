@@ -135,7 +135,7 @@ func (t *tableReader) readTable(lines *lineReader, headerLine int) error {
 			return fmt.Errorf("line %d looks like a header with other columns than line %d, so it and the rows below it are not imported; "+
 				"import each table separately, or such a row as JSON Lines", current.firstLine, headerLine)
 		default:
-			parsed := row{firstLine: current.firstLine, lastLine: lines.lineNumber}
+			parsed := row{schema: &t.schema, firstLine: current.firstLine, lastLine: lines.lineNumber}
 			err = t.emitRow(&parsed, t.parseRecord(current, &parsed))
 		}
 	}
@@ -162,6 +162,9 @@ func (t *tableReader) parseHeader(header record) error {
 		}
 		if _, isRepeated := indexes[normalizeName(name)]; isRepeated && name != "" && next.kind != refField {
 			return fmt.Errorf("the header has the column %q twice", name)
+		}
+		if err := next.checkSpelling(name); err != nil {
+			return err
 		}
 		next.markPresent()
 		next.encodedName = encodeString(name)

@@ -26,7 +26,7 @@ func (r *reader) readJSONStream(input io.Reader, isArray bool) error {
 			return fmt.Errorf("object %d is invalid JSON: %w", number, err)
 		}
 		limited.N = maxRowBytes
-		parsed, err := row{firstLine: number}, errNotUTF8
+		parsed, err := row{schema: &r.schema, firstLine: number}, errNotUTF8
 		if compact := new(bytes.Buffer); utf8.Valid(encoded) && json.Compact(compact, encoded) == nil {
 			err = r.parseLine(compact.String(), &parsed)
 		}

@@ -31,7 +31,7 @@ func (r *reader) readJSONLines(lines *lineReader) error {
 		}
 		// Concatenated files leave a byte order mark at the start of a line.
 		if text := strings.TrimSpace(strings.TrimPrefix(current.text, byteOrderMark)); text != "" || current.err != nil {
-			parsed := row{firstLine: lines.lineNumber}
+			parsed := row{schema: &r.schema, firstLine: lines.lineNumber}
 			if current.err == nil {
 				current.err = r.parseLine(text, &parsed)
 			}
@@ -112,7 +112,7 @@ func (r *reader) parseLine(text string, parsed *row) error {
 			parsed.addData(name.Raw, value.Raw)
 			return nil
 		}
-		return cmp.Or(checkSurrogates(name.Raw), parsed.setJSONField(f, value))
+		return cmp.Or(checkSurrogates(name.Raw), f.checkSpelling(name.Str), parsed.setJSONField(f, value))
 	})
 	// This is how `qgraph watch --json` prints an absent object.
 	if string(parsed.data) == `,"exists":false` && r.keyName == "key" && countMembers(object) == 2 {
@@ -164,6 +164,9 @@ func (r *row) setJSONField(f field, value gjson.Result) error {
 	text, isKeptAsWritten := value.Raw, f.kind == valueField || f.kind == dataField || f.kind == deleteField
 	if value.Type == gjson.String {
 		text, isKeptAsWritten = value.Str, false
+		if f.convertsOnlyNumbers {
+			f.convert = nil
+		}
 	}
 	switch err := checkSurrogates(value.Raw); {
 	case err != nil && !isKeptAsWritten:
@@ -206,7 +209,7 @@ func (r *row) addRefs(refs gjson.Result) error {
 	switch {
 	case refs.IsObject():
 		return visitMembers(refs, func(label, keys gjson.Result) error {
-			return r.setJSONField(field{kind: refField, name: label.Str}, keys)
+			return r.setJSONField(r.schema.findLabelField(label.Str), keys)
 		})
 	case !refs.IsArray():
 		return malformed()

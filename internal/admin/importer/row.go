@@ -19,6 +19,7 @@ import (
 // row collects the fields of one row.
 type row struct {
 	bulk.Object
+	schema              *schema
 	firstLine, lastLine int
 	keyParts            []string // the arguments of the key template
 	data                []byte   // the data fields, as the members of a JSON object, each after a comma

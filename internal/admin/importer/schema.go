@@ -27,11 +27,12 @@ const (
 
 // field is the meaning of a column or member.
 type field struct {
-	kind        fieldKind
-	name        string // of the member, label or counter
-	encodedName string // as the input spells it, as a JSON string
-	argument    string // the prefix of a reference's key or of a group, or the text that marks a deletion
-	convert     converter
+	kind                fieldKind
+	name                string // of the member, label or counter
+	encodedName         string // as the input spells it, as a JSON string
+	argument            string // the prefix of a reference's key or of a group, or the text that marks a deletion
+	convert             converter
+	convertsOnlyNumbers bool // of JSON
 	// These are set only if an option names the field.
 	flag      string
 	isPresent *bool
@@ -41,6 +42,27 @@ func (f *field) markPresent() {
 	if f.isPresent != nil {
 		*f.isPresent = true
 	}
+}
+
+// checkSpelling refuses an input's name for f that --type spells otherwise. The member could get either spelling, and
+// indexes and programs would miss the other.
+func (f *field) checkSpelling(name string) error {
+	if f.kind != dataField || f.flag != "--type" || name == strings.TrimSpace(f.name) || name == f.name {
+		return nil
+	}
+	return fmt.Errorf("--type names %q, but the input has %q, and the names of a value's members are case-sensitive; "+
+		"rename the field in the input, or pass --type '%[2]s=TYPE' to store it as it is spelled there", f.name, name)
+}
+
+// findLabelField returns the field of a label in the object refs. --type ref:LABEL applies to its numbers, which may
+// need it; a string there is a whole key.
+func (s *schema) findLabelField(label string) field {
+	f := field{kind: refField, name: label}
+	if typed := s.fields[normalizeName("ref:"+label)]; typed != nil && typed.flag == "--type" && typed.name == label {
+		typed.markPresent()
+		f.convert, f.convertsOnlyNumbers = typed.convert, true
+	}
+	return f
 }
 
 func (f *field) asKeyPart() field {
@@ -118,7 +140,7 @@ func (s *schema) defineType(text string) error {
 		return fmt.Errorf("--type names the field %q twice", name)
 	case f.kind == dataField, f.flag == "" && f.kind != refField && f.kind != counterField:
 		return s.defineField(field{name: name, convert: convert, flag: "--type"})
-	case f.kind != keyField && f.kind != refField && (f.kind != ignoredField || !s.isKeyPartOrGroup(name)), typeName != "string" && typeName != "integer" && typeName != "objectid":
+	case f.kind != keyField && f.kind != refField && (f.kind != ignoredField && f.kind != counterField || !s.isKeyPartOrGroup(name)), typeName != "string" && typeName != "integer" && typeName != "objectid":
 		return fmt.Errorf("--type %s: only a member of the value has any type, and a key or reference is a string, an integer or an objectid", text)
 	default:
 		if f.flag == "" { // ref:LABEL

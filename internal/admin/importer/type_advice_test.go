@@ -1,12 +1,6 @@
 package importer
 
-import (
-	"fmt"
-	"strings"
-	"testing"
-
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
-)
+import "testing"
 
 func TestAdvisedTypeImportsTheRow(t *testing.T) {
 	ignored, table := []string{"id"}, []string{"key,id\na,1e+05\n", `{"key":"a","id":1e+05}`}
@@ -31,14 +25,23 @@ func TestAdvisedTypeImportsTheRow(t *testing.T) {
 }
 
 func TestAdvisedTypeAppliesToRefsAndCounters(t *testing.T) {
-	for input, options := range map[string]Options{
-		`{"key":"a","refs":{"d":1e+05}}`: {Types: []string{"ref:d=integer"}},
-		`{"n":1e+05}`:                    {KeyTemplate: "t/${n}", CounterFields: []string{"n"}, Types: []string{"n=integer"}},
-	} {
-		var violation error
-		if actual := describeRows(input, options); !strings.Contains(actual, "100000") {
-			violation = fmt.Errorf("input %s: got %s, expected an object with 100000", input, actual)
-		}
-		knownbug.ExpectFailure(t, violation)
+	const refs = `{"key":"a","refs":{"d":[1e+05,"007"]}}`
+	expectRows(t, refs, Options{}, "line 1: ...--type ref:d=integer...")
+	expectRows(t, refs, Options{Types: []string{"ref:d=integer"}}, "a= d>100000 d>007")
+	expectRows(t, refs, Options{Types: []string{"ref:d=string"}}, "a= d>1e+05 d>007")
+	expectRows(t, `{"key":"a","refs":{"d":7}}`, Options{Types: []string{"ref:e=integer"}}, `...no row has the field "e"...`)
+	expectRows(t, `{"key":"a","refs":{"d":7}}`, Options{RefFields: []string{"d=depot/"}}, `...no row has the field "d"...`)
+	for _, input := range []string{`{"n":1e+05}`, "n\n1e+05\n"} {
+		options := Options{KeyTemplate: "t/${n}", CounterFields: []string{"n"}}
+		expectRows(t, input, options, "line ...--type n=integer...")
+		options.Types = []string{"n=integer"}
+		expectRows(t, input, options, "t/100000=...n...100000...")
+	}
+}
+
+func TestTypeInAnotherSpellingThanTheMemberIsRefused(t *testing.T) {
+	for _, input := range []string{"KEY,WEIGHT\na,500\n", `{"KEY":"a","WEIGHT":"500"}`} {
+		expectRows(t, input, Options{Types: []string{"weight=number"}}, `...--type names "weight", but the input has "WEIGHT"...--type 'WEIGHT=TYPE'...`)
+		expectRows(t, input, Options{Types: []string{"WEIGHT=number", "key=string"}}, `a={"WEIGHT":500}`)
 	}
 }

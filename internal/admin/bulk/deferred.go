@@ -1,0 +1,130 @@
+package bulk
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+const (
+	// A Loader flushes once it has deferred maxDeferredBytes.
+	maxDeferredBytes = 16 << 20
+	// A pass ends after maxRefusedKeys, because finding each takes several transactions.
+	maxRefusedKeys = 256
+)
+
+// deferredObjects has the batches that a unique index has refused, and the later batches of their blocks.
+type deferredObjects struct {
+	mutex     sync.Mutex
+	objects   []queuedObject
+	sizeBytes int
+	blocks    [BlockCount]bool
+}
+
+func (d *deferredObjects) add(blockIndex int, objects []queuedObject) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.objects, d.sizeBytes, d.blocks[blockIndex] = append(d.objects, objects...), d.sizeBytes+sumObjectSizes(objects), true
+}
+
+func (d *deferredObjects) hasBlock(blockIndex int) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.blocks[blockIndex]
+}
+
+func (d *deferredObjects) isFull() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sizeBytes > maxDeferredBytes
+}
+
+func (d *deferredObjects) takeAll() (objects []queuedObject) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	objects, d.objects, d.sizeBytes, d.blocks = d.objects, nil, 0, [BlockCount]bool{}
+	return objects
+}
+
+// keyRows is the objects of one key, in order. They share a transaction, because another key may have taken the values
+// of all but the last by now.
+type keyRows []queuedObject
+
+// groupByKey orders the keys by their last objects.
+func groupByKey(objects []queuedObject) (keys []keyRows) {
+	slices.SortFunc(objects, func(a, b queuedObject) int { return cmp.Compare(a.rowNumber, b.rowNumber) })
+	indexByKey := map[string]int{}
+	for _, object := range objects {
+		var decoded wire.SnapshotObject
+		wire.MustDecode(object.encoded, &decoded)
+		index, found := indexByKey[decoded.Key]
+		if !found {
+			index, keys = len(keys), append(keys, nil)
+			indexByKey[decoded.Key] = index
+		}
+		keys[index] = append(keys[index], object)
+	}
+	slices.SortFunc(keys, func(a, b keyRows) int { return cmp.Compare(a[len(a)-1].rowNumber, b[len(b)-1].rowNumber) })
+	return keys
+}
+
+// writeInOrder writes objects one transaction at a time. It repeats the refused keys while others succeed, which may have
+// freed their values, and then returns the first violation.
+func (l *Loader) writeInOrder(objects []queuedObject) error {
+	for len(objects) > 0 {
+		pass := &orderedPass{loader: l}
+		for keys := groupByKey(objects); len(keys) > 0; {
+			count := countBatchKeys(keys)
+			if err := pass.writeKeys(keys[:count]); err != nil {
+				return err
+			}
+			keys = keys[count:]
+		}
+		if len(pass.unwritten) == len(objects) {
+			return pass.violation
+		}
+		objects = pass.unwritten
+	}
+	return nil
+}
+
+// countBatchKeys returns how many of the first keys form a batch.
+func countBatchKeys(keys []keyRows) (count int) {
+	for sizeBytes := 0; count < min(len(keys), maxBatchSize) && sizeBytes < maxBatchBytes; count++ {
+		sizeBytes += sumObjectSizes(keys[count])
+	}
+	return count
+}
+
+// orderedPass is one attempt at each deferred key.
+type orderedPass struct {
+	loader          *Loader
+	unwritten       []queuedObject
+	refusedKeyCount int
+	violation       error // the first
+}
+
+// writeKeys halves keys to find those that a unique index refuses.
+func (p *orderedPass) writeKeys(keys []keyRows) error {
+	if p.refusedKeyCount >= maxRefusedKeys {
+		p.unwritten = append(p.unwritten, slices.Concat(keys...)...)
+		return nil
+	}
+	unwritten, err := p.loader.writeBatch(slices.Concat(keys...))
+	if !errors.Is(err, txn.ErrUniqueViolation) {
+		return err
+	}
+	keys = groupByKey(unwritten)
+	if len(keys) == 1 {
+		p.unwritten, p.refusedKeyCount, p.violation = append(p.unwritten, unwritten...), p.refusedKeyCount+1, cmp.Or(p.violation, err)
+		return nil
+	}
+	if err := p.writeKeys(keys[:len(keys)/2]); err != nil {
+		return err
+	}
+	return p.writeKeys(keys[len(keys)/2:])
+}
