@@ -21,7 +21,7 @@ seeds without the fix. The planted bug is `batch_merges_builders_entries`.
 
 **A second bug.** With hot duplicates, 6 of 12 seeds never finished the build. A refusal is final only if the transaction's reads are still current one round trip later, and its commit has ended
 the lock by then. After six runs the builder now reads the unique entries, and returns the violation from its function, which is validated under the lock (`TestUniqueBuildOverHotDuplicatesEnds`).
-By the same code, an application's update that reads a constantly written object and is refused can rerun until its timeout. That is not fixed.
+An application's update that reads such an object has the same problem, which is open (`TestUpdateThatReadsAHotObjectGetsItsUniqueViolation`). Reusing the refusal for a rerun with equal writes would not be exact.
 
 **Existing clusters.** Every unique index from before cluster version 3 has a warning until `index create --replace` has rebuilt it. A restore leaves an impossible index `failed`, and finishes.
 

@@ -41,13 +41,15 @@ func addQueryFlags(flags *pflag.FlagSet) *queryFlags {
 }
 
 // buildQuery takes a value of an index as JSON if it is valid JSON, and otherwise as a string.
-func (q *queryFlags) buildQuery() qgraph.Query {
-	query := q.query
+func (q *queryFlags) buildQuery() (query qgraph.Query, err error) {
+	query = q.query
 	parseValue := func(text string) any {
 		if query.Index == "" {
 			return text
 		}
-		return json.RawMessage(index.QuoteLiteral(text))
+		literal, cause := index.ParseArgument(text)
+		err = errors.Join(err, cause)
+		return json.RawMessage(literal)
 	}
 	for _, text := range q.equal {
 		query.Equal = append(query.Equal, parseValue(text))
@@ -58,7 +60,7 @@ func (q *queryFlags) buildQuery() qgraph.Query {
 	if q.flags.Changed("end") {
 		query.End = parseValue(q.end)
 	}
-	return query
+	return query, err
 }
 
 func newScanCommand() *cobra.Command {
@@ -68,7 +70,8 @@ func newScanCommand() *cobra.Command {
 		Long: `Print the objects whose keys start with PREFIX, in key order, as one line of JSON each.
 
 With --index, PREFIX, --start and --end apply to the index's first field without an --equal. A VALUE is
-then JSON if it is valid JSON, and otherwise a string: write '"12"' for the string 12.
+then JSON if it is valid JSON, and otherwise a string: write '"12"' for the string 12. NULL, True, 1,000 and
+text in single quotes are refused as ambiguous.
 
 Each page of results is one transaction. For a consistent copy of many objects, use export.`,
 		Example: `  qgraph scan shipment/ --keys-only
@@ -86,7 +89,10 @@ Each page of results is one transaction. For a consistent copy of many objects, 
 	command.MarkFlagsMutuallyExclusive("index", "refers-to")
 	command.MarkFlagsMutuallyExclusive("count", "keys-only")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		query := selection.buildQuery()
+		query, err := selection.buildQuery()
+		if err != nil {
+			return err
+		}
 		if len(arguments) > 0 {
 			query.Prefix = arguments[0]
 		}

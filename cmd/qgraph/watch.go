@@ -35,7 +35,11 @@ func addWatchFlags(flags *pflag.FlagSet) *watchFlags {
 }
 
 func (w *watchFlags) buildOptions(keys []string) (options qgraph.WatchOptions, err error) {
-	options, query := w.options, w.selection.buildQuery()
+	query, err := w.selection.buildQuery()
+	if err != nil {
+		return options, err
+	}
+	options = w.options
 	if options.Keys = keys; w.selection.flags.Changed("depth") {
 		w.traversal.Roots, w.traversal.Limit = keys, query.Limit
 		options.Keys, options.Traversal, query.Limit = nil, &w.traversal, 0

@@ -83,6 +83,7 @@ func TestAmbiguousConditionDeletesNothing(t *testing.T) {
 	waitForOutput(t, "warning: index old: it may cover other objects than intended, so its expiry is stopped", "status", address)
 	expectText(t, expectSuccess(t, "verify", address), `index "old" takes the values of 1 objects as null`, "0 differ")
 	expectFailure(t, "cannot resume", "index", "resume-expiry", "old", address)
+	expectFailure(t, "is ambiguous", "scan", "--index=old", "--equal=NULL", address)
 
 	creation := []string{"index", "create", "--prefix=shipment/", "--field=at:time", "--expire-after=0s", address}
 	expectFailure(t, "is ambiguous", append(creation, "new", "--where=status != 'open'")...)

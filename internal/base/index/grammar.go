@@ -44,9 +44,9 @@ func isForeignConstant(text string) bool {
 // otherwise the string that has text. It refuses a constant in another language's spelling.
 func ParseArgument(text string) (string, error) {
 	if !json.Valid([]byte(text)) && (isForeignConstant(text) || foreignLiteral.MatchString(text)) {
-		return "", fmt.Errorf("value %s is ambiguous: write null, true, false, a number or a string as in JSON, or %s for this text", text, QuoteLiteral(text))
+		return "", fmt.Errorf("value %s is ambiguous: write null, true, false, a number or a string as in JSON, or %s for this text", text, quoteLiteral(text))
 	}
-	return QuoteLiteral(text), nil
+	return quoteLiteral(text), nil
 }
 
 // checkGrammar returns an error unless every text of x has one plausible meaning.
@@ -88,7 +88,7 @@ func (f *field) checkGrammar() error {
 
 func (c *condition) checkOperand() error {
 	text, isOrdering := c.operandText, strings.ContainsAny(c.operator, "<>")
-	switch value := gjson.Parse(QuoteLiteral(text)); {
+	switch value := gjson.Parse(quoteLiteral(text)); {
 	case isOrdering && value.Type != gjson.String && value.Type != gjson.Number:
 		return fmt.Errorf("%s compares only numbers, strings and times", c.operator)
 	case c.field.kind == timeField: // any other operand than a time or null does not compile
@@ -98,7 +98,7 @@ func (c *condition) checkOperand() error {
 	case json.Valid([]byte(text)), datePattern.MatchString(text):
 		return nil
 	case isForeignConstant(text):
-		return fmt.Errorf("write null, true or false in lower case, or %s for the text", QuoteLiteral(text))
+		return fmt.Errorf("write null, true or false in lower case, or %s for the text", quoteLiteral(text))
 	case !isOrdering && keyPattern.MatchString(text) && (c.field.kind == referenceField || wordStart.MatchString(text)):
 		return nil
 	}

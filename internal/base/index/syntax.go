@@ -81,7 +81,7 @@ func parseCondition(text string, encoding uint32) (parsed condition, err error) 
 	parsed.text, parsed.operator, parsed.operandText = text, match[2], match[3]
 	parsed.field, err = parseField(match[1], encoding)
 	if err == nil {
-		parsed.operand, err = parsed.field.encodeLiteral(QuoteLiteral(parsed.operandText))
+		parsed.operand, err = parsed.field.encodeLiteral(quoteLiteral(parsed.operandText))
 	}
 	if err != nil {
 		return condition{}, fmt.Errorf("condition %q: %w", text, err)
@@ -89,8 +89,8 @@ func parseCondition(text string, encoding uint32) (parsed condition, err error) 
 	return parsed, nil
 }
 
-// QuoteLiteral returns text if it is JSON, and otherwise the JSON string that has text.
-func QuoteLiteral(text string) string {
+// quoteLiteral returns text if it is JSON, and otherwise the JSON string that has text.
+func quoteLiteral(text string) string {
 	if json.Valid([]byte(text)) {
 		return text
 	}
