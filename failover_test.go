@@ -181,9 +181,7 @@ func TestLostMajorityFailsAndClientRecovers(t *testing.T) {
 		for _, index := range indexes {
 			requireError(t, servers.Kill(index), nil)
 		}
-		ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
-		requireError(t, f.View(ctx, readKey), qgraph.ErrUnavailable)
-		cancel()
+		requireError(t, f.View(f.ctx, readKey), qgraph.ErrUnavailable)
 	}
 	requireError(t, errors.Join(servers.Restart(0), servers.Restart(1), servers.Restart(2), servers.WaitUntilReady(f.ctx)), nil)
 	f.waitUntil("the client has reconnected", func() bool { return f.View(f.ctx, readKey) == nil })

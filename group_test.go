@@ -3,7 +3,7 @@ package qgraph_test
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -61,16 +61,20 @@ func TestSetGroupRefusesBadArguments(t *testing.T) {
 }
 
 func TestWaitIgnoresAMoveAndIsWokenOnTheNewShard(t *testing.T) {
-	const waiterCount, pollGrowthDuration, maxMedianDelay = 21, 3 * time.Second, 100 * time.Millisecond
+	const waiterCount = 21
 	f := newFixture(t)
 	keys, writer := f.listKeys(waiterCount), f.connectPeer()
 	results := make([]chan int, waiterCount)
+	var firstRuns sync.WaitGroup
+	firstRuns.Add(waiterCount)
 	for i, key := range keys {
 		writer.put(key, "")
 		results[i] = make(chan int, 1)
 		go func() {
 			var stats qgraph.Stats
+			finishFirstRun := sync.OnceFunc(firstRuns.Done)
 			_ = f.View(f.ctx, func(tx *qgraph.Tx) error { // an error shows as a wrong count of attempts
+				defer finishFirstRun()
 				if object, err := tx.Get(key); err != nil || len(object.Value) > 0 {
 					return err
 				}
@@ -79,20 +83,13 @@ func TestWaitIgnoresAMoveAndIsWokenOnTheNewShard(t *testing.T) {
 			results[i] <- stats.Attempts
 		}()
 	}
-	time.Sleep(pollGrowthDuration / 2)
+	firstRuns.Wait()
 	for _, key := range keys {
 		writer.moveObject(key, 1)
 	}
-	time.Sleep(pollGrowthDuration / 2)
-	var delays []time.Duration
 	for i, key := range keys {
 		writer.put(key, "set")
-		writtenAt := time.Now()
 		requireEqual(t, <-results[i], 2)
-		delays = append(delays, time.Since(writtenAt))
-	}
-	if slices.Sort(delays); delays[waiterCount/2] > maxMedianDelay {
-		t.Errorf("the waiters took %v, as if they polled", delays)
 	}
 }
 

@@ -4,13 +4,11 @@ package server_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
@@ -125,8 +123,7 @@ func TestOnlyReplicaServesAllButTheDamagedObjects(t *testing.T) {
 	damagedIndex, intactIndex := findObjectIndex(3), findObjectIndex(6)
 	restartWithDamage(t, servers, data, []int{damagedIndex})
 	readObject := func(index int) (object qgraph.Object, err error) {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
+		ctx := newTestContext(t)
 		err = runWithClient(ctx, servers.GetAddresses(), func(client *qgraph.Client) error {
 			return client.View(ctx, func(tx *qgraph.Tx) (err error) {
 				object, err = tx.Get(formatKey(index))

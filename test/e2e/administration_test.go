@@ -118,16 +118,15 @@ func TestReplacementDelaySurvivesChangesOfController(t *testing.T) {
 	})
 	requireNoError(t, local.Kill(3))
 	// s1 is the preferred leader of shard 0, so each restart moves the controller away and back.
-	for range 6 {
-		time.Sleep(5 * time.Second)
+	waitUntil(t, func() error {
+		time.Sleep(5 * time.Second) // the term of one controller, which is shorter than the delay
 		layout, err := status.Caller{}.FetchLayout(newStepContext(t), local.GetAddresses()[1])
-		requireNoError(t, err)
-		if layout.FindServer(4).Lost {
-			return
+		if requireNoError(t, err); layout.FindServer(4).Lost {
+			return nil
 		}
 		requireNoError(t, errors.Join(local.Terminate(0), local.Restart(0)))
-	}
-	t.Fatal("s4 is not being replaced after 30 s, with --replace-after=8s")
+		return errors.New("s4 is not being replaced, with --replace-after=8s")
+	})
 }
 
 func TestStatusAndWaitReportThatAServerMustBeAdded(t *testing.T) {

@@ -56,11 +56,17 @@ func newFleetAuthority(t *testing.T) *fleetAuthority {
 	return a
 }
 
-// startServer starts server with TLS and OpenID Connect.
-func (a *fleetAuthority) startServer(t *testing.T, server *serverProcess, flags ...string) {
+// issueServerFlags returns the flags of server for TLS and OpenID Connect.
+func (a *fleetAuthority) issueServerFlags(t *testing.T, server *serverProcess) []string {
 	requireNoError(t, a.IssueServer(server.name, []string{"127.0.0.1"}, time.Hour))
-	server.start(t, append(flags, "--tls-ca", a.GetTrustPath(), "--tls-cert", a.GetServerPath(server.name),
-		"--oidc-issuer", a.provider.URL, "--oidc-audience", providerAudience, "--oidc-groups-claim", "realm.groups")...)
+	return []string{
+		"--tls-ca", a.GetTrustPath(), "--tls-cert", a.GetServerPath(server.name),
+		"--oidc-issuer", a.provider.URL, "--oidc-audience", providerAudience, "--oidc-groups-claim", "realm.groups",
+	}
+}
+
+func (a *fleetAuthority) startServer(t *testing.T, server *serverProcess, flags ...string) {
+	server.start(t, append(flags, a.issueServerFlags(t, server)...)...)
 }
 
 // commandRunner runs the commands of one binary through one server, as the operator unless it has a token.

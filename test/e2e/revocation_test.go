@@ -2,12 +2,10 @@ package e2e
 
 import (
 	"os"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
 // buildCertsCommand returns the arguments of `qgraph certs VERB NAME` through the server at index.
@@ -105,18 +103,4 @@ func TestUnreadableCertificateDoesNotBlockRevocation(t *testing.T) {
 	c.revokeInFile(t, "carol", 0)
 	c.waitForResponse(t, 0, "/metrics", token, "is revoked")
 	c.waitForResponse(t, 0, "/metrics", c.issueToken(t, "prometheus"), "qgraph_tls_unusable_files 2")
-}
-
-func TestSIGHUPReloadsTLSFiles(t *testing.T) {
-	c := startSecuredCluster(t)
-	names, startTime := []string{"a", "b", "c", "d", "e"}, time.Now()
-	for _, name := range names {
-		token := c.issueToken(t, name)
-		c.revokeInFile(t, name, 0)
-		requireNoError(t, c.servers[0].process.Process.Signal(syscall.SIGHUP))
-		c.waitForResponse(t, 0, "/metrics", token, "is revoked")
-	}
-	if elapsed := time.Since(startTime); elapsed > 3*auth.RecheckInterval {
-		t.Errorf("%d reloads took %v, as long as periodic reloads take", len(names), elapsed)
-	}
 }

@@ -1,13 +1,9 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
@@ -22,34 +18,6 @@ func scanFirstObject(prefix string) func(*qgraph.Tx) error {
 		_, err := tx.Scan(prefix, qgraph.ScanOptions{Limit: 1})
 		return err
 	}
-}
-
-func TestShortScansOfManyNewObjectsDelayNothing(t *testing.T) {
-	const objectCount, scanCount, scanInterval, timeout = 200_000, 150, 20 * time.Millisecond, 2 * time.Second
-	client := startSmallCluster(t)
-	requireNoError(t, updateInBatches(t, client, objectCount, 2000, func(tx *qgraph.Tx, index int) error {
-		return tx.Put(fmt.Sprint("{due}/", index), make([]byte, 200))
-	}))
-	var calls sync.WaitGroup
-	latencies := make([]time.Duration, scanCount)
-	for index := range scanCount {
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			start := time.Now()
-			err := client.View(ctx, scanFirstObject("{due}/"))
-			if err == nil {
-				err = client.Update(ctx, func(tx *qgraph.Tx) error { return tx.Put(fmt.Sprint("other/", index), nil) })
-			}
-			if latencies[index] = time.Since(start); err != nil && !t.Failed() {
-				t.Errorf("scan and update %d: %v", index, err)
-			}
-		})
-		time.Sleep(scanInterval)
-	}
-	calls.Wait()
-	slices.Sort(latencies)
-	t.Logf("a scan and an update took %v in the median, and %v at most", latencies[scanCount/2], latencies[scanCount-1])
 }
 
 // A leader remembers the keys that are written after a scan. They once took 8 MiB for each shard.

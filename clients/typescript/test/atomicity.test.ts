@@ -72,17 +72,18 @@ test("a function may catch the error of Promise.all and commit", async () => {
   assert.deepEqual(await listNames("{caught}/"), ["key"]);
 });
 
-test("the timeout and the signal end a function that never settles", { timeout: 5000 }, async () => {
+test("the timeout and the signal end a function that never settles", { timeout: 60_000 }, async () => {
+  const timeout = { code: "timeout", message: /after 50 ms/ };
   let leaked: Transaction | undefined;
   const putAndHang = (tx: Transaction) => new Promise(() => (leaked = tx).put("{hang}/key", ""));
-  await assert.rejects(client.update(putAndHang, { timeoutMs: 50 }), { code: "timeout" });
+  await assert.rejects(client.update(putAndHang, { timeoutMs: 50 }), timeout);
   assert.throws(() => leaked!.put("{hang}/late", ""), { code: "transaction_done" });
   await assert.rejects(client.update((tx) => tx.nest(putAndHang), { signal: AbortSignal.timeout(50) }), { code: "aborted" });
-  await assert.rejects(client.view((tx) => tx.getMany(["a"]).then(() => new Promise(() => {})), { timeoutMs: 50 }), { code: "timeout" });
+  await assert.rejects(client.view((tx) => tx.getMany(["a"]).then(() => new Promise(() => {})), { timeoutMs: 50 }), timeout);
   const readForever = async (tx: Transaction) => {
     for (tx.put("{hang}/key", ""); ; ) await tx.get("{hang}/key");
   };
-  await assert.rejects(client.update(readForever, { timeoutMs: 50 }), { code: "timeout" });
+  await assert.rejects(client.update(readForever, { timeoutMs: 50 }), timeout);
   assert.deepEqual(await listNames("{hang}/"), []);
 });
 

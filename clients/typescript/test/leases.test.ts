@@ -1,16 +1,29 @@
 import assert from "node:assert/strict";
-import { after, before, describe, test } from "node:test";
+import { AsyncLocalStorage } from "node:async_hooks";
+import { after, before, describe, mock, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client } from "@dalmoor-freight/qgraph";
+import { create } from "@bufbuild/protobuf";
+import { Client, type Transaction } from "@dalmoor-freight/qgraph";
+import { Connection } from "../dist/connection.js";
+import { type RequestBatch, RequestBatchSchema } from "../dist/wire.js";
 import { TestCluster } from "./cluster.js";
 
 const maxLeaseMs = 4000;
+
+/** Collects what the update that runs in this context posts to its connection. */
+const postedBatch = new AsyncLocalStorage<RequestBatch>();
 
 let cluster: TestCluster;
 let slowClient: Client;
 let fastClient: Client;
 
 before(async () => {
+  const { post } = Connection.prototype;
+  mock.method(Connection.prototype, "post", function (this: Connection, edit: (batch: RequestBatch) => void) {
+    const batch = postedBatch.getStore();
+    if (batch) edit(batch);
+    post.call(this, edit);
+  });
   cluster = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0");
   slowClient = await Client.connect({ urls: cluster.listUrls(), timeoutMs: 120_000 });
   fastClient = await Client.connect({ urls: cluster.listUrls(), timeoutMs: 120_000 });
@@ -24,10 +37,10 @@ after(async () => {
 
 /**
  * Runs an update of key whose function has stepCount steps of stepMs, and reads a new object between two steps. Each run
- * starts a fast update of key. The result says whether that of the third run, which follows a lock's grant, has
- * committed within the first step, or within 3/4 of maxLeaseMs if that is shorter.
+ * starts a fast update of key. The third run follows a lock's grant. isReleased says whether the client has released that
+ * lock before the run, and hasCommitted whether its fast update has committed within the first step, or within 3/4 of maxLeaseMs.
  */
-async function commitsDuringLockedRun(key: string, stepCount: number, stepMs: number, isFirstRunFast = false): Promise<boolean> {
+async function observeLockedRun(key: string, stepCount: number, stepMs: number, isFirstRunFast = false) {
   await fastClient.update((tx) => tx.putJson(key, 0));
   const startSignals = Array.from({ length: 3 }, () => {
     let resolve = () => {};
@@ -36,8 +49,11 @@ async function commitsDuringLockedRun(key: string, stepCount: number, stepMs: nu
   const fastUpdates = startSignals.map(({ promise }) => promise.then(() => fastClient.update(async (tx) => tx.putJson(key, (await tx.getJson<number>(key)) + 1))));
   let runCount = 0;
   let hasCommitted: Promise<boolean> | undefined;
-  await slowClient.update(async (tx) => {
+  let isReleased = false;
+  const posted = create(RequestBatchSchema);
+  const runSlowly = async (tx: Transaction) => {
     if (runCount === startSignals.length) return;
+    isReleased = posted.releases.splice(0).length > 0;
     tx.putJson(key, (await tx.getJson<number>(key)) + 1);
     const runIndex = runCount++;
     startSignals[runIndex]!.resolve();
@@ -47,27 +63,28 @@ async function commitsDuringLockedRun(key: string, stepCount: number, stepMs: nu
       if (step > 0) await tx.getMany([`cold/${key}/${runIndex}/${step}`]);
       await sleep(stepMs);
     }
-  });
+  };
+  await postedBatch.run(posted, () => slowClient.update(runSlowly));
   assert.equal(runCount, startSignals.length);
   await Promise.all(fastUpdates);
-  return hasCommitted!;
+  return { isReleased, hasCommitted: await hasCommitted };
 }
 
 describe("the lock of a slow update", { concurrency: true }, () => {
   test("is released if the function sends no request for longer than the lease", async () => {
-    assert.equal(await commitsDuringLockedRun("gap", 1, 1.125 * maxLeaseMs), true);
+    assert.equal((await observeLockedRun("gap", 1, 1.125 * maxLeaseMs)).isReleased, true);
   });
 
   test("is released if the function outlasts the renewals of the lease", async () => {
-    assert.equal(await commitsDuringLockedRun("total", 5, 0.625 * maxLeaseMs), true);
+    assert.equal((await observeLockedRun("total", 5, 0.625 * maxLeaseMs)).isReleased, true);
   });
 
   test("is kept if only one of the last two runs was slow", async () => {
-    assert.equal(await commitsDuringLockedRun("alternating", 1, 1.125 * maxLeaseMs, true), false);
+    assert.deepEqual(await observeLockedRun("alternating", 1, 1.125 * maxLeaseMs, true), { isReleased: false, hasCommitted: false });
   });
 
   test("is kept if the function's reads renew the lease", async () => {
-    assert.equal(await commitsDuringLockedRun("renewed", 3, 0.5 * maxLeaseMs), false);
+    assert.deepEqual(await observeLockedRun("renewed", 3, 0.5 * maxLeaseMs), { isReleased: false, hasCommitted: false });
     assert.equal(await fastClient.view((tx) => tx.getJson<number>("renewed")), 4);
   });
 });

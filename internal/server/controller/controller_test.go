@@ -163,8 +163,8 @@ func newServerInfo(number int) *wire.ServerInfo {
 	return &wire.ServerInfo{Id: uint32(number), Name: fmt.Sprint("s", number), Address: fmt.Sprint("host", number)}
 }
 
-// startCluster runs two controllers that both believe that they lead shard 0, and returns one.
-func startCluster(t *testing.T, serverCount int) (*fakeCluster, *Controller) {
+// newFakeCluster runs none of its controllers.
+func newFakeCluster(t *testing.T, serverCount int) *fakeCluster {
 	var servers []*wire.ServerInfo
 	for number := range serverCount {
 		servers = append(servers, newServerInfo(number+1))
@@ -183,8 +183,14 @@ func startCluster(t *testing.T, serverCount int) (*fakeCluster, *Controller) {
 			SaveForgetState: func(*wire.ForgetState) error { return nil },
 		})
 	}
+	return f
+}
+
+// startCluster runs two controllers that both believe that they lead shard 0, and returns one.
+func startCluster(t *testing.T, serverCount int) (*fakeCluster, *Controller) {
+	f := newFakeCluster(t, serverCount)
 	var group sync.WaitGroup
-	for _, self := range servers[:2] {
+	for _, self := range f.GetLayout().Servers[:2] {
 		group.Go(func() { f.controllers[self.Id].Run(t.Context()) })
 	}
 	t.Cleanup(group.Wait)

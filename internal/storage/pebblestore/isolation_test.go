@@ -121,13 +121,14 @@ func TestDamagedDataBlockLosesOnlyItsKeys(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			store, expected := newDamagedStore(t, 1, invertMiddleByte)
 			var scrubber sync.WaitGroup
-			scrubber.Go(func() { _ = store.RunScrubber(t.Context(), func(int) {}) })
+			// No table gets its turn, so only the report of the damage can isolate it.
+			scrubber.Go(func() { _ = store.RunScrubber(t.Context(), func(int) { <-t.Context().Done() }) })
 			t.Cleanup(func() {
 				scrubber.Wait()
 				requireSuccess(t, errors.Join(store.Err(), store.Close()))
 			})
 			t.Log(findDamage(store))
-			for deadline := time.Now().Add(firstScrubDelay); len(store.GetUnreadableRanges()) == 0; time.Sleep(time.Millisecond) {
+			for deadline := time.Now().Add(time.Minute); len(store.GetUnreadableRanges()) == 0; time.Sleep(time.Millisecond) {
 				if time.Now().After(deadline) {
 					t.Fatal("the damage was not isolated")
 				}

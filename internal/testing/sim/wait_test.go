@@ -42,6 +42,36 @@ func TestWaitSendsNoRequestUntilItsReadChanges(t *testing.T) {
 	}
 }
 
+func TestWaitIgnoresAMoveAndIsWokenOnTheNewShard(t *testing.T) {
+	t.Parallel()
+	const key, pollGrowthDuration, maxDelay = "truck", 3 * time.Second, 100 * time.Millisecond
+	for group := range 4 {
+		c, kind, runCount := startDepotClusterWith(t, hotRoundTrip, 5, 1), waitKinds["body"], 0
+		c.commitOnce(func(tx *txn.Tx) error { return tx.Put(key, nil) })
+		waiter := c.addClient(0)
+		waiting := c.startTask(func(running *task) {
+			err := waiter.engine.Run(running, txn.Options{ReadOnly: true}, func(tx *txn.Tx) error {
+				runCount++
+				if isSet, err := kind.read(tx, key); isSet || err != nil {
+					return err
+				}
+				return tx.Wait()
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+		c.advance(pollGrowthDuration / 2)
+		c.commitOnce(func(tx *txn.Tx) error { return tx.SetGroup(key, fmt.Sprint(group)) })
+		c.advance(pollGrowthDuration / 2)
+		write := c.startOnce("write", func(tx *txn.Tx) error { return kind.write(tx, key) })
+		c.advance(maxDelay)
+		if c.expectCommits(write, maxDelay); !waiting.isFinished || runCount != 2 {
+			t.Errorf("group %d: %v after the write began, isFinished is %t after %d runs; expected true after 2", group, maxDelay, waiting.isFinished, runCount)
+		}
+	}
+}
+
 func (c *depotCluster) checkWait(kind waitKind, hasFailover bool) {
 	const key = "{inbox}/1"
 	c.commitOnce(func(tx *txn.Tx) error { return tx.Put(key, nil) })

@@ -143,7 +143,7 @@ func (l *streamLoop) runOpen(issuing, executing context.Context) {
 			return
 		}
 		// An arrival that was due before the end is issued even if the generator is late.
-		if !sleepPrecisely(issuing, scheduled) && time.Now().Before(end) {
+		if !waitForArrival(issuing, scheduled) && time.Now().Before(end) {
 			return
 		}
 		select {
@@ -177,6 +177,9 @@ func (l *streamLoop) runWorker(ctx context.Context, request Request, scheduled t
 		}
 	}
 }
+
+// waitForArrival is SleepUntil in a test in virtual time, which no system call advances.
+var waitForArrival = sleepPrecisely
 
 // sleepPrecisely is SleepUntil with a system call for the last part. An idle Go runtime rounds its
 // timers up to whole milliseconds, which would be added to every latency.

@@ -4,26 +4,32 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"sync"
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 )
 
-func runStream(stream Stream, duration time.Duration) *Series {
-	recorder := NewRecorder(Schedule{Start: time.Now(), Duration: duration, DrainTimeout: 2 * time.Second})
-	Run(context.Background(), recorder, stream)
-	return recorder.Finish()[stream.Name]
+// runStream runs in virtual time. newStream is called at the start.
+func runStream(t *testing.T, duration time.Duration, newStream func() Stream) (series *Series) {
+	waitForArrival = SleepUntil
+	defer func() { waitForArrival = sleepPrecisely }()
+	bubble.Run(t, func(t *testing.T) {
+		stream, recorder := newStream(), NewRecorder(Schedule{Start: time.Now(), Duration: duration, DrainTimeout: 2 * time.Second})
+		Run(t.Context(), recorder, stream)
+		series = recorder.Finish()[stream.Name]
+	})
+	return series
 }
 
 func TestOpenLoopIncludesQueueingTime(t *testing.T) {
-	var server sync.Mutex
-	server.Lock()
-	time.AfterFunc(400*time.Millisecond, server.Unlock)
-	series := runStream(Stream{Name: "test", Rate: 2000, MaxInFlight: 10_000, Execute: func(context.Context, Request) Outcome {
-		server.Lock()
-		defer server.Unlock()
-		return Outcome{Attempts: 2}
-	}}, 500*time.Millisecond)
+	series := runStream(t, 500*time.Millisecond, func() Stream {
+		stallEnd := time.Now().Add(400 * time.Millisecond)
+		return Stream{Name: "test", Rate: 2000, MaxInFlight: 10_000, Execute: func(context.Context, Request) Outcome {
+			time.Sleep(time.Until(stallEnd))
+			return Outcome{Attempts: 2}
+		}}
+	})
 	if series.Acknowledged < 800 || series.Acknowledged > 1200 {
 		t.Errorf("Acknowledged = %d, expected about 1000", series.Acknowledged)
 	}
@@ -33,10 +39,12 @@ func TestOpenLoopIncludesQueueingTime(t *testing.T) {
 }
 
 func TestUnfinishedAndDroppedOperationsAreMisses(t *testing.T) {
-	series := runStream(Stream{Name: "test", Rate: 1000, MaxInFlight: 5, Execute: func(ctx context.Context, _ Request) Outcome {
-		<-ctx.Done()
-		return Outcome{Err: ctx.Err()}
-	}}, 200*time.Millisecond)
+	series := runStream(t, 200*time.Millisecond, func() Stream {
+		return Stream{Name: "test", Rate: 1000, MaxInFlight: 5, Execute: func(ctx context.Context, _ Request) Outcome {
+			<-ctx.Done()
+			return Outcome{Err: ctx.Err()}
+		}}
+	})
 	if !series.P50.IsMiss() || series.Errors[context.Canceled.Error()] != 5 || series.Errors[ErrDropped.Error()] != series.Misses-5 {
 		t.Errorf("got %+v with errors %v, expected 5 cancelled operations and the others dropped", series.Summary, series.Errors)
 	}
