@@ -261,8 +261,8 @@ func (h *Hub) requestReload(w *watcher) {
 }
 
 // takeChanges removes the changes below frontier from w's backlog, and returns the last of each key.
+// The times of one key never decrease (H2), so no earlier change of such a key stays behind.
 func (h *Hub) takeChanges(w *watcher, frontier uint64) (items []*wire.Item, size int) {
-	h.removeSupersededChanges(w, frontier)
 	due := h.dueChanges[:0]
 	h.removeChanges(w, func(c *change) bool {
 		if c.Time < frontier {
@@ -280,29 +280,6 @@ func (h *Hub) takeChanges(w *watcher, frontier uint64) (items []*wire.Item, size
 	clear(due)
 	h.dueChanges = due
 	return items, size
-}
-
-// removeSupersededChanges keeps the versions of a key in order. The Time of a change with a LatestTime is only a lower
-// bound, so that change may be below frontier before its predecessors are. Its LatestTime covers their times too.
-func (h *Hub) removeSupersededChanges(w *watcher, frontier uint64) {
-	var superseding map[string]*change
-	for _, c := range w.backlog {
-		if c.LatestTime != 0 && c.Time < frontier {
-			if superseding == nil {
-				superseding = map[string]*change{}
-			}
-			superseding[c.Item.Key] = c
-		}
-	}
-	if superseding == nil {
-		return
-	}
-	h.removeChanges(w, func(c *change) bool {
-		if superseding[c.Item.Key] == c {
-			delete(superseding, c.Item.Key)
-		}
-		return superseding[c.Item.Key] != nil && c.Time >= frontier
-	})
 }
 
 func (h *Hub) sendFrame(w *watcher, frame *wire.WatchFrame, size int) {

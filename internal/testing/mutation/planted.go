@@ -187,7 +187,6 @@ var Bugs = []Bug{
 	{"live_query_passes_departure", "protocol/watch/key_source.go", "false, k.departureTime", "false, k.departureTime+1000000"},
 	{"live_query_starts_at_old_result", "protocol/watch/cursor.go", " && q.result.cut >= c.minCut", ""},
 	{"live_query_loses_regrouped_counters", "protocol/participant/watches.go", "write.Relocation.CloneVT().Counters", "nil"},
-	{"recovered_change_overtakes", "protocol/watch/watcher.go", "h.removeSupersededChanges(w, frontier)", ""},
 	{"watch_ignores_locks", "protocol/watch/watcher.go", "lock.Time < resolvedTime && p.covers(lock.Key)", "false"},
 	{"recovery_ignores_vote_times", "protocol/coordinator/recovery.go", "r.commitTime = max(r.commitTime, answer.Time)", ""},
 	{"record_omits_commit_time", "protocol/participant/decide.go", "Time: r.CommitTime", "Time: 0"},

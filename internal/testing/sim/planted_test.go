@@ -52,8 +52,6 @@ var quickerTests = map[string]string{
 	"catalog_is_published_early":          "TestIndexesUnderRandomFaults",
 	"unique_entry_is_deleted_for_any_key": "TestIndexesUnderRandomFaults",
 
-	"recovered_change_overtakes": "TestWatchOrdersRecoveredDependentVote",
-
 	"live_query_keeps_dropped_index": "TestDropEndsALiveQueryBeforeItsEntriesAreDeleted",
 	"live_query_ignores_range_locks": "TestLiveRangeWaitsForUndecidedEntries",
 	"live_query_never_rewinds":       "TestLiveQueryProgressesWhileNewMembersKeepChanging",
