@@ -213,10 +213,17 @@ func (r commandRunner) expectConsumedInvoice(number int) {
 	r.expectOutput(fmt.Sprintf(`^[^\n]*"key":"invoice/%d"[^\n]*\n$`, number), "changes", "--consumer=email", "--limit=1", "--json")
 }
 
+// waitForFunction waits for a server that has no machine code of the module yet.
+func (r commandRunner) waitForFunction() {
+	r.t.Helper()
+	waitUntil(r.t, func() error { return discardOutput(r.run("call", "increment", "tally", "tally")) })
+}
+
 // expectBackedUpMetadata checks the metadata that a backup of each release has.
 func (r commandRunner) expectBackedUpMetadata() {
 	r.t.Helper()
 	r.expectOutput(`^NAME .*\nincrement +1 .* example.com/fleet\n`, "function", "list")
+	r.waitForFunction()
 	r.expectOutput(`^x+\n$`, "call", "increment", "tally", "tally")
 	r.expectFailure("unknown_function", "call", "removed", "tally")
 	r.expectOutput(`^user/1\nuser/2\n$`, "scan", "--index=email", "--keys-only")
@@ -241,6 +248,7 @@ func (r commandRunner) expectFleetMetadata() {
 		return err
 	})
 	dispatcher.mustRun("put", "shipment/1", "coils")
+	r.waitForFunction()
 	dispatcher.mustRun("call", "increment", "tally", "tally")
 	dispatcher.expectFailure("may not write", "put", "truck/1", "blue")
 	r.withGroup("former").expectFailure("no role has a group", "get", "truck/1")
