@@ -40,6 +40,8 @@ func (s *Server) handleAdminRequest(ctx context.Context, request *wire.AdminRequ
 		}
 	case request.ChangeRole != nil:
 		return response, s.changeRole(ctx, request, response)
+	case request.SetChangeRetention != nil:
+		return response, s.setChangeRetention(ctx, request, response)
 	case request.ChangeRevocation != nil:
 		return response, s.changeRevocation(ctx, request, response)
 	case request.FindFileRevocation != "":
@@ -81,6 +83,6 @@ func (s *Server) addMetadataToLayout(layout *wire.Layout) *wire.Layout {
 		return layout
 	}
 	layout = layout.CloneVT()
-	layout.Roles = s.listRoles()
+	layout.Roles, layout.ChangeRetention = s.listRoles(), s.getChangeRetention()
 	return layout
 }

@@ -29,7 +29,7 @@ func TestOperatorChecksWaitForTheChangeLog(t *testing.T) {
 	_, _, err := bootstrap.Init(newTestContext(t), bootstrap.InitConfig{Addresses: addresses, ShardCount: 1, FaultTolerance: 1})
 	requireSuccess(t, err)
 	retention := &wire.ChangeRetention{MaxAgeMs: uint64(time.Hour.Milliseconds()), MaxBytes: 1 << 30}
-	sendAdminRequest(t, &wire.AdminRequest{SetChangeRetention: retention}, servers[0])
+	servers[0].setChangeRetention(t, retention)
 	layout, err := status.Caller{}.FetchLayout(newTestContext(t), addresses[0])
 	requireSuccess(t, err)
 	index := slices.IndexFunc(layout.Servers, func(info *wire.ServerInfo) bool { return !slices.Contains(layout.Shards[0].Servers, info.Id) })

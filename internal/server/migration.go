@@ -26,6 +26,7 @@ type migration func(ctx context.Context, layout *wire.Layout) (valueByName map[s
 
 func (s *Server) listMigrations() map[wire.MetadataKind]migration {
 	return map[wire.MetadataKind]migration{
+		wire.RetentionKind:  collectRetention,
 		wire.RoleKind:       legacyrights.CollectRoles,
 		wire.RevocationKind: s.legacyRights.CollectRevocations,
 		functionstore.Kind:  s.functions.CollectFunctions,

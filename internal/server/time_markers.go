@@ -33,7 +33,7 @@ func (s *Server) runTimeMarkers(ctx context.Context) {
 		case <-ticker.C:
 		}
 		var err error
-		if layout := s.GetLayout(); layout.HasVersion(wire.Version3) && layout.RetainsChanges() && s.IsLeader(findShard()) {
+		if s.GetLayout().HasVersion(wire.Version3) && s.getChangeRetention() != nil && s.IsLeader(findShard()) {
 			err = s.stepTimeMarker(ctx, committer)
 		} else {
 			peers.CloseIdle()

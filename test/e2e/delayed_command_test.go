@@ -125,10 +125,12 @@ func TestDelayedCommandUndoesNoLaterOne(t *testing.T) {
 			expectFailure(t, "the outcome is unknown", buildCommand(test.delayed, interceptor.address)...)
 		}
 		_, stderr, err := runCommand(t, buildCommand(test.later, c.servers[1].address)...)
-		if err != nil && !strings.Contains(stderr, `"temporary" does not exist`) || len(interceptor.requests) != 1 {
+		if err != nil && !strings.Contains(stderr, `"temporary" does not exist`) || len(interceptor.requests) == 0 {
 			t.Fatalf("%+v: the later command gave %v and %q, after %d intercepted requests", test, err, stderr, len(interceptor.requests))
 		}
-		interceptor.callServer(t, <-interceptor.requests)
+		for len(interceptor.requests) > 0 { // a client may have sent several copies
+			interceptor.callServer(t, <-interceptor.requests)
+		}
 		if state := describeState(); state != test.expectedState {
 			t.Errorf("%+v: the state is %q", test, state)
 		}

@@ -7,11 +7,12 @@ import (
 )
 
 // HasCompleteChangeLogWithout reports whether a current voter other than excluded has saved all the shard's retained
-// changes. That is trivially true without a retention. The shard must have a leader.
+// changes. That is trivially true unless a replica has lost some. The shard must have a leader.
 func (s Shard) HasCompleteChangeLogWithout(excluded ...uint32) bool {
-	return !s.layout.RetainsChanges() || slices.ContainsFunc(s.ListVoters(), func(voter *wire.Voter) bool {
+	lacksChanges := func(voter *wire.Voter) bool { return s.FindReplica(voter.Server).GetLacksChanges() }
+	return !slices.ContainsFunc(s.ListVoters(), lacksChanges) || slices.ContainsFunc(s.ListVoters(), func(voter *wire.Voter) bool {
 		state := s.GetVoterState(voter)
 		return state != Down && state != CatchingUp && s.IsHolder(voter.Server) && !slices.Contains(excluded, voter.Server) &&
-			!s.FindReplica(voter.Server).LacksChanges
+			!lacksChanges(voter)
 	})
 }

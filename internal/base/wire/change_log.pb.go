@@ -229,6 +229,59 @@ func (x *ChangeLogEnd) GetUnretainedTime() uint64 {
 	return 0
 }
 
+// RetentionEntry is the shard log entry, from cluster version 3, that installs the retention of one version of Metadata.
+type RetentionEntry struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MetadataVersion uint64                 `protobuf:"varint,1,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`
+	RetentionId     uint64                 `protobuf:"varint,2,opt,name=retention_id,json=retentionId,proto3" json:"retention_id,omitempty"` // 0: changes are not retained
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RetentionEntry) Reset() {
+	*x = RetentionEntry{}
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionEntry) ProtoMessage() {}
+
+func (x *RetentionEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionEntry.ProtoReflect.Descriptor instead.
+func (*RetentionEntry) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RetentionEntry) GetMetadataVersion() uint64 {
+	if x != nil {
+		return x.MetadataVersion
+	}
+	return 0
+}
+
+func (x *RetentionEntry) GetRetentionId() uint64 {
+	if x != nil {
+		return x.RetentionId
+	}
+	return 0
+}
+
 // ChangeBlock has the consecutive changes of one shard between two positions.
 type ChangeBlock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -242,7 +295,7 @@ type ChangeBlock struct {
 
 func (x *ChangeBlock) Reset() {
 	*x = ChangeBlock{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +307,7 @@ func (x *ChangeBlock) String() string {
 func (*ChangeBlock) ProtoMessage() {}
 
 func (x *ChangeBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +320,7 @@ func (x *ChangeBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBlock.ProtoReflect.Descriptor instead.
 func (*ChangeBlock) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{3}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeBlock) GetStart() *ChangePosition {
@@ -304,7 +357,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +369,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +382,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentHeader) GetLowestTime() uint64 {
@@ -371,7 +424,7 @@ type ChangeRange struct {
 
 func (x *ChangeRange) Reset() {
 	*x = ChangeRange{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +436,7 @@ func (x *ChangeRange) String() string {
 func (*ChangeRange) ProtoMessage() {}
 
 func (x *ChangeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +449,7 @@ func (x *ChangeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRange.ProtoReflect.Descriptor instead.
 func (*ChangeRange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeRange) GetShard() uint32 {
@@ -422,17 +475,18 @@ func (x *ChangeRange) GetEnd() *ChangePosition {
 
 // ShardChangesRequest is Changes(shard, after), for shards that the receiver leads.
 type ShardChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	MaxBytes      uint32                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // exceeded only by the changes of one commit time
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Shards            []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	After             uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	MaxBytes          uint32                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`                                // exceeded only by the changes of one commit time
+	MayOmitSystemKeys bool                   `protobuf:"varint,4,opt,name=may_omit_system_keys,json=mayOmitSystemKeys,proto3" json:"may_omit_system_keys,omitempty"` // so the expiry of changes with only those does not count in unretained_time
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardChangesRequest) Reset() {
 	*x = ShardChangesRequest{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +498,7 @@ func (x *ShardChangesRequest) String() string {
 func (*ShardChangesRequest) ProtoMessage() {}
 
 func (x *ShardChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +511,7 @@ func (x *ShardChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChangesRequest.ProtoReflect.Descriptor instead.
 func (*ShardChangesRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardChangesRequest) GetShards() []uint32 {
@@ -481,6 +535,13 @@ func (x *ShardChangesRequest) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *ShardChangesRequest) GetMayOmitSystemKeys() bool {
+	if x != nil {
+		return x.MayOmitSystemKeys
+	}
+	return false
+}
+
 type ShardChangesResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shards         []*ShardChanges        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`                                        // those that have changes
@@ -495,7 +556,7 @@ type ShardChangesResponse struct {
 
 func (x *ShardChangesResponse) Reset() {
 	*x = ShardChangesResponse{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +568,7 @@ func (x *ShardChangesResponse) String() string {
 func (*ShardChangesResponse) ProtoMessage() {}
 
 func (x *ShardChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +581,7 @@ func (x *ShardChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChangesResponse.ProtoReflect.Descriptor instead.
 func (*ShardChangesResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardChangesResponse) GetShards() []*ShardChanges {
@@ -575,7 +636,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +648,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +661,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardChanges) GetShard() uint32 {
@@ -629,7 +690,7 @@ type ChangeCopyResponse struct {
 
 func (x *ChangeCopyResponse) Reset() {
 	*x = ChangeCopyResponse{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +702,7 @@ func (x *ChangeCopyResponse) String() string {
 func (*ChangeCopyResponse) ProtoMessage() {}
 
 func (x *ChangeCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +715,7 @@ func (x *ChangeCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeCopyResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeCopyResponse) GetBlocks() []*ChangeBlock {
@@ -698,7 +759,10 @@ const file_qgraph_wire_v1_change_log_proto_rawDesc = "" +
 	"\fhighest_time\x18\x02 \x01(\x04R\vhighestTime\"s\n" +
 	"\fChangeLogEnd\x12:\n" +
 	"\bposition\x18\x01 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\bposition\x12'\n" +
-	"\x0funretained_time\x18\x02 \x01(\x04R\x0eunretainedTime\"\x91\x01\n" +
+	"\x0funretained_time\x18\x02 \x01(\x04R\x0eunretainedTime\"^\n" +
+	"\x0eRetentionEntry\x12)\n" +
+	"\x10metadata_version\x18\x01 \x01(\x04R\x0fmetadataVersion\x12!\n" +
+	"\fretention_id\x18\x02 \x01(\x04R\vretentionId\"\x91\x01\n" +
 	"\vChangeBlock\x124\n" +
 	"\x05start\x18\x01 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x05start\x122\n" +
 	"\x15lowest_remaining_time\x18\x02 \x01(\x04R\x13lowestRemainingTime\x12\x18\n" +
@@ -713,11 +777,12 @@ const file_qgraph_wire_v1_change_log_proto_rawDesc = "" +
 	"\vChangeRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\x05start\x18\x02 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x05start\x120\n" +
-	"\x03end\x18\x03 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x03end\"`\n" +
+	"\x03end\x18\x03 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x03end\"\x91\x01\n" +
 	"\x13ShardChangesRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\"\xfa\x01\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12/\n" +
+	"\x14may_omit_system_keys\x18\x04 \x01(\bR\x11mayOmitSystemKeys\"\xfa\x01\n" +
 	"\x14ShardChangesResponse\x124\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1c.qgraph.wire.v1.ShardChangesR\x06shards\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
@@ -746,31 +811,32 @@ func file_qgraph_wire_v1_change_log_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_change_log_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_qgraph_wire_v1_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_qgraph_wire_v1_change_log_proto_goTypes = []any{
 	(*LoggedChange)(nil),         // 0: qgraph.wire.v1.LoggedChange
 	(*ChangePosition)(nil),       // 1: qgraph.wire.v1.ChangePosition
 	(*ChangeLogEnd)(nil),         // 2: qgraph.wire.v1.ChangeLogEnd
-	(*ChangeBlock)(nil),          // 3: qgraph.wire.v1.ChangeBlock
-	(*SegmentHeader)(nil),        // 4: qgraph.wire.v1.SegmentHeader
-	(*ChangeRange)(nil),          // 5: qgraph.wire.v1.ChangeRange
-	(*ShardChangesRequest)(nil),  // 6: qgraph.wire.v1.ShardChangesRequest
-	(*ShardChangesResponse)(nil), // 7: qgraph.wire.v1.ShardChangesResponse
-	(*ShardChanges)(nil),         // 8: qgraph.wire.v1.ShardChanges
-	(*ChangeCopyResponse)(nil),   // 9: qgraph.wire.v1.ChangeCopyResponse
-	(*Write)(nil),                // 10: qgraph.wire.v1.Write
-	(*Add)(nil),                  // 11: qgraph.wire.v1.Add
+	(*RetentionEntry)(nil),       // 3: qgraph.wire.v1.RetentionEntry
+	(*ChangeBlock)(nil),          // 4: qgraph.wire.v1.ChangeBlock
+	(*SegmentHeader)(nil),        // 5: qgraph.wire.v1.SegmentHeader
+	(*ChangeRange)(nil),          // 6: qgraph.wire.v1.ChangeRange
+	(*ShardChangesRequest)(nil),  // 7: qgraph.wire.v1.ShardChangesRequest
+	(*ShardChangesResponse)(nil), // 8: qgraph.wire.v1.ShardChangesResponse
+	(*ShardChanges)(nil),         // 9: qgraph.wire.v1.ShardChanges
+	(*ChangeCopyResponse)(nil),   // 10: qgraph.wire.v1.ChangeCopyResponse
+	(*Write)(nil),                // 11: qgraph.wire.v1.Write
+	(*Add)(nil),                  // 12: qgraph.wire.v1.Add
 }
 var file_qgraph_wire_v1_change_log_proto_depIdxs = []int32{
-	10, // 0: qgraph.wire.v1.LoggedChange.writes:type_name -> qgraph.wire.v1.Write
-	11, // 1: qgraph.wire.v1.LoggedChange.adds:type_name -> qgraph.wire.v1.Add
+	11, // 0: qgraph.wire.v1.LoggedChange.writes:type_name -> qgraph.wire.v1.Write
+	12, // 1: qgraph.wire.v1.LoggedChange.adds:type_name -> qgraph.wire.v1.Add
 	1,  // 2: qgraph.wire.v1.ChangeLogEnd.position:type_name -> qgraph.wire.v1.ChangePosition
 	1,  // 3: qgraph.wire.v1.ChangeBlock.start:type_name -> qgraph.wire.v1.ChangePosition
-	5,  // 4: qgraph.wire.v1.SegmentHeader.ranges:type_name -> qgraph.wire.v1.ChangeRange
+	6,  // 4: qgraph.wire.v1.SegmentHeader.ranges:type_name -> qgraph.wire.v1.ChangeRange
 	1,  // 5: qgraph.wire.v1.ChangeRange.start:type_name -> qgraph.wire.v1.ChangePosition
 	1,  // 6: qgraph.wire.v1.ChangeRange.end:type_name -> qgraph.wire.v1.ChangePosition
-	8,  // 7: qgraph.wire.v1.ShardChangesResponse.shards:type_name -> qgraph.wire.v1.ShardChanges
-	3,  // 8: qgraph.wire.v1.ChangeCopyResponse.blocks:type_name -> qgraph.wire.v1.ChangeBlock
+	9,  // 7: qgraph.wire.v1.ShardChangesResponse.shards:type_name -> qgraph.wire.v1.ShardChanges
+	4,  // 8: qgraph.wire.v1.ChangeCopyResponse.blocks:type_name -> qgraph.wire.v1.ChangeBlock
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -790,7 +856,7 @@ func file_qgraph_wire_v1_change_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_change_log_proto_rawDesc), len(file_qgraph_wire_v1_change_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

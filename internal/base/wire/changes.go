@@ -1,15 +1,14 @@
 package wire
 
 import (
-	"fmt"
 	"iter"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// RetainsChanges reports whether the cluster keeps a change log (H7).
+// RetainsChanges reports whether the cluster keeps a change log (H7). l must be a response to AdminRequest.get_layout:
+// servers use Metadata.FindChangeRetention.
 func (l *Layout) RetainsChanges() bool { return l.GetChangeRetention() != nil }
 
 // UpdateRetainsChanges stores r.RetainsChanges in known, if r has a valid one.
@@ -67,19 +66,3 @@ func OmitLastWrites(members []*BatchMember) {
 
 // ChangeGapsGauge names the gauge of the replicas that have lost retained changes, and are copying them again.
 const ChangeGapsGauge = "change_log_gaps"
-
-// GetMaxAge returns MaxAgeMs as a duration.
-func (r *ChangeRetention) GetMaxAge() time.Duration {
-	return time.Duration(r.GetMaxAgeMs()) * time.Millisecond
-}
-
-// CheckLimits returns an error unless both limits of r are in their ranges.
-func (r *ChangeRetention) CheckLimits() error {
-	if r.MaxAgeMs < uint64(MinRetentionAge.Milliseconds()) || r.MaxAgeMs > uint64(MaxRetentionAge.Milliseconds()) {
-		return fmt.Errorf("the maximum age of changes is %v, expected %v to %v", r.GetMaxAge(), MinRetentionAge, MaxRetentionAge)
-	}
-	if r.MaxBytes < MinRetentionBytes {
-		return fmt.Errorf("the maximum size of a change log is %d bytes, expected at least %d", r.MaxBytes, MinRetentionBytes)
-	}
-	return nil
-}

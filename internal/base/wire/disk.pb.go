@@ -1109,11 +1109,13 @@ type ShardState struct {
 	Votes                 []*UndecidedVote       `protobuf:"bytes,4,rep,name=votes,proto3" json:"votes,omitempty"`
 	Catalog               *IndexCatalog          `protobuf:"bytes,50,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	HighestCommitTime     uint64                 `protobuf:"varint,10,opt,name=highest_commit_time,json=highestCommitTime,proto3" json:"highest_commit_time,omitempty"`
-	ChangePosition        *ChangePosition        `protobuf:"bytes,170,opt,name=change_position,json=changePosition,proto3" json:"change_position,omitempty"`         // after the last change (H7)
-	UnretainedTime        uint64                 `protobuf:"varint,171,opt,name=unretained_time,json=unretainedTime,proto3" json:"unretained_time,omitempty"`        // the highest time of a commit that is no change
-	HasPlacedObjects      bool                   `protobuf:"varint,11,opt,name=has_placed_objects,json=hasPlacedObjects,proto3" json:"has_placed_objects,omitempty"` // a relocation has committed on this shard
-	HasNoCounters         bool                   `protobuf:"varint,12,opt,name=has_no_counters,json=hasNoCounters,proto3" json:"has_no_counters,omitempty"`          // no counter has ever been stored on this shard
-	Records               []byte                 `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`                                               // see package outcome
+	ChangePosition        *ChangePosition        `protobuf:"bytes,170,opt,name=change_position,json=changePosition,proto3" json:"change_position,omitempty"`           // after the last change (H7)
+	UnretainedTime        uint64                 `protobuf:"varint,171,opt,name=unretained_time,json=unretainedTime,proto3" json:"unretained_time,omitempty"`          // the highest time of a commit that is no change
+	ApplicationTime       *uint64                `protobuf:"varint,173,opt,name=application_time,json=applicationTime,proto3,oneof" json:"application_time,omitempty"` // the highest time of a change with a key outside the system prefix; unset: unknown
+	Retention             *RetentionEntry        `protobuf:"bytes,172,opt,name=retention,proto3" json:"retention,omitempty"`                                           // the last one
+	HasPlacedObjects      bool                   `protobuf:"varint,11,opt,name=has_placed_objects,json=hasPlacedObjects,proto3" json:"has_placed_objects,omitempty"`   // a relocation has committed on this shard
+	HasNoCounters         bool                   `protobuf:"varint,12,opt,name=has_no_counters,json=hasNoCounters,proto3" json:"has_no_counters,omitempty"`            // no counter has ever been stored on this shard
+	Records               []byte                 `protobuf:"bytes,5,opt,name=records,proto3" json:"records,omitempty"`                                                 // see package outcome
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1202,6 +1204,20 @@ func (x *ShardState) GetUnretainedTime() uint64 {
 		return x.UnretainedTime
 	}
 	return 0
+}
+
+func (x *ShardState) GetApplicationTime() uint64 {
+	if x != nil && x.ApplicationTime != nil {
+		return *x.ApplicationTime
+	}
+	return 0
+}
+
+func (x *ShardState) GetRetention() *RetentionEntry {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
 }
 
 func (x *ShardState) GetHasPlacedObjects() bool {
@@ -1398,7 +1414,7 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x13configuration_index\x18\x05 \x01(\x04R\x12configurationIndex\x12I\n" +
 	"\x14configuration_ballot\x18\x06 \x01(\v2\x16.qgraph.wire.v1.BallotR\x13configurationBallot\x12.\n" +
 	"\x06suffix\x18\a \x03(\v2\x16.qgraph.wire.v1.AcceptR\x06suffix\x12\x1c\n" +
-	"\ttombstone\x18\b \x01(\bR\ttombstoneJ\x06\b\xaa\x01\x10\xab\x01\"\x9c\x04\n" +
+	"\ttombstone\x18\b \x01(\bR\ttombstoneJ\x06\b\xaa\x01\x10\xab\x01\"\xa1\x05\n" +
 	"\n" +
 	"ShardState\x12#\n" +
 	"\rlow_watermark\x18\x01 \x01(\x04R\flowWatermark\x126\n" +
@@ -1409,10 +1425,13 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\x13highest_commit_time\x18\n" +
 	" \x01(\x04R\x11highestCommitTime\x12H\n" +
 	"\x0fchange_position\x18\xaa\x01 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x0echangePosition\x12(\n" +
-	"\x0funretained_time\x18\xab\x01 \x01(\x04R\x0eunretainedTime\x12,\n" +
+	"\x0funretained_time\x18\xab\x01 \x01(\x04R\x0eunretainedTime\x12/\n" +
+	"\x10application_time\x18\xad\x01 \x01(\x04H\x00R\x0fapplicationTime\x88\x01\x01\x12=\n" +
+	"\tretention\x18\xac\x01 \x01(\v2\x1e.qgraph.wire.v1.RetentionEntryR\tretention\x12,\n" +
 	"\x12has_placed_objects\x18\v \x01(\bR\x10hasPlacedObjects\x12&\n" +
 	"\x0fhas_no_counters\x18\f \x01(\bR\rhasNoCounters\x12\x18\n" +
-	"\arecords\x18\x05 \x01(\fR\arecords\"r\n" +
+	"\arecords\x18\x05 \x01(\fR\arecordsB\x13\n" +
+	"\x11_application_time\"r\n" +
 	"\rUndecidedVote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\fR\x04vote\x12\x16\n" +
@@ -1457,6 +1476,7 @@ var file_qgraph_wire_v1_disk_proto_goTypes = []any{
 	(*Accept)(nil),            // 20: qgraph.wire.v1.Accept
 	(*IndexCatalog)(nil),      // 21: qgraph.wire.v1.IndexCatalog
 	(*ChangePosition)(nil),    // 22: qgraph.wire.v1.ChangePosition
+	(*RetentionEntry)(nil),    // 23: qgraph.wire.v1.RetentionEntry
 }
 var file_qgraph_wire_v1_disk_proto_depIdxs = []int32{
 	5,  // 0: qgraph.wire.v1.LogBatch.promises:type_name -> qgraph.wire.v1.Promise
@@ -1481,11 +1501,12 @@ var file_qgraph_wire_v1_disk_proto_depIdxs = []int32{
 	14, // 19: qgraph.wire.v1.ShardState.votes:type_name -> qgraph.wire.v1.UndecidedVote
 	21, // 20: qgraph.wire.v1.ShardState.catalog:type_name -> qgraph.wire.v1.IndexCatalog
 	22, // 21: qgraph.wire.v1.ShardState.change_position:type_name -> qgraph.wire.v1.ChangePosition
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 22: qgraph.wire.v1.ShardState.retention:type_name -> qgraph.wire.v1.RetentionEntry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_disk_proto_init() }
@@ -1499,6 +1520,7 @@ func file_qgraph_wire_v1_disk_proto_init() {
 	file_qgraph_wire_v1_layout_proto_init()
 	file_qgraph_wire_v1_peer_proto_init()
 	file_qgraph_wire_v1_disk_proto_msgTypes[6].OneofWrappers = []any{}
+	file_qgraph_wire_v1_disk_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

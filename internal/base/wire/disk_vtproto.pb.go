@@ -445,6 +445,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.HighestCommitTime = m.HighestCommitTime
 	r.ChangePosition = m.ChangePosition.CloneVT()
 	r.UnretainedTime = m.UnretainedTime
+	r.Retention = m.Retention.CloneVT()
 	r.HasPlacedObjects = m.HasPlacedObjects
 	r.HasNoCounters = m.HasNoCounters
 	if rhs := m.Votes; rhs != nil {
@@ -453,6 +454,10 @@ func (m *ShardState) CloneVT() *ShardState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Votes = tmpContainer
+	}
+	if rhs := m.ApplicationTime; rhs != nil {
+		tmpVal := *rhs
+		r.ApplicationTime = &tmpVal
 	}
 	if rhs := m.Records; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1558,6 +1563,25 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ApplicationTime != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ApplicationTime))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Retention != nil {
+		size, err := m.Retention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.UnretainedTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnretainedTime))
 		i--
@@ -2205,6 +2229,13 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.UnretainedTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnretainedTime))
+	}
+	if m.Retention != nil {
+		l = m.Retention.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ApplicationTime != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ApplicationTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5287,6 +5318,62 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Retention == nil {
+				m.Retention = &RetentionEntry{}
+			}
+			if err := m.Retention.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApplicationTime", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ApplicationTime = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,7 +44,7 @@ type Layout struct {
 	ClusterVersion      uint32           `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Roles               []*Role          `protobuf:"bytes,180,rep,name=roles,proto3" json:"roles,omitempty"`                                                           // ascending by name
 	OperatorChangeCount uint64           `protobuf:"varint,181,opt,name=operator_change_count,json=operatorChangeCount,proto3" json:"operator_change_count,omitempty"` // from cluster version 2; see AdminRequest.expected_change_count
-	ChangeRetention     *ChangeRetention `protobuf:"bytes,170,opt,name=change_retention,json=changeRetention,proto3" json:"change_retention,omitempty"`                // unset: changes are not retained
+	ChangeRetention     *ChangeRetention `protobuf:"bytes,170,opt,name=change_retention,json=changeRetention,proto3" json:"change_retention,omitempty"`                // below cluster version 3, and in responses to commands
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -298,11 +298,13 @@ func (x *Role) GetAdmin() bool {
 	return false
 }
 
-// ChangeRetention limits each server's change log (H7). A change is dropped at the first limit that it reaches.
+// ChangeRetention limits each server's change log (H7). It is an entity of Metadata, which is absent if no changes are retained.
 type ChangeRetention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MaxAgeMs      uint64                 `protobuf:"varint,1,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"` // in cluster time
 	MaxBytes      uint64                 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`                                            // in the entity: nonzero, and different after each request
+	KeepsExisting bool                   `protobuf:"varint,4,opt,name=keeps_existing,json=keepsExisting,proto3" json:"keeps_existing,omitempty"` // in a request: it has no effect if the cluster has a retention
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,20 @@ func (x *ChangeRetention) GetMaxBytes() uint64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *ChangeRetention) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ChangeRetention) GetKeepsExisting() bool {
+	if x != nil {
+		return x.KeepsExisting
+	}
+	return false
 }
 
 type ServerInfo struct {
@@ -1518,11 +1534,13 @@ const file_qgraph_wire_v1_layout_proto_rawDesc = "" +
 	"\x05write\x18\x04 \x03(\tR\x05write\x12\x12\n" +
 	"\x04call\x18\x05 \x03(\tR\x04call\x12\x18\n" +
 	"\amonitor\x18\x06 \x01(\bR\amonitor\x12\x14\n" +
-	"\x05admin\x18\a \x01(\bR\x05admin\"L\n" +
+	"\x05admin\x18\a \x01(\bR\x05admin\"\x83\x01\n" +
 	"\x0fChangeRetention\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\x04R\bmaxAgeMs\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\"\xb1\x01\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04R\bmaxBytes\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12%\n" +
+	"\x0ekeeps_existing\x18\x04 \x01(\bR\rkeepsExisting\"\xb1\x01\n" +
 	"\n" +
 	"ServerInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

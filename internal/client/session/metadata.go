@@ -27,3 +27,9 @@ func (s *Session) CallAnyServer(ctx context.Context, request *wire.AdminRequest)
 func (s *Session) ChangeMetadata(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {
 	return metadata.SendChange(ctx, s.CallAnyServer, request)
 }
+
+// SetChangeRetention starts the change feed or changes its limits. An empty retention ends it.
+func (s *Session) SetChangeRetention(ctx context.Context, retention *wire.ChangeRetention) error {
+	_, err := s.ChangeMetadata(ctx, &wire.AdminRequest{SetChangeRetention: retention})
+	return err
+}

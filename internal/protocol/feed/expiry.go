@@ -2,36 +2,49 @@ package feed
 
 import (
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-const (
-	// expiryInterval is the least time between two attempts of one server to raise the expiry time.
-	expiryInterval = 250 * time.Millisecond
-	// disabledMaxAge is the retention under a layout without one. It covers the time that a new layout takes to spread.
-	disabledMaxAge = time.Second
-)
+// expiryInterval is the least time between two attempts of one server to raise the expiry time.
+const expiryInterval = 250 * time.Millisecond
 
 // expirer raises the cluster's expiry time when this server's change log exceeds the retention. A cursor needs the changes
 // of every shard, so they share one such time, and each server takes the highest that it hears.
 //
-// Expiry is final, so it uses only a retention that is known to have been current at some time, and only the log and the
-// ages up to that time (H7).
+// Expiry is final, so the cached retention only tells when to try. The decision uses one that a transaction has read, and
+// only the changes and ages up to the start of that transaction (H7).
 type expirer struct {
 	*environment
-	copier *copier
-	dueAt  time.Duration
+	copier    *copier
+	dueAt     time.Duration
+	isReading bool
 }
 
 func (e *expirer) advance() {
-	retention := e.Process.Layout.ChangeRetention
-	e.Log.Retention = retention
+	e.Log.Retention = e.Process.ChangeRetention
 	if e.Process.Now < e.dueAt {
 		return
 	}
-	e.dueAt = e.Process.Now + expiryInterval
-	confirmedTime := e.GetLayoutConfirmedTime()
-	if retention == nil {
-		confirmedTime -= min(confirmedTime, uint64(disabledMaxAge.Microseconds()))
+	e.dueAt, e.expiredApplicationTime = e.Process.Now+expiryInterval, e.Log.FindExpiredApplicationTime()
+	// Until the metadata has a version, the retention's object may be absent although changes are retained.
+	if e.isReading || e.Process.MetadataVersion == 0 {
+		return
 	}
-	e.expireThrough(e.Log.FindExpiryTime(retention, confirmedTime, e.copier.listRanges()))
+	startTime := e.Process.GetClusterTime()
+	if e.findExpiryTime(e.Process.ChangeRetention, startTime) == e.Log.GetExpiredTime() {
+		return
+	}
+	e.isReading = true
+	e.readRetention(func(retention *wire.ChangeRetention, failure *wire.Failure) {
+		e.isReading = false
+		if failure == nil {
+			e.RunExclusively(func() { e.expireThrough(e.findExpiryTime(retention, startTime)) })
+		}
+	})
+}
+
+func (e *expirer) findExpiryTime(retention *wire.ChangeRetention, clusterTime uint64) committime.Time {
+	return e.Log.FindExpiryTime(retention, clusterTime, e.copier.listRanges())
 }

@@ -113,7 +113,7 @@ func (f *fetcher) startFetch(started *fetch) {
 	started.pendingCount = len(shardsByLeader)
 	maxBytes := max(2*f.PageBytes/len(shardsByLeader), f.PageBytes/8)
 	for _, leader := range slices.Sorted(maps.Keys(shardsByLeader)) {
-		request := &wire.ShardChangesRequest{Shards: shardsByLeader[leader], After: started.after, MaxBytes: uint32(maxBytes)}
+		request := &wire.ShardChangesRequest{Shards: shardsByLeader[leader], After: started.after, MaxBytes: uint32(maxBytes), MayOmitSystemKeys: !f.isComplete}
 		f.SendRequest(leader, &wire.PeerFeedRequest{ShardChanges: request}, 0, f.deferReply(func(response *wire.Response) {
 			f.addResponse(started, leader, response)
 			if started.pendingCount--; started.pendingCount == 0 {
@@ -198,7 +198,7 @@ func (f *fetcher) finishFetch(finished *fetch) {
 
 // dropOldChunks frees the cache of a server that nobody reads from, and keeps it from outliving the retention.
 func (f *fetcher) dropOldChunks() {
-	lifetime := min(maxChunkLifetime, f.Process.Layout.ChangeRetention.GetMaxAge())
+	lifetime := min(maxChunkLifetime, f.Process.ChangeRetention.GetMaxAge())
 	for len(f.chunks) > 0 && f.Process.Now > f.chunks[0].fetchedAt+lifetime {
 		f.dropFirstChunk()
 	}

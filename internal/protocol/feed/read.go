@@ -17,8 +17,6 @@ const stallTimeout = 3 * time.Second
 // No change follows endOfTime, so a fetch from there only gets the shards' times.
 const endOfTime committime.Time = math.MaxInt64
 
-var retentionOff = &wire.Failure{Code: wire.Code_CODE_INVALID, Message: "the cluster retains no changes; an administrator starts that with `qgraph changes enable`"}
-
 // read selects the transactions after a cursor, until a limit or the end of the feed. The end is the highest time that a
 // leader knows during the read, so it follows every commit that was acknowledged before.
 type read struct {
@@ -69,8 +67,8 @@ func (f *fetcher) startRead(after string, r *read) {
 
 func (r *read) advance() {
 	f := r.fetcher
-	if !f.Process.Layout.RetainsChanges() {
-		r.done(r, retentionOff)
+	if f.Process.ChangeRetention == nil {
+		f.refuseWithoutRetention(func(failure *wire.Failure) { r.done(r, failure) })
 		return
 	}
 	isFull := r.keyword == "" && len(r.prefixes) > 0 && r.selectCached()

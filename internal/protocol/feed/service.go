@@ -81,8 +81,6 @@ type Config struct {
 	RunAsync    storage.RunAsync
 	// RunExclusively calls function once no replica runs concurrently. Log and Leaders need that.
 	RunExclusively func(function func())
-	// GetLayoutConfirmedTime returns a cluster time at which Process.Layout is known to have been current, or 0.
-	GetLayoutConfirmedTime func() uint64
 	// AnnounceExpiry tells the other servers the expired time of Log.
 	AnnounceExpiry func()
 	// PageBytes is the size at which a page is full.
@@ -95,6 +93,8 @@ type Config struct {
 type environment struct {
 	Config
 	continuations []func()
+	// expiredApplicationTime is a recent result of Log.FindExpiredApplicationTime, which needs exclusive access.
+	expiredApplicationTime committime.Time
 }
 
 type replyFunc = func(*wire.Response)

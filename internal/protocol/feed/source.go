@@ -36,7 +36,7 @@ type resolution struct {
 
 func (s *source) handleRequest(request *wire.ShardChangesRequest, reply replyFunc) {
 	switch {
-	case !s.Process.Layout.RetainsChanges():
+	case s.Process.ChangeRetention == nil:
 		reply(newRefusal(wire.Code_CODE_RETRY, "server %d does not retain changes yet", s.Process.Server))
 	case s.requestCount >= maxSourceRequestCount:
 		reply(newRefusal(wire.Code_CODE_OVERLOADED, "server %d has %d reads of its change log in progress", s.Process.Server, s.requestCount))
@@ -96,7 +96,7 @@ func (s *source) answerRequest(request sourceRequest, proposed committime.Time, 
 			reply(result.failure)
 			return
 		}
-		summary.UnretainedTime = max(summary.UnretainedTime, s.Log.GetShard(shard).GetUnretainedTime())
+		summary.UnretainedTime = max(summary.UnretainedTime, s.Log.GetShard(shard).GetUnretainedTime(request.MayOmitSystemKeys))
 	}
 	if summary.UnretainedTime > request.After || summary.Through <= request.After {
 		reply(nil)

@@ -69,7 +69,7 @@ func (t *consumerTable) sumWindowBytes() (byteCount int) {
 
 // advance runs the timers.
 func (t *consumerTable) advance() {
-	if !t.isLoaded && !t.Process.Layout.RetainsChanges() {
+	if !t.isLoaded && t.Process.ChangeRetention == nil {
 		return
 	}
 	if !t.isLeader() {
@@ -81,7 +81,7 @@ func (t *consumerTable) advance() {
 	isDue := !t.isLoaded && elapsed > loadRetryInterval
 	for _, c := range t.consumers {
 		c.advance()
-		isDue = isDue || c.hasUnsavedCursor() && elapsed > min(saveInterval, max(t.Process.Layout.ChangeRetention.GetMaxAge(), time.Second)/4)
+		isDue = isDue || c.hasUnsavedCursor() && elapsed > min(saveInterval, max(t.Process.ChangeRetention.GetMaxAge(), time.Second)/4)
 		isDue = isDue || elapsed > saveInterval && c.failover.storedMaxLease != c.computeMaxLease()
 	}
 	if isDue && !t.isSynchronizing {
@@ -215,7 +215,7 @@ func (c *consumer) describe() *wire.Consumer {
 	if described.IsExpired = c.failure != nil; !described.IsExpired {
 		highest := max(c.table.Process.CommitClock.GetHighestCommitTime(), c.cursor.Time)
 		described.Cursor, described.LagMs = c.table.formatCursor(c.cursor), committime.ToMicroseconds(highest-c.cursor.Time)/1000
-		described.IsExpired = c.cursor.GetCompleteTime() < c.table.Log.GetExpiredTime() // other servers may have dropped more
+		described.IsExpired = c.cursor.GetCompleteTime() < c.table.expiredApplicationTime // other shards may have a later one
 	}
 	return described
 }

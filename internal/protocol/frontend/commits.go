@@ -35,7 +35,7 @@ type cachedWrite struct {
 }
 
 func (h *Frontend) startCommit(op operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
-	if commit.OmitsMembers && h.process.Layout.RetainsChanges() {
+	if commit.OmitsMembers && h.process.ChangeRetention != nil {
 		h.refuseCommit(op, commit, membersMissing)
 		return
 	}
@@ -48,7 +48,7 @@ func (h *Frontend) startCommit(op operation, commit *wire.Commit, plan relocatio
 	}
 	pending.indexed = indexed
 	h.process.Counters.IndexEntryWrites += uint64(indexed.entries.AddWrites(commit))
-	if h.process.Layout.RetainsChanges() {
+	if h.process.ChangeRetention != nil {
 		h.attachOrigin(op.session, commit)
 	}
 	commit.BackgroundCostUs = uint32(op.getBackgroundCost().Microseconds())

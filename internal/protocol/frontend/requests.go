@@ -237,7 +237,7 @@ func (h *Frontend) sendResponse(s *session, requestID uint64, response *wire.Res
 	}
 	response.Id = requestID
 	response.HighestCommitTime = h.process.CommitClock.GetHighestCommitTime()
-	response.RetainsChanges = h.process.Layout.RetainsChanges()
+	response.RetainsChanges = h.process.ChangeRetention != nil
 	if s.internal != nil {
 		s.internal.deliver(response)
 		return

@@ -24,7 +24,7 @@ func (n *Node) startFeed() {
 		Process: n.process, Links: n.links, Routes: n.routes, Log: n.changes, Leaders: n.shards,
 		SendRequest: n.frontend.SendFeedRequest, Session: n.frontend.OpenInternalSession("(consumers)"),
 		RunAsync: n.env.RunAsync, RunExclusively: n.executors.RunExclusively,
-		GetLayoutConfirmedTime: n.getLayoutConfirmedTime, AnnounceExpiry: n.pingAllServers, Transfers: (*awaitingTransfers)(n),
+		AnnounceExpiry: n.pingAllServers, Transfers: (*awaitingTransfers)(n),
 		PageBytes: n.limits.FeedPageBytes, CacheBytes: n.limits.FeedCacheBytes,
 	})
 	n.frontend.ServeFeed = n.feed.HandleRequest

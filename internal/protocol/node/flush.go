@@ -4,6 +4,7 @@ package node
 // leave the executors running, and then emits their results in a later call. It reports whether another
 // flush is due even if no input arrives.
 func (n *Node) Flush() (hasMoreWork bool) {
+	n.readMetadata()
 	n.process.Scheduler.Run(n.process.Now, n.process.GetClusterTime())
 	n.handleQueuedInputs()
 	n.appendLog()

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,9 +10,8 @@ import (
 // layoutGossip spreads the layout. A server announces its digest to all when the layout changes
 // and with each ping, and two servers whose digests differ exchange their layouts.
 type layoutGossip struct {
-	layoutDigest        uint64
-	layoutSentAt        map[uint32]time.Duration
-	layoutConfirmations layoutConfirmations
+	layoutDigest uint64
+	layoutSentAt map[uint32]time.Duration
 	// informedIncarnations has, by server and only during a restore, the process known to have this layout.
 	informedIncarnations map[uint32]uint64
 	// announceAt is when to tell every server the digest; 0 if nothing is due.
@@ -60,7 +58,6 @@ func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 	n.process.Layout = merged
 	n.layoutDigest = computeLayoutDigest(merged)
 	n.informedIncarnations = nil
-	maps.DeleteFunc(n.layoutConfirmations, func(server uint32, _ uint64) bool { return merged.IsRemoved(server) })
 	n.env.SaveLayout(merged)
 	n.paxos.HandleLayoutChange()
 	return true
@@ -98,7 +95,7 @@ func (n *Node) handleLayout(from uint32, batch *wire.PeerBatch) {
 	if batch.LayoutDigest == 0 {
 		return
 	}
-	if n.recordLayoutConfirmation(from, batch); batch.LayoutDigest == n.layoutDigest {
+	if batch.LayoutDigest == n.layoutDigest {
 		return
 	}
 	sentAt, wasSent := n.layoutSentAt[from]

@@ -18,6 +18,10 @@ type State struct {
 	Layout        *wire.Layout
 	Counters      Counters
 	CommitLatency wire.LatencyHistogram
+	// MetadataVersion is that of the server's copy of the metadata, and ChangeRetention is what that or Layout has.
+	// Both may be outdated.
+	MetadataVersion uint64
+	ChangeRetention *wire.ChangeRetention // nil if no changes are retained
 	// Now is the local monotonic time. It is positive, so zero can stand for "never".
 	Now time.Duration
 	// WallTimeOffset is the Unix time at which Now was 0. It only labels changes: no rule depends on it.
@@ -84,5 +88,5 @@ func (s *State) NewCopy(index int) *State {
 // UpdateCopy brings a copy up to date with original.
 func (s *State) UpdateCopy(original *State) {
 	s.Layout, s.Now, s.clusterTimeOffset, s.RecentSyncLatency = original.Layout, original.Now, original.clusterTimeOffset, original.RecentSyncLatency
-	s.CommitClock = original.CommitClock
+	s.CommitClock, s.MetadataVersion, s.ChangeRetention = original.CommitClock, original.MetadataVersion, original.ChangeRetention
 }

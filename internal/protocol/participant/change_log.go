@@ -13,7 +13,7 @@ import (
 var originMissing = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the attempt began before its server knew that changes are retained"}
 
 // logChange adds a commit that is being applied to the change log (H7). Its vote tells whether it is retained, so all
-// replicas agree whatever their layouts are.
+// replicas agree whatever retention they know of.
 func (s *Shard) logChange(v *wire.Vote, commitTime committime.Time, version uint64) {
 	part := v.Part
 	switch {
@@ -65,6 +65,10 @@ func (h *Host) ResolveChanges(shard uint32, proposed committime.Time, done func(
 
 // resolveChanges fails while a vote from before the retention is undecided. Its commit would expire every new cursor.
 func (l *leader) resolveChanges(closed committime.Time) (committime.Time, *wire.Failure) {
+	l.logRetention()
+	if !l.hasChosenRetention() {
+		return 0, wire.NewFailure(wire.Code_CODE_RETRY, "shard %d does not retain changes yet", l.number)
+	}
 	for v := range l.allOpenVotes {
 		if len(v.Part.Origin) == 0 {
 			return 0, originMissing

@@ -166,6 +166,7 @@ func (h *Host) Tick() {
 			l.trackers.RemoveExpired(h.process.Now)
 			l.advisoryLocks.RemoveBlockedWriters(h.process.GetClusterTime())
 			l.garbageCollector.tick()
+			l.logRetention()
 			l.runRequests()
 		}
 	}

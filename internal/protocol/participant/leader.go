@@ -32,9 +32,10 @@ type leader struct {
 	unchosen  []ownEntry // by ascending index
 	votes     []*vote    // those of Shard.undecided
 
-	waitedPrefixes waits.PrefixLengths
-	loggedCatalog  *index.Catalog  // chosen or not
-	closedTime     committime.Time // by the last call of ResolveChanges
+	waitedPrefixes  waits.PrefixLengths
+	loggedCatalog   *index.Catalog       // chosen or not
+	loggedRetention *wire.RetentionEntry // chosen or not
+	closedTime      committime.Time      // by the last call of ResolveChanges
 
 	// Each attempt in the log is in exactly one of these, unless its record has left memory.
 	openVotes      attemptTable[*vote]  // no chosen decision
@@ -103,6 +104,7 @@ func (s *Shard) StartLeading() {
 		Shard: s, firstIndex: s.replica.GetFirstIndex(), ballotTag: (ballot.Incarnation + ballot.Round<<1) | 1,
 		hasPlacedObjects:    s.hasRelocated,
 		loggedCatalog:       s.catalog,
+		loggedRetention:     s.retention,
 		absence:             versions.NewAbsence(s.replica.GetFirstIndex()),
 		inheritedCommitTime: s.times.highestCommitTime,
 	}
@@ -208,7 +210,7 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 		l.garbageCollector.isCollecting = false
 	case kind == catalogEntry:
 		l.wakeCatalogRequests()
-	case kind == digestEntry:
+	case kind == digestEntry, kind == retentionEntry:
 	case kind == sealEntry:
 		v.isSealed = true
 	case v != nil:

@@ -62,7 +62,7 @@ func (l *leader) evaluatePrepare(r *request) {
 		l.refuse(r, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, wire.UnfinishedRestoreMessage))
 		return
 	}
-	if l.executor.Process.Layout.RetainsChanges() && len(part.Origin) == 0 {
+	if len(part.Origin) == 0 && l.retainsChanges() {
 		l.refuse(r, originMissing)
 		return
 	}

@@ -28,6 +28,7 @@ const (
 	digestEntry                                       // wire.DigestRequest
 	decidedVoteEntry                                  // wire.Vote with decided set
 	catalogEntry                                      // wire.IndexCatalog
+	retentionEntry                                    // wire.RetentionEntry
 )
 
 // Shard is the state that a shard's chosen log determines.
@@ -47,8 +48,9 @@ type Shard struct {
 	retentionLowWatermark uint64
 	oldestRetainedTime    uint64 // 0 if storage has no record
 
-	times   loggedTimes
-	catalog *index.Catalog
+	times     loggedTimes
+	catalog   *index.Catalog
+	retention *wire.RetentionEntry // nil before the first
 	// hasRelocated is set once a relocation has committed. Until then storage has no forwarding record or placement.
 	hasRelocated bool
 	// mayHaveCounters is set once a counter has been stored. Until then a deletion writes nothing to storage.Counters.
@@ -83,7 +85,7 @@ func (s *Shard) CaptureState() *wire.ShardState {
 		LowWatermark: s.lowWatermark, RetentionLowWatermark: s.retentionLowWatermark, OldestRetainedTime: s.oldestRetainedTime,
 		Records: s.records.Capture(), HighestCommitTime: s.times.highestCommitTime, HasPlacedObjects: s.hasRelocated,
 		HasNoCounters: !s.mayHaveCounters,
-		Catalog:       s.catalog.GetSource(),
+		Catalog:       s.catalog.GetSource(), Retention: s.retention,
 	}
 	s.changes.CaptureState(state)
 	for _, v := range s.undecided {
@@ -102,6 +104,7 @@ func (s *Shard) RestoreState(state *wire.ShardState, partition *storage.Partitio
 		host: s.host, executor: s.executor, replica: s.replica, number: s.number, partition: partition,
 		records:      outcome.RestoreList(state.GetRecords()),
 		catalog:      s.executor.compileCatalog(state.GetCatalog()),
+		retention:    state.GetRetention(),
 		lowWatermark: state.GetLowWatermark(), retentionLowWatermark: state.GetRetentionLowWatermark(), oldestRetainedTime: state.GetOldestRetainedTime(),
 		hasRelocated: state.GetHasPlacedObjects(), mayHaveCounters: state != nil && !state.HasNoCounters,
 	}
@@ -176,6 +179,8 @@ func (s *Shard) execute(index uint64, data []byte) {
 		s.raiseLowWatermark(&lowWatermark)
 	case catalogEntry:
 		s.applyCatalog(encoded)
+	case retentionEntry:
+		s.applyRetention(encoded)
 	case digestEntry:
 		request := &wire.DigestRequest{}
 		wire.MustDecode(encoded, request)

@@ -24,6 +24,14 @@ const (
 // GetExpiredTime returns the time through which changes have expired.
 func (l *Log) GetExpiredTime() committime.Time { return l.expiredTime }
 
+// FindExpiredApplicationTime returns a time before which the cursor of an application has expired on one of the server's shards.
+func (l *Log) FindExpiredApplicationTime() (expiredTime committime.Time) {
+	for number := range l.shards {
+		expiredTime = max(expiredTime, l.shards[number].GetUnretainedTime(true))
+	}
+	return expiredTime
+}
+
 // ExpireThrough makes the server treat all changes through commitTime as expired. StartWrites deletes them.
 func (l *Log) ExpireThrough(commitTime committime.Time) {
 	l.expiredTime = max(l.expiredTime, commitTime)

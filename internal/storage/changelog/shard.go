@@ -3,8 +3,10 @@ package changelog
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -14,10 +16,11 @@ type Shard struct {
 	log    *Log
 	number uint32
 
-	// The replica's chosen log determines these two.
-	position       position
-	unretainedTime committime.Time
-	isRetired      bool // the server has deleted its replica
+	// The replica's chosen log determines these three.
+	position        position
+	unretainedTime  committime.Time
+	applicationTime committime.Time // at least that of each change with a key outside keyspace.SystemPrefix
+	isRetired       bool            // the server has deleted its replica
 
 	// Each change in present is in a block or segment, unless Log.expiredTime covers it.
 	present  intervalSet
@@ -30,14 +33,17 @@ type Shard struct {
 // CaptureState adds the replicated state of s to state.
 func (s *Shard) CaptureState(state *wire.ShardState) {
 	if state.UnretainedTime = s.unretainedTime; s.position.count > 0 {
-		state.ChangePosition = s.position.encode()
+		state.ChangePosition, state.ApplicationTime = s.position.encode(), new(s.applicationTime)
 	}
 }
 
 // RestoreState follows a change of the replica to state, which may be nil.
 func (s *Shard) RestoreState(state *wire.ShardState) {
 	s.position, s.unretainedTime = decodePosition(state.GetChangePosition()), state.GetUnretainedTime()
-	s.isRetired = state == nil
+	s.isRetired, s.applicationTime = state == nil, s.position.highestTime
+	if state != nil && state.ApplicationTime != nil {
+		s.applicationTime = *state.ApplicationTime
+	}
 	s.log.mayHaveGaps.Store(true)
 }
 
@@ -48,6 +54,9 @@ func (s *Shard) SkipCommit(commitTime committime.Time) {
 
 // Append adds the next change that the replica has applied. It does not keep change.
 func (s *Shard) Append(change *wire.LoggedChange) {
+	if hasApplicationKey(change) {
+		s.applicationTime = max(s.applicationTime, change.CommitTime)
+	}
 	added := interval{s.position, s.position.addChange(change.CommitTime)}
 	if s.position = added.end; s.present.overlaps(added) {
 		return // the replica repeats its log after a restart or a repair
@@ -61,6 +70,11 @@ func (s *Shard) Append(change *wire.LoggedChange) {
 	b.changes = prefixed[:len(prefixed)+size]
 	wire.MustEncode(change.MarshalToSizedBufferVT(b.changes[len(prefixed):]))
 	s.log.bufferedBytes[applied].Add(int64(len(b.changes) - previousLength))
+}
+
+func hasApplicationKey(change *wire.LoggedChange) bool {
+	return slices.ContainsFunc(change.Writes, func(write *wire.Write) bool { return !strings.HasPrefix(write.Key, keyspace.SystemPrefix) }) ||
+		slices.ContainsFunc(change.Adds, func(add *wire.Add) bool { return !strings.HasPrefix(add.Key, keyspace.SystemPrefix) })
 }
 
 // openBlock returns the block to which size bytes can be appended at start.
@@ -84,24 +98,30 @@ func (s *Shard) RequestFlush() (flushCount uint64) {
 	return s.log.requestedFlushCount
 }
 
-// GetUnretainedTime returns the highest time of a commit that this server cannot ever return.
-func (s *Shard) GetUnretainedTime() committime.Time { return max(s.unretainedTime, s.log.expiredTime) }
+// GetUnretainedTime returns a time that no commit exceeds that this server cannot ever return. With mayOmitSystemKeys, the
+// expiry of the cluster's own changes does not count, so a cursor after the last change of an application stays valid.
+func (s *Shard) GetUnretainedTime(mayOmitSystemKeys bool) committime.Time {
+	if mayOmitSystemKeys {
+		return max(s.unretainedTime, min(s.log.expiredTime, s.applicationTime))
+	}
+	return max(s.unretainedTime, min(s.log.expiredTime, s.position.highestTime))
+}
 
 // HasApplied reports whether the replica has reached end.
 func (s *Shard) HasApplied(end *wire.ChangePosition) bool { return s.position.count >= end.GetCount() }
 
-// HasChangesAfter reports whether the server has every change of the replica with a time above after, which is at
-// least GetUnretainedTime.
+// HasChangesAfter reports whether the server has every change of the replica with a time above after, apart
+// from expired ones.
 func (s *Shard) HasChangesAfter(after committime.Time) bool {
-	return !s.log.isRepairing && !s.isRetired && s.findLastGap(s.position).end.highestTime <= after
+	return !s.log.isRepairing && !s.isRetired && s.findRetainedGap(s.position, after) == nil
 }
 
 // CaptureEnd returns the replica's end, or nil if it has no retained change.
 func (s *Shard) CaptureEnd() *wire.ChangeLogEnd {
-	if s.position.highestTime <= s.GetUnretainedTime() {
+	if s.position.highestTime <= s.GetUnretainedTime(false) {
 		return nil
 	}
-	return &wire.ChangeLogEnd{Position: s.position.encode(), UnretainedTime: s.GetUnretainedTime()}
+	return &wire.ChangeLogEnd{Position: s.position.encode(), UnretainedTime: s.GetUnretainedTime(false)}
 }
 
 // FindGapBefore returns the last range of retained changes before end that the server lacks, or nil. end may be nil.

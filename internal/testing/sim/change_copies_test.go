@@ -32,7 +32,7 @@ func runFeedScriptWithSize(t *testing.T, serverCount, shardCount int, retention 
 	runSeeds(t, max(*seedCount/50, 1), func(seed uint64, trace io.Writer) (result Result) {
 		s := newSimulation(seed, trace)
 		configureSize(serverCount, 1, shardCount)(&s.config)
-		s.config.limits, s.config.feed.retention = node.DefaultLimits(64<<20), retention
+		s.config.limits, s.config.feed.retention = node.DefaultLimits(64<<20), nil
 		s.config.limits.LogBytes, s.config.limits.CheckpointInterval = 256, time.Hour
 		s.config.networkLatency, s.config.clientLatency, s.config.diskLatency = time.Millisecond, time.Millisecond, time.Millisecond
 		s.config.latencySpread = 1
@@ -44,6 +44,8 @@ func runFeedScriptWithSize(t *testing.T, serverCount, shardCount int, retention 
 			result.Err = s.err
 		}()
 		s.startCluster()
+		s.setRetention(retention)
+		s.runFor(time.Second)
 		script(&feedScript{simulation: s})
 		return result
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
@@ -61,6 +62,32 @@ func TestServersAgreeOnTheExpiryTime(t *testing.T) {
 				s.failf("%v has the expiry time %d, and another server %d", p, expiryTime, s.expiry.expiryTime)
 			}
 		}
+	})
+}
+
+// The commit of the retention is a change that only a backup reads.
+func TestExpiredSystemChangeExpiresNoCursorOfAnApplication(t *testing.T) {
+	retention := newRetention(time.Second, 1<<30)
+	runFeedScript(t, retention, func(s *feedScript) {
+		leader, followers := s.findRoles()
+		s.commitKey(leader)
+		cursor := s.getLatestCursor()
+		s.committedKeys = nil
+		s.setRetention(retention)
+		s.runFor(3 * time.Second)
+		s.saveCheckpoint(leader)
+		s.rejoinOnDisk(followers[0], newDisk(s.layout))
+		s.moveLeadership(followers[0], []*server{leader, followers[1]})
+		if logBytes := getGauge(leader, "change_log_bytes"); logBytes > 0 {
+			s.failf("the change log has %d bytes after its maximum age", logBytes)
+		}
+		s.expectCommittedKeys(cursor)
+		s.startFeedTask(func(c changefeed.Client, t *task) {
+			if _, err := c.ReadPage(t, &wire.ReadFeedRequest{After: cursor, IsComplete: true}); !errors.Is(err, txn.ErrCursorExpired) {
+				s.failf("got the error %s for a complete read, expected an expired cursor", fmt.Sprint(err))
+			}
+		})
+		s.waitForFeedTasks("a complete read")
 	})
 }
 

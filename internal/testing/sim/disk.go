@@ -33,6 +33,7 @@ type disk struct {
 	layout      *wire.Layout
 	failures    failureInjector
 	forgetState *wire.ForgetState
+	metadata    *wire.Metadata
 }
 
 func newDisk(layout *wire.Layout) *disk {
@@ -43,7 +44,7 @@ func newDisk(layout *wire.Layout) *disk {
 
 // clone returns what a process would find on an atomic copy of the directory.
 func (d *disk) clone(r random) *disk {
-	cloned := &disk{layout: d.layout, forgetState: d.forgetState}
+	cloned := &disk{layout: d.layout, forgetState: d.forgetState, metadata: d.metadata}
 	cloned.files, cloned.store = d.files.clone(&cloned.failures), d.store.clone(&cloned.failures)
 	cloned.store.crash(r)
 	return cloned

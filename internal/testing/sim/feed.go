@@ -17,10 +17,13 @@ import (
 // feedConfig is the part of a config that concerns the change feed. Its zero value retains no changes.
 type feedConfig struct {
 	retention *wire.ChangeRetention
-	// startsAt, unless it is 0, is how long the load runs before the retention starts.
+	// startsAt, unless it is 0, is how long the load runs before the retention starts. Otherwise the first layout has it,
+	// as in a cluster that is being upgraded.
 	startsAt time.Duration
-	// mayExpire is set if the retention is late or short. Otherwise a cursor must never expire.
+	// mayExpire is set if the retention is short. Otherwise a cursor must never expire.
 	mayExpire bool
+	// raisedAfter, unless it is 0, is how long a short retention lasts.
+	raisedAfter time.Duration
 	// consumerWorkerCount workers use one consumer.
 	consumerWorkerCount int
 	isConsumerShared    bool
@@ -32,6 +35,7 @@ type feedLoad struct {
 	feedTasks []*task
 	consumer  consumerAudit
 	expiry    expiryAudit
+	metadata  metadataDistribution
 }
 
 // followedFeed has the consecutive pages of one reader.
@@ -40,20 +44,27 @@ type followedFeed struct {
 	pages []mixedload.FeedPage
 }
 
+func newLongRetention() *wire.ChangeRetention {
+	return &wire.ChangeRetention{MaxAgeMs: uint64(time.Hour.Milliseconds()), MaxBytes: 1 << 40}
+}
+
 func (c *config) drawFeed(r random) {
 	if !r.drawBool(0.4) {
 		return
 	}
-	c.feed.retention = &wire.ChangeRetention{MaxAgeMs: uint64(time.Hour.Milliseconds()), MaxBytes: 1 << 40}
+	c.feed.retention = newLongRetention()
 	switch r.IntN(8) {
 	case 0:
-		c.feed.startsAt, c.feed.mayExpire = r.drawAround(c.faultPhase/4)+1, true
+		c.feed.startsAt = r.drawAround(c.faultPhase/4) + 1
 	case 1:
 		c.feed.retention.MaxAgeMs, c.feed.mayExpire = uint64(r.drawDuration(300*time.Millisecond, 3*time.Second).Milliseconds()), true
 	case 2:
 		c.feed.retention.MaxBytes, c.feed.mayExpire = drawElement[uint64](r, 8<<10, 32<<10), true
 	default:
 		c.feed.consumerWorkerCount, c.feed.isConsumerShared = r.IntN(4), r.drawBool(0.6)
+	}
+	if c.feed.mayExpire && c.feed.retention.MaxBytes != 32<<10 {
+		c.feed.raisedAfter = c.faultPhase * 2 / 3
 	}
 	// A run must be able to read all its changes within the liveness timeout.
 	minBytes := max(2<<10, 4*c.mixedLoad.MaxValueBytes)
@@ -71,11 +82,16 @@ func (s *simulation) startFeed() {
 	if config.retention == nil {
 		return
 	}
-	s.startFeedTask(func(c changefeed.Client, t *task) {
-		if config.startsAt > 0 {
-			_ = t.sleep(config.startsAt) // followFeed checks isStopped
-			s.changeLayout(func(layout *wire.Layout) { layout.ChangeRetention = config.retention })
+	administrator := s.addClient(0)
+	s.feedTasks = append(s.feedTasks, administrator.startTask(func(t *task) {
+		_ = t.sleep(config.startsAt) // commitRetention checks isStopped
+		s.commitRetention(administrator, t, config.retention)
+		if config.raisedAfter > 0 {
+			_ = t.sleep(config.raisedAfter)
+			s.commitRetention(administrator, t, newLongRetention())
 		}
+	}))
+	s.startFeedTask(func(c changefeed.Client, t *task) {
 		s.followFeed(c, t, drawElement(s.random, feedcursor.Earliest, feedcursor.Latest))
 	})
 	for range config.consumerWorkerCount {
@@ -96,9 +112,11 @@ func (s *simulation) followFeed(c changefeed.Client, t *task, keyword string) {
 		if t.deadline = never; s.isInjectingFaults {
 			request.Limit, request.WaitMs = drawElement[uint32](s.random, 0, 0, 1, 10), drawElement[uint32](s.random, 0, 200)
 		}
+		wasEnabled := s.config.feed.startsAt == 0 || s.metadata.committed != nil || followed != nil
 		page, err := c.ReadPage(t, request)
 		switch {
-		case s.config.feed.mayExpire && (errors.Is(err, txn.ErrCursorExpired) || s.config.feed.startsAt > 0 && errors.Is(err, txn.ErrInvalid)):
+		case !wasEnabled && errors.Is(err, txn.ErrInvalid):
+		case s.config.feed.mayExpire && errors.Is(err, txn.ErrCursorExpired):
 			s.counters["sim_expired_cursors"]++
 			after, followed = keyword, nil
 		case err != nil:
@@ -124,7 +142,7 @@ func (s *simulation) followFeed(c changefeed.Client, t *task, keyword string) {
 // complete from the page's first transaction on.
 func (s *simulation) addFollowedFeed(keyword string, first *wire.FeedPage) *followedFeed {
 	followed := &followedFeed{}
-	if keyword == feedcursor.Latest || s.config.feed.mayExpire {
+	if keyword == feedcursor.Latest || s.config.feed.mayExpire || s.config.feed.startsAt > 0 {
 		text := first.Cursor
 		if len(first.Transactions) > 0 {
 			text = first.Transactions[0].Cursor
@@ -160,8 +178,7 @@ func (s *simulation) finishFeed() {
 		s.startFeedTask(func(c changefeed.Client, t *task) { s.checkClientError(c.DeleteConsumer(t, consumerName)) })
 		s.waitForFeedTasks("the deletion of the consumer")
 	}
-	s.expiry.isStopped = true
-	s.changeLayout(func(layout *wire.Layout) { layout.ChangeRetention = nil })
+	s.setRetention(nil)
 }
 
 func (s *simulation) waitForFeedTasks(goal string) {

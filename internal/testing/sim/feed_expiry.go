@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"math"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
@@ -9,28 +11,51 @@ import (
 // expiryAudit checks that no change expires early.
 type expiryAudit struct {
 	expiryTime committime.Time // the highest of any process so far
+	periods    []retentionPeriod
 	isStopped  bool
 }
 
-// checkChangeExpiry fails the run if p is the first to expire a change, and no limit of the retention allows that.
+// retentionPeriod is a retention that may have been current until endTime.
+type retentionPeriod struct {
+	retention *wire.ChangeRetention
+	endTime   committime.Time
+}
+
+func (a *expiryAudit) beginPeriod(retention *wire.ChangeRetention) {
+	a.periods = append(a.periods, retentionPeriod{retention, math.MaxUint64})
+}
+
+// endRetentionPeriods follows the commit of the last period's retention.
+func (s *simulation) endRetentionPeriods() {
+	clusterTime := s.maxClusterTime
+	for p := range s.allProcesses {
+		clusterTime = max(clusterTime, p.node.GetClusterTime())
+	}
+	for i := range len(s.expiry.periods) - 1 {
+		s.expiry.periods[i].endTime = min(s.expiry.periods[i].endTime, committime.FromMicroseconds(clusterTime))
+	}
+}
+
+// checkChangeExpiry fails the run if p is the first to expire a change, and no retention allowed that while it was current.
 func (s *simulation) checkChangeExpiry(p *process) {
-	expiryTime, retention := p.node.GetChangeExpiryTime(), s.layout.ChangeRetention
-	if expiryTime <= s.expiry.expiryTime {
+	expiryTime := p.node.GetChangeExpiryTime()
+	if expiryTime <= s.expiry.expiryTime || s.expiry.isStopped {
 		return
 	}
 	s.expiry.expiryTime = expiryTime
-	if s.expiry.isStopped || s.config.feed.startsAt > 0 || retention == nil {
-		return
-	}
 	now := committime.FromMicroseconds(p.node.GetClusterTime())
-	if committime.Add(expiryTime, retention.GetMaxAge()) < now {
-		s.counters["sim_expiries_for_age"]++
-		return
+	for _, period := range s.expiry.periods {
+		switch endTime := min(period.endTime, now); {
+		case committime.Add(expiryTime, period.retention.GetMaxAge()) < endTime:
+			s.counters["sim_expiries_for_age"]++
+			return
+		case period.retention != nil && countChangeBytes(p.disk.store, expiryTime, endTime) >= period.retention.MaxBytes:
+			s.counters["sim_expiries_for_size"]++
+			return
+		}
 	}
-	if byteCount := countChangeBytes(p.disk.store, expiryTime, now); byteCount < retention.MaxBytes {
-		s.failf("%v expired the changes through %d at %d, with %d bytes of later changes under the retention %v", p, expiryTime, now, byteCount, retention)
-	}
-	s.counters["sim_expiries_for_size"]++
+	s.failf("%v expired the changes through %d at %d, with %d bytes of later changes, under the retentions %v",
+		p, expiryTime, now, countChangeBytes(p.disk.store, expiryTime, now), s.expiry.periods)
 }
 
 // countChangeBytes returns the size of the stored blocks whose changes all have a time in (after, through], with the headers of

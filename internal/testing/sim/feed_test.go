@@ -26,9 +26,10 @@ func TestCursorBeforeAMissingCommitExpires(t *testing.T) {
 			runSeeds(t, 1, func(seed uint64, _ io.Writer) Result {
 				s := startSmallCluster(t, seed)
 				setRetention := func(retention *wire.ChangeRetention) {
-					s.changeLayout(func(layout *wire.Layout) { layout.ChangeRetention = retention })
+					s.setRetention(retention)
 					s.runFor(time.Second)
 				}
+				setRetention(s.config.feed.retention)
 				first, err := s.readFeedPage(feedcursor.Latest)
 				if err != nil {
 					return Result{Err: err}

@@ -30,6 +30,8 @@ var quickerTests = map[string]string{
 	"install_omits_changes":             "TestChangeSurvivesOneLostDiskAfterItsAcceptorMissesManyLeaders",
 	"size_limit_counts_expired_changes": "TestRebuiltServerExpiresNoRecentCursor",
 	"expiry_time_is_not_shared":         "TestServersAgreeOnTheExpiryTime",
+	"expiry_trusts_cached_retention":    "TestServersWithoutShard0ApplyNoStaleSizeLimit",
+	"leader_ignores_logged_retention":   "TestServerWithAStaleRetentionExpiresNoChange",
 	"index_entries_are_changes":         "TestIndexEntriesDoNotFillTheChangeLog",
 	"expiry_keeps_cursors":              "TestCursorBeforeAMissingCommitExpires",
 

@@ -29,12 +29,13 @@ type process struct {
 	clockBase, clockBaseTime time.Duration // the clock's value at a simulated time
 	clockRate                float64
 
-	pausedUntil    time.Duration
-	busyUntil      time.Duration // see cpuModel
-	pausedInputs   []input
-	isFlushPending bool
-	isTickDue      bool   // and waits for busyUntil
-	flush          func() // built once
+	pausedUntil        time.Duration
+	busyUntil          time.Duration // see cpuModel
+	pausedInputs       []input
+	isFlushPending     bool
+	isFetchingMetadata bool
+	isTickDue          bool   // and waits for busyUntil
+	flush              func() // built once
 
 	unwritten        []*wire.LogBatch
 	syncing          []*wire.LogBatch // not nil while a sync is in progress
@@ -78,6 +79,7 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 			p.scheduleFlush()
 		}
 		s.checkChangeExpiry(p)
+		p.fetchMetadata()
 	}
 	var err error
 	config := node.Config{Server: owner.id, Incarnation: p.incarnation, Layout: d.layout, Store: d.store, Limits: s.config.limits}
@@ -99,6 +101,7 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 
 func (p *process) start() {
 	p.node.SetCallRunner(p.startCall)
+	p.node.SetMetadataCache(metadataCache{p.disk})
 	p.node.Start(p.readClock())
 	p.scheduleFlush()
 	var tick func()

@@ -5,11 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
-// A server misses a change of the retention, catches up before it learns the layout, and later leads.
-func TestServerWithAStaleLayoutExpiresNoChange(t *testing.T) {
+// A server misses a change of the retention, catches up and leads before it learns that, and then takes a commit.
+func TestServerWithAStaleRetentionExpiresNoChange(t *testing.T) {
 	for name, staleRetention := range map[string]*wire.ChangeRetention{
 		"disabled": nil, "shorter": newRetention(2*time.Second, 1<<30), "smaller": newRetention(time.Hour, 1<<10),
 	} {
@@ -18,10 +21,8 @@ func TestServerWithAStaleLayoutExpiresNoChange(t *testing.T) {
 				leader, followers := s.findRoles()
 				stale := followers[0]
 				s.killServer(stale, false, time.Hour)
-				s.layout = s.layout.CloneVT()
-				s.layout.Version++
-				s.layout.ChangeRetention = newRetention(time.Hour, 1<<30)
-				s.sendLayout(s.listOtherServers(stale))
+				s.metadata.staleServers = []*server{stale}
+				s.setRetention(newRetention(time.Hour, 1<<30))
 				s.runFor(time.Second)
 				cursor := s.getLatestCursor()
 				for range 3 {
@@ -29,16 +30,32 @@ func TestServerWithAStaleLayoutExpiresNoChange(t *testing.T) {
 				}
 				s.runFor(15 * time.Second)
 
-				s.editPeerBatch = func(_ *server, batch *wire.PeerBatch) { batch.Layout = nil }
 				s.startProcess(stale, stale.disk)
 				s.waitForCounter(stale, "checkpoints_installed")
-				s.runFor(time.Second)
-				s.editPeerBatch = nil
 				s.moveLeadership(stale, []*server{leader, followers[1]})
+				s.runAfter(time.Second, func() { s.metadata.staleServers = nil })
+				s.commitKey(stale)
 				s.expectCommittedKeys(cursor)
 			})
 		})
 	}
+}
+
+func TestServerWithoutMetadataDoesNotEndAReader(t *testing.T) {
+	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
+		_, followers := s.findRoles()
+		s.metadata.staleServers = followers[:1]
+		s.rejoinOnDisk(followers[0], newDisk(s.layout))
+		s.runAfter(time.Second, func() { s.metadata.staleServers = nil })
+		reader := s.addClient(0)
+		reader.sessionServers = followers[:1]
+		s.feedTasks = append(s.feedTasks, reader.startTask(func(t *task) {
+			if _, err := (changefeed.Client{Runtime: reader}).ReadPage(t, &wire.ReadFeedRequest{After: feedcursor.Latest}); err != nil {
+				s.failf("reading through the rebuilt server: %w", err)
+			}
+		}))
+		s.waitForFeedTasks("the read")
+	})
 }
 
 // The replicas have dropped the oldest changes for their size. A server that is down must not keep a rebuilt replica
@@ -97,24 +114,23 @@ func TestPartitionedServersDoNotConfirmAStaleRetention(t *testing.T) {
 		s.runFor(time.Second)
 		s.saveCheckpoint(stale)
 		s.separateServers(informed, s.listOtherServers(informed...))
-		s.layout = s.layout.CloneVT()
-		s.layout.Version++
-		s.layout.ChangeRetention = newRetention(time.Hour, 1<<30)
-		s.sendLayout(informed)
+		s.raiseRetention(informed)
 		s.runFor(20 * time.Second)
 		s.connectServers(s.servers...)
 		s.moveLeadership(stale, informed)
+		s.metadata.staleServers = nil
 		s.expectCommittedKeys(cursor)
 	})
 }
 
-// The servers of shard 1 keep committing, without contact to those of shard 0, while the maximum size is raised.
+// Three servers keep committing, without contact to those that store the metadata, while the maximum size is raised.
 func TestServersWithoutShard0ApplyNoStaleSizeLimit(t *testing.T) {
 	for _, isPartitioned := range []bool{false, true} {
 		t.Run(fmt.Sprint("isPartitioned=", isPartitioned), func(t *testing.T) {
 			runFeedScriptWithSize(t, 6, 2, newRetention(time.Hour, 8<<10), func(s *feedScript) {
+				metadataShard := keyspace.FindShard(wire.RetentionKey, 2)
 				s.changeLayout(func(layout *wire.Layout) {
-					layout.Shards[0].Servers, layout.Shards[1].Servers = []uint32{1, 2, 3}, []uint32{4, 5, 6}
+					layout.Shards[metadataShard].Servers, layout.Shards[1-metadataShard].Servers = []uint32{1, 2, 3}, []uint32{4, 5, 6}
 				})
 				s.waitForConvergence()
 				s.runFor(5 * time.Second)
@@ -122,13 +138,10 @@ func TestServersWithoutShard0ApplyNoStaleSizeLimit(t *testing.T) {
 				if isPartitioned {
 					s.separateServers(s.servers[:3], s.servers[3:])
 				}
-				s.layout = s.layout.CloneVT()
-				s.layout.Version++
-				s.layout.ChangeRetention = newRetention(time.Hour, 1<<30)
-				s.sendLayout(s.servers[:3])
+				s.raiseRetention(s.servers[:3])
 				s.runFor(15 * time.Second)
 				for number := range 20 {
-					s.commitNamedKey(s.servers[3], s.findKeyWithPrefix(fmt.Sprint("key/", number), 1))
+					s.commitNamedKey(s.servers[3], s.findKeyWithPrefix(fmt.Sprint("key/", number), 1-metadataShard))
 					s.runFor(300 * time.Millisecond)
 				}
 				s.connectServers(s.servers...)
@@ -137,6 +150,15 @@ func TestServersWithoutShard0ApplyNoStaleSizeLimit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// raiseRetention sets limits that no script reaches. Only informed learn of them.
+func (s *feedScript) raiseRetention(informed []*server) {
+	s.metadata.staleServers = s.listOtherServers(informed...)
+	administrator := s.addClient(0)
+	administrator.sessionServers = informed
+	s.feedTasks = append(s.feedTasks, administrator.startTask(func(t *task) { s.commitRetention(administrator, t, newLongRetention()) }))
+	s.waitForFeedTasks("a change of the retention")
 }
 
 func (s *feedScript) moveLeadership(leader *server, followers []*server) {

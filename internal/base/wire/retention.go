@@ -1,0 +1,69 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+)
+
+// The entity with the cluster's encoded ChangeRetention, and the key of its object.
+const (
+	RetentionKind MetadataKind = "retention"
+	RetentionName              = "changes"
+	RetentionKey               = keyspace.MetadataPrefix + string(RetentionKind) + "/" + RetentionName
+)
+
+// FindChangeRetention returns the cluster's retention, or nil if it retains no changes. layout has it until m has a version.
+func (m *Metadata) FindChangeRetention(layout *Layout) *ChangeRetention {
+	if m.GetVersion() == 0 {
+		return layout.GetChangeRetention()
+	}
+	if value, found := m.Get(RetentionKind, RetentionName); found {
+		return DecodeChangeRetention(value)
+	}
+	return nil
+}
+
+// SetChangeRetention stores the limits of retention in the draft of the version after m's. Without limits it deletes them.
+func (m *Metadata) SetChangeRetention(retention *ChangeRetention) {
+	if retention.IsEmpty() {
+		m.Delete(RetentionKind, RetentionName)
+		return
+	}
+	m.Put(RetentionKind, RetentionName, retention.EncodeEntity(m.Version+1))
+}
+
+// EncodeEntity returns the value of the entity that has the limits of r from metadataVersion on.
+func (r *ChangeRetention) EncodeEntity(metadataVersion uint64) []byte {
+	return Encode(&ChangeRetention{MaxAgeMs: r.MaxAgeMs, MaxBytes: r.MaxBytes, Id: metadataVersion})
+}
+
+// DecodeChangeRetention decodes the entity. Expiry is final, so a malformed value stands for the highest limits.
+func DecodeChangeRetention(value []byte) *ChangeRetention {
+	retention := new(ChangeRetention)
+	if Decode(value, retention) != nil || retention.MaxAgeMs == 0 || retention.MaxBytes == 0 || retention.Id == 0 {
+		return &ChangeRetention{MaxAgeMs: uint64(MaxRetentionAge.Milliseconds()), MaxBytes: math.MaxInt64, Id: math.MaxUint64}
+	}
+	return retention
+}
+
+// IsEmpty reports whether r has no limits, and so stands for a cluster that retains no changes.
+func (r *ChangeRetention) IsEmpty() bool { return r.GetMaxAgeMs() == 0 && r.GetMaxBytes() == 0 }
+
+// GetMaxAge returns MaxAgeMs as a duration.
+func (r *ChangeRetention) GetMaxAge() time.Duration {
+	return time.Duration(r.GetMaxAgeMs()) * time.Millisecond
+}
+
+// CheckLimits returns an error unless both limits of r are in their ranges.
+func (r *ChangeRetention) CheckLimits() error {
+	if r.MaxAgeMs < uint64(MinRetentionAge.Milliseconds()) || r.MaxAgeMs > uint64(MaxRetentionAge.Milliseconds()) {
+		return fmt.Errorf("the maximum age of changes is %v, expected %v to %v", r.GetMaxAge(), MinRetentionAge, MaxRetentionAge)
+	}
+	if r.MaxBytes < MinRetentionBytes {
+		return fmt.Errorf("the maximum size of a change log is %d bytes, expected at least %d", r.MaxBytes, MinRetentionBytes)
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package feed
+
+import (
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+var retentionOff = &wire.Failure{Code: wire.Code_CODE_INVALID, Message: "the cluster retains no changes; an administrator starts that with `qgraph changes enable`"}
+
+// readRetention passes to done the retention that the cluster had at an instant after the call, or nil if it had none.
+// The cluster must have version 3.
+func (e *environment) readRetention(done func(*wire.ChangeRetention, *wire.Failure)) {
+	readRequest := &wire.ReadRequest{Keys: []string{wire.RetentionKey}, SkipsCache: true}
+	e.Session.Submit(&wire.Request{Operation: &wire.Request_Read{Read: readRequest}}, e.deferReply(func(response *wire.Response) {
+		if response.Failure != nil {
+			done(nil, response.Failure)
+			return
+		}
+		item := response.Items[0]
+		var retention *wire.ChangeRetention
+		if !item.Absent {
+			var content wire.Content
+			wire.MustDecode(item.Content, &content)
+			retention = wire.DecodeChangeRetention(content.Value)
+		}
+		part := &wire.Part{Shard: keyspace.FindShard(wire.RetentionKey, uint32(len(e.Process.Layout.Shards))), Reads: []*wire.Read{wire.NewRead(item)}}
+		validation := &wire.Request{Operation: &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: []*wire.Part{part}}}}
+		e.Session.Submit(validation, e.deferReply(func(response *wire.Response) { done(retention, response.Failure) }))
+	}))
+}
+
+// refuseWithoutRetention fails a read on a server that knows of no retention. The failure ends a reader only if the cluster
+// has none: a new or returning server may have yet to fetch the metadata.
+func (e *environment) refuseWithoutRetention(done func(*wire.Failure)) {
+	if !e.Process.Layout.HasVersion(wire.Version3) {
+		done(retentionOff)
+		return
+	}
+	e.readRetention(func(retention *wire.ChangeRetention, failure *wire.Failure) {
+		switch {
+		case failure != nil:
+			done(wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "the retention of changes cannot be read now: %s", failure.Message))
+		case retention != nil:
+			done(wire.NewFailure(wire.Code_CODE_RETRY, "server %d does not retain changes yet", e.Process.Server))
+		default:
+			done(retentionOff)
+		}
+	})
+}

@@ -1,0 +1,35 @@
+package participant
+
+import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+
+// One commit without an origin expires every cursor before it, and a leader's copy of the metadata may be outdated or
+// empty. So a shard logs that changes are retained before it answers a reader, and a later leader obeys that entry unless
+// its own copy is newer (H7).
+
+func (s *Shard) applyRetention(encoded []byte) {
+	s.retention = new(wire.RetentionEntry)
+	wire.MustDecode(encoded, s.retention)
+}
+
+// retainsChanges reports whether a vote needs an origin.
+func (l *leader) retainsChanges() bool {
+	if process := l.executor.Process; process.MetadataVersion >= l.loggedRetention.GetMetadataVersion() {
+		return process.ChangeRetention != nil
+	}
+	return l.loggedRetention.RetentionId != 0
+}
+
+// logRetention appends the server's retention if that is newer than the log's.
+func (l *leader) logRetention() {
+	process, logged := l.executor.Process, l.loggedRetention
+	if process.MetadataVersion > logged.GetMetadataVersion() && process.ChangeRetention.GetId() != logged.GetRetentionId() {
+		l.loggedRetention = &wire.RetentionEntry{MetadataVersion: process.MetadataVersion, RetentionId: process.ChangeRetention.GetId()}
+		l.appendEntry(retentionEntry, l.loggedRetention, nil)
+		l.replica.Expedite()
+	}
+}
+
+// hasChosenRetention reports whether every later leader will retain changes, until a later request ends that.
+func (l *leader) hasChosenRetention() bool {
+	return l.retainsChanges() && l.retention.GetMetadataVersion() == l.loggedRetention.GetMetadataVersion()
+}
