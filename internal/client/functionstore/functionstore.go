@@ -31,6 +31,9 @@ const (
 	manifestPrefix = keyspace.ModulePrefix + "manifest/"
 )
 
+// ErrLost reports a module whose objects are absent or damaged.
+var ErrLost = errors.New("the cluster's objects do not have the module")
+
 // Tx is the part of a *txn.Tx with system keys that this package uses.
 type Tx interface {
 	GetMany(keys ...string) ([]txn.Object, error)
@@ -73,7 +76,7 @@ func listChunkKeys(manifest txn.Object) (keys []string, _ error) {
 	digest := strings.TrimPrefix(manifest.Key, manifestPrefix)
 	count, err := strconv.ParseUint(string(manifest.Value), 10, 8)
 	if err != nil {
-		return nil, fmt.Errorf("the cluster has no valid manifest of module %.12s: it is %.20q", digest, manifest.Value)
+		return nil, fmt.Errorf("%w: the manifest of %.12s is %.20q", ErrLost, digest, manifest.Value)
 	}
 	for index := range int(count) {
 		keys = append(keys, formatChunkKey(digest, index))
@@ -103,7 +106,7 @@ func PutModule(tx Tx, module []byte) error {
 	return err
 }
 
-// GetModule returns the module with digest, and fails if it is absent or damaged.
+// GetModule returns the module with digest.
 func GetModule(tx Tx, digest string) (module []byte, _ error) {
 	manifests, err := tx.GetMany(manifestPrefix + digest)
 	if err != nil {
@@ -121,7 +124,7 @@ func GetModule(tx Tx, digest string) (module []byte, _ error) {
 		module = append(module, chunk.Value...)
 	}
 	if actual := ComputeDigest(module); actual != digest {
-		return nil, fmt.Errorf("the chunks of module %.12s have the digest %.12s", digest, actual)
+		return nil, fmt.Errorf("%w: the chunks of %.12s have the digest %.12s", ErrLost, digest, actual)
 	}
 	return module, nil
 }

@@ -34,7 +34,12 @@ type moduleSlot struct {
 	module        Module
 	err           error
 	retainedUntil time.Time
-	isDeployed    bool // at the start of its load
+	isDeployed    bool // and not only staged
+}
+
+// isLoading is also true between two attempts to fetch a module, unless it is lost.
+func (s *moduleSlot) isLoading() bool {
+	return s.module == nil && (s.err == nil || errors.Is(s.err, txn.ErrUnavailable) && !errors.Is(s.err, functionstore.ErrLost))
 }
 
 func (s *moduleSlot) waitUntilLoaded(ctx context.Context) error {
@@ -52,8 +57,8 @@ type moduleStore struct {
 	compile func(code, machineCode []byte) (Module, error)
 	logger  *slog.Logger
 
-	// deployedLoadCount counts the loads in progress of modules that are already deployed, and not only staged.
-	deployedLoadCount atomic.Int32
+	// isLoading is true while a deployed module is. The event loop reads it without the mutex.
+	isLoading atomic.Bool
 	// compileMutex keeps compilation to one core.
 	compileMutex sync.Mutex
 	// mutex guards slots and their fields. slots is nil after close.
@@ -83,6 +88,7 @@ func (s *moduleStore) readFile(digest string) ([]byte, error) {
 func (s *moduleStore) startLoad(digest string, retention time.Duration, fetch func() ([]byte, error)) *moduleSlot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.updateIsLoadingLocked()
 	slot := s.slots[digest]
 	if slot == nil || errors.Is(slot.err, txn.ErrUnavailable) || slot.err != nil && retention > 0 {
 		slot = &moduleSlot{done: make(chan struct{})}
@@ -92,27 +98,32 @@ func (s *moduleStore) startLoad(digest string, retention time.Duration, fetch fu
 			return slot
 		}
 		s.slots[digest] = slot
-		if slot.isDeployed = retention == 0; slot.isDeployed {
-			s.deployedLoadCount.Add(1)
-		}
 		go s.fillSlot(slot, digest, fetch)
 	}
 	if retention > 0 {
 		slot.retainedUntil = time.Now().Add(retention)
+	} else {
+		slot.isDeployed = true
 	}
 	return slot
 }
 
+func (s *moduleStore) updateIsLoadingLocked() {
+	isLoading := false
+	for _, slot := range s.slots {
+		isLoading = isLoading || slot.isDeployed && slot.isLoading()
+	}
+	s.isLoading.Store(isLoading)
+}
+
 func (s *moduleStore) fillSlot(slot *moduleSlot, digest string, fetch func() ([]byte, error)) {
 	module, err := s.loadModule(digest, fetch)
-	if err != nil && slot.isDeployed && !errors.Is(err, txn.ErrUnavailable) {
-		s.logger.Error("cannot load a deployed module; calls of its functions fail", "digest", digest, "error", err)
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	slot.module, slot.err = module, err
-	if slot.isDeployed {
-		s.deployedLoadCount.Add(-1)
+	s.updateIsLoadingLocked()
+	if err != nil && slot.isDeployed && !errors.Is(err, txn.ErrUnavailable) {
+		s.logger.Error("cannot load a deployed module; calls of its functions fail", "digest", digest, "error", err)
 	}
 	if close(slot.done); s.slots == nil && err == nil {
 		module.Release()
@@ -218,6 +229,7 @@ func (s *moduleStore) dropUnused(collectUsedDigests func() map[string]bool) erro
 			delete(s.slots, digest)
 		}
 	}
+	s.updateIsLoadingLocked()
 	s.mutex.Unlock()
 	for _, name := range names {
 		if digest, _, isModule := strings.Cut(name, moduleSuffix); isModule && !usedDigests[digest] {

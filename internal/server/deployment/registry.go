@@ -163,7 +163,7 @@ func (r *Registry) startLoad(digest string) *moduleSlot {
 }
 
 // IsLoading reports whether a call might wait for a module, as after a restart or a missed deployment.
-func (r *Registry) IsLoading() bool { return r.modules.deployedLoadCount.Load() > 0 }
+func (r *Registry) IsLoading() bool { return r.modules.isLoading.Load() }
 
 // EstimateCodeBytes returns the memory of the compiled modules, which is 0 if there are none.
 func (r *Registry) EstimateCodeBytes() int64 { return r.modules.sumMemoryBytes() }

@@ -146,6 +146,41 @@ func TestModuleIsReadFromItsObjects(t *testing.T) {
 	})
 }
 
+func TestServerIsLoadingWhileAModuleMayStillArrive(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		restartWithoutModules := func() {
+			for index := range serverCount {
+				c.getServer(index).files.Clear()
+			}
+			for index := range serverCount {
+				c.startServer(index, c.getServer(index).files)
+			}
+		}
+		c.requireSuccess(c.deployCode(0, "v1 f"))
+		c.isShardDown.Store(true)
+		restartWithoutModules()
+		for range 600 {
+			if time.Sleep(100 * time.Millisecond); !c.getServer(0).IsLoading() {
+				t.Fatal("the server has no module, and is not loading")
+			}
+		}
+		c.isShardDown.Store(false)
+		time.Sleep(time.Minute)
+		if c.expectLabel(0, "f", "v1"); c.getServer(0).IsLoading() {
+			t.Error("the server is loading a module that it has")
+		}
+
+		c.mutex.Lock()
+		clear(c.objects)
+		c.mutex.Unlock()
+		restartWithoutModules()
+		time.Sleep(maintenanceInterval / 2)
+		if c.expectLabel(0, "f", "qgraph: unavailable"); c.getServer(0).IsLoading() {
+			t.Error("the server is loading a module that is lost")
+		}
+	})
+}
+
 func TestModuleIsDeletedWithItsLastFunction(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		c.requireSuccess(c.deployCode(0, "v1 f g"))
