@@ -14,13 +14,12 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/admin/archive"
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
-	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 )
 
 const archiveHelp = "ARCHIVE is a directory, or s3://BUCKET/PREFIX with the optional parameters endpoint and\n" +
-	"region. S3 takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."
+	"region. S3 takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, the shared credentials file or an IAM role."
 
 // continuousFlags are those of `backup --continuous`.
 type continuousFlags struct {
@@ -62,47 +61,37 @@ func (c *continuousFlags) openArchive(location string) error {
 	return nil
 }
 
-func getBackupConsumerName(store objectstore.Store) string {
-	return fmt.Sprintf("backup-%08x", uint32(keyspace.HashKey(store.GetLocation())))
-}
-
 func (c *continuousFlags) runWriter(ctx context.Context, connected *session.Session, location string, progress *progressPrinter) (string, error) {
 	c.writer.Session, c.writer.Report = connected, progress.Report
-	c.writer.ConsumerName = getBackupConsumerName(c.writer.Archive.Store)
-	progress.Report(fmt.Sprintf("backing up to %s; `qgraph status` shows the lag as that of consumer %s", location, c.writer.ConsumerName))
+	progress.Report("backing up to " + location)
 	return "archived every commit so far, and stopped", c.writer.Run(ctx)
 }
 
 // asOfFlags select a state of an archive.
-type asOfFlags struct {
-	timeText, identityPath string
-	serverClockLag         *time.Duration // nil without the flag
-	allowsEarlierFunctions bool
-}
+type asOfFlags struct{ selectorText, identityPath string }
 
 func addAsOfFlags(command *cobra.Command) *asOfFlags {
 	source := &asOfFlags{}
-	command.Flags().StringVar(&source.timeText, "as-of", "", "the `TIME` to read from a continuous backup, such as 2027-03-01T14:03:20Z, or latest")
+	command.Flags().StringVar(&source.selectorText, "as-of", "",
+		"the `TIME` to read from a continuous backup, such as 2027-03-01T14:03:20Z, or a cursor of the change feed, or latest")
 	command.Flags().StringVar(&source.identityPath, "identity", "", "`FILE` with the private key of an encrypted archive")
-	command.Flags().Func("server-clock-lag", "the `DURATION` by which the servers' clocks were behind, if the continuous backup was interrupted at TIME",
-		func(text string) error {
-			lag, err := time.ParseDuration(text)
-			source.serverClockLag = &lag
-			return err
-		})
 	return source
 }
 
-// parseTime returns the zero time for "latest". A time must name its zone, because a wrong guess would restore another hour.
-func (s *asOfFlags) parseTime() (time.Time, error) {
-	if s.timeText == "latest" {
-		return time.Time{}, nil
+// parseSelector needs the zone of a time, because a wrong guess would restore another hour.
+func (s *asOfFlags) parseSelector() (archive.Selector, error) {
+	if s.selectorText == feedcursor.Latest {
+		return archive.Selector{}, nil
 	}
-	parsed, err := time.Parse(time.RFC3339Nano, strings.Replace(s.timeText, " ", "T", 1))
+	if _, _, err := feedcursor.Parse(s.selectorText); err == nil {
+		return archive.Selector{Cursor: s.selectorText}, nil
+	}
+	parsed, err := time.Parse(time.RFC3339Nano, strings.Replace(s.selectorText, " ", "T", 1))
 	if err != nil || parsed.IsZero() {
-		return parsed, fmt.Errorf("--as-of is %q, expected latest, or a time with its zone, such as 2027-03-01T14:03:20Z or 2027-03-01T15:03:20+01:00", s.timeText)
+		return archive.Selector{}, fmt.Errorf("--as-of is %q, expected latest, a cursor, or a time with its zone, such as 2027-03-01T14:03:20Z or 2027-03-01T15:03:20+01:00",
+			s.selectorText)
 	}
-	return parsed, nil
+	return archive.Selector{Time: parsed}, nil
 }
 
 func (s *asOfFlags) loadIdentities() ([]age.Identity, error) {
@@ -121,31 +110,19 @@ func (s *asOfFlags) loadIdentities() ([]age.Identity, error) {
 	return identities, nil
 }
 
-// formatSelection returns the flags that select the state of pointTime.
-func (s *asOfFlags) formatSelection(pointTime time.Time) string {
-	text := "--as-of " + changefeed.FormatTime(pointTime)
-	if s.serverClockLag != nil {
-		text += " --server-clock-lag " + s.serverClockLag.String()
-	}
-	return text
-}
-
 func (s *asOfFlags) openReplay(ctx context.Context, location string, progress *progressPrinter) (*archive.Replay, error) {
-	asOf, timeErr := s.parseTime()
+	selector, selectorErr := s.parseSelector()
 	identities, identityErr := s.loadIdentities()
 	store, storeErr := objectstore.Open(location)
-	if err := errors.Join(timeErr, identityErr, storeErr); err != nil {
+	if err := errors.Join(selectorErr, identityErr, storeErr); err != nil {
 		return nil, err
 	}
-	point, err := (&archive.Archive{Store: store, Identities: identities}).FindPoint(ctx, asOf)
+	point, err := (&archive.Archive{Store: store, Identities: identities}).FindPoint(ctx, selector)
 	if err != nil {
 		return nil, err
 	}
-	if s.serverClockLag != nil {
-		point.SetServerClockLag(*s.serverClockLag)
-	}
-	progress.Report(fmt.Sprintf("%s (%s selects it again)", point.Describe(), s.formatSelection(point.GetTime())))
-	return &archive.Replay{Point: point, MemoryBytes: archive.DefaultMemoryBytes, Progress: progress, AllowsEarlierFunctions: s.allowsEarlierFunctions}, nil
+	progress.Report(fmt.Sprintf("%s (--as-of %s selects it again)", point.Describe(), point.GetCursor()))
+	return &archive.Replay{Point: point, MemoryBytes: archive.DefaultMemoryBytes, Progress: progress}, nil
 }
 
 // openBackup returns the backup file at location or, with --as-of, a temporary one with that state of the archive.
@@ -153,7 +130,7 @@ func (s *asOfFlags) openBackup(command *cobra.Command, location string) (*os.Fil
 	if !command.Flags().Changed("as-of") {
 		if info, err := os.Stat(location); objectstore.IsURL(location) || err == nil && info.IsDir() {
 			return nil, fmt.Errorf("%s is not a file; to restore a continuous backup, give --as-of TIME or --as-of latest", location)
-		} else if err := refuseFlags(command.Flags(), "without --as-of", "identity", "server-clock-lag", "allow-earlier-functions"); err != nil {
+		} else if err := refuseFlags(command.Flags(), "without --as-of", "identity"); err != nil {
 			return nil, err
 		}
 		return os.Open(location)
@@ -169,12 +146,12 @@ func (s *asOfFlags) openBackup(command *cobra.Command, location string) (*os.Fil
 
 // openLatestBackup is openBackup for --as-of latest. An interrupted restore continues with the state that was latest then.
 func (s *asOfFlags) openLatestBackup(command *cobra.Command, target *session.Session, location string) (*os.File, error) {
-	asOf, err := backup.FindInterruptedTime(command.Context(), target.Engine)
+	cursor, err := backup.FindInterruptedCursor(command.Context(), target.Engine)
 	if err != nil {
 		return nil, err
-	} else if !asOf.IsZero() {
-		s.timeText = changefeed.FormatTime(asOf)
-		command.PrintErrf("the cluster has an unfinished restore of the state as of %s, which this run continues\n", s.timeText)
+	} else if cursor != "" {
+		s.selectorText = cursor
+		command.PrintErrf("the cluster has an unfinished restore of the state as of %s, which this run continues\n", cursor)
 	}
 	return s.openBackup(command, location)
 }

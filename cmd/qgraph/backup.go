@@ -64,9 +64,9 @@ func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup {FILE | --continuous ARCHIVE}",
 		Short: "Write a consistent backup of a running cluster",
-		Long: "Write all objects, counters, idempotency keys and functions to FILE, or to standard output if FILE is -. The backup has\n" +
-			"every commit that was acknowledged before it began, and no part of a transaction. Writes are not held back.\n" +
-			"FILE is replaced only once the backup is complete.\n\n" +
+		Long: "Write all objects, counters, idempotency keys, indexes, functions, consumers, roles, revocations and the change feed's retention\n" +
+			"to FILE, or to standard output if FILE is -. The backup has every commit that was acknowledged before it began, and no part\n" +
+			"of a transaction. Writes are not held back. FILE is replaced only once the backup is complete.\n\n" +
 			"With --continuous, keep writing full backups and every commit to ARCHIVE until interrupted. `restore` and `export` can\n" +
 			"then read any second of it. " + archiveHelp,
 		Example: "  qgraph backup fleet.backup\n  qgraph backup --continuous s3://backups/fleet --encrypt-to age1...",
@@ -93,14 +93,14 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Restore a backup into an empty cluster",
 		Long: "Check the backup in FILE, and write it into an empty cluster of any size and shard count. The cluster\n" +
 			"refuses applications until the restore has finished. To continue an interrupted restore, run it again.\n\n" +
-			"With --as-of, restore the state that a continuous backup has for TIME. That needs room for one backup in $TMPDIR.",
+			"With --as-of, restore the state of a continuous backup at its last time marker before TIME, or at a cursor. That needs\n" +
+			"room for one backup in $TMPDIR.",
 		Example: "  qgraph restore fleet.backup\n  qgraph restore s3://backups/fleet --as-of 2027-03-01T14:03:20Z --identity key.txt",
 		Args:    cobra.ExactArgs(1),
 	}
 	checksOnly := command.Flags().Bool("check", false, "only check that FILE is intact, which needs no cluster")
 	source := addAsOfFlags(command)
-	command.Flags().BoolVar(&source.allowsEarlierFunctions, "allow-earlier-functions", false,
-		"if the archive lacks the functions of TIME, restore the last ones that it has from before")
+	validNames := command.Flags().StringArray("keep-valid", nil, "omit the backup's revocation of the credential `NAME`; repeat it for several")
 	var file *os.File
 	setDataAction(command, func(ctx context.Context, connected *session.Session, arguments []string, progress *progressPrinter) (_ string, err error) {
 		if file == nil {
@@ -109,12 +109,15 @@ func newRestoreCommand() *cobra.Command {
 			}
 			defer file.Close()
 		}
-		summary, err := backup.Restore(ctx, connected, file, progress)
+		summary, err := backup.Restore(ctx, connected, file, progress, *validNames...)
+		if err == nil {
+			progress.Report("if this cluster replaces the source of the backup, run `qgraph cluster promote`")
+		}
 		return "restored " + describeBackup(summary), err
 	})
 	restore := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if source.timeText == "latest" && !*checksOnly { // its meaning depends on the cluster
+		if source.selectorText == "latest" && !*checksOnly { // its meaning depends on the cluster
 			return restore(command, arguments)
 		}
 		if file, err = source.openBackup(command, arguments[0]); err != nil {
@@ -124,7 +127,7 @@ func newRestoreCommand() *cobra.Command {
 		if !*checksOnly {
 			return restore(command, arguments)
 		}
-		if err := refuseFlags(command.Flags(), "with --check, which uses no cluster", append(credentialFlagNames, "address")...); err != nil {
+		if err := refuseFlags(command.Flags(), "with --check, which uses no cluster", append(credentialFlagNames, "address", "keep-valid")...); err != nil {
 			return err
 		}
 		return runWithProgress(command, func(progress *progressPrinter) (string, error) {
@@ -169,7 +172,7 @@ func newExportCommand() *cobra.Command {
 	exportCluster := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if !command.Flags().Changed("as-of") {
-			if err := refuseFlags(command.Flags(), "without --as-of", "identity", "server-clock-lag"); err != nil {
+			if err := refuseFlags(command.Flags(), "without --as-of", "identity"); err != nil {
 				return err
 			}
 			return exportCluster(command, arguments)

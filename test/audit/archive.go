@@ -17,11 +17,15 @@ const (
 	archiveSampleCount           = 12
 )
 
-var archiveTimesPattern = regexp.MustCompile(`acknowledged before (\S+Z)(?:, and none begun after (\S+Z))?`)
+var (
+	archiveTimesPattern = regexp.MustCompile(`acknowledged before (\S+Z), and none begun after (\S+Z)`)
+	// earlierMarkerPattern matches the first choice for a time at which a shard was down.
+	earlierMarkerPattern = regexp.MustCompile(`no time marker around it.*\n +--as-of (\S+)`)
+)
 
 func (a *auditor) getArchivePath() string { return filepath.Join(a.options.outputDirectory, "archive") }
 
-// startContinuousBackup returns once the archive has a full backup. stopBackup returns the command's error.
+// startContinuousBackup returns once the archive has a full backup, and a time marker after it. stopBackup returns the command's error.
 func (a *auditor) startContinuousBackup() (stopBackup func() error, err error) {
 	ctx, cancel := context.WithCancel(a.lifetime)
 	result := make(chan error, 1)
@@ -35,7 +39,8 @@ func (a *auditor) startContinuousBackup() (stopBackup func() error, err error) {
 	}()
 	stopBackup = func() error { cancel(); return <-result }
 	for deadline := time.Now().Add(recoveryTimeout); sleepFor(ctx, 200*time.Millisecond) && time.Now().Before(deadline); {
-		if exec.CommandContext(ctx, a.options.binary, "restore", "--check", a.getArchivePath(), "--as-of", "latest").Run() == nil {
+		output, err := exec.CommandContext(ctx, a.options.binary, "restore", "--check", a.getArchivePath(), "--as-of", "latest").CombinedOutput()
+		if err == nil && archiveTimesPattern.Match(output) {
 			return stopBackup, nil
 		}
 	}
@@ -47,14 +52,20 @@ func (a *auditor) recordArchive(period Interval) {
 	for index := range archiveSampleCount {
 		asOf := period.Start + rand.N(period.End-period.Start)
 		asOfFlag := "--as-of=" + a.record.StartTime.Add(asOf).Format(time.RFC3339Nano)
-		output, messages, err := runUntilDone(a.lifetime, options{binary: a.options.binary}, "export", "--archive", a.getArchivePath(), asOfFlag, "--prefix", a.prefix)
+		export := func() (output, messages []byte, _ error) {
+			return runUntilDone(a.lifetime, options{binary: a.options.binary}, "export", "--archive", a.getArchivePath(), asOfFlag, "--prefix", a.prefix)
+		}
+		output, messages, err := export()
+		if match := earlierMarkerPattern.FindStringSubmatch(formatError(err)); match != nil {
+			asOfFlag = "--as-of=" + match[1]
+			output, messages, err = export()
+		}
 		s := &Snapshots{Source: archiveSource, End: period.End}
 		if times := archiveTimesPattern.FindSubmatch(messages); times != nil {
 			start, startError := time.Parse(time.RFC3339Nano, string(times[1]))
-			s.Start, err = start.Sub(a.record.StartTime), errors.Join(err, startError)
-			if end, endError := time.Parse(time.RFC3339Nano, string(times[2])); endError == nil { // absent within an outage
-				s.End = min(end.Sub(a.record.StartTime)+time.Millisecond, asOf)
-			}
+			end, endError := time.Parse(time.RFC3339Nano, string(times[2]))
+			s.Start, s.End = start.Sub(a.record.StartTime), min(end.Sub(a.record.StartTime)+time.Millisecond, asOf)
+			err = errors.Join(err, startError, endError)
 		} else if err == nil {
 			err = fmt.Errorf("%q has no times", messages)
 		}

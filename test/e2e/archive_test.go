@@ -83,7 +83,7 @@ func testContinuousBackup(t *testing.T, location string) {
 	asOf := func(at string) []string {
 		return []string{"--archive", location, "--identity", identityPath, "--as-of", at}
 	}
-	// waitForArchive returns a time at which the archive has the cluster's current state.
+	// waitForArchive returns a cursor at which the archive has the cluster's current state.
 	waitForArchive := func() (at, expected string) {
 		expected = getSortedExport(t, address)
 		waitUntil(t, func() error {

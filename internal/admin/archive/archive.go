@@ -22,17 +22,19 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 )
 
-// The directories of an archive. Full backups and sets of functions have the format of a backup file.
+// The directories of an archive. A full backup has the format of a backup file.
 const (
 	fullDirectory       = "full"
 	changesDirectory    = "changes"
-	functionsDirectory  = "functions"
 	recipientsDirectory = "recipients"
+	consumerDirectory   = "consumer"
+	functionsDirectory  = "functions" // see version1.go
 )
 
 const (
 	nameTimeLayout  = "20060102T150405.000000Z"
-	formatSuffix    = "v1"
+	formatSuffix    = "v2"
+	version1Suffix  = "v1"
 	encryptedSuffix = ".age"
 )
 
@@ -47,12 +49,14 @@ type Archive struct {
 	Identities []age.Identity
 }
 
-// cut is a cursor of the change feed. It follows every commit that was acknowledged before startedAt, and none that
-// began after finishedAt, on the writer's clock. Both are zero if the cursor is just where a file became too large.
+// cut is a cursor of the change feed. Unless its times are zero, it follows every commit that was acknowledged before
+// startedAt, and none that began after finishedAt.
 type cut struct {
 	cursor                string
 	startedAt, finishedAt time.Time
 }
+
+func (c cut) hasTimes() bool { return !c.finishedAt.IsZero() }
 
 // compare orders cuts as they were taken. Only the clock orders those with one cursor.
 func (c cut) compare(other cut) int {
@@ -60,11 +64,13 @@ func (c cut) compare(other cut) int {
 }
 
 // file is the name of a file. A full backup has the state at its cut, and a file of changes the transactions between
-// after and its cut. The functions are those that were deployed at the cut's times.
+// after and its cut. The times of a file of changes are those of a time marker, and --as-of selects by them. The times of
+// the other files are on the writer's clock, which schedules full backups and their expiry.
 type file struct {
 	directory string
 	cut
-	after       string // or the hash of recipients, or describeLastChange of functions
+	after       string // or the hash of recipients, or the ID of the consumer, or see parseLastChange
+	isVersion1  bool
 	isEncrypted bool
 }
 
@@ -72,7 +78,11 @@ func formatNameTime(t time.Time) string { return t.UTC().Format(nameTimeLayout) 
 
 // getName sorts the files of a directory by their cuts.
 func (f file) getName() string {
-	fields := []string{f.cursor, formatNameTime(f.startedAt), formatNameTime(f.finishedAt), cmp.Or(f.after, f.cursor), formatSuffix}
+	suffix := formatSuffix
+	if f.isVersion1 {
+		suffix = version1Suffix
+	}
+	fields := []string{f.cursor, formatNameTime(f.startedAt), formatNameTime(f.finishedAt), cmp.Or(f.after, f.cursor), suffix}
 	name := f.directory + "/" + strings.Join(fields, "_")
 	if f.isEncrypted {
 		name += encryptedSuffix
@@ -83,12 +93,12 @@ func (f file) getName() string {
 func parseFile(directory, name string) (file, error) {
 	f := file{directory: directory, isEncrypted: strings.HasSuffix(name, encryptedSuffix)}
 	if fields := strings.Split(name, "_"); len(fields) == 5 {
-		f.cursor, f.after = fields[0], fields[3]
+		f.cursor, f.after, f.isVersion1 = fields[0], fields[3], strings.HasPrefix(fields[4], version1Suffix)
 		f.startedAt, _ = time.Parse(nameTimeLayout, fields[1]) // an error changes getName
 		f.finishedAt, _ = time.Parse(nameTimeLayout, fields[2])
 	}
 	if _, _, err := feedcursor.Parse(f.cursor); err != nil || f.getName() != directory+"/"+name {
-		return f, fmt.Errorf("the archive has the file %s/%s, which this release has not written", directory, name)
+		return f, fmt.Errorf("the archive has the file %s/%s, which has the format of a later release", directory, name)
 	}
 	return f, nil
 }
@@ -138,6 +148,13 @@ func (a *Archive) putBuffered(ctx context.Context, f file, write func(io.Writer)
 	}
 	f.isEncrypted = len(a.Recipients) > 0
 	return a.Store.Put(ctx, f.getName(), &content)
+}
+
+// putEmpty stores a file whose name is all that matters.
+func (a *Archive) putEmpty(ctx context.Context, f file) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	return a.putBuffered(ctx, f, func(io.Writer) error { return nil })
 }
 
 // putStreamed stores a file while write produces it.

@@ -38,6 +38,7 @@ type history struct {
 	directory    string
 	transactions []*wire.FeedTransaction
 	states       []map[string]*wire.SnapshotObject
+	isVersion1   bool // of the files that are written next
 }
 
 func newHistory(t *testing.T) *history {
@@ -72,7 +73,7 @@ func newHistory(t *testing.T) *history {
 }
 
 func (h *history) putFull(second int) {
-	requireNoError(h.t, h.putStreamed(h.t.Context(), file{directory: fullDirectory, cut: getCut(second)}, func(output io.Writer) error {
+	requireNoError(h.t, h.putStreamed(h.t.Context(), file{directory: fullDirectory, cut: getCut(second), isVersion1: h.isVersion1}, func(output io.Writer) error {
 		file := backup.NewFileWriter(output)
 		for _, object := range h.states[second] {
 			requireNoError(h.t, file.WriteBlock(&wire.BackupBlock{Objects: []*wire.SnapshotObject{object}}))
@@ -84,12 +85,16 @@ func (h *history) putFull(second int) {
 // putRanges writes a file of changes between each two consecutive seconds.
 func (h *history) putRanges(seconds ...int) {
 	for i, end := range seconds[1:] {
-		f := file{directory: changesDirectory, cut: getCut(end), after: getCut(seconds[i]).cursor}
+		f := file{directory: changesDirectory, cut: getCut(end), after: getCut(seconds[i]).cursor, isVersion1: h.isVersion1}
 		requireNoError(h.t, h.putChanges(h.t.Context(), f, h.transactions[seconds[i]+1:end+1]))
 	}
 }
 
-func (h *history) readState(asOf time.Time, memoryBytes int) (map[string]*wire.SnapshotObject, error) {
+// selectSecond selects a time, and selectCursor the cursor after the transaction of that second.
+func selectSecond(second int) Selector { return Selector{Time: getTime(second)} }
+func selectCursor(second int) Selector { return Selector{Cursor: getCut(second).cursor} }
+
+func (h *history) readState(asOf Selector, memoryBytes int) (map[string]*wire.SnapshotObject, error) {
 	point, err := h.FindPoint(h.t.Context(), asOf)
 	if err != nil {
 		return nil, err
@@ -112,7 +117,7 @@ func (h *history) readState(asOf time.Time, memoryBytes int) (map[string]*wire.S
 }
 
 // expectState reads asOf in one pass and in many.
-func (h *history) expectState(asOf time.Time, second int) {
+func (h *history) expectState(asOf Selector, second int) {
 	h.t.Helper()
 	for _, memoryBytes := range []int{DefaultMemoryBytes, 1000} {
 		state, err := h.readState(asOf, memoryBytes)
@@ -122,7 +127,7 @@ func (h *history) expectState(asOf time.Time, second int) {
 	}
 }
 
-func (h *history) expectError(asOf time.Time, message string) {
+func (h *history) expectError(asOf Selector, message string) {
 	h.t.Helper()
 	if _, err := h.readState(asOf, DefaultMemoryBytes); err == nil || !strings.Contains(err.Error(), message) {
 		h.t.Errorf("as of %v: got the error %v, expected one with %q", asOf, err, message)
@@ -131,17 +136,23 @@ func (h *history) expectError(asOf time.Time, message string) {
 
 func TestEachTimeSelectsTheLastCutOfOverlappingFiles(t *testing.T) {
 	h := newHistory(t)
-	h.expectError(time.Time{}, "no full backup")
+	h.expectError(Selector{}, "no full backup")
 	h.putFull(5)
 	h.putFull(15)
 	h.putRanges(2, 8, 12, 18, 20, 60)
 	h.putRanges(8, 10, 20) // by a second writer
-	for asOf, expected := range map[int]int{5: 5, 7: 5, 8: 8, 11: 10, 14: 12, 15: 15, 19: 18, 29: 20, 30: 30, 47: 47, 60: 60} {
-		h.expectState(getTime(asOf), expected)
+	for asOf, expected := range map[int]int{8: 8, 11: 10, 14: 12, 15: 12, 19: 18, 29: 20, 60: 60} {
+		h.expectState(selectSecond(asOf), expected)
 	}
-	h.expectState(time.Time{}, 60)
-	h.expectError(getTime(4), "begins at")
-	h.expectError(getTime(61), "ends at")
+	for _, second := range []int{5, 7, 15, 30, 47, 60} {
+		h.expectState(selectCursor(second), second)
+	}
+	h.expectState(Selector{}, 60)
+	h.expectError(selectSecond(7), "begins at")
+	h.expectError(selectSecond(61), "ends at")
+	h.expectError(selectCursor(4), "begins at")
+	h.expectError(selectCursor(61), "ends at")
+	h.expectError(Selector{Cursor: feedcursor.NewAfter(30).Format(2)}, "belongs to cluster")
 }
 
 func TestLatestIsTheLastCutAfterTheClockWasSetBack(t *testing.T) {
@@ -151,7 +162,7 @@ func TestLatestIsTheLastCutAfterTheClockWasSetBack(t *testing.T) {
 	last := getCut(20)
 	last.cursor = getCut(60).cursor
 	requireNoError(t, h.putChanges(t.Context(), file{directory: changesDirectory, cut: last, after: getCut(50).cursor}, h.transactions[51:61]))
-	h.expectState(time.Time{}, 60)
+	h.expectState(Selector{}, 60)
 }
 
 func TestGapIsNeverSkipped(t *testing.T) {
@@ -159,13 +170,13 @@ func TestGapIsNeverSkipped(t *testing.T) {
 	h.putFull(0)
 	h.putRanges(0, 5, 10)
 	h.putRanges(15, 20, 25, 30)
-	h.expectState(getTime(10), 10)
-	for _, asOf := range []time.Time{getTime(11), getTime(25), {}} {
+	h.expectState(selectSecond(10), 10)
+	for _, asOf := range []Selector{selectSecond(11), selectSecond(25), selectCursor(12), {}} {
 		h.expectError(asOf, "lacks some changes")
 	}
 	h.putFull(22)
-	h.expectState(time.Time{}, 30)
-	h.expectError(getTime(21), "lacks some changes")
+	h.expectState(Selector{}, 30)
+	h.expectError(selectSecond(21), "lacks some changes")
 }
 
 func TestWriterContinuesChangesThatLagBehindFullBackups(t *testing.T) {
@@ -195,8 +206,8 @@ func TestExpiryKeepsWhatLaterTimesNeed(t *testing.T) {
 	}
 	h.putRanges(0, 5, 10, 15, 20, 25)
 	requireNoError(t, h.deleteExpiredFiles(t.Context(), getTime(18)))
-	h.expectError(getTime(11), "begins at")
-	h.expectState(getTime(18), 15)
+	h.expectError(selectCursor(11), "begins at")
+	h.expectState(selectSecond(18), 15)
 	if files, err := h.listFiles(t.Context(), changesDirectory, ""); len(files) != 3 {
 		t.Errorf("got the files %v and the error %v, expected the three after second 12", files, err)
 	}
@@ -213,6 +224,6 @@ func TestDamagedFileOfChangesIsDetected(t *testing.T) {
 	flipped[len(flipped)/2] ^= 1
 	for _, content := range [][]byte{nil, intact[:len(intact)-1], flipped} {
 		requireNoError(t, os.WriteFile(path, content, 0o600))
-		h.expectError(time.Time{}, "damaged")
+		h.expectError(Selector{}, "damaged")
 	}
 }

@@ -29,14 +29,9 @@ func (s fullStore) DeleteUnfinished(context.Context, string, string, time.Time) 
 func TestRetentionIsEnforcedWhileFullBackupsFail(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	store, err := objectstore.Open(t.TempDir())
-	requireNoError(t, err)
-	w := &Writer{Archive: &Archive{Store: store}, Session: startSmallCluster(t), Report: func(message string) { t.Log(message) }}
-	w.feed.Runtime = w.Session
-	_, _, err = w.findStart(ctx)
-	requireNoError(t, err)
+	w := newDirectoryWriter(t)
 	var failureCount, cleanUpCount int
-	w.Archive.Store = fullStore{store, func() {
+	w.Archive.Store = fullStore{w.Archive.Store, func() {
 		if failureCount++; failureCount == 2 {
 			cancel()
 		}
@@ -51,15 +46,11 @@ func TestRetentionIsEnforcedWhileFullBackupsFail(t *testing.T) {
 }
 
 func TestFullBackupWithAFutureTimeDoesNotDelayTheNext(t *testing.T) {
-	store, err := objectstore.Open(t.TempDir())
-	requireNoError(t, err)
-	w := &Writer{Archive: &Archive{Store: store}, Session: startSmallCluster(t), FullInterval: time.Millisecond, Report: func(message string) { t.Log(message) }}
-	w.feed.Runtime = w.Session
+	w := newDirectoryWriter(t)
+	w.FullInterval = time.Millisecond
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	_, _, err = w.findStart(ctx)
-	requireNoError(t, err)
-	w.Archive.Store = fullStore{store, cancel, func() {}}
+	w.Archive.Store = fullStore{w.Archive.Store, cancel, func() {}}
 	w.writeFullBackups(ctx, file{cut: cut{finishedAt: time.Now().AddDate(1, 0, 0)}})
 	if !errors.Is(ctx.Err(), context.Canceled) {
 		t.Errorf("no full backup started, with a FullInterval of %v", w.FullInterval)

@@ -12,171 +12,124 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
-// maxCutInterval is passed only while the writer is not running, or the cluster is unavailable.
-const maxCutInterval = 3 * idleCutInterval
+// Selector names a state of an archive by at most one of its fields. The zero Selector names the latest.
+type Selector struct {
+	Time   time.Time
+	Cursor string
+}
 
-// Point is one consistent state of the archived cluster.
+// Point is one consistent state of the archived cluster: that after the transactions through a cursor.
 type Point struct {
 	archive *Archive
-	cut
-	full    file
-	changes []file // from full through endCursor, and up to the first gap if extendedTo is set
+	cursor  string
+	// marker is the last cut with times that cursor includes. It is zero if none follows full.
+	marker cut
+	// isSelectedByTime makes a replay refuse what it would otherwise report.
+	isSelectedByTime bool
+	full             file
+	changes          []file // from full through cursor
 	// earlierFulls may replace full. It is empty once full is known to be intact.
 	earlierFulls []file
-	endCursor    string
-	// extendedTo is set if changes continues past the cut, up to the first transaction with a later time.
-	extendedTo time.Time
-	endTime    time.Time // of the cut at endCursor, if extendedTo is set
-	// SetServerClockLag sets these.
-	serverClockLag    time.Duration
-	hasServerClockLag bool
 }
 
-// GetTime returns a time for FindPoint that selects p again, however the archive grows.
-func (p *Point) GetTime() time.Time {
-	if !p.extendedTo.IsZero() {
-		return p.extendedTo
-	}
-	return p.finishedAt
-}
+// GetCursor returns the Selector.Cursor that selects p again, however the archive grows.
+func (p *Point) GetCursor() string { return p.cursor }
 
-// GetCompleteTime returns the time before which p has every acknowledged commit.
-func (p *Point) GetCompleteTime() time.Time { return p.startedAt }
+// GetCompleteTime returns a time before which p has every acknowledged commit, or the zero time.
+func (p *Point) GetCompleteTime() time.Time { return p.marker.startedAt }
 
-// ContainsTransaction reports whether p has the transaction with the given cursor and time, if it has all earlier ones.
-func (p *Point) ContainsTransaction(cursor string, wallTime time.Time) bool {
-	return cursor <= p.cursor || !wallTime.After(p.getServerTimeLimit())
-}
+// ContainsTransaction reports whether p has the transaction with the given cursor.
+func (p *Point) ContainsTransaction(cursor string) bool { return cursor <= p.cursor }
 
 // Describe tells which commits p has.
 func (p *Point) Describe() string {
-	text := "the state has every commit acknowledged before " + changefeed.FormatTime(p.startedAt)
-	if !p.extendedTo.IsZero() {
-		return text + ". The continuous backup was interrupted then, so the state continues up to the first commit that a server received after " +
-			changefeed.FormatTime(p.getServerTimeLimit()) + " on its own clock"
+	if !p.marker.hasTimes() {
+		return "the state is that of the full backup of " + changefeed.FormatTime(p.full.finishedAt) + ", with any later commits through its cursor"
 	}
-	return text + ", and none begun after " + changefeed.FormatTime(p.finishedAt)
+	text := "the state has every commit acknowledged before " + changefeed.FormatTime(p.marker.startedAt)
+	if p.marker.cursor != p.cursor {
+		return text + ", and the later ones through its cursor"
+	}
+	return text + ", and none begun after " + changefeed.FormatTime(p.marker.finishedAt)
 }
 
-// FindPoint returns the cut that had most recently finished at asOf or, if that is zero, the last of all. It fails unless
-// the archive has all changes up to asOf. Cursors give the order of cuts, because the writer's clock may have been set back.
-func (a *Archive) FindPoint(ctx context.Context, asOf time.Time) (*Point, error) {
+// FindPoint returns the state that selector names. It fails unless the archive has all its changes.
+func (a *Archive) FindPoint(ctx context.Context, selector Selector) (*Point, error) {
 	fulls, err := a.listFiles(ctx, fullDirectory, "")
 	if err != nil {
 		return nil, err
 	} else if len(fulls) == 0 {
 		return nil, errors.New("the archive has no full backup; `qgraph backup --continuous` writes archives")
 	}
-	index := selectCut(fulls, asOf)
-	if index < 0 {
-		return nil, fmt.Errorf("the archive begins at %s, after %s", changefeed.FormatTime(fulls[0].finishedAt), changefeed.FormatTime(asOf))
+	p := &Point{archive: a, cursor: selector.Cursor, isSelectedByTime: !selector.Time.IsZero()}
+	var files []file
+	if p.isSelectedByTime {
+		if files, err = a.listFiles(ctx, changesDirectory, fulls[0].cursor); err == nil {
+			p.marker, err = a.selectMarker(ctx, fulls[0], files, selector.Time)
+		}
+		p.cursor = p.marker.cursor
+	} else if p.cursor != "" {
+		err = checkRequestedCursor(p.cursor, fulls[0])
 	}
-	first := fulls[max(index-1, 0)] // the clock may have passed asOf before fulls[index] too
-	files, err := a.listFiles(ctx, changesDirectory, first.cursor)
 	if err != nil {
 		return nil, err
 	}
-	cuts := slices.DeleteFunc(slices.Clone(files), func(f file) bool { return f.finishedAt.IsZero() })
-	candidates := []file{fulls[index]}
-	if index := selectCut(cuts, asOf); index >= 0 {
-		candidates = append(candidates, cuts[index])
-		slices.SortStableFunc(candidates, func(a, b file) int { return a.compare(b.cut) })
-	}
-	p := &Point{archive: a, cut: candidates[selectCut(candidates, asOf)].cut}
-	p.endCursor = p.cursor
-	requiredCursor, isPastEnd := p.cursor, false
-	if !asOf.IsZero() && !asOf.Equal(p.finishedAt) {
-		if err := checkUnambiguous(cuts, asOf); err != nil {
+	fulls = slices.DeleteFunc(fulls, func(f file) bool { return p.cursor != "" && f.cursor > p.cursor })
+	p.full, p.earlierFulls = fulls[len(fulls)-1], fulls[:len(fulls)-1]
+	if !p.isSelectedByTime {
+		if files, err = a.listFiles(ctx, changesDirectory, p.full.cursor); err == nil {
+			err = p.resolveCursor(files)
+		}
+		if err != nil {
 			return nil, err
 		}
-		next := slices.IndexFunc(cuts, func(f file) bool { return f.cursor >= p.cursor && f.finishedAt.After(asOf) })
-		if isPastEnd = next < 0; !isPastEnd {
-			if requiredCursor = cuts[next].cursor; asOf.Sub(p.finishedAt) > maxCutInterval {
-				p.extendedTo, p.endCursor, p.endTime = asOf, requiredCursor, cuts[next].finishedAt
-			}
-		}
 	}
-	fulls = slices.DeleteFunc(fulls, func(f file) bool { return f.cursor > p.cursor })
-	p.full, p.earlierFulls = fulls[len(fulls)-1], fulls[:len(fulls)-1]
-	if _, err := linkChanges(p.full, files, requiredCursor); err != nil {
-		return nil, err
-	} else if isPastEnd {
-		return nil, fmt.Errorf("the archive ends at %s, before %s; use --as-of latest", changefeed.FormatTime(p.finishedAt), changefeed.FormatTime(asOf))
-	}
-	p.changes, err = p.selectChanges(p.full, files)
+	p.changes, err = linkChanges(p.full.cursor, files, p.cursor)
 	return p, err
 }
 
-// selectCut returns the index of the file with the highest time up to asOf, or of the last file if asOf is zero, or -1.
-func selectCut(files []file, asOf time.Time) int {
-	selected := -1
-	for index, f := range files {
-		if asOf.IsZero() || !f.finishedAt.After(asOf) && (selected < 0 || !f.finishedAt.Before(files[selected].finishedAt)) {
-			selected = index
-		}
+func checkRequestedCursor(cursor string, firstFull file) error {
+	if actual, expected := getClusterID(cursor), getClusterID(firstFull.cursor); actual != expected {
+		return fmt.Errorf("the cursor belongs to cluster %016x, and the archive to cluster %016x", actual, expected)
+	} else if cursor < firstFull.cursor {
+		return fmt.Errorf("the archive begins at the cursor %s, after %s", firstFull.cursor, cursor)
 	}
-	return selected
+	return nil
 }
 
-// checkUnambiguous fails if the writer's clock passed asOf, was set back by more than maxCutInterval, and passed it again.
-func checkUnambiguous(cuts []file, asOf time.Time) error {
-	var firstTime time.Time
-	isSetBack := false
-	for index := 1; index < len(cuts); index++ {
-		before, after := cuts[index-1].finishedAt, cuts[index].finishedAt
-		switch {
-		case before.Sub(after) > maxCutInterval:
-			isSetBack = !firstTime.IsZero()
-		case before.After(asOf) || !after.After(asOf) || after.Sub(before) > maxCutInterval:
-		case isSetBack:
-			return fmt.Errorf("the clock of the continuous backup was set back, and passed %s twice; --as-of %s selects the earlier state, and --as-of %s the later",
-				changefeed.FormatTime(asOf), changefeed.FormatTime(firstTime), changefeed.FormatTime(before))
-		default:
-			firstTime = before
+// resolveCursor sets an empty p.cursor to the end of files, which follow p.full, and finds p.marker.
+func (p *Point) resolveCursor(files []file) error {
+	end := p.full.cursor
+	if len(files) > 0 {
+		end = files[len(files)-1].cursor
+	}
+	if p.cursor == "" {
+		p.cursor = end
+	} else if p.cursor > end {
+		return fmt.Errorf("the archive ends at the cursor %s, before %s; use --as-of latest", end, p.cursor)
+	}
+	for _, f := range files {
+		if f.hasTimes() && f.cursor <= p.cursor {
+			p.marker = f.cut
 		}
 	}
 	return nil
 }
 
-// selectChanges returns those of files that a replay from full may need. An extension reads past endCursor, to
-// find the transaction for checkClocks.
-func (p *Point) selectChanges(full file, files []file) ([]file, error) {
-	endCursor := p.endCursor
+// linkChanges returns those of files that lead from the cursor start through the cursor end without a gap.
+func linkChanges(start string, files []file, end string) (linked []file, _ error) {
+	position, reachedTime := start, ""
 	for _, f := range files {
-		if !p.extendedTo.IsZero() && f.after <= endCursor {
-			endCursor = max(endCursor, f.cursor)
-		}
-	}
-	return linkChanges(full, files, endCursor)
-}
-
-// checkClocks takes the time of the first transaction after endCursor, if neither it nor an earlier one has ended the
-// extension. The writer's clock has jumped ahead, the server's is behind, or the commit was delayed, and the states differ.
-func (p *Point) checkClocks(wallTime time.Time) error {
-	offset := p.endTime.Sub(wallTime) - p.serverClockLag
-	if offset <= maxCutInterval {
-		return nil
-	}
-	return fmt.Errorf("the time %s is ambiguous, because the clock of the continuous backup was at least %v ahead of a server's, or a commit took that long. "+
-		"If the backup's clock was wrong, add the difference, as in --as-of %s; otherwise --as-of %s selects the last state before that time, and --as-of %s the first after it",
-		changefeed.FormatTime(p.extendedTo), offset.Round(time.Second), changefeed.FormatTime(p.extendedTo.Add(offset)),
-		changefeed.FormatTime(p.finishedAt), changefeed.FormatTime(p.endTime))
-}
-
-// linkChanges returns those of files that lead from full to endCursor without a gap.
-func linkChanges(full file, files []file, endCursor string) (linked []file, _ error) {
-	position, reachedTime := full.cursor, full.finishedAt
-	for _, f := range files {
-		if position < endCursor && f.after <= position && position < f.cursor {
+		if position < end && f.after <= position && position < f.cursor {
 			linked, position = append(linked, f), f.cursor
 		}
-		if f.cursor == position && !f.finishedAt.IsZero() {
-			reachedTime = f.finishedAt
+		if f.cursor == position && f.hasTimes() {
+			reachedTime = " after " + changefeed.FormatTime(f.finishedAt)
 		}
 	}
-	if position < endCursor {
-		return nil, fmt.Errorf("the archive lacks some changes after %s; it can restore that time, and any from its next full backup on",
-			changefeed.FormatTime(reachedTime))
+	if position < end {
+		return nil, fmt.Errorf("the archive lacks some changes%s; it can restore --as-of %s, the last state before them, and any state from its next full backup on",
+			reachedTime, position)
 	}
 	return linked, nil
 }
@@ -201,7 +154,7 @@ func (p *Point) selectIntactFull(ctx context.Context, progress backup.Progress) 
 		full := p.earlierFulls[index]
 		files, linkErr := p.archive.listFiles(ctx, changesDirectory, full.cursor)
 		if linkErr == nil {
-			files, linkErr = p.selectChanges(full, files)
+			files, linkErr = linkChanges(full.cursor, files, p.cursor)
 		}
 		if linkErr != nil {
 			return fmt.Errorf("%w; no earlier full backup can replace it: %w", firstErr, linkErr)

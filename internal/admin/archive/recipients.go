@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"slices"
 )
 
@@ -30,7 +29,5 @@ func (w *Writer) recordRecipients(ctx context.Context, records []file) (cut, err
 	if err != nil {
 		return current, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
-	defer cancel()
-	return current, w.Archive.putBuffered(ctx, file{directory: recipientsDirectory, cut: current, after: hash}, func(io.Writer) error { return nil })
+	return current, w.Archive.putEmpty(ctx, file{directory: recipientsDirectory, cut: current, after: hash})
 }

@@ -4,19 +4,14 @@ import (
 	"testing"
 
 	"filippo.io/age"
-
-	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
 )
 
 func TestFullBackupForNewRecipientsStaysDueAcrossRestarts(t *testing.T) {
-	store, err := objectstore.Open(t.TempDir())
-	requireNoError(t, err)
-	w := &Writer{Archive: &Archive{Store: store}, Session: startSmallCluster(t), Report: func(message string) { t.Log(message) }}
-	w.feed.Runtime = w.Session
+	w := newDirectoryWriter(t)
 	expectStart := func(identity *age.X25519Identity, isFullDue bool) {
 		t.Helper()
 		w.Archive.Recipients = []age.Recipient{identity.Recipient()}
-		if _, lastFull, err := w.findStart(t.Context()); err != nil || (lastFull.cursor == "") != isFullDue {
+		if lastFull, err := w.start(t.Context()); err != nil || (lastFull.cursor == "") != isFullDue {
 			t.Fatalf("got %v and the full backup %q, expected that another is due: %t", err, lastFull.cursor, isFullDue)
 		}
 	}

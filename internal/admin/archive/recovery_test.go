@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,57 +23,8 @@ func getSkewedCut(second int, skew time.Duration) cut {
 // putSkewedRange writes a file of changes for each second in (first, last].
 func (h *history) putSkewedRange(first, last int, skew time.Duration) {
 	for second := first + 1; second <= last; second++ {
-		f := file{directory: changesDirectory, cut: getSkewedCut(second, skew), after: getCut(second - 1).cursor}
+		f := file{directory: changesDirectory, cut: getSkewedCut(second, skew), after: getCut(second - 1).cursor, isVersion1: h.isVersion1}
 		requireNoError(h.t, h.putChanges(h.t.Context(), f, h.transactions[second:second+1]))
-	}
-}
-
-func TestCutsOfAWrongClockDoNotHideOtherTimes(t *testing.T) {
-	for _, skew := range []time.Duration{1000 * time.Hour, -1000 * time.Hour} {
-		h := newHistory(t)
-		h.putFull(0)
-		h.putSkewedRange(0, 15, 0)
-		h.putSkewedRange(15, 20, skew)
-		h.putSkewedRange(20, 40, 0)
-		for _, second := range []int{10, 22, 35} {
-			h.expectState(getTime(second).Add(time.Millisecond), second)
-		}
-	}
-}
-
-func TestTimeThatTheClockReadTwiceIsRefusedUnlessItNamesOneCut(t *testing.T) {
-	const skew = -20*time.Second - time.Millisecond
-	h := newHistory(t)
-	h.putFull(0)
-	h.putSkewedRange(0, 25, 0)
-	h.putSkewedRange(25, 70, skew)
-	h.expectError(getTime(10).Add(time.Second/2), "was set back")
-	for _, second := range []int{10, 25} {
-		h.expectState(getTime(second), second)
-	}
-	for _, second := range []int{30, 50} {
-		h.expectState(getTime(second).Add(skew), second)
-	}
-	h.expectState(getTime(40), 60)
-}
-
-func TestLatestHasTheLastFunctionsAfterTheClockWasSetBack(t *testing.T) {
-	h := newHistory(t)
-	h.putFull(0)
-	h.putSkewedRange(0, 10, 0)
-	h.putSkewedRange(10, 12, -time.Hour)
-	requireNoError(t, h.putBuffered(t.Context(), file{directory: functionsDirectory, cut: getCut(5)}, func(output io.Writer) error {
-		functions := backup.NewFileWriter(output)
-		requireNoError(t, functions.WriteDeployments([]*wire.FunctionDeployment{{ImportPath: "example.com/fleet"}}))
-		return functions.WriteSummary(&wire.BackupSummary{})
-	}))
-	for asOf, expectedCount := range map[time.Time]int{getTime(4): 0, getTime(6): 1, {}: 1} {
-		point, err := h.FindPoint(t.Context(), asOf)
-		requireNoError(t, err)
-		replay := &Replay{Point: point, MemoryBytes: DefaultMemoryBytes, Progress: backup.SilentProgress{}}
-		if requireNoError(t, replay.WriteBackup(t.Context(), io.Discard)); len(replay.deployments) != expectedCount {
-			t.Errorf("as of %v: got %d deployments, expected %d", asOf, len(replay.deployments), expectedCount)
-		}
 	}
 }
 
@@ -90,11 +40,11 @@ func TestDamagedFullBackupIsReplacedByAnEarlierOne(t *testing.T) {
 	h.putRanges(10, 15, 20, 25, 30, 35, 40, 60)
 	truncateFull(36)
 	truncateFull(24)
-	for asOf, expected := range map[time.Time]int{getTime(24): 24, getTime(37): 36, getTime(55): 55, {}: 60} {
+	for asOf, expected := range map[Selector]int{selectCursor(24): 24, selectSecond(37): 35, selectCursor(36): 36, selectCursor(55): 55, {}: 60} {
 		h.expectState(asOf, expected)
 	}
 	truncateFull(12) // a gap follows the first
-	h.expectError(time.Time{}, "damaged")
+	h.expectError(Selector{}, "damaged")
 }
 
 func TestForeignFilesAreIgnoredUnlessTheyHaveANewerFormat(t *testing.T) {
@@ -108,41 +58,37 @@ func TestForeignFilesAreIgnoredUnlessTheyHaveANewerFormat(t *testing.T) {
 			requireNoError(t, os.WriteFile(filepath.Join(h.directory, directory, foreign), nil, 0o600))
 		}
 	}
-	h.expectState(time.Time{}, 5)
-	requireNoError(t, os.WriteFile(filepath.Join(h.directory, fullDirectory, strings.TrimSuffix(name, formatSuffix)+"v2.age"), nil, 0o600))
-	h.expectError(time.Time{}, "this release")
+	h.expectState(Selector{}, 5)
+	requireNoError(t, os.WriteFile(filepath.Join(h.directory, fullDirectory, strings.TrimSuffix(name, formatSuffix)+"v3.age"), nil, 0o600))
+	h.expectError(Selector{}, "a later release")
 }
 
 func TestStateOfAnUnfinishedRestoreIsRefused(t *testing.T) {
 	ctx, h := t.Context(), newHistory(t)
 	target := startSmallCluster(t)
-	w := &Writer{Archive: h.Archive, Session: target, Report: func(message string) { t.Log(message) }}
-	w.feed.Runtime = target
-	tail, _, err := w.findStart(ctx)
-	requireNoError(t, err)
-	_, err = w.writeFullBackup(ctx)
-	requireNoError(t, err)
+	w := startWriter(t, target, h.Archive)
+	writeFullBackup(t, w)
 
 	var backupFile bytes.Buffer
 	output := backup.NewFileWriter(&backupFile)
 	requireNoError(t, output.WriteBlock(&wire.BackupBlock{Objects: []*wire.SnapshotObject{{Key: "key", Content: txn.EncodeContent([]byte("1"), nil)}}}))
 	requireNoError(t, output.WriteSummary(&wire.BackupSummary{Snapshot: 1}))
-	_, err = backup.Restore(ctx, target, bytes.NewReader(backupFile.Bytes()), backup.SilentProgress{})
+	_, err := backup.Restore(ctx, target, bytes.NewReader(backupFile.Bytes()), backup.SilentProgress{})
 	requireNoError(t, err)
-	// A restore keeps the writer out, so there is no cut within it, and a time can select any of its transactions.
-	next, err := w.takeCut(ctx)
-	requireNoError(t, err)
-	requireNoError(t, tail.writeThrough(ctx, queuedCut{cut: next, isLast: true}))
+	archiveFeed(t, w)
 
-	point, err := h.FindPoint(ctx, time.Time{})
+	point, err := h.FindPoint(ctx, Selector{})
 	requireNoError(t, err)
-	transactions, err := h.readChanges(ctx, point.changes[0])
-	requireNoError(t, err)
+	var transactions []*wire.FeedTransaction
+	requireNoError(t, h.visitChanges(ctx, point.changes, func(visited []*wire.FeedTransaction) error {
+		transactions = append(transactions, visited...)
+		return nil
+	}))
 	var results []string
 	for _, transaction := range transactions {
 		point.cursor = transaction.Cursor
 		result := "empty"
-		err := (&Replay{Point: point, MemoryBytes: DefaultMemoryBytes, Progress: backup.SilentProgress{}}).ReadObjects(ctx, "", "", func([]*wire.SnapshotObject) error {
+		err := (&Replay{Point: point, MemoryBytes: DefaultMemoryBytes, Progress: backup.SilentProgress{}}).ReadObjects(ctx, "key", "", func([]*wire.SnapshotObject) error {
 			result = "restored"
 			return nil
 		})

@@ -1,8 +1,6 @@
 package archive
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,142 +10,29 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
 const (
 	// DefaultMemoryBytes bounds the changed objects that a replay holds at once.
-	DefaultMemoryBytes  = 1 << 30
-	effectOverheadBytes = 200
-	chunkBytes          = 256 << 10
+	DefaultMemoryBytes = 1 << 30
+	chunkBytes         = 256 << 10
 )
-
-// effect is the sum of the changes of one object since the full backup.
-type effect struct {
-	isDeleted, isWritten, isMoved bool // as in wire.FeedChange
-	content, placement            []byte
-	deltas                        map[string]int64
-}
-
-// pass replays the keys in [start, end) whose hashes are in [firstHash, lastHash]. If their effects exceed maxBytes,
-// it lowers lastHash, and leaves the other keys to later passes.
-type pass struct {
-	start, end          string
-	firstHash, lastHash uint64
-	effects             map[string]*effect
-	byteCount, maxBytes int
-	registry            *wire.FeedChange // the last change of the registry of indexes, or nil
-	isRestoring         bool             // the last change has left the cluster partly restored
-}
-
-func (p *pass) containsKey(key string) bool {
-	hash := keyspace.HashKey(key)
-	return hash >= p.firstHash && hash <= p.lastHash && key >= p.start && (p.end == "" || key < p.end) && !backup.IsClusterKey(key)
-}
-
-func (e *effect) countBytes(key string) int {
-	return effectOverheadBytes*(1+len(e.deltas)) + len(key) + len(e.content)
-}
-
-func (p *pass) addChange(change *wire.FeedChange) {
-	if change.Key == index.RegistryKey {
-		p.registry = change
-	} else if change.Key == backup.RestoreStateKey && (change.IsWritten || change.IsDeleted) {
-		p.isRestoring = change.IsWritten && backup.IsPartlyRestored(change.Content)
-	}
-	if !p.containsKey(change.Key) {
-		return
-	}
-	e := p.effects[change.Key]
-	if e == nil {
-		e = &effect{}
-		p.effects[strings.Clone(change.Key)] = e
-	} else {
-		p.byteCount -= e.countBytes(change.Key)
-	}
-	if change.IsDeleted {
-		*e = effect{isDeleted: true}
-	}
-	if change.IsWritten {
-		e.isWritten, e.content = true, bytes.Clone(change.Content)
-	}
-	if change.IsWritten || change.IsMoved {
-		e.isMoved, e.placement = true, bytes.Clone(change.Placement)
-	}
-	for _, add := range change.Adds {
-		if e.deltas == nil {
-			e.deltas = map[string]int64{}
-		}
-		e.deltas[strings.Clone(add.Counter)] += add.Delta
-	}
-	for p.byteCount += e.countBytes(change.Key); p.byteCount > p.maxBytes && len(p.effects) > 1 && p.lastHash > p.firstHash; {
-		p.dropUpperHalf()
-	}
-}
-
-func (p *pass) dropUpperHalf() {
-	p.lastHash = p.firstHash + (p.lastHash-p.firstHash)/2
-	for key, e := range p.effects {
-		if !p.containsKey(key) {
-			p.byteCount -= e.countBytes(key)
-			delete(p.effects, key)
-		}
-	}
-}
-
-// applyEffect returns what e leaves of the object with key, which was stored in the full backup. Either may be nil.
-func applyEffect(key string, stored *wire.SnapshotObject, e *effect) (*wire.SnapshotObject, error) {
-	switch {
-	case e == nil:
-		return stored, nil
-	case e.isDeleted && !e.isWritten:
-		return nil, nil //nolint:nilnil // the object is absent
-	case stored == nil && !e.isWritten:
-		return nil, fmt.Errorf("the archive is inconsistent: it changes %q, which it has not created", key)
-	case stored == nil || e.isDeleted:
-		stored = &wire.SnapshotObject{Key: key}
-	}
-	if e.isWritten {
-		stored.Content = e.content
-	}
-	if len(e.deltas) > 0 {
-		for _, counter := range stored.Counters {
-			e.deltas[counter.Name] += counter.Value
-		}
-		stored.Counters = nil
-		for _, name := range slices.Sorted(maps.Keys(e.deltas)) {
-			if e.deltas[name] != 0 {
-				stored.Counters = append(stored.Counters, &wire.SnapshotCounter{Name: name, Value: e.deltas[name]})
-			}
-		}
-	}
-	if !e.isMoved {
-		return stored, nil
-	}
-	if stored.Placement = nil; len(e.placement) == 0 {
-		return stored, nil
-	}
-	stored.Placement = new(wire.Placement)
-	return stored, wire.Decode(e.placement, stored.Placement)
-}
 
 // Replay reads the objects of a Point. Equal Replays give the objects in the same order.
 type Replay struct {
 	*Point
 	MemoryBytes int
 	Progress    backup.Progress
-	// AllowsEarlierFunctions accepts the functions from before an interruption, if those of the Point are unknown.
-	AllowsEarlierFunctions bool
 
 	// ReadObjects sets these.
 	summary     *wire.BackupSummary
-	deployments []*wire.FunctionDeployment
+	deployments []*wire.FunctionDeployment // only a full backup of version 1 has any
+	hasVersion3 bool                       // as in pass
 }
 
 // ReadObjects passes the objects with keys in [start, end) to visit, in chunks. An empty end is no upper bound.
@@ -160,14 +45,9 @@ func (r *Replay) ReadObjects(ctx context.Context, start, end string, visit func(
 		if err := r.collectEffects(ctx, p); err != nil {
 			return err
 		} else if p.isRestoring {
-			return fmt.Errorf("at %s the archived cluster had an unfinished restore, and only a part of its objects; choose a time after that restore",
-				changefeed.FormatTime(r.GetTime()))
+			return errors.New("in that state the archived cluster had an unfinished restore, and only a part of its objects; choose a time after that restore")
 		}
-		if firstHash == 0 { // after collectEffects, whose error about the clocks is more specific
-			if err := r.checkClockLag(ctx, r.Progress); err != nil {
-				return err
-			}
-		}
+		r.hasVersion3 = p.hasVersion3
 		if err := r.emitObjects(ctx, p, visit); err != nil || p.lastHash == math.MaxUint64 {
 			return err
 		}
@@ -177,29 +57,19 @@ func (r *Replay) ReadObjects(ctx context.Context, start, end string, visit func(
 
 func (r *Replay) collectEffects(ctx context.Context, p *pass) error {
 	r.Progress.Start("reading files of changes", int64(len(r.changes)))
-	position, errEnded := r.full.cursor, errors.New("the transaction follows the point")
-	err := r.archive.visitChanges(ctx, r.changes, func(transactions []*wire.FeedTransaction) error {
+	position := r.full.cursor
+	return r.archive.visitChanges(ctx, r.changes, func(transactions []*wire.FeedTransaction) error {
 		for _, t := range transactions {
-			switch wallTime := time.UnixMicro(t.WallTimeUs); {
-			case !r.ContainsTransaction(t.Cursor, wallTime):
-				return errEnded
-			case t.Cursor > r.endCursor:
-				return cmp.Or(r.checkClocks(wallTime), errEnded)
-			case t.Cursor <= position:
-				continue
-			}
-			position = t.Cursor
-			for _, change := range t.Changes {
-				p.addChange(change)
+			if t.Cursor > position && r.ContainsTransaction(t.Cursor) {
+				position = t.Cursor
+				for _, change := range t.Changes {
+					p.addChange(change)
+				}
 			}
 		}
 		r.Progress.Advance(1)
 		return nil
 	})
-	if errors.Is(err, errEnded) {
-		return nil
-	}
-	return err
 }
 
 // emitObjects passes the objects of the full backup with their effects to visit, and then those created since.
@@ -250,7 +120,7 @@ func (r *Replay) readFull(ctx context.Context, visit func(*wire.SnapshotObject) 
 		r.summary, err = backup.ReadBlocks(content, func(block *wire.BackupBlock) error {
 			r.Progress.Advance(len(block.Objects))
 			r.addDeployment(block)
-			for _, object := range block.Objects {
+			for _, object := range slices.Concat(block.Objects, block.MetadataObjects) {
 				if err := visit(object); err != nil {
 					return err
 				}
@@ -267,40 +137,6 @@ func (r *Replay) addDeployment(block *wire.BackupBlock) {
 	}
 }
 
-// readFunctions replaces the deployments of the full backup, if the archive has later ones.
-func (r *Replay) readFunctions(ctx context.Context) error {
-	allFiles, err := r.archive.listFiles(ctx, functionsDirectory, "")
-	if err != nil {
-		return err
-	}
-	files := slices.DeleteFunc(slices.Clone(allFiles), func(f file) bool { return f.cursor < r.full.cursor })
-	previousChange, changeLimit := "", r.findFunctionChangeLimit(allFiles)
-	if err := r.checkFunctionsKnown(allFiles, changeLimit); err != nil {
-		return err
-	}
-	files = slices.DeleteFunc(files, func(f file) bool {
-		// A writer that resumes after an interruption archives the changes before it too. Each later start repeats that file.
-		isArchivedLate := f.after != previousChange && f.hasLastChangeBefore(changeLimit)
-		previousChange = f.after
-		isLater := r.precedesFile(f) && !isArchivedLate
-		if r.extendedTo.IsZero() && r.precedesFile(f) { // no clock was checked, so only the first later file may apply
-			changeLimit = time.Time{}
-		}
-		return isLater || f.compare(cut{cursor: r.full.cursor, finishedAt: r.full.startedAt}) < 0
-	})
-	if len(files) == 0 {
-		return nil
-	}
-	r.deployments = nil
-	return r.archive.readFile(ctx, files[len(files)-1], func(content io.Reader) error {
-		_, err := backup.ReadBlocks(content, func(block *wire.BackupBlock) error {
-			r.addDeployment(block)
-			return nil
-		})
-		return err
-	})
-}
-
 // Export is backup.Export for the objects of the Point.
 func (r *Replay) Export(ctx context.Context, options backup.ExportOptions, destination backup.Destination) (objectCount int, err error) {
 	return backup.ExportFrom(ctx, options, destination, r.Progress, func(start, end string, visit func([]*wire.SnapshotObject) error) error {
@@ -312,10 +148,13 @@ func (r *Replay) Export(ctx context.Context, options backup.ExportOptions, desti
 func (r *Replay) WriteBackup(ctx context.Context, output io.Writer) error {
 	file := backup.NewFileWriter(output)
 	err := r.ReadObjects(ctx, "", "", func(objects []*wire.SnapshotObject) error {
-		return file.WriteBlock(&wire.BackupBlock{Objects: objects})
+		if err := r.omitVersion1Consumer(objects); err != nil {
+			return err
+		}
+		return file.WriteObjects(objects)
 	})
-	if err == nil {
-		err = r.readFunctions(ctx)
+	if err == nil && r.full.isVersion1 && !r.hasVersion3 {
+		err = r.readVersion1Functions(ctx)
 	}
 	if err == nil {
 		err = file.WriteDeployments(r.deployments)
@@ -324,9 +163,11 @@ func (r *Replay) WriteBackup(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	// An interrupted restore continues only with the same objects in the same order.
-	r.summary.Snapshot = keyspace.HashKey(fmt.Sprint(r.summary.Snapshot, r.cursor, r.getServerTimeLimit().UnixMicro(), r.MemoryBytes))
-	r.summary.StateId = keyspace.HashKey(fmt.Sprint(r.cursor, r.getServerTimeLimit().UnixMicro()))
-	r.summary.StartedAt, r.summary.AsOfUs = r.GetTime().Unix(), r.GetTime().UnixMicro()
+	r.summary.Snapshot = keyspace.HashKey(fmt.Sprint(r.summary.Snapshot, r.cursor, r.MemoryBytes))
+	r.summary.StateId, r.summary.AsOfCursor = keyspace.HashKey(r.cursor), r.cursor
+	if r.marker.hasTimes() {
+		r.summary.StartedAt = r.marker.finishedAt.Unix()
+	}
 	return file.WriteSummary(r.summary)
 }
 

@@ -29,35 +29,51 @@ func (w *Writer) enforceRetention(ctx context.Context) (nextExpiry <-chan time.T
 
 // deleteAbandonedUploads deletes the partial files that a crashed Writer has left before oldest.
 func (a *Archive) deleteAbandonedUploads(ctx context.Context, oldest time.Time) error {
-	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory, recipientsDirectory} {
-		if err := a.Store.DeleteUnfinished(ctx, directory, "_"+formatSuffix, oldest); err != nil {
-			return err
+	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory, recipientsDirectory, consumerDirectory} {
+		for _, suffix := range []string{formatSuffix, version1Suffix} {
+			if err := a.Store.DeleteUnfinished(ctx, directory, "_"+suffix, oldest); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 // deleteExpiredFiles deletes what precedes the last full backup before oldest. The full backups go first, so that
-// an interruption leaves none without its changes.
+// an interruption leaves none without its changes. The versions that a bucket keeps go last, because they need further
+// permissions, and include those of files that earlier runs have deleted.
 func (a *Archive) deleteExpiredFiles(ctx context.Context, oldest time.Time) error {
 	fulls, err := a.listFiles(ctx, fullDirectory, "")
 	fulls = slices.DeleteFunc(fulls, func(f file) bool { return f.finishedAt.After(oldest) })
 	if err != nil || len(fulls) == 0 {
 		return err
 	}
-	for _, directory := range []string{fullDirectory, functionsDirectory, changesDirectory} {
-		end := fulls[len(fulls)-1].finishedAt
-		if directory == functionsDirectory { // as in readFunctions
-			end = fulls[len(fulls)-1].startedAt
+	base, directories := fulls[len(fulls)-1], []string{fullDirectory, functionsDirectory, changesDirectory}
+	var retainedFunctions file
+	isExpired := func(f file) bool {
+		if f.directory == fullDirectory {
+			return f.compare(base.cut) < 0
 		}
+		return f.cursor < base.cursor && f != retainedFunctions
+	}
+	for _, directory := range directories {
 		files, err := a.listFiles(ctx, directory, "")
-		files = slices.DeleteFunc(files, func(f file) bool { return f.cursor > fulls[len(fulls)-1].cursor || !f.finishedAt.Before(end) })
-		if directory == functionsDirectory && len(files) > 0 {
-			files = files[:len(files)-1] // checkFunctionsKnown needs its version, because a full backup omits removals
+		files = slices.DeleteFunc(files, func(f file) bool { return !isExpired(f) })
+		if directory == functionsDirectory && base.isVersion1 && len(files) > 0 {
+			files, retainedFunctions = files[:len(files)-1], files[len(files)-1] // it has the version of the last removal, which base lacks
 		}
 		for i := 0; err == nil && i < len(files); i++ {
 			err = a.Store.Delete(ctx, files[i].getName())
 		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, directory := range directories {
+		err := a.Store.DeleteVersions(ctx, directory, func(name string) bool {
+			f, err := parseFile(directory, name)
+			return err == nil && isExpired(f)
+		})
 		if err != nil {
 			return err
 		}

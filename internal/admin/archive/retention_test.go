@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 )
 
@@ -33,12 +34,38 @@ func TestWriterDeletesExpiredAndAbandonedFilesBetweenFullBackups(t *testing.T) {
 		w.writeFullBackups(ctx, file{cut: getCut(24)})
 	})
 
-	h.expectError(getTime(20), "begins at")
-	h.expectState(getTime(25), 25)
+	h.expectError(selectCursor(20), "begins at")
+	h.expectState(selectSecond(25), 25)
 	for name := range modifiedSeconds {
 		_, err := os.Stat(filepath.Join(h.directory, fullDirectory, name))
 		if isExpected := name != getTemporaryName(12); isExpected != (err == nil) {
 			t.Errorf("Stat(%s) returned %v; expected to exist: %t", name, err, isExpected)
+		}
+	}
+}
+
+// versionedStore records the selections of DeleteVersions.
+type versionedStore struct {
+	objectstore.Store
+	selections map[string]func(string) bool // by directory
+}
+
+func (s versionedStore) DeleteVersions(_ context.Context, directory string, isSelected func(string) bool) error {
+	s.selections[directory] = isSelected
+	return nil
+}
+
+func TestExpiryErasesTheVersionsOfExpiredFilesOnly(t *testing.T) {
+	h := newHistory(t)
+	h.putFull(12) // an earlier run has deleted the files before it
+	store := versionedStore{h.Store, map[string]func(string) bool{}}
+	requireNoError(t, (&Archive{Store: store}).deleteExpiredFiles(t.Context(), getTime(18)))
+	for _, directory := range []string{fullDirectory, changesDirectory, functionsDirectory} {
+		for second, isExpected := range map[int]bool{11: true, 12: false, 13: false} {
+			name := filepath.Base(file{directory: directory, cut: getCut(second)}.getName())
+			if isSelected := store.selections[directory]; isSelected == nil || isSelected(name) != isExpected || isSelected("foreign") {
+				t.Errorf("expected the versions of %s/%s to be deleted: %t, and none of a foreign file", directory, name, isExpected)
+			}
 		}
 	}
 }

@@ -2,11 +2,13 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
@@ -15,14 +17,46 @@ import (
 )
 
 // IsClusterKey reports a key that describes its cluster, such as the layout, and so is not backed up.
-func IsClusterKey(key string) bool {
-	return strings.HasPrefix(key, keyspace.SystemPrefix) && !strings.HasPrefix(key, txn.IdempotencyPrefix)
+func IsClusterKey(key string) bool { return !isDataKey(key) && !isMetadataKey(key) }
+
+// isDataKey reports an application's object or an idempotency record.
+func isDataKey(key string) bool {
+	return !strings.HasPrefix(key, keyspace.SystemPrefix) || strings.HasPrefix(key, txn.IdempotencyPrefix)
 }
 
-// Backup writes the objects, counters, idempotency keys and definitions of indexes of a snapshot. It needs the admin right.
-func Backup(ctx context.Context, connected *session.Session, destination Destination, progress Progress) (summary *wire.BackupSummary, err error) {
+func fetchLayout(ctx context.Context, connected *session.Session) (layout *wire.Layout, _ error) {
+	err := bulk.Retry(func() error {
+		response, err := connected.CallAdmin(ctx, &wire.AdminRequest{GetLayout: true})
+		layout = response.GetLayout()
+		return err
+	})
+	return layout, err
+}
+
+// FetchSupportedLayout returns the layout, and fails unless the cluster has its metadata in objects.
+func FetchSupportedLayout(ctx context.Context, connected *session.Session) (*wire.Layout, error) {
+	layout, err := fetchLayout(ctx, connected)
+	if err == nil && !layout.HasVersion(wire.Version3) {
+		err = fmt.Errorf("this command needs cluster version %d, which starts once every server runs this release; until then, use the command of the "+
+			"servers' former release. `qgraph status` shows their versions", wire.Version3)
+	}
+	return layout, err
+}
+
+// Backup writes the objects, counters, idempotency keys, definitions of indexes and metadata of a snapshot. It needs the admin right.
+func Backup(ctx context.Context, connected *session.Session, destination Destination, progress Progress) (summary *wire.BackupSummary, _ error) {
+	layout, err := fetchLayout(ctx, connected)
+	if err != nil {
+		return nil, err
+	}
 	err = destination.writeWithRestarts(ctx, progress, func(output io.Writer) error {
-		return WithCapture(ctx, connected, func(captured *Capture) error {
+		return WithCapture(ctx, connected, func(captured *Capture) (err error) {
+			if !layout.HasVersion(wire.Version3) {
+				progress.Report("the cluster has not reached version 3, so the backup lacks its roles, revocations and retention")
+				if captured.deployments, err = fetchDeployments(ctx, connected); err != nil {
+					return fmt.Errorf("back up the deployed functions: %w", err)
+				}
+			}
 			summary, err = captured.WriteBackup(ctx, output, progress)
 			return err
 		})
@@ -30,24 +64,19 @@ func Backup(ctx context.Context, connected *session.Session, destination Destina
 	return summary, err
 }
 
-// Capture is a snapshot of a whole cluster, at an instant between StartedAt and FinishedAt. The functions are not in the
-// snapshot, so they are those of another instant in that interval.
+// Capture is a snapshot of a whole cluster, at an instant between StartedAt and FinishedAt.
 type Capture struct {
 	*snapshot.Snapshot
 	StartedAt, FinishedAt time.Time
-	deployments           []*wire.FunctionDeployment
 	connected             *session.Session
+	deployments           []*wire.FunctionDeployment // see fetchDeployments
 }
 
 // WithCapture takes a snapshot, and keeps it while use runs.
 func WithCapture(ctx context.Context, connected *session.Session, use func(*Capture) error) error {
 	startedAt := time.Now()
 	return withSnapshot(ctx, snapshot.Config{Runtime: connected}, func(taken *snapshot.Snapshot) error {
-		deployments, err := FetchDeployments(ctx, connected)
-		if err != nil {
-			return err
-		}
-		return use(&Capture{taken, startedAt, time.Now(), deployments, connected})
+		return use(&Capture{Snapshot: taken, StartedAt: startedAt, FinishedAt: time.Now(), connected: connected})
 	})
 }
 
@@ -66,8 +95,7 @@ func (c *Capture) WriteBackup(ctx context.Context, output io.Writer, progress Pr
 		} else if found {
 			summary.Indexes = registry.ListDeclared()
 		}
-		objects = slices.DeleteFunc(objects, func(object *wire.SnapshotObject) bool { return IsClusterKey(object.Key) })
-		return file.WriteBlock(&wire.BackupBlock{Objects: objects})
+		return file.WriteObjects(objects)
 	})
 	if err == nil {
 		err = file.WriteDeployments(c.deployments)

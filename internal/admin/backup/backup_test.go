@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
@@ -167,14 +168,14 @@ func TestRestoreRefusesDamageAndContinuesAfterAnInterruption(t *testing.T) {
 		t.Fatalf("after a refused restore: got %v and %q, expected an empty cluster", err, lines)
 	}
 
-	interrupted := newRestorer(target, &wire.BackupSummary{Snapshot: 1, ObjectCount: objectCount, AsOfUs: 7}, SilentProgress{})
+	interrupted := newRestorer(target, &wire.BackupSummary{Snapshot: 1, ObjectCount: objectCount, AsOfCursor: "7"}, SilentProgress{})
 	interrupted.checkpointBytes = 100
 	expectError(t, interrupted.run(ctx, io.MultiReader(bytes.NewReader(file[:blockEnds[25]]), iotest.ErrReader(os.ErrClosed))), "again to continue")
 	if state, err := interrupted.begin(ctx); err != nil || state.RestoredCount == 0 {
 		t.Fatalf("got %v and %v, expected a checkpoint", state, err)
 	}
-	if asOf, err := FindInterruptedTime(ctx, target.Engine); err != nil || asOf.UnixMicro() != 7 {
-		t.Fatalf("the interrupted restore has the time %v (%v), expected that of its backup", asOf, err)
+	if cursor, err := FindInterruptedCursor(ctx, target.Engine); err != nil || cursor != "7" {
+		t.Fatalf("the interrupted restore has the cursor %q (%v), expected that of its backup", cursor, err)
 	}
 	_, err = Backup(ctx, target, Destination{Stream: io.Discard}, SilentProgress{})
 	expectError(t, err, "unfinished restore")
@@ -194,9 +195,9 @@ func TestRestoreRefusesDamageAndContinuesAfterAnInterruption(t *testing.T) {
 // beginRestore returns a backup, its first key, and a restore of it that is about to write objects.
 func beginRestore(t *testing.T, target *session.Session) (file []byte, firstKey string, begun *restorer) {
 	file, _ = buildFile(t, 10)
-	summary, err := readFile(bytes.NewReader(file), func(objects []*wire.SnapshotObject) error {
+	summary, err := ReadBlocks(bytes.NewReader(file), func(block *wire.BackupBlock) error {
 		if firstKey == "" {
-			firstKey = objects[0].Key
+			firstKey = block.Objects[0].Key
 		}
 		return nil
 	})
@@ -247,10 +248,14 @@ func TestPausedRestoreWritesNothingAfterAnotherHasFinished(t *testing.T) {
 	expectError(t, paused.writeObjects(t.Context(), bytes.NewReader(file), 0), "taken over")
 	definition := &wire.IndexDefinition{Name: "expiring", Fields: []string{"at:time"}}
 	expectError(t, paused.restoreIndexes(t.Context(), []*wire.CatalogIndex{{Definition: definition}}), "taken over")
-	expectError(t, paused.restoreFunctions(t.Context(), &wire.FunctionDeployment{}), "taken over")
-	delayed := &wire.FunctionRequest{Operation: &wire.FunctionRequest_Deploy{Deploy: &wire.FunctionDeployment{}}, RestoreId: paused.states.owner}
-	_, err = target.CallAdmin(t.Context(), &wire.AdminRequest{Functions: delayed})
-	expectError(t, err, "no unfinished restore")
+	for _, stored := range []backupMetadata{
+		{moduleObjects: map[string][]byte{keyspace.ModulePrefix + "module": nil}},
+		{entities: &wire.Metadata{Entities: map[string][]byte{"role/dispatcher": nil}}},
+		{consumers: []*wire.Consumer{{Name: "billing"}}},
+	} {
+		paused.metadata = stored
+		expectError(t, paused.restoreMetadata(t.Context()), "taken over")
+	}
 	response, err := target.CallAdmin(t.Context(), &wire.AdminRequest{GetLayout: true})
 	if err != nil || response.Layout.IsRestoring() {
 		t.Errorf("got %v and the restore %v, expected a finished one", err, response.GetLayout().GetRestore())

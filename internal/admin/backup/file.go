@@ -20,8 +20,9 @@ import (
 // all payloads so far (4 bytes), so a missing or reordered block is detected too. The last block, and
 // no other, has a summary. Numbers are little endian.
 const (
-	magic         = "QGRAPH BACKUP\n"
-	formatVersion = 1
+	magic = "QGRAPH BACKUP\n"
+	// formatVersion 1 has no wire.BackupBlock.MetadataObjects, which its readers would ignore.
+	formatVersion = 2
 	// maxBlockBytes is several times chunkBytes plus the largest object.
 	maxBlockBytes = 8 << 20
 )
@@ -56,6 +57,29 @@ func (w *FileWriter) WriteSummary(summary *wire.BackupSummary) error {
 	return w.WriteBlock(&wire.BackupBlock{Summary: summary})
 }
 
+// WriteObjects adds a block with those of objects that belong in a backup.
+func (w *FileWriter) WriteObjects(objects []*wire.SnapshotObject) error {
+	block := new(wire.BackupBlock)
+	for _, object := range objects {
+		if isDataKey(object.Key) {
+			block.Objects = append(block.Objects, object)
+		} else if isMetadataKey(object.Key) {
+			block.MetadataObjects = append(block.MetadataObjects, object)
+		}
+	}
+	return w.WriteBlock(block)
+}
+
+// WriteDeployments writes one block for each of deployments.
+func (w *FileWriter) WriteDeployments(deployments []*wire.FunctionDeployment) error {
+	for _, deployment := range deployments {
+		if err := w.WriteBlock(&wire.BackupBlock{Deployment: deployment}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // WriteBlock adds a block.
 func (w *FileWriter) WriteBlock(block *wire.BackupBlock) error {
 	encoder, err := getEncoder()
@@ -73,11 +97,6 @@ func (w *FileWriter) WriteBlock(block *wire.BackupBlock) error {
 	data = append(binary.LittleEndian.AppendUint32(data, uint32(len(payload))), payload...)
 	_, err = w.output.Write(binary.LittleEndian.AppendUint32(data, w.checksum))
 	return err
-}
-
-// readFile passes the objects of each block to visit, and returns the summary if the file is intact.
-func readFile(input io.Reader, visit func([]*wire.SnapshotObject) error) (*wire.BackupSummary, error) {
-	return ReadBlocks(input, func(block *wire.BackupBlock) error { return visit(block.Objects) })
 }
 
 // ReadBlocks passes each block to visit, and returns the summary if the file is intact.
@@ -100,7 +119,11 @@ func ReadBlocks(input io.Reader, visit func(*wire.BackupBlock) error) (*wire.Bac
 		if objectCount += uint64(len(block.Objects)); block.Summary == nil {
 			continue
 		}
-		if _, err := r.input.ReadByte(); !errors.Is(err, io.EOF) || objectCount != block.Summary.ObjectCount {
+		_, err = r.input.ReadByte()
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		if err == nil || objectCount != block.Summary.ObjectCount {
 			return nil, fmt.Errorf("%w: it does not end at byte %d with %d objects, as its summary says", errDamaged, r.offset, block.Summary.ObjectCount)
 		}
 		return block.Summary, nil
@@ -127,8 +150,8 @@ func (r *fileReader) readHeader() error {
 		return err
 	case err != nil || !bytes.HasPrefix(header, []byte(magic)):
 		return errors.New("the file is not a qgraph backup; `qgraph import` reads JSON Lines and CSV")
-	case version != formatVersion:
-		return fmt.Errorf("the backup has format version %d, and this qgraph reads version %d", version, formatVersion)
+	case version != 1 && version != formatVersion:
+		return fmt.Errorf("the backup has format version %d, and this qgraph reads the versions up to %d", version, formatVersion)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ import (
 //  4. Check again that the cluster is empty. If it is not, undo steps 3 and 2. Every leader knows of step 3
 //     when it answers this snapshot's barrier, so no application's transaction can commit after the snapshot.
 //     Servers change indexes in maintenance sessions, so the requests that they have admitted are invalidated first.
-//  5. Write the objects. A transaction does so only if this run owns the state. Then build the indexes.
+//  5. Write the objects. A transaction does so only if this run owns the state. Then build the indexes, and add the metadata.
 //  6. Mark the state complete, mark Layout.Restore finished, and delete the state.
 
 // checkpointBytes is the most that a resumed restore processes again.
@@ -40,32 +40,37 @@ func newNotEmptyError(key string) error {
 
 // Check reads a whole backup, and returns its summary if it is intact.
 func Check(input io.Reader, progress Progress) (*wire.BackupSummary, error) {
-	progress.Start("checking objects", -1)
-	return readFile(input, func(objects []*wire.SnapshotObject) error {
-		progress.Advance(len(objects))
-		return nil
-	})
+	summary, _, err := readMetadata(input, progress)
+	return summary, err
 }
 
 // Restore checks a backup, and then writes it into an empty cluster, or continues an interrupted restore
-// of the same backup. It needs the admin right, and a session with Config.IsMaintenance.
-func Restore(
-	ctx context.Context, connected *session.Session, input io.ReadSeeker, progress Progress,
-) (*wire.BackupSummary, error) {
-	summary, err := Check(input, progress)
+// of the same backup. It needs the admin right, and a session with Config.IsMaintenance. It omits the backup's
+// revocations of validNames.
+func Restore(ctx context.Context, connected *session.Session, input io.ReadSeeker, progress Progress, validNames ...string) (*wire.BackupSummary, error) {
+	summary, stored, err := readMetadata(input, progress)
 	if err != nil {
 		return nil, err
 	}
 	if _, err := input.Seek(0, io.SeekStart); err != nil {
 		return nil, fmt.Errorf("a backup is read twice, so it must be a file: %w", err)
 	}
-	return summary, newRestorer(connected, summary, progress).run(ctx, input)
+	for _, name := range validNames {
+		if _, isRevoked := stored.entities.Get(wire.RevocationKind, name); !isRevoked {
+			return nil, fmt.Errorf("--keep-valid names %q, which the backup does not revoke", name)
+		}
+		stored.entities.Delete(wire.RevocationKind, name)
+	}
+	r := newRestorer(connected, summary, progress)
+	r.metadata = stored
+	return summary, r.run(ctx, input)
 }
 
 // restorer is one run of a restore.
 type restorer struct {
 	session         *session.Session
 	summary         *wire.BackupSummary
+	metadata        backupMetadata
 	states          restoreStateStore
 	progress        Progress
 	checkpointBytes int
@@ -75,7 +80,7 @@ func newRestorer(connected *session.Session, summary *wire.BackupSummary, progre
 	return &restorer{
 		session: connected, summary: summary, progress: progress, checkpointBytes: checkpointBytes,
 		states: restoreStateStore{
-			engine: connected.Engine, snapshot: summary.Snapshot, asOfUs: summary.AsOfUs, stateID: summary.StateId, owner: connected.DrawRandom(),
+			engine: connected.Engine, snapshot: summary.Snapshot, asOfCursor: summary.AsOfCursor, stateID: summary.StateId, owner: connected.DrawRandom(),
 		},
 	}
 }
@@ -92,6 +97,9 @@ func (r *restorer) run(ctx context.Context, input io.Reader) error {
 	if err == nil && !state.IsComplete { // after step 6, an operator may have dropped an index
 		err = r.restoreIndexes(ctx, r.summary.Indexes)
 	}
+	if err == nil && !state.IsComplete { // last, so that a restored change feed lacks the restore's own writes
+		err = r.restoreMetadata(ctx)
+	}
 	if err == nil {
 		err = r.finish(ctx, state.ID)
 	}
@@ -103,6 +111,9 @@ func (r *restorer) run(ctx context.Context, input io.Reader) error {
 
 // begin takes steps 1 to 4, and returns the state from which to continue.
 func (r *restorer) begin(ctx context.Context) (restoreState, error) {
+	if err := r.checkTarget(ctx); err != nil {
+		return restoreState{}, err
+	}
 	isResumed, err := r.states.hasState(ctx)
 	if err == nil && !isResumed {
 		err = r.checkUnused(ctx)
@@ -181,7 +192,7 @@ func (r *restorer) checkEmpty(ctx context.Context) error {
 	return bulk.Retry(func() error {
 		err := readSnapshot(ctx, r.session, "", "", SilentProgress{}, func(objects []*wire.SnapshotObject) error {
 			for _, object := range objects {
-				if !IsClusterKey(object.Key) {
+				if isDataKey(object.Key) {
 					return newNotEmptyError(object.Key)
 				}
 			}
@@ -213,9 +224,6 @@ func (r *restorer) writeObjects(ctx context.Context, input io.Reader, skippedCou
 	}
 	readCount, unsavedBytes := uint64(0), 0
 	summary, err := ReadBlocks(input, func(block *wire.BackupBlock) error {
-		if err := r.restoreFunctions(ctx, block.Deployment); err != nil {
-			return err
-		}
 		for _, object := range block.Objects {
 			if readCount++; readCount <= skippedCount {
 				continue

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -26,13 +25,13 @@ var (
 // restoreState is the progress of a restore.
 type restoreState struct {
 	Snapshot      uint64 `json:"snapshot"`
-	AsOfUs        int64  `json:"as_of_us,omitempty"` // as in wire.BackupSummary
-	StateID       uint64 `json:"state_id,omitempty"` // as in wire.BackupSummary
-	ID            uint64 `json:"id"`                 // as in wire.Restore; the same in all runs
-	Owner         uint64 `json:"owner"`              // the latest run, and the only one that may write
-	IsUnchecked   bool   `json:"is_unchecked"`       // the cluster may have objects of applications
-	RestoredCount uint64 `json:"restored_count"`     // the objects at the start of the file that are committed
-	IsComplete    bool   `json:"is_complete"`        // all objects are committed, and all indexes built
+	AsOfCursor    string `json:"as_of_cursor,omitempty"` // as in wire.BackupSummary
+	StateID       uint64 `json:"state_id,omitempty"`     // as in wire.BackupSummary
+	ID            uint64 `json:"id"`                     // as in wire.Restore; the same in all runs
+	Owner         uint64 `json:"owner"`                  // the latest run, and the only one that may write
+	IsUnchecked   bool   `json:"is_unchecked"`           // the cluster may have objects of applications
+	RestoredCount uint64 `json:"restored_count"`         // the objects at the start of the file that are committed
+	IsComplete    bool   `json:"is_complete"`            // all objects and the metadata are committed, and all indexes built
 }
 
 // IsPartlyRestored reports whether a cluster whose RestoreStateKey has content may lack some objects of its backup.
@@ -42,8 +41,8 @@ func IsPartlyRestored(content []byte) bool {
 	return err != nil || json.Unmarshal(object.Value, &state) != nil || !state.IsUnchecked && !state.IsComplete
 }
 
-// FindInterruptedTime returns the time of the archive's state whose restore is unfinished, or else the zero time.
-func FindInterruptedTime(ctx context.Context, engine *txn.Engine) (asOf time.Time, _ error) {
+// FindInterruptedCursor returns the cursor of the archive's state whose restore is unfinished, or "".
+func FindInterruptedCursor(ctx context.Context, engine *txn.Engine) (string, error) {
 	var state restoreState
 	err := restoreStateStore{engine: engine}.runTransaction(ctx, func(tx *txn.Tx) error {
 		objects, err := tx.GetMany(restoreKey)
@@ -52,19 +51,16 @@ func FindInterruptedTime(ctx context.Context, engine *txn.Engine) (asOf time.Tim
 		}
 		return json.Unmarshal(objects[0].Value, &state)
 	})
-	if state.AsOfUs != 0 {
-		asOf = time.UnixMicro(state.AsOfUs)
-	}
-	return asOf, err
+	return state.AsOfCursor, err
 }
 
 // restoreStateStore is one run's access to the restoreState.
 type restoreStateStore struct {
-	engine   *txn.Engine
-	snapshot uint64 // of the backup
-	asOfUs   int64  // of the backup
-	stateID  uint64 // of the backup
-	owner    uint64 // a random ID of this run
+	engine     *txn.Engine
+	snapshot   uint64 // of the backup
+	asOfCursor string // of the backup
+	stateID    uint64 // of the backup
+	owner      uint64 // a random ID of this run
 }
 
 func (s restoreStateStore) runTransaction(ctx context.Context, function func(*txn.Tx) error) error {
@@ -113,14 +109,6 @@ func (s restoreStateStore) hasState(ctx context.Context) (exists bool, err error
 	return exists, err
 }
 
-func (s restoreStateStore) fetchOwnState(ctx context.Context) (state *restoreState, err error) {
-	err = s.runTransaction(ctx, func(tx *txn.Tx) (err error) {
-		state, err = s.readOwnState(tx)
-		return err
-	})
-	return state, err
-}
-
 // claimState makes this run the owner of the state, which it creates if there is none.
 func (s restoreStateStore) claimState(ctx context.Context) (claimed restoreState, err error) {
 	err = s.runTransaction(ctx, func(tx *txn.Tx) error {
@@ -128,7 +116,7 @@ func (s restoreStateStore) claimState(ctx context.Context) (claimed restoreState
 		if err != nil {
 			return err
 		}
-		claimed = restoreState{Snapshot: s.snapshot, AsOfUs: s.asOfUs, StateID: s.stateID, ID: s.owner, IsUnchecked: true}
+		claimed = restoreState{Snapshot: s.snapshot, AsOfCursor: s.asOfCursor, StateID: s.stateID, ID: s.owner, IsUnchecked: true}
 		if stored != nil {
 			claimed = *stored
 		}

@@ -35,6 +35,15 @@ func TestContentOfUnknownLengthIsUploadedToEachService(t *testing.T) {
 	}
 }
 
+func TestEmptyFileIsUploadedWithoutTLS(t *testing.T) {
+	bucket, _ := startMockBucket(t, mockHost)
+	server := httptest.NewServer(bucket)
+	defer server.Close()
+	store, err := Open("s3://backups/fleet?region=test&endpoint=" + server.URL)
+	requireNoError(t, err)
+	requireNoError(t, store.Put(t.Context(), "consumer/a", strings.NewReader("")))
+}
+
 func TestDeleteVersionsErasesOnlyTheSelectedFiles(t *testing.T) {
 	bucket, store := startMockBucket(t, mockHost)
 	bucket.isVersioned = true

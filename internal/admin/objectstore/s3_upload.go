@@ -25,8 +25,10 @@ func (s s3Store) Put(ctx context.Context, name string, content io.Reader) error 
 		return err
 	}
 	if part.Len() < s.partBytes {
+		// Without TLS, the library's streaming signature would send an empty file without its length.
+		options := minio.PutObjectOptions{DisableContentSha256: part.Len() == 0}
 		return s.repeatRequest(ctx, func() error {
-			_, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(part.Bytes()), int64(part.Len()), computeMD5(part.Bytes()), "", minio.PutObjectOptions{})
+			_, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(part.Bytes()), int64(part.Len()), computeMD5(part.Bytes()), "", options)
 			return err
 		})
 	}

@@ -19,6 +19,9 @@ const (
 	Latest = "latest"
 )
 
+// RestoredClusterID is in the cursor of a consumer that a restore has stored. No cluster has that ID.
+const RestoredClusterID = 0
+
 // Cursor is the sort key of a transaction. As a position, it lies just after that transaction.
 type Cursor struct {
 	Time                      committime.Time

@@ -31,11 +31,11 @@ type FunctionRequest struct {
 	//	*FunctionRequest_Remove
 	//	*FunctionRequest_List
 	//	*FunctionRequest_FindModule
+	//	*FunctionRequest_CompileModule
 	//	*FunctionRequest_GetModule
 	//	*FunctionRequest_Exchange
 	//	*FunctionRequest_Stage
 	Operation     isFunctionRequest_Operation `protobuf_oneof:"operation"`
-	RestoreId     uint64                      `protobuf:"fixed64,8,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"` // if set, the request is refused unless this Restore is unfinished
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +113,15 @@ func (x *FunctionRequest) GetFindModule() string {
 	return ""
 }
 
+func (x *FunctionRequest) GetCompileModule() string {
+	if x != nil {
+		if x, ok := x.Operation.(*FunctionRequest_CompileModule); ok {
+			return x.CompileModule
+		}
+	}
+	return ""
+}
+
 func (x *FunctionRequest) GetGetModule() string {
 	if x != nil {
 		if x, ok := x.Operation.(*FunctionRequest_GetModule); ok {
@@ -140,13 +149,6 @@ func (x *FunctionRequest) GetStage() *ModuleSource {
 	return nil
 }
 
-func (x *FunctionRequest) GetRestoreId() uint64 {
-	if x != nil {
-		return x.RestoreId
-	}
-	return 0
-}
-
 type isFunctionRequest_Operation interface {
 	isFunctionRequest_Operation()
 }
@@ -166,6 +168,10 @@ type FunctionRequest_List struct {
 
 type FunctionRequest_FindModule struct {
 	FindModule string `protobuf:"bytes,7,opt,name=find_module,json=findModule,proto3,oneof"` // a digest; the response has the module, from any server
+}
+
+type FunctionRequest_CompileModule struct {
+	CompileModule string `protobuf:"bytes,11,opt,name=compile_module,json=compileModule,proto3,oneof"` // the digest of a module that a restore has stored; the response follows its compilation on the servers
 }
 
 type FunctionRequest_GetModule struct {
@@ -188,6 +194,8 @@ func (*FunctionRequest_Remove) isFunctionRequest_Operation() {}
 func (*FunctionRequest_List) isFunctionRequest_Operation() {}
 
 func (*FunctionRequest_FindModule) isFunctionRequest_Operation() {}
+
+func (*FunctionRequest_CompileModule) isFunctionRequest_Operation() {}
 
 func (*FunctionRequest_GetModule) isFunctionRequest_Operation() {}
 
@@ -519,20 +527,19 @@ var File_qgraph_wire_v1_function_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_function_proto_rawDesc = "" +
 	"\n" +
-	"\x1dqgraph/wire/v1/function.proto\x12\x0eqgraph.wire.v1\"\xf0\x02\n" +
+	"\x1dqgraph/wire/v1/function.proto\x12\x0eqgraph.wire.v1\"\x80\x03\n" +
 	"\x0fFunctionRequest\x12<\n" +
 	"\x06deploy\x18\x01 \x01(\v2\".qgraph.wire.v1.FunctionDeploymentH\x00R\x06deploy\x12\x18\n" +
 	"\x06remove\x18\x02 \x01(\tH\x00R\x06remove\x12\x14\n" +
 	"\x04list\x18\x03 \x01(\bH\x00R\x04list\x12!\n" +
 	"\vfind_module\x18\a \x01(\tH\x00R\n" +
-	"findModule\x12\x1f\n" +
+	"findModule\x12'\n" +
+	"\x0ecompile_module\x18\v \x01(\tH\x00R\rcompileModule\x12\x1f\n" +
 	"\n" +
 	"get_module\x18\x04 \x01(\tH\x00R\tgetModule\x12=\n" +
 	"\bexchange\x18\x05 \x01(\v2\x1f.qgraph.wire.v1.FunctionCatalogH\x00R\bexchange\x124\n" +
-	"\x05stage\x18\x06 \x01(\v2\x1c.qgraph.wire.v1.ModuleSourceH\x00R\x05stage\x12\x1d\n" +
-	"\n" +
-	"restore_id\x18\b \x01(\x06R\trestoreIdB\v\n" +
-	"\toperationJ\x04\b\t\x10\n" +
+	"\x05stage\x18\x06 \x01(\v2\x1c.qgraph.wire.v1.ModuleSourceH\x00R\x05stageB\v\n" +
+	"\toperationJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\v\"\x8b\x01\n" +
 	"\x10FunctionResponse\x129\n" +
@@ -608,6 +615,7 @@ func file_qgraph_wire_v1_function_proto_init() {
 		(*FunctionRequest_Remove)(nil),
 		(*FunctionRequest_List)(nil),
 		(*FunctionRequest_FindModule)(nil),
+		(*FunctionRequest_CompileModule)(nil),
 		(*FunctionRequest_GetModule)(nil),
 		(*FunctionRequest_Exchange)(nil),
 		(*FunctionRequest_Stage)(nil),

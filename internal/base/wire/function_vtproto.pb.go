@@ -5,7 +5,6 @@
 package wire
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -26,7 +25,6 @@ func (m *FunctionRequest) CloneVT() *FunctionRequest {
 		return (*FunctionRequest)(nil)
 	}
 	r := new(FunctionRequest)
-	r.RestoreId = m.RestoreId
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface {
 			CloneVT() isFunctionRequest_Operation
@@ -76,6 +74,15 @@ func (m *FunctionRequest_FindModule) CloneVT() isFunctionRequest_Operation {
 	}
 	r := new(FunctionRequest_FindModule)
 	r.FindModule = m.FindModule
+	return r
+}
+
+func (m *FunctionRequest_CompileModule) CloneVT() isFunctionRequest_Operation {
+	if m == nil {
+		return (*FunctionRequest_CompileModule)(nil)
+	}
+	r := new(FunctionRequest_CompileModule)
+	r.CompileModule = m.CompileModule
 	return r
 }
 
@@ -264,12 +271,6 @@ func (m *FunctionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.RestoreId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreId))
-		i--
-		dAtA[i] = 0x41
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -387,6 +388,20 @@ func (m *FunctionRequest_FindModule) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FindModule)))
 	i--
 	dAtA[i] = 0x3a
+	return len(dAtA) - i, nil
+}
+func (m *FunctionRequest_CompileModule) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FunctionRequest_CompileModule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.CompileModule)
+	copy(dAtA[i:], m.CompileModule)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompileModule)))
+	i--
+	dAtA[i] = 0x5a
 	return len(dAtA) - i, nil
 }
 func (m *FunctionResponse) MarshalVT() (dAtA []byte, err error) {
@@ -682,9 +697,6 @@ func (m *FunctionRequest) SizeVT() (n int) {
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.RestoreId != 0 {
-		n += 9
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -761,6 +773,16 @@ func (m *FunctionRequest_FindModule) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.FindModule)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *FunctionRequest_CompileModule) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.CompileModule)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -1162,16 +1184,42 @@ func (m *FunctionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Operation = &FunctionRequest_FindModule{FindModule: stringValue}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompileModule", wireType)
 			}
-			m.RestoreId = 0
-			if (iNdEx + 8) > l {
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RestoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Operation = &FunctionRequest_CompileModule{CompileModule: stringValue}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

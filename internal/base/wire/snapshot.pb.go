@@ -856,8 +856,7 @@ type BackupSummary struct {
 	StartedAt          int64                  `protobuf:"varint,3,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"` // Unix time in seconds
 	ObjectCount        uint64                 `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	AncestorClusterIds []uint64               `protobuf:"fixed64,40,rep,packed,name=ancestor_cluster_ids,json=ancestorClusterIds,proto3" json:"ancestor_cluster_ids,omitempty"` // see Layout
-	AsOfUs             int64                  `protobuf:"varint,41,opt,name=as_of_us,json=asOfUs,proto3" json:"as_of_us,omitempty"`                                             // if it was replayed from an archive: the Unix time that selects its state again
-	StateId            uint64                 `protobuf:"fixed64,42,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`                                           // with as_of_us: equal in all backups of that state, whose objects may differ in order
+	StateId            uint64                 `protobuf:"fixed64,42,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`                                           // with as_of_cursor: equal in all backups of that state, whose objects may differ in order
 	AsOfCursor         string                 `protobuf:"bytes,43,opt,name=as_of_cursor,json=asOfCursor,proto3" json:"as_of_cursor,omitempty"`                                  // if it was replayed from an archive: the cursor that selects its state again
 	Indexes            []*CatalogIndex        `protobuf:"bytes,50,rep,name=indexes,proto3" json:"indexes,omitempty"`                                                            // a restore builds their entries again
 	unknownFields      protoimpl.UnknownFields
@@ -927,13 +926,6 @@ func (x *BackupSummary) GetAncestorClusterIds() []uint64 {
 		return x.AncestorClusterIds
 	}
 	return nil
-}
-
-func (x *BackupSummary) GetAsOfUs() int64 {
-	if x != nil {
-		return x.AsOfUs
-	}
-	return 0
 }
 
 func (x *BackupSummary) GetStateId() uint64 {
@@ -1027,7 +1019,7 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\fforwarded_to\x18\x05 \x01(\rR\vforwardedTo\";\n" +
 	"\x0fSnapshotCounter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x12R\x05value\"\xcd\x02\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value\"\xb9\x02\n" +
 	"\rBackupSummary\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -1035,12 +1027,11 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x03 \x01(\x03R\tstartedAt\x12!\n" +
 	"\fobject_count\x18\x04 \x01(\x04R\vobjectCount\x120\n" +
-	"\x14ancestor_cluster_ids\x18( \x03(\x06R\x12ancestorClusterIds\x12\x18\n" +
-	"\bas_of_us\x18) \x01(\x03R\x06asOfUs\x12\x19\n" +
+	"\x14ancestor_cluster_ids\x18( \x03(\x06R\x12ancestorClusterIds\x12\x19\n" +
 	"\bstate_id\x18* \x01(\x06R\astateId\x12 \n" +
 	"\fas_of_cursor\x18+ \x01(\tR\n" +
 	"asOfCursor\x126\n" +
-	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexes*\x96\x02\n" +
+	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexesJ\x04\b)\x10**\x96\x02\n" +
 	"\fSnapshotStep\x12\x15\n" +
 	"\x11SNAPSHOT_STEP_PIN\x10\x00\x12\x19\n" +
 	"\x15SNAPSHOT_STEP_BARRIER\x10\b\x12\x19\n" +

@@ -285,7 +285,6 @@ func (m *BackupSummary) CloneVT() *BackupSummary {
 	r.ClusterId = m.ClusterId
 	r.StartedAt = m.StartedAt
 	r.ObjectCount = m.ObjectCount
-	r.AsOfUs = m.AsOfUs
 	r.StateId = m.StateId
 	r.AsOfCursor = m.AsOfCursor
 	if rhs := m.AncestorClusterIds; rhs != nil {
@@ -1048,13 +1047,6 @@ func (m *BackupSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
-	if m.AsOfUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsOfUs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc8
-	}
 	if len(m.AncestorClusterIds) > 0 {
 		for iNdEx := len(m.AncestorClusterIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1386,9 +1378,6 @@ func (m *BackupSummary) SizeVT() (n int) {
 	}
 	if len(m.AncestorClusterIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AncestorClusterIds)*8)) + len(m.AncestorClusterIds)*8
-	}
-	if m.AsOfUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsOfUs))
 	}
 	if m.StateId != 0 {
 		n += 10
@@ -3297,25 +3286,6 @@ func (m *BackupSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorClusterIds", wireType)
-			}
-		case 41:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AsOfUs", wireType)
-			}
-			m.AsOfUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AsOfUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 42:
 			if wireType != 1 {

@@ -32,7 +32,7 @@ func (s *Session) CallAdmin(ctx context.Context, request *wire.AdminRequest) (*w
 	var response *wire.Response
 	if err == nil {
 		defer handshake.Close()
-		if request.Functions.GetDeploy() != nil || request.Functions.GetFindModule() != "" {
+		if request.Functions.GetDeploy() != nil || request.Functions.GetFindModule() != "" || request.Functions.GetCompileModule() != "" {
 			callCtx, cancel = context.WithTimeout(ctx, moduleTimeout)
 			defer cancel()
 			go s.cancelIfUnresponsive(callCtx, cancel, sessionServer)

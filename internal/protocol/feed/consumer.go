@@ -79,6 +79,11 @@ func (r *receive) getLeaseDuration() time.Duration {
 func newConsumer(table *consumerTable, stored *wire.Consumer) *consumer {
 	c := &consumer{table: table, stored: stored}
 	c.cursor, c.failure = table.parseCursor(stored.Cursor)
+	if _, clusterID, err := feedcursor.Parse(stored.Cursor); err == nil && clusterID == feedcursor.RestoredClusterID {
+		c.failure = wire.NewFailure(wire.Code_CODE_CURSOR_EXPIRED,
+			"consumer %q was restored from a backup, and this cluster lacks the changes of its source; reset it to the cursor %q, and reload its data from an export",
+			stored.Name, feedcursor.Latest)
+	}
 	c.readCursor = c.cursor
 	c.failover.inherited.restart(table.Process.Now, getMaxLease(stored))
 	return c

@@ -25,6 +25,8 @@ func (r *Registry) HandleRequest(ctx context.Context, request *wire.AdminRequest
 		return r.remove(ctx, request.MetadataCondition, operation.Remove, response)
 	case *wire.FunctionRequest_Stage:
 		return convertLoadError(ctx, r.handleStage(ctx, operation.Stage))
+	case *wire.FunctionRequest_CompileModule:
+		return r.compileStoredModule(ctx, strings.Clone(operation.CompileModule))
 	case *wire.FunctionRequest_List:
 		result.Catalog, err = r.listFunctions(ctx)
 	case *wire.FunctionRequest_GetModule:
@@ -41,6 +43,16 @@ func (r *Registry) HandleRequest(ctx context.Context, request *wire.AdminRequest
 		return newFailure(wire.Code_CODE_UNAVAILABLE, err)
 	}
 	return nil
+}
+
+// compileStoredModule is the first phase of deploy, for a restore.
+func (r *Registry) compileStoredModule(ctx context.Context, digest string) *wire.Failure {
+	module, err := r.findModule(ctx, digest)
+	if err != nil {
+		return newFailure(wire.Code_CODE_UNAVAILABLE, err)
+	}
+	_, err = r.stageModule(ctx, digest, module)
+	return convertLoadError(ctx, err)
 }
 
 func newFailure(code wire.Code, err error) *wire.Failure {

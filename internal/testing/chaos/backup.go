@@ -27,6 +27,8 @@ const (
 // BackupResult describes the checked states of a continuous backup.
 type BackupResult struct {
 	PointCount int `json:"point_count"`
+	// UnmarkedCount is the number of times that the archive refused for a lack of time markers. The check used the marker that it named.
+	UnmarkedCount int `json:"unmarked_count"`
 	// MaxAge is the longest time from a commit that a state lacks to the time that was asked for.
 	MaxAge time.Duration `json:"max_age_ns"`
 }
@@ -56,7 +58,7 @@ func (r *run) startBackupAudit(ctx context.Context, feed *feedAudit) (*backupAud
 		return nil, err
 	}
 	a := &backupAudit{feed: feed, writer: archive.Writer{
-		Archive: &archive.Archive{Store: store}, ConsumerName: feed.consumerName + "backup", FullInterval: r.config.Duration / 3,
+		Archive: &archive.Archive{Store: store}, FullInterval: r.config.Duration / 3,
 		Report: func(message string) { r.logger.Print("backup: ", message) },
 	}}
 	if a.writer.Session, err = r.connectSession(ctx); err != nil {
@@ -72,7 +74,10 @@ func (r *run) startBackupAudit(ctx context.Context, feed *feedAudit) (*backupAud
 	waitCtx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	if err := retryUntilSuccess(waitCtx, func() error {
-		_, err := a.writer.Archive.FindPoint(waitCtx, time.Time{})
+		point, err := a.writer.Archive.FindPoint(waitCtx, archive.Selector{})
+		if err == nil && point.GetCompleteTime().IsZero() {
+			return errors.New("the archive has no time marker after its full backup")
+		}
 		return err
 	}); err != nil {
 		a.stopWrites()
@@ -113,7 +118,7 @@ func (a *backupAudit) finish(ctx context.Context) {
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	r.report.Backup = &BackupResult{}
-	if err := errors.Join(a.checkPoints(ctx, times, r.report.Backup), a.feed.client.DeleteConsumer(ctx, a.writer.ConsumerName)); err != nil {
+	if err := errors.Join(a.checkPoints(ctx, times, r.report.Backup), a.feed.client.DeleteConsumer(ctx, a.writer.GetConsumerName())); err != nil {
 		r.addFailure(promiseBackup, err)
 	}
 }
@@ -122,7 +127,11 @@ func (a *backupAudit) checkPoints(ctx context.Context, times []time.Time, result
 	var expected replay.Store
 	prefix, after, lastMarker := a.feed.run.load.prefix, a.feed.firstCursor, -1
 	for _, asOf := range times {
-		point, err := a.writer.Archive.FindPoint(ctx, asOf)
+		point, err := a.writer.Archive.FindPoint(ctx, archive.Selector{Time: asOf})
+		if unmarked, found := errors.AsType[*archive.UnmarkedTimeError](err); found && unmarked.EarlierCursor != "" { // a shard was down
+			result.UnmarkedCount++
+			point, err = a.writer.Archive.FindPoint(ctx, archive.Selector{Cursor: unmarked.EarlierCursor})
+		}
 		if err != nil {
 			return err
 		}
@@ -130,7 +139,7 @@ func (a *backupAudit) checkPoints(ctx context.Context, times []time.Time, result
 			page, err := a.feed.client.ReadChanges(ctx, qgraph.ChangesOptions{After: after, Prefixes: []string{prefix}})
 			hasMore = page.HasMore
 			for _, transaction := range page.Transactions {
-				if !point.ContainsTransaction(transaction.Cursor, transaction.Time) {
+				if !point.ContainsTransaction(transaction.Cursor) {
 					hasMore = false
 					break
 				}

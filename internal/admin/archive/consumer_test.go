@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// expireTail makes the Writer continue at a cursor from before the feed was enabled.
+func expireTail(w *Writer) {
+	w.coverage.update(func(c *coverage) { c.position = feedcursor.NewAfter(1).Format(w.clusterID) })
+}
+
+func TestConsumerAdvancesOnlyWhileTheArchiveCanRestore(t *testing.T) {
+	w := newDirectoryWriter(t)
+	expectCursor := func(situation, actual, expected string) {
+		t.Helper()
+		if actual != expected {
+			t.Errorf("%s, the consumer is at %s, expected %s", situation, actual, expected)
+		}
+	}
+	expectAdvanceAfterFullBackup := func() {
+		t.Helper()
+		writeFullBackup(t, w)
+		cursor := archiveNewCommit(t, w)
+		expectCursor("after a full backup", cursor, w.coverage.get().position)
+	}
+	start := w.coverage.get().position
+	expectCursor("before the first full backup", archiveNewCommit(t, w), start)
+	w = startWriter(t, w.Session, w.Archive)
+	expectCursor("after a restart without a full backup", archiveNewCommit(t, w), start)
+	expectAdvanceAfterFullBackup()
+
+	gapStart := w.coverage.get().position
+	tail := w.newCopier(gapStart)
+	requireNoError(t, w.skipExpiredChanges(t.Context(), tail))
+	w.coverage.update(func(c *coverage) { c.position = tail.position })
+	expectCursor("after a gap", archiveNewCommit(t, w), gapStart)
+	expectAdvanceAfterFullBackup()
+}
+
+func TestConsumerIsCreatedAgainWithoutAFullBackup(t *testing.T) {
+	w := newDirectoryWriter(t)
+	requireNoError(t, w.feed.DeleteConsumer(t.Context(), w.GetConsumerName()))
+	expireTail(w)
+	if first, second := archiveNewCommit(t, w), archiveNewCommit(t, w); first != second {
+		t.Errorf("the consumer has advanced from %s to %s without a full backup", first, second)
+	}
+}
+
+// A symbolic link gives one path two meanings, as two machines do.
+func TestDirectoriesWithOneAbsolutePathHaveSeparateConsumers(t *testing.T) {
+	connected, path := startSmallCluster(t), filepath.Join(t.TempDir(), "fleet")
+	names := map[string]bool{}
+	for range 2 {
+		directory := t.TempDir()
+		requireNoError(t, os.Symlink(directory, path))
+		name := startWriter(t, connected, openArchive(t, path)).GetConsumerName()
+		if other := startWriter(t, connected, openArchive(t, directory)).GetConsumerName(); other != name {
+			t.Errorf("one archive has the consumers %s and %s", name, other)
+		}
+		names[name] = true
+		requireNoError(t, os.Remove(path))
+	}
+	if len(names) != 2 {
+		t.Errorf("two directories have the consumers %v", names)
+	}
+}
+
+func TestWriterOfAVersion1ArchiveReplacesItsConsumer(t *testing.T) {
+	ctx, first := t.Context(), newDirectoryWriter(t)
+	requireNoError(t, first.feed.DeleteConsumer(ctx, first.GetConsumerName()))
+	a := openArchive(t, t.TempDir())
+	_, err := first.feed.PutConsumer(ctx, &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: a.getVersion1ConsumerName()}})
+	requireNoError(t, err)
+	present, err := first.takeCut(ctx)
+	requireNoError(t, err)
+	requireNoError(t, a.putEmpty(ctx, file{directory: fullDirectory, cut: present, isVersion1: true}))
+	w := startWriter(t, first.Session, a)
+	if consumers, err := w.feed.ListConsumers(ctx); err != nil || len(consumers) != 1 || consumers[0].Name != w.GetConsumerName() || consumers[0].Cursor != present.cursor {
+		t.Errorf("got %v and the consumers %v, expected only %s, at the end of the archive", err, consumers, w.GetConsumerName())
+	}
+}

@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+)
+
+// A full backup that has failed is repeated after a delay that doubles up to maxFullRetryDelay.
+const maxFullRetryDelay = time.Minute
+
+// writeFullBackups returns the last complete one when ctx ends.
+func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
+	dueAt := last.finishedAt.Add(w.FullInterval)
+	// If the clock has been set back, the age of last is unknown. One of version 1 may lack the roles and revocations.
+	if now := time.Now(); last.finishedAt.After(now) || last.isVersion1 {
+		dueAt = now
+	}
+	for {
+		nextExpiry := w.enforceRetention(ctx)
+		select {
+		case <-ctx.Done():
+			return last
+		case <-nextExpiry:
+			continue
+		case <-w.fullRequests:
+			if w.coverage.get().canRestore() { // the request came during the last one
+				continue
+			}
+		case <-time.After(time.Until(dueAt)):
+		}
+		writeFull := func() error {
+			written, err := w.writeFullBackup(ctx)
+			if err == nil {
+				last, dueAt = written, written.finishedAt.Add(w.FullInterval)
+			} else {
+				w.enforceRetention(ctx) // the archive's disk may be full
+			}
+			return err
+		}
+		w.repeatUntilSuccess(ctx, "write a full backup", maxFullRetryDelay, writeFull)
+	}
+}
+
+func (w *Writer) writeFullBackup(ctx context.Context) (full file, err error) {
+	var summary *wire.BackupSummary
+	err = backup.WithCapture(ctx, w.Session, func(captured *backup.Capture) error {
+		if err := checkSameCluster(w.clusterID, captured.ClusterID); err != nil {
+			return err
+		}
+		cursor := feedcursor.NewAfter(captured.GetCut()).Format(captured.ClusterID)
+		full = file{directory: fullDirectory, cut: cut{cursor, captured.StartedAt, captured.FinishedAt.Add(time.Microsecond)}}
+		return w.Archive.putStreamed(ctx, full, func(output io.Writer) (err error) {
+			summary, err = captured.WriteBackup(ctx, output, backup.SilentProgress{})
+			return err
+		})
+	})
+	if err != nil {
+		return full, err
+	}
+	duration := time.Since(full.startedAt).Round(time.Millisecond)
+	w.coverage.update(func(c *coverage) { c.lastFull = max(c.lastFull, full.cursor) })
+	w.waitForMarker(ctx, full.cursor)
+	w.Report(fmt.Sprintf("wrote a full backup of %d objects, begun at %s, in %v", summary.ObjectCount, changefeed.FormatTime(full.startedAt), duration))
+	return full, nil
+}
+
+// waitForMarker waits briefly for a time marker at or after cursor. From then on, --as-of can select a time.
+func (w *Writer) waitForMarker(ctx context.Context, cursor string) {
+	sendSignal(w.publishRequests) // an idle cluster commits no marker
+	for deadline := time.Now().Add(maxFileInterval); w.coverage.get().markedPosition < cursor && time.Now().Before(deadline); {
+		if w.Session.Sleep(ctx, pollInterval/10, nil) != nil {
+			return
+		}
+	}
+}

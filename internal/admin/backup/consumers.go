@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+)
+
+// DecodeConsumerTable takes the object with keyspace.ConsumerTableKey.
+func DecodeConsumerTable(object *wire.SnapshotObject) (*wire.ConsumerTable, error) {
+	decoded, err := decodeObject(object)
+	if err != nil {
+		return nil, err
+	}
+	table := new(wire.ConsumerTable)
+	return table, wire.Decode(decoded.Value, table)
+}
+
+// restoreConsumers stores each consumer with a cursor of another cluster, so it is expired until its owner resets it. No cursor
+// of the restored cluster would be right: the consumer may lack changes that the backup has, or have processed later ones.
+func (r *restorer) restoreConsumers(ctx context.Context) error {
+	if len(r.metadata.consumers) == 0 {
+		return nil
+	}
+	err := r.states.runTransaction(ctx, func(tx *txn.Tx) error {
+		if _, err := r.states.readOwnState(tx); err != nil {
+			return err
+		}
+		objects, err := tx.GetMany(keyspace.ConsumerTableKey)
+		if err != nil {
+			return err
+		}
+		table := new(wire.ConsumerTable)
+		if err := wire.Decode(objects[0].Value, table); err != nil {
+			return err
+		}
+		for _, consumer := range r.metadata.consumers {
+			table.Consumers = slices.DeleteFunc(table.Consumers, func(c *wire.Consumer) bool { return c.Name == consumer.Name })
+			table.Consumers = append(table.Consumers, r.newExpiredConsumer(consumer))
+		}
+		slices.SortFunc(table.Consumers, func(a, b *wire.Consumer) int { return strings.Compare(a.Name, b.Name) })
+		return errors.Join(tx.Put(keyspace.ConsumerTableKey, wire.Encode(table)), tx.Put(keyspace.ConsumerDefinitionsKey, nil))
+	})
+	if err != nil {
+		return err
+	}
+	message := "the restored consumers are expired, and deliver nothing; reset each one, and then reload its data from an export:"
+	for _, consumer := range r.metadata.consumers {
+		message += "\n  " + formatResetCommand(consumer)
+	}
+	r.progress.Report(message)
+	return nil
+}
+
+// newExpiredConsumer replaces the cluster ID, so that the cursor has expired in the backup's own cluster too.
+func (r *restorer) newExpiredConsumer(source *wire.Consumer) *wire.Consumer {
+	cursor, _, _ := feedcursor.Parse(source.Cursor) // any value will do
+	return &wire.Consumer{
+		Id: r.session.DrawRandom() | 1, Name: source.Name, Owner: source.Owner, Prefixes: source.Prefixes, IsShared: source.IsShared,
+		Cursor: cursor.Format(feedcursor.RestoredClusterID),
+	}
+}
+
+func formatResetCommand(consumer *wire.Consumer) string {
+	command := fmt.Sprintf("qgraph changes consumer reset %s --after latest", consumer.Name)
+	for _, prefix := range consumer.Prefixes {
+		command += " --prefix '" + strings.ReplaceAll(prefix, "'", `'\''`) + "'"
+	}
+	if consumer.IsShared {
+		command += " --shared"
+	}
+	return command
+}
