@@ -163,7 +163,7 @@ func (w *Writer) enableFeed(ctx context.Context, layout *wire.Layout) error {
 	if layout.RetainsChanges() {
 		return nil
 	}
-	retention := &wire.ChangeRetention{MaxAgeMs: uint64(wire.DefaultRetentionAge.Milliseconds()), MaxBytes: wire.DefaultRetentionBytes}
+	retention := &wire.ChangeRetention{MaxAgeMs: uint64(wire.DefaultRetentionAge.Milliseconds()), MaxBytes: wire.DefaultRetentionBytes, KeepsExisting: true}
 	if err := w.Session.SetChangeRetention(ctx, retention); err != nil {
 		return err
 	}

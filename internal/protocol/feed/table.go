@@ -128,12 +128,13 @@ func (t *consumerTable) synchronize() {
 		}
 		item := response.Items[0]
 		t.decodeTable(item, stored)
+		previous := slices.Clone(stored.Consumers) // an edit replaces a consumer, and modifies none
 		for i, e := range edits {
 			if e.apply != nil {
 				failures[i] = e.apply(stored)
 			}
 		}
-		t.storeTable(item, stored, finish)
+		t.storeTable(item, stored, !slices.EqualFunc(previous, stored.Consumers, hasSameDefinition), finish)
 	}))
 }
 
@@ -156,8 +157,12 @@ func (c *consumer) isAtOrAfter(saved *wire.Consumer) bool {
 	return c.stored.Id == saved.Id && c.failure == nil && c.table.formatCursor(c.cursor) >= saved.Cursor
 }
 
+func hasSameDefinition(a, b *wire.Consumer) bool {
+	return a.Name == b.Name && a.Owner == b.Owner && slices.Equal(a.Prefixes, b.Prefixes) && a.IsShared == b.IsShared && a.IsBackup == b.IsBackup
+}
+
 // storeTable commits stored in place of item or, if they are equal, validates item.
-func (t *consumerTable) storeTable(item *wire.Item, stored *wire.ConsumerTable, done func(*wire.Failure)) {
+func (t *consumerTable) storeTable(item *wire.Item, stored *wire.ConsumerTable, changesDefinitions bool, done func(*wire.Failure)) {
 	shard, content := t.getShard(), wire.Encode(&wire.Content{Value: wire.Encode(stored)})
 	parts := []*wire.Part{{Shard: shard, Reads: []*wire.Read{wire.NewRead(item)}}}
 	if bytes.Equal(content, item.Content) {
@@ -166,6 +171,9 @@ func (t *consumerTable) storeTable(item *wire.Item, stored *wire.ConsumerTable, 
 		return
 	}
 	parts[0].Writes = []*wire.Write{{Key: keyspace.ConsumerTableKey, Content: content}}
+	if changesDefinitions {
+		parts[0].Writes = append(parts[0].Writes, &wire.Write{Key: keyspace.ConsumerDefinitionsKey})
+	}
 	now, secret := t.Process.GetClusterTime(), t.Process.DrawID()
 	commit := &wire.Commit{Transaction: t.Process.DrawID(), Priority: now, Parts: parts, SkipsCache: true}
 	commit.SetAttemptID(now, secret)
