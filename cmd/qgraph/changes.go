@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,8 @@ import (
 type changePrinter struct {
 	options  qgraph.ChangesOptions
 	consumer string
+	// handler is the shell command that gets each batch of the consumer, or "".
+	handler string
 	follows  bool
 	asJSON   bool
 	// limit is the number of transactions after which to stop; 0 means none.
@@ -35,27 +38,36 @@ func newChangesCommand() *cobra.Command {
 		Short: "Print the change feed: every committed transaction, in order",
 		Long: "Print the retained transactions, each after all that it depends on. A transaction is a line with its time, principal and\n" +
 			"cursor, and then a line for each put, delete and add. `qgraph changes enable` starts the feed.\n" +
-			"With --consumer, the cluster stores the cursor, and the next run continues after the last printed transaction.",
-		Example: "  qgraph changes --prefix shipment/\n  qgraph changes --after latest --follow --json\n  qgraph changes --consumer billing --follow",
+			"\n" +
+			"With --consumer, start at that consumer's cursor. A batch is acknowledged, and so moves the cursor, once the command of\n" +
+			"--exec has exited with status 0 or, if the output is a regular file, once that is synced. A pipe or a terminal\n" +
+			"cannot confirm anything, so printing to one acknowledges nothing.",
+		Example: "  qgraph changes --prefix shipment/\n  qgraph changes --after latest --follow --json\n" +
+			"  qgraph changes --consumer billing --follow --json --exec ./send-invoices\n  qgraph changes --consumer audit --json >> audit.jsonl",
 		Args:    cobra.NoArgs,
 	}
 	p, flags, connection := &changePrinter{}, command.Flags(), addConnectionFlags(command)
 	flags.StringVar(&p.options.After, "after", qgraph.CursorEarliest, "start after this `CURSOR`, or at earliest or latest")
 	flags.StringArrayVar(&p.options.Prefixes, "prefix", nil, "print only the changes of keys with this `PREFIX`; repeat it for several")
-	flags.StringVar(&p.consumer, "consumer", "", "read and acknowledge the transactions of the consumer with this `NAME`")
+	flags.StringVar(&p.consumer, "consumer", "", "read the transactions of the consumer with this `NAME`")
+	flags.StringVar(&p.handler, "exec", "", "with --consumer: run the shell `COMMAND` for each batch, which is its standard input")
 	flags.BoolVarP(&p.follows, "follow", "f", false, "wait for new transactions until interrupted")
 	flags.IntVar(&p.limit, "limit", 0, "exit after this many transactions; 0 means no limit")
 	flags.BoolVar(&p.asJSON, "json", false, "print one JSON line per transaction")
 	command.MarkFlagsMutuallyExclusive("consumer", "after")
 	command.MarkFlagsMutuallyExclusive("consumer", "prefix")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if flags.Changed("exec") && (!flags.Changed("consumer") || strings.TrimSpace(p.handler) == "") {
+			return errors.New("--exec needs a command, and --consumer")
+		}
 		client, err := connection.connect(command.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		if p.output = bufio.NewWriterSize(command.OutOrStdout(), 64<<10); flags.Changed("consumer") {
-			err = p.printConsumer(command.Context(), client)
+		p.output = bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
+		if flags.Changed("consumer") {
+			err = p.readConsumer(command, client)
 		} else {
 			err = p.printFeed(command.Context(), client)
 		}
@@ -91,38 +103,22 @@ func (p *changePrinter) printFeed(ctx context.Context, client *qgraph.Client) er
 	}
 }
 
-// printConsumer starts Consume again whenever its batches could exceed the limit.
-func (p *changePrinter) printConsumer(ctx context.Context, client *qgraph.Client) error {
-	const maxBatchLength = 1000
-	for p.limit == 0 || p.countRemaining() > 0 {
-		options := qgraph.ConsumeOptions{Limit: maxBatchLength, StopWhenIdle: !p.follows}
-		if p.limit > 0 {
-			options.Limit = min(p.countRemaining(), maxBatchLength)
-		}
-		consumeCtx, stop := context.WithCancel(ctx)
-		err := client.Consume(consumeCtx, p.consumer, options, func(batch []qgraph.CommittedTransaction) error {
-			if p.limit > 0 && p.countRemaining()-len(batch) < options.Limit {
-				stop()
-			}
-			return p.printTransactions(batch)
-		})
-		if stop(); ctx.Err() != nil || !errors.Is(err, context.Canceled) {
-			return err
-		}
-	}
-	return nil
-}
-
 // printTransactions relies on the buffer, which keeps the first write error for Flush.
 func (p *changePrinter) printTransactions(transactions []qgraph.CommittedTransaction) error {
+	p.writeTransactions(p.output, transactions)
+	return p.output.Flush()
+}
+
+// writeTransactions leaves write errors to output.
+func (p *changePrinter) writeTransactions(output io.Writer, transactions []qgraph.CommittedTransaction) {
+	p.printedCount += len(transactions)
 	for _, transaction := range transactions {
-		if p.printedCount++; p.asJSON {
-			_ = writeJSONLine(p.output, listTransactionFields(transaction))
+		if p.asJSON {
+			_ = writeJSONLine(output, listTransactionFields(transaction))
 		} else {
-			writeTransaction(p.output, transaction)
+			writeTransaction(output, transaction)
 		}
 	}
-	return p.output.Flush()
 }
 
 func writeTransaction(output io.Writer, transaction qgraph.CommittedTransaction) {

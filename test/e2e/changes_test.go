@@ -272,7 +272,7 @@ func testChangesCommand(t *testing.T, c *securedCluster, client *qgraph.Client) 
 	}
 	for _, step := range []struct{ limit, expected string }{{"2", "cli/0 cli/1"}, {"0", "cli/2"}, {"0", ""}} {
 		var keys []string
-		for line := range strings.Lines(c.runChanges(t, "--consumer", "printer", "--json", "--limit", step.limit)) {
+		for line := range strings.Lines(c.runChanges(t, "--consumer", "printer", "--exec", "cat", "--json", "--limit", step.limit)) {
 			var transaction struct{ Changes []struct{ Key string } }
 			requireNoError(t, json.Unmarshal([]byte(line), &transaction))
 			keys = append(keys, transaction.Changes[0].Key)

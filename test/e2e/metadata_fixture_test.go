@@ -210,7 +210,10 @@ func (r commandRunner) writeFleetMetadata() {
 // expectConsumedInvoice acknowledges the next transaction of the consumer.
 func (r commandRunner) expectConsumedInvoice(number int) {
 	r.t.Helper()
-	r.expectOutput(fmt.Sprintf(`^[^\n]*"key":"invoice/%d"[^\n]*\n$`, number), "changes", "--consumer=email", "--limit=1", "--json")
+	output := runToFile(r.t, r.binary, r.listArguments("changes", "--consumer=email", "--limit=1", "--json")...)
+	if strings.Count(output, "\n") != 1 || !strings.Contains(output, fmt.Sprintf(`"key":"invoice/%d"`, number)) {
+		r.t.Fatalf("%s consumed %q through %s, expected only invoice %d", r.binary, output, r.address, number)
+	}
 }
 
 // waitForFunction waits for a server that has no machine code of the module yet.
