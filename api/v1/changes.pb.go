@@ -776,11 +776,13 @@ type CreateConsumerRequest struct {
 	After    string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`       // a cursor, "earliest" or "latest", which is the default
 	Prefixes []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"` // empty: every key
 	// Several leases may exist at once. Order is then kept only between transactions that change the same key.
-	Shared        bool   `protobuf:"varint,4,opt,name=shared,proto3" json:"shared,omitempty"`
-	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`  // the principal that may use it; empty: the caller
-	Reset_        bool   `protobuf:"varint,6,opt,name=reset,proto3" json:"reset,omitempty"` // replace an existing consumer and its cursor
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shared bool   `protobuf:"varint,4,opt,name=shared,proto3" json:"shared,omitempty"`
+	Owner  string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`  // the principal that may use it; empty: the caller
+	Reset_ bool   `protobuf:"varint,6,opt,name=reset,proto3" json:"reset,omitempty"` // replace an existing consumer and its cursor
+	// As in DeleteConsumerRequest. It may be empty without reset, unless the name has ever been deleted.
+	ExpectedVersion string `protobuf:"bytes,7,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateConsumerRequest) Reset() {
@@ -855,9 +857,17 @@ func (x *CreateConsumerRequest) GetReset_() bool {
 	return false
 }
 
+func (x *CreateConsumerRequest) GetExpectedVersion() string {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return ""
+}
+
 type CreateConsumerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consumer      *Consumer              `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Version       string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"` // opaque, for an expected_version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,11 +909,20 @@ func (x *CreateConsumerResponse) GetConsumer() *Consumer {
 	return nil
 }
 
+func (x *CreateConsumerResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 type DeleteConsumerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Required: the version of an earlier response. The request fails with ABORTED if another about this name has followed.
+	ExpectedVersion string `protobuf:"bytes,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteConsumerRequest) Reset() {
@@ -943,8 +962,16 @@ func (x *DeleteConsumerRequest) GetName() string {
 	return ""
 }
 
+func (x *DeleteConsumerRequest) GetExpectedVersion() string {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return ""
+}
+
 type DeleteConsumerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"` // opaque, for an expected_version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +1004,13 @@ func (x *DeleteConsumerResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DeleteConsumerResponse.ProtoReflect.Descriptor instead.
 func (*DeleteConsumerResponse) Descriptor() ([]byte, []int) {
 	return file_qgraph_v1_changes_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DeleteConsumerResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type ListConsumersRequest struct {
@@ -1018,6 +1052,7 @@ func (*ListConsumersRequest) Descriptor() ([]byte, []int) {
 type ListConsumersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Consumers     []*Consumer            `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"` // by name
+	Version       string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`     // opaque, for an expected_version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1092,13 @@ func (x *ListConsumersResponse) GetConsumers() []*Consumer {
 		return x.Consumers
 	}
 	return nil
+}
+
+func (x *ListConsumersResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 var File_qgraph_v1_changes_proto protoreflect.FileDescriptor
@@ -1114,22 +1156,27 @@ const file_qgraph_v1_changes_proto_rawDesc = "" +
 	"\x06shared\x18\x04 \x01(\bR\x06shared\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x15\n" +
 	"\x06lag_ms\x18\x06 \x01(\rR\x05lagMs\x12\x18\n" +
-	"\aexpired\x18\a \x01(\bR\aexpired\"\xa1\x01\n" +
+	"\aexpired\x18\a \x01(\bR\aexpired\"\xcc\x01\n" +
 	"\x15CreateConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x03(\tR\bprefixes\x12\x16\n" +
 	"\x06shared\x18\x04 \x01(\bR\x06shared\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x14\n" +
-	"\x05reset\x18\x06 \x01(\bR\x05reset\"I\n" +
+	"\x05reset\x18\x06 \x01(\bR\x05reset\x12)\n" +
+	"\x10expected_version\x18\a \x01(\tR\x0fexpectedVersion\"c\n" +
 	"\x16CreateConsumerResponse\x12/\n" +
-	"\bconsumer\x18\x01 \x01(\v2\x13.qgraph.v1.ConsumerR\bconsumer\"+\n" +
+	"\bconsumer\x18\x01 \x01(\v2\x13.qgraph.v1.ConsumerR\bconsumer\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"V\n" +
 	"\x15DeleteConsumerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
-	"\x16DeleteConsumerResponse\"\x16\n" +
-	"\x14ListConsumersRequest\"J\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10expected_version\x18\x02 \x01(\tR\x0fexpectedVersion\"2\n" +
+	"\x16DeleteConsumerResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\"\x16\n" +
+	"\x14ListConsumersRequest\"d\n" +
 	"\x15ListConsumersResponse\x121\n" +
-	"\tconsumers\x18\x01 \x03(\v2\x13.qgraph.v1.ConsumerR\tconsumers2\xed\x04\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x13.qgraph.v1.ConsumerR\tconsumers\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion2\xed\x04\n" +
 	"\rChangeService\x12L\n" +
 	"\vReadChanges\x12\x1d.qgraph.v1.ReadChangesRequest\x1a\x1e.qgraph.v1.ReadChangesResponse\x12@\n" +
 	"\aReceive\x12\x19.qgraph.v1.ReceiveRequest\x1a\x1a.qgraph.v1.ReceiveResponse\x12L\n" +

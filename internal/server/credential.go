@@ -65,7 +65,7 @@ func (s *session) auditRequest(request *wire.Request, failure *wire.Failure) {
 			log.RecordAction(s.actor, audit.DescribeRequest(&wire.Request{Operation: operation}), nil)
 		}
 	case *wire.Request_Feed:
-		if feed := operation.Feed; feed.ExpectedState != 0 { // no other request changes a consumer's definition
+		if feed := operation.Feed; feed.ExpectedVersion != 0 { // no other request changes a consumer's definition
 			log.RecordAction(s.actor, audit.DescribeRequest(&wire.Request{Operation: operation}), nil)
 		}
 	case *wire.Request_Snapshot:

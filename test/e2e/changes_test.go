@@ -286,8 +286,8 @@ func testChangesCommand(t *testing.T, c *securedCluster, client *qgraph.Client) 
 
 func testChangesOverHTTP(t *testing.T, c *securedCluster, admin *qgraph.Client) {
 	type result struct {
-		Code, Cursor, Lease string
-		Transactions        []struct {
+		Code, Cursor, Lease, Version string
+		Transactions                 []struct {
 			Changes []struct{ Object struct{ Value string } }
 		}
 	}
@@ -314,7 +314,8 @@ func testChangesOverHTTP(t *testing.T, c *securedCluster, admin *qgraph.Client) 
 	expectSameText(t, fmt.Sprint(expired.Transactions, current.Transactions), "[{[{{one}}]}] [{[{{one}}]}]")
 	expectSameText(t, settle("acknowledge", expired), "aborted")
 	expectSameText(t, settle("renew", current)+settle("acknowledge", current)+settle("acknowledge", current), "")
-	expectSameText(t, post("changes/receive", `{"consumer": "web"}`).Lease+post("consumers/delete", `{"name": "web"}`).Code, "")
+	deletion := fmt.Sprintf(`{"name": "web", "expectedVersion": %q}`, post("consumers/list", "{}").Version)
+	expectSameText(t, post("changes/receive", `{"consumer": "web"}`).Lease+post("consumers/delete", deletion).Code, "")
 }
 
 func testRetention(t *testing.T, c *securedCluster, client *qgraph.Client) {

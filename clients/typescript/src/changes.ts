@@ -1,6 +1,6 @@
 import { create, fromBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { type CallOptions, Deadline } from "./deadline.js";
-import { hasCode, QGraphError } from "./errors.js";
+import { conflictSignal, hasCode, QGraphError } from "./errors.js";
 import { checkCount, checkText, limits } from "./keyspace.js";
 import { decodeObject, type GraphObject } from "./object.js";
 import { drawRandom } from "./random.js";
@@ -178,7 +178,7 @@ export class ChangeFeed {
   }
 
   async deleteConsumer(name: string, options: CallOptions = {}): Promise<void> {
-    await this.#sendChange({ deleteConsumer: name }, options); // with a currentState too, the consumer that it had found is gone
+    await this.#sendChange({ deleteConsumer: name }, options); // with a currentVersion too, the consumer that it had found is gone
   }
 
   /** Returns the consumers that the client may use, by name. */
@@ -233,27 +233,30 @@ export class ChangeFeed {
   async #putConsumer(name: string, options: ConsumerOptions, replaces: boolean): Promise<Consumer> {
     const consumer = { name, owner: options.owner, prefixes: checkPrefixes(options.prefixes), isShared: options.shared, cursor: options.after };
     const response = await this.#sendChange({ putConsumer: { consumer, replaces, requestId: drawRandom() | 1n } }, options);
-    if (response.currentState === 0n) return decodeConsumer(response.consumers[0]!);
-    const cause = `a response was lost during other changes of consumers, so consumer ${JSON.stringify(name)} may have been stored and changed again`;
+    if (response.currentVersion === 0n) return decodeConsumer(response.consumers[0]!);
+    const cause = `a response was lost during other requests about consumer ${JSON.stringify(name)}, so it may have been stored and changed again`;
     throw new QGraphError("unavailable", `unavailable: the outcome is unknown: ${cause}`);
   }
 
   /**
-   * Repeats `operation` with the current state of its consumer until it applies. It stops if an earlier copy may have
+   * Repeats `operation` with the current version of the consumers until it applies. It stops if an earlier copy may have
    * applied, because a new one would then undo what other clients have done since.
    */
   #sendChange(operation: Pick<FeedOperation, "putConsumer" | "deleteConsumer">, options: CallOptions): Promise<wire.FeedResponse> {
     return this.#runWithDeadline(options.timeoutMs ?? this.#timeoutMs, options.signal, async (deadline) => {
-      for (let expectedState = 0n; ; ) {
+      for (let expectedVersion = 0n; ; ) {
         const requester = new Requester(this.#router, deadline, this.#budget);
-        const mayHaveApplied = () => expectedState !== 0n && requester.failoverCount > 0;
-        const value = create(wire.FeedRequestSchema, { ...operation, expectedState });
-        const response = await sendRequest(requester, value).catch((error: unknown) => {
-          if (!operation.deleteConsumer || !mayHaveApplied() || !hasCode(error, "not_found")) throw error;
-        });
-        const feed = response?.feed ?? create(wire.FeedResponseSchema);
-        if (feed.currentState === 0n || mayHaveApplied()) return feed;
-        expectedState = feed.currentState;
+        const mayHaveApplied = () => expectedVersion !== 0n && requester.failoverCount > 0;
+        const value = create(wire.FeedRequestSchema, { ...operation, expectedVersion });
+        try {
+          const feed = (await sendRequest(requester, value)).feed ?? create(wire.FeedResponseSchema);
+          if (feed.currentVersion === 0n || mayHaveApplied()) return feed;
+          expectedVersion = feed.currentVersion;
+        } catch (error) {
+          if (operation.deleteConsumer && mayHaveApplied() && hasCode(error, "not_found")) return create(wire.FeedResponseSchema);
+          if (error !== conflictSignal) throw error;
+          expectedVersion = 0n; // the deletion is outdated, and no copy of it has applied
+        }
       }
     });
   }

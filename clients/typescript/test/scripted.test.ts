@@ -292,20 +292,33 @@ test("a live query starts after the frames that its client has seen", async (con
   assert.deepEqual(clientTimes, [0n, highestCommitTime]);
 });
 
-test("a change of a consumer names its state, and is not sent with a newer one after a lost response", async (context) => {
+test("a change of a consumer names a version, and is not sent with a newer one after a lost response", async (context) => {
   for (const isDeletion of [false, true]) {
-    const expectedStates: bigint[] = [];
+    const expectedVersions: bigint[] = [];
     const { address } = await startServer(context, (_, socket) => (operation) => {
       if (operation.case !== "feed") return {};
-      const requestCount = expectedStates.push(operation.value.expectedState);
+      const requestCount = expectedVersions.push(operation.value.expectedVersion);
       if (requestCount === 3) return (socket.terminate(), {});
-      return { feed: create(wire.FeedResponseSchema, { currentState: BigInt(requestCount) }) };
+      return { feed: create(wire.FeedResponseSchema, { currentVersion: BigInt(requestCount) }) };
     });
     const client = await connect(context, address, { pingTimeoutMs: 20_000 });
     if (isDeletion) await client.changes.deleteConsumer("jobs");
     else await assert.rejects(client.changes.resetConsumer("jobs"), /may have been stored and changed again/);
-    assert.deepEqual(expectedStates, [0n, 1n, 2n, 2n]);
+    assert.deepEqual(expectedVersions, [0n, 1n, 2n, 2n]);
   }
+});
+
+test("a deletion of a consumer starts again if the server knows that it has not applied", async (context) => {
+  const expectedVersions: bigint[] = [];
+  const { address } = await startServer(context, (_, socket) => (operation) => {
+    if (operation.case !== "feed") return {};
+    const requestCount = expectedVersions.push(operation.value.expectedVersion);
+    if (requestCount === 2) return (socket.terminate(), {});
+    if (requestCount === 3) return createFailure(wire.Code.STALE);
+    return { feed: create(wire.FeedResponseSchema, { currentVersion: requestCount < 5 ? BigInt(requestCount) : 0n }) };
+  });
+  await (await connect(context, address, { pingTimeoutMs: 20_000 })).changes.deleteConsumer("jobs");
+  assert.deepEqual(expectedVersions, [0n, 1n, 1n, 0n, 4n]);
 });
 
 test("calls about consumers outlast a change of leader", async (context) => {

@@ -83,11 +83,12 @@ type FeedRequest struct {
 	DeleteConsumer string                 `protobuf:"bytes,5,opt,name=delete_consumer,json=deleteConsumer,proto3" json:"delete_consumer,omitempty"` // a name
 	ListConsumers  bool                   `protobuf:"varint,6,opt,name=list_consumers,json=listConsumers,proto3" json:"list_consumers,omitempty"`
 	Caller         *FeedCaller            `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"` // set by the front end
-	// put_consumer and delete_consumer change a consumer only if this is its FeedResponse.current_state, so that a delayed
-	// copy undoes no later request. A client first sends 0, which never is.
-	ExpectedState uint64 `protobuf:"fixed64,8,opt,name=expected_state,json=expectedState,proto3" json:"expected_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A version of the table of consumers. put_consumer and delete_consumer change a consumer only if no request about it has
+	// followed that version. A client first sends 0, which is always outdated. A deletion that is outdated, although its consumer
+	// has not been replaced, fails with CODE_STALE: no copy of it has applied.
+	ExpectedVersion uint64 `protobuf:"fixed64,8,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
@@ -169,9 +170,9 @@ func (x *FeedRequest) GetCaller() *FeedCaller {
 	return nil
 }
 
-func (x *FeedRequest) GetExpectedState() uint64 {
+func (x *FeedRequest) GetExpectedVersion() uint64 {
 	if x != nil {
-		return x.ExpectedState
+		return x.ExpectedVersion
 	}
 	return 0
 }
@@ -465,10 +466,12 @@ type PutConsumerRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Consumer *Consumer              `protobuf:"bytes,1,opt,name=consumer,proto3" json:"consumer,omitempty"` // its cursor may be "earliest" or "latest"
 	// Replace an existing consumer. Otherwise that keeps its cursor, and must have the same prefixes and is_shared.
-	Replaces      bool   `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	RequestId     uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // random and nonzero; the same in each copy of one request
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replaces  bool   `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // random and nonzero; the same in each copy of one request
+	// Refuse to add a name that a request may have deleted. It is for a caller whose expected_version is newer than its request.
+	RequiresUndeletedName bool `protobuf:"varint,4,opt,name=requires_undeleted_name,json=requiresUndeletedName,proto3" json:"requires_undeleted_name,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PutConsumerRequest) Reset() {
@@ -522,14 +525,24 @@ func (x *PutConsumerRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *PutConsumerRequest) GetRequiresUndeletedName() bool {
+	if x != nil {
+		return x.RequiresUndeletedName
+	}
+	return false
+}
+
 // ConsumerTable is the value of a system object. Its consumers lack the fields after cursor.
 type ConsumerTable struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Consumers         []*Consumer            `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"` // ascending by name
-	DeletionCount     uint64                 `protobuf:"varint,2,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
-	DeletedNameHashes []uint64               `protobuf:"fixed64,3,rep,packed,name=deleted_name_hashes,json=deletedNameHashes,proto3" json:"deleted_name_hashes,omitempty"` // of the latest deletions, oldest first
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Consumers           []*Consumer            `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"`                                                   // ascending by name
+	ChangeCount         uint64                 `protobuf:"varint,2,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`                           // the table's version is one more; cluster version 2 counts only deletions
+	Version2Deletions   []uint64               `protobuf:"fixed64,3,rep,packed,name=version2_deletions,json=version2Deletions,proto3" json:"version2_deletions,omitempty"` // written only by a leader of cluster version 2
+	DeletedNames        []*DeletedConsumerName `protobuf:"bytes,4,rep,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`                         // of the latest deletions, oldest first
+	UnlistedVersion     uint64                 `protobuf:"varint,5,opt,name=unlisted_version,json=unlistedVersion,proto3" json:"unlisted_version,omitempty"`               // at least that of every deletion that deleted_names lacks
+	HasUnlistedDeletion bool                   `protobuf:"varint,6,opt,name=has_unlisted_deletion,json=hasUnlistedDeletion,proto3" json:"has_unlisted_deletion,omitempty"` // deleted_names has dropped one
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ConsumerTable) Reset() {
@@ -569,32 +582,106 @@ func (x *ConsumerTable) GetConsumers() []*Consumer {
 	return nil
 }
 
-func (x *ConsumerTable) GetDeletionCount() uint64 {
+func (x *ConsumerTable) GetChangeCount() uint64 {
 	if x != nil {
-		return x.DeletionCount
+		return x.ChangeCount
 	}
 	return 0
 }
 
-func (x *ConsumerTable) GetDeletedNameHashes() []uint64 {
+func (x *ConsumerTable) GetVersion2Deletions() []uint64 {
 	if x != nil {
-		return x.DeletedNameHashes
+		return x.Version2Deletions
 	}
 	return nil
 }
 
+func (x *ConsumerTable) GetDeletedNames() []*DeletedConsumerName {
+	if x != nil {
+		return x.DeletedNames
+	}
+	return nil
+}
+
+func (x *ConsumerTable) GetUnlistedVersion() uint64 {
+	if x != nil {
+		return x.UnlistedVersion
+	}
+	return 0
+}
+
+func (x *ConsumerTable) GetHasUnlistedDeletion() bool {
+	if x != nil {
+		return x.HasUnlistedDeletion
+	}
+	return false
+}
+
+type DeletedConsumerName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NameHash      uint64                 `protobuf:"fixed64,1,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // the table's, after the last request to delete the name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletedConsumerName) Reset() {
+	*x = DeletedConsumerName{}
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletedConsumerName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletedConsumerName) ProtoMessage() {}
+
+func (x *DeletedConsumerName) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletedConsumerName.ProtoReflect.Descriptor instead.
+func (*DeletedConsumerName) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeletedConsumerName) GetNameHash() uint64 {
+	if x != nil {
+		return x.NameHash
+	}
+	return 0
+}
+
+func (x *DeletedConsumerName) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Consumer struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Id        uint64                 `protobuf:"fixed64,8,opt,name=id,proto3" json:"id,omitempty"`                                // random; a replacement has another
-	RequestId uint64                 `protobuf:"fixed64,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"` // of the PutConsumerRequest that has stored it
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Owner     string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"` // the principal that may use it, beside administrators
-	Prefixes  []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	IsShared  bool                   `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`    // several leases may exist at once
-	Cursor    string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`                         // every transaction through it is acknowledged
-	LagMs     uint64                 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`             // from cursor to the cluster's last commit
-	IsExpired bool                   `protobuf:"varint,7,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"` // cursor is past the retention
-	IsBackup  bool                   `protobuf:"varint,30,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`   // it shows the lag of a continuous backup, and so is never restored
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Version        uint64                 `protobuf:"fixed64,8,opt,name=version,proto3" json:"version,omitempty"`                                     // the table's, after this consumer's creation or replacement
+	RequestVersion uint64                 `protobuf:"varint,11,opt,name=request_version,json=requestVersion,proto3" json:"request_version,omitempty"` // the same, after the last request about it that has changed nothing
+	RequestId      uint64                 `protobuf:"fixed64,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`                // of the PutConsumerRequest that has stored it
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Owner          string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"` // the principal that may use it, beside administrators
+	Prefixes       []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	IsShared       bool                   `protobuf:"varint,4,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`    // several leases may exist at once
+	Cursor         string                 `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`                         // every transaction through it is acknowledged
+	LagMs          uint64                 `protobuf:"varint,6,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`             // from cursor to the cluster's last commit
+	IsExpired      bool                   `protobuf:"varint,7,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"` // cursor is past the retention
+	IsBackup       bool                   `protobuf:"varint,30,opt,name=is_backup,json=isBackup,proto3" json:"is_backup,omitempty"`   // it shows the lag of a continuous backup, and so is never restored
 	// Only in the stored table: no current lease is longer. A new leader of the table's shard waits for that long.
 	MaxLeaseMs    uint32 `protobuf:"varint,10,opt,name=max_lease_ms,json=maxLeaseMs,proto3" json:"max_lease_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -603,7 +690,7 @@ type Consumer struct {
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +702,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,12 +715,19 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Consumer) GetId() uint64 {
+func (x *Consumer) GetVersion() uint64 {
 	if x != nil {
-		return x.Id
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Consumer) GetRequestVersion() uint64 {
+	if x != nil {
+		return x.RequestVersion
 	}
 	return 0
 }
@@ -714,9 +808,9 @@ type FeedResponse struct {
 	Consumers   []*Consumer            `protobuf:"bytes,2,rep,name=consumers,proto3" json:"consumers,omitempty"`                           // for put_consumer and list_consumers
 	IsLeaseLost bool                   `protobuf:"varint,3,opt,name=is_lease_lost,json=isLeaseLost,proto3" json:"is_lease_lost,omitempty"` // for settle: the transactions have been or will be delivered again
 	IsDeferred  bool                   `protobuf:"varint,6,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`      // with CODE_RETRY: the page exists, but the client has yet to receive earlier responses
-	// Unless it is 0, nothing has changed, because FeedRequest.expected_state was another. It is the consumer's ID or, if
-	// that is absent, one more than the table's deletion_count.
-	CurrentState uint64 `protobuf:"fixed64,7,opt,name=current_state,json=currentState,proto3" json:"current_state,omitempty"`
+	// Unless it is 0, nothing has changed, because FeedRequest.expected_version is outdated. It is a version that is not.
+	CurrentVersion uint64 `protobuf:"fixed64,7,opt,name=current_version,json=currentVersion,proto3" json:"current_version,omitempty"`
+	Version        uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"` // the table's, after put_consumer, delete_consumer or list_consumers
 	// Between servers:
 	ShardChanges  *ShardChangesResponse `protobuf:"bytes,4,opt,name=shard_changes,json=shardChanges,proto3" json:"shard_changes,omitempty"`
 	Copy          *ChangeCopyResponse   `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
@@ -726,7 +820,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +832,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +845,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedResponse) GetPage() []byte {
@@ -782,9 +876,16 @@ func (x *FeedResponse) GetIsDeferred() bool {
 	return false
 }
 
-func (x *FeedResponse) GetCurrentState() uint64 {
+func (x *FeedResponse) GetCurrentVersion() uint64 {
 	if x != nil {
-		return x.CurrentState
+		return x.CurrentVersion
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -815,7 +916,7 @@ type FeedPage struct {
 
 func (x *FeedPage) Reset() {
 	*x = FeedPage{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +928,7 @@ func (x *FeedPage) String() string {
 func (*FeedPage) ProtoMessage() {}
 
 func (x *FeedPage) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +941,7 @@ func (x *FeedPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPage.ProtoReflect.Descriptor instead.
 func (*FeedPage) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FeedPage) GetTransactions() []*FeedTransaction {
@@ -883,7 +984,7 @@ type FeedTransaction struct {
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +996,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1009,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FeedTransaction) GetCursor() string {
@@ -957,7 +1058,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1070,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1083,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeedChange) GetKey() string {
@@ -1051,7 +1152,7 @@ type CounterDelta struct {
 
 func (x *CounterDelta) Reset() {
 	*x = CounterDelta{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1164,7 @@ func (x *CounterDelta) String() string {
 func (*CounterDelta) ProtoMessage() {}
 
 func (x *CounterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1177,7 @@ func (x *CounterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterDelta.ProtoReflect.Descriptor instead.
 func (*CounterDelta) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CounterDelta) GetCounter() string {
@@ -1106,7 +1207,7 @@ type PeerFeedRequest struct {
 
 func (x *PeerFeedRequest) Reset() {
 	*x = PeerFeedRequest{}
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1219,7 @@ func (x *PeerFeedRequest) String() string {
 func (*PeerFeedRequest) ProtoMessage() {}
 
 func (x *PeerFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1232,7 @@ func (x *PeerFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFeedRequest.ProtoReflect.Descriptor instead.
 func (*PeerFeedRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_feed_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerFeedRequest) GetId() uint64 {
@@ -1166,7 +1267,7 @@ var File_qgraph_wire_v1_feed_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/feed.proto\x12\x0eqgraph.wire.v1\x1a\x1fqgraph/wire/v1/change_log.proto\"\xa5\x03\n" +
+	"\x19qgraph/wire/v1/feed.proto\x12\x0eqgraph.wire.v1\x1a\x1fqgraph/wire/v1/change_log.proto\"\xa9\x03\n" +
 	"\vFeedRequest\x123\n" +
 	"\x04read\x18\x01 \x01(\v2\x1f.qgraph.wire.v1.ReadFeedRequestR\x04read\x128\n" +
 	"\areceive\x18\x02 \x01(\v2\x1e.qgraph.wire.v1.ReceiveRequestR\areceive\x125\n" +
@@ -1174,8 +1275,8 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\fput_consumer\x18\x04 \x01(\v2\".qgraph.wire.v1.PutConsumerRequestR\vputConsumer\x12'\n" +
 	"\x0fdelete_consumer\x18\x05 \x01(\tR\x0edeleteConsumer\x12%\n" +
 	"\x0elist_consumers\x18\x06 \x01(\bR\rlistConsumers\x122\n" +
-	"\x06caller\x18\a \x01(\v2\x1a.qgraph.wire.v1.FeedCallerR\x06caller\x12%\n" +
-	"\x0eexpected_state\x18\b \x01(\x06R\rexpectedState\"h\n" +
+	"\x06caller\x18\a \x01(\v2\x1a.qgraph.wire.v1.FeedCallerR\x06caller\x12)\n" +
+	"\x10expected_version\x18\b \x01(\x06R\x0fexpectedVersion\"h\n" +
 	"\n" +
 	"FeedCaller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -1200,18 +1301,26 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"settlement\x18\x02 \x01(\x0e2\x1a.qgraph.wire.v1.SettlementR\n" +
 	"settlement\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x06R\x05lease\x12\x18\n" +
-	"\areceipt\x18\x04 \x01(\x06R\areceipt\"\x85\x01\n" +
+	"\areceipt\x18\x04 \x01(\x06R\areceipt\"\xbd\x01\n" +
 	"\x12PutConsumerRequest\x124\n" +
 	"\bconsumer\x18\x01 \x01(\v2\x18.qgraph.wire.v1.ConsumerR\bconsumer\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\bR\breplaces\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x06R\trequestId\"\x9e\x01\n" +
+	"request_id\x18\x03 \x01(\x06R\trequestId\x126\n" +
+	"\x17requires_undeleted_name\x18\x04 \x01(\bR\x15requiresUndeletedName\"\xc2\x02\n" +
 	"\rConsumerTable\x126\n" +
-	"\tconsumers\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12%\n" +
-	"\x0edeletion_count\x18\x02 \x01(\x04R\rdeletionCount\x12.\n" +
-	"\x13deleted_name_hashes\x18\x03 \x03(\x06R\x11deletedNameHashes\"\xa9\x02\n" +
-	"\bConsumer\x12\x0e\n" +
-	"\x02id\x18\b \x01(\x06R\x02id\x12\x1d\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12!\n" +
+	"\fchange_count\x18\x02 \x01(\x04R\vchangeCount\x12-\n" +
+	"\x12version2_deletions\x18\x03 \x03(\x06R\x11version2Deletions\x12H\n" +
+	"\rdeleted_names\x18\x04 \x03(\v2#.qgraph.wire.v1.DeletedConsumerNameR\fdeletedNames\x12)\n" +
+	"\x10unlisted_version\x18\x05 \x01(\x04R\x0funlistedVersion\x122\n" +
+	"\x15has_unlisted_deletion\x18\x06 \x01(\bR\x13hasUnlistedDeletion\"L\n" +
+	"\x13DeletedConsumerName\x12\x1b\n" +
+	"\tname_hash\x18\x01 \x01(\x06R\bnameHash\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xdc\x02\n" +
+	"\bConsumer\x12\x18\n" +
+	"\aversion\x18\b \x01(\x06R\aversion\x12'\n" +
+	"\x0frequest_version\x18\v \x01(\x04R\x0erequestVersion\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\t \x01(\x06R\trequestId\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -1225,14 +1334,15 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\tis_backup\x18\x1e \x01(\bR\bisBackup\x12 \n" +
 	"\fmax_lease_ms\x18\n" +
 	" \x01(\rR\n" +
-	"maxLeaseMs\"\xc7\x02\n" +
+	"maxLeaseMs\"\xe5\x02\n" +
 	"\fFeedResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x126\n" +
 	"\tconsumers\x18\x02 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12\"\n" +
 	"\ris_lease_lost\x18\x03 \x01(\bR\visLeaseLost\x12\x1f\n" +
 	"\vis_deferred\x18\x06 \x01(\bR\n" +
-	"isDeferred\x12#\n" +
-	"\rcurrent_state\x18\a \x01(\x06R\fcurrentState\x12I\n" +
+	"isDeferred\x12'\n" +
+	"\x0fcurrent_version\x18\a \x01(\x06R\x0ecurrentVersion\x12\x18\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12I\n" +
 	"\rshard_changes\x18\x04 \x01(\v2$.qgraph.wire.v1.ShardChangesResponseR\fshardChanges\x126\n" +
 	"\x04copy\x18\x05 \x01(\v2\".qgraph.wire.v1.ChangeCopyResponseR\x04copy\"\x98\x01\n" +
 	"\bFeedPage\x12C\n" +
@@ -1286,7 +1396,7 @@ func file_qgraph_wire_v1_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_qgraph_wire_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_qgraph_wire_v1_feed_proto_goTypes = []any{
 	(Settlement)(0),              // 0: qgraph.wire.v1.Settlement
 	(*FeedRequest)(nil),          // 1: qgraph.wire.v1.FeedRequest
@@ -1296,17 +1406,18 @@ var file_qgraph_wire_v1_feed_proto_goTypes = []any{
 	(*SettleRequest)(nil),        // 5: qgraph.wire.v1.SettleRequest
 	(*PutConsumerRequest)(nil),   // 6: qgraph.wire.v1.PutConsumerRequest
 	(*ConsumerTable)(nil),        // 7: qgraph.wire.v1.ConsumerTable
-	(*Consumer)(nil),             // 8: qgraph.wire.v1.Consumer
-	(*FeedResponse)(nil),         // 9: qgraph.wire.v1.FeedResponse
-	(*FeedPage)(nil),             // 10: qgraph.wire.v1.FeedPage
-	(*FeedTransaction)(nil),      // 11: qgraph.wire.v1.FeedTransaction
-	(*FeedChange)(nil),           // 12: qgraph.wire.v1.FeedChange
-	(*CounterDelta)(nil),         // 13: qgraph.wire.v1.CounterDelta
-	(*PeerFeedRequest)(nil),      // 14: qgraph.wire.v1.PeerFeedRequest
-	(*ShardChangesResponse)(nil), // 15: qgraph.wire.v1.ShardChangesResponse
-	(*ChangeCopyResponse)(nil),   // 16: qgraph.wire.v1.ChangeCopyResponse
-	(*ShardChangesRequest)(nil),  // 17: qgraph.wire.v1.ShardChangesRequest
-	(*ChangeRange)(nil),          // 18: qgraph.wire.v1.ChangeRange
+	(*DeletedConsumerName)(nil),  // 8: qgraph.wire.v1.DeletedConsumerName
+	(*Consumer)(nil),             // 9: qgraph.wire.v1.Consumer
+	(*FeedResponse)(nil),         // 10: qgraph.wire.v1.FeedResponse
+	(*FeedPage)(nil),             // 11: qgraph.wire.v1.FeedPage
+	(*FeedTransaction)(nil),      // 12: qgraph.wire.v1.FeedTransaction
+	(*FeedChange)(nil),           // 13: qgraph.wire.v1.FeedChange
+	(*CounterDelta)(nil),         // 14: qgraph.wire.v1.CounterDelta
+	(*PeerFeedRequest)(nil),      // 15: qgraph.wire.v1.PeerFeedRequest
+	(*ShardChangesResponse)(nil), // 16: qgraph.wire.v1.ShardChangesResponse
+	(*ChangeCopyResponse)(nil),   // 17: qgraph.wire.v1.ChangeCopyResponse
+	(*ShardChangesRequest)(nil),  // 18: qgraph.wire.v1.ShardChangesRequest
+	(*ChangeRange)(nil),          // 19: qgraph.wire.v1.ChangeRange
 }
 var file_qgraph_wire_v1_feed_proto_depIdxs = []int32{
 	3,  // 0: qgraph.wire.v1.FeedRequest.read:type_name -> qgraph.wire.v1.ReadFeedRequest
@@ -1315,22 +1426,23 @@ var file_qgraph_wire_v1_feed_proto_depIdxs = []int32{
 	6,  // 3: qgraph.wire.v1.FeedRequest.put_consumer:type_name -> qgraph.wire.v1.PutConsumerRequest
 	2,  // 4: qgraph.wire.v1.FeedRequest.caller:type_name -> qgraph.wire.v1.FeedCaller
 	0,  // 5: qgraph.wire.v1.SettleRequest.settlement:type_name -> qgraph.wire.v1.Settlement
-	8,  // 6: qgraph.wire.v1.PutConsumerRequest.consumer:type_name -> qgraph.wire.v1.Consumer
-	8,  // 7: qgraph.wire.v1.ConsumerTable.consumers:type_name -> qgraph.wire.v1.Consumer
-	8,  // 8: qgraph.wire.v1.FeedResponse.consumers:type_name -> qgraph.wire.v1.Consumer
-	15, // 9: qgraph.wire.v1.FeedResponse.shard_changes:type_name -> qgraph.wire.v1.ShardChangesResponse
-	16, // 10: qgraph.wire.v1.FeedResponse.copy:type_name -> qgraph.wire.v1.ChangeCopyResponse
-	11, // 11: qgraph.wire.v1.FeedPage.transactions:type_name -> qgraph.wire.v1.FeedTransaction
-	12, // 12: qgraph.wire.v1.FeedTransaction.changes:type_name -> qgraph.wire.v1.FeedChange
-	13, // 13: qgraph.wire.v1.FeedChange.adds:type_name -> qgraph.wire.v1.CounterDelta
-	17, // 14: qgraph.wire.v1.PeerFeedRequest.shard_changes:type_name -> qgraph.wire.v1.ShardChangesRequest
-	18, // 15: qgraph.wire.v1.PeerFeedRequest.copy:type_name -> qgraph.wire.v1.ChangeRange
-	1,  // 16: qgraph.wire.v1.PeerFeedRequest.consumer:type_name -> qgraph.wire.v1.FeedRequest
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 6: qgraph.wire.v1.PutConsumerRequest.consumer:type_name -> qgraph.wire.v1.Consumer
+	9,  // 7: qgraph.wire.v1.ConsumerTable.consumers:type_name -> qgraph.wire.v1.Consumer
+	8,  // 8: qgraph.wire.v1.ConsumerTable.deleted_names:type_name -> qgraph.wire.v1.DeletedConsumerName
+	9,  // 9: qgraph.wire.v1.FeedResponse.consumers:type_name -> qgraph.wire.v1.Consumer
+	16, // 10: qgraph.wire.v1.FeedResponse.shard_changes:type_name -> qgraph.wire.v1.ShardChangesResponse
+	17, // 11: qgraph.wire.v1.FeedResponse.copy:type_name -> qgraph.wire.v1.ChangeCopyResponse
+	12, // 12: qgraph.wire.v1.FeedPage.transactions:type_name -> qgraph.wire.v1.FeedTransaction
+	13, // 13: qgraph.wire.v1.FeedTransaction.changes:type_name -> qgraph.wire.v1.FeedChange
+	14, // 14: qgraph.wire.v1.FeedChange.adds:type_name -> qgraph.wire.v1.CounterDelta
+	18, // 15: qgraph.wire.v1.PeerFeedRequest.shard_changes:type_name -> qgraph.wire.v1.ShardChangesRequest
+	19, // 16: qgraph.wire.v1.PeerFeedRequest.copy:type_name -> qgraph.wire.v1.ChangeRange
+	1,  // 17: qgraph.wire.v1.PeerFeedRequest.consumer:type_name -> qgraph.wire.v1.FeedRequest
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_feed_proto_init() }
@@ -1345,7 +1457,7 @@ func file_qgraph_wire_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_feed_proto_rawDesc), len(file_qgraph_wire_v1_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,7 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 	r.DeleteConsumer = m.DeleteConsumer
 	r.ListConsumers = m.ListConsumers
 	r.Caller = m.Caller.CloneVT()
-	r.ExpectedState = m.ExpectedState
+	r.ExpectedVersion = m.ExpectedVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -142,6 +142,7 @@ func (m *PutConsumerRequest) CloneVT() *PutConsumerRequest {
 	r.Consumer = m.Consumer.CloneVT()
 	r.Replaces = m.Replaces
 	r.RequestId = m.RequestId
+	r.RequiresUndeletedName = m.RequiresUndeletedName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -158,7 +159,9 @@ func (m *ConsumerTable) CloneVT() *ConsumerTable {
 		return (*ConsumerTable)(nil)
 	}
 	r := new(ConsumerTable)
-	r.DeletionCount = m.DeletionCount
+	r.ChangeCount = m.ChangeCount
+	r.UnlistedVersion = m.UnlistedVersion
+	r.HasUnlistedDeletion = m.HasUnlistedDeletion
 	if rhs := m.Consumers; rhs != nil {
 		tmpContainer := make([]*Consumer, len(rhs))
 		for k, v := range rhs {
@@ -166,10 +169,17 @@ func (m *ConsumerTable) CloneVT() *ConsumerTable {
 		}
 		r.Consumers = tmpContainer
 	}
-	if rhs := m.DeletedNameHashes; rhs != nil {
+	if rhs := m.Version2Deletions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
-		r.DeletedNameHashes = tmpContainer
+		r.Version2Deletions = tmpContainer
+	}
+	if rhs := m.DeletedNames; rhs != nil {
+		tmpContainer := make([]*DeletedConsumerName, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DeletedNames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -182,12 +192,31 @@ func (m *ConsumerTable) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *DeletedConsumerName) CloneVT() *DeletedConsumerName {
+	if m == nil {
+		return (*DeletedConsumerName)(nil)
+	}
+	r := new(DeletedConsumerName)
+	r.NameHash = m.NameHash
+	r.Version = m.Version
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DeletedConsumerName) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Consumer) CloneVT() *Consumer {
 	if m == nil {
 		return (*Consumer)(nil)
 	}
 	r := new(Consumer)
-	r.Id = m.Id
+	r.Version = m.Version
+	r.RequestVersion = m.RequestVersion
 	r.RequestId = m.RequestId
 	r.Name = m.Name
 	r.Owner = m.Owner
@@ -220,7 +249,8 @@ func (m *FeedResponse) CloneVT() *FeedResponse {
 	r := new(FeedResponse)
 	r.IsLeaseLost = m.IsLeaseLost
 	r.IsDeferred = m.IsDeferred
-	r.CurrentState = m.CurrentState
+	r.CurrentVersion = m.CurrentVersion
+	r.Version = m.Version
 	r.ShardChanges = m.ShardChanges.CloneVT()
 	r.Copy = m.Copy.CloneVT()
 	if rhs := m.Page; rhs != nil {
@@ -404,9 +434,9 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ExpectedState != 0 {
+	if m.ExpectedVersion != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpectedState))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpectedVersion))
 		i--
 		dAtA[i] = 0x41
 	}
@@ -756,6 +786,16 @@ func (m *PutConsumerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiresUndeletedName {
+		i--
+		if m.RequiresUndeletedName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RequestId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestId))
@@ -815,17 +855,44 @@ func (m *ConsumerTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.DeletedNameHashes) > 0 {
-		for iNdEx := len(m.DeletedNameHashes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedNameHashes[iNdEx]))
+	if m.HasUnlistedDeletion {
+		i--
+		if m.HasUnlistedDeletion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletedNameHashes)*8))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.UnlistedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedVersion))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.DeletedNames) > 0 {
+		for iNdEx := len(m.DeletedNames) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DeletedNames[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.Version2Deletions) > 0 {
+		for iNdEx := len(m.Version2Deletions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Version2Deletions[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Version2Deletions)*8))
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.DeletionCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionCount))
+	if m.ChangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeCount))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -840,6 +907,50 @@ func (m *ConsumerTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DeletedConsumerName) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DeletedConsumerName) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DeletedConsumerName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.NameHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NameHash))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -886,6 +997,11 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.RequestVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestVersion))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.MaxLeaseMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLeaseMs))
 		i--
@@ -897,9 +1013,9 @@ func (m *Consumer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x49
 	}
-	if m.Id != 0 {
+	if m.Version != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Version))
 		i--
 		dAtA[i] = 0x41
 	}
@@ -991,9 +1107,14 @@ func (m *FeedResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CurrentState != 0 {
+	if m.Version != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.CurrentVersion != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CurrentState))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CurrentVersion))
 		i--
 		dAtA[i] = 0x39
 	}
@@ -1439,7 +1560,7 @@ func (m *FeedRequest) SizeVT() (n int) {
 		l = m.Caller.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ExpectedState != 0 {
+	if m.ExpectedVersion != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1563,6 +1684,9 @@ func (m *PutConsumerRequest) SizeVT() (n int) {
 	if m.RequestId != 0 {
 		n += 9
 	}
+	if m.RequiresUndeletedName {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1579,11 +1703,39 @@ func (m *ConsumerTable) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.DeletionCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionCount))
+	if m.ChangeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeCount))
 	}
-	if len(m.DeletedNameHashes) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DeletedNameHashes)*8)) + len(m.DeletedNameHashes)*8
+	if len(m.Version2Deletions) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Version2Deletions)*8)) + len(m.Version2Deletions)*8
+	}
+	if len(m.DeletedNames) > 0 {
+		for _, e := range m.DeletedNames {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UnlistedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlistedVersion))
+	}
+	if m.HasUnlistedDeletion {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DeletedConsumerName) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NameHash != 0 {
+		n += 9
+	}
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1622,7 +1774,7 @@ func (m *Consumer) SizeVT() (n int) {
 	if m.IsExpired {
 		n += 2
 	}
-	if m.Id != 0 {
+	if m.Version != 0 {
 		n += 9
 	}
 	if m.RequestId != 0 {
@@ -1630,6 +1782,9 @@ func (m *Consumer) SizeVT() (n int) {
 	}
 	if m.MaxLeaseMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLeaseMs))
+	}
+	if m.RequestVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestVersion))
 	}
 	if m.IsBackup {
 		n += 3
@@ -1668,8 +1823,11 @@ func (m *FeedResponse) SizeVT() (n int) {
 	if m.IsDeferred {
 		n += 2
 	}
-	if m.CurrentState != 0 {
+	if m.CurrentVersion != 0 {
 		n += 9
+	}
+	if m.Version != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2077,13 +2235,13 @@ func (m *FeedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedState", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedVersion", wireType)
 			}
-			m.ExpectedState = 0
+			m.ExpectedVersion = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ExpectedState = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ExpectedVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -2806,6 +2964,26 @@ func (m *PutConsumerRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RequestId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresUndeletedName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresUndeletedName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2893,9 +3071,9 @@ func (m *ConsumerTable) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeletionCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeCount", wireType)
 			}
-			m.DeletionCount = 0
+			m.ChangeCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2905,7 +3083,7 @@ func (m *ConsumerTable) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DeletionCount |= uint64(b&0x7F) << shift
+				m.ChangeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2918,7 +3096,7 @@ func (m *ConsumerTable) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.DeletedNameHashes = append(m.DeletedNameHashes, v)
+				m.Version2Deletions = append(m.Version2Deletions, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2947,8 +3125,8 @@ func (m *ConsumerTable) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DeletedNameHashes) == 0 {
-					m.DeletedNameHashes = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.Version2Deletions) == 0 {
+					m.Version2Deletions = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -2957,10 +3135,163 @@ func (m *ConsumerTable) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.DeletedNameHashes = append(m.DeletedNameHashes, v)
+					m.Version2Deletions = append(m.Version2Deletions, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeletedNameHashes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Version2Deletions", wireType)
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedNames", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedNames = append(m.DeletedNames, &DeletedConsumerName{})
+			if err := m.DeletedNames[len(m.DeletedNames)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedVersion", wireType)
+			}
+			m.UnlistedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnlistedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnlistedDeletion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnlistedDeletion = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DeletedConsumerName) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DeletedConsumerName: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DeletedConsumerName: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameHash", wireType)
+			}
+			m.NameHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NameHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -3218,13 +3549,13 @@ func (m *Consumer) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsExpired = bool(v != 0)
 		case 8:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
 			}
-			m.Id = 0
+			m.Version = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Version = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 9:
 			if wireType != 1 {
@@ -3251,6 +3582,25 @@ func (m *Consumer) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxLeaseMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestVersion", wireType)
+			}
+			m.RequestVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3505,14 +3855,33 @@ func (m *FeedResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsDeferred = bool(v != 0)
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CurrentState", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentVersion", wireType)
 			}
-			m.CurrentState = 0
+			m.CurrentVersion = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.CurrentState = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.CurrentVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

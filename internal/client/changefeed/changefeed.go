@@ -81,48 +81,6 @@ func (c Client) SettleBatch(ctx context.Context, request *wire.SettleRequest) er
 	return err
 }
 
-// PutConsumer creates or replaces a consumer, and returns its state. It sets request.RequestId.
-func (c Client) PutConsumer(ctx context.Context, request *wire.PutConsumerRequest) (*wire.Consumer, error) {
-	request.RequestId = c.Runtime.DrawRandom() | 1
-	response, _, err := c.sendChange(ctx, &wire.FeedRequest{PutConsumer: request})
-	switch {
-	case err != nil:
-		return nil, err
-	case response.CurrentState != 0:
-		return nil, fmt.Errorf("%w: the outcome is unknown: a response was lost during other changes of consumers, so consumer %q may have been stored and changed again",
-			txn.ErrUnavailable, request.Consumer.Name)
-	}
-	return response.Consumers[0], nil
-}
-
-// DeleteConsumer removes a consumer.
-func (c Client) DeleteConsumer(ctx context.Context, name string) error {
-	_, mayHaveApplied, err := c.sendChange(ctx, &wire.FeedRequest{DeleteConsumer: name})
-	if mayHaveApplied && errors.Is(err, txn.ErrNotFound) {
-		return nil // the first request has deleted it
-	}
-	return err // with a CurrentState too, the consumer that the request had found is gone
-}
-
-// sendChange repeats request with the current state of its consumer until it applies. It stops if an earlier copy may have
-// applied, because a new one would then undo what other clients have done since.
-func (c Client) sendChange(ctx context.Context, request *wire.FeedRequest) (_ *wire.FeedResponse, mayHaveApplied bool, _ error) {
-	for {
-		response, isRepeated, err := c.sendRequest(ctx, request)
-		if mayHaveApplied = isRepeated && request.ExpectedState != 0; mayHaveApplied || response.GetCurrentState() == 0 {
-			return response, mayHaveApplied, err
-		}
-		request = request.CloneVT()
-		request.ExpectedState = response.CurrentState
-	}
-}
-
-// ListConsumers returns the consumers that the client may use, by name.
-func (c Client) ListConsumers(ctx context.Context) ([]*wire.Consumer, error) {
-	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{ListConsumers: true})
-	return response.GetConsumers(), err
-}
-
 func decodePage(response *wire.FeedResponse, err error) (*wire.FeedPage, error) {
 	if err != nil {
 		return nil, err
@@ -169,6 +127,8 @@ func (c Client) sendRequest(ctx context.Context, feed *wire.FeedRequest) (_ *wir
 			return response.Feed, isRepeated, nil
 		case failure.Code == wire.Code_CODE_UNAVAILABLE:
 			c.Runtime.ChangeSessionServer(ctx, sentAt) // it may be the session server that is cut off
+		case failure.Code == wire.Code_CODE_STALE:
+			return nil, isRepeated, ErrOutdated
 		case failure.Code != wire.Code_CODE_RETRY:
 			return nil, isRepeated, txn.ConvertFailure(failure)
 		}

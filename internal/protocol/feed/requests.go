@@ -6,12 +6,8 @@ import (
 	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
-
-// A creation is repeated if more than maxListedDeletions consumers are deleted during its round trip.
-const maxListedDeletions = 64
 
 // handleRequest serves a client's request that concerns the consumers.
 func (t *consumerTable) handleRequest(request *wire.FeedRequest, reply replyFunc) {
@@ -23,7 +19,7 @@ func (t *consumerTable) handleRequest(request *wire.FeedRequest, reply replyFunc
 	case request.DeleteConsumer != "":
 		response := new(wire.FeedResponse)
 		t.queueEdit(func(stored *wire.ConsumerTable) *wire.Failure {
-			return deleteConsumer(stored, request, response)
+			return versionedTable{stored}.applyDeletion(request, response)
 		}, replyUnlessFailed(reply, func() { reply(&wire.Response{Feed: response}) }))
 	case request.ListConsumers:
 		t.serveList(request.Caller, reply)
@@ -82,43 +78,65 @@ func searchConsumer(stored *wire.ConsumerTable, name string) (index int, found b
 	return slices.BinarySearchFunc(stored.Consumers, name, func(c *wire.Consumer, name string) int { return strings.Compare(c.Name, name) })
 }
 
-// checkExpectedState reports whether request may change its consumer. Otherwise it sets response.CurrentState.
-func checkExpectedState(stored *wire.ConsumerTable, request *wire.FeedRequest, response *wire.FeedResponse) bool {
-	state := stored.DeletionCount + 1
-	if index, found := searchConsumer(stored, request.GetConsumerName()); found {
-		state = max(stored.Consumers[index].Id, 1)
-	} else if hasOnlyOtherDeletions(stored, request) {
-		return true
+// applyDeletion sets one of the versions in response, unless it fails.
+func (t versionedTable) applyDeletion(request *wire.FeedRequest, response *wire.FeedResponse) *wire.Failure {
+	name, expectedVersion := request.DeleteConsumer, request.ExpectedVersion
+	existing := t.findConsumer(name)
+	if existing == nil {
+		t.recordDeletion(name)
+		return newNotFoundFailure(name)
 	}
-	if state != request.ExpectedState {
-		response.CurrentState = state
-	}
-	return state == request.ExpectedState
-}
-
-// hasOnlyOtherDeletions reports whether stored lists every deletion since request.ExpectedState, and none of its consumer.
-func hasOnlyOtherDeletions(stored *wire.ConsumerTable, request *wire.FeedRequest) bool {
-	state, hashes := stored.DeletionCount+1, stored.DeletedNameHashes
-	if request.ExpectedState == 0 || request.ExpectedState > state || state-request.ExpectedState > uint64(len(hashes)) {
-		return false
-	}
-	return !slices.Contains(hashes[len(hashes)-int(state-request.ExpectedState):], keyspace.HashKey(request.GetConsumerName()))
-}
-
-func deleteConsumer(stored *wire.ConsumerTable, request *wire.FeedRequest, response *wire.FeedResponse) *wire.Failure {
-	index, found := searchConsumer(stored, request.DeleteConsumer)
-	if !found {
-		return newNotFoundFailure(request.DeleteConsumer)
-	}
-	if failure := checkOwner(stored.Consumers[index], request.Caller); failure != nil {
+	if failure := checkOwner(existing, request.Caller); failure != nil {
 		return failure
 	}
-	if checkExpectedState(stored, request, response) {
-		stored.Consumers = slices.Delete(stored.Consumers, index, index+1)
-		stored.DeletionCount++
-		hashes := append(stored.DeletedNameHashes, keyspace.HashKey(request.DeleteConsumer))
-		stored.DeletedNameHashes = hashes[max(len(hashes)-maxListedDeletions, 0):]
+	switch {
+	case t.isCurrent(name, expectedVersion):
+		t.Consumers = slices.DeleteFunc(t.Consumers, func(c *wire.Consumer) bool { return c == existing })
+		t.recordDeletion(name)
+		response.Version = t.getVersion()
+	case expectedVersion >= existing.Version: // after a lost response, a client takes CurrentVersion to mean that its consumer is gone
+		return wire.NewFailure(wire.Code_CODE_STALE, "another request about consumer %q has preceded its deletion", name)
+	default:
+		response.CurrentVersion = t.getCurrentVersion(name)
 	}
+	return nil
+}
+
+// applyPut stores added, unless an equal consumer may stay. It sets one of the versions in response, unless it fails.
+func (t versionedTable) applyPut(request *wire.FeedRequest, added *wire.Consumer, cursorFailure *wire.Failure, response *wire.FeedResponse) *wire.Failure {
+	put, existing := request.PutConsumer, t.findConsumer(added.Name)
+	if existing != nil {
+		if failure := checkOwner(existing, request.Caller); failure != nil {
+			return failure
+		}
+		added.Owner = cmp.Or(put.Consumer.Owner, existing.Owner)
+	}
+	switch {
+	case existing != nil && put.RequestId != 0 && existing.RequestId == put.RequestId: // another copy has applied
+	case existing != nil && !put.Replaces:
+		existing.RequestVersion = t.raiseVersion()
+		if existing.IsShared != added.IsShared || !slices.Equal(existing.Prefixes, added.Prefixes) {
+			return wire.NewFailure(wire.Code_CODE_INVALID, "consumer %q exists, with the prefixes %q and shared=%t", added.Name, existing.Prefixes, existing.IsShared)
+		}
+	case put.RequiresUndeletedName && t.mayHaveBeenDeleted(added.Name):
+		return wire.NewFailure(wire.Code_CODE_INVALID,
+			"consumer %q may have been deleted after this request was sent, so it needs an expectedVersion: the version in the list of consumers", added.Name)
+	case !t.isCurrent(added.Name, request.ExpectedVersion):
+		response.CurrentVersion = t.getCurrentVersion(added.Name)
+		return nil
+	default:
+		added.Version = t.raiseVersion()
+		if existing != nil {
+			existing.RequestVersion = added.Version // in case it stays
+		}
+		if cursorFailure != nil {
+			return cursorFailure
+		}
+		if failure := t.insertConsumer(added, request.Caller); failure != nil {
+			return failure
+		}
+	}
+	response.Version = t.getVersion()
 	return nil
 }
 
@@ -126,7 +144,7 @@ func (t *consumerTable) putConsumer(request *wire.FeedRequest, reply replyFunc) 
 	put, caller, response := request.PutConsumer, request.Caller, new(wire.FeedResponse)
 	requested := put.Consumer
 	added := &wire.Consumer{
-		Id: t.Process.DrawID(), RequestId: put.RequestId, Name: requested.Name, Owner: cmp.Or(requested.Owner, caller.GetName()),
+		RequestId: put.RequestId, Name: requested.Name, Owner: cmp.Or(requested.Owner, caller.GetName()),
 		Prefixes: slices.Compact(slices.Sorted(slices.Values(requested.Prefixes))), IsShared: requested.IsShared, IsBackup: requested.IsBackup,
 	}
 	if failure := cmp.Or(checkOwner(added, caller), checkPrefixes(caller, listPrefixes(added))); failure != nil {
@@ -136,33 +154,17 @@ func (t *consumerTable) putConsumer(request *wire.FeedRequest, reply replyFunc) 
 	t.findCursor(cmp.Or(requested.Cursor, feedcursor.Latest), func(cursor feedcursor.Cursor, cursorFailure *wire.Failure) {
 		added.Cursor = t.formatCursor(cursor)
 		t.queueEdit(func(stored *wire.ConsumerTable) *wire.Failure {
-			index, found := searchConsumer(stored, added.Name)
-			replaceConsumers := func(end int) *wire.Failure {
-				if !checkExpectedState(stored, request, response) {
-					return nil
-				}
-				return insertConsumer(stored, index, end, added, caller, cursorFailure)
+			table := versionedTable{stored}
+			failure := table.applyPut(request, added, cursorFailure, response)
+			if !t.Process.Layout.HasVersion(wire.Version3) {
+				table.dropRequestVersions()
 			}
-			if !found {
-				return replaceConsumers(index)
-			}
-			existing := stored.Consumers[index]
-			switch failure := checkOwner(existing, caller); {
-			case failure != nil:
-				return failure
-			case put.RequestId != 0 && existing.RequestId == put.RequestId: // another copy has applied
-			case put.Replaces:
-				added.Owner = cmp.Or(requested.Owner, existing.Owner)
-				return replaceConsumers(index + 1)
-			case existing.IsShared != added.IsShared || !slices.Equal(existing.Prefixes, added.Prefixes):
-				return wire.NewFailure(wire.Code_CODE_INVALID, "consumer %q exists, with the prefixes %q and shared=%t", added.Name, existing.Prefixes, existing.IsShared)
-			}
-			return nil
+			return failure
 		}, replyUnlessFailed(reply, func() {
 			if c := t.findConsumer(added.Name); c != nil {
 				added = c.describe()
 			}
-			if response.CurrentState == 0 {
+			if response.CurrentVersion == 0 {
 				response.Consumers = []*wire.Consumer{added}
 			}
 			reply(&wire.Response{Feed: response})
@@ -170,36 +172,41 @@ func (t *consumerTable) putConsumer(request *wire.FeedRequest, reply replyFunc) 
 	})
 }
 
-// insertConsumer replaces the consumers in [start, end) by added, unless that exceeds a limit or cursorFailure is set.
-func insertConsumer(stored *wire.ConsumerTable, start, end int, added *wire.Consumer, caller *wire.FeedCaller, cursorFailure *wire.Failure) *wire.Failure {
-	next, ownedCount := &wire.ConsumerTable{Consumers: slices.Replace(slices.Clone(stored.Consumers), start, end, added)}, 0
+// insertConsumer stores added in place of any consumer with its name, unless that exceeds a limit.
+func (t versionedTable) insertConsumer(added *wire.Consumer, caller *wire.FeedCaller) *wire.Failure {
+	others := slices.DeleteFunc(slices.Clone(t.Consumers), func(c *wire.Consumer) bool { return c.Name == added.Name })
+	index, _ := searchConsumer(t.ConsumerTable, added.Name)
+	next, ownedCount := &wire.ConsumerTable{Consumers: slices.Insert(others, index, added)}, 0
 	for _, c := range next.Consumers {
 		if c.Owner == added.Owner {
 			ownedCount++
 		}
 	}
 	switch {
-	case cursorFailure != nil:
-		return cursorFailure
 	case len(next.Consumers) > wire.MaxConsumerCount || next.SizeVT() > maxTableBytes:
 		return wire.NewFailure(wire.Code_CODE_TOO_LARGE, "a cluster has at most %d consumers, of %d bytes together", wire.MaxConsumerCount, maxTableBytes)
 	case ownedCount > maxOwnedConsumerCount && !caller.GetIsAdmin():
 		return wire.NewFailure(wire.Code_CODE_TOO_LARGE, "a principal has at most %d consumers", maxOwnedConsumerCount)
 	}
-	stored.Consumers = next.Consumers
+	t.Consumers = next.Consumers
 	return nil
 }
 
 // serveList marks the expired consumers, if it can find the earliest cursor.
 func (t *consumerTable) serveList(caller *wire.FeedCaller, reply replyFunc) {
 	t.findCursor(feedcursor.Earliest, func(earliest feedcursor.Cursor, cursorFailure *wire.Failure) {
-		t.queueEdit(nil, replyUnlessFailed(reply, func() {
-			consumers := t.listConsumers(caller)
-			for _, described := range consumers {
+		response := new(wire.FeedResponse)
+		readVersion := func(stored *wire.ConsumerTable) *wire.Failure {
+			response.Version = versionedTable{stored}.getVersion()
+			return nil
+		}
+		t.queueEdit(readVersion, replyUnlessFailed(reply, func() {
+			response.Consumers = t.listConsumers(caller)
+			for _, described := range response.Consumers {
 				isBehind := cursorFailure == nil && t.findConsumer(described.Name).cursor.GetCompleteTime() < earliest.Time
 				described.IsExpired = described.IsExpired || isBehind || cursorFailure == retentionOff
 			}
-			reply(&wire.Response{Feed: &wire.FeedResponse{Consumers: consumers}})
+			reply(&wire.Response{Feed: response})
 		}))
 	})
 }

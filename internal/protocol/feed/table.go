@@ -40,7 +40,7 @@ type consumerTable struct {
 
 // edit is a request that needs a transaction.
 type edit struct {
-	// apply changes stored unless it fails. It may be nil.
+	// apply may change stored even if it fails. It may be nil.
 	apply func(stored *wire.ConsumerTable) *wire.Failure
 	// finish gets nil once the transaction has succeeded, and consumers reflects it.
 	finish func(*wire.Failure)
@@ -145,6 +145,7 @@ func (t *consumerTable) decodeTable(item *wire.Item, stored *wire.ConsumerTable)
 	if wire.Decode(item.Content, &content) != nil || wire.Decode(content.Value, stored) != nil {
 		stored.Consumers = nil
 	}
+	versionedTable{stored}.adoptUnversionedChanges()
 	for _, saved := range stored.Consumers {
 		if c := t.findConsumer(saved.Name); c != nil && c.isAtOrAfter(saved) {
 			saved.Cursor, saved.MaxLeaseMs = t.formatCursor(c.cursor), uint32(c.proposeMaxLease().Milliseconds())
@@ -154,7 +155,7 @@ func (t *consumerTable) decodeTable(item *wire.Item, stored *wire.ConsumerTable)
 
 // isAtOrAfter reports whether c is the consumer that saved describes, and has at least its cursor.
 func (c *consumer) isAtOrAfter(saved *wire.Consumer) bool {
-	return c.stored.Id == saved.Id && c.failure == nil && c.table.formatCursor(c.cursor) >= saved.Cursor
+	return c.stored.Version == saved.Version && c.failure == nil && c.table.formatCursor(c.cursor) >= saved.Cursor
 }
 
 func hasSameDefinition(a, b *wire.Consumer) bool {
@@ -219,7 +220,7 @@ func (t *consumerTable) listConsumers(caller *wire.FeedCaller) (described []*wir
 
 func (c *consumer) describe() *wire.Consumer {
 	described := c.stored.CloneVT()
-	described.MaxLeaseMs = 0
+	described.MaxLeaseMs, described.RequestVersion = 0, 0
 	if described.IsExpired = c.failure != nil; !described.IsExpired {
 		highest := max(c.table.Process.CommitClock.GetHighestCommitTime(), c.cursor.Time)
 		described.Cursor, described.LagMs = c.table.formatCursor(c.cursor), committime.ToMicroseconds(highest-c.cursor.Time)/1000

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -106,39 +105,4 @@ func (s changeService) Release(ctx context.Context, request *qgraphv1.ReleaseReq
 
 func (s changeService) Renew(ctx context.Context, request *qgraphv1.RenewRequest) (*qgraphv1.RenewResponse, error) {
 	return &qgraphv1.RenewResponse{}, s.settleLease(ctx, request.Consumer, request.Lease, wire.Settlement_SETTLEMENT_RENEW)
-}
-
-func convertConsumer(c *wire.Consumer) *qgraphv1.Consumer {
-	return &qgraphv1.Consumer{
-		Name: c.GetName(), Owner: c.GetOwner(), Prefixes: c.GetPrefixes(), Shared: c.GetIsShared(),
-		Cursor: c.GetCursor(), LagMs: uint32(min(c.GetLagMs(), math.MaxUint32)), Expired: c.GetIsExpired(),
-	}
-}
-
-func (s changeService) CreateConsumer(ctx context.Context, request *qgraphv1.CreateConsumerRequest) (*qgraphv1.CreateConsumerResponse, error) {
-	response := &qgraphv1.CreateConsumerResponse{}
-	return response, s.withFeed(ctx, 0, func(ctx context.Context, feed changefeed.Client, _ epoch) error {
-		consumer, err := feed.PutConsumer(ctx, &wire.PutConsumerRequest{Replaces: request.Reset_, Consumer: &wire.Consumer{
-			Name: request.Name, Owner: request.Owner, Prefixes: request.Prefixes, IsShared: request.Shared, Cursor: request.After,
-		}})
-		response.Consumer = convertConsumer(consumer)
-		return err
-	})
-}
-
-func (s changeService) DeleteConsumer(ctx context.Context, request *qgraphv1.DeleteConsumerRequest) (*qgraphv1.DeleteConsumerResponse, error) {
-	return &qgraphv1.DeleteConsumerResponse{}, s.withFeed(ctx, 0, func(ctx context.Context, feed changefeed.Client, _ epoch) error {
-		return feed.DeleteConsumer(ctx, request.Name)
-	})
-}
-
-func (s changeService) ListConsumers(ctx context.Context, _ *qgraphv1.ListConsumersRequest) (*qgraphv1.ListConsumersResponse, error) {
-	response := &qgraphv1.ListConsumersResponse{}
-	return response, s.withFeed(ctx, 0, func(ctx context.Context, feed changefeed.Client, _ epoch) error {
-		consumers, err := feed.ListConsumers(ctx)
-		for _, consumer := range consumers {
-			response.Consumers = append(response.Consumers, convertConsumer(consumer))
-		}
-		return err
-	})
 }

@@ -38,6 +38,7 @@ var errorCodes = []struct {
 	{txn.ErrUnavailable, connect.CodeUnavailable},
 	{txn.ErrClosed, connect.CodeUnavailable},
 	{txn.ErrCursorExpired, connect.CodeOutOfRange},
+	{changefeed.ErrOutdated, connect.CodeAborted},
 	{changefeed.ErrLeaseLost, connect.CodeAborted},
 	{txn.ErrOutcomeExpired, connect.CodeOutOfRange},
 	{context.DeadlineExceeded, connect.CodeDeadlineExceeded},

@@ -9,7 +9,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // consumerRequestDelayer stores a request that can change a consumer instead of sending it, and reports a timeout.
@@ -20,7 +19,7 @@ type consumerRequestDelayer struct {
 }
 
 func (d *consumerRequestDelayer) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
-	if request.GetFeed().GetExpectedState() == 0 {
+	if request.GetFeed().GetExpectedVersion() == 0 {
 		return d.client.Call(ctx, request, options)
 	}
 	d.request, d.options = request.CloneVT(), options
@@ -36,7 +35,7 @@ type abandonedConsumerCall struct {
 
 // checkFence returns an error if the abandoned request changes the consumer.
 func (c abandonedConsumerCall) checkFence(t *testing.T) (violation error) {
-	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64) {
+	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchVersion func() uint64) {
 		feed, delayer := changefeed.Client{Runtime: recorder.client}, &consumerRequestDelayer{client: recorder.client}
 		var creationErr error
 		if c.hasConsumer {
@@ -47,12 +46,12 @@ func (c abandonedConsumerCall) checkFence(t *testing.T) (violation error) {
 			t.Errorf("the calls returned %v, %v and %v, expected nil, a timeout and %v", creationErr, abandonedErr, laterErr, c.expectedErr)
 			return
 		}
-		expectedID := fetchID()
+		expectedVersion := fetchVersion()
 		if _, _, err := recorder.client.Call(ctx, delayer.request, delayer.options); err != nil {
 			t.Error(err)
 		}
-		if actualID := fetchID(); actualID != expectedID {
-			violation = fmt.Errorf("the abandoned request changed the consumer's ID from %x to %x", expectedID, actualID)
+		if actualVersion := fetchVersion(); actualVersion != expectedVersion {
+			violation = fmt.Errorf("the abandoned request changed the consumer's version from %d to %d", expectedVersion, actualVersion)
 		}
 	})
 	return violation
@@ -82,6 +81,41 @@ func TestCallWithoutEffectFencesAnAbandonedConsumerRequest(t *testing.T) {
 		"reset":  {true, reset, create, nil},
 		"delete": {true, deleteTestedConsumer, create, nil},
 	} {
-		t.Run(name, func(t *testing.T) { knownbug.ExpectFailure(t, call.checkFence(t)) })
+		t.Run(name, func(t *testing.T) {
+			if err := call.checkFence(t); err != nil {
+				t.Error(err)
+			}
+		})
 	}
+}
+
+// consumerRequestDropper loses the first request that can change a consumer, and runs duringLoss meanwhile.
+type consumerRequestDropper struct {
+	*client
+	duringLoss func()
+}
+
+func (d *consumerRequestDropper) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
+	if duringLoss := d.duringLoss; duringLoss != nil && request.GetFeed().GetExpectedVersion() != 0 {
+		d.duringLoss = nil
+		duringLoss()
+		return nil, true, txn.ErrConnectionLost
+	}
+	return d.client.Call(ctx, request, options)
+}
+
+func TestLostDeletionOfAConsumerAppliesAfterACallWithoutEffect(t *testing.T) {
+	t.Parallel()
+	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchVersion func() uint64) {
+		create := func() {
+			if err := newConsumerPut(false)(ctx, changefeed.Client{Runtime: recorder.client}); err != nil {
+				t.Error(err)
+			}
+		}
+		create()
+		err := deleteTestedConsumer(ctx, changefeed.Client{Runtime: &consumerRequestDropper{recorder.client, create}})
+		if version := fetchVersion(); err != nil || version != 0 {
+			t.Errorf("the deletion returned %v and left the version %d, expected no consumer", err, version)
+		}
+	})
 }

@@ -16,14 +16,14 @@ type consumerRequestRecorder struct {
 	*client
 	requests []*wire.Request
 	options  txn.CallOptions // of the last request
-	// afterChange, unless it is nil, follows the next request that is not refused for its state. That response is then lost.
+	// afterChange, unless it is nil, follows the next request that is not refused for its version. That response is then lost.
 	afterChange func()
 }
 
 func (r *consumerRequestRecorder) Call(ctx context.Context, request *wire.Request, options txn.CallOptions) (*wire.Response, bool, error) {
 	r.requests, r.options = append(r.requests, request.CloneVT()), options
 	response, isSent, err := r.client.Call(ctx, request, options)
-	if afterChange := r.afterChange; afterChange != nil && err == nil && response.Failure == nil && response.Feed.GetCurrentState() == 0 {
+	if afterChange := r.afterChange; afterChange != nil && err == nil && response.Failure == nil && response.Feed.GetCurrentVersion() == 0 {
 		r.afterChange = nil
 		afterChange()
 		return nil, true, txn.ErrConnectionLost
@@ -45,8 +45,8 @@ func deleteTestedConsumer(ctx context.Context, c changefeed.Client) error {
 	return c.DeleteConsumer(ctx, consumerName)
 }
 
-// runWithConsumerRecorder passes run a function that returns the ID of the consumer, or 0 if it is absent.
-func runWithConsumerRecorder(t *testing.T, run func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64)) {
+// runWithConsumerRecorder passes run a function that returns the version of the consumer, or 0 if it is absent.
+func runWithConsumerRecorder(t *testing.T, run func(ctx context.Context, recorder *consumerRequestRecorder, fetchVersion func() uint64)) {
 	s := startSingleLeaderCluster(t)
 	s.changeLayout(func(layout *wire.Layout) {
 		layout.ChangeRetention = &wire.ChangeRetention{MaxAgeMs: uint64(time.Hour.Milliseconds()), MaxBytes: 1 << 30}
@@ -58,7 +58,7 @@ func runWithConsumerRecorder(t *testing.T, run func(ctx context.Context, recorde
 			if err != nil {
 				t.Error(err)
 			}
-			return append(consumers, nil)[0].GetId()
+			return append(consumers, nil)[0].GetVersion()
 		})
 	})
 }
@@ -66,23 +66,23 @@ func runWithConsumerRecorder(t *testing.T, run func(ctx context.Context, recorde
 func TestDelayedConsumerRequestsUndoNoLaterOne(t *testing.T) {
 	t.Parallel()
 	create, reset := newConsumerPut(false), newConsumerPut(true)
-	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64) {
-		var previousID uint64
+	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchVersion func() uint64) {
+		var previousVersion uint64
 		for step, change := range []consumerChange{create, reset, reset, deleteTestedConsumer, create, deleteTestedConsumer, reset} {
 			err := change(ctx, changefeed.Client{Runtime: recorder})
-			expectedID := fetchID()
-			if err != nil || expectedID == previousID {
-				t.Errorf("step %d returned %v and left the ID %x, expected a change", step, err, expectedID)
+			expectedVersion := fetchVersion()
+			if err != nil || expectedVersion == previousVersion {
+				t.Errorf("step %d returned %v and left the version %d, expected a change", step, err, expectedVersion)
 				return
 			}
 			for _, request := range recorder.requests {
 				_, _, err := recorder.client.Call(ctx, request.CloneVT(), recorder.options)
-				if actualID := fetchID(); err != nil || actualID != expectedID {
-					t.Errorf("after step %d, a copy of %v returned %v and left the ID %x, expected %x", step, request, err, actualID, expectedID)
+				if actualVersion := fetchVersion(); err != nil || actualVersion != expectedVersion {
+					t.Errorf("after step %d, a copy of %v returned %v and left the version %d, expected %d", step, request, err, actualVersion, expectedVersion)
 					return
 				}
 			}
-			previousID = expectedID
+			previousVersion = expectedVersion
 		}
 	})
 }
@@ -90,7 +90,7 @@ func TestDelayedConsumerRequestsUndoNoLaterOne(t *testing.T) {
 func TestConsumerRequestWithALostResponseAppliesOnce(t *testing.T) {
 	t.Parallel()
 	create, reset := newConsumerPut(false), newConsumerPut(true)
-	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64) {
+	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchVersion func() uint64) {
 		for step, test := range []struct {
 			change, otherChange consumerChange // another client makes otherChange before the repetition
 			expectedErr         error
@@ -102,17 +102,17 @@ func TestConsumerRequestWithALostResponseAppliesOnce(t *testing.T) {
 			{deleteTestedConsumer, create, nil},
 			{deleteTestedConsumer, nil, nil},
 		} {
-			var expectedID uint64
+			var expectedVersion uint64
 			var otherErr error
 			recorder.afterChange = func() {
 				if test.otherChange != nil {
 					otherErr = test.otherChange(ctx, changefeed.Client{Runtime: recorder.client})
 				}
-				expectedID = fetchID()
+				expectedVersion = fetchVersion()
 			}
 			err := test.change(ctx, changefeed.Client{Runtime: recorder})
-			if actualID := fetchID(); !errors.Is(err, test.expectedErr) || otherErr != nil || actualID != expectedID {
-				t.Errorf("step %d returned %v and %v, and left the ID %x; expected %v and %x", step, err, otherErr, actualID, test.expectedErr, expectedID)
+			if actualVersion := fetchVersion(); !errors.Is(err, test.expectedErr) || otherErr != nil || actualVersion != expectedVersion {
+				t.Errorf("step %d returned %v and %v, and left the version %d; expected %v and %d", step, err, otherErr, actualVersion, test.expectedErr, expectedVersion)
 			}
 		}
 	})

@@ -45,27 +45,29 @@ func createAndDeleteConsumers(ctx context.Context, c *client, count int) (err er
 
 func TestDeletionsOfOtherConsumersDoNotStarveACreation(t *testing.T) {
 	t.Parallel()
-	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64) {
+	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchVersion func() uint64) {
 		distant := &distantClient{Runtime: recorder.client, runOtherCalls: func() error { return createAndDeleteConsumers(ctx, recorder.client, 3) }}
-		if err := newConsumerPut(false)(ctx, changefeed.Client{Runtime: distant}); err != nil || fetchID() == 0 {
-			t.Errorf("the creation returned %v and left the ID %x, expected a consumer", err, fetchID())
+		if err := newConsumerPut(false)(ctx, changefeed.Client{Runtime: distant}); err != nil || fetchVersion() == 0 {
+			t.Errorf("the creation returned %v and left the version %d, expected a consumer", err, fetchVersion())
 		}
 	})
 }
 
 func TestDelayedCreationOfAConsumerStaysFencedDuringOtherDeletions(t *testing.T) {
 	t.Parallel()
-	const deletionCount = 70 // more than the table lists
-	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchID func() uint64) {
+	const deletionCount = 270 // more than the table lists
+	runWithConsumerRecorder(t, func(ctx context.Context, recorder *consumerRequestRecorder, fetchVersion func() uint64) {
 		err := errors.Join(newConsumerPut(false)(ctx, changefeed.Client{Runtime: recorder}), deleteTestedConsumer(ctx, changefeed.Client{Runtime: recorder.client}))
 		delayed := recorder.requests[len(recorder.requests)-1]
 		for step := range deletionCount {
 			response, _, callErr := recorder.client.Call(ctx, delayed.CloneVT(), recorder.options)
-			if err = errors.Join(err, callErr); err != nil || response.GetFeed().GetCurrentState() == 0 || fetchID() != 0 {
+			if err = errors.Join(err, callErr); err != nil || response.GetFeed().GetCurrentVersion() == 0 || fetchVersion() != 0 {
 				t.Errorf("after %d other deletions, a copy of %v returned %v and %v, expected no change", step, delayed, response, err)
 				return
 			}
-			err = createAndDeleteConsumers(ctx, recorder.client, 1)
+			other, feed := fmt.Sprint("other-", step), changefeed.Client{Runtime: recorder.client}
+			_, err = feed.PutConsumer(ctx, &wire.PutConsumerRequest{Consumer: &wire.Consumer{Name: other}})
+			err = errors.Join(err, feed.DeleteConsumer(ctx, other))
 		}
 	})
 }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/feed.proto.
  */
 export const file_qgraph_wire_v1_feed: GenFile = /*@__PURE__*/
-  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9mZWVkLnByb3RvEg5xZ3JhcGgud2lyZS52MSLLAgoLRmVlZFJlcXVlc3QSLQoEcmVhZBgBIAEoCzIfLnFncmFwaC53aXJlLnYxLlJlYWRGZWVkUmVxdWVzdBIvCgdyZWNlaXZlGAIgASgLMh4ucWdyYXBoLndpcmUudjEuUmVjZWl2ZVJlcXVlc3QSLQoGc2V0dGxlGAMgASgLMh0ucWdyYXBoLndpcmUudjEuU2V0dGxlUmVxdWVzdBI4CgxwdXRfY29uc3VtZXIYBCABKAsyIi5xZ3JhcGgud2lyZS52MS5QdXRDb25zdW1lclJlcXVlc3QSFwoPZGVsZXRlX2NvbnN1bWVyGAUgASgJEhYKDmxpc3RfY29uc3VtZXJzGAYgASgIEioKBmNhbGxlchgHIAEoCzIaLnFncmFwaC53aXJlLnYxLkZlZWRDYWxsZXISFgoOZXhwZWN0ZWRfc3RhdGUYCCABKAYiRwoKRmVlZENhbGxlchIMCgRuYW1lGAEgASgJEhAKCGlzX2FkbWluGAIgASgIEhkKEXJlYWRhYmxlX3ByZWZpeGVzGAMgAygJImcKD1JlYWRGZWVkUmVxdWVzdBINCgVhZnRlchgBIAEoCRIQCghwcmVmaXhlcxgCIAMoCRINCgVsaW1pdBgDIAEoDRIPCgd3YWl0X21zGAQgASgNEhMKC2lzX2NvbXBsZXRlGAUgASgIImUKDlJlY2VpdmVSZXF1ZXN0EhAKCGNvbnN1bWVyGAEgASgJEg0KBWxpbWl0GAIgASgNEg8KB3dhaXRfbXMYAyABKA0SEAoIbGVhc2VfbXMYBCABKA0SDwoHcmVjZWlwdBgFIAEoBiJxCg1TZXR0bGVSZXF1ZXN0EhAKCGNvbnN1bWVyGAEgASgJEi4KCnNldHRsZW1lbnQYAiABKA4yGi5xZ3JhcGgud2lyZS52MS5TZXR0bGVtZW50Eg0KBWxlYXNlGAMgASgGEg8KB3JlY2VpcHQYBCABKAYiZgoSUHV0Q29uc3VtZXJSZXF1ZXN0EioKCGNvbnN1bWVyGAEgASgLMhgucWdyYXBoLndpcmUudjEuQ29uc3VtZXISEAoIcmVwbGFjZXMYAiABKAgSEgoKcmVxdWVzdF9pZBgDIAEoBiJxCg1Db25zdW1lclRhYmxlEisKCWNvbnN1bWVycxgBIAMoCzIYLnFncmFwaC53aXJlLnYxLkNvbnN1bWVyEhYKDmRlbGV0aW9uX2NvdW50GAIgASgEEhsKE2RlbGV0ZWRfbmFtZV9oYXNoZXMYAyADKAYiyQEKCENvbnN1bWVyEgoKAmlkGAggASgGEhIKCnJlcXVlc3RfaWQYCSABKAYSDAoEbmFtZRgBIAEoCRINCgVvd25lchgCIAEoCRIQCghwcmVmaXhlcxgDIAMoCRIRCglpc19zaGFyZWQYBCABKAgSDgoGY3Vyc29yGAUgASgJEg4KBmxhZ19tcxgGIAEoBBISCgppc19leHBpcmVkGAcgASgIEhEKCWlzX2JhY2t1cBgeIAEoCBIUCgxtYXhfbGVhc2VfbXMYCiABKA0i+wEKDEZlZWRSZXNwb25zZRIMCgRwYWdlGAEgASgMEisKCWNvbnN1bWVycxgCIAMoCzIYLnFncmFwaC53aXJlLnYxLkNvbnN1bWVyEhUKDWlzX2xlYXNlX2xvc3QYAyABKAgSEwoLaXNfZGVmZXJyZWQYBiABKAgSFQoNY3VycmVudF9zdGF0ZRgHIAEoBhI7Cg1zaGFyZF9jaGFuZ2VzGAQgASgLMiQucWdyYXBoLndpcmUudjEuU2hhcmRDaGFuZ2VzUmVzcG9uc2USMAoEY29weRgFIAEoCzIiLnFncmFwaC53aXJlLnYxLkNoYW5nZUNvcHlSZXNwb25zZSJyCghGZWVkUGFnZRI1Cgx0cmFuc2FjdGlvbnMYASADKAsyHy5xZ3JhcGgud2lyZS52MS5GZWVkVHJhbnNhY3Rpb24SDgoGY3Vyc29yGAIgASgJEhAKCGhhc19tb3JlGAMgASgIEg0KBWxlYXNlGAQgASgGIncKD0ZlZWRUcmFuc2FjdGlvbhIOCgZjdXJzb3IYASABKAkSFAoMd2FsbF90aW1lX3VzGAIgASgDEhEKCXByaW5jaXBhbBgDIAEoCRIrCgdjaGFuZ2VzGAQgAygLMhoucWdyYXBoLndpcmUudjEuRmVlZENoYW5nZSK0AQoKRmVlZENoYW5nZRILCgNrZXkYASABKAkSEgoKaXNfZGVsZXRlZBgCIAEoCBISCgppc193cml0dGVuGAMgASgIEg8KB2NvbnRlbnQYBCABKAwSDwoHdmVyc2lvbhgFIAEoBBIqCgRhZGRzGAYgAygLMhwucWdyYXBoLndpcmUudjEuQ291bnRlckRlbHRhEhEKCXBsYWNlbWVudBgHIAEoDBIQCghpc19tb3ZlZBgIIAEoCCIuCgxDb3VudGVyRGVsdGESDwoHY291bnRlchgBIAEoCRINCgVkZWx0YRgCIAEoEiKzAQoPUGVlckZlZWRSZXF1ZXN0EgoKAmlkGAEgASgGEjoKDXNoYXJkX2NoYW5nZXMYAiABKAsyIy5xZ3JhcGgud2lyZS52MS5TaGFyZENoYW5nZXNSZXF1ZXN0EikKBGNvcHkYAyABKAsyGy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VSYW5nZRItCghjb25zdW1lchgEIAEoCzIbLnFncmFwaC53aXJlLnYxLkZlZWRSZXF1ZXN0KnIKClNldHRsZW1lbnQSGgoWU0VUVExFTUVOVF9VTlNQRUNJRklFRBAAEhoKFlNFVFRMRU1FTlRfQUNLTk9XTEVER0UQARIWChJTRVRUTEVNRU5UX1JFTEVBU0UQAhIUChBTRVRUTEVNRU5UX1JFTkVXEANCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_change_log]);
+  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9mZWVkLnByb3RvEg5xZ3JhcGgud2lyZS52MSLNAgoLRmVlZFJlcXVlc3QSLQoEcmVhZBgBIAEoCzIfLnFncmFwaC53aXJlLnYxLlJlYWRGZWVkUmVxdWVzdBIvCgdyZWNlaXZlGAIgASgLMh4ucWdyYXBoLndpcmUudjEuUmVjZWl2ZVJlcXVlc3QSLQoGc2V0dGxlGAMgASgLMh0ucWdyYXBoLndpcmUudjEuU2V0dGxlUmVxdWVzdBI4CgxwdXRfY29uc3VtZXIYBCABKAsyIi5xZ3JhcGgud2lyZS52MS5QdXRDb25zdW1lclJlcXVlc3QSFwoPZGVsZXRlX2NvbnN1bWVyGAUgASgJEhYKDmxpc3RfY29uc3VtZXJzGAYgASgIEioKBmNhbGxlchgHIAEoCzIaLnFncmFwaC53aXJlLnYxLkZlZWRDYWxsZXISGAoQZXhwZWN0ZWRfdmVyc2lvbhgIIAEoBiJHCgpGZWVkQ2FsbGVyEgwKBG5hbWUYASABKAkSEAoIaXNfYWRtaW4YAiABKAgSGQoRcmVhZGFibGVfcHJlZml4ZXMYAyADKAkiZwoPUmVhZEZlZWRSZXF1ZXN0Eg0KBWFmdGVyGAEgASgJEhAKCHByZWZpeGVzGAIgAygJEg0KBWxpbWl0GAMgASgNEg8KB3dhaXRfbXMYBCABKA0SEwoLaXNfY29tcGxldGUYBSABKAgiZQoOUmVjZWl2ZVJlcXVlc3QSEAoIY29uc3VtZXIYASABKAkSDQoFbGltaXQYAiABKA0SDwoHd2FpdF9tcxgDIAEoDRIQCghsZWFzZV9tcxgEIAEoDRIPCgdyZWNlaXB0GAUgASgGInEKDVNldHRsZVJlcXVlc3QSEAoIY29uc3VtZXIYASABKAkSLgoKc2V0dGxlbWVudBgCIAEoDjIaLnFncmFwaC53aXJlLnYxLlNldHRsZW1lbnQSDQoFbGVhc2UYAyABKAYSDwoHcmVjZWlwdBgEIAEoBiKHAQoSUHV0Q29uc3VtZXJSZXF1ZXN0EioKCGNvbnN1bWVyGAEgASgLMhgucWdyYXBoLndpcmUudjEuQ29uc3VtZXISEAoIcmVwbGFjZXMYAiABKAgSEgoKcmVxdWVzdF9pZBgDIAEoBhIfChdyZXF1aXJlc191bmRlbGV0ZWRfbmFtZRgEIAEoCCLjAQoNQ29uc3VtZXJUYWJsZRIrCgljb25zdW1lcnMYASADKAsyGC5xZ3JhcGgud2lyZS52MS5Db25zdW1lchIUCgxjaGFuZ2VfY291bnQYAiABKAQSGgoSdmVyc2lvbjJfZGVsZXRpb25zGAMgAygGEjoKDWRlbGV0ZWRfbmFtZXMYBCADKAsyIy5xZ3JhcGgud2lyZS52MS5EZWxldGVkQ29uc3VtZXJOYW1lEhgKEHVubGlzdGVkX3ZlcnNpb24YBSABKAQSHQoVaGFzX3VubGlzdGVkX2RlbGV0aW9uGAYgASgIIjkKE0RlbGV0ZWRDb25zdW1lck5hbWUSEQoJbmFtZV9oYXNoGAEgASgGEg8KB3ZlcnNpb24YAiABKAQi5wEKCENvbnN1bWVyEg8KB3ZlcnNpb24YCCABKAYSFwoPcmVxdWVzdF92ZXJzaW9uGAsgASgEEhIKCnJlcXVlc3RfaWQYCSABKAYSDAoEbmFtZRgBIAEoCRINCgVvd25lchgCIAEoCRIQCghwcmVmaXhlcxgDIAMoCRIRCglpc19zaGFyZWQYBCABKAgSDgoGY3Vyc29yGAUgASgJEg4KBmxhZ19tcxgGIAEoBBISCgppc19leHBpcmVkGAcgASgIEhEKCWlzX2JhY2t1cBgeIAEoCBIUCgxtYXhfbGVhc2VfbXMYCiABKA0ijgIKDEZlZWRSZXNwb25zZRIMCgRwYWdlGAEgASgMEisKCWNvbnN1bWVycxgCIAMoCzIYLnFncmFwaC53aXJlLnYxLkNvbnN1bWVyEhUKDWlzX2xlYXNlX2xvc3QYAyABKAgSEwoLaXNfZGVmZXJyZWQYBiABKAgSFwoPY3VycmVudF92ZXJzaW9uGAcgASgGEg8KB3ZlcnNpb24YCCABKAQSOwoNc2hhcmRfY2hhbmdlcxgEIAEoCzIkLnFncmFwaC53aXJlLnYxLlNoYXJkQ2hhbmdlc1Jlc3BvbnNlEjAKBGNvcHkYBSABKAsyIi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VDb3B5UmVzcG9uc2UicgoIRmVlZFBhZ2USNQoMdHJhbnNhY3Rpb25zGAEgAygLMh8ucWdyYXBoLndpcmUudjEuRmVlZFRyYW5zYWN0aW9uEg4KBmN1cnNvchgCIAEoCRIQCghoYXNfbW9yZRgDIAEoCBINCgVsZWFzZRgEIAEoBiJ3Cg9GZWVkVHJhbnNhY3Rpb24SDgoGY3Vyc29yGAEgASgJEhQKDHdhbGxfdGltZV91cxgCIAEoAxIRCglwcmluY2lwYWwYAyABKAkSKwoHY2hhbmdlcxgEIAMoCzIaLnFncmFwaC53aXJlLnYxLkZlZWRDaGFuZ2UitAEKCkZlZWRDaGFuZ2USCwoDa2V5GAEgASgJEhIKCmlzX2RlbGV0ZWQYAiABKAgSEgoKaXNfd3JpdHRlbhgDIAEoCBIPCgdjb250ZW50GAQgASgMEg8KB3ZlcnNpb24YBSABKAQSKgoEYWRkcxgGIAMoCzIcLnFncmFwaC53aXJlLnYxLkNvdW50ZXJEZWx0YRIRCglwbGFjZW1lbnQYByABKAwSEAoIaXNfbW92ZWQYCCABKAgiLgoMQ291bnRlckRlbHRhEg8KB2NvdW50ZXIYASABKAkSDQoFZGVsdGEYAiABKBIiswEKD1BlZXJGZWVkUmVxdWVzdBIKCgJpZBgBIAEoBhI6Cg1zaGFyZF9jaGFuZ2VzGAIgASgLMiMucWdyYXBoLndpcmUudjEuU2hhcmRDaGFuZ2VzUmVxdWVzdBIpCgRjb3B5GAMgASgLMhsucWdyYXBoLndpcmUudjEuQ2hhbmdlUmFuZ2USLQoIY29uc3VtZXIYBCABKAsyGy5xZ3JhcGgud2lyZS52MS5GZWVkUmVxdWVzdCpyCgpTZXR0bGVtZW50EhoKFlNFVFRMRU1FTlRfVU5TUEVDSUZJRUQQABIaChZTRVRUTEVNRU5UX0FDS05PV0xFREdFEAESFgoSU0VUVExFTUVOVF9SRUxFQVNFEAISFAoQU0VUVExFTUVOVF9SRU5FVxADQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_change_log]);
 
 /**
  * FeedRequest uses the change feed. Exactly one of its operations is set, and each may be repeated.
@@ -60,12 +60,13 @@ export type FeedRequest = Message<"qgraph.wire.v1.FeedRequest"> & {
   caller?: FeedCaller | undefined;
 
   /**
-   * put_consumer and delete_consumer change a consumer only if this is its FeedResponse.current_state, so that a delayed
-   * copy undoes no later request. A client first sends 0, which never is.
+   * A version of the table of consumers. put_consumer and delete_consumer change a consumer only if no request about it has
+   * followed that version. A client first sends 0, which is always outdated. A deletion that is outdated, although its consumer
+   * has not been replaced, fails with CODE_STALE: no copy of it has applied.
    *
-   * @generated from field: fixed64 expected_state = 8;
+   * @generated from field: fixed64 expected_version = 8;
    */
-  expectedState: bigint;
+  expectedVersion: bigint;
 };
 
 /**
@@ -257,6 +258,13 @@ export type PutConsumerRequest = Message<"qgraph.wire.v1.PutConsumerRequest"> & 
    * @generated from field: fixed64 request_id = 3;
    */
   requestId: bigint;
+
+  /**
+   * Refuse to add a name that a request may have deleted. It is for a caller whose expected_version is newer than its request.
+   *
+   * @generated from field: bool requires_undeleted_name = 4;
+   */
+  requiresUndeletedName: boolean;
 };
 
 /**
@@ -280,16 +288,39 @@ export type ConsumerTable = Message<"qgraph.wire.v1.ConsumerTable"> & {
   consumers: Consumer[];
 
   /**
-   * @generated from field: uint64 deletion_count = 2;
+   * the table's version is one more; cluster version 2 counts only deletions
+   *
+   * @generated from field: uint64 change_count = 2;
    */
-  deletionCount: bigint;
+  changeCount: bigint;
+
+  /**
+   * written only by a leader of cluster version 2
+   *
+   * @generated from field: repeated fixed64 version2_deletions = 3;
+   */
+  version2Deletions: bigint[];
 
   /**
    * of the latest deletions, oldest first
    *
-   * @generated from field: repeated fixed64 deleted_name_hashes = 3;
+   * @generated from field: repeated qgraph.wire.v1.DeletedConsumerName deleted_names = 4;
    */
-  deletedNameHashes: bigint[];
+  deletedNames: DeletedConsumerName[];
+
+  /**
+   * at least that of every deletion that deleted_names lacks
+   *
+   * @generated from field: uint64 unlisted_version = 5;
+   */
+  unlistedVersion: bigint;
+
+  /**
+   * deleted_names has dropped one
+   *
+   * @generated from field: bool has_unlisted_deletion = 6;
+   */
+  hasUnlistedDeletion: boolean;
 };
 
 /**
@@ -300,15 +331,46 @@ export const ConsumerTableSchema: GenMessage<ConsumerTable> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_feed, 6);
 
 /**
+ * @generated from message qgraph.wire.v1.DeletedConsumerName
+ */
+export type DeletedConsumerName = Message<"qgraph.wire.v1.DeletedConsumerName"> & {
+  /**
+   * @generated from field: fixed64 name_hash = 1;
+   */
+  nameHash: bigint;
+
+  /**
+   * the table's, after the last request to delete the name
+   *
+   * @generated from field: uint64 version = 2;
+   */
+  version: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.DeletedConsumerName.
+ * Use `create(DeletedConsumerNameSchema)` to create a new message.
+ */
+export const DeletedConsumerNameSchema: GenMessage<DeletedConsumerName> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_feed, 7);
+
+/**
  * @generated from message qgraph.wire.v1.Consumer
  */
 export type Consumer = Message<"qgraph.wire.v1.Consumer"> & {
   /**
-   * random; a replacement has another
+   * the table's, after this consumer's creation or replacement
    *
-   * @generated from field: fixed64 id = 8;
+   * @generated from field: fixed64 version = 8;
    */
-  id: bigint;
+  version: bigint;
+
+  /**
+   * the same, after the last request about it that has changed nothing
+   *
+   * @generated from field: uint64 request_version = 11;
+   */
+  requestVersion: bigint;
 
   /**
    * of the PutConsumerRequest that has stored it
@@ -382,7 +444,7 @@ export type Consumer = Message<"qgraph.wire.v1.Consumer"> & {
  * Use `create(ConsumerSchema)` to create a new message.
  */
 export const ConsumerSchema: GenMessage<Consumer> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 7);
+  messageDesc(file_qgraph_wire_v1_feed, 8);
 
 /**
  * @generated from message qgraph.wire.v1.FeedResponse
@@ -417,12 +479,18 @@ export type FeedResponse = Message<"qgraph.wire.v1.FeedResponse"> & {
   isDeferred: boolean;
 
   /**
-   * Unless it is 0, nothing has changed, because FeedRequest.expected_state was another. It is the consumer's ID or, if
-   * that is absent, one more than the table's deletion_count.
+   * Unless it is 0, nothing has changed, because FeedRequest.expected_version is outdated. It is a version that is not.
    *
-   * @generated from field: fixed64 current_state = 7;
+   * @generated from field: fixed64 current_version = 7;
    */
-  currentState: bigint;
+  currentVersion: bigint;
+
+  /**
+   * the table's, after put_consumer, delete_consumer or list_consumers
+   *
+   * @generated from field: uint64 version = 8;
+   */
+  version: bigint;
 
   /**
    * Between servers:
@@ -442,7 +510,7 @@ export type FeedResponse = Message<"qgraph.wire.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 8);
+  messageDesc(file_qgraph_wire_v1_feed, 9);
 
 /**
  * @generated from message qgraph.wire.v1.FeedPage
@@ -480,7 +548,7 @@ export type FeedPage = Message<"qgraph.wire.v1.FeedPage"> & {
  * Use `create(FeedPageSchema)` to create a new message.
  */
 export const FeedPageSchema: GenMessage<FeedPage> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 9);
+  messageDesc(file_qgraph_wire_v1_feed, 10);
 
 /**
  * @generated from message qgraph.wire.v1.FeedTransaction
@@ -516,7 +584,7 @@ export type FeedTransaction = Message<"qgraph.wire.v1.FeedTransaction"> & {
  * Use `create(FeedTransactionSchema)` to create a new message.
  */
 export const FeedTransactionSchema: GenMessage<FeedTransaction> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 10);
+  messageDesc(file_qgraph_wire_v1_feed, 11);
 
 /**
  * FeedChange is what a transaction has done to one object, in the order of the fields.
@@ -584,7 +652,7 @@ export type FeedChange = Message<"qgraph.wire.v1.FeedChange"> & {
  * Use `create(FeedChangeSchema)` to create a new message.
  */
 export const FeedChangeSchema: GenMessage<FeedChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 11);
+  messageDesc(file_qgraph_wire_v1_feed, 12);
 
 /**
  * @generated from message qgraph.wire.v1.CounterDelta
@@ -606,7 +674,7 @@ export type CounterDelta = Message<"qgraph.wire.v1.CounterDelta"> & {
  * Use `create(CounterDeltaSchema)` to create a new message.
  */
 export const CounterDeltaSchema: GenMessage<CounterDelta> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 12);
+  messageDesc(file_qgraph_wire_v1_feed, 13);
 
 /**
  * PeerFeedRequest has one of its requests.
@@ -644,7 +712,7 @@ export type PeerFeedRequest = Message<"qgraph.wire.v1.PeerFeedRequest"> & {
  * Use `create(PeerFeedRequestSchema)` to create a new message.
  */
 export const PeerFeedRequestSchema: GenMessage<PeerFeedRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_feed, 13);
+  messageDesc(file_qgraph_wire_v1_feed, 14);
 
 /**
  * @generated from enum qgraph.wire.v1.Settlement
