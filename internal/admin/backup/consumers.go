@@ -63,7 +63,7 @@ func (r *restorer) restoreConsumers(ctx context.Context) error {
 func (r *restorer) newExpiredConsumer(source *wire.Consumer) *wire.Consumer {
 	cursor, _, _ := feedcursor.Parse(source.Cursor) // any value will do
 	return &wire.Consumer{
-		Id: r.session.DrawRandom() | 1, Name: source.Name, Owner: source.Owner, Prefixes: source.Prefixes, IsShared: source.IsShared,
+		Name: source.Name, Owner: source.Owner, Prefixes: source.Prefixes, IsShared: source.IsShared,
 		Cursor: cursor.Format(feedcursor.RestoredClusterID),
 	}
 }
