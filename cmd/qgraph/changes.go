@@ -25,8 +25,8 @@ type changePrinter struct {
 	consumer string
 	// handler is the shell command that gets each batch of the consumer, or "".
 	handler string
-	follows  bool
-	asJSON   bool
+	follows bool
+	asJSON  bool
 	// limit is the number of transactions after which to stop; 0 means none.
 	limit, printedCount int
 	output              *bufio.Writer
@@ -44,7 +44,7 @@ func newChangesCommand() *cobra.Command {
 			"cannot confirm anything, so printing to one acknowledges nothing.",
 		Example: "  qgraph changes --prefix shipment/\n  qgraph changes --after latest --follow --json\n" +
 			"  qgraph changes --consumer billing --follow --json --exec ./send-invoices\n  qgraph changes --consumer audit --json >> audit.jsonl",
-		Args:    cobra.NoArgs,
+		Args: cobra.NoArgs,
 	}
 	p, flags, connection := &changePrinter{}, command.Flags(), addConnectionFlags(command)
 	flags.StringVar(&p.options.After, "after", qgraph.CursorEarliest, "start after this `CURSOR`, or at earliest or latest")

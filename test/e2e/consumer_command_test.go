@@ -33,7 +33,9 @@ func TestChangesCommandAcknowledgesOnlyWhatAHandlerConfirms(t *testing.T) {
 		expectSuccess(t, "put", fmt.Sprint("invoice/", index), "unpaid", address)
 	}
 	expectSuccess(t, "put", "truck/1", "idle", address)
-	listArguments := func(flags ...string) []string { return append([]string{"changes", "--consumer=kafka", "--json", address}, flags...) }
+	listArguments := func(flags ...string) []string {
+		return append([]string{"changes", "--consumer=kafka", "--json", address}, flags...)
+	}
 	expectLineCount := func(step, output string, expected int) {
 		t.Helper()
 		if strings.Count(output, "\n") != expected || strings.Count(output, `"invoice/`) != expected {

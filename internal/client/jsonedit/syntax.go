@@ -24,7 +24,9 @@ func isContainer(text string) bool { return isObject(text) || isArray(text) }
 // splitItems returns the items of an object or an array.
 func splitItems(text string) []item {
 	items := make([]item, 0, 4)
-	fastjson.VisitItems(text, func(quotedName, value string) { items = append(items, item{quotedName, unquoteString(quotedName), value}) })
+	fastjson.VisitItems(text, func(quotedName, value string) {
+		items = append(items, item{quotedName, unquoteString(quotedName), value})
+	})
 	return items
 }
 

@@ -96,12 +96,18 @@ func TestFailureHasItsCodeAndCommitsNothing(t *testing.T) {
 func TestReusedInstanceEqualsTheImage(t *testing.T) {
 	f := newFixture(t)
 	for _, call := range [][2]string{
-		{"remember", "secret"}, {"random-operations", "1"}, {"fail", "panic"}, {"allocate", "1"}, {"allocate", "150"},
+		{"remember", "secret"}, {"random-operations", "1"}, {"fail", "panic"}, {"allocate", "1"}, {"allocate", "100"},
 		{"remember", strings.Repeat("x", 50_000)}, {"add", "{"}, {"sleep-and-draw", ""}, {"draw-random", ""},
 	} {
 		_, _ = f.callFunction(call[0], call[1])
 		idle := f.module.engine.idleInstances
+		if len(idle) == 0 {
+			t.Fatalf("after %.20q, no instance is idle; has it outgrown allowanceBytes?", call)
+		}
 		actual := idle[len(idle)-1].memory.data
+		if call[1] == "100" && len(actual) <= len(f.module.image.memory) {
+			t.Fatalf("after %.20q, the memory has not grown", call)
+		}
 		expected := make([]byte, len(actual))
 		copy(expected, f.module.image.memory)
 		for offset := 0; offset < len(actual); offset += 64 {
