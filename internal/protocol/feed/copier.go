@@ -24,6 +24,8 @@ type Gap struct {
 	*wire.ChangeRange
 	// Sender is the server whose transfer waits for the changes, or 0 if a replica has lost them.
 	Sender uint32
+	// Configuration, unless it is nil, is that of the transfer's checkpoint.
+	Configuration *wire.Configuration
 }
 
 // Transfers is the checkpoints that a server is receiving. Each is installed only once the server has its changes (H7).
@@ -32,6 +34,8 @@ type Transfers interface {
 	ListAwaitedGaps() []Gap
 	// HandleFilledGaps follows a copy or an expiry, which may have ended a gap.
 	HandleFilledGaps()
+	// SkipGap ends the wait for the changes of shard, which none of its replicas has. The installed replica keeps searching.
+	SkipGap(shard uint32)
 }
 
 // copier fetches the changes that this server lacks. They are chosen and immutable, so any server's copy is right, and
@@ -46,7 +50,8 @@ type copier struct {
 type search struct {
 	servers         []uint32 // that the sweep has yet to ask
 	isRequesting    bool
-	isInconclusive  bool // a server of this sweep may have the changes
+	isInconclusive  bool // a replica may have the changes
+	hasSilentServer bool // a server that is no replica has not answered in one of the empty sweeps
 	emptySweepCount int
 	resumesAt       time.Duration
 	endCount        uint64 // of the gap
@@ -107,7 +112,7 @@ func (c *copier) continueSearch(gap Gap) {
 	}
 	for len(s.servers) > 0 && c.Links.IsSuspected(s.servers[0]) {
 		c.Links.Ping(s.servers[0]) // its answer would end the suspicion
-		s.servers, s.isInconclusive = s.servers[1:], true
+		c.skipSilentServer(s, gap)
 	}
 	if len(s.servers) == 0 {
 		c.finishSweep(s, gap)
@@ -144,28 +149,43 @@ func (c *copier) handleCopy(s *search, gap Gap, response *wire.Response) {
 		s.emptySweepCount, s.isInconclusive = 0, true
 	case copied.GetIsExpired():
 		c.Log.ExpireThrough(gap.End.HighestTime)
+	case response.Failure != nil:
+		c.skipSilentServer(s, gap)
 	default:
-		s.isInconclusive = s.isInconclusive || response.Failure != nil || copied.GetIsUnapplied() || len(copied.GetBlocks()) > 0
+		s.isInconclusive = s.isInconclusive || copied.GetIsUnapplied() || len(copied.GetBlocks()) > 0
 		s.servers = s.servers[1:]
-		if len(s.servers) == 0 {
-			c.finishSweep(s, gap)
-		}
+	}
+	if len(s.servers) == 0 {
+		c.finishSweep(s, gap)
 	}
 	c.Transfers.HandleFilledGaps()
 	c.advance()
 }
 
-// finishSweep expires the cursors before changes that no server has, which takes more than F faults.
+func (c *copier) skipSilentServer(s *search, gap Gap) {
+	server := s.servers[0]
+	isServer := func(voter *wire.Voter) bool { return voter.Server == server }
+	isReplica := slices.Contains(c.Process.Layout.Shards[gap.Shard].Servers, server) ||
+		slices.ContainsFunc(gap.Configuration.GetVoters(), isServer) || slices.ContainsFunc(gap.Configuration.GetOutgoing(), isServer)
+	s.servers, s.isInconclusive, s.hasSilentServer = s.servers[1:], s.isInconclusive || isReplica, s.hasSilentServer || !isReplica
+}
+
+// finishSweep handles changes that no replica has, which takes more than F faults or an earlier release. If a silent server
+// may still have them, they delay no transfer. Otherwise the cursors before them expire.
 func (c *copier) finishSweep(s *search, gap Gap) {
 	s.resumesAt = c.Process.Now + sweepInterval
 	s.emptySweepCount++
-	if s.isInconclusive {
-		s.emptySweepCount = 0
-	}
-	if s.emptySweepCount >= conclusiveSweepCount {
+	switch {
+	case s.isInconclusive:
+	case s.emptySweepCount < conclusiveSweepCount:
+		return
+	case !s.hasSilentServer:
 		c.Process.Counters.AbandonedChangeGaps++
 		c.expireThrough(gap.End.HighestTime)
+	case gap.Sender != 0:
+		c.Transfers.SkipGap(gap.Shard)
 	}
+	s.emptySweepCount, s.hasSilentServer = 0, false
 }
 
 // serveCopy answers another server's request for a gap.

@@ -36,13 +36,21 @@ type awaitingTransfers Node
 func (n *awaitingTransfers) ListAwaitedGaps() (gaps []feed.Gap) {
 	for _, t := range n.incoming {
 		if gap := (*Node)(n).findAwaitedGap(t); gap != nil {
-			gaps = append(gaps, feed.Gap{ChangeRange: gap, Sender: t.server})
+			gaps = append(gaps, feed.Gap{ChangeRange: gap, Sender: t.server, Configuration: t.received.GetAcceptor().GetConfiguration()})
 		}
 	}
 	return gaps
 }
 
 func (n *awaitingTransfers) HandleFilledGaps() { (*Node)(n).advanceIncoming() }
+
+func (n *awaitingTransfers) SkipGap(shard uint32) {
+	for _, t := range n.incoming {
+		if t.data.replica.GetShard() == shard {
+			t.changesEnd = nil
+		}
+	}
+}
 
 // GetChangeExpiryTime returns the time through which the node knows changes to have expired.
 func (n *Node) GetChangeExpiryTime() committime.Time { return n.changes.GetExpiredTime() }

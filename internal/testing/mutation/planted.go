@@ -39,7 +39,7 @@ var Bugs = []Bug{
 	{"replay_repeats_changes", "storage/changelog/shard.go", "s.position = added.end; s.present.overlaps(added)", "s.position = added.end; false"},
 	{"unretained_commit_keeps_cursors", "storage/changelog/shard.go", "max(s.unretainedTime, commitTime)", "min(s.unretainedTime, commitTime)"},
 	{"expiry_keeps_cursors", "storage/changelog/shard.go", "min(s.log.expiredTime, s.applicationTime)", "0"},
-	{"gap_abandoned_during_outage", "protocol/feed/copier.go", "s.servers, s.isInconclusive = s.servers[1:], true", "s.servers = s.servers[1:]"},
+	{"gap_abandoned_during_outage", "protocol/feed/copier.go", "case !s.hasSilentServer:", "case true:"},
 	{"install_omits_changes", "protocol/node/install.go", "t.changesEnd == nil {", "true {"},
 	{"size_limit_counts_expired_changes", "storage/changelog/expiry.go", "s.lowestTime > after && ", ""},
 	{"expiry_time_is_not_shared", "protocol/node/dispatch.go", "n.changes.ExpireThrough(batch.ChangeExpiryTime)", ""},

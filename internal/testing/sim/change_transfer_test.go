@@ -158,6 +158,41 @@ func TestGapsOfAllReplicasAreFilledFromAFormerReplica(t *testing.T) {
 	})
 }
 
+// That is outside the fault bound, or follows an upgrade. The server that is down is no replica, so it must not stop the shard.
+func TestChangesThatNoReplicaHasBlockNoRestart(t *testing.T) {
+	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
+		cursor := s.getLatestCursor()
+		leader, followers := s.findRoles()
+		s.commitKeys(leader, 10)
+		s.runFor(time.Second)
+		former := followers[0]
+		s.replaceReplica(0, former)
+		s.waitForConvergence()
+		s.saveCheckpoint(former)
+		s.killServer(former, false, time.Hour)
+		s.editPeerBatch = dropRepairRequests
+		replicas := s.listReplicaServers(0)
+		for _, v := range replicas {
+			s.deleteChanges(v)
+			s.runFor(3 * time.Second)
+		}
+		s.editPeerBatch = nil
+		s.killServer(replicas[0], true, time.Hour)
+		s.commitKeys(replicas[1], 10)
+		for _, v := range replicas[1:] {
+			s.saveCheckpoint(v)
+			s.killServer(v, true, time.Hour)
+		}
+		for _, v := range replicas {
+			s.startProcess(v, v.disk)
+		}
+		s.commitKey(replicas[1])
+		s.startProcess(former, former.disk)
+		s.waitForConvergence()
+		s.expectCommittedKeys(cursor)
+	})
+}
+
 // That is outside the fault bound. The cursor must fail, and the two new replicas must not wait for each other.
 func TestChangesThatNoServerHasBlockNoTransfer(t *testing.T) {
 	runFeedScriptWithSize(t, 5, 1, newRetention(time.Hour, 1<<30), func(s *feedScript) {
