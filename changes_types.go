@@ -60,7 +60,8 @@ type ChangePage struct {
 	HasMore bool
 }
 
-// ChangeRetention limits each server's change log. A change is dropped at the first limit that it reaches.
+// ChangeRetention limits each server's change log. The oldest changes expire once they reach MaxAge, or once one server has
+// MaxBytes of later ones.
 type ChangeRetention struct {
 	// MaxAge is at most 31 days. Zero means 72 hours.
 	MaxAge time.Duration

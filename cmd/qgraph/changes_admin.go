@@ -23,7 +23,7 @@ func newEnableChangesCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	maxAge, maxBytes := command.Flags().Duration("max-age", wire.DefaultRetentionAge, "how long changes are retained"), byteSize(wire.DefaultRetentionBytes)
-	command.Flags().Var(&maxBytes, "max-size", "the most changes on each server's disk, before compression")
+	command.Flags().Var(&maxBytes, "max-size", "the size of one server's changes, before compression, beyond which the oldest expire")
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, _ []string) error {
 		if *maxAge == 0 || maxBytes == 0 { // the client would use its defaults
 			return errors.New("--max-age and --max-size must be positive; `qgraph changes disable` ends the feed")
