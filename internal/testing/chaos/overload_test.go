@@ -47,20 +47,13 @@ func (f *fixture) measureUsage() map[int]usage {
 	return usages
 }
 
-// sortSocketCounts returns the socket counts of usages in descending order.
-func sortSocketCounts(usages map[int]usage) (counts []int64) {
-	for _, next := range usages {
-		counts = append(counts, next.socketCount)
-	}
-	slices.Sort(counts)
-	slices.Reverse(counts)
-	return counts
-}
-
 // watchUsage returns a function that checks the largest growth of any running server since this call.
 func (f *fixture) watchUsage() (check func()) {
 	baseline := f.measureUsage()
-	initialSocketCounts := sortSocketCounts(baseline)
+	var controllerSocketCount int64 // the controller has connections to all servers
+	for _, initial := range baseline {
+		controllerSocketCount = max(controllerSocketCount, initial.socketCount)
+	}
 	var growth usage
 	var memoryTrend []int64
 	ctx, cancel := context.WithCancel(f.Context())
@@ -72,13 +65,21 @@ func (f *fixture) watchUsage() (check func()) {
 			}
 			usages := f.measureUsage()
 			maps.DeleteFunc(usages, func(pid int, _ usage) bool { _, found := baseline[pid]; return !found })
+			// The controller moves with the leadership of shard 0. So the server with the most sockets is compared
+			// with the controller of the baseline, and each other one with itself.
+			controllerPID := 0
 			for pid, current := range usages {
-				growth.residentMiB = max(growth.residentMiB, current.residentMiB-baseline[pid].residentMiB)
+				if current.socketCount > usages[controllerPID].socketCount {
+					controllerPID = pid
+				}
 			}
-			// The controller has connections to all servers, and moves with the leadership of shard 0. So the
-			// counts are compared by rank: the largest with the largest of the baseline, and so on.
-			for rank, count := range sortSocketCounts(usages) {
-				growth.socketCount = max(growth.socketCount, count-initialSocketCounts[rank])
+			for pid, current := range usages {
+				initial := baseline[pid]
+				if pid == controllerPID {
+					initial.socketCount = controllerSocketCount
+				}
+				growth.residentMiB = max(growth.residentMiB, current.residentMiB-initial.residentMiB)
+				growth.socketCount = max(growth.socketCount, current.socketCount-initial.socketCount)
 			}
 		}
 	})

@@ -14,6 +14,8 @@ const maxServerCount = 11
 // config is everything that a seed draws before the run starts.
 type config struct {
 	usesRealPlacement bool // instead of random replica sets
+	// transferBytesPerSecond, unless 0, limits the checkpoint chunks on each link. Later batches wait behind them.
+	transferBytesPerSecond int
 
 	serverCount, faultTolerance, shardCount int
 	limits                                  node.Limits

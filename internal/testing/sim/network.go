@@ -106,9 +106,16 @@ func (s *simulation) sendPeerBatch(sender *process, to uint32, batch *wire.PeerB
 }
 
 func (s *simulation) transmitPeerBatch(sender *process, to uint32, batch *wire.PeerBatch) {
-	arrival, arrives := s.drawArrival(s.getLink(sender.server.id, to))
+	l := s.getLink(sender.server.id, to)
+	arrival, arrives := s.drawArrival(l)
 	if !arrives || s.random.drawBool(s.noise.loss) {
 		return
+	}
+	if rate := s.config.transferBytesPerSecond; rate > 0 {
+		for _, chunk := range batch.CheckpointChunks {
+			arrival += time.Duration(chunk.SizeVT()) * time.Second / time.Duration(rate)
+		}
+		l.lastArrival = arrival
 	}
 	data := s.encodeMessage(batch)
 	deliver := func() { s.deliverPeerBatch(sender, to, data) }
