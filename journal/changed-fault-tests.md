@@ -63,6 +63,7 @@ These excuses were narrowed in place: the history checker's for absent reads aft
 
 ## Still weaker
 
+[A later entry](restored-fault-tests.md) says what became of each.
 None of these hides lost data or a wrong answer.
 
 | test | change | why it is not restored |

@@ -117,7 +117,7 @@ func (r commandRunner) run(arguments ...string) (string, error) {
 	command.Stderr = &stderr
 	output, err := command.Output()
 	if err != nil {
-		err = fmt.Errorf("%s %q through %s: %w: %s", r.binary, arguments, r.address, err, &stderr)
+		err = fmt.Errorf("%s %q through %s: %w: %s%s", r.binary, arguments, r.address, err, &stderr, output)
 	}
 	return string(output), err
 }

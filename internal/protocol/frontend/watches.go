@@ -49,24 +49,24 @@ func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub
 // answerWatch answers request at once, within the limits of the watches. It returns false if that needs another catalog.
 func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bool) {
 	answer := func(failure *wire.Failure) { h.sendResponse(s, request.Id, &wire.Response{Failure: failure}) }
-	switch selected := request.GetWatch().Query.GetRange(); {
-	case selected == nil:
+	selected := request.GetWatch().Query.GetRange()
+	if selected == nil {
 		answer(h.Watches.HandleRequest(s.client, request.GetWatch()))
-	default:
-		detached := new(wire.Query) // the plan must not pin the network buffer
-		wire.MustDecode(wire.Encode(selected), detached)
-		plan, failure := h.compileWithCatalog(s, detached)
-		if needsCurrentCatalog(detached, plan) {
-			if plan == nil || s.confirmedEmptyRanges == 0 {
-				return false
-			}
-			s.confirmedEmptyRanges--
-		}
-		if failure == nil {
-			failure = h.Watches.OpenWatch(s.client, request.GetWatch(), plan)
-		}
-		answer(failure)
+		return true
 	}
+	detached := new(wire.Query) // the plan must not pin the network buffer
+	wire.MustDecode(wire.Encode(selected), detached)
+	plan, failure := h.compileWithCatalog(s, detached)
+	if needsCurrentCatalog(detached, plan) {
+		if plan == nil || s.confirmedEmptyRanges == 0 {
+			return false
+		}
+		s.confirmedEmptyRanges--
+	}
+	if failure == nil {
+		failure = h.Watches.OpenWatch(s.client, request.GetWatch(), plan)
+	}
+	answer(failure)
 	return true
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const (
@@ -323,6 +324,13 @@ func TestOverloadedHotObjectKeepsItsGoodputAndSparesColdTransactions(t *testing.
 	if refusalTime := findPercentile(hot.errorLatencies, 95); goodput < 295 || refusalTime > 10*time.Millisecond {
 		t.Errorf("%.0f commits a second and refusals within %v, expected at least 295 and at most 10ms", goodput, refusalTime)
 	}
+	t.Run("total", func(t *testing.T) {
+		var violation error
+		if len(hot.latencies) < 1500 {
+			violation = fmt.Errorf("%d commits in all, expected at least 1500", len(hot.latencies))
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }
 
 // A batch that has not read the hot object gets no dependent vote, so only larger batches can raise the throughput.

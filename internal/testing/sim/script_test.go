@@ -88,16 +88,9 @@ func (s *simulation) putValue(value string, shards ...int) func(*txn.Tx) error {
 	}
 }
 
-// expectCommit fails the run unless a write on shards commits within timeout. With a tiny cache or
-// unsynced-log limit a server may refuse it as overloaded, and it is then repeated within that timeout.
+// expectCommit fails the run unless a write on shards commits within timeout.
 func (s *simulation) expectCommit(sessionServers []*server, timeout time.Duration, shards ...int) {
-	deadline, function := s.now+timeout, s.putValue(s.now.String(), shards...)
-	hasTinyLimit := min(s.config.limits.CacheBytes, s.config.limits.UnsyncedLogBytes) <= 64<<10
-	err := s.runTransaction(sessionServers, timeout, function)
-	for hasTinyLimit && errors.Is(err, txn.ErrOverloaded) && s.now < deadline {
-		err = s.runTransaction(sessionServers, deadline-s.now, function)
-	}
-	if err != nil {
+	if err := s.runTransaction(sessionServers, timeout, s.putValue(s.now.String(), shards...)); err != nil {
 		s.failf("a commit on shards %v did not succeed within %v: %w%s", shards, timeout, err, s.describeProcesses())
 	}
 }
