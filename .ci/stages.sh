@@ -4,6 +4,7 @@
 
 stage_directory=$(mktemp -d)
 stage_names=()
+declare -A dependencies is_selected
 trap 'rm -rf "$stage_directory"' EXIT
 
 mapfile -t cores < <(taskset -cp $$ | sed 's/.*: //' | tr , '\n' | while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done)
@@ -32,11 +33,11 @@ use_all_cores() { taskset -cp "$all_cores" "$BASHPID" >/dev/null; }
 # lower_priority is for a stage that no other stage waits for, and that has no timeouts of seconds.
 lower_priority() { renice -n 15 -p "$BASHPID" >/dev/null; }
 
-# run_stage NAME DEPENDENCY... calls the function NAME, and then prints its output in one piece.
+# run_stage NAME waits for its dependencies, calls the function NAME, and then prints its output in one piece.
 run_stage() {
   local stage_name=$1 dependency start_time TIMEFORMAT='%0R s, %0U s of user CPU, %0S s of system CPU'
   local path=$stage_directory/$stage_name
-  for dependency in "${@:2}"; do
+  for dependency in ${dependencies[$1]}; do
     until [[ -e $stage_directory/$dependency.summary ]]; do sleep 0.2; done
   done
   start_time=$SECONDS
@@ -46,24 +47,36 @@ run_stage() {
   flock "$stage_directory" sed '1s/^/\n== /' "$path.summary" "$path.log"
 }
 
-# start_stage NAME DEPENDENCY... must follow the stages that it depends on. It skips a stage that selected_stages omits.
-start_stage() {
-  if ((${#selected_stages[@]} > 0)) && [[ " ${selected_stages[*]} " != *" $1 "* ]]; then
-    : >"$stage_directory/$1.summary"
-    return
-  fi
+# add_stage NAME DEPENDENCY... must follow the stages that it depends on.
+add_stage() {
   stage_names+=("$1")
-  if ((is_concurrent)); then run_stage "$@" </dev/null & else run_stage "$@"; fi
+  dependencies[$1]=${*:2}
 }
 
-# finish_stages waits for all stages, prints their durations, and fails if one has failed.
-finish_stages() {
+select_stage() {
+  [[ -v dependencies[$1] ]] || { echo "$1 is no stage, expected one of: ${stage_names[*]}" >&2 && exit 2; }
+  is_selected[$1]=1
+  local dependency
+  for dependency in ${dependencies[$1]}; do select_stage "$dependency"; done
+}
+
+# run_stages [NAME...] runs those stages and their dependencies, or all. It ends with their durations and their failures.
+run_stages() {
+  local name summaries=()
+  (($# > 0)) || set -- "${stage_names[@]}"
+  for name; do select_stage "$name"; done
+  for name in "${stage_names[@]}"; do
+    [[ -v is_selected[$name] ]] || continue
+    summaries+=("$stage_directory/$name.summary")
+    if ((is_concurrent)); then run_stage "$name" </dev/null & else run_stage "$name"; fi
+  done
   wait
-  local name
   printf '\n== durations\n'
-  for name in "${stage_names[@]}"; do cat "$stage_directory/$name.summary"; done
+  cat "${summaries[@]}"
   if [[ -s $stage_directory/failures ]]; then
-    cat "$stage_directory/failures" >&2
+    printf '\n== failures\n'
+    (cd "$stage_directory" && grep -E '^ *(--- FAIL|FAIL\b.|not ok)' -- *.log) || true
+    cat "$stage_directory/failures"
     return 1
   fi
   echo "all checks passed in $SECONDS s"

@@ -65,6 +65,7 @@ func BenchmarkReassignment(b *testing.B) {
 }
 
 func BenchmarkLoad(b *testing.B) {
+	sharedCodeDirectory = "" // every load compiles
 	built, err := functionbuild.Build(b.Context(), "../../testing/samplefunctions")
 	requireNoError(b, err)
 	for b.Loop() {

@@ -12,7 +12,13 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+// The tests share loadSampleModule. Under the race detector a compilation takes a minute, so they also share machine code with other runs.
+func TestMain(m *testing.M) {
+	clustertest.MainInOneProcess(2, func() int {
+		sharedCodeDirectory = clustertest.GetSharedDirectory()
+		return m.Run()
+	})
+}
 
 var loadSampleModule = sync.OnceValues(func() (*Module, error) {
 	built, err := functionbuild.Build(context.Background(), "../../testing/samplefunctions")

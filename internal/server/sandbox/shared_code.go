@@ -11,8 +11,8 @@ import (
 )
 
 // sharedCodeDirectory lets all servers of a test run compile a module once, which saves each about 8 s of CPU
-// (journal/fast-ci.md). Only the linker sets it, for the binary of package clustertest: a production server must run no
-// machine code from outside its data directory.
+// (journal/fast-ci.md). Only tests set it, for a server through the linker: a production server must run no machine
+// code from outside its data directory.
 var sharedCodeDirectory string
 
 // compileOrShare is compile, except that it takes the machine code of another process if it is given none.

@@ -18,7 +18,7 @@ const directoryVariable = "CLUSTERTEST_DIRECTORY"
 
 // createSharedDirectory does nothing if an ancestor of this process has created the directory.
 func createSharedDirectory() (remove func(), err error) {
-	if os.Getenv(directoryVariable) != "" {
+	if GetSharedDirectory() != "" {
 		return func() {}, nil
 	}
 	directory, err := os.MkdirTemp("", "qgraph-clustertest-")
@@ -28,11 +28,14 @@ func createSharedDirectory() (remove func(), err error) {
 	return func() { _ = os.RemoveAll(directory) }, os.Setenv(directoryVariable, directory)
 }
 
-func getSharedPath(name string) string { return filepath.Join(os.Getenv(directoryVariable), name) }
+// GetSharedDirectory returns the directory of the binary and of machine code. It exists while Main runs the tests.
+func GetSharedDirectory() string { return os.Getenv(directoryVariable) }
+
+func getSharedPath(name string) string { return filepath.Join(GetSharedDirectory(), name) }
 
 // EnsureBinary returns the path of the qgraph executable. The first test process that needs it builds it.
 var EnsureBinary = sync.OnceValues(func() (string, error) {
-	directory, err := os.Open(os.Getenv(directoryVariable))
+	directory, err := os.Open(GetSharedDirectory())
 	if err != nil {
 		return "", fmt.Errorf("open $%s, which clustertest.Main sets: %w", directoryVariable, err)
 	}
