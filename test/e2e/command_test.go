@@ -229,9 +229,12 @@ func TestInitCreatesAClusterOnce(t *testing.T) {
 	expectOutput(t, "", "put", address, "key", "value")
 	expectOutput(t, firstOutput, initArguments...)
 	expectOutput(t, "value\n", "get", address, "key")
-	if report := getStatusReport(t, addresses[2]); !report.Ready || report.Shards.Healthy != 16 || report.Servers[2].Zone != "zone-db2" {
-		t.Errorf("after init:\n%s", report.FormatText())
-	}
+	waitUntil(t, func() error { // a stall of 40 ms makes a server suspect at any time
+		if report := getStatusReport(t, addresses[2]); !report.Ready || report.Shards.Healthy != 16 || report.Servers[2].Zone != "zone-db2" {
+			return fmt.Errorf("after init:\n%s", report.FormatText())
+		}
+		return nil
+	})
 
 	for _, stop := range stops[1:] {
 		_ = stop(syscall.SIGKILL) // the error is the signal
