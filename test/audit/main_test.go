@@ -13,7 +13,7 @@ import (
 
 const modulePath = "github.com/dalmoor-freight/qgraph"
 
-func TestMain(m *testing.M) { clustertest.MainWithCores(m, 4) }
+func TestMain(m *testing.M) { clustertest.Main(m, "TestShortRun") }
 
 func TestAuditImportsNoInternalPackage(t *testing.T) {
 	imports, err := exec.CommandContext(t.Context(), "go", "list", "-f", "{{.Imports}}", "./...").Output()

@@ -14,7 +14,10 @@ import (
 // stepTimeout bounds each wait. It is a limit for a broken system on a slow machine, not a target.
 const stepTimeout = time.Minute
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	clustertest.Main(m, "TestAcknowledgedCommitsSurvive", "TestCommitsContinue", "TestClusterReplaces", "TestGrowingShrinking",
+		"TestRollingUpgrade", "TestCommitInvolvesOnly")
+}
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()

@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
-	clustertest.Main(m)
+	clustertest.Main(m, "TestPromises", "TestHealthyShards", "TestOverload")
 }
 
 func chooseSize[T any](short, long T) T {

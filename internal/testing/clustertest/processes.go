@@ -19,27 +19,34 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/corelease"
 )
 
-// defaultCoreCount is the size of the smallest machine on which the tests must pass.
-const defaultCoreCount = 2
+// Every test must also pass on a machine with only two cores.
+const defaultCoreCount, largeCoreCount = 2, 4
 
 // Main runs each test in a process of its own, on cores that no other test uses, and as many at once as the
 // machine has room for. So tests need no t.Parallel, and may change their environment. Call it from TestMain.
-func Main(m *testing.M) { MainWithCores(m, defaultCoreCount) }
-
-// MainWithCores is Main for a package whose tests each load coreCount cores.
-func MainWithCores(m *testing.M, coreCount int) {
+//
+// A test whose name starts with one of largeTestPrefixes loads many servers. It starts first, and gets more cores.
+func Main(m *testing.M, largeTestPrefixes ...string) {
+	getCoreCount := func(name string) int {
+		if slices.ContainsFunc(largeTestPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+			return largeCoreCount
+		}
+		return defaultCoreCount
+	}
 	runMain(m.Run, func() error {
 		// A pattern for subtests can have alternatives, each with its own top-level test.
 		if needsWholeMachine() || strings.Contains(getFlag("test.run"), "/") {
-			return runInOneProcess(coreCount)
+			return runInOneProcess(largeCoreCount)
 		}
 		names, err := listTests()
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		} else if len(names) <= 1 {
-			return runInOneProcess(coreCount)
+		case len(names) <= 1:
+			return runInOneProcess(getCoreCount(strings.Join(names, "")))
 		}
-		return runInSeparateProcesses(names, coreCount)
+		slices.SortStableFunc(names, func(a, b string) int { return getCoreCount(b) - getCoreCount(a) })
+		return runInSeparateProcesses(names, getCoreCount)
 	})
 }
 
@@ -109,11 +116,11 @@ func runInOneProcess(coreCount int) error {
 	return runChild(lease, child, "all")
 }
 
-// resultLine matches the last line of a test process's output. `go test -json` adds the control character.
-var resultLine = regexp.MustCompile(`(?m)^\x16?(PASS|FAIL)\n\z`)
+// resultLines matches the end of a test process's output. -test.skip causes the warning, and `go test -json` the control character.
+var resultLines = regexp.MustCompile(`(?m)^(testing: warning: no tests to run\n)?\x16?(PASS|FAIL)\n\z`)
 
 // runInSeparateProcesses prints each test's output when the test ends.
-func runInSeparateProcesses(names []string, coreCount int) error {
+func runInSeparateProcesses(names []string, getCoreCount func(name string) int) error {
 	var (
 		mutex       sync.Mutex
 		failedNames []string
@@ -121,7 +128,7 @@ func runInSeparateProcesses(names []string, coreCount int) error {
 	)
 	timeout, start := flag.Lookup("test.timeout").Value.(flag.Getter).Get().(time.Duration), time.Now()
 	for _, name := range names {
-		lease, err := corelease.Acquire(coreCount)
+		lease, err := corelease.Acquire(getCoreCount(name))
 		if err != nil {
 			return err
 		}
@@ -136,7 +143,7 @@ func runInSeparateProcesses(names []string, coreCount int) error {
 			err := runChild(lease, child, name)
 			mutex.Lock()
 			defer mutex.Unlock()
-			fmt.Printf("%s", resultLine.ReplaceAll(output.Bytes(), nil))
+			fmt.Printf("%s", resultLines.ReplaceAll(output.Bytes(), nil))
 			if err != nil {
 				failedNames = append(failedNames, fmt.Sprintf("%s (%v)", name, err))
 			}
