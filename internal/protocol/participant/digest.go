@@ -36,11 +36,11 @@ func (h *Host) GetDigest(request *wire.DigestRequest) *wire.Digest {
 	return nil
 }
 
-// hashState returns a hash of the state apart from the stored items. It omits HasNoCounters, in which equal replicas
-// may differ: a checkpoint of the previous release never sets it.
+// hashState returns a hash of the state apart from the stored items. It omits the fields in which equal replicas may
+// differ, because one that has opened a checkpoint of an older release has only a conservative value.
 func (s *Shard) hashState() uint64 {
 	state := s.CaptureState()
-	state.HasNoCounters = false
+	state.HasNoCounters, state.ApplicationTime = false, nil
 	return xxhash.Sum64(wire.Encode(state))
 }
 
