@@ -27,14 +27,16 @@ nearest struct if that is the root or embeds the field, and is an error otherwis
 
 ## Cost
 
-`BenchmarkReassignment/modify-json` makes four calls on values with one unknown member. Three alternating runs on shared cores, in µs:
+`BenchmarkReassignment/modify-json` makes four calls on flat structs with one unknown member. Three runs each on shared cores, in µs; only the first two columns alternated:
 
-| | before | after |
-|---|--:|--:|
-| native | 21, 23, 26 | 28, 31, 41 |
-| in the sandbox | 83, 97, 117 | 216, 244, 245 |
+| | before | general path only | with the flat path |
+|---|--:|--:|--:|
+| native | 21, 23, 26 | 28, 31, 41 | 29, 31, 38 |
+| in the sandbox | 83, 97, 117 | 216, 244, 245 | 84, 88, 100 |
 
-The check encodes the value once more. Splitting texts with `gjson` was slower still, because it parses each number: 6.0 µs for one native call, against 3.8 with the scanner of `fastjson`.
+The check encodes the value once more, and WebAssembly magnifies that. Splitting texts with `gjson` was slower still, because it parses each number: 6.0 µs for one native call, against 3.8 with the scanner of `fastjson`.
+Faster type lookups gave 3.1 µs, and about 195 µs in the sandbox. So a struct of only booleans, numbers and strings takes one pass, at 0.74 µs, and a test compares that with the general path on 10,000 texts.
+Nested structs and times, which the former splicing also covered, take the general path.
 
 ## Tests
 

@@ -46,6 +46,8 @@ type plan struct {
 	size       int
 	element    *plan // of a pointer or a slice
 	fields     []field
+	// isFlat reports a struct of only booleans, numbers and strings. Only getPlan sets it.
+	isFlat bool
 }
 
 type field struct {
@@ -91,6 +93,8 @@ func findOrBuildPlan(goType reflect.Type) *plan {
 		return cached.(*plan)
 	}
 	root := planBuilder{}.buildPlan(goType)
+	root.isFlat = root.kind == kindStruct &&
+		!slices.ContainsFunc(root.fields, func(f field) bool { return f.plan.kind < kindBool || f.plan.kind > kindString })
 	plans.Store(goType, root)
 	return root
 }

@@ -20,30 +20,49 @@ type Document[T any] struct {
 	// One of these describes the root: members if it is an object.
 	members *keptMembers
 	whole   keptValue
+
+	// If flatText is set, it and flatBaseline replace those. fastjson.PatchFlat then gives the same result several times faster.
+	flatText     []byte
+	flatBaseline T
 }
 
-// Decode decodes text. It differs from Unmarshal in two ways. In an interface value, a number that float64 would
-// change is a json.Number. And the error is a *LossError if Encode would lose a stored value.
+// Decode decodes text, which must not change while the Document is in use. It differs from Unmarshal in two ways. In an interface
+// value, a number that float64 would change is a json.Number. And the error is a *LossError if Encode would lose a stored value.
 func Decode[T any](text []byte) (*Document[T], error) {
 	document := new(Document[T])
-	if err := decodeExactly(text, &document.Value); err != nil {
-		return nil, err
+	if !describeType(reflect.TypeFor[T]()).containsHolder && fastjson.DecodeFlat(text, &document.Value) {
+		document.flatText, document.flatBaseline = text, document.Value
+		return document, nil
 	}
-	root, stored := reflect.ValueOf(&document.Value).Elem(), strings.TrimSpace(string(text))
+	return document, document.decodeGenerally(text)
+}
+
+func (d *Document[T]) decodeGenerally(text []byte) error {
+	err := decodeExactly(text, &d.Value)
+	if err != nil {
+		return err
+	}
+	root, stored := reflect.ValueOf(&d.Value).Elem(), strings.TrimSpace(string(text))
 	filler := holderFiller{reportsLoss: true}
-	var err error
-	if document.members, err = filler.fillHolders(root, stored, true); err != nil || document.members != nil {
-		return document, err
+	d.members, err = filler.fillHolders(root, stored, true)
+	if err != nil || d.members != nil {
+		return err
 	}
 	baseline, err := encodeValue(root, nil)
 	if err == nil {
-		document.whole, err = filler.newKeptValue(stored, baseline, root.Type(), true)
+		d.whole, err = filler.newKeptValue(stored, baseline, root.Type(), true)
 	}
-	return document, err
+	return err
 }
 
 // Encode returns the encoding of Value, with the kept members.
 func (d *Document[T]) Encode() ([]byte, error) {
+	if d.flatText != nil {
+		if patched := fastjson.PatchFlat(d.flatText, &d.flatBaseline, &d.Value); patched != nil {
+			return patched, nil
+		}
+		return fastjson.Marshal(&d.Value) // for its error
+	}
 	encoded, err := encodeValue(reflect.ValueOf(&d.Value).Elem(), d.members)
 	if err != nil {
 		return nil, err

@@ -8,12 +8,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unicode"
 )
 
 // typeDescription is how encoding/json treats a type that is not a pointer.
 type typeDescription struct {
-	goType reflect.Type
+	goType        reflect.Type
+	requestedType reflect.Type // the argument of describeType, which may point to goType
 	// isCustom means that the type has its own encoding, so nothing is known about its members.
 	isCustom bool
 	fields   []field // of a struct that is not custom
@@ -35,6 +37,8 @@ type field struct {
 
 var (
 	descriptions sync.Map // reflect.Type to *typeDescription
+	// recentDescriptions is indexed by a type's address. It avoids the lookup in descriptions, which is slow in WebAssembly.
+	recentDescriptions [1021]atomic.Pointer[typeDescription]
 
 	customInterfaces = []reflect.Type{
 		reflect.TypeFor[json.Marshaler](), reflect.TypeFor[json.Unmarshaler](),
@@ -47,10 +51,21 @@ func AnalyzeType(goType reflect.Type) { describeType(goType) }
 
 // describeType describes goType, or the type that it points to.
 func describeType(goType reflect.Type) *typeDescription {
+	slot := &recentDescriptions[reflect.ValueOf(goType).Pointer()%uintptr(len(recentDescriptions))]
+	description := slot.Load()
+	if description == nil || description.requestedType != goType {
+		description = findOrBuildDescription(goType)
+		slot.Store(description)
+	}
+	return description
+}
+
+func findOrBuildDescription(goType reflect.Type) *typeDescription {
 	if cached, found := descriptions.Load(goType); found {
 		return cached.(*typeDescription)
 	}
 	description := describeShallowly(goType)
+	description.requestedType = goType
 	description.summarizeParts(description, map[reflect.Type]bool{})
 	descriptions.Store(goType, description)
 	return description
@@ -146,14 +161,17 @@ func (f field) isHiddenBy(other field) bool {
 
 // findField returns the field that a member with name decodes to, or nil.
 func (d *typeDescription) findField(name string) *field {
-	index := slices.IndexFunc(d.fields, func(f field) bool { return f.name == name })
-	if index < 0 {
-		index = slices.IndexFunc(d.fields, func(f field) bool { return strings.EqualFold(f.name, name) })
+	for index := range d.fields {
+		if d.fields[index].name == name {
+			return &d.fields[index]
+		}
 	}
-	if index < 0 {
-		return nil
+	for index := range d.fields {
+		if strings.EqualFold(d.fields[index].name, name) {
+			return &d.fields[index]
+		}
 	}
-	return &d.fields[index]
+	return nil
 }
 
 // isKind reports whether d, which may be nil, describes a type of kind without its own encoding.

@@ -3,6 +3,7 @@ package jsonedit
 import (
 	"encoding"
 	"reflect"
+	"slices"
 	"strconv"
 )
 
@@ -51,7 +52,7 @@ func (f holderFiller) listMembers(value reflect.Value, description *typeDescript
 	if description.isCustom {
 		kept.customType = description.goType
 	}
-	decodedNames := map[string]struct{}{}
+	var omittedNames []string // at most one per field
 	for index, member := range members {
 		encodedName, memberType, declared := member.name, description.getElementType(), description.findField(member.name)
 		if declared != nil {
@@ -59,19 +60,16 @@ func (f holderFiller) listMembers(value reflect.Value, description *typeDescript
 		} else if description.isCustom {
 			encodedName = matchName(baselines, member.name)
 		}
-		encoded := baselines.findText(encodedName)
-		if declared != nil || encoded != "" {
-			earlierCount := len(decodedNames)
-			decodedNames[encodedName] = struct{}{}
-			if len(decodedNames) == earlierCount {
-				return nil, newDuplicateError(member.name)
-			}
+		isEncoded, encoded := baselines.findIndex(encodedName) >= 0, baselines.takeText(encodedName)
+		if isEncoded && encoded == "" || declared != nil && slices.Contains(omittedNames, encodedName) {
+			return nil, newDuplicateError(member.name)
 		}
 		related, err := keptValue{stored: member.text, isKept: true}, error(nil) // an unknown member
 		switch isMap := description.isKind(reflect.Map); {
 		case encoded != "":
 			related, err = f.newKeptValue(member.text, encoded, memberType, !isMap)
 		case declared != nil:
+			omittedNames = append(omittedNames, encodedName)
 			related, err = f.newOmittedValue(member.text, value, declared)
 		case isMap:
 			err = newLossError("is not in the encoding of %v", description.goType)

@@ -29,10 +29,14 @@ func (k *keptValue) chooseText(encoded string) (string, error) {
 	if k.isKept && encoded == k.baseline {
 		return k.stored, nil
 	}
-	if isCleared := slices.Contains([]string{"", "null", "{}", "[]"}, encoded); k.partLoss != nil && !isCleared {
+	if k.partLoss != nil && !isCleared(encoded) {
 		return "", k.partLoss
 	}
 	return restoreSpelling(encoded, k.baseline, k.stored), nil
+}
+
+func isCleared(encoded string) bool {
+	return slices.Contains([]string{"", "null", "{}", "[]"}, encoded)
 }
 
 // keptMember is a stored member of a holder's object.
