@@ -26,6 +26,9 @@ plan was a grace period in proportion to the local compilation, but that is zero
 But a removal has no first phase in which to refuse it, and the upgraded servers would have kept running the function. The migration merges the catalogs of all servers.
 If every copy of a module is lost, it continues without: otherwise neither release could replace that function.
 
+**Found on the way.** After all servers had lost a module's file, each one's first fetch failed, because the shard had no leader yet. `/healthz` then succeeded until the next attempt,
+and a call timed out in the compilation. A server now counts as loading between attempts, unless the objects show that the module is lost.
+
 **Tests.** Those of `internal/server/deployment` keep their scenarios and limits. Three that tested the majority are gone or replaced:
 `TestServersWithoutReplicasCannotConfirmADeployment` and `TestLaterChangePrevailsOverOneThatAnIsolatedServerHasStored` describe states that no longer exist, and
 `TestFunctionsAreListedWithoutReplacedServers` became `TestListNeedsTheShardOrFPeers`. Abandoned requests are now tested on a real server.

@@ -21,6 +21,7 @@ initializer is running. That needs nothing from the guest library, so it also co
 **Costs.**
 
 - A harmless `var startTime = time.Now()` is refused too. It cannot be told from a seed.
+- The instrumented code has changed, so each server compiles its modules again at the upgrade. A test of the upgrade that did not wait for that had a call time out.
 - A stored module that breaks the rule stays listed and backed up, but its calls fail with the same message.
 - A counter from a constant, or a generator with a constant seed, is not detected. It looks like any other package-level variable, and outside the sandbox it repeats its values in each process too. Nor is a seed from `hash/maphash` or from a map's order.
 

@@ -51,7 +51,7 @@ func (d *deployer) deployNextRevision(ctx context.Context) error {
 func (d *deployer) runUntilCancelled(ctx context.Context) {
 	for sleep(ctx, deploymentInterval) {
 		if err := d.deployNextRevision(ctx); err != nil && ctx.Err() == nil {
-			d.load.run.logger.Print("a deployment was not confirmed: ", err) // it needs a majority of the servers
+			d.load.run.logger.Print("a deployment was not confirmed: ", err) // it needs the metadata's shard
 		}
 	}
 }
