@@ -152,6 +152,8 @@ func TestRollingUpgradeKeepsMetadata(t *testing.T) {
 		maxAge += time.Hour
 	}
 	expectMetadata(current)
+	current.mustRun("verify") // the replicas of both releases must have equal digests
+	released.mustRun("verify")
 	current.expectConsumedInvoice(1)
 	restartWith(*releaseBinary, servers[1])
 	restartWith(newBinary, servers[1])
