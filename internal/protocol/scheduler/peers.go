@@ -16,7 +16,7 @@ type signals struct {
 type peerReport struct {
 	signals
 	needsRepair bool
-	expiresAt time.Duration
+	expiresAt   time.Duration
 }
 
 // peerTable has the last report of each server, by ID.

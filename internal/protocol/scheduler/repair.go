@@ -23,7 +23,9 @@ func (s *Scheduler) PeerNeedsRepair(server uint32) bool {
 	return int(server) < len(s.peers) && s.peers[server].needsRepair && s.now < s.peers[server].expiresAt
 }
 
-func (s *Scheduler) isPaced(task Task) bool { return task.DelaysRepair && s.now < s.repair.nextBulkWriteAt }
+func (s *Scheduler) isPaced(task Task) bool {
+	return task.DelaysRepair && s.now < s.repair.nextBulkWriteAt
+}
 
 // chargeBulkWrite delays the next such task by the time in which minCores pay for cost.
 func (s *Scheduler) chargeBulkWrite(cost time.Duration) {
