@@ -239,7 +239,7 @@ func TestFieldsAreThoseOfEncodingJSON(t *testing.T) {
 		right
 		number
 		taggedPart `json:"part"`
-		Dash       int `json:"-,"`
+		Dash       int `json:"-,"`   //nolint:staticcheck // the name is "-" on purpose
 		Invalid    int `json:"a\\b"` //nolint:staticcheck // the tag is invalid on purpose
 		Lost       int
 	}
@@ -248,7 +248,7 @@ func TestFieldsAreThoseOfEncodingJSON(t *testing.T) {
 		untaggedPart
 		Count int `json:"count"`
 	}
-	for _, value := range []any{unusual{}, conflicting{}} {
+	for _, value := range []any{unusual{unusual: nil, number: 0}, conflicting{}} {
 		encoded, err := json.Marshal(value)
 		var expected, actual []string
 		for _, member := range splitItems(string(encoded)) {
