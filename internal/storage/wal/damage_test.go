@@ -21,6 +21,7 @@ func cloneFile(t *testing.T, fs *vfs.MemFS, path string) (*vfs.MemFS, []byte) {
 }
 
 func TestChangedByteAnywhereLosesNoBatch(t *testing.T) {
+	t.Parallel()
 	const batchCount, promiseCount = 9, 700
 	fs, log := newFilledLog(t, batchCount, promiseCount)
 	random := rand.New(rand.NewPCG(1, 0))

@@ -117,6 +117,7 @@ func (m *crashModel) applyRandomOperation(log *Log, random *rand.Rand) error {
 }
 
 func TestCrashAtAnyOperationKeepsSyncedBatches(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -174,6 +175,7 @@ func TestTruncationReusesFilesWithoutReplayingThem(t *testing.T) {
 }
 
 func TestRealFileSystemKeepsBatchesOfAnySize(t *testing.T) {
+	t.Parallel()
 	options, random := Options{FS: vfs.Default, Directory: t.TempDir(), SegmentBytes: 1 << 20}, rand.New(rand.NewPCG(1, 0))
 	var promiseCounts []int
 	for range 4 {

@@ -176,6 +176,7 @@ func TestPowerCutWhileFilesAreRetired(t *testing.T) {
 }
 
 func TestPowerCutKeepsAcknowledgedDirectWrites(t *testing.T) {
+	t.Parallel()
 	for name, garblesPages := range map[string]bool{"dropped sectors": false, "garbled pages": true} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(4) {

@@ -53,6 +53,7 @@ func (s *simulation) startImport(sessionServers []*server) (batchCount *int, sto
 
 // The server's disk is stalled at first, so that its catch-up lasts long enough to measure the import's rate.
 func TestImportYieldsToALaggingServerWhichIsUnready(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 2, func(seed uint64, trace io.Writer) Result {
 		s := newQuietSimulation(seed, trace, 8)
 		// Foreground work would limit the import too.

@@ -115,6 +115,7 @@ func dropRepairRequests(sender *server, batch *wire.PeerBatch) {
 // Only the leader and one follower accept a commit. That follower then discards its log and crashes, and the leader's
 // disk is lost before any replica has repaired its change log.
 func TestChangeSurvivesOneLostDiskAfterItsAcceptorDiscardsItsLog(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]logDiscardCase{
 		"install/applied":                {isApplied: true},
 		"install/unapplied":              {},
@@ -130,6 +131,7 @@ func TestChangeSurvivesOneLostDiskAfterItsAcceptorDiscardsItsLog(t *testing.T) {
 }
 
 func TestChangeSurvivesOneLostDiskAfterItsAcceptorMissesManyLeaders(t *testing.T) {
+	t.Parallel()
 	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
 		s.expectCommittedKeys(s.loseDiskAfterLogDiscard(logDiscardCase{leaderChangeCount: 33}))
 	})

@@ -35,6 +35,7 @@ func (s *feedScript) deleteChanges(v *server) {
 
 // The change log is at its size limit, so the rebuilt server's copies must expire in the order of their times.
 func TestRebuiltServerExpiresNoRecentCursor(t *testing.T) {
+	t.Parallel()
 	const maxKibibytes = 64
 	runFeedScript(t, newRetention(72*time.Hour, maxKibibytes<<10), func(s *feedScript) {
 		leader, followers := s.findRoles()
@@ -53,6 +54,7 @@ func TestRebuiltServerExpiresNoRecentCursor(t *testing.T) {
 }
 
 func TestServersAgreeOnTheExpiryTime(t *testing.T) {
+	t.Parallel()
 	runFeedScript(t, newRetention(time.Hour, 8<<10), func(s *feedScript) {
 		leader, _ := s.findRoles()
 		s.commitKeys(leader, 20)
@@ -67,6 +69,7 @@ func TestServersAgreeOnTheExpiryTime(t *testing.T) {
 
 // The commit of the retention is a change that only a backup reads.
 func TestExpiredSystemChangeExpiresNoCursorOfAnApplication(t *testing.T) {
+	t.Parallel()
 	retention := newRetention(time.Second, 1<<30)
 	runFeedScript(t, retention, func(s *feedScript) {
 		leader, followers := s.findRoles()
@@ -92,6 +95,7 @@ func TestExpiredSystemChangeExpiresNoCursorOfAnApplication(t *testing.T) {
 }
 
 func TestIndexEntriesDoNotFillTheChangeLog(t *testing.T) {
+	t.Parallel()
 	runFeedScriptWithSize(t, 3, 4, newRetention(time.Hour, 1<<30), func(s *feedScript) {
 		const objectCount = 2000
 		err := s.runTransaction(nil, livenessTimeout, func(tx *txn.Tx) (err error) {
@@ -115,6 +119,7 @@ func TestIndexEntriesDoNotFillTheChangeLog(t *testing.T) {
 }
 
 func TestReturningReplicaCopiesOnlyTheChangesThatItMissed(t *testing.T) {
+	t.Parallel()
 	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
 		cursor := s.getLatestCursor()
 		leader, followers := s.findRoles()
@@ -134,6 +139,7 @@ func TestReturningReplicaCopiesOnlyTheChangesThatItMissed(t *testing.T) {
 }
 
 func TestGapsOfAllReplicasAreFilledFromAFormerReplica(t *testing.T) {
+	t.Parallel()
 	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
 		cursor := s.getLatestCursor()
 		leader, followers := s.findRoles()
@@ -160,6 +166,7 @@ func TestGapsOfAllReplicasAreFilledFromAFormerReplica(t *testing.T) {
 
 // That is outside the fault bound, or follows an upgrade. The server that is down is no replica, so it must not stop the shard.
 func TestChangesThatNoReplicaHasBlockNoRestart(t *testing.T) {
+	t.Parallel()
 	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
 		cursor := s.getLatestCursor()
 		leader, followers := s.findRoles()
@@ -195,6 +202,7 @@ func TestChangesThatNoReplicaHasBlockNoRestart(t *testing.T) {
 
 // That is outside the fault bound. The cursor must fail, and the two new replicas must not wait for each other.
 func TestChangesThatNoServerHasBlockNoTransfer(t *testing.T) {
+	t.Parallel()
 	runFeedScriptWithSize(t, 5, 1, newRetention(time.Hour, 1<<30), func(s *feedScript) {
 		s.expiry.isStopped = true
 		cursor := s.getLatestCursor()

@@ -44,6 +44,7 @@ func (s *simulation) setLatencyBetweenSites(sites [2][]*server, latency time.Dur
 
 // The time audit compares each commit and validation with the client's previous commit (H3).
 func TestClientKeepsItsOrderAcrossServers(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureTwoSites, script: func(s *simulation) {
 		sites, c := s.separateSites(0, 2), s.addClient(0)
 		running := c.startTask(func(t *task) {
@@ -92,6 +93,7 @@ func (s *simulation) closeTimeBeforePowerCut(closeTime func(*client, *task) erro
 }
 
 func TestViewStaysOrderedAcrossAPowerCut(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureTwoSites, script: func(s *simulation) {
 		s.closeTimeBeforePowerCut(func(c *client, t *task) error {
 			if err := c.engine.Run(t, txn.Options{}, s.putValue("first", 0)); err != nil {
@@ -103,6 +105,7 @@ func TestViewStaysOrderedAcrossAPowerCut(t *testing.T) {
 }
 
 func TestWatchStaysOrderedAcrossAPowerCut(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureTwoSites, script: func(s *simulation) {
 		s.closeTimeBeforePowerCut(func(c *client, t *task) error {
 			watch, err := c.engine.Watch(t, txn.WatchOptions{Keys: []string{s.findKey(1)}})
@@ -121,6 +124,7 @@ func TestWatchStaysOrderedAcrossAPowerCut(t *testing.T) {
 // Transactions queue for a hot object on shard 1. Those that also write shard 0 commit at its higher times, and
 // raise the votes that depend on them. Recovery must find the raised times in the log (H2).
 func TestDependentVoteKeepsItsRaisedTimeAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureTwoSites, counters: []string{"dependent_votes", "recoveries"}, script: func(s *simulation) {
 		sites := s.separateSites(0, 2)
 		s.setLatencyBetweenSites(sites, time.Millisecond)

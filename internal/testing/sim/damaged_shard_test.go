@@ -24,6 +24,7 @@ func (v *server) damageBody(key string) {
 
 // Every object has intact copies on all servers but one.
 func TestReplicasWithDifferentDamageRepairEachOther(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithCache(t, 1)
 	var keys []string
 	for _, v := range s.servers {

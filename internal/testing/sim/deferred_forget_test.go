@@ -13,6 +13,7 @@ import (
 
 // Shard 0 lacks two of its three servers, so neither can be forgotten without a risk to its data.
 func TestDeferredForgetRestartsTheIntactShards(t *testing.T) {
+	t.Parallel()
 	configure := func(c *config) {
 		configureSize(7, 1, 7)(c)
 		c.meanFaultGap = time.Hour // the fault kind only starts the controllers
@@ -59,6 +60,7 @@ func TestDeferredForgetRestartsTheIntactShards(t *testing.T) {
 
 // The former set has a stale server and one on an old copy. Its third server is the only one that knows of the move.
 func TestDeferredForgetDoesNotExcuseTheWitnessOfAFormerSet(t *testing.T) {
+	t.Parallel()
 	test := newFormerSetScenario(1, func(s *simulation, f formerSet) {
 		restored, witness := f.retired[0], f.retired[1]
 		s.separateServers(f.listServers(), f.current)

@@ -18,6 +18,7 @@ import (
 // An index is replaced by one with fewer partitions, and a shard that only the former used then loses its majority.
 // A front end refuses requests for that shard by itself, so no leader tells it of the new catalog.
 func TestPartitionOfADroppedIndexNeedNotBeAvailable(t *testing.T) {
+	t.Parallel()
 	for _, isQuery := range []bool{false, true} {
 		t.Run(fmt.Sprint("isQuery=", isQuery), func(t *testing.T) {
 			runSeeds(t, 1, func(seed uint64, trace io.Writer) Result {

@@ -21,6 +21,7 @@ func (s *simulation) readFeedPage(after string) (page *wire.FeedPage, err error)
 
 // A cursor must fail if a later commit was never retained, or has been dropped.
 func TestCursorBeforeAMissingCommitExpires(t *testing.T) {
+	t.Parallel()
 	for name, interruption := range map[string]*wire.ChangeRetention{"disabled": nil, "short": {MaxAgeMs: 100, MaxBytes: 1 << 30}} {
 		t.Run(name, func(t *testing.T) {
 			runSeeds(t, 1, func(seed uint64, _ io.Writer) Result {

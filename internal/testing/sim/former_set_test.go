@@ -124,6 +124,7 @@ func (s *simulation) waitForElection(servers []*server) (isElected bool) {
 }
 
 func TestFormerLeaderDoesNotLeadDisksThatWereReplacedInTurn(t *testing.T) {
+	t.Parallel()
 	runWithFormerSet(t, func(s *simulation, f formerSet) {
 		for _, v := range f.retired {
 			s.rejoinOnDisk(v, newDisk(s.layout))
@@ -133,6 +134,7 @@ func TestFormerLeaderDoesNotLeadDisksThatWereReplacedInTurn(t *testing.T) {
 }
 
 func TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined(t *testing.T) {
+	t.Parallel()
 	runWithFormerSet(t, func(s *simulation, f formerSet) {
 		s.separateServers(f.retired, f.current)
 		for _, v := range f.retired {
@@ -159,6 +161,7 @@ func TestFormerLeaderDoesNotLeadEmptyDisksThatHaveNotRejoined(t *testing.T) {
 }
 
 func TestFormerSetDoesNotRestartAfterAPowerCutWithAnOldDisk(t *testing.T) {
+	t.Parallel()
 	runWithFormerSet(t, restartFormerSetWithAnOldDisk)
 }
 
@@ -181,6 +184,7 @@ func restartFormerSetWithAnOldDisk(s *simulation, f formerSet) {
 }
 
 func TestForgottenServerIsNotExcusedInAFormerSet(t *testing.T) {
+	t.Parallel()
 	runWithFormerSet(t, func(s *simulation, f formerSet) {
 		s.separateServers(f.retired, f.current)
 		restored := f.retired[:s.config.faultTolerance]
@@ -209,6 +213,7 @@ func (s *simulation) forgetInStaleLayout(servers []*server) (staleLayout *wire.L
 
 // F members are forgotten, so the former set has more than F faulty servers.
 func TestFormerSetWithForgottenMembersDoesNotLeadEmptyDisks(t *testing.T) {
+	t.Parallel()
 	runWithFormerSet(t, func(s *simulation, f formerSet) {
 		s.separateServers(f.retired, f.current)
 		staleLayout := s.forgetInStaleLayout(f.retired[s.config.faultTolerance:])
@@ -243,6 +248,7 @@ func expectFormerLeader(t *testing.T, script func(*simulation, formerSet)) {
 
 // The five servers have the state that they would have after a power cut before the move.
 func TestFormerSetOnOldCopiesElectsNoLeader(t *testing.T) {
+	t.Parallel()
 	expectFormerLeader(t, func(s *simulation, f formerSet) {
 		for _, v := range f.retired {
 			s.restartOnDisk(v, v.oldDisks[0])
@@ -251,6 +257,7 @@ func TestFormerSetOnOldCopiesElectsNoLeader(t *testing.T) {
 }
 
 func TestServerWithItsDiskIsReadyWhileAForeignShardHasNoLeader(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureSize(4, 1, 1), script: func(s *simulation) {
 		s.waitForConvergence()
 		members := s.listReplicaServers(0)

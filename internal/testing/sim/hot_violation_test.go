@@ -13,6 +13,7 @@ import (
 )
 
 func TestUpdateThatReadsAHotObjectGetsItsUniqueViolation(t *testing.T) {
+	t.Parallel()
 	var violation error
 	runQuietScript(t, 1, func(*node.Limits) {}, func(s *simulation) {
 		const writerCount, timeout = 6, 3 * time.Second

@@ -25,6 +25,7 @@ func (s *simulation) runTask(run func(*client, *task)) {
 }
 
 func TestIndexOrdersLongKeys(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithCache(t, 4<<20)
 	var keys []string
 	for _, padding := range []string{"\x01", "k"} { // the encoding doubles the first
@@ -104,6 +105,7 @@ func TestObjectWithManyEntriesStaysDeletable(t *testing.T) {
 
 // The oldest entries of each partition are of objects on a shard without a majority: their directory, or their group's.
 func TestExpiryPassesTheObjectsOfAnUnavailableShard(t *testing.T) {
+	t.Parallel()
 	for _, isGrouped := range []bool{false, true} {
 		runSeeds(t, 1, func(seed uint64, trace io.Writer) Result {
 			s := newSimulation(seed, trace)

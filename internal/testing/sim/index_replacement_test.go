@@ -46,6 +46,7 @@ func (s *simulation) rotateSlots(c *client, t *task, slotCount int) {
 }
 
 func TestIndexIsServedAndEnforcedDuringItsReplacement(t *testing.T) {
+	t.Parallel()
 	const slotCount = 3
 	scenario{faults: []string{"crash", "partition", "lost_reply"}, counters: []string{"sim_replaced_indexes"}, script: func(s *simulation) {
 		indexes, readyID := &indexAdministration{simulation: s, pageSize: 4}, uint64(0)

@@ -16,6 +16,7 @@ import (
 )
 
 func TestIndexesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	counters := runSeeds(t, max(*seedCount/5, 1), func(seed uint64, trace io.Writer) Result {
 		s := newSimulation(seed, trace)
 		c := &s.config
@@ -45,6 +46,7 @@ func putSlot(tx *txn.Tx, key string, slot int) error {
 }
 
 func TestBlindWriteReleasesAUniqueValue(t *testing.T) {
+	t.Parallel()
 	newIndexScenario(func(s *simulation, _ *indexAdministration) {
 		c := s.addClient(0)
 		swaps := c.startTask(func(t *task) {
@@ -63,6 +65,7 @@ func TestBlindWriteReleasesAUniqueValue(t *testing.T) {
 }
 
 func TestDropFailsTheValidationOfAnIndexRead(t *testing.T) {
+	t.Parallel()
 	newIndexScenario(func(s *simulation, indexes *indexAdministration) {
 		hasRead, isDropped := false, false
 		getResult := s.startTransaction(nil, 0, func(tx *txn.Tx) error {
@@ -115,6 +118,7 @@ func (s *simulation) renewLeases(c *client, t *task, key string) {
 }
 
 func TestExpiryKeepsRenewedObjects(t *testing.T) {
+	t.Parallel()
 	scenario{
 		faults:   []string{"crash", "partition", "lost_reply"},
 		counters: []string{"sim_expired_objects"},
@@ -148,6 +152,7 @@ func TestExpiryKeepsRenewedObjects(t *testing.T) {
 }
 
 func TestContendedBlindWritesOfAUniqueValueFinish(t *testing.T) {
+	t.Parallel()
 	newIndexScenario(func(s *simulation, _ *indexAdministration) {
 		const writerCount, writesPerWriter = 12, 10
 		clients, writeCount := []*client{s.addClient(0), s.addClient(0), s.addClient(0)}, 0
@@ -188,6 +193,7 @@ func (m *fetchMeter) Call(ctx context.Context, request *wire.Request, options tx
 }
 
 func TestIndexBuildFetchesLargeObjectsInSmallBatches(t *testing.T) {
+	t.Parallel()
 	runQuietScript(t, 1, func(*node.Limits) {}, func(s *simulation) {
 		for number := range 24 {
 			if err := s.runTransaction(nil, 0, func(tx *txn.Tx) error { return tx.Put(fmt.Sprintf("slot/%02d", number), make([]byte, 500_000)) }); err != nil {

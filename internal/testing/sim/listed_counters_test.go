@@ -12,6 +12,7 @@ import (
 
 // Each transfer creates a counter on the second object, so a view that missed a new counter would see a negative sum.
 func TestListedCountersAreCurrentAtOneInstant(t *testing.T) {
+	t.Parallel()
 	const transferCount = 200
 	runQuietScript(t, 4, func(*node.Limits) {}, func(s *simulation) {
 		keys := []string{s.findKey(0), s.findKey(1), s.findKey(2)}

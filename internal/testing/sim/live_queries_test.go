@@ -45,6 +45,7 @@ func (s *simulation) followQuery(query txn.Query, handleFrame func(txn.Frame)) (
 
 // Each member is edited a few commits after it has joined, which is sooner than its page can be read.
 func TestLiveQueryProgressesWhileNewMembersKeepChanging(t *testing.T) {
+	t.Parallel()
 	const editDistance, expectedFrameCount = 3, 10
 	formatValue := func(number int, isEdited bool) string {
 		return fmt.Sprintf(`{"slot":%d,"edited":%t}`, number, isEdited)
@@ -89,6 +90,7 @@ func TestLiveQueryProgressesWhileNewMembersKeepChanging(t *testing.T) {
 
 // A slow link delays a commit's decision at one of its partitions, whose leader meanwhile closes later times.
 func TestLiveRangeWaitsForUndecidedEntries(t *testing.T) {
+	t.Parallel()
 	const pairCount = 30
 	newLiveIndexScenario(func(s *simulation, _ *indexAdministration) {
 		memberCount := 0
@@ -119,6 +121,7 @@ func TestLiveRangeWaitsForUndecidedEntries(t *testing.T) {
 }
 
 func TestDropEndsALiveQueryBeforeItsEntriesAreDeleted(t *testing.T) {
+	t.Parallel()
 	newLiveIndexScenario(func(s *simulation, indexes *indexAdministration) {
 		if err := s.runTransaction(nil, livenessTimeout, func(tx *txn.Tx) error { return putSlot(tx, "slot/a", 1) }); err != nil {
 			s.failf("%w", err)

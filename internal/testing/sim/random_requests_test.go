@@ -297,6 +297,7 @@ func startSmallCluster(t *testing.T, seed uint64) *simulation {
 // Every request that passes the session's checks gets a response, which shows no forbidden object. No server
 // panics, or keeps memory after the clients have left.
 func TestRandomRequests(t *testing.T) {
+	t.Parallel()
 	for seed := range max(*seedCount/25, 1) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := startSmallCluster(t, seed)

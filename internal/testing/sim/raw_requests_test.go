@@ -40,6 +40,7 @@ func (s *simulation) mustCommit(t *testing.T, function func(*txn.Tx) error) {
 }
 
 func TestReferentsDoNotRevealTheReferencesOfAForbiddenObject(t *testing.T) {
+	t.Parallel()
 	s := startSmallCluster(t, 1)
 	refer := func(key string) txn.Ref { return txn.Ref{Label: "x", Key: key} }
 	s.mustCommit(t, func(tx *txn.Tx) error {
@@ -60,6 +61,7 @@ func TestReferentsDoNotRevealTheReferencesOfAForbiddenObject(t *testing.T) {
 }
 
 func TestCallDoesNotRevealTheShardOfAForbiddenObject(t *testing.T) {
+	t.Parallel()
 	s := startSmallCluster(t, 1)
 	c := s.connectRestrictedClient()
 	for index := range uint64(8) {
@@ -78,6 +80,7 @@ func TestCallDoesNotRevealTheShardOfAForbiddenObject(t *testing.T) {
 }
 
 func TestGrantedLocksCountAgainstTheRequestLimit(t *testing.T) {
+	t.Parallel()
 	s := startSmallCluster(t, 1)
 	c := s.connectRestrictedClient()
 	requestLock := func(index int) *wire.Response {
@@ -102,6 +105,7 @@ func TestGrantedLocksCountAgainstTheRequestLimit(t *testing.T) {
 }
 
 func TestRenewalsDoNotKeepALockForEver(t *testing.T) {
+	t.Parallel()
 	s := startSmallCluster(t, 1)
 	c := s.connectRestrictedClient()
 	part := &wire.Part{Shard: keyspace.FindShard("a/1", uint32(s.config.shardCount)), Writes: []*wire.Write{{Key: "a/1"}}}
@@ -122,6 +126,7 @@ func TestRenewalsDoNotKeepALockForEver(t *testing.T) {
 
 // The front end locks the objects of group changes before it knows which of them will move.
 func TestGroupChangeThatIsNotCommittedReleasesItsLock(t *testing.T) {
+	t.Parallel()
 	s := startSmallCluster(t, 1)
 	s.mustCommit(t, func(tx *txn.Tx) error { return errors.Join(tx.Put("a/1", nil), tx.SetGroup("a/1", "group")) })
 	c := s.connectRestrictedClient()
@@ -149,6 +154,7 @@ func TestGroupChangeThatIsNotCommittedReleasesItsLock(t *testing.T) {
 
 // Only grants correct a client's estimate of its round trip, which one stall can raise to seconds.
 func TestLockIsGrantedDespiteAnInflatedRoundTrip(t *testing.T) {
+	t.Parallel()
 	s := startSmallCluster(t, 1)
 	const key = "a/hot"
 	part := &wire.Part{Shard: keyspace.FindShard(key, uint32(s.config.shardCount)), Writes: []*wire.Write{{Key: key}}}

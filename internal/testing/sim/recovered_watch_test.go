@@ -87,6 +87,7 @@ func (s *simulation) readPreparedValue(sessionServer *server, key string) (read 
 // The distant server 5 coordinates a write of a key on shard 0. Server 1, which leads that shard, coordinates a dependent vote on it, and fails.
 // Recovery commits that vote after its predecessor's Decide. Meanwhile a lock on shard 3 keeps the watcher's frontier below both.
 func TestWatchOrdersRecoveredDependentVote(t *testing.T) {
+	t.Parallel()
 	replicaSets := [][]uint32{{1, 2, 3}, {4, 2, 3}, {4, 5, 2}, {2, 5, 1}, {4, 3, 1}}
 	scenario{configure: func(c *config) {
 		configureTwoSites(c)

@@ -14,6 +14,7 @@ import (
 
 // Servers that have sent no commit or query since an index was replaced plan a new live query with the former index.
 func TestLiveQueryOnAnIdleServerUsesTheReplacementOfAnIndex(t *testing.T) {
+	t.Parallel()
 	for _, hasOutage := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasOutage=", hasOutage), func(t *testing.T) {
 			runSeeds(t, max(*seedCount/50, 1), func(seed uint64, trace io.Writer) Result {

@@ -12,6 +12,7 @@ import (
 
 // The owner's commit is lost with its session server. A client that is given the attempt then commits another write under its ID.
 func TestHolderOfAnAttemptCannotCommitInItsName(t *testing.T) {
+	t.Parallel()
 	s := startSingleLeaderCluster(t)
 	owner := s.addClient(0)
 	owner.sessionServers = s.servers[2:]
@@ -52,6 +53,7 @@ func TestHolderOfAnAttemptCannotCommitInItsName(t *testing.T) {
 }
 
 func TestCommitNeedsTheSecretOfARecentID(t *testing.T) {
+	t.Parallel()
 	s := startSingleLeaderCluster(t)
 	c := s.addClient(0)
 	s.runFor(wire.MaxTimestampOffset + 2*time.Second)

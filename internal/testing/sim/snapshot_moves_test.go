@@ -10,6 +10,7 @@ import (
 )
 
 func TestSnapshotSurvivesTheMoveOfItsReplica(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, 4, func(seed uint64, trace io.Writer) Result {
 		s := newQuietSimulation(seed, trace, 1)
 		configureSize(4, 1, 1)(&s.config)

@@ -13,6 +13,7 @@ import (
 
 // A server misses a change of the retention, catches up and leads before it learns that, and then takes a commit.
 func TestServerWithAStaleRetentionExpiresNoChange(t *testing.T) {
+	t.Parallel()
 	for name, staleRetention := range map[string]*wire.ChangeRetention{
 		"disabled": nil, "shorter": newRetention(2*time.Second, 1<<30), "smaller": newRetention(time.Hour, 1<<10),
 	} {
@@ -42,6 +43,7 @@ func TestServerWithAStaleRetentionExpiresNoChange(t *testing.T) {
 }
 
 func TestServerWithoutMetadataDoesNotEndAReader(t *testing.T) {
+	t.Parallel()
 	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
 		_, followers := s.findRoles()
 		s.metadata.staleServers = followers[:1]
@@ -61,6 +63,7 @@ func TestServerWithoutMetadataDoesNotEndAReader(t *testing.T) {
 // The replicas have dropped the oldest changes for their size. A server that is down must not keep a rebuilt replica
 // searching for those, since its install waits for that.
 func TestGapBeyondTheRetentionEndsWhileAServerIsDown(t *testing.T) {
+	t.Parallel()
 	runFeedScript(t, newRetention(time.Hour, 8<<10), func(s *feedScript) {
 		leader, followers := s.findRoles()
 		for range 20 {
@@ -81,6 +84,7 @@ func TestGapBeyondTheRetentionEndsWhileAServerIsDown(t *testing.T) {
 
 // The last dropped segment must not become a gap, which only the server that is down could end.
 func TestExpiredChangesStayExpiredAfterAPowerCut(t *testing.T) {
+	t.Parallel()
 	runFeedScript(t, newRetention(time.Hour, 8<<10), func(s *feedScript) {
 		leader, _ := s.findRoles()
 		replicas := s.listReplicaServers(0)
@@ -106,6 +110,7 @@ func TestExpiredChangesStayExpiredAfterAPowerCut(t *testing.T) {
 
 // A replica and the fourth server reach only each other while the maximum age is raised.
 func TestPartitionedServersDoNotConfirmAStaleRetention(t *testing.T) {
+	t.Parallel()
 	runFeedScript(t, newRetention(10*time.Second, 1<<30), func(s *feedScript) {
 		cursor := s.getLatestCursor()
 		leader, followers := s.findRoles()
@@ -125,6 +130,7 @@ func TestPartitionedServersDoNotConfirmAStaleRetention(t *testing.T) {
 
 // Three servers keep committing, without contact to those that store the metadata, while the maximum size is raised.
 func TestServersWithoutShard0ApplyNoStaleSizeLimit(t *testing.T) {
+	t.Parallel()
 	for _, isPartitioned := range []bool{false, true} {
 		t.Run(fmt.Sprint("isPartitioned=", isPartitioned), func(t *testing.T) {
 			runFeedScriptWithSize(t, 6, 2, newRetention(time.Hour, 8<<10), func(s *feedScript) {

@@ -75,6 +75,7 @@ func (s *simulation) expectNoStaleRefusal(t *testing.T, keys []string, operation
 
 // Each entry has twice the key, so the entries of 6,000 references are within their limit of 16 MiB, and those of 9,000 are not.
 func TestDeposedLeaderCausesNoRefusalForIndexEntries(t *testing.T) {
+	t.Parallel()
 	s, key := startSingleLeaderCluster(t), "route/"+strings.Repeat("k", 1000)
 	definition := &wire.IndexDefinition{Name: "stops", Prefix: "route/", Fields: []string{"stop:ref"}}
 	(&indexAdministration{simulation: s, pageSize: 4}).runToCompletion("the build", &wire.IndexRequest{Create: definition})
@@ -92,6 +93,7 @@ func TestDeposedLeaderCausesNoRefusalForIndexEntries(t *testing.T) {
 }
 
 func TestDeposedLeaderCausesNoRefusalForSize(t *testing.T) {
+	t.Parallel()
 	for name, operation := range map[string]func(*txn.Tx, string) error{
 		"measurement": addReference,
 		"move":        func(tx *txn.Tx, key string) error { return tx.SetGroup(key, "group") },
@@ -104,6 +106,7 @@ func TestDeposedLeaderCausesNoRefusalForSize(t *testing.T) {
 }
 
 func TestRefusalForSizeWaitsForUndecidedWrites(t *testing.T) {
+	t.Parallel()
 	for _, shards := range [][]uint32{{0}, {0, 1}} {
 		t.Run(fmt.Sprint(shards), func(t *testing.T) {
 			s, keys := startClusterWithLargeObjects(t, shards...)

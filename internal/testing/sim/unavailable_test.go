@@ -24,6 +24,7 @@ func (s *simulation) runView(c *client, key string, timeLimit time.Duration) (er
 }
 
 func TestViewFailsAsUnavailableWithoutAMajorityAndWithoutAnyServer(t *testing.T) {
+	t.Parallel()
 	const timeLimit = 20 * time.Second
 	s := startClusterWithCache(t, 1<<20)
 	s.mustCommit(t, s.putValue("value", 0))
@@ -42,6 +43,7 @@ func TestViewFailsAsUnavailableWithoutAMajorityAndWithoutAnyServer(t *testing.T)
 }
 
 func TestViewOfAnObjectWithoutAnIntactCopyFailsAsUnavailable(t *testing.T) {
+	t.Parallel()
 	const timeLimit = 10 * time.Second
 	s := startClusterWithCache(t, 1)
 	s.mustCommit(t, applyToKeys([]string{"a", "b"}, func(tx *txn.Tx, key string) error { return tx.Put(key, nil) }))

@@ -61,6 +61,7 @@ func (b *conflictingBuilder) Call(ctx context.Context, request *wire.Request, op
 }
 
 func TestUniqueBuildFailsIfItsTransactionsShareABatch(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureDuplicates, counters: []string{"sim_builder_batches"}, script: func(s *simulation) {
 		s.checkClientError(s.runTransaction(nil, 0, s.putDuplicates))
 		builder, indexes := &conflictingBuilder{client: s.addClient(0), writer: s.addClient(0)}, &indexAdministration{simulation: s, pageSize: 4}
@@ -80,6 +81,7 @@ func TestUniqueBuildFailsIfItsTransactionsShareABatch(t *testing.T) {
 }
 
 func TestUniqueBuildOverHotDuplicatesEnds(t *testing.T) {
+	t.Parallel()
 	scenario{configure: configureDuplicates, script: func(s *simulation) {
 		const buildCount, writerCount = 3, 6
 		s.checkClientError(s.runTransaction(nil, 0, s.putDuplicates))
