@@ -13,7 +13,7 @@ import (
 // UnknownFields, embedded in a struct, holds the stored members that the struct lacks or would not write back unchanged.
 // DecodeJSON, GetJSON and ModifyJSON fill it, and PutJSON and ModifyJSON write its members. They go wherever the struct is
 // copied, and a new struct has none. encoding/json ignores it. Structs that hold members are equal only if one is a copy.
-type UnknownFields = jsonedit.UnknownFields
+type UnknownFields jsonedit.UnknownFields
 
 // DecodeJSON decodes the value of object. It returns ErrNotFound if the object is absent.
 func DecodeJSON[T any](object Object) (T, error) {

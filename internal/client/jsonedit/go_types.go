@@ -131,7 +131,7 @@ func (d *typeDescription) listCandidates(structType reflect.Type, index []int, o
 			name = ""
 		}
 		switch {
-		case goField.Type == reflect.TypeFor[UnknownFields]() && goField.IsExported() && (tag == "-" || goField.Anonymous && name == ""):
+		case isHolderType(goField.Type) && goField.IsExported() && (tag == "-" || goField.Anonymous && name == ""):
 			if d.holderIndex == nil || len(fieldIndex) < len(d.holderIndex) {
 				d.holderIndex = fieldIndex
 			}
@@ -143,6 +143,11 @@ func (d *typeDescription) listCandidates(structType reflect.Type, index []int, o
 		}
 	}
 	return candidates
+}
+
+// isHolderType reports whether goType is UnknownFields, or is defined as that, as qgraph.UnknownFields is.
+func isHolderType(goType reflect.Type) bool {
+	return goType.Kind() == reflect.Struct && goType.ConvertibleTo(reflect.TypeFor[UnknownFields]())
 }
 
 // isReservedInTag reports whether encoding/json ignores a name in a tag that has character.

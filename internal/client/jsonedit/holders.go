@@ -40,7 +40,7 @@ func (f holderFiller) fillHolders(value reflect.Value, stored string, isRoot boo
 	}
 	kept, err := f.listMembers(content, description, stored, baseline)
 	if err == nil && holder.CanSet() && kept.isNeeded() {
-		holder.Set(reflect.ValueOf(UnknownFields{kept}))
+		holder.Set(reflect.ValueOf(UnknownFields{kept}).Convert(holder.Type()))
 	}
 	return kept, err
 }
@@ -135,7 +135,7 @@ func addKeptMembers(value reflect.Value, encoded string, excluded *keptMembers) 
 		encoded = joinItems(items, encoded)
 	}
 	if holder := description.findHolder(value); holder.IsValid() && holder.CanInterface() {
-		if kept := holder.Interface().(UnknownFields).kept; kept != nil && kept != excluded {
+		if kept := holder.Convert(reflect.TypeFor[UnknownFields]()).Interface().(UnknownFields).kept; kept != nil && kept != excluded {
 			return kept.mergeInto(encoded)
 		}
 	}
