@@ -50,8 +50,9 @@ func TestImportReusesUniqueValuesThatEarlierRowsFree(t *testing.T) {
 	expectSuccess(t, "import", writeRows(t, formatRows(truckCount, `{"key":"truck/old%[1]d","exists":false}`, 0), formatRows(truckCount, newRow, 0)), address)
 	expectPlates(0)
 
-	// Each row takes the plate that the row before it has freed.
-	expectSuccess(t, "import", writeRows(t, formatRows(truckCount, newRow, -1)), address)
+	// Each row takes the plate that the row before it has freed. Together they exceed what the loader defers at once.
+	largeRow := `{"notes":"` + strings.Repeat("x", 16<<10) + `",` + newRow[1:]
+	expectSuccess(t, "import", writeRows(t, formatRows(truckCount, largeRow, -1)), address)
 	expectPlates(-1)
 
 	// Each key has three rows.

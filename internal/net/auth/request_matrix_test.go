@@ -73,6 +73,12 @@ func TestEveryOperationAgainstEveryRight(t *testing.T) {
 	}
 }
 
+func TestEveryChangeOfAnIndexNeedsAdminRight(t *testing.T) {
+	for _, change := range []*wire.IndexRequest{{Create: new(wire.IndexDefinition)}, {Drop: new("")}, {PauseExpiry: new("")}, {ResumeExpiry: new("")}} {
+		checkAllowedRights(t, &wire.Request{Operation: &wire.Request_Indexes{Indexes: change}}, "")
+	}
+}
+
 func TestEveryAdminFieldNeedsAdminRight(t *testing.T) {
 	fields := new(wire.AdminRequest).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
