@@ -3,6 +3,9 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +21,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/admin/objectstore"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
@@ -27,8 +31,8 @@ func getSortedExport(t *testing.T, arguments ...string) string {
 	return strings.Join(slices.Sorted(strings.Lines(expectSuccess(t, append([]string{"export"}, arguments...)...))), "")
 }
 
-// startSeaweedFS returns the endpoint of an S3 server with the bucket "backups", and sets the credentials for it.
-func startSeaweedFS(t *testing.T) (endpoint string) {
+// startSeaweedFS returns a client of an S3 server with the bucket "backups", and sets the credentials for it.
+func startSeaweedFS(t *testing.T) *minio.Client {
 	path, err := exec.LookPath("weed")
 	if err != nil {
 		t.Skip("needs `weed`, the program of SeaweedFS")
@@ -49,7 +53,7 @@ func startSeaweedFS(t *testing.T) (endpoint string) {
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), MaxRetries: 1})
 	requireNoError(t, err)
 	waitUntil(t, func() error { return client.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) })
-	return "http://" + address
+	return client
 }
 
 func TestContinuousBackupToADirectory(t *testing.T) {
@@ -64,7 +68,49 @@ func TestContinuousBackupToADirectory(t *testing.T) {
 }
 
 func TestContinuousBackupToS3(t *testing.T) {
-	testContinuousBackup(t, "s3://backups/fleet?region=us-east-1&endpoint="+startSeaweedFS(t))
+	client := startSeaweedFS(t)
+	query := "?region=us-east-1&endpoint=" + client.EndpointURL().String()
+	testContinuousBackup(t, "s3://backups/fleet"+query)
+
+	t.Run("file of several parts", func(t *testing.T) {
+		store, err := objectstore.Open("s3://backups/large" + query)
+		requireNoError(t, err)
+		expected, actual := crc32.NewIEEE(), crc32.NewIEEE()
+		requireNoError(t, store.Put(t.Context(), "full/a", io.TeeReader(io.LimitReader(rand.NewChaCha8([32]byte{}), 129<<20), expected)))
+		content, err := store.Open(t.Context(), "full/a")
+		requireNoError(t, err)
+		defer content.Close()
+		if _, err := io.Copy(actual, content); err != nil || actual.Sum32() != expected.Sum32() {
+			t.Errorf("got the checksum %x and the error %v, expected %x", actual.Sum32(), err, expected.Sum32())
+		}
+	})
+
+	t.Run("expiry in a versioned bucket", func(t *testing.T) {
+		requireNoError(t, client.EnableVersioning(t.Context(), "backups"))
+		startBackground(t, exec.Command(clustertest.BuildBinary(t), "backup", "--continuous", "s3://backups/versioned"+query,
+			"--full-interval=1s", "--keep=1s", formatAddressFlag(clustertest.Start(t, singleServer))))
+		for _, directory := range []string{"full", "changes"} {
+			listVersions := func() (keys []string) {
+				options := minio.ListObjectsOptions{Prefix: "versioned/" + directory + "/", Recursive: true, WithVersions: true}
+				for version := range client.ListObjectsIter(t.Context(), "backups", options) {
+					requireNoError(t, version.Err)
+					keys = append(keys, version.Key)
+				}
+				return keys
+			}
+			var firstKey string
+			waitUntil(t, func() error {
+				keys := listVersions()
+				if len(keys) > 0 && firstKey == "" {
+					firstKey = keys[0]
+				}
+				if len(keys) == 0 || slices.Contains(keys, firstKey) {
+					return fmt.Errorf("the bucket has versions of %q, expected some, but none of %q", keys, firstKey)
+				}
+				return nil
+			})
+		}
+	})
 }
 
 func testContinuousBackup(t *testing.T, location string) {
