@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
 	"github.com/dalmoor-freight/qgraph/internal/testing/corelease"
 	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
 )
@@ -29,13 +30,19 @@ var (
 
 func TestMain(m *testing.M) {
 	// Most runs have a live heap of a few MiB, so the default pace would spend most of the time in collections. The ballast
-	// spaces them out. A memory limit would too, but a run whose live heap approaches it collects without pause.
+	// spaces them out. A low memory limit would too, but a run whose live heap approaches it collects without pause.
 	ballast := make([]byte, (32+16*runtime.GOMAXPROCS(0))<<20)
 	debug.SetGCPercent(300)
+	if machineBytes, err := devcluster.GetMachineMemoryBytes(); err == nil {
+		debug.SetMemoryLimit(int64(machineBytes / 3)) // the live heap of 14 parallel tests reaches 7 GiB
+	}
 	corelease.LowerPriority()
 	m.Run()
 	runtime.KeepAlive(ballast)
 }
+
+// runningSeeds is a semaphore that bounds the memory of parallel tests, each of which has a worker per core.
+var runningSeeds = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // runSeeds calls run for count seeds in parallel, reports the failures and sums the counters.
 func runSeeds(t *testing.T, count uint64, run func(seed uint64, trace io.Writer) Result) map[string]uint64 {
@@ -54,7 +61,11 @@ func runSeeds(t *testing.T, count uint64, run func(seed uint64, trace io.Writer)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := startedCount.Add(1) - 1; index < count; index = startedCount.Add(1) - 1 {
-				result := run(*firstSeed+index, trace)
+				result := func() Result {
+					runningSeeds <- struct{}{}
+					defer func() { <-runningSeeds }() // run may end the goroutine with t.Fatal
+					return run(*firstSeed+index, trace)
+				}()
 				mutex.Lock()
 				for name, value := range result.Counters {
 					counters[name] += value
