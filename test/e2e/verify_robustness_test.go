@@ -70,3 +70,22 @@ func TestVerifyReconnectsAfterItsServerHasFailed(t *testing.T) {
 		t.Errorf("with all servers down, got %v, expected that no server is reachable", err)
 	}
 }
+
+// A leader refuses a scan that starts among the entries of a dropped index, or among their tombstones.
+func TestVerifyChecksReferencesAfterAnIndexIsDropped(t *testing.T) {
+	const objectCount = 6000
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 1, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: 1})
+	client := connectTo(t, local, 0)
+	requireNoError(t, client.CreateIndex(newStepContext(t), qgraph.Index{Name: "weight", Prefix: "load/", Fields: []string{"weight"}}))
+	requireNoError(t, client.Update(newStepContext(t), func(tx *qgraph.Tx) (err error) {
+		for index := range objectCount {
+			err = errors.Join(err, tx.Put(fmt.Sprint("load/", index), []byte(`{"weight": 1}`), qgraph.Ref{Label: "first", Key: "load/0"}))
+		}
+		return err
+	}))
+	requireNoError(t, client.DropIndex(newStepContext(t), "weight"))
+	expected := fmt.Sprintf("checked %d references: 0 are dangling", objectCount)
+	if output := expectSuccess(t, "verify", formatAddressFlag(local)); !strings.Contains(output, expected) {
+		t.Errorf("the output is %q, expected %q", output, expected)
+	}
+}

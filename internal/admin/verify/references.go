@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -17,9 +16,10 @@ import (
 const pageObjectCount = 1024
 
 // checkReferences reports the references of the shard's objects that lead to no object. It reads one
-// page at a time without validation, and confirms the suspects in transactions.
+// page at a time without validation, and confirms the suspects in transactions. It starts after the system keys, because
+// a leader refuses a page that starts in a dropped index.
 func (v *verifier) checkReferences(ctx context.Context, shard uint32) error {
-	for start, hasMore := "", true; hasMore; {
+	for start, hasMore := keyspace.FirstApplicationKey, true; hasMore; {
 		var sources map[string][]string // by referenced key
 		var absent []string
 		var page *wire.Response
@@ -60,9 +60,6 @@ func (v *verifier) checkReferences(ctx context.Context, shard uint32) error {
 func collectReferences(items []*wire.Item) (map[string][]string, error) {
 	sources := map[string][]string{}
 	for _, item := range items {
-		if strings.HasPrefix(item.Key, keyspace.SystemPrefix) {
-			continue
-		}
 		var content wire.Content
 		if err := content.UnmarshalVTUnsafe(item.Content); err != nil {
 			return nil, fmt.Errorf("object %q: %w", item.Key, err)
