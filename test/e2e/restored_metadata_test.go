@@ -62,7 +62,7 @@ func TestRestoreBringsBackRolesRevocationsRetentionAndConsumers(t *testing.T) {
 
 			// A worker that creates its consumer at each start must not skip the unacknowledged change.
 			expectSuccess(t, target.buildCommand("changes", "consumer", "create", "billing", "--prefix=invoice/", "--shared")...)
-			expectFailure(t, "was restored from a backup", target.buildCommand("changes", "--consumer=billing")...)
+			expectFailure(t, "was restored from a backup", target.buildCommand("changes", "--consumer=billing", "--exec=cat")...)
 			expectSuccess(t, target.buildCommand(strings.Fields(strings.ReplaceAll(resetCommand, "'", ""))[1:]...)...)
 			expectSuccess(t, target.buildCommand("put", "invoice/2", "new")...)
 			target.expectOutput(t, `^[^\n]*invoice/2[^\n]*\n$`, "changes", "--json")
