@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/change_log.proto.
  */
 export const file_qgraph_wire_v1_change_log: GenFile = /*@__PURE__*/
-  fileDesc("Ch9xZ3JhcGgvd2lyZS92MS9jaGFuZ2VfbG9nLnByb3RvEg5xZ3JhcGgud2lyZS52MSLKAQoMTG9nZ2VkQ2hhbmdlEhMKC2NvbW1pdF90aW1lGAEgASgGEg0KBWluZGV4GAIgASgEEhQKDGF0dGVtcHRfdGltZRgDIAEoBBIVCg1hdHRlbXB0X25vbmNlGAQgASgGEg8KB3ZlcnNpb24YBSABKAQSJQoGd3JpdGVzGAYgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSIQoEYWRkcxgHIAMoCzITLnFncmFwaC53aXJlLnYxLkFkZBIOCgZvcmlnaW4YCCABKAwiNQoOQ2hhbmdlUG9zaXRpb24SDQoFY291bnQYASABKAQSFAoMaGlnaGVzdF90aW1lGAIgASgEIlkKDENoYW5nZUxvZ0VuZBIwCghwb3NpdGlvbhgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEhcKD3VucmV0YWluZWRfdGltZRgCIAEoBCJsCgtDaGFuZ2VCbG9jaxItCgVzdGFydBgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEh0KFWxvd2VzdF9yZW1haW5pbmdfdGltZRgCIAEoBBIPCgdjaGFuZ2VzGAMgASgMInsKDVNlZ21lbnRIZWFkZXISEwoLbG93ZXN0X3RpbWUYASABKAQSEgoKYnl0ZV9jb3VudBgCIAEoBBIrCgZyYW5nZXMYAyADKAsyGy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VSYW5nZRIUCgxleHBpcmVkX3RpbWUYBCABKAQieAoLQ2hhbmdlUmFuZ2USDQoFc2hhcmQYASABKA0SLQoFc3RhcnQYAiABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbhIrCgNlbmQYAyABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbiJHChNTaGFyZENoYW5nZXNSZXF1ZXN0Eg4KBnNoYXJkcxgBIAMoDRINCgVhZnRlchgCIAEoBBIRCgltYXhfYnl0ZXMYAyABKA0isQEKFFNoYXJkQ2hhbmdlc1Jlc3BvbnNlEiwKBnNoYXJkcxgBIAMoCzIcLnFncmFwaC53aXJlLnYxLlNoYXJkQ2hhbmdlcxIPCgd0aHJvdWdoGAIgASgEEhQKDGlzX3RydW5jYXRlZBgDIAEoCBIXCg91bnJldGFpbmVkX3RpbWUYBCABKAQSFAoMaGlnaGVzdF90aW1lGAUgASgEEhUKDXNsb3dlc3Rfc2hhcmQYBiABKA0iLgoMU2hhcmRDaGFuZ2VzEg0KBXNoYXJkGAEgASgNEg8KB2NoYW5nZXMYAiABKAwiawoSQ2hhbmdlQ29weVJlc3BvbnNlEisKBmJsb2NrcxgBIAMoCzIbLnFncmFwaC53aXJlLnYxLkNoYW5nZUJsb2NrEhQKDGlzX3VuYXBwbGllZBgCIAEoCBISCgppc19leHBpcmVkGAMgASgIQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction]);
+  fileDesc("Ch9xZ3JhcGgvd2lyZS92MS9jaGFuZ2VfbG9nLnByb3RvEg5xZ3JhcGgud2lyZS52MSLKAQoMTG9nZ2VkQ2hhbmdlEhMKC2NvbW1pdF90aW1lGAEgASgGEg0KBWluZGV4GAIgASgEEhQKDGF0dGVtcHRfdGltZRgDIAEoBBIVCg1hdHRlbXB0X25vbmNlGAQgASgGEg8KB3ZlcnNpb24YBSABKAQSJQoGd3JpdGVzGAYgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSIQoEYWRkcxgHIAMoCzITLnFncmFwaC53aXJlLnYxLkFkZBIOCgZvcmlnaW4YCCABKAwiNQoOQ2hhbmdlUG9zaXRpb24SDQoFY291bnQYASABKAQSFAoMaGlnaGVzdF90aW1lGAIgASgEIlkKDENoYW5nZUxvZ0VuZBIwCghwb3NpdGlvbhgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEhcKD3VucmV0YWluZWRfdGltZRgCIAEoBCJACg5SZXRlbnRpb25FbnRyeRIYChBtZXRhZGF0YV92ZXJzaW9uGAEgASgEEhQKDHJldGVudGlvbl9pZBgCIAEoBCJsCgtDaGFuZ2VCbG9jaxItCgVzdGFydBgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEh0KFWxvd2VzdF9yZW1haW5pbmdfdGltZRgCIAEoBBIPCgdjaGFuZ2VzGAMgASgMInsKDVNlZ21lbnRIZWFkZXISEwoLbG93ZXN0X3RpbWUYASABKAQSEgoKYnl0ZV9jb3VudBgCIAEoBBIrCgZyYW5nZXMYAyADKAsyGy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VSYW5nZRIUCgxleHBpcmVkX3RpbWUYBCABKAQieAoLQ2hhbmdlUmFuZ2USDQoFc2hhcmQYASABKA0SLQoFc3RhcnQYAiABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbhIrCgNlbmQYAyABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbiJlChNTaGFyZENoYW5nZXNSZXF1ZXN0Eg4KBnNoYXJkcxgBIAMoDRINCgVhZnRlchgCIAEoBBIRCgltYXhfYnl0ZXMYAyABKA0SHAoUbWF5X29taXRfc3lzdGVtX2tleXMYBCABKAgisQEKFFNoYXJkQ2hhbmdlc1Jlc3BvbnNlEiwKBnNoYXJkcxgBIAMoCzIcLnFncmFwaC53aXJlLnYxLlNoYXJkQ2hhbmdlcxIPCgd0aHJvdWdoGAIgASgEEhQKDGlzX3RydW5jYXRlZBgDIAEoCBIXCg91bnJldGFpbmVkX3RpbWUYBCABKAQSFAoMaGlnaGVzdF90aW1lGAUgASgEEhUKDXNsb3dlc3Rfc2hhcmQYBiABKA0iLgoMU2hhcmRDaGFuZ2VzEg0KBXNoYXJkGAEgASgNEg8KB2NoYW5nZXMYAiABKAwiawoSQ2hhbmdlQ29weVJlc3BvbnNlEisKBmJsb2NrcxgBIAMoCzIbLnFncmFwaC53aXJlLnYxLkNoYW5nZUJsb2NrEhQKDGlzX3VuYXBwbGllZBgCIAEoCBISCgppc19leHBpcmVkGAMgASgIQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction]);
 
 /**
  * LoggedChange is one shard's part of a committed attempt.
@@ -128,6 +128,32 @@ export const ChangeLogEndSchema: GenMessage<ChangeLogEnd> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_change_log, 2);
 
 /**
+ * RetentionEntry is the shard log entry, from cluster version 3, that installs the retention of one version of Metadata.
+ *
+ * @generated from message qgraph.wire.v1.RetentionEntry
+ */
+export type RetentionEntry = Message<"qgraph.wire.v1.RetentionEntry"> & {
+  /**
+   * @generated from field: uint64 metadata_version = 1;
+   */
+  metadataVersion: bigint;
+
+  /**
+   * 0: changes are not retained
+   *
+   * @generated from field: uint64 retention_id = 2;
+   */
+  retentionId: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.RetentionEntry.
+ * Use `create(RetentionEntrySchema)` to create a new message.
+ */
+export const RetentionEntrySchema: GenMessage<RetentionEntry> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_change_log, 3);
+
+/**
  * ChangeBlock has the consecutive changes of one shard between two positions.
  *
  * @generated from message qgraph.wire.v1.ChangeBlock
@@ -158,7 +184,7 @@ export type ChangeBlock = Message<"qgraph.wire.v1.ChangeBlock"> & {
  * Use `create(ChangeBlockSchema)` to create a new message.
  */
 export const ChangeBlockSchema: GenMessage<ChangeBlock> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 3);
+  messageDesc(file_qgraph_wire_v1_change_log, 4);
 
 /**
  * SegmentHeader lists what a segment of the change log has.
@@ -194,7 +220,7 @@ export type SegmentHeader = Message<"qgraph.wire.v1.SegmentHeader"> & {
  * Use `create(SegmentHeaderSchema)` to create a new message.
  */
 export const SegmentHeaderSchema: GenMessage<SegmentHeader> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 4);
+  messageDesc(file_qgraph_wire_v1_change_log, 5);
 
 /**
  * @generated from message qgraph.wire.v1.ChangeRange
@@ -221,7 +247,7 @@ export type ChangeRange = Message<"qgraph.wire.v1.ChangeRange"> & {
  * Use `create(ChangeRangeSchema)` to create a new message.
  */
 export const ChangeRangeSchema: GenMessage<ChangeRange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 5);
+  messageDesc(file_qgraph_wire_v1_change_log, 6);
 
 /**
  * ShardChangesRequest is Changes(shard, after), for shards that the receiver leads.
@@ -245,6 +271,13 @@ export type ShardChangesRequest = Message<"qgraph.wire.v1.ShardChangesRequest"> 
    * @generated from field: uint32 max_bytes = 3;
    */
   maxBytes: number;
+
+  /**
+   * so the expiry of changes with only those does not count in unretained_time
+   *
+   * @generated from field: bool may_omit_system_keys = 4;
+   */
+  mayOmitSystemKeys: boolean;
 };
 
 /**
@@ -252,7 +285,7 @@ export type ShardChangesRequest = Message<"qgraph.wire.v1.ShardChangesRequest"> 
  * Use `create(ShardChangesRequestSchema)` to create a new message.
  */
 export const ShardChangesRequestSchema: GenMessage<ShardChangesRequest> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 6);
+  messageDesc(file_qgraph_wire_v1_change_log, 7);
 
 /**
  * @generated from message qgraph.wire.v1.ShardChangesResponse
@@ -306,7 +339,7 @@ export type ShardChangesResponse = Message<"qgraph.wire.v1.ShardChangesResponse"
  * Use `create(ShardChangesResponseSchema)` to create a new message.
  */
 export const ShardChangesResponseSchema: GenMessage<ShardChangesResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 7);
+  messageDesc(file_qgraph_wire_v1_change_log, 8);
 
 /**
  * @generated from message qgraph.wire.v1.ShardChanges
@@ -330,7 +363,7 @@ export type ShardChanges = Message<"qgraph.wire.v1.ShardChanges"> & {
  * Use `create(ShardChangesSchema)` to create a new message.
  */
 export const ShardChangesSchema: GenMessage<ShardChanges> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 8);
+  messageDesc(file_qgraph_wire_v1_change_log, 9);
 
 /**
  * ChangeCopyResponse has blocks of a requested ChangeRange.
@@ -363,5 +396,5 @@ export type ChangeCopyResponse = Message<"qgraph.wire.v1.ChangeCopyResponse"> & 
  * Use `create(ChangeCopyResponseSchema)` to create a new message.
  */
 export const ChangeCopyResponseSchema: GenMessage<ChangeCopyResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 9);
+  messageDesc(file_qgraph_wire_v1_change_log, 10);
 

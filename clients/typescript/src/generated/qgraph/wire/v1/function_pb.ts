@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/function.proto.
  */
 export const file_qgraph_wire_v1_function: GenFile = /*@__PURE__*/
-  fileDesc("Ch1xZ3JhcGgvd2lyZS92MS9mdW5jdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEiyQIKD0Z1bmN0aW9uUmVxdWVzdBI0CgZkZXBsb3kYASABKAsyIi5xZ3JhcGgud2lyZS52MS5GdW5jdGlvbkRlcGxveW1lbnRIABIQCgZyZW1vdmUYAiABKAlIABIOCgRsaXN0GAMgASgISAASFQoLZmluZF9tb2R1bGUYByABKAlIABIUCgpnZXRfbW9kdWxlGAQgASgJSAASMwoIZXhjaGFuZ2UYBSABKAsyHy5xZ3JhcGgud2lyZS52MS5GdW5jdGlvbkNhdGFsb2dIABItCgVzdGFnZRgGIAEoCzIcLnFncmFwaC53aXJlLnYxLk1vZHVsZVNvdXJjZUgAEhoKEHJlc2VydmVfc2VxdWVuY2UYCSABKAhIABIQCghzZXF1ZW5jZRgKIAEoBBISCgpyZXN0b3JlX2lkGAggASgGQgsKCW9wZXJhdGlvbiKUAQoQRnVuY3Rpb25SZXNwb25zZRIwCgdjYXRhbG9nGAEgASgLMh8ucWdyYXBoLndpcmUudjEuRnVuY3Rpb25DYXRhbG9nEg4KBm1vZHVsZRgCIAEoDBIPCgd2ZXJzaW9uGAMgASgEEhsKE3VuY29uZmlybWVkX3NlcnZlcnMYBCADKAkSEAoIc2VxdWVuY2UYBSABKAQiXQoSRnVuY3Rpb25EZXBsb3ltZW50EhMKC2ltcG9ydF9wYXRoGAEgASgJEg4KBm1vZHVsZRgCIAEoDBINCgVuYW1lcxgDIAMoCRITCgttaW5fdmVyc2lvbhgEIAEoBCIzCgxNb2R1bGVTb3VyY2USDgoGZGlnZXN0GAEgASgJEhMKC3NlcnZlcl9uYW1lGAIgASgJIlEKD0Z1bmN0aW9uQ2F0YWxvZxIOCgZkaWdlc3QYASABKAwSLgoHZW50cmllcxgCIAMoCzIdLnFncmFwaC53aXJlLnYxLkZ1bmN0aW9uRW50cnkigQEKDUZ1bmN0aW9uRW50cnkSDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgEEhUKDW1vZHVsZV9kaWdlc3QYAyABKAkSEwoLaW1wb3J0X3BhdGgYBCABKAkSEwoLZGVwbG95ZWRfYXQYBSABKAMSEAoIc2VxdWVuY2UYCiABKARCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z");
+  fileDesc("Ch1xZ3JhcGgvd2lyZS92MS9mdW5jdGlvbi5wcm90bxIOcWdyYXBoLndpcmUudjEiswIKD0Z1bmN0aW9uUmVxdWVzdBI0CgZkZXBsb3kYASABKAsyIi5xZ3JhcGgud2lyZS52MS5GdW5jdGlvbkRlcGxveW1lbnRIABIQCgZyZW1vdmUYAiABKAlIABIOCgRsaXN0GAMgASgISAASFQoLZmluZF9tb2R1bGUYByABKAlIABIYCg5jb21waWxlX21vZHVsZRgLIAEoCUgAEhQKCmdldF9tb2R1bGUYBCABKAlIABIzCghleGNoYW5nZRgFIAEoCzIfLnFncmFwaC53aXJlLnYxLkZ1bmN0aW9uQ2F0YWxvZ0gAEi0KBXN0YWdlGAYgASgLMhwucWdyYXBoLndpcmUudjEuTW9kdWxlU291cmNlSABCCwoJb3BlcmF0aW9uSgQICBAJSgQICRAKSgQIChALInEKEEZ1bmN0aW9uUmVzcG9uc2USMAoHY2F0YWxvZxgBIAEoCzIfLnFncmFwaC53aXJlLnYxLkZ1bmN0aW9uQ2F0YWxvZxIOCgZtb2R1bGUYAiABKAwSDwoHdmVyc2lvbhgDIAEoBEoECAQQBUoECAUQBiJdChJGdW5jdGlvbkRlcGxveW1lbnQSEwoLaW1wb3J0X3BhdGgYASABKAkSDgoGbW9kdWxlGAIgASgMEg0KBW5hbWVzGAMgAygJEhMKC21pbl92ZXJzaW9uGAQgASgEIjMKDE1vZHVsZVNvdXJjZRIOCgZkaWdlc3QYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkiUQoPRnVuY3Rpb25DYXRhbG9nEg4KBmRpZ2VzdBgBIAEoDBIuCgdlbnRyaWVzGAIgAygLMh0ucWdyYXBoLndpcmUudjEuRnVuY3Rpb25FbnRyeSKBAQoNRnVuY3Rpb25FbnRyeRIMCgRuYW1lGAEgASgJEg8KB3ZlcnNpb24YAiABKAQSFQoNbW9kdWxlX2RpZ2VzdBgDIAEoCRITCgtpbXBvcnRfcGF0aBgEIAEoCRITCgtkZXBsb3llZF9hdBgFIAEoAxIQCghzZXF1ZW5jZRgKIAEoBEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM");
 
 /**
  * FunctionRequest is AdminRequest.functions. A module is WebAssembly, compressed with Zstandard, and its digest
@@ -24,6 +24,8 @@ export type FunctionRequest = Message<"qgraph.wire.v1.FunctionRequest"> & {
    */
   operation: {
     /**
+     * These two need AdminRequest.metadata_condition.
+     *
      * the response has the catalog and the new version
      *
      * @generated from field: qgraph.wire.v1.FunctionDeployment deploy = 1;
@@ -56,6 +58,14 @@ export type FunctionRequest = Message<"qgraph.wire.v1.FunctionRequest"> & {
     case: "findModule";
   } | {
     /**
+     * the digest of a module that a restore has stored; the response follows its compilation on the servers
+     *
+     * @generated from field: string compile_module = 11;
+     */
+    value: string;
+    case: "compileModule";
+  } | {
+    /**
      * between servers: find_module for the receiver's own copy
      *
      * @generated from field: string get_module = 4;
@@ -64,7 +74,7 @@ export type FunctionRequest = Message<"qgraph.wire.v1.FunctionRequest"> & {
     case: "getModule";
   } | {
     /**
-     * Between servers. The response has the receiver's catalog, without entries if the digests are equal.
+     * Between servers, below cluster version 3. The response has the receiver's catalog, without entries if the digests are equal.
      *
      * @generated from field: qgraph.wire.v1.FunctionCatalog exchange = 5;
      */
@@ -78,30 +88,7 @@ export type FunctionRequest = Message<"qgraph.wire.v1.FunctionRequest"> & {
      */
     value: ModuleSource;
     case: "stage";
-  } | {
-    /**
-     * the response has a sequence above those of all confirmed changes and reservations
-     *
-     * @generated from field: bool reserve_sequence = 9;
-     */
-    value: boolean;
-    case: "reserveSequence";
   } | { case: undefined; value?: undefined };
-
-  /**
-   * For deploy and remove: a reserved sequence, so that an abandoned request replaces no later change.
-   * 0: the change follows all that the server knows when it has compiled the module.
-   *
-   * @generated from field: uint64 sequence = 10;
-   */
-  sequence: bigint;
-
-  /**
-   * if set, the request is refused unless this Restore is unfinished
-   *
-   * @generated from field: fixed64 restore_id = 8;
-   */
-  restoreId: bigint;
 };
 
 /**
@@ -129,20 +116,6 @@ export type FunctionResponse = Message<"qgraph.wire.v1.FunctionResponse"> & {
    * @generated from field: uint64 version = 3;
    */
   version: bigint;
-
-  /**
-   * for deploy and remove: a server's name and the cause
-   *
-   * @generated from field: repeated string unconfirmed_servers = 4;
-   */
-  unconfirmedServers: string[];
-
-  /**
-   * for reserve_sequence
-   *
-   * @generated from field: uint64 sequence = 5;
-   */
-  sequence: bigint;
 };
 
 /**
@@ -153,7 +126,7 @@ export const FunctionResponseSchema: GenMessage<FunctionResponse> = /*@__PURE__*
   messageDesc(file_qgraph_wire_v1_function, 1);
 
 /**
- * FunctionDeployment is also a block of a backup.
+ * FunctionDeployment is also a block of a backup of cluster version 2.
  *
  * @generated from message qgraph.wire.v1.FunctionDeployment
  */
@@ -169,13 +142,15 @@ export type FunctionDeployment = Message<"qgraph.wire.v1.FunctionDeployment"> & 
   module: Uint8Array;
 
   /**
-   * the functions to install; empty means all that the module registers
+   * in a backup: the functions that use the module
    *
    * @generated from field: repeated string names = 3;
    */
   names: string[];
 
   /**
+   * in a backup: their highest version
+   *
    * @generated from field: uint64 min_version = 4;
    */
   minVersion: bigint;
@@ -211,13 +186,13 @@ export const ModuleSourceSchema: GenMessage<ModuleSource> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_function, 3);
 
 /**
- * FunctionCatalog is a server's copy of the list of functions.
+ * FunctionCatalog is a list of functions.
  *
  * @generated from message qgraph.wire.v1.FunctionCatalog
  */
 export type FunctionCatalog = Message<"qgraph.wire.v1.FunctionCatalog"> & {
   /**
-   * of all the sender's entries, even if they are omitted
+   * for exchange: of all the sender's entries, even if they are omitted
    *
    * @generated from field: bytes digest = 1;
    */
@@ -239,7 +214,7 @@ export const FunctionCatalogSchema: GenMessage<FunctionCatalog> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_function, 4);
 
 /**
- * Of two entries with one name, the higher (version, module_digest, deployed_at, import_path) wins.
+ * FunctionEntry is the value of a function in Metadata.
  *
  * @generated from message qgraph.wire.v1.FunctionEntry
  */
@@ -274,7 +249,7 @@ export type FunctionEntry = Message<"qgraph.wire.v1.FunctionEntry"> & {
   deployedAt: bigint;
 
   /**
-   * Orders the entries of one name; 0: version. The entry with an empty name has the last reserved one.
+   * Below cluster version 3, it orders the entries of one name; 0: version. The entry with an empty name has the last reserved one.
    *
    * @generated from field: uint64 sequence = 10;
    */
