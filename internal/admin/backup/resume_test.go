@@ -32,7 +32,7 @@ func TestRestoreThatWasInterruptedAfterAdmittingApplicationsIsComplete(t *testin
 	const objectCount = 10
 	ctx, target := t.Context(), startSmallCluster(t)
 	file, _ := buildFile(t, objectCount)
-	definition := &wire.IndexDefinition{Name: "dropped", Prefix: "event/", Fields: []string{"at:time"}}
+	definition := &wire.IndexDefinition{Name: "dropped", Prefix: "event/", Fields: []string{"at:time"}, PartitionCount: 2}
 	summary := &wire.BackupSummary{Snapshot: 1, ObjectCount: objectCount, Indexes: []*wire.CatalogIndex{{Definition: definition}}}
 	interrupted := newRestorer(target, summary, SilentProgress{})
 	state, err := interrupted.begin(ctx)
