@@ -36,20 +36,22 @@ func (w *Writer) writeFullBackups(ctx context.Context, last file) file {
 		case <-time.After(time.Until(dueAt)):
 		}
 		writeFull := func() error {
-			written, err := w.writeFullBackup(ctx)
-			if err == nil {
-				last, dueAt = written, written.finishedAt.Add(w.FullInterval)
-			} else {
+			written, summary, err := w.writeFullBackup(ctx)
+			if err != nil {
 				w.enforceRetention(ctx) // the archive's disk may be full
+				return err
 			}
-			return err
+			last, dueAt = written, written.finishedAt.Add(w.FullInterval)
+			duration := time.Since(last.startedAt).Round(time.Millisecond)
+			w.waitForMarker(ctx, last.cursor)
+			w.Report(fmt.Sprintf("wrote a full backup of %d objects, begun at %s, in %v", summary.ObjectCount, changefeed.FormatTime(last.startedAt), duration))
+			return nil
 		}
 		w.repeatUntilSuccess(ctx, "write a full backup", maxFullRetryDelay, writeFull)
 	}
 }
 
-func (w *Writer) writeFullBackup(ctx context.Context) (full file, err error) {
-	var summary *wire.BackupSummary
+func (w *Writer) writeFullBackup(ctx context.Context) (full file, summary *wire.BackupSummary, err error) {
 	err = backup.WithCapture(ctx, w.Session, func(captured *backup.Capture) error {
 		if err := checkSameCluster(w.clusterID, captured.ClusterID); err != nil {
 			return err
@@ -61,14 +63,10 @@ func (w *Writer) writeFullBackup(ctx context.Context) (full file, err error) {
 			return err
 		})
 	})
-	if err != nil {
-		return full, err
+	if err == nil {
+		w.coverage.update(func(c *coverage) { c.lastFull = max(c.lastFull, full.cursor) })
 	}
-	duration := time.Since(full.startedAt).Round(time.Millisecond)
-	w.coverage.update(func(c *coverage) { c.lastFull = max(c.lastFull, full.cursor) })
-	w.waitForMarker(ctx, full.cursor)
-	w.Report(fmt.Sprintf("wrote a full backup of %d objects, begun at %s, in %v", summary.ObjectCount, changefeed.FormatTime(full.startedAt), duration))
-	return full, nil
+	return full, summary, err
 }
 
 // waitForMarker waits briefly for a time marker at or after cursor. From then on, --as-of can select a time.

@@ -20,13 +20,11 @@ func TestFullBackupForNewRecipientsStaysDueAcrossRestarts(t *testing.T) {
 	newIdentity, err := age.GenerateX25519Identity()
 	requireNoError(t, err)
 	expectStart(oldIdentity, true)
-	_, err = w.writeFullBackup(t.Context())
-	requireNoError(t, err)
+	writeFullBackup(t, w)
 	expectStart(oldIdentity, false)
 	expectStart(newIdentity, true)
 	expectStart(newIdentity, true)
 	expectStart(oldIdentity, true) // it cannot read the changes that the last two runs may have written
-	_, err = w.writeFullBackup(t.Context())
-	requireNoError(t, err)
+	writeFullBackup(t, w)
 	expectStart(oldIdentity, false)
 }

@@ -76,7 +76,7 @@ func archiveNewCommit(t *testing.T, w *Writer) string {
 
 func writeFullBackup(t *testing.T, w *Writer) {
 	t.Helper()
-	_, err := w.writeFullBackup(t.Context())
+	_, _, err := w.writeFullBackup(t.Context())
 	requireNoError(t, err)
 }
 
@@ -119,7 +119,7 @@ func TestRestoredClusterDoesNotWriteToTheArchiveOfItsSource(t *testing.T) {
 	expectRefusal("archiving after a cursor of the source", err)
 	_, err = w.repairGap(ctx, gap{after: w.coverage.get().position, through: "v"}, true)
 	expectRefusal("a repair", err)
-	_, err = w.writeFullBackup(ctx)
+	_, _, err = w.writeFullBackup(ctx)
 	expectRefusal("a full backup", err)
 	_, err = w.start(ctx)
 	expectRefusal("a restart", err)
