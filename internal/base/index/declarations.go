@@ -199,6 +199,9 @@ func describeDefect(record *wire.IndexRecord) string {
 	if isLoose && x.hasField(func(f *field) bool { return f.kind == timeField }) {
 		defects = append(defects, "it takes times other than RFC 3339 as null")
 	}
+	if isLoose && slices.ContainsFunc(x.conditions, func(c condition) bool { return c.field.kind == scalarField && c.operand == encodedNull }) {
+		defects = append(defects, "its conditions take an array or an object as null")
+	}
 	if record.Definition.IsUnique && record.ClusterVersion < wire.Version3 {
 		defects = append(defects, "its build may have missed a duplicate")
 	}

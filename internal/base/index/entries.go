@@ -75,7 +75,10 @@ func (x *Index) DescribeUnfitValue(key string, content []byte) (description stri
 	d := &document{content: content}
 	for i := range x.conditions {
 		c := &x.conditions[i]
-		cause := d.describeUnfitMember(&c.field)
+		var cause string
+		if !c.hasUnequalContainer(d) {
+			cause = d.describeUnfitMember(&c.field)
+		}
 		if isMet, _ := c.isMetBy(d); !isMet && cause == "" {
 			return ""
 		}

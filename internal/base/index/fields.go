@@ -181,13 +181,22 @@ func (c *condition) isMetBy(d *document) (_ bool, err error) {
 	if c.field.kind != referenceField {
 		var value string
 		value, err = d.readMember(&c.field)
-		isMatch = c.matchesValue(value)
+		isMatch = c.matchesValue(value) && (value != encodedNull || !c.hasUnequalContainer(d))
 	} else if targets := d.listTargets(&c.field); len(targets) == 0 {
 		isMatch = c.matchesValue(encodedNull)
 	} else {
 		isMatch = slices.ContainsFunc(targets, func(key string) bool { return c.matchesValue(encodeString(key, orderedStringBytes)) })
 	}
 	return isMatch != (c.operator == "!="), err
+}
+
+// hasUnequalContainer reports whether c compares an array or an object. That equals no operand, although a field takes it as null.
+func (c *condition) hasUnequalContainer(d *document) bool {
+	if !c.field.isStrict || c.field.kind != scalarField {
+		return false
+	}
+	member, _ := d.findMember(&c.field)
+	return member.Type == gjson.JSON
 }
 
 // matchesValue orders only values of one JSON type.

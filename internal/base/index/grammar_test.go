@@ -99,3 +99,22 @@ func TestArgumentInAnotherLanguagesSpellingIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestArrayOrObjectIsNotNullInACondition(t *testing.T) {
+	for value, isNull := range map[string]bool{`{}`: true, `{"hold":null}`: true, `{"hold":{"case":7}}`: false, `{"hold":["court"]}`: false, `{"hold":[]}`: false} {
+		for text, isExpected := range map[string]bool{"hold = null": isNull, "hold != null": !isNull, "hold = court": false, "hold != court": true} {
+			registry, content := newRegistry(), encodeContent(value)
+			registry.CreateIndex(newDefinition(text), wire.Version3)
+			x := compileRecord(registry.Records[0])
+			entryKeys, err := x.ListEntryKeys("key", content)
+			if description := x.DescribeUnfitValue("key", content); (len(entryKeys) > 0) != isExpected || err != nil || description != "" {
+				t.Errorf("with %s, %s has the entries %q, the error %v and the description %q, expected an entry: %t", text, value, entryKeys, err, description, isExpected)
+			}
+		}
+	}
+	registry := newVersion2Registry(&wire.IndexDefinition{Name: "free", Fields: []string{"a"}, Conditions: []string{"hold = null"}})
+	if entryKeys, _ := compileRecord(registry.Records[0]).ListEntryKeys("key", encodeContent(`{"hold":[]}`)); len(entryKeys) != 1 {
+		t.Errorf("the entries are %q, expected 1 as in cluster version 2", entryKeys)
+	}
+	registry.expectStatuses(t, "1 ready true")
+}

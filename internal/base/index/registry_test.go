@@ -104,6 +104,19 @@ func TestRestoredExpiryStaysPausedUntilItIsResumed(t *testing.T) {
 	}
 }
 
+func TestSuccessorOfAnUnfinishedRestoredIndexStaysPaused(t *testing.T) {
+	for _, buildError := range []string{"", "a duplicate"} {
+		registry, stored := newRegistry(), newDefinition()
+		stored.PartitionCount = DefaultPartitionCount
+		registry.RestoreIndex(stored)
+		registry.Records[0].Error = buildError
+		request := &wire.IndexRequest{Create: newDefinition("status = done"), Replaces: buildError == ""}
+		if id, _, failure := registry.ApplyRequest(request, wire.Version3); id != 2 || AllowsExpiry(registry.FindRecord(id)) {
+			t.Errorf("with the build error %q, the failure is %v and the records are %v, expected a paused successor", buildError, failure, registry.Records)
+		}
+	}
+}
+
 func TestRequestIsFencedByItsOwnNameAndByUnknownOnes(t *testing.T) {
 	registry := newRegistry()
 	dropOthers := func(count int) {

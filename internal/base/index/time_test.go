@@ -23,7 +23,10 @@ func TestTimesOfOtherProgramsEqualTheirRFC3339Form(t *testing.T) {
 		"2027-01-08T11:00+01:00[Europe/Paris]":    "2027-01-08T10:00:00Z",
 		"2027-01-08T10:00:00.000+0000":            "2027-01-08T10:00:00Z",
 		"2027-01-08 11:00:00.123456789 +0100 CET": "2027-01-08T10:00:00.123456789Z", // Go
-		"2027-01-08 10:00:00 UTC":                 "2027-01-08T10:00:00Z",           // Ruby
+		"2027-01-08 07:00:00 -0300 -03":           "2027-01-08T10:00:00Z",
+		"2027-01-08 15:45:00 +0545 +0545":         "2027-01-08T10:00:00Z",
+		"2027-01-08 10:00:00 +0000 UTC m=+0.0012": "2027-01-08T10:00:00Z",
+		"2027-01-08 10:00:00 UTC":                 "2027-01-08T10:00:00Z", // Ruby
 		"2016-12-31 23:59:60+00":                  "2016-12-31T23:59:60Z",
 	} {
 		expected, _ := looseTime.encodeTime(expectedText)
@@ -43,6 +46,7 @@ func TestStrictIndexRefusesValuesThatNullWouldMisrepresent(t *testing.T) {
 		{"a:utctime", `"2027-01-08 10:00:00.0"`, `"2027-01-08T10:00:00Z"`},
 		{"a:utctime", `"2027-01-08 11:00+01"`, `"2027-01-08T10:00:00Z"`},
 		{"a:time", `"2027-01-08 10:00:00 EST"`, "expected an RFC 3339 time"},
+		{"a:time", `"2027-01-08 10:00:00 GMT +0100"`, "expected an RFC 3339 time"},
 		{"a:time", `"08/01/2027"`, "expected an RFC 3339 time"},
 		{"a:time", `"2027-02-30"`, "expected an RFC 3339 time"},
 		{"a:time", `1799402400`, "expected an RFC 3339 time"},

@@ -15,10 +15,10 @@ var (
 	errNoZone = errors.New("the time has no zone; add one, such as Z or +01:00, or declare the field as PATH:utctime if such times are in UTC")
 )
 
-// extendedTimePattern matches what PostgreSQL, Python, Java, Ruby and Go print. A zone's name may follow its offset, and
-// adds nothing to it.
+// extendedTimePattern matches what PostgreSQL, Python, Java, Ruby and Go print. A zone's name, such as CET or -03, and Go's
+// monotonic reading may follow the offset, and add nothing to it.
 var extendedTimePattern = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)[Tt ](\d\d:\d\d)(:\d\d(?:[.,]\d+)?)?` +
-	`( ?(?:[Zz]|UTC|GMT|([-+])(\d\d)(?::?([0-5]\d)(?::?([0-5]\d))?)?)(?:\[[^\]]+\]| [A-Z]{3,5})?)?$`)
+	`( ?(?:[Zz]|UTC|GMT|([-+])(\d\d)(?::?([0-5]\d)(?::?([0-5]\d))?)?(?: [-+]\d{2,4})?)(?:\[[^\]]+\]| [A-Z]{3,5})?(?: m=[-+][\d.]+)?)?$`)
 
 // encodeTime accepts RFC 3339, and a date, which stands for its midnight in UTC. A strict field also accepts
 // extendedTimePattern.
