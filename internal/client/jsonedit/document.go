@@ -17,6 +17,8 @@ type Document[T any] struct {
 	// Value is for the caller to modify.
 	Value T
 
+	stored string // without surrounding white space
+
 	// One of these describes the root: members if it is an object.
 	members *keptMembers
 	whole   keptValue
@@ -42,15 +44,16 @@ func (d *Document[T]) decodeGenerally(text []byte) error {
 	if err != nil {
 		return err
 	}
-	root, stored := reflect.ValueOf(&d.Value).Elem(), strings.TrimSpace(string(text))
+	root := reflect.ValueOf(&d.Value).Elem()
+	d.stored = strings.TrimSpace(string(text))
 	filler := holderFiller{reportsLoss: true}
-	d.members, err = filler.fillHolders(root, stored, true)
+	d.members, err = filler.fillHolders(root, d.stored, true)
 	if err != nil || d.members != nil {
 		return err
 	}
 	baseline, err := encodeValue(root, nil)
 	if err == nil {
-		d.whole, err = filler.newKeptValue(stored, baseline, root.Type(), true)
+		d.whole, err = filler.newKeptValue(d.stored, baseline, root.Type(), true)
 	}
 	return err
 }
@@ -63,16 +66,27 @@ func (d *Document[T]) Encode() ([]byte, error) {
 		}
 		return fastjson.Marshal(&d.Value) // for its error
 	}
-	encoded, err := encodeValue(reflect.ValueOf(&d.Value).Elem(), d.members)
-	if err != nil {
+	encoded, err := d.encodeGenerally()
+	if err != nil || !strings.Contains(encoded, zeroTimeText) {
+		return []byte(encoded), err
+	}
+	var unmodified Document[T]
+	if err := unmodified.decodeGenerally([]byte(d.stored)); err != nil {
 		return nil, err
 	}
-	if d.members != nil {
-		encoded, err = d.members.mergeInto(encoded)
-	} else {
-		encoded, err = d.whole.chooseText(encoded)
+	baseline, err := unmodified.encodeGenerally()
+	return []byte(omitUnsetTimes(encoded, baseline, d.stored)), err
+}
+
+func (d *Document[T]) encodeGenerally() (string, error) {
+	encoded, err := encodeValue(reflect.ValueOf(&d.Value).Elem(), d.members)
+	if err != nil {
+		return "", err
 	}
-	return []byte(encoded), err
+	if d.members != nil {
+		return d.members.mergeInto(encoded)
+	}
+	return d.whole.chooseText(encoded)
 }
 
 // Unmarshal is json.Unmarshal for a target that is the zero T, and also fills each UnknownFields in it.

@@ -93,6 +93,31 @@ func TestEveryDeclaredFieldIsWritten(t *testing.T) {
 	expectEdit(t, `[{"At":null}]`, func(*[]delivery) {}, `before: [0].At`)
 }
 
+func TestAbsentTimeStaysAbsentUntilItIsSet(t *testing.T) {
+	type proof struct {
+		At     time.Time
+		Signed bool
+	}
+	type shipment struct {
+		Due    time.Time
+		Proof  proof
+		Others []proof `json:",omitempty"`
+	}
+	keepValue := func(*shipment) {}
+	expectEdit(t, `{"x":1}`, keepValue, `{"x":1,"Proof":{"Signed":false}}`)
+	expectEdit(t, `{"proof":null,"Others":[{}]}`, keepValue, `{"proof":{"Signed":false},"Others":[{"Signed":false}]}`)
+	expectEdit(t, `{"due":`+zeroTimeText+`}`, func(value *shipment) { value.Proof.At = time.Unix(0, 0).UTC() },
+		`{"due":`+zeroTimeText+`,"Proof":{"At":"1970-01-01T00:00:00Z","Signed":false}}`)
+	expectEdit(t, `{"At":"2027-01-08T05:00:00Z"}`, func(value *proof) { value.At = time.Time{} }, `{"At":`+zeroTimeText+`,"Signed":false}`)
+	expectEdit(t, `{}`, func(value *map[string]time.Time) { (*value)["a"] = time.Time{} }, `{"a":`+zeroTimeText+`}`)
+}
+
+func TestUnknownMembersMoveToAKeyWithAReplacementCharacter(t *testing.T) {
+	for key, quotedKey := range map[string]string{"R&D \ufffd": "\"R\\u0026D \ufffd\"", "\xff": `"\ufffd"`} {
+		expectEdit(t, `{"a":{"gate":1}}`, func(byName *map[string]stop) { *byName = map[string]stop{key: (*byName)["a"]} }, `{`+quotedKey+`:{"gate":1,"city":""}}`)
+	}
+}
+
 func TestNestedStructWithoutUnknownFieldsIsRefusedBeforeTheEdit(t *testing.T) {
 	type tour struct {
 		Stops  []plainStop

@@ -2,9 +2,12 @@ package jsonedit
 
 import (
 	"encoding"
+	"encoding/json"
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode/utf8"
 )
 
 // holderFiller fills the holders in a value that has just been decoded.
@@ -159,7 +162,12 @@ func visitChildren(
 	if description.isKind(reflect.Map) && parent.CanInterface() {
 		keyByName = make(map[string]reflect.Value, parent.Len())
 		for _, key := range parent.MapKeys() {
-			keyByName[formatMapKey(key)] = key
+			name := formatMapKey(key)
+			keyByName[name] = key
+			if strings.ContainsRune(name, utf8.RuneError) { // unquoteString leaves the escapes of such a name
+				quoted, _ := json.Marshal(name) // a string has no error
+				keyByName[unquoteString(string(quoted))] = key
+			}
 		}
 	}
 	for index := range items {

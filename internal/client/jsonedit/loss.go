@@ -8,9 +8,6 @@ import (
 	"strings"
 )
 
-// zeroTimeText is the encoding of the zero time.Time, which stands for no time. It must not replace a null.
-const zeroTimeText = `"0001-01-01T00:00:00Z"`
-
 // LossError names a stored value that a write would lose or change.
 type LossError struct {
 	// Path is like .stops[2].gate, and empty for the root.
