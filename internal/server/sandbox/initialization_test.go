@@ -39,7 +39,8 @@ func TestInitializationMayNotUseTheClockOrRandomValues(t *testing.T) {
 
 	for initializer, source := range map[string]string{
 		"seed from the clock": "time.Now", "counter from the clock": "time.Now", "clock as a value": "time.Now",
-		"seed from math/rand": "math/rand", "word from math/rand": "math/rand", "bytes from math/rand": "math/rand",
+		"seed from a system call": "syscall.Gettimeofday",
+		"seed from math/rand":     "math/rand", "word from math/rand": "math/rand", "bytes from math/rand": "math/rand",
 		"seed from math/rand/v2": "math/rand/v2", "prefix from crypto/rand": "crypto/rand", "filled UUID pool": "crypto/rand",
 	} {
 		_, err := loadVariant(initializer)

@@ -10,6 +10,7 @@ import (
 // name under which programmers know each. The runtime uses none of them for its own needs.
 var entropyFunctions = []struct{ name, source string }{
 	{"time.Now", "time.Now"},
+	{"syscall.clock_time_get", "syscall.Gettimeofday"},
 	{"syscall.random_get", "crypto/rand"},
 	{"math/rand.(*runtimeSource).Int63", "math/rand"},
 	{"math/rand.(*runtimeSource).Uint64", "math/rand"},

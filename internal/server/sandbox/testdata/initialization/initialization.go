@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 	_ "time/tzdata"
 
@@ -27,6 +28,7 @@ var initializers = map[string]func(){
 	"seed from the clock":     func() { retained = randv1.New(randv1.NewSource(time.Now().UnixNano())) },
 	"counter from the clock":  func() { retained = time.Since(time.Unix(0, 0)).Milliseconds() },
 	"clock as a value":        func() { retained = time.Now; retained = retained.(func() time.Time)() },
+	"seed from a system call": func() { retained = syscall.Gettimeofday(new(syscall.Timeval)) },
 	"seed from math/rand":     func() { retained = randv1.New(randv1.NewSource(randv1.Int63())) },
 	"word from math/rand":     func() { retained = randv1.Uint64() },
 	"bytes from math/rand":    func() { retained, _ = randv1.Read(make([]byte, 8)) },
