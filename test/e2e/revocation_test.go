@@ -75,7 +75,14 @@ func TestServerThatMissedRevocationNeverAcceptsCredential(t *testing.T) {
 	c.servers[0].kill()
 	c.servers[1].kill()
 	absent.start(t)
-	c.waitForResponse(t, 2, "/metrics", revokedToken, "is revoked")
+	waitUntil(t, func() error {
+		_, runningErr := c.callAsServer(t, 2, &wire.AdminRequest{GetStatus: true})
+		if _, err := c.dial(t, 2, revokedToken); err == nil {
+			t.Fatal("the lone server accepted the revoked token")
+		}
+		return runningErr
+	})
+	requireNoError(t, c.checkResponse(t, 2, "/metrics", revokedToken, "is revoked"))
 	requireNoError(t, c.checkResponse(t, 2, "/metrics", validToken, outdatedRightsMessage))
 	expectFailure(t, outdatedRightsMessage, c.buildCertsCommand("revoke", "dave", 2)...)
 	copyPEMFile(t, absent.caPath, c.issuer.GetTrustPath()) // the command has added the name

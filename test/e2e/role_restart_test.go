@@ -72,6 +72,22 @@ func dialThirdServer(t *testing.T, c tlsCluster, token string) *transport.Conn {
 	return conn
 }
 
+// expectRefusalByLoneServer waits until the third server gives its own certificate the status, and expects it to refuse token then.
+func expectRefusalByLoneServer(t *testing.T, c tlsCluster, token string) {
+	t.Helper()
+	issuer, address := c.GetIssuer(), c.GetAddresses()[2]
+	serverTLS, err := auth.LoadClientTLS(issuer.GetTrustPath(), issuer.GetServerPath("s3"))
+	requireNoError(t, err)
+	waitUntil(t, func() error {
+		_, err := transport.CallAdmin(newStepContext(t), address, "", transport.Options{TLS: serverTLS}, &wire.AdminRequest{GetStatus: true})
+		return err
+	})
+	_, err = transport.CallAdmin(newStepContext(t), address, token, transport.Options{TLS: c.trustOnly}, &wire.AdminRequest{GetStatus: true})
+	if err == nil || !strings.Contains(err.Error(), outdatedRightsMessage) {
+		t.Errorf("the status request with the token gave %v, expected a refusal because of outdated rights", err)
+	}
+}
+
 func buildReadRequest() *wire.Request {
 	return &wire.Request{Id: 1, Operation: &wire.Request_Read{Read: &wire.ReadRequest{Keys: []string{"truck/1"}}}}
 }
@@ -146,8 +162,9 @@ func TestServerThatStartsFirstAppliesNoOutdatedRoles(t *testing.T) {
 	for token, expectedRefusal := range map[string]string{former: "no role has a group", revoked: "is revoked"} {
 		withdrawn := withdrawnCredential{token: token, expectedRefusal: expectedRefusal}
 		readers.Go(func() { withdrawn.expectRefusals(t, c) })
+		expectRefusalByLoneServer(t, c, token)
 	}
-	waitUntil(t, func() error { return c.checkHTTPRead(t, 2, current, "503 Service Unavailable") })
+	requireNoError(t, c.checkHTTPRead(t, 2, current, "503 Service Unavailable"))
 	requireNoError(t, errors.Join(c.Restart(0), c.Restart(1)))
 	waitUntil(t, func() error { return c.checkHTTPRead(t, 2, current, "200 OK") })
 }
@@ -193,6 +210,7 @@ func TestReturningServerAppliesAWithdrawnReadRight(t *testing.T) {
 			requireNoError(t, c.Kill(2))
 			setReadPrefix("depot/")
 			requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
+			expectRefusalByLoneServer(t, c, token)
 			startOthers = func() error { return errors.Join(c.Restart(0), c.Restart(1)) }
 		}
 		var reader sync.WaitGroup
@@ -209,19 +227,7 @@ func TestLoneServerRefusesTheStatusRequestOfARevokedToken(t *testing.T) {
 	requireNoError(t, c.Kill(2))
 	revokeToken()
 	requireNoError(t, errors.Join(c.Kill(0), c.Kill(1), c.Restart(2)))
-
-	// The server's own certificate still gives its operator the status.
-	issuer, address := c.GetIssuer(), c.GetAddresses()[2]
-	serverTLS, err := auth.LoadClientTLS(issuer.GetTrustPath(), issuer.GetServerPath("s3"))
-	requireNoError(t, err)
-	waitUntil(t, func() error {
-		_, err := transport.CallAdmin(newStepContext(t), address, "", transport.Options{TLS: serverTLS}, &wire.AdminRequest{GetStatus: true})
-		return err
-	})
-	_, err = transport.CallAdmin(newStepContext(t), address, revoked, transport.Options{TLS: c.trustOnly}, &wire.AdminRequest{GetStatus: true})
-	if err == nil || !strings.Contains(err.Error(), outdatedRightsMessage) {
-		t.Errorf("the status request of a revoked token gave %v, expected a refusal because of outdated rights", err)
-	}
+	expectRefusalByLoneServer(t, c, revoked)
 	secured := securedCluster{clientTLS: c.trustOnly, servers: []*securedServer{{httpAddress: c.GetServers()[2].HTTPAddress}}}
 	for path, expected := range map[string]string{
 		"/metrics": outdatedRightsMessage, "/debug/pprof/": outdatedRightsMessage, "/status": outdatedRightsMessage, "/livez": "200 OK",

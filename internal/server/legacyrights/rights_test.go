@@ -93,10 +93,12 @@ func TestDamagedListNeverLoadsWithoutItsRevocation(t *testing.T) {
 	server := newTestCluster()["s1"]
 	server.receive(t, map[string]uint64{"alice": 1}, nil)
 	for index := range 8 * len(server.saved) {
-		damaged, loaded := slices.Clone(server.saved), New(Config{})
-		damaged[index/8] ^= 1 << (index % 8)
-		if loaded.Load(damaged) == nil && !loaded.IsRevoked("alice") {
-			t.Errorf("with bit %d flipped, the list loads without its revocation", index)
+		flipped := slices.Clone(server.saved)
+		flipped[index/8] ^= 1 << (index % 8)
+		for _, damaged := range [][]byte{flipped, server.saved[:index/8]} {
+			if loaded := New(Config{}); loaded.Load(damaged) == nil && !loaded.IsRevoked("alice") {
+				t.Errorf("%x loads without the revocation", damaged)
+			}
 		}
 	}
 }
