@@ -167,7 +167,15 @@ func (r *restorer) restoreEntities(ctx context.Context, keys []string) error {
 			for _, key := range keys {
 				kindText, name, _ := strings.Cut(key, "/")
 				kind, value := wire.MetadataKind(kindText), r.metadata.entities.Entities[key]
-				if existing, found := draft.Get(kind, name); !found || kind == functionstore.Kind {
+				existing, found := draft.Get(kind, name)
+				if kind == wire.RetentionKind { // its ID is a version of the metadata, and so belongs to one cluster
+					id := draft.Version + 1
+					if found {
+						id = wire.DecodeChangeRetention(existing).Id
+					}
+					value = wire.DecodeChangeRetention(value).EncodeEntity(id)
+				}
+				if !found || kind == functionstore.Kind {
 					draft.Put(kind, name, value)
 				} else if !bytes.Equal(existing, value) {
 					keptKeys = append(keptKeys, key)

@@ -56,7 +56,7 @@ func (t dialTarget) checkWelcome(address string, welcome *wire.Welcome) error {
 	switch {
 	case welcome.ClusterId == 0 || welcome.ShardCount == 0:
 		return fmt.Errorf("server %s has no cluster yet; run qgraph init", address)
-	case welcome.IsUnpromotedCopy() && slices.Contains(welcome.ListAncestors(), t.clusterID):
+	case welcome.ClusterId != t.clusterID && welcome.IsUnpromotedCopy() && slices.Contains(welcome.ListAncestors(), t.clusterID):
 		return fmt.Errorf("server %s belongs to a copy of cluster %016x that is not promoted", address, t.clusterID)
 	case t.clusterID != 0 && welcome.ClusterId != t.clusterID && !isSuccessor:
 		return transport.NewWrongClusterError(address, welcome.ClusterId, t.clusterID)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -19,22 +20,25 @@ func (c *Controller) changeRestore(ctx context.Context, request *wire.RestoreReq
 }
 
 func applyRestoreStep(layout *wire.Layout, request *wire.RestoreRequest) error {
-	isCurrent := layout.Restore != nil && layout.Restore.Id == request.Id
+	isCurrent, isPromoted := layout.Restore != nil && layout.Restore.Id == request.Id, layout.Restore.GetIsPromoted()
 	switch {
 	case isCurrent && layout.Restore.IsFinished: // a repeated or delayed request
 	case request.Step == wire.RestoreStep_RESTORE_STEP_BEGIN:
-		layout.Restore = &wire.Restore{Id: request.Id}
+		layout.Restore = &wire.Restore{Id: request.Id, IsPromoted: isPromoted}
 	case request.Step == wire.RestoreStep_RESTORE_STEP_CANCEL:
 		if isCurrent {
-			layout.Restore = nil
+			layout.Restore = &wire.Restore{IsFinished: true, IsPromoted: isPromoted} // without the ID, which may begin again
 		}
 	case request.Step != wire.RestoreStep_RESTORE_STEP_FINISH:
 		return fmt.Errorf("the restore step %d is unknown", request.Step)
 	case !isCurrent:
 		return errors.New("the restore cannot finish, because it has not begun")
-	default:
+	case slices.Index(request.AncestorClusterIds, layout.ClusterId) == 0: // its own backup makes the cluster no copy, and undoes no promotion
 		layout.Restore.IsFinished = true
-		layout.AncestorClusterIds = request.AncestorClusterIds[:min(len(request.AncestorClusterIds), wire.MaxAncestorCount)]
+	default:
+		layout.Restore = &wire.Restore{Id: request.Id, IsFinished: true}
+		ancestors := slices.DeleteFunc(slices.Clone(request.AncestorClusterIds), func(id uint64) bool { return id == layout.ClusterId })
+		layout.AncestorClusterIds = ancestors[:min(len(ancestors), wire.MaxAncestorCount)]
 	}
 	return nil
 }
