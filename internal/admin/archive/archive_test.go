@@ -225,5 +225,6 @@ func TestDamagedFileOfChangesIsDetected(t *testing.T) {
 	for _, content := range [][]byte{nil, intact[:len(intact)-1], flipped} {
 		requireNoError(t, os.WriteFile(path, content, 0o600))
 		h.expectError(Selector{}, "damaged")
+		h.expectError(Selector{}, "--as-of "+getCut(0).cursor+" selects the last state before it")
 	}
 }
