@@ -2481,13 +2481,14 @@ func (x *DamageReport) GetShards() []uint32 {
 }
 
 type CheckpointReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Transfer      uint64                 `protobuf:"fixed64,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Refused       bool                   `protobuf:"varint,4,opt,name=refused,proto3" json:"refused,omitempty"` // the transfer has ended without effect
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Shard             uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Transfer          uint64                 `protobuf:"fixed64,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Sequence          uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Refused           bool                   `protobuf:"varint,4,opt,name=refused,proto3" json:"refused,omitempty"`                                                // the transfer has ended without effect
+	CopiedChangeBytes uint64                 `protobuf:"varint,5,opt,name=copied_change_bytes,json=copiedChangeBytes,proto3" json:"copied_change_bytes,omitempty"` // that the receiver has fetched for the transfer so far
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CheckpointReply) Reset() {
@@ -2546,6 +2547,13 @@ func (x *CheckpointReply) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *CheckpointReply) GetCopiedChangeBytes() uint64 {
+	if x != nil {
+		return x.CopiedChangeBytes
+	}
+	return 0
 }
 
 var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
@@ -2783,12 +2791,13 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\vchanges_end\x18\t \x01(\v2\x1c.qgraph.wire.v1.ChangeLogEndR\n" +
 	"changesEnd\"&\n" +
 	"\fDamageReport\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"y\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xa9\x01\n" +
 	"\x0fCheckpointReply\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\x06R\btransfer\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
-	"\arefused\x18\x04 \x01(\bR\arefused*\x9b\x02\n" +
+	"\arefused\x18\x04 \x01(\bR\arefused\x12.\n" +
+	"\x13copied_change_bytes\x18\x05 \x01(\x04R\x11copiedChangeBytes*\x9b\x02\n" +
 	"\fElectionKind\x12\x1d\n" +
 	"\x19ELECTION_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ELECTION_KIND_PRE_VOTE\x10\x01\x12 \n" +

@@ -810,6 +810,7 @@ func (m *CheckpointReply) CloneVT() *CheckpointReply {
 	r.Transfer = m.Transfer
 	r.Sequence = m.Sequence
 	r.Refused = m.Refused
+	r.CopiedChangeBytes = m.CopiedChangeBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3246,6 +3247,11 @@ func (m *CheckpointReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopiedChangeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedChangeBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Refused {
 		i--
 		if m.Refused {
@@ -4260,6 +4266,9 @@ func (m *CheckpointReply) SizeVT() (n int) {
 	}
 	if m.Refused {
 		n += 2
+	}
+	if m.CopiedChangeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedChangeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10533,6 +10542,25 @@ func (m *CheckpointReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Refused = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedChangeBytes", wireType)
+			}
+			m.CopiedChangeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedChangeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

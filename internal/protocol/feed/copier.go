@@ -32,8 +32,8 @@ type Gap struct {
 type Transfers interface {
 	// ListAwaitedGaps returns at most one gap per shard.
 	ListAwaitedGaps() []Gap
-	// HandleFilledGaps follows a copy or an expiry, which may have ended a gap.
-	HandleFilledGaps()
+	// HandleCopy follows each response about a gap of shard. That has added addedBytes of changes, and may have ended any gap.
+	HandleCopy(shard uint32, addedBytes int)
 	// SkipGap ends the wait for the changes of shard, which none of its replicas has. The installed replica keeps searching.
 	SkipGap(shard uint32)
 }
@@ -158,7 +158,7 @@ func (c *copier) handleCopy(s *search, gap Gap, response *wire.Response) {
 	if len(s.servers) == 0 {
 		c.finishSweep(s, gap)
 	}
-	c.Transfers.HandleFilledGaps()
+	c.Transfers.HandleCopy(gap.Shard, addedBytes)
 	c.advance()
 }
 

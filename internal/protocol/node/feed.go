@@ -42,7 +42,14 @@ func (n *awaitingTransfers) ListAwaitedGaps() (gaps []feed.Gap) {
 	return gaps
 }
 
-func (n *awaitingTransfers) HandleFilledGaps() { (*Node)(n).advanceIncoming() }
+func (n *awaitingTransfers) HandleCopy(shard uint32, addedBytes int) {
+	for _, t := range n.incoming {
+		if t.data.replica.GetShard() == shard {
+			t.copiedChangeBytes += uint64(addedBytes)
+		}
+	}
+	(*Node)(n).advanceIncoming()
+}
 
 func (n *awaitingTransfers) SkipGap(shard uint32) {
 	for _, t := range n.incoming {

@@ -41,6 +41,8 @@ type incomingTransfer struct {
 	// changesEnd, unless nil, names the changes that the server needs before it acknowledges its last received chunk.
 	changesEnd *wire.ChangeLogEnd
 	received   *wire.ReplicaCheckpoint // decoded from metadata, after the last chunk
+	// The sender reports copiedChangeBytes as progress, without which the controller would replace this server.
+	copiedChangeBytes uint64
 
 	activeAt, repliedAt, writtenAt   time.Duration
 	hasWritten, isInstalled, isEnded bool
@@ -70,7 +72,9 @@ func (n *Node) sendCheckpointReply(server uint32, reply *wire.CheckpointReply) {
 // acknowledgeChunks acknowledges the first chunkCount chunks. For none, Sequence wraps around at both ends.
 func (n *Node) acknowledgeChunks(t *incomingTransfer, chunkCount uint64) {
 	t.acknowledgedCount, t.activeAt, t.repliedAt = chunkCount, n.process.Now, n.process.Now
-	n.sendCheckpointReply(t.server, &wire.CheckpointReply{Shard: t.data.replica.GetShard(), Transfer: t.id, Sequence: chunkCount - 1})
+	n.sendCheckpointReply(t.server, &wire.CheckpointReply{
+		Shard: t.data.replica.GetShard(), Transfer: t.id, Sequence: chunkCount - 1, CopiedChangeBytes: t.copiedChangeBytes,
+	})
 }
 
 func (n *Node) handleChunk(from uint32, chunk *wire.CheckpointChunk) {

@@ -165,7 +165,7 @@ func (n *Node) getReplicaStatus(data *replicaData) *wire.ReplicaStatus {
 	}
 	for _, t := range n.outgoing {
 		if t.data == data && status != nil {
-			status.TransferredBytes += uint64(t.sentBytes)
+			status.TransferredBytes += uint64(t.sentBytes) + t.copiedChangeBytes
 		}
 	}
 	return status

@@ -55,6 +55,7 @@ type outgoingTransfer struct {
 	sentCount              uint64
 	unacknowledgedSizes    []int // in bytes, of the last chunks that were sent
 	sentBytes              int
+	copiedChangeBytes      uint64 // by the receiver
 	activeAt               time.Duration
 	isReading, isFullySent bool
 	isEnded                bool
@@ -268,7 +269,8 @@ func (n *Node) handleTransfers(from uint32, batch *wire.PeerBatch) {
 			continue
 		}
 		t := n.outgoing[index]
-		if t.activeAt = n.process.Now; reply.Refused {
+		t.activeAt, t.copiedChangeBytes = n.process.Now, reply.CopiedChangeBytes
+		if reply.Refused {
 			t.window.backoff = min(max(2*t.window.backoff, minRefusalBackoff), maxRefusalBackoff)
 			t.window.startsAt = n.process.Now + t.window.backoff
 			n.endOutgoing(t)

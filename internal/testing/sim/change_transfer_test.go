@@ -229,3 +229,30 @@ func TestChangesThatNoServerHasBlockNoTransfer(t *testing.T) {
 		}
 	})
 }
+
+// The controller replaces a server whose transfers make no progress, and no item is sent before the changes have arrived.
+func TestCopiedChangesCountAsProgressOfATransfer(t *testing.T) {
+	t.Parallel()
+	runFeedScript(t, newRetention(time.Hour, 1<<30), func(s *feedScript) {
+		leader, followers := s.findRoles()
+		s.commitKeys(leader, 20)
+		s.editPeerBatch = func(_ *server, batch *wire.PeerBatch) { // the first change never arrives
+			batch.FeedRequests = slices.DeleteFunc(batch.FeedRequests, func(request *wire.PeerFeedRequest) bool { return request.Copy.GetEnd().GetCount() == 1 })
+			for _, request := range batch.FeedRequests {
+				if request.Copy != nil && request.Copy.Start.GetCount() == 0 {
+					request.Copy.Start = &wire.ChangePosition{Count: 1}
+				}
+			}
+		}
+		s.restartOnDisk(followers[0], newDisk(s.layout))
+		s.waitUntil("the progress of the transfer", livenessTimeout, func() error {
+			if transferredBytes := leader.processes[0].getStatus().Replicas[0].TransferredBytes; transferredBytes < 15<<10 {
+				return fmt.Errorf("the leader reports %d transferred bytes, expected most of the 20 KiB of changes", transferredBytes)
+			}
+			return nil
+		})
+		if count := followers[0].processes[0].getStatus().Counters["checkpoints_installed"]; count != 0 {
+			s.failf("the replica has installed %d checkpoints, expected it to wait for the first change", count)
+		}
+	})
+}
