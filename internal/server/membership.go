@@ -64,7 +64,8 @@ func (s *Server) startController(ctx context.Context) {
 	running := controller.New(controller.Config{
 		Self: self, Node: s, Store: store, Network: &transport.Pool{IsMaintenance: true, GetOptions: s.getPeerOptions},
 		ReplaceAfter: s.config.ReplaceAfter, Logger: s.logger, GetDeclaredAddress: s.getDeclaredAddress,
-		ForgetState: s.loadForgetState(), SaveForgetState: s.saveForgetState, PrepareMigration: s.prepareMigration,
+		ForgetState: s.loadForgetState(), SaveForgetState: s.saveForgetState,
+		CheckMigration: s.checkMigration, PrepareMigration: s.prepareMigration,
 	})
 	s.controller.Store(running)
 	s.tasks.Go(func() { running.RunUpgrade(ctx) })

@@ -20,8 +20,8 @@ import (
 // legacyRevocationsName is the file with the revocations of a cluster below version 3.
 const legacyRevocationsName = "revocations"
 
-// migration returns the entities of one kind, by name, that a cluster below version 3 has in another form. layout is the
-// stored one. Every server runs this release by then, and so refuses to change them.
+// migration returns the entities of one kind, by name, that a cluster below version 3 has in another form.
+// Every server runs this release by then, and so refuses to change them.
 type migration func(ctx context.Context, layout *wire.Layout) (valueByName map[string][]byte, err error)
 
 func (s *Server) listMigrations() map[wire.MetadataKind]migration {
@@ -33,8 +33,8 @@ func (s *Server) listMigrations() map[wire.MetadataKind]migration {
 	}
 }
 
-// prepareMigration implements controller.Config.PrepareMigration.
-func (s *Server) prepareMigration(ctx context.Context, layout *wire.Layout) (controller.Store, error) {
+// collectMetadata returns the first version of the metadata, and writes no object.
+func (s *Server) collectMetadata(ctx context.Context, layout *wire.Layout) (*wire.Metadata, error) {
 	initial := new(wire.Metadata)
 	for kind, collect := range s.listMigrations() {
 		valueByName, err := collect(ctx, layout)
@@ -44,6 +44,27 @@ func (s *Server) prepareMigration(ctx context.Context, layout *wire.Layout) (con
 		for name, value := range valueByName {
 			initial.Put(kind, name, value)
 		}
+	}
+	if err := metadata.CheckLimits(initial); err != nil {
+		return nil, fmt.Errorf("%w; roll one server back, and undo revocations with its release", err)
+	}
+	return initial, nil
+}
+
+// checkMigration implements controller.Config.CheckMigration.
+func (s *Server) checkMigration(ctx context.Context, layout *wire.Layout) error {
+	_, err := s.collectMetadata(ctx, layout)
+	return err
+}
+
+// prepareMigration implements controller.Config.PrepareMigration.
+func (s *Server) prepareMigration(ctx context.Context, layout *wire.Layout) (controller.Store, error) {
+	initial, err := s.collectMetadata(ctx, layout)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.functions.StoreModules(ctx, initial); err != nil {
+		return nil, err
 	}
 	connected, err := s.getMaintenanceSession(ctx)
 	if err != nil {

@@ -13,11 +13,8 @@ import (
 const maxStagedWriteCount = keyspace.MaxWrittenObjects / 2
 
 // Stage writes the entities of initial, in as many transactions as they need, into a cluster whose metadata has version
-// 0. Servers ignore them until Activate.
+// 0. Servers ignore them until Activate. initial must pass CheckLimits.
 func Stage(ctx context.Context, engine *txn.Engine, initial *wire.Metadata) error {
-	if err := checkLimits(initial); err != nil {
-		return err
-	}
 	for remainingCount := 1; remainingCount > 0; {
 		err := engine.Run(ctx, transactionOptions, func(tx *txn.Tx) (err error) {
 			remainingCount, err = writeInitialEntities(tx, initial)

@@ -118,14 +118,15 @@ func applyEdit(tx *txn.Tx, stored *wire.Metadata, edit Edit) (*wire.Metadata, er
 		if err := edit(tx, draft); err != nil {
 			return err
 		}
-		if err := checkLimits(draft); err != nil {
+		if err := CheckLimits(draft); err != nil {
 			return err
 		}
 		return writeEntities(tx, draft, listChangedKeys(stored, draft))
 	})
 }
 
-func checkLimits(draft *wire.Metadata) error {
+// CheckLimits fails if draft exceeds MaxEntityCount or MaxBytes.
+func CheckLimits(draft *wire.Metadata) error {
 	if count, size := len(draft.Entities), draft.SizeVT(); count > MaxEntityCount || size > MaxBytes {
 		return fmt.Errorf("%w: the cluster's metadata would have %d entries and %d bytes, over the limits of %d and %d",
 			txn.ErrInvalid, count, size, MaxEntityCount, MaxBytes)

@@ -70,6 +70,8 @@ type Config struct {
 	Node    Node
 	Network Network
 	Store   Store
+	// CheckMigration, unless nil, changes nothing. It fails if cluster version 3 cannot hold the cluster's metadata.
+	CheckMigration func(ctx context.Context, layout *wire.Layout) error
 	// PrepareMigration, unless nil, precedes the change of layout to cluster version 3. It returns a Store that writes the
 	// cluster's metadata in the transaction of that change.
 	PrepareMigration func(ctx context.Context, layout *wire.Layout) (Store, error)

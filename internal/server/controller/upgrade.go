@@ -42,6 +42,11 @@ func (c *Controller) areAllServersUpgraded(ctx context.Context) bool {
 // form from then on, so that can be collected. One transaction then stores it and changes the layout. That fails if the
 // stored layout has a server that did not take the first step, such as one that just joined, or an operator has changed it.
 func (c *Controller) raiseVersion(ctx context.Context) error {
+	if c.CheckMigration != nil { // only an older binary can reduce the metadata, so a rollback must stay possible
+		if err := c.CheckMigration(ctx, c.Node.GetLayout()); err != nil {
+			return err
+		}
+	}
 	prepared := c.callAll(ctx, c.Node.GetLayout(), &wire.AdminRequest{PrepareVersion: wire.BinaryVersion})
 	checkPrepared := func(layout *wire.Layout) error {
 		for _, server := range layout.Servers {

@@ -120,12 +120,24 @@ func (r *Registry) fetchVersion2Catalogs(ctx context.Context, peerCount int) err
 	return nil
 }
 
-// CollectFunctions writes the objects of the modules in all servers' catalogs, and returns the functions' entities.
+// CollectFunctions returns the entities of the functions in all servers' catalogs.
 func (r *Registry) CollectFunctions(ctx context.Context, layout *wire.Layout) (valueByName map[string][]byte, _ error) {
 	if err := r.fetchVersion2Catalogs(ctx, len(layout.Servers)); err != nil {
 		return nil, err
 	}
-	entries := r.version2.listEntries()
+	valueByName = map[string][]byte{}
+	for _, entry := range r.version2.listEntries() {
+		valueByName[entry.Name] = wire.Encode(entry)
+	}
+	return valueByName, nil
+}
+
+// StoreModules writes the objects of the modules that the functions of initial use.
+func (r *Registry) StoreModules(ctx context.Context, initial *wire.Metadata) error {
+	entries, err := functionstore.ListEntries(initial)
+	if err != nil {
+		return err
+	}
 	for digest := range functionstore.CollectDigests(entries) {
 		module, err := r.modules.readFile(digest)
 		if err != nil {
@@ -138,12 +150,8 @@ func (r *Registry) CollectFunctions(ctx context.Context, layout *wire.Layout) (v
 			err = r.Store.RunTransaction(ctx, func(tx functionstore.Tx) error { return functionstore.PutModule(tx, module) })
 		}
 		if err != nil {
-			return nil, fmt.Errorf("store module %.12s: %w", digest, err)
+			return fmt.Errorf("store module %.12s: %w", digest, err)
 		}
 	}
-	valueByName = map[string][]byte{}
-	for _, entry := range entries {
-		valueByName[entry.Name] = wire.Encode(entry)
-	}
-	return valueByName, nil
+	return nil
 }

@@ -30,11 +30,16 @@ func (c *testCluster) migrateFunctions(index int) error {
 	if err != nil {
 		return err
 	}
+	initial := new(wire.Metadata)
+	for name, value := range valueByName {
+		initial.Put(functionstore.Kind, name, value)
+	}
+	if err := server.StoreModules(c.t.Context(), initial); err != nil {
+		return err
+	}
 	c.editLayout(func(layout *wire.Layout) { layout.ClusterVersion = wire.Version3 })
 	c.requireSuccess(server.ChangeMetadata(c.t.Context(), nil, new(wire.AdminResponse), func(_ functionstore.Tx, draft *wire.Metadata) error {
-		for name, value := range valueByName {
-			draft.Put(functionstore.Kind, name, value)
-		}
+		draft.Entities = initial.Entities
 		return nil
 	}))
 	return nil
