@@ -61,6 +61,17 @@ func TestImportReusesUniqueValuesThatEarlierRowsFree(t *testing.T) {
 	expectPlates(-1)
 }
 
+// The last row of each key needs the value of another, and more rows lie between them than one transaction takes.
+func TestImportSwapsUniqueValuesThroughTemporaryOnes(t *testing.T) {
+	const truckCount, firstRow, secondRow = 1100, `{"key":"truck/a%d","plate":%d}`, `{"key":"truck/b%d","plate":%d}`
+	address := startPlateCluster(t, 16)
+	expectSuccess(t, "import", writeRows(t, formatRows(truckCount, firstRow, 0), formatRows(truckCount, secondRow, truckCount)), address)
+	rows := []string{formatRows(truckCount, firstRow, -truckCount), formatRows(truckCount, secondRow, 0), formatRows(truckCount, firstRow, truckCount)}
+	expectSuccess(t, "import", writeRows(t, rows...), "--duplicates=last", address)
+	keys := formatRows(truckCount, "truck/b%[1]d", 0) + formatRows(truckCount, "truck/a%[1]d", 0)
+	expectOutput(t, keys, "scan", "--index=plate", "--start=0", "--keys-only", address)
+}
+
 func TestImportReportsEveryRowThatItHasStoredAfterAViolation(t *testing.T) {
 	address := startPlateCluster(t, 16)
 	path := writeRows(t, `{"key":"truck/copy","plate":7}`+"\n", formatRows(20_000, `{"key":"truck/%d","plate":%d}`, 0))

@@ -76,20 +76,45 @@ func groupByKey(objects []queuedObject) (keys []keyRows) {
 // freed their values, and then returns the first violation.
 func (l *Loader) writeInOrder(objects []queuedObject) error {
 	for len(objects) > 0 {
-		pass := &orderedPass{loader: l}
-		for keys := groupByKey(objects); len(keys) > 0; {
-			count := countBatchKeys(keys)
-			if err := pass.writeKeys(keys[:count]); err != nil {
+		pass, err := l.runPass(objects)
+		if err != nil {
+			return err
+		}
+		unwritten := pass.unwritten
+		if len(unwritten) == len(objects) {
+			if unwritten, err = l.writeFirstRows(objects); err != nil {
 				return err
 			}
-			keys = keys[count:]
 		}
-		if len(pass.unwritten) == len(objects) {
+		if len(unwritten) == len(objects) {
 			return pass.violation
 		}
-		objects = pass.unwritten
+		objects = unwritten
 	}
 	return nil
+}
+
+// writeFirstRows writes the first object of each key that has several. That may free a value which another key takes, before
+// it frees the value of the last object.
+func (l *Loader) writeFirstRows(objects []queuedObject) (unwritten []queuedObject, _ error) {
+	var firstRows []queuedObject
+	for _, rows := range groupByKey(objects) {
+		if len(rows) > 1 {
+			firstRows, rows = append(firstRows, rows[0]), rows[1:]
+		}
+		unwritten = append(unwritten, rows...)
+	}
+	pass, err := l.runPass(firstRows)
+	return append(unwritten, pass.unwritten...), err
+}
+
+func (l *Loader) runPass(objects []queuedObject) (pass *orderedPass, err error) {
+	pass = &orderedPass{loader: l}
+	for keys := groupByKey(objects); len(keys) > 0 && err == nil; {
+		count := countBatchKeys(keys)
+		err, keys = pass.writeKeys(keys[:count]), keys[count:]
+	}
+	return pass, err
 }
 
 // countBatchKeys returns how many of the first keys form a batch.
