@@ -46,14 +46,19 @@ export class Scope {
     if (this.#hasOpenChild) throw (this.#run.runError = new QGraphError("invalid", openChildMessage));
   }
 
-  /** A call after the function has returned also fails the run, whose writes would be incomplete. */
+  /** A call after the function has returned also fails the run, whose writes would be incomplete, unless a failure undoes them. */
   #checkRunning(): void {
     if (this.#run.runError) throw this.#run.runError;
-    if (this.#parent) this.#parent.#checkRunning();
-    if (this.#state === "running") return;
+    const isUndone = this.#isWithinState("failed");
+    if (!isUndone && !this.#isWithinState("returned")) return;
     const error = new QGraphError("transaction_done", missingAwaitMessage);
-    if (this.#state === "returned" && !this.#run.isReadOnly) this.#run.runError = error;
+    if (!isUndone && !this.#run.isReadOnly) this.#run.runError = error;
     throw error;
+  }
+
+  /** Reports whether this scope or an ancestor has state. */
+  #isWithinState(state: "returned" | "failed"): boolean {
+    return this.#state === state || (this.#parent !== undefined && this.#parent.#isWithinState(state));
   }
 
   /**

@@ -69,6 +69,17 @@ await expectOutcome("a late handler of a failed nest writes through its argument
   tx.put(`${prefix}outer`, "");
 });
 
+await expectOutcome("a branch of a failed nest continues after the function has returned", ["outer"], async (tx, prefix) => {
+  let resumeBranch = () => {};
+  const resumed = new Promise<void>((resolve) => (resumeBranch = resolve));
+  await tx.nest((nested) => Promise.all([resumed.then(() => nested.put(`${prefix}late`, "")), Promise.reject(failure)])).catch(ignoreError);
+  tx.put(`${prefix}outer`, "");
+  void (async () => {
+    for (let microtaskCount = 0; microtaskCount < 100; microtaskCount++) await undefined;
+    resumeBranch();
+  })();
+});
+
 for (const isNested of [false, true]) {
   for (const handledIndex of [0, 1, 2]) {
     const catchAbsentReads: Body = async (tx, prefix) => {
