@@ -21,7 +21,7 @@ export class IndexingBuilder {
     if (!hasAnyPrefix(write.key, this.known.prefixes)) return;
     const indexing = (write.indexing = create(wire.WriteIndexingSchema));
     if (read) indexing.previous = this.#buildDelta(write.content, read.absent ? undefined : read.content, maxHintBytes);
-    if (!hasAnyPrefix(write.key, this.known.uniquePrefixes)) return;
+    if (!hasAnyPrefix(write.key, this.known.constrainedPrefixes)) return;
     for (const change of overwritten) {
       const delta = replacesBody(change) && this.#buildDelta(write.content, change.content, maxDeltaBytes);
       if (delta) indexing.overwritten.push(delta);

@@ -23,8 +23,8 @@ func CompileCatalog(source *wire.IndexCatalog) (*Catalog, error) {
 			return nil, err
 		}
 		c.indexes, c.prefixes.Prefixes = append(c.indexes, x), append(c.prefixes.Prefixes, x.Definition.Prefix)
-		if x.Definition.IsUnique {
-			c.prefixes.UniquePrefixes = append(c.prefixes.UniquePrefixes, x.Definition.Prefix)
+		if x.IsConstraint() {
+			c.prefixes.ConstrainedPrefixes = append(c.prefixes.ConstrainedPrefixes, x.Definition.Prefix)
 		}
 	}
 	return c, nil

@@ -122,6 +122,11 @@ func (x *Index) hasField(isMatch func(*field) bool) bool {
 	return false
 }
 
+// IsConstraint reports whether the index is unique, or refuses some values with ErrUnfitValue.
+func (x *Index) IsConstraint() bool {
+	return x.Definition.IsUnique || x.hasField(func(f *field) bool { return f.isStrict && f.kind != referenceField })
+}
+
 // DependsOnLabel reports whether a reference with label can affect the entries of its object.
 func (x *Index) DependsOnLabel(label string) bool {
 	return x.hasField(func(f *field) bool { return f.selectsLabel(label) })

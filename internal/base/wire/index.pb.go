@@ -399,12 +399,12 @@ func (x *CatalogMismatch) GetCatalog() *IndexCatalog {
 
 // IndexedPrefixes tells a client which of its writes need a WriteIndexing.
 type IndexedPrefixes struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	CatalogVersion uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	Prefixes       []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	UniquePrefixes []string               `protobuf:"bytes,3,rep,name=unique_prefixes,json=uniquePrefixes,proto3" json:"unique_prefixes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	CatalogVersion      uint64                 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	Prefixes            []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	ConstrainedPrefixes []string               `protobuf:"bytes,3,rep,name=constrained_prefixes,json=constrainedPrefixes,proto3" json:"constrained_prefixes,omitempty"` // of the indexes that are unique, or refuse some values
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IndexedPrefixes) Reset() {
@@ -451,9 +451,9 @@ func (x *IndexedPrefixes) GetPrefixes() []string {
 	return nil
 }
 
-func (x *IndexedPrefixes) GetUniquePrefixes() []string {
+func (x *IndexedPrefixes) GetConstrainedPrefixes() []string {
 	if x != nil {
-		return x.UniquePrefixes
+		return x.ConstrainedPrefixes
 	}
 	return nil
 }
@@ -1349,11 +1349,11 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"_\n" +
 	"\x0fCatalogMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x126\n" +
-	"\acatalog\x18\x02 \x01(\v2\x1c.qgraph.wire.v1.IndexCatalogR\acatalog\"\x7f\n" +
+	"\acatalog\x18\x02 \x01(\v2\x1c.qgraph.wire.v1.IndexCatalogR\acatalog\"\x89\x01\n" +
 	"\x0fIndexedPrefixes\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12'\n" +
-	"\x0funique_prefixes\x18\x03 \x03(\tR\x0euniquePrefixes\"\x84\x02\n" +
+	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x121\n" +
+	"\x14constrained_prefixes\x18\x03 \x03(\tR\x13constrainedPrefixes\"\x84\x02\n" +
 	"\rWriteIndexing\x128\n" +
 	"\bprevious\x18\x01 \x01(\v2\x1c.qgraph.wire.v1.ContentDeltaR\bprevious\x12>\n" +
 	"\voverwritten\x18\x02 \x03(\v2\x1c.qgraph.wire.v1.ContentDeltaR\voverwritten\x12+\n" +

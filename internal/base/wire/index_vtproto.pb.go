@@ -147,10 +147,10 @@ func (m *IndexedPrefixes) CloneVT() *IndexedPrefixes {
 		copy(tmpContainer, rhs)
 		r.Prefixes = tmpContainer
 	}
-	if rhs := m.UniquePrefixes; rhs != nil {
+	if rhs := m.ConstrainedPrefixes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
-		r.UniquePrefixes = tmpContainer
+		r.ConstrainedPrefixes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -757,11 +757,11 @@ func (m *IndexedPrefixes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UniquePrefixes) > 0 {
-		for iNdEx := len(m.UniquePrefixes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.UniquePrefixes[iNdEx])
-			copy(dAtA[i:], m.UniquePrefixes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UniquePrefixes[iNdEx])))
+	if len(m.ConstrainedPrefixes) > 0 {
+		for iNdEx := len(m.ConstrainedPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ConstrainedPrefixes[iNdEx])
+			copy(dAtA[i:], m.ConstrainedPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConstrainedPrefixes[iNdEx])))
 			i--
 			dAtA[i] = 0x1a
 		}
@@ -1718,8 +1718,8 @@ func (m *IndexedPrefixes) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.UniquePrefixes) > 0 {
-		for _, s := range m.UniquePrefixes {
+	if len(m.ConstrainedPrefixes) > 0 {
+		for _, s := range m.ConstrainedPrefixes {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2848,7 +2848,7 @@ func (m *IndexedPrefixes) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UniquePrefixes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ConstrainedPrefixes", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -2880,7 +2880,7 @@ func (m *IndexedPrefixes) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.UniquePrefixes = append(m.UniquePrefixes, stringValue)
+			m.ConstrainedPrefixes = append(m.ConstrainedPrefixes, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

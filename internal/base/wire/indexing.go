@@ -57,7 +57,7 @@ func (b *IndexingBuilder) SetPrevious(write *Write, previous Body) {
 
 // AddOverwritten describes bodies that earlier members of a batch have given the object of write.
 func (b *IndexingBuilder) AddOverwritten(write *Write, bodies ...Body) {
-	if !hasAnyPrefix(write.Key, b.Prefixes.GetUniquePrefixes()) {
+	if !hasAnyPrefix(write.Key, b.Prefixes.GetConstrainedPrefixes()) {
 		return
 	}
 	for _, body := range bodies {
@@ -71,7 +71,7 @@ func (b *IndexingBuilder) AddOverwritten(write *Write, bodies ...Body) {
 
 // OmitOverwritten is AddOverwritten for a body that is not known.
 func (b *IndexingBuilder) OmitOverwritten(write *Write) {
-	if hasAnyPrefix(write.Key, b.Prefixes.GetUniquePrefixes()) {
+	if hasAnyPrefix(write.Key, b.Prefixes.GetConstrainedPrefixes()) {
 		write.openIndexing().OmitsOverwritten = true
 	}
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// Leaders check uniqueness only before and after a whole batch. A member could therefore take a value that a later
-// one releases, or that is taken and that a later one overwrites. Such a batch is refused (M1), and its members
+// Leaders check constraints only before and after a whole batch. A member could therefore take a unique value that a later
+// one releases. Or a later one could overwrite its taken or unfit value. Such a batch is refused (M1), and its members
 // run alone (M3). So is every batch with a builder's write of an entry: a later member may have replaced that entry,
 // or changed its object.
-var unsafeBatch = &wire.Failure{Code: wire.Code_CODE_INVALID, Message: "the batch may hide a member's violation of a unique index"}
+var unsafeBatch = &wire.Failure{Code: wire.Code_CODE_INVALID, Message: "the batch may hide a member's violation of an index"}
 
 // isTransfer reports whether write passes a unique entry from one object to another.
 func isTransfer(write *wire.Write) bool {
@@ -27,12 +27,12 @@ type batchCheck struct {
 	parsedBytes int
 }
 
-// mayHideViolation reports whether an earlier member may have given the object of write a unique entry that
-// write removes again.
+// mayHideViolation reports whether an earlier member may have given the object of write a unique entry, or an
+// unfit value, that write removes again.
 func (c *batchCheck) mayHideViolation(write *wire.Write, hint *wire.WriteIndexing) bool {
-	isUnique := func(x *index.Index) bool { return x.Definition.IsUnique && x.CoversKey(write.Key) }
+	isConstraint := func(x *index.Index) bool { return x.IsConstraint() && x.CoversKey(write.Key) }
 	switch {
-	case !slices.ContainsFunc(c.catalog.ListIndexes(), isUnique), len(write.RefEdits) > 0 && !dependsOnEdits(c.catalog, write, true):
+	case !slices.ContainsFunc(c.catalog.ListIndexes(), isConstraint), len(write.RefEdits) > 0 && !dependsOnEdits(c.catalog, write, true):
 		return false
 	case !c.isDescribed || hint.GetOmitsOverwritten():
 		return true

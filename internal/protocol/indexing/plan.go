@@ -84,11 +84,11 @@ func NewPlan(catalog *index.Catalog, commit *wire.Commit, knownVersion uint64, s
 	return p
 }
 
-// dependsOnEdits reports whether the reference edits of write can change its entries, or only its unique ones.
-func dependsOnEdits(catalog *index.Catalog, write *wire.Write, isUniqueOnly bool) bool {
+// dependsOnEdits reports whether the reference edits of write can change its entries, or only those in constraints.
+func dependsOnEdits(catalog *index.Catalog, write *wire.Write, isConstraintsOnly bool) bool {
 	return slices.ContainsFunc(write.RefEdits, func(edit *wire.RefEdit) bool {
 		return slices.ContainsFunc(catalog.ListIndexes(), func(x *index.Index) bool {
-			return (x.Definition.IsUnique || !isUniqueOnly) && x.CoversKey(write.Key) && x.DependsOnLabel(edit.Ref.Label)
+			return (!isConstraintsOnly || x.IsConstraint()) && x.CoversKey(write.Key) && x.DependsOnLabel(edit.Ref.Label)
 		})
 	})
 }
