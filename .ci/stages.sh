@@ -13,7 +13,7 @@ all_cores=$(join_with_commas "${cores[@]}")
 compute_cores=$all_cores
 is_concurrent=$((${#cores[@]} >= 8))
 if ((is_concurrent)); then
-  compute_core_count=$((${#cores[@]} * 7 / 16))
+  compute_core_count=$((${#cores[@]} * 3 / 8))
   compute_cores=$(join_with_commas "${cores[@]:0:compute_core_count}")
   CORELEASE_POOL=$(join_with_commas "${cores[@]:compute_core_count}")
   export CORELEASE_POOL
