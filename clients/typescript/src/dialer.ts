@@ -73,7 +73,7 @@ type SurveyAnswer = Endpoint & { welcome?: Welcome };
  * other one that answers. It is an unpromoted copy only if no silent URL can be that of its source.
  */
 export async function selectCluster(known: Connection, urls: string[], token: string, options: ClientOptions): Promise<bigint> {
-  const answers = [known, ...(await surveyUrls(known, urls, token, options))];
+  const answers: SurveyAnswer[] = [known, ...(await surveyUrls(known, urls, token, options))];
   let { url, welcome: cluster } = known;
   for (const other of answers) {
     if (other.welcome && outranks(other.welcome, cluster)) [url, cluster] = [other.url, other.welcome];
@@ -86,7 +86,7 @@ export async function selectCluster(known: Connection, urls: string[], token: st
         `and ${foreign.url} in cluster ${foreign.welcome.clusterId.toString(16)}; list the servers of only one`,
     );
   }
-  const silent = answers.find((answer) => !answer.welcome && !isMember(answer, cluster));
+  const silent = answers.find((answer) => !answer.welcome && !isMember(answer, cluster) && !hasAnsweredLocally(answer, answers));
   if (silent && isUnpromotedCopy(cluster)) {
     throw new QGraphError(
       "unavailable",
@@ -112,6 +112,12 @@ async function surveyUrls(known: Connection, urls: string[], token: string, opti
       () => [{ url }],
     );
   return (await Promise.all(urls.map(surveyUrl))).flat();
+}
+
+/** Reports whether the URL of silent has reached a server through the other IP address of localhost, which is the same machine. */
+function hasAnsweredLocally(silent: Endpoint, answers: SurveyAnswer[]): boolean {
+  const isLocalhost = ({ ip }: Endpoint) => ip === "127.0.0.1" || ip === "::1";
+  return isLocalhost(silent) && answers.some((other) => other.url === silent.url && other.welcome && isLocalhost(other));
 }
 
 function isMember({ url, ip }: Endpoint, { httpAddresses }: Welcome): boolean {

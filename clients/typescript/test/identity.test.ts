@@ -119,6 +119,16 @@ test("a new client uses a restored copy only if that is promoted or has all its 
   primary.signalServer(urls[1]!, "SIGKILL");
   await assert.rejects(readThrough(urls), { code: "unavailable", message: /not promoted/ });
   assert.equal(await readThrough(copy.listUrls()), "in the backup");
+  const records = [
+    { address: "127.0.0.1", family: 4 },
+    { address: "::1", family: 6 },
+  ];
+  context.mock.method(dns, "lookup", (_host: string, _options: unknown, callback: (error: null, result: unknown) => void) =>
+    setImmediate(() => callback(null, records)),
+  );
+  const localUrls = urls.map((url) => url.replace("127.0.0.1", "localhost"));
+  assert.equal(await readThrough(localUrls.slice(0, 1)), "in the backup");
+  await assert.rejects(readThrough(localUrls), { code: "unavailable", message: /not promoted/ });
   copy.runCommand("cluster", "promote");
   assert.equal(await readThrough(urls), "in the backup");
 });

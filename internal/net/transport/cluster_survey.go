@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,20 @@ type surveyAnswer struct {
 
 func (a surveyAnswer) isMemberOf(cluster *wire.Welcome) bool {
 	return slices.Contains(cluster.Addresses, a.address) || slices.Contains(cluster.Addresses, a.endpoint)
+}
+
+// isLocalhost reports whether the endpoint is one of the two IP addresses that the name localhost usually has.
+func (a surveyAnswer) isLocalhost() bool {
+	host, _, _ := net.SplitHostPort(a.endpoint)
+	return host == "127.0.0.1" || host == "::1"
+}
+
+// hasAnsweredLocally reports whether a's address has reached a server through the other IP address of localhost.
+// Both denote one port of one machine, and a server need not listen on both.
+func (a surveyAnswer) hasAnsweredLocally(answers []surveyAnswer) bool {
+	return a.isLocalhost() && slices.ContainsFunc(answers, func(other surveyAnswer) bool {
+		return other.address == a.address && other.welcome != nil && other.isLocalhost()
+	})
 }
 
 // CheckSingleCluster returns ErrDifferentClusters if a server at one of addresses is in another cluster than
@@ -69,7 +84,7 @@ func selectCluster(answers []surveyAnswer) (uint64, error) {
 		}
 	}
 	for _, other := range answers {
-		if other.welcome == nil && cluster.IsUnpromotedCopy() && !other.isMemberOf(cluster) {
+		if other.welcome == nil && cluster.IsUnpromotedCopy() && !other.isMemberOf(cluster) && !other.hasAnsweredLocally(answers) {
 			return 0, fmt.Errorf("%w: %s is in a copy of cluster %016x, which may still run at %s; "+
 				"list only the copy's servers, or run `qgraph cluster promote` on the copy if it replaces that cluster",
 				ErrUnpromotedCopy, selected.endpoint, cluster.ListAncestors()[0], other.address)

@@ -20,6 +20,8 @@ func TestSelectCluster(t *testing.T) {
 	drill, promoted := newAnswer("drill", 3, false, 1), newAnswer("promoted", 4, true, 1)
 	version2Drill := surveyAnswer{welcome: &wire.Welcome{ClusterId: 5, ReplacedClusterIds: []uint64{1}, BinaryVersion: wire.Version2}}
 	silent := surveyAnswer{address: "silent"}
+	localDrill := surveyAnswer{"localhost:7400", "127.0.0.1:7400", drill.welcome}
+	newSilent := func(address, endpoint string) surveyAnswer { return surveyAnswer{address: address, endpoint: endpoint} }
 	for name, test := range map[string]struct {
 		answers       []surveyAnswer
 		expectedID    uint64
@@ -34,6 +36,9 @@ func TestSelectCluster(t *testing.T) {
 		"version 2 and a silent address":   {[]surveyAnswer{version2Drill, silent}, 0, ErrUnpromotedCopy},
 		"promoted and a silent address":    {[]surveyAnswer{promoted, silent}, 4, nil},
 		"promoted and the former primary":  {[]surveyAnswer{promoted, primary}, 4, nil},
+		"copy on IPv4 of localhost":        {[]surveyAnswer{localDrill, newSilent("localhost:7400", "[::1]:7400")}, 3, nil},
+		"copy and another local port":      {[]surveyAnswer{localDrill, newSilent("localhost:7500", "[::1]:7500")}, 0, ErrUnpromotedCopy},
+		"copy and another IP of its name":  {[]surveyAnswer{localDrill, newSilent("localhost:7400", "127.0.0.2:7400")}, 0, ErrUnpromotedCopy},
 		"two copies":                       {[]surveyAnswer{drill, version2Drill}, 0, ErrDifferentClusters},
 		"primary and an unrelated cluster": {[]surveyAnswer{primary, drill, unrelated}, 0, ErrDifferentClusters},
 	} {
