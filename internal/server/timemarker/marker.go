@@ -74,7 +74,11 @@ func (c *Committer) commitUnlessIdle(ctx context.Context, current *wire.TimedCur
 		if err != nil || isIdle {
 			return err
 		}
-		return tx.Put(keyspace.TimeMarkerKey, wire.Encode(&wire.TimeMarker{Current: current, LastIdle: c.lastIdle}))
+		marker := &wire.TimeMarker{Current: current}
+		if c.lastIdle.GetCursor() > previous { // otherwise another leader has passed it, perhaps with an earlier time
+			marker.LastIdle = c.lastIdle
+		}
+		return tx.Put(keyspace.TimeMarkerKey, wire.Encode(marker))
 	})
 	return isIdle, err
 }

@@ -44,14 +44,19 @@ func readUntilIdle(ctx context.Context, t *testing.T, feed changefeed.Client, cu
 	}
 }
 
-func TestMarkersEncloseACommitAndStopWhileTheClusterIsIdle(t *testing.T) {
+func startClusterWithFeed(t *testing.T) (context.Context, *session.Session) {
 	local := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 8})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
+	t.Cleanup(cancel)
 	connected, err := session.Connect(ctx, session.Config{Addresses: local.GetAddresses()})
 	requireNoError(t, err)
-	defer connected.Close()
+	t.Cleanup(connected.Close)
 	requireNoError(t, connected.SetChangeRetention(ctx, &wire.ChangeRetention{MaxAgeMs: 3_600_000, MaxBytes: wire.DefaultRetentionBytes}))
+	return ctx, connected
+}
+
+func TestMarkersEncloseACommitAndStopWhileTheClusterIsIdle(t *testing.T) {
+	ctx, connected := startClusterWithFeed(t)
 	feed := changefeed.Client{Runtime: connected}
 	readUntilIdle(ctx, t, feed, feedcursor.Earliest)
 	idle, err := feed.ReadPage(ctx, &wire.ReadFeedRequest{After: feedcursor.Latest})
@@ -71,5 +76,35 @@ func TestMarkersEncloseACommitAndStopWhileTheClusterIsIdle(t *testing.T) {
 	}
 	if after.Cursor < commitCursor || after.FinishedAtUs < startedAt.UnixMicro() || after.StartedAtUs > time.Now().UnixMicro() {
 		t.Errorf("the last marker is %v, expected a cursor after the commit %s of %v", after, commitCursor, startedAt)
+	}
+}
+
+// The paused committer dates an old cursor with a late time, which an archive would take for a clock that was set back.
+func TestFormerLeaderCommitsNoCursorThatAnotherMarkerHasPassed(t *testing.T) {
+	ctx, connected := startClusterWithFeed(t)
+	feed := changefeed.Client{Runtime: connected}
+	readClocks := func(context.Context) []timemarker.ClockReading {
+		return []timemarker.ClockReading{{WallTimeMs: time.Now().UnixMilli(), ReceivedAt: time.Now()}}
+	}
+	commitAndMark := func(committer *timemarker.Committer) {
+		requireNoError(t, connected.Engine.Run(ctx, txn.Options{}, func(tx *txn.Tx) error { return tx.Put("key", nil) }))
+		requireNoError(t, committer.Step(ctx))
+	}
+	paused := &timemarker.Committer{Engine: connected.Engine, Feed: feed, ReadClocks: func(ctx context.Context) []timemarker.ClockReading {
+		commitAndMark(&timemarker.Committer{Engine: connected.Engine, Feed: feed, ReadClocks: readClocks})
+		return readClocks(ctx)
+	}}
+	commitAndMark(paused)
+	paused.ReadClocks = readClocks
+	commitAndMark(paused)
+
+	previous := ""
+	for _, marker := range readUntilIdle(ctx, t, feed, feedcursor.Earliest) {
+		for _, timed := range []*wire.TimedCursor{marker.LastIdle, marker.Current} {
+			if timed != nil && timed.Cursor < previous {
+				t.Errorf("the marker %v follows one with the cursor %s, expected ascending cursors", marker, previous)
+			}
+			previous = max(previous, timed.GetCursor())
+		}
 	}
 }
