@@ -109,3 +109,12 @@ func TestRefusedRequestIsNotRepeated(t *testing.T) {
 		t.Errorf("got %v after %d requests, expected an error after 1", err, requestCount.Load())
 	}
 }
+
+func TestStalledResponseCountsAsAnAnswerOfTheService(t *testing.T) {
+	bucket, store := startMockBucket(t, mockHost)
+	store.stallTimeout = firstRetryTimeout / 2
+	bucket.injectFault(transientFaults["stalled body"], 3)
+	if _, err := store.List(t.Context(), "full", ""); err != nil {
+		t.Errorf("the first listing failed with %v, expected retries beyond %v", err, firstRetryTimeout)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -87,6 +88,8 @@ func (p *retryPolicy) startStallTimer(cancel context.CancelCauseFunc) *time.Time
 
 // repeatWithStallTimeout is repeatRequest. An attempt fails once stallTimeout has passed since its start or its last call of resetTimeout.
 func (p *retryPolicy) repeatWithStallTimeout(ctx context.Context, send func(ctx context.Context, resetTimeout func()) error) error {
+	// A response that stalls or ends early is an answer too.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { p.hasResponse.Store(true) }})
 	return p.repeatRequest(ctx, func() error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
