@@ -30,6 +30,7 @@ type Connection struct {
 	sessionServer      txn.SessionServer
 	server             uint32 // its ID, or 0 if the server does not tell
 	ancestorClusterIDs []uint64
+	binaryVersion      wire.ClusterVersion
 
 	// Guarded by pool.mutex, which is locked before mutex.
 	state     connectionState
@@ -68,6 +69,10 @@ func (c *Connection) GetStream() Stream { return c.stream }
 // IsDirect reports whether c is only an alternative to the session server connection.
 func (c *Connection) IsDirect() bool { return c.target.isDirect }
 
+// NeedsUpgrade reports whether the server of c runs an earlier release. If it was drained while it was down, upgraded
+// members refuse it, so it never learns that, and answers from its outdated layout and metadata.
+func (c *Connection) NeedsUpgrade() bool { return c.binaryVersion < wire.BinaryVersion }
+
 // HandleWelcome reports a successful handshake, which has taken duration.
 func (c *Connection) HandleWelcome(welcome *wire.Welcome, duration time.Duration) {
 	p := c.pool
@@ -77,6 +82,7 @@ func (c *Connection) HandleWelcome(welcome *wire.Welcome, duration time.Duration
 		return
 	}
 	c.state, c.server, c.ancestorClusterIDs = stateOpen, welcome.Server, welcome.ListAncestors()
+	c.binaryVersion = welcome.BinaryVersion
 	cacheBytes := p.config.CacheBytes
 	if c.IsDirect() {
 		cacheBytes = 0

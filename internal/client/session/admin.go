@@ -23,6 +23,9 @@ const moduleTimeout = 90 * time.Second
 // on a connection while it handles such a request. After txn.ErrUnavailable, the request may have had its effect.
 func (s *Session) CallAdmin(ctx context.Context, request *wire.AdminRequest) (*wire.AdminResponse, error) {
 	sessionServer, err := s.GetSessionServerConnection(ctx)
+	if err == nil && sessionServer.NeedsUpgrade() && s.ChangeSessionServer(ctx, s.GetMonotonicTime()) {
+		sessionServer, err = s.GetSessionServerConnection(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
