@@ -63,14 +63,23 @@ func startCallLoad(r commandRunner, addresses []string) (waitForProgress, finish
 	var callCount atomic.Int64
 	var isStopping atomic.Bool
 	finished := make(chan error, 1)
+	// A result has one byte for each call of its key, and servers limit the memory of recent results.
+	const callsPerKey = 200
+	increment := func(keyNumber, expectedLength int64) error {
+		ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+		defer cancel()
+		key := fmt.Sprint("{load}/", keyNumber)
+		value, err := client.Call(ctx, "increment", key, []byte(key))
+		if err == nil && int64(len(value)) != expectedLength {
+			err = fmt.Errorf("call %d of %s found %d earlier ones", expectedLength, key, len(value)-1)
+		}
+		return err
+	}
 	go func() {
 		var err error
 		for ticker := time.NewTicker(5 * time.Millisecond); err == nil && !isStopping.Load(); <-ticker.C {
-			ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
-			var value []byte
-			value, err = client.Call(ctx, "increment", "load", []byte("load"))
-			if cancel(); err == nil && int64(len(value)) != callCount.Add(1) {
-				err = fmt.Errorf("call %d found %d earlier ones", callCount.Load(), len(value)-1)
+			if err = increment(callCount.Load()/callsPerKey, callCount.Load()%callsPerKey+1); err == nil {
+				callCount.Add(1)
 			}
 		}
 		finished <- err
@@ -91,6 +100,9 @@ func startCallLoad(r commandRunner, addresses []string) (waitForProgress, finish
 	return waitForProgress, func() {
 		isStopping.Store(true)
 		requireNoError(t, <-finished)
+		for keyNumber := range callCount.Load() / callsPerKey {
+			requireNoError(t, increment(keyNumber, callsPerKey+1))
+		}
 	}
 }
 
