@@ -45,7 +45,7 @@ func TestUnfinishedAndDroppedOperationsAreMisses(t *testing.T) {
 			return Outcome{Err: ctx.Err()}
 		}}
 	})
-	if !series.P50.IsMiss() || series.Errors[context.Canceled.Error()] != 5 || series.Errors[ErrDropped.Error()] != series.Misses-5 {
+	if !series.P50.IsMiss() || series.Misses < 100 || series.Errors[context.Canceled.Error()] != 5 || series.Errors[ErrDropped.Error()] != series.Misses-5 {
 		t.Errorf("got %+v with errors %v, expected 5 cancelled operations and the others dropped", series.Summary, series.Errors)
 	}
 }
