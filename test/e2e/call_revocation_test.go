@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -22,7 +24,10 @@ func TestWaitingCallOfARevokedTokenDoesNotCommit(t *testing.T) {
 	}
 	time.Sleep(auth.RecheckInterval / 4) // for both calls to reach their Wait
 	expectSuccess(t, c.buildCertsCommand("revoke", "revoked", 0)...)
-	time.Sleep(2 * auth.RecheckInterval)
+	if err := <-results["revoked"]; err == nil || errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the call of the revoked token returned %v, expected the server to end it", err)
+	}
+	time.Sleep(auth.RecheckInterval) // a call may act on rights of this age
 	putObject(t, writer, "revoked", "value")
 	putObject(t, writer, "valid", "value")
 	requireNoError(t, <-results["valid"])

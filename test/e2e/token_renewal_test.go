@@ -27,17 +27,21 @@ func TestTokenSourceKeepsTheConnection(t *testing.T) {
 	}
 	client := connect(t, config)
 	putObject(t, client, "truck/1", "red")
-	getObjects(t, client, "truck/1")
 
-	time.Sleep(lifetime + 2*auth.RecheckInterval)
-	var stats qgraph.Stats
-	requireNoError(t, client.View(newStepContext(t), func(tx *qgraph.Tx) error {
-		_, err := tx.Get("truck/1")
-		return err
-	}, qgraph.WithStats(&stats)))
-	if stats.CacheHits != 1 {
-		t.Errorf("got %d cache hits after the first token's expiry, expected 1: a new connection has an empty cache", stats.CacheHits)
-	}
+	// A stalled process can miss a renewal. Package session checks in virtual time that the client misses none.
+	waitUntil(t, func() error {
+		getObjects(t, client, "truck/1")
+		time.Sleep(lifetime + 2*auth.RecheckInterval)
+		var stats qgraph.Stats
+		requireNoError(t, client.View(newStepContext(t), func(tx *qgraph.Tx) error {
+			_, err := tx.Get("truck/1")
+			return err
+		}, qgraph.WithStats(&stats)))
+		if stats.CacheHits != 1 {
+			return fmt.Errorf("got %d cache hits after a token's expiry, expected 1: a new connection has an empty cache", stats.CacheHits)
+		}
+		return nil
+	})
 
 	// A token with other rights does not extend the old ones. It applies from the next connection.
 	writePrefix.Store("depot/")

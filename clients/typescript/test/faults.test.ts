@@ -5,6 +5,7 @@ import { pipeline } from "node:stream";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, hasCode, PendingError, type Transaction } from "@dalmoor-freight/qgraph";
+import { install as installFakeTimers } from "@sinonjs/fake-timers";
 import { TestCluster, waitUntil } from "./cluster.js";
 
 const accountKeys = Array.from({ length: 12 }, (_, index) => `account/${index}`);
@@ -82,21 +83,33 @@ test("a commit without an answer is pending, and resolves to what happened", asy
   assert.deepEqual(await response.json(), { committed: isCommitted });
 });
 
-test("silent servers are dialed in parallel, and a transaction waits at most 4 s for them", async (context) => {
+test("silent servers are dialed in parallel", async (context) => {
   const cluster = await TestCluster.start("dev", "--servers", "5");
   context.after(() => cluster.stop());
   const urls = cluster.listUrls();
-  const signalServers = (signaled: string[], signal: NodeJS.Signals) => signaled.forEach((url) => cluster.signalServer(url, signal));
+  const signalServers = (signal: NodeJS.Signals) => urls.slice(0, 2).forEach((url) => cluster.signalServer(url, signal));
 
   // One by one, the third server would be dialed only after two of these timeouts.
-  signalServers(urls.slice(0, 2), "SIGSTOP");
-  const [client, slowClient] = await Promise.all([Client.connect({ urls }), Client.connect({ urls, pingTimeoutMs: 3_600_000 })]);
-  context.after(() => [client, slowClient].forEach((each) => each.close()));
+  signalServers("SIGSTOP");
+  const clients = await Promise.all([Client.connect({ urls }), Client.connect({ urls, pingTimeoutMs: 3_600_000 })]);
+  clients.forEach((client) => client.close());
+  signalServers("SIGCONT");
+});
+
+test("a transaction waits at most 4 s for silent servers", async (context) => {
+  const cluster = await TestCluster.start("dev", "--servers", "5");
+  const clock = installFakeTimers({ toFake: ["setTimeout", "clearTimeout", "setInterval", "clearInterval", "performance"] });
+  context.after(() => (clock.uninstall(), cluster.stop()));
+  const urls = cluster.listUrls();
+  const client = await Client.connect({ urls });
 
   // Without the limit, the silence and the search would together exceed timeoutMs.
-  signalServers(urls, "SIGSTOP");
-  const error = await client.view((tx) => tx.getMany(["key"]), { timeoutMs: 5000 }).catch((error: unknown) => error);
-  signalServers(urls, "SIGCONT");
+  urls.forEach((url) => cluster.signalServer(url, "SIGSTOP"));
+  const viewing = client.view((tx) => tx.getMany(["key"]), { timeoutMs: 5000 }).catch((error: unknown) => error);
+  await clock.tickAsync(10_000);
+  const error = await viewing;
+  client.close();
+  urls.forEach((url) => cluster.signalServer(url, "SIGCONT"));
   assert(hasCode(error, "unavailable"), String(error));
 });
 

@@ -2,27 +2,34 @@ import assert from "node:assert/strict";
 import { AsyncLocalStorage } from "node:async_hooks";
 import { after, before, describe, mock, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
 import { create } from "@bufbuild/protobuf";
 import { Client, type Transaction } from "@dalmoor-freight/qgraph";
 import { Connection } from "../dist/connection.js";
-import { type RequestBatch, RequestBatchSchema } from "../dist/wire.js";
+import { type LockGrant, type Request, type RequestBatch, RequestBatchSchema } from "../dist/wire.js";
 import { TestCluster } from "./cluster.js";
 
 const maxLeaseMs = 4000;
 
-/** Collects what the update that runs in this context posts to its connection. */
-const postedBatch = new AsyncLocalStorage<RequestBatch>();
+/** Collects what the update that runs in this context posts to its connection, and the last lock that it gets. */
+const observations = new AsyncLocalStorage<{ posted: RequestBatch; grant?: LockGrant }>();
 
 let cluster: TestCluster;
 let slowClient: Client;
 let fastClient: Client;
 
 before(async () => {
-  const { post } = Connection.prototype;
+  const { call, post } = Connection.prototype;
   mock.method(Connection.prototype, "post", function (this: Connection, edit: (batch: RequestBatch) => void) {
-    const batch = postedBatch.getStore();
+    const batch = observations.getStore()?.posted;
     if (batch) edit(batch);
     post.call(this, edit);
+  });
+  mock.method(Connection.prototype, "call", async function (this: Connection, request: Request, cache?: Connection["cache"]) {
+    const observed = observations.getStore();
+    const response = await call.call(this, request, cache);
+    if (observed && response.grant) observed.grant = response.grant;
+    return response;
   });
   cluster = await TestCluster.start("dev", "--servers", "1", "--fault-tolerance", "0");
   slowClient = await Client.connect({ urls: cluster.listUrls(), timeoutMs: 120_000 });
@@ -39,6 +46,7 @@ after(async () => {
  * Runs an update of key whose function has stepCount steps of stepMs, and reads a new object between two steps. Each run
  * starts a fast update of key. The third run follows a lock's grant. isReleased says whether the client has released that
  * lock before the run, and hasCommitted whether its fast update has committed within the first step, or within 3/4 of maxLeaseMs.
+ * That time counts from the end of the second run, which precedes the lease, so a stall cannot make it true.
  */
 async function observeLockedRun(key: string, stepCount: number, stepMs: number, isFirstRunFast = false) {
   await fastClient.update((tx) => tx.putJson(key, 0));
@@ -48,26 +56,28 @@ async function observeLockedRun(key: string, stepCount: number, stepMs: number, 
   });
   const fastUpdates = startSignals.map(({ promise }) => promise.then(() => fastClient.update(async (tx) => tx.putJson(key, (await tx.getJson<number>(key)) + 1))));
   let runCount = 0;
-  let hasCommitted: Promise<boolean> | undefined;
+  let secondRunEndedAtMs = 0;
+  const committedAtMs = fastUpdates[2]!.then(() => performance.now());
   let isReleased = false;
-  const posted = create(RequestBatchSchema);
+  const observed: { posted: RequestBatch; grant?: LockGrant } = { posted: create(RequestBatchSchema) };
   const runSlowly = async (tx: Transaction) => {
     if (runCount === startSignals.length) return;
-    isReleased = posted.releases.splice(0).length > 0;
+    const { posted, grant } = observed;
+    isReleased = posted.releases.splice(0).some(({ transaction, shards }) => transaction === grant?.lock && isDeepStrictEqual(shards, grant.shards));
     tx.putJson(key, (await tx.getJson<number>(key)) + 1);
     const runIndex = runCount++;
     startSignals[runIndex]!.resolve();
-    hasCommitted = Promise.race([fastUpdates[runIndex]!.then(() => true), sleep(Math.min(stepMs, 0.75 * maxLeaseMs), false)]);
     if (isFirstRunFast && runIndex === 0) return fastUpdates[0];
     for (let step = 0; step < stepCount; step++) {
       if (step > 0) await tx.getMany([`cold/${key}/${runIndex}/${step}`]);
       await sleep(stepMs);
     }
+    if (runIndex === 1) secondRunEndedAtMs = performance.now();
   };
-  await postedBatch.run(posted, () => slowClient.update(runSlowly));
+  await observations.run(observed, () => slowClient.update(runSlowly));
   assert.equal(runCount, startSignals.length);
   await Promise.all(fastUpdates);
-  return { isReleased, hasCommitted: await hasCommitted };
+  return { isReleased, hasCommitted: (await committedAtMs) - secondRunEndedAtMs < Math.min(stepMs, 0.75 * maxLeaseMs) };
 }
 
 describe("the lock of a slow update", { concurrency: true }, () => {

@@ -16,6 +16,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -102,24 +104,28 @@ func TestInvalidCredentialsAreRefused(t *testing.T) {
 }
 
 func TestRevocationEndsOpenConnections(t *testing.T) {
-	issuer, authenticator := createAuthority(t)
-	token, err := issuer.IssueToken("alice", Rights{Admin: true}, time.Hour)
-	requireNoError(t, err)
-	principal, err := authenticator.Authenticate(nil, token)
-	requireNoError(t, err)
-	if principal.IsServer {
-		t.Error("a token may send server messages")
-	}
-	invalid := make(chan error)
-	defer authenticator.WatchValidity(principal, func(err error) { invalid <- err })()
-	requireNoError(t, issuer.Revoke("alice"))
-	requireNoError(t, authenticator.Reload())
-	if _, err := authenticator.Authenticate(nil, token); err == nil {
-		t.Error("a revoked token authenticates")
-	}
-	if err := <-invalid; !strings.Contains(err.Error(), "revoked") {
-		t.Errorf("error is %q, expected a revocation", err)
-	}
+	bubble.Run(t, func(t *testing.T) {
+		issuer, authenticator := createAuthority(t)
+		token, err := issuer.IssueToken("alice", Rights{Admin: true}, time.Hour)
+		requireNoError(t, err)
+		principal, err := authenticator.Authenticate(nil, token)
+		requireNoError(t, err)
+		if principal.IsServer {
+			t.Error("a token may send server messages")
+		}
+		invalid := make(chan error)
+		defer authenticator.WatchValidity(principal, func(err error) { invalid <- err })()
+		time.Sleep(5*RecheckInterval + time.Millisecond)
+		revokedAt := time.Now()
+		requireNoError(t, issuer.Revoke("alice"))
+		requireNoError(t, authenticator.Reload())
+		if _, err := authenticator.Authenticate(nil, token); err == nil {
+			t.Error("a revoked token authenticates")
+		}
+		if err := <-invalid; !strings.Contains(err.Error(), "revoked") || time.Since(revokedAt) > RecheckInterval {
+			t.Errorf("got %q after %v, expected a revocation within %v", err, time.Since(revokedAt), RecheckInterval)
+		}
+	})
 }
 
 func TestTwoAuthoritiesAreTrustedDuringAReplacement(t *testing.T) {
