@@ -237,7 +237,9 @@ func TestCopiesOfOneClusterAreNotUsedInItsSuccessor(t *testing.T) {
 			requireError(t, exec.Command(binaryPath, "backup", backupPath, addressFlag).Run(), nil)
 		}
 		requireError(t, exec.Command(binaryPath, "restore", backupPath, addressFlag).Run(), nil)
-		requireError(t, exec.Command(binaryPath, "cluster", "promote", addressFlag).Run(), nil)
+		if reader != nil { // the first cluster has restored its own backup, and so is no copy
+			requireError(t, exec.Command(binaryPath, "cluster", "promote", addressFlag).Run(), nil)
+		}
 		writer := connectFixture(t, qgraph.Config{Addresses: servers.GetAddresses()})
 		writer.put("a", value)
 		reader = cmp.Or(reader, writer)
