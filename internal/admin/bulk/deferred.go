@@ -95,12 +95,14 @@ func (l *Loader) writeInOrder(objects []queuedObject) error {
 }
 
 // writeFirstRows writes the first object of each key that has several. That may free a value which another key takes, before
-// it frees the value of the last object.
+// it frees the value of the last object. A deletion shares its transaction with the object that follows it, so that a refusal
+// leaves no object deleted that the input creates again.
 func (l *Loader) writeFirstRows(objects []queuedObject) (unwritten []queuedObject, _ error) {
 	var firstRows []queuedObject
 	for _, rows := range groupByKey(objects) {
-		if len(rows) > 1 {
-			firstRows, rows = append(firstRows, rows[0]), rows[1:]
+		firstCount := 1 + slices.IndexFunc(rows, func(row queuedObject) bool { return !row.isDeleted })
+		if firstCount < len(rows) {
+			firstRows, rows = append(firstRows, rows[:firstCount]...), rows[firstCount:]
 		}
 		unwritten = append(unwritten, rows...)
 	}
