@@ -3,36 +3,59 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
 )
 
+// A shard's low watermark follows its commits, such as the deployment's or the revocation's, and then refuses a waiting
+// call whatever its rights. So the calls start after a pause, and wait on keys of several shards.
 func TestWaitingCallOfARevokedTokenDoesNotCommit(t *testing.T) {
+	const keyCount = 8
 	c := startSecuredCluster(t)
 	c.deployCallFunctions(t)
-	writer, results := c.connectAs(t, "writer", auth.Rights{Write: []string{""}}), map[string]chan error{}
+	writer, clients := c.connectAs(t, "writer", auth.Rights{Write: []string{""}}), map[string]*qgraph.Client{}
 	for _, name := range []string{"revoked", "valid"} {
-		client, result := c.connectAs(t, name, auth.Rights{Call: []string{"*"}}), make(chan error, 1)
-		expectResult(t, client, name, "get-caller", name)
-		results[name] = result
+		clients[name] = c.connectAs(t, name, auth.Rights{Call: []string{"*"}})
+		expectResult(t, clients[name], name, "get-caller", name)
+	}
+	time.Sleep(2 * auth.RecheckInterval)
+	startCall := func(name, key string) chan error {
+		result := make(chan error, 1)
 		go func() {
-			_, err := client.Call(newStepContext(t), "consume", name, []byte(name))
+			_, err := clients[name].Call(newStepContext(t), "consume", key, []byte(key))
 			result <- err
 		}()
+		return result
 	}
-	time.Sleep(auth.RecheckInterval / 4) // for both calls to reach their Wait
+	validResult, revokedResults := startCall("valid", "valid"), map[string]chan error{}
+	for index := range keyCount {
+		key := fmt.Sprint("revoked/", index)
+		revokedResults[key] = startCall("revoked", key)
+	}
+	time.Sleep(auth.RecheckInterval / 4) // for the calls to reach their Wait
 	expectSuccess(t, c.buildCertsCommand("revoke", "revoked", 0)...)
-	if err := <-results["revoked"]; err == nil || errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("the call of the revoked token returned %v, expected the server to end it", err)
+	for _, result := range revokedResults {
+		if err := <-result; err == nil || errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("a call of the revoked token returned %v, expected the server to end it", err)
+		}
 	}
 	time.Sleep(auth.RecheckInterval) // a call may act on rights of this age
-	putObject(t, writer, "revoked", "value")
+	for key := range revokedResults {
+		putObject(t, writer, key, "value")
+	}
 	putObject(t, writer, "valid", "value")
-	requireNoError(t, <-results["valid"])
-	time.Sleep(auth.RecheckInterval / 2) // for a rerun of the other call
-	if objects := getObjects(t, writer, "revoked", "valid"); !objects[0].Exists || objects[1].Exists {
-		t.Errorf("the objects are %v, expected that only the valid token's call has deleted its own", objects)
+	requireNoError(t, <-validResult)
+	time.Sleep(auth.RecheckInterval / 2) // for a rerun of the other calls
+	if getObjects(t, writer, "valid")[0].Exists {
+		t.Error("the call of the valid token has not deleted its object")
+	}
+	for key := range revokedResults {
+		if !getObjects(t, writer, key)[0].Exists {
+			t.Errorf("a call of the revoked token has deleted %s", key)
+		}
 	}
 }
