@@ -1,7 +1,7 @@
 # Assertions on wall-clock latency
 
 A test that limits a duration on real processes fails on a busy machine without any fault. The Go and TypeScript tests were searched for clocks, short timeouts and sleeps.
-Nobody else has checked the replacements yet. "Seen to fail" names the defect with which the replacement was run.
+[Another helper has checked](checked-tests-and-cases.md) the first table, and has written the second. "Seen to fail" names the defect with which the replacement was run.
 
 | test | limit | replacement | the original now | seen to fail |
 |---|---|---|---|---|
@@ -17,6 +17,17 @@ Nobody else has checked the replacements yet. "Seen to fail" names the defect wi
 | TypeScript: "the timeout and the signal end a function that never settles" | 5 s | `deadline.test.ts`: exactly 50 ms on mock timers | requires the message of the 50 ms timeout | |
 | TypeScript: the two tests of a released lock | a commit within 3 s | The release precedes the run | | without the release |
 
+## Moved by that check
+
+| test | limit | replacement | the original now | seen to fail |
+|---|---|---|---|---|
+| `TestShortScansOfManyNewObjectsDelayNothing` | 2 s per scan and update | The same name in the simulator: 200,000 objects, 150 scans, 2 s | deleted | with lost waiters; with slices of two items |
+| `TestTokenSourceKeepsTheConnection` | a lifetime of 6 s | The same name in package `session`: one connection for ten lifetimes of 6 s | waits for a connection that outlasts a token | with a late renewal; the original, if the server ignores it |
+| `TestWaitingCallOfARevokedTokenDoesNotCommit` | disconnected within 4 s | `TestRevocationEndsOpenConnections`: 2 s of virtual time | waits for the end of the calls, and then for 2 s | with a poll every 6 s; the original, without the check of a call's age |
+| TypeScript: "a transaction waits at most 4 s for silent servers" | 5 s | Fake timers, with the same numbers | | with a limit of 6 s |
+| TypeScript: the two tests of a kept lock | no commit for 3 s or 2 s | The same times as lower bounds, counted from before the lease | | the first, with a release after one slow run |
+| TypeScript: the two tests of a released lock | a commit within 3 s | The release must name the granted lock and its shards | | with a wrong ID |
+
 ## Kept on real time
 
 | tests | why |
@@ -26,5 +37,4 @@ Nobody else has checked the replacements yet. "Seen to fail" names the defect wi
 | `checkTarget` in `internal/testing/chaos` | It asserts only with `-long`, as a benchmark. |
 | The audit's stall limit of 10 s | It is the promise that the audit checks on real processes. The simulator has tighter limits. |
 | The tests of exhausted descriptors (4 and 5 s) | A longer wait would pass through the handshake timeout, and a limit on descriptors needs a process. |
-| `TestTokenSourceKeepsTheConnection` (a lifetime of 6 s); TypeScript's two tests of a kept lock, and its search within 5 s | Real clocks of a client and a server race. Not moved. |
-| `TestWaitingCallOfARevokedTokenDoesNotCommit` (4 s), and the tests of archives and deployments | Their mechanisms were being replaced. |
+| TypeScript's test of a renewed lock: its reads come every 2 s, with a lease of 4 s | The server's clock ends the lease. Only a stall of 2 s fails it, which is also the client's ping timeout. |

@@ -1,0 +1,54 @@
+# A check of the replaced tests, and of the older reproduction cases
+
+A helper that wrote none of the changes compared every test function of b69ded6 with main, and planted defects. Others judged the tests of rights, deployments, imports and indexes.
+
+## Weaker, and now restored
+
+| test | what was wrong | now |
+|---|---|---|
+| `TestRollingUpgradeLeavesNoClientOnADrainedServer` | Deleted with cluster version 1, together with its fix. But the [bug](client-of-a-drained-old-server.md) belongs to every upgrade. Ported to b69ded6, it failed: a continuous backup that reached the drained server saw cluster version 2, and exited. | The test and the rule are back: the Go client tries to leave a server of an earlier release before an administrative request. |
+| `TestWaitingCallOfARevokedTokenDoesNotCommit` | Its text was unchanged. Without its fix it failed at b69ded6, and passed on main. The likely cause: deployments and revocations are now commits, so a low watermark refuses the call first. | It pauses first, and waits on eight keys. Without the fix, six of those calls commit. |
+| TypeScript's two tests of a released lock | They accepted any release. With a wrong lock ID they passed. | They compare the release with the grant. |
+| `TestShortScansOfManyNewObjectsDelayNothing` | Deleted for a test that counts a page's work, and runs no concurrent scan or update. | In the simulator, with its numbers. The simulator does not charge for the size of a page, so both tests are needed. |
+
+Two more tests were wrong. `TestUnfinishedAndDroppedOperationsAreMisses` passed if no drop was recorded, and now demands 100 misses.
+The results of the calls in `TestRollingUpgradeKeepsMetadata` grew with its duration, until a server refused them on busy cores. Each key now takes 200 calls, at the same rate, and is counted again at the end.
+Nobody has checked these two, or the second table of [the wall-clock limits](wall-clock-assertions.md).
+
+## Other verdicts
+
+Every other row of that entry's first table has its former limit, and failed with a planted defect. The rows of [the restored fault tests](restored-fault-tests.md) match the diff.
+Of those, only the 400 simultaneous updates were run with a planted defect. The limit on sockets still lets the server with the most sockets grow to the controller's count, as its row says.
+
+| tests | verdict |
+|---|---|
+| Those of cluster version 1: holds, refusals of groups, attempts without a secret, the start of commit clocks, former sets, restarts | The mechanism is deleted. No simulated run raises the cluster version any more. Only tests on real processes and of single packages go from 2 to 3. |
+| `TestRecoveredChangeIsNotOverwrittenByItsPredecessor`, the planted bug `recovered_change_overtakes` | The mechanism is deleted: every published commit has an exact time. The simulator's scenario remains. |
+| The tests of concurrent nests and of merges in `ModifyJSON` | The mechanisms are deleted. The new rules have seeded property tests. `typed_test.go` expects the documented new results, and `1.5` for a `1.50` that has moved. |
+| The archive's tests of cuts, clock lags and polled functions | The mechanisms are deleted. Those of selection, gaps, expiry and consumers are ported. A full backup's own state is selected by its cursor. Judged by reading only. |
+| `TestFaultyProviderCausesNoRefusal` | As strict: the same three faults, and the same results before, during and after each. |
+| `TestReusedInstanceEqualsTheImage` | As strict. It allocates 100 KiB instead of 150, and now checks that the memory has grown. |
+| `TestInitCreatesAClusterOnce` | Weaker, and accepted. It waits for 16 healthy shards, which `init` never promised at one instant. No test shows that `init` waits for readiness. |
+| `TestChangeSurvivesOneLostDisk...` | As strict. The filter lets only a transfer copy changes, which is the new mechanism, and still drops repairs. Both fail if an install omits its changes. The case of 32 leaders went with its constant. |
+| The three ported tests of a stale retention | Stricter: the stale server now leads and commits. All fail if expiry trusts the cached retention. |
+| `TestOperatorChecksWaitForTheChangeLog` | The reason that `/healthz` gave is deleted, because a replica copies its changes before it votes. The other assertions remain. |
+| `TestDelayedCommandUndoesNoLaterOne` | As strict for the state, since it delivers every copy. It no longer demands exactly one. |
+| The simulator's seeds | The mixed workload draws its seed from another stream, so a seed's run differs. The counts of seeds are unchanged. |
+
+## The cases before K80
+
+All 134 apart from K23, K78 and K79 pass. They ran on c5b4b46, six at a time on five cores, partly beside the whole CI. Six failed there, and passed alone on a later main:
+K24, K32, K33's hot object, two of K66, and one of K67. K33 failed once more, with 18 of 15,000 updates refused at a load average of about 70. It then passed three of three runs, alternating with the servers of b69ded6.
+
+**A pass that proved nothing.** `repeated_reads_hang_leaders.py` of K62 sends commits without a secret, which servers now refuse at once. In a copy, `encode_commit` derives the nonce as `wire.DeriveNonce` does,
+and sends the secret in field 11. Its commits then succeed, and it passes, as do the two cases of K61. In K48, refusing the forged commit is the fix.
+
+**K78.** The original's coordinators must crash between a `Prepare` and its `Revoke`, and none of its attempts stays pending now. Slow links to the coordinators did not win that race either. The copy has no race:
+
+- Each of 18 servers listens behind a proxy of frames, whose address `init` gets. With only `--advertise`, the first connections bypass the proxies.
+- Once the lagging replica is down, the proxies drop each `PeerBatch` that has a decision request: field 5 within field 11, also within a relayed batch. Shard 1 keeps running.
+- Coordinators each send one commit of 15 MB, and are killed, until shard 0 has eight undecided votes. The power cut and the checks are the original's.
+
+It passed three of three runs that got past the set-up. With 141b739, shard 0 stayed unavailable, and the control with five commits passed. Three earlier runs on starved cores ended in the set-up, because the proxy needs a whole core.
+
+**K84.** The adapted copy is as strict, by reading. It keeps the 20 calls, and gives each generator its own package. The two ordinary generators must be accepted. For the others it accepts only a refusal that names the package and the cause, as the bug's entry allows.
