@@ -29,6 +29,9 @@ They do not make the server give up leadership, which would move load in the mom
 
 So shards recovered at 11 a second before, and at 17 to 32 now. How many fall off the log varies by run. With the pause after 40 s, b69ded6 also recovered within 15 s on this machine.
 
+On seven quiet cores, with the pause after 40 s and 3.1 million objects, all shards were healthy again after 20, 26 and 27 s in three runs, and `/healthz` failed until the copies had ended.
+An independent test found imports up to 4.5 times slower under repeated faults, and none that starved.
+
 What remains is the speed of a transfer: about 30 MB/s per receiver, with all five cores busy. Pebble's compactions took 38% of a receiver's CPU and 49% of a sender's.
 
 **Wrong guess.** That the simulator would show the starvation with a cost per byte sent or received. It caught up equally fast with and without pacing, since it has no compactions.

@@ -51,4 +51,7 @@ and sends the secret in field 11. Its commits then succeed, and it passes, as do
 
 It passed three of three runs that got past the set-up. With 141b739, shard 0 stayed unavailable, and the control with five commits passed. Three earlier runs on starved cores ended in the set-up, because the proxy needs a whole core.
 
+A second reader compared both copies with their originals. K78's keeps the eight commits of 15 MB, the lagging replica, the power cut and both final checks with their timeouts. K62's changes only the nonce.
+That reader also read the second table of [wall-clock-assertions.md](wall-clock-assertions.md), but not its tests.
+
 **K84.** The adapted copy is as strict, by reading. It keeps the 20 calls, and gives each generator its own package. The two ordinary generators must be accepted. For the others it accepts only a refusal that names the package and the cause, as the bug's entry allows.
