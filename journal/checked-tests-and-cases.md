@@ -1,6 +1,6 @@
 # A check of the replaced tests, and of the older reproduction cases
 
-A helper that wrote none of the changes compared every test function of b69ded6 with main, and planted defects. Others judged the tests of rights, deployments, imports and indexes.
+A model that wrote none of the changes compared every test function of b69ded6 with main, and planted defects. Others judged the tests of rights, deployments, imports and indexes.
 
 ## Weaker, and now restored
 
@@ -35,15 +35,15 @@ Of those, only the 400 simultaneous updates were run with a planted defect. The 
 | `TestDelayedCommandUndoesNoLaterOne` | As strict for the state, since it delivers every copy. It no longer demands exactly one. |
 | The simulator's seeds | The mixed workload draws its seed from another stream, so a seed's run differs. The counts of seeds are unchanged. |
 
-## The cases before K80
+## The older reproduction cases
 
-All 134 apart from K23, K78 and K79 pass. They ran on c5b4b46, six at a time on five cores, partly beside the whole CI. Six failed there, and passed alone on a later main:
-K24, K32, K33's hot object, two of K66, and one of K67. K33 failed once more, with 18 of 15,000 updates refused at a load average of about 70. It then passed three of three runs, alternating with the servers of b69ded6.
+134 of the 137 scripts that reproduce the bugs of earlier releases pass. Not run were a scan's latency, the open bug of a dependent vote's locks, and the original of the large pending votes below. They ran on c5b4b46, six at a time on five cores, partly beside the whole CI. Six failed there, and passed alone on a later main;
+three of them limit latency. The one with an overloaded hot object failed once more, with 18 of 15,000 updates refused at a load average of about 70. It then passed three of three runs, alternating with the servers of b69ded6.
 
-**A pass that proved nothing.** `repeated_reads_hang_leaders.py` of K62 sends commits without a secret, which servers now refuse at once. In a copy, `encode_commit` derives the nonce as `wire.DeriveNonce` does,
-and sends the secret in field 11. Its commits then succeed, and it passes, as do the two cases of K61. In K48, refusing the forged commit is the fix.
+**A pass that proved nothing.** `repeated_reads_hang_leaders.py` sends commits without a secret, which servers now refuse at once. In a copy, `encode_commit` derives the nonce as `wire.DeriveNonce` does,
+and sends the secret in field 11. Its commits then succeed, and it passes, as do the two others that use that harness to commit. For a reused attempt ID, refusing the forged commit is the fix.
 
-**K78.** The original's coordinators must crash between a `Prepare` and its `Revoke`, and none of its attempts stays pending now. Slow links to the coordinators did not win that race either. The copy has no race:
+**Large pending votes** (`large_pending_votes_block_restart.py`). The original's coordinators must crash between a `Prepare` and its `Revoke`, and none of its attempts stays pending now. Slow links to the coordinators did not win that race either. The copy has no race:
 
 - Each of 18 servers listens behind a proxy of frames, whose address `init` gets. With only `--advertise`, the first connections bypass the proxies.
 - Once the lagging replica is down, the proxies drop each `PeerBatch` that has a decision request: field 5 within field 11, also within a relayed batch. Shard 1 keeps running.
@@ -51,7 +51,7 @@ and sends the secret in field 11. Its commits then succeed, and it passes, as do
 
 It passed three of three runs that got past the set-up. With 141b739, shard 0 stayed unavailable, and the control with five commits passed. Three earlier runs on starved cores ended in the set-up, because the proxy needs a whole core.
 
-A second reader compared both copies with their originals. K78's keeps the eight commits of 15 MB, the lagging replica, the power cut and both final checks with their timeouts. K62's changes only the nonce.
-That reader also read the second table of [wall-clock-assertions.md](wall-clock-assertions.md), but not its tests.
+A second model compared both copies with their originals. This one keeps the eight commits of 15 MB, the lagging replica, the power cut and both final checks with their timeouts. The other changes only the nonce.
+It also read the second table of [wall-clock-assertions.md](wall-clock-assertions.md), but not its tests.
 
-**K84.** The adapted copy is as strict, by reading. It keeps the 20 calls, and gives each generator its own package. The two ordinary generators must be accepted. For the others it accepts only a refusal that names the package and the cause, as the bug's entry allows.
+**Repeated IDs** (`function_repeats_identifiers.py`). The adapted copy is as strict, by reading. It keeps the 20 calls, and gives each generator its own package. The two ordinary generators must be accepted. For the others it accepts only a refusal that names the package and the cause, as the bug's entry allows.

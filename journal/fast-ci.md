@@ -15,6 +15,7 @@ Whole runs on 32 cores, with empty Go, linter and npm caches, and with the linte
 | 7de26cc | 593 s | 7,400 s | One test, in every run |
 
 In the second run the 14 cores for compilers and simulators had little to do after 400 s, so clusters now get 20 cores instead of 18.
+On six cores the stages run one at a time: with warm dependencies, the builds, lint, planted bugs and `go test ./...` took 1,011 s, and I ended that run there.
 A whole run on two cores was not measured. From the CPU times and the clusters' waiting I estimate 80 to 90 minutes.
 Plain `go test ./...`, with a warm build cache, took 196 s on 32 cores. Its two failures repeated in every run.
 `scripts/test-commit-path` took 49 s and 200 s of CPU on six cores.
@@ -62,7 +63,7 @@ plain block, `:=` would shadow named results, and labels would be declared twice
 
 Saved seeds alone would help little, because any change of the protocol's messages changes every schedule, and a few bugs need over 1,000 seeds.
 But most of a seed's chance to detect a bug lies in its cluster, its operations and its kinds of faults. The operations used to be drawn from the
-schedule's stream. Now all three come from streams of their own, and a seed has variants that differ only in the schedule. After 25 minutes of eight helpers' changes,
+schedule's stream. Now all three come from streams of their own, and a seed has variants that differ only in the schedule. After 25 minutes of changes to several mechanisms,
 128 of 164 saved seeds still detected their bug, a variant detected 30, and 6 needed a full search.
 
 ## The simulator's memory

@@ -2,7 +2,7 @@
 
 ## Problem
 
-With one file of changes deleted, the lag and the exit status stayed normal, and `--as-of latest` failed (K85). The writer checked only its last full backup.
+With one file of changes deleted, the lag and the exit status stayed normal, and `--as-of latest` failed. The writer checked only its last full backup.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # The weaker fault tests, revisited
 
-[The review](changed-fault-tests.md#still-weaker) listed eleven. [Another helper has checked](checked-tests-and-cases.md) these changes.
+[The review](changed-fault-tests.md#still-weaker) listed eleven. [Another model has checked](checked-tests-and-cases.md) these changes.
 
 | test | now |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-One closed connection, or 0.25 s of status 503, ended a restore, and a truncated body was reported as a damaged backup. A stalled download hung (K91). Reading found four more faults: `AWS_ENDPOINT_URL_S3` was ignored,
+One closed connection, or 0.25 s of status 503, ended a restore, and a truncated body was reported as a damaged backup. A stalled download hung. Reading found four more faults: `AWS_ENDPOINT_URL_S3` was ignored,
 credentials never changed, deletions in a versioned bucket only hid files, and minio-go sends an upload to `storage.googleapis.com` as one request, which needs a length that a full backup lacks.
 
 ## Options

@@ -1,7 +1,7 @@
 # Assertions on wall-clock latency
 
 A test that limits a duration on real processes fails on a busy machine without any fault. The Go and TypeScript tests were searched for clocks, short timeouts and sleeps.
-[Another helper has checked](checked-tests-and-cases.md) the first table, and has written the second. "Seen to fail" names the defect with which the replacement was run.
+[Another model has checked](checked-tests-and-cases.md) the first table, and has written the second. "Seen to fail" names the defect with which the replacement was run.
 
 | test | limit | replacement | the original now | seen to fail |
 |---|---|---|---|---|
