@@ -14,4 +14,4 @@
 | shards per commit | 1.39; 1.44; 1.34 | 1.58; 1.44; 1.35 |
 
 The medians are within 3% of each other, and the ranges are far wider, so no cost shows. A cost of 10% could hide in them. Placement was still moving 6,000 to 9,000 objects a second:
-a later comparison should use `--settle`. These runs have no TLS, change feed, index or function. The check that [a batch hides no refused value](index-grammar-and-encoding.md) under an index is not measured.
+a later comparison should use `--settle`. These runs have no TLS, change feed, index or function. The check that [a batch hides no refused value](values-that-meant-something-else.md) under an index is not measured.

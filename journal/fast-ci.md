@@ -15,7 +15,7 @@ Whole runs on 32 cores, with empty Go, linter and npm caches, and with the linte
 | 7de26cc | 593 s | 7,400 s | One test, in every run |
 
 In the second run the 14 cores for compilers and simulators had little to do after 400 s, so clusters now get 20 cores instead of 18.
-On six cores the stages run one at a time: with warm dependencies, the builds, lint, planted bugs and `go test ./...` took 1,011 s, and I ended that run there.
+On six cores the stages run one at a time: with warm dependencies, the builds, lint, planted bugs and `go test ./...` took 1,011 s, and I ended that run there. Its two failures were regressions that also failed on 32 cores.
 A whole run on two cores was not measured. From the CPU times and the clusters' waiting I estimate 80 to 90 minutes.
 Plain `go test ./...`, with a warm build cache, took 196 s on 32 cores. Its two failures repeated in every run.
 `scripts/test-commit-path` took 49 s and 200 s of CPU on six cores.
