@@ -88,7 +88,7 @@ func (s *session) run(ctx context.Context) error {
 // to the session's goroutine.
 func (s *session) handlePayload(ctx context.Context, payload []byte, shardCount uint32) (isHandled bool) {
 	batch := new(wire.RequestBatch)
-	if len(payload) > maxPolledFrameBytes || batch.UnmarshalVTUnsafe(payload) != nil ||
+	if len(payload) > maxPolledFrameBytes || wire.Decode(payload, batch) != nil ||
 		slices.ContainsFunc(batch.Requests, mayBlock) {
 		return false
 	}

@@ -147,7 +147,8 @@ func FuzzSplitterAgreesWithReader(f *testing.F) {
 		reader, splitter := frameReader{source: bytes.NewReader(stream)}, frameSplitter{}
 		for data := range slices.Chunk(stream, 1+int(chunkBytes)) {
 			for len(data) > 0 {
-				payload, rest, err := splitter.cutPayload(data, 1<<20)
+				frame, rest, err := splitter.cutFrame(data, 1<<20)
+				payload := frame.payload
 				if data = rest; payload == nil && err == nil {
 					continue
 				}

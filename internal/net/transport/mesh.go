@@ -38,7 +38,7 @@ type MeshConfig struct {
 	HandleReset func(server uint32)
 
 	// Poller may be nil. Otherwise Poller.Deliver passes all batches but the first of each connection to
-	// HandlePolledBatch, which may keep the fields of batch and not batch itself.
+	// HandlePolledBatch, which borrows batch and batch.Messages, and may keep the other fields.
 	Poller            *Poller
 	HandlePolledBatch func(from uint32, batch *wire.PeerBatch)
 	// HandlePolledProgress, unless nil, is called by Poller.Deliver when a part of a frame has arrived.

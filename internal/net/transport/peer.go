@@ -268,7 +268,7 @@ func (p *peer) adoptLocked(conn *Conn, binaryVersion uint32, welcome *wire.Welco
 func (p *peer) newPayloadHandler() func(payload []byte) bool {
 	config, batch, isFirst := &p.mesh.config, &p.mesh.polledBatch, true
 	return func(payload []byte) bool {
-		if *batch = (wire.PeerBatch{}); isFirst || batch.UnmarshalVTUnsafe(payload) != nil {
+		if isFirst || batch.DecodeBorrowed(payload) != nil {
 			isFirst = false
 			return false
 		}

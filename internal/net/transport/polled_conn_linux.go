@@ -26,7 +26,7 @@ type polledConn struct {
 	// Only the poller uses these.
 	splitter    frameSplitter
 	frameTimer  *time.Timer
-	inbox       []delayedPayload // read and not yet delivered
+	inbox       []receivedFrame // read and not yet delivered
 	inboxBytes  int
 	isAtEnd     bool // the inbox ends with an error
 	isStarted   bool
@@ -41,6 +41,13 @@ type polledConn struct {
 	delays      []frameDelay
 	isRequested bool // the poller will call writeOutput
 	isClosing   bool
+}
+
+// receivedFrame is a frame, or else the error that ends the input.
+type receivedFrame struct {
+	splitFrame
+	err error
+	due time.Duration
 }
 
 // frameDelay holds back the frame that follows those of the earlier delays.
@@ -178,20 +185,21 @@ func (p *polledConn) receiveDeclined() ([]byte, error) {
 // setProgressHandler must precede the first Receive.
 func (p *polledConn) setProgressHandler(handle func()) { p.handleProgress = handle }
 
-// readInput moves frames from the socket to the inbox. It returns false if the socket has more.
-func (p *polledConn) readInput(buffer []byte) (isDrained bool) {
+// readInput reads the socket into scratch. It delivers the frames that are due if isDelivering, and copies the others to the
+// inbox. It returns false if the socket has more.
+func (p *polledConn) readInput(scratch []byte, isDelivering bool) (isDrained bool) {
 	p.socket.readBudget = maxReadBytesPerEvent
 	readBytes, earlierBytes := 0, len(p.splitter.partial)
 	for !p.isAtEnd {
-		count, err := p.conn.stream.Read(buffer)
+		count, err := p.conn.stream.Read(scratch)
 		readBytes += count
-		p.splitInput(buffer[:count])
+		p.splitInput(scratch[:count], isDelivering)
 		if err == errWouldBlock { //nolint:errorlint // never wrapped
 			break
 		} else if err != nil && p.splitter.isInFrame() {
-			p.addToInbox(nil, convertEOF(err))
+			p.addToInbox(splitFrame{}, convertEOF(err))
 		} else if err != nil {
-			p.addToInbox(nil, err)
+			p.addToInbox(splitFrame{}, err)
 		}
 	}
 	if len(p.splitter.partial)/FrameProgressBytes > earlierBytes/FrameProgressBytes {
@@ -204,27 +212,33 @@ func (p *polledConn) readInput(buffer []byte) (isDrained bool) {
 	return readBytes < maxReadBytesPerEvent/2
 }
 
-func (p *polledConn) splitInput(data []byte) {
+func (p *polledConn) splitInput(data []byte, isDelivering bool) {
 	for len(data) > 0 && !p.isAtEnd {
-		payload, rest, err := p.splitter.cutPayload(data, p.conn.options.MaxFrameBytes)
-		if data = rest; payload != nil || err != nil {
-			p.addToInbox(payload, err)
+		frame, rest, err := p.splitter.cutFrame(data, p.conn.options.MaxFrameBytes)
+		if data = rest; frame.payload == nil && err == nil {
+			break
+		}
+		if p.addToInbox(frame, err); isDelivering {
+			p.deliverFrames()
+		}
+		if len(p.inbox) > 0 {
+			p.inbox[len(p.inbox)-1].takeOwnership()
 		}
 	}
 	if err := p.conn.reader.charge.setBytes(cap(p.splitter.partial)); err != nil {
 		p.splitter.partial = nil
-		p.addToInbox(nil, err)
+		p.addToInbox(splitFrame{}, err)
 	}
 }
 
-func (p *polledConn) addToInbox(payload []byte, err error) {
+func (p *polledConn) addToInbox(frame splitFrame, err error) {
 	p.stopFrameTimer()
-	element := delayedPayload{payload: payload, err: err}
+	element := receivedFrame{splitFrame: frame, err: err}
 	if line := p.conn.incomingLine; line != nil {
-		element.due = line.drawDueTime(len(payload))
+		element.due = line.drawDueTime(len(frame.payload))
 	}
 	p.inbox, p.isAtEnd = append(p.inbox, element), p.isAtEnd || err != nil
-	p.inboxBytes += len(payload) + queuedFrameOverheadBytes
+	p.inboxBytes += len(frame.payload) + queuedFrameOverheadBytes
 }
 
 func (p *polledConn) stopFrameTimer() {
@@ -234,15 +248,24 @@ func (p *polledConn) stopFrameTimer() {
 	}
 }
 
-// deliverInput passes the frames that are due to the handler.
+// deliverInput calls the handlers of frames and of progress.
 func (p *polledConn) deliverInput() {
+	p.deliverFrames()
+	if p.hasProgress && p.handleProgress != nil {
+		p.handleProgress()
+	}
+	p.hasProgress = false
+}
+
+// deliverFrames passes the frames that are due to the handler.
+func (p *polledConn) deliverFrames() {
 	c, count := p.conn, 0
 	for ; count < len(p.inbox) && p.mayDeliver && !c.isClosed.Load(); count++ {
 		next := p.inbox[count]
 		if c.incomingLine != nil && !c.incomingLine.isDue(next.due) {
 			break
 		}
-		p.inbox[count] = delayedPayload{}
+		p.inbox[count] = receivedFrame{}
 		p.inboxBytes -= len(next.payload) + queuedFrameOverheadBytes
 		switch {
 		case next.err != nil && describeBadFrame(next.err) != nil:
@@ -252,17 +275,15 @@ func (p *polledConn) deliverInput() {
 			_ = c.fail(next.err)
 		case p.handle(next.payload):
 			c.countReceivedFrame(next.payload)
+			next.release()
 		default:
 			p.mayDeliver = false
 			p.isReceiving.Store(false)
+			next.takeOwnership() // and never releases it
 			p.declined <- next.payload
 		}
 	}
 	p.inbox = dropPrefix(p.inbox, count)
-	if p.hasProgress && p.handleProgress != nil {
-		p.handleProgress()
-	}
-	p.hasProgress = false
 }
 
 // getDeliveryTime returns when deliverInput has work, or never.

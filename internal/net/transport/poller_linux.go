@@ -72,7 +72,7 @@ func NewPoller() (*Poller, error) {
 
 // Attach moves a connection from Dial or Accept, on which nothing has been sent since, to poller. Send
 // then encodes its message at once. While Receive waits, Poller.Deliver calls handle with each
-// frame's payload, which is never reused. Receive returns only the frames for which handle returns
+// frame's payload, which it borrows. Receive returns only the frames for which handle returns
 // false, and the next frame waits for the next Receive. An error closes the connection. An in-process
 // connection has no socket to poll, so its Receive keeps returning every frame.
 func (c *Conn) Attach(poller *Poller, handle func(payload []byte) (isHandled bool)) {
@@ -162,8 +162,8 @@ func (p *Poller) takeRequests() {
 		if conn.mayDeliver = conn.isReceiving.Load(); conn.mayDeliver && !conn.isStarted {
 			// The handshake may have read beyond its own frame, and so may TLS.
 			conn.isStarted = true
-			conn.splitInput(conn.conn.reader.takeBuffered())
-			conn.readInput(p.readBuffer)
+			conn.splitInput(conn.conn.reader.takeBuffered(), false)
+			conn.readInput(p.readBuffer, false)
 		}
 		p.addPending(conn)
 	}
@@ -275,7 +275,7 @@ func (p *Poller) Deliver() {
 			continue
 		}
 		if conn.isStarted && event.Events != unix.EPOLLOUT && conn.inboxBytes < maxDelayedBytes {
-			p.hasBacklog = !conn.readInput(p.readBuffer) || p.hasBacklog
+			p.hasBacklog = !conn.readInput(p.readBuffer, true) || p.hasBacklog
 			conn.deliverInput()
 		}
 		if len(conn.inbox) > 0 || event.Events != unix.EPOLLIN {

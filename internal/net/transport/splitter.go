@@ -1,37 +1,57 @@
 package transport
 
-import "slices"
+import "github.com/dalmoor-freight/qgraph/internal/base/buffer"
 
 // frameSplitter splits a stream into payloads like a frameReader, for a caller that must not block
 // and passes in the bytes as they arrive.
 type frameSplitter struct {
-	partial []byte // the start of a frame
+	partial []byte // the start of a frame, from buffer.Get
+}
+
+// splitFrame is a frame's payload, in the memory that was passed to the frameSplitter or else in owned.
+type splitFrame struct {
+	payload []byte
+	owned   []byte // from buffer.Get
+}
+
+// takeOwnership copies a borrowed payload.
+func (f *splitFrame) takeOwnership() {
+	if f.owned == nil && f.payload != nil {
+		f.owned = buffer.Clone(f.payload)
+		buffer.Poison(f.payload)
+		f.payload = f.owned
+	}
+}
+
+func (f *splitFrame) release() {
+	buffer.Poison(f.payload)
+	buffer.Put(f.owned)
 }
 
 func (s *frameSplitter) isInFrame() bool { return len(s.partial) > 0 }
 
-// cutPayload consumes data up to the end of the next frame, and returns that frame's payload in memory
-// that is never reused. The payload is nil if the frame is still incomplete.
-func (s *frameSplitter) cutPayload(data []byte, maxBytes int) (payload, rest []byte, err error) {
+// cutFrame consumes data up to the end of the next frame, and returns that frame. Its payload is nil if it is still
+// incomplete.
+func (s *frameSplitter) cutFrame(data []byte, maxBytes int) (frame splitFrame, rest []byte, err error) {
 	if !s.isInFrame() && len(data) >= frameHeaderBytes {
 		if size, err := decodePayloadSize(data, maxBytes); err == nil && frameHeaderBytes+size <= len(data) {
-			payload, rest = data[frameHeaderBytes:frameHeaderBytes+size], data[frameHeaderBytes+size:]
-			return slices.Clone(payload), rest, verifyChecksum(data, payload)
+			end := frameHeaderBytes + size
+			frame.payload = data[frameHeaderBytes:end:end]
+			return frame, data[end:], verifyChecksum(data, frame.payload)
 		}
 	}
 	if data = s.extendTo(frameHeaderBytes, data); len(s.partial) < frameHeaderBytes {
-		return nil, nil, nil
+		return frame, nil, nil
 	}
 	size, err := decodePayloadSize(s.partial, maxBytes)
 	if err != nil {
-		return nil, nil, err
+		return frame, nil, err
 	}
 	if data = s.extendTo(frameHeaderBytes+size, data); len(s.partial) < frameHeaderBytes+size {
-		return nil, nil, nil
+		return frame, nil, nil
 	}
-	frame := s.partial
-	s.partial = nil
-	return frame[frameHeaderBytes:], data, verifyChecksum(frame, frame[frameHeaderBytes:])
+	frame, s.partial = splitFrame{payload: s.partial[frameHeaderBytes:], owned: s.partial}, nil
+	return frame, data, verifyChecksum(frame.owned, frame.payload)
 }
 
 // extendTo moves bytes from data until partial has length of them, and returns the rest. It allocates
@@ -39,7 +59,9 @@ func (s *frameSplitter) cutPayload(data []byte, maxBytes int) (payload, rest []b
 func (s *frameSplitter) extendTo(length int, data []byte) []byte {
 	count := min(max(length-len(s.partial), 0), len(data))
 	if needed := len(s.partial) + count; needed > cap(s.partial) {
-		s.partial = append(make([]byte, 0, min(length, 4*needed)), s.partial...)
+		previous := s.partial
+		s.partial = append(buffer.Get(min(length, 4*needed)), previous...)
+		buffer.Put(previous)
 	}
 	s.partial = append(s.partial, data[:count]...)
 	return data[count:]

@@ -7,10 +7,10 @@
 package link
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/accrual"
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
@@ -156,12 +156,7 @@ func (t *Table) openBatch(l *link) *wire.PeerBatch {
 
 // clearOutgoing keeps the buffer, unless a rare large batch has grown it.
 func (l *link) clearOutgoing() {
-	const maxKeptBytes = 1 << 20
-	buffer := l.outgoing.Messages[:0]
-	if cap(buffer) > maxKeptBytes {
-		buffer = nil
-	}
-	*l.outgoing = wire.PeerBatch{Messages: buffer}
+	*l.outgoing = wire.PeerBatch{Messages: buffer.Reset(l.outgoing.Messages)}
 	l.isUnflushed, l.deferredUntil = false, 0
 }
 
@@ -171,15 +166,15 @@ func (t *Table) GetEchoedRound(server uint32) uint64 { return t.get(server).echo
 // GetIncarnation returns the incarnation that was last heard from server, or 0.
 func (t *Table) GetIncarnation(server uint32) uint64 { return t.get(server).incarnation }
 
-// TakeLocalBatch returns the messages that this server has sent to itself, or nil. The batch is valid
-// until the next call, and the memory of its messages for good.
+// TakeLocalBatch returns the messages that this server has sent to itself, or nil. The caller borrows the batch
+// and its Messages until the next call, and may keep the other fields.
 func (t *Table) TakeLocalBatch() *wire.PeerBatch {
 	l := t.get(t.process.Server)
 	if !l.isUnflushed {
 		return nil
 	}
 	l.outgoing, t.localBatch = t.localBatch, l.outgoing
-	l.getOutgoing().Messages, t.localBatch.Messages = t.localBatch.Messages, slices.Clone(t.localBatch.Messages)
+	l.getOutgoing()
 	l.clearOutgoing()
 	return t.localBatch
 }

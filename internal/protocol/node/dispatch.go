@@ -6,7 +6,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// HandlePeerBatch takes a batch from another server. It keeps the memory that batch refers to, but not batch.
+// HandlePeerBatch takes a batch from another server. It borrows batch and batch.Messages, and keeps the other fields.
 func (n *Node) HandlePeerBatch(from uint32, batch *wire.PeerBatch) { n.receiveBatch(from, 0, batch) }
 
 func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"bytes"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -10,16 +13,52 @@ import (
 // handled in parallel. To the protocol that is a delay of the network, provided that the inboxes are
 // drained before a link changes its state and before any other message is handled.
 type inboxes struct {
-	frontendInbox   []input
+	frontendInbox   inputList
 	executorInboxes []executorInbox
 }
 
 type executorInbox struct {
-	queued []input
-	taken  []input // by the executor
+	queued inputList
+	taken  inputList // by the executor
 }
 
-func (i *executorInbox) takeQueued() { i.queued, i.taken = i.taken[:0], i.queued }
+func (i *executorInbox) takeQueued() { i.queued, i.taken = i.taken, i.queued }
+
+// inputList owns the encoded messages of its inputs. Each handler borrows its message until it returns.
+type inputList struct {
+	inputs []input
+	memory buffer.Arena
+}
+
+func (l *inputList) add(in input) {
+	if in.encoded != nil {
+		in.encoded = l.memory.Clone(in.encoded)
+	}
+	l.inputs = append(l.inputs, in)
+}
+
+func (l *inputList) reset() {
+	clear(l.inputs)
+	l.inputs = l.inputs[:0]
+	l.memory.Reset()
+}
+
+// copyIfKept gives the handlers that keep their message a copy.
+func (in *input) copyIfKept() *input {
+	switch in.kind {
+	case wire.KindAccept,
+		// participant
+		wire.KindPrepare,
+		wire.KindDecisionRequest,
+		wire.KindShardRequest,
+		// coordinator and frontend
+		wire.KindVoteReply,
+		wire.KindAnswer,
+		wire.KindShardResponse:
+		in.encoded = bytes.Clone(in.encoded)
+	}
+	return in
+}
 
 // input is an encoded message, or else one of release, requests and batch.
 type input struct {
@@ -49,13 +88,12 @@ func (n *Node) queueMessage(from uint32, kind wire.MessageKind, encoded []byte) 
 
 func (n *Node) queueForFrontend(in input) {
 	n.idle.inputCount++
-	n.frontendInbox = append(n.frontendInbox, in)
+	n.frontendInbox.add(in)
 }
 
 func (n *Node) queueForExecutor(in input) {
 	n.idle.inputCount++
-	inbox := &n.executorInboxes[n.executors.GetIndex(in.shard)]
-	inbox.queued = append(inbox.queued, in)
+	n.executorInboxes[n.executors.GetIndex(in.shard)].queued.add(in)
 }
 
 // drainInboxes joins the executors, and handles the queued inputs and the steps that have waited for a sync.
@@ -73,32 +111,32 @@ func (n *Node) drainExecutorInboxes() {
 }
 
 func (n *Node) drainFrontendInbox() {
-	for i := range n.frontendInbox {
+	inputs := n.frontendInbox.inputs
+	for i := range inputs {
 		if i%prefetch.Window == 0 {
-			n.prefetchFrontendInputs(n.frontendInbox[i:min(i+prefetch.Window, len(n.frontendInbox))])
+			n.prefetchFrontendInputs(inputs[i:min(i+prefetch.Window, len(inputs))])
 		}
-		if err := n.handleFrontendInput(&n.frontendInbox[i]); err != nil {
-			n.stopForMessage(n.frontendInbox[i].from, err)
+		if err := n.handleFrontendInput(inputs[i].copyIfKept()); err != nil {
+			n.stopForMessage(inputs[i].from, err)
 			break
 		}
 	}
-	clear(n.frontendInbox)
-	n.frontendInbox = n.frontendInbox[:0]
+	n.frontendInbox.reset()
 }
 
 func (n *Node) handleTakenInputs(index int) {
 	n.paxos.Executors[index].RunContinuations()
-	inputs := n.executorInboxes[index].taken
+	inputs := n.executorInboxes[index].taken.inputs
 	for i := range inputs {
 		if i%prefetch.Window == 0 {
 			n.prefetchInputs(inputs[i:min(i+prefetch.Window, len(inputs))])
 		}
-		if err := n.handleExecutorInput(index, &inputs[i]); err != nil {
+		if err := n.handleExecutorInput(index, inputs[i].copyIfKept()); err != nil {
 			n.stopForMessage(inputs[i].from, err)
 			break
 		}
 	}
 	n.paxos.Executors[index].ApplyChosen()
 	n.shards.Executors[index].SendInvalidations()
-	clear(inputs)
+	n.executorInboxes[index].taken.reset()
 }

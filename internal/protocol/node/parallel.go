@@ -13,7 +13,7 @@ func (n *Node) isWorthForking() bool {
 	const inputsPerBacklog = 8
 	workCount := 0
 	for index, l := range n.paxos.Executors {
-		workCount += len(n.executorInboxes[index].queued) + l.CountWork() + inputsPerBacklog*l.CountDueBacklogs()
+		workCount += len(n.executorInboxes[index].queued.inputs) + l.CountWork() + inputsPerBacklog*l.CountDueBacklogs()
 	}
 	return workCount >= n.limits.MinParallelInputs
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -138,10 +139,16 @@ func (s *simulation) deliverPeerBatch(sender *process, to uint32, data []byte) {
 		return
 	}
 	batch := &wire.PeerBatch{}
-	if s.decodeMessage(data, batch); s.editPeerBatch != nil {
+	if err := batch.DecodeBorrowed(slices.Clone(data)); err != nil {
+		s.failf("decoding a PeerBatch: %v", err)
+	}
+	if s.editPeerBatch != nil {
 		s.editPeerBatch(sender.server, batch)
 	}
-	receiver.handleInput(int(from), func() { receiver.node.HandlePeerBatch(from, batch) })
+	receiver.handleInput(int(from), func() {
+		receiver.node.HandlePeerBatch(from, batch)
+		buffer.Poison(batch.Messages)
+	})
 }
 
 // sendReset tells receiver that its connection to server from has broken.
