@@ -1,0 +1,108 @@
+package commitcost
+
+import (
+	"context"
+	"runtime"
+	"runtime/pprof"
+	"testing"
+	"time"
+)
+
+// cost is the mean per commit, of all servers together.
+type cost struct {
+	allocations, allocatedBytes, messages, frames, sentBytes, logBytes float64
+}
+
+type workload struct {
+	name          string
+	hasGroups     bool
+	concurrency   int
+	chooseObjects func(*fleet, *transaction) bool
+	// warmUpCount commits fill the pools.
+	warmUpCount int
+	// Lower a bound when a change lowers its cost.
+	bounds cost
+}
+
+var workloads = []workload{
+	{"OneShard", true, 256, (*fleet).chooseReassignment, 10_000, cost{85, 28_000, 3.9, 0.25, 7600, 6700}},
+	{"FourShards", false, 256, (*fleet).chooseReassignment, 10_000, cost{165, 58_000, 42, 0.75, 16_200, 12_400}},
+	{"PositionBatch", false, 4, (*fleet).choosePositionBatch, 40, cost{9200, 26e6, 4200, 21, 7.3e6, 7.7e6}},
+}
+
+func (w workload) startClient(t testing.TB, depotCount int) *client {
+	c := startCluster(t)
+	f := createFleet(c, depotCount, w.hasGroups)
+	running := newClient(c, w.concurrency, func(next *transaction) bool { return w.chooseObjects(f, next) })
+	running.runCommits(w.warmUpCount)
+	return running
+}
+
+// measureCommits labels its work for `go tool pprof -tagfocus phase=measured`.
+func measureCommits(running *client, commitCount int) (measured cost, elapsed time.Duration, failures float64) {
+	c := running.cluster
+	messageCount := c.sumCounter("messages_sent")
+	running.commitCount, running.failureCount, c.totals = 0, 0, totals{}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	pprof.Do(context.Background(), pprof.Labels("phase", "measured"), func(context.Context) { running.runCommits(commitCount) })
+	runtime.ReadMemStats(&after)
+	count := float64(running.commitCount)
+	return cost{
+		allocations:    float64(after.Mallocs-before.Mallocs) / count,
+		allocatedBytes: float64(after.TotalAlloc-before.TotalAlloc) / count,
+		messages:       float64(c.sumCounter("messages_sent")-messageCount) / count,
+		frames:         float64(c.frameCount) / count,
+		sentBytes:      float64(c.sentBytes) / count,
+		logBytes:       float64(c.logBytes) / count,
+	}, c.elapsed / time.Duration(running.commitCount), float64(running.failureCount) / count
+}
+
+func (c cost) listMetrics() map[string]float64 {
+	return map[string]float64{
+		"allocs/op": c.allocations, "B/op": c.allocatedBytes, "messages/op": c.messages, "frames/op": c.frames,
+		"sent-B/op": c.sentBytes, "log-B/op": c.logBytes,
+	}
+}
+
+func TestCommitCostIsWithinBounds(t *testing.T) {
+	const depotCount = 400
+	for _, w := range workloads {
+		t.Run(w.name, func(t *testing.T) {
+			measured, _, failures := measureCommits(w.startClient(t, depotCount), w.warmUpCount/2)
+			t.Logf("%+v, %.3f failures", measured, failures)
+			for unit, value := range measured.listMetrics() {
+				if bound := w.bounds.listMetrics()[unit]; value > bound {
+					t.Errorf("a commit costs %.2f %s, expected at most %.2f", value, unit, bound)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkCommit has 218,000 objects at each of five replicas, which exceeds the processor's caches.
+func BenchmarkCommit(b *testing.B) {
+	const depotCount = 2000
+	for _, w := range workloads {
+		var running *client
+		parent := b
+		b.Run(w.name, func(b *testing.B) {
+			if running == nil {
+				running = w.startClient(parent, depotCount)
+				running.runCommits(15 * w.warmUpCount) // until outcome records and log entries are dropped as fast as added
+			}
+			running.cluster.t = b
+			commitCount := b.N
+			if w.name == "PositionBatch" {
+				commitCount = b.N/positionBatchSize*4 + 1 // as many objects as the others
+			}
+			b.ReportAllocs()
+			measured, elapsed, failures := measureCommits(running, commitCount)
+			for unit, value := range measured.listMetrics() {
+				b.ReportMetric(value, unit)
+			}
+			b.ReportMetric(float64(elapsed), "ns/op")
+			b.ReportMetric(failures, "failures/op")
+		})
+	}
+}
