@@ -32,7 +32,7 @@ func (s *testServer) SendToServer(uint32, *wire.PeerBatch)     {}
 func (s *testServer) GetClientQueueBytes(uint32) int           { return 0 }
 func (s *testServer) SendToClient(uint32, *wire.ResponseBatch) {}
 func (s *testServer) SaveLayout(*wire.Layout)                  {}
-func (s *testServer) AppendLog(batch *wire.LogBatch)           { s.log = append(s.log, batch) }
+func (s *testServer) AppendLog(batch *wire.LogBatch)           { s.log = append(s.log, batch.CloneVT()) }
 func (s *testServer) Stop(cause error)                         { s.t.Fatal(cause) }
 
 func (s *testServer) TruncateLog(uint64) {

@@ -23,7 +23,7 @@ type Environment interface {
 	// GetClientQueueBytes returns the size of the batches that still wait for client's connection.
 	GetClientQueueBytes(client uint32) int
 	// AppendLog writes batch to the write-ahead log. Once it is synced, the environment calls
-	// Node.HandleLogSynced with its sequence or a later one.
+	// Node.HandleLogSynced with its sequence or a later one. It borrows batch until then.
 	AppendLog(batch *wire.LogBatch)
 	// TruncateLog permits deleting the batches up to and including sequence.
 	TruncateLog(sequence uint64)

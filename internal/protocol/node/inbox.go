@@ -46,8 +46,7 @@ func (l *inputList) reset() {
 // copyIfKept gives the handlers that keep their message a copy.
 func (in *input) copyIfKept() *input {
 	switch in.kind {
-	case wire.KindAccept,
-		// participant
+	case // participant
 		wire.KindPrepare,
 		wire.KindDecisionRequest,
 		wire.KindShardRequest,

@@ -16,7 +16,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/locktable"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/readset"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/versions"
-	"github.com/dalmoor-freight/qgraph/internal/protocol/paxos"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/waits"
 )
 
@@ -114,7 +113,7 @@ func (s *Shard) StartLeading() {
 	l.garbageCollector = newGarbageCollector(s, l)
 	for _, logged := range s.undecided {
 		v := &vote{index: logged.index, isSealed: logged.isSealed}
-		wire.MustDecode(logged.encoded, &v.Vote)
+		wire.MustDecode(slices.Clone(logged.encoded), &v.Vote)
 		h := l.locks.NewOwner(v.Priority, 0)
 		l.locks.Enqueue(h, v.Part)
 		l.openVote(v, h, 0)
@@ -182,7 +181,7 @@ func (l *leader) recoverAtOnce(v *vote) {
 
 // appendEntry logs message. v is the vote that the entry is, decides or seals, or nil.
 func (l *leader) appendEntry(kind byte, message wire.Marshaler, v *vote) uint64 {
-	index := l.replica.AppendDeferred(paxos.EncodeEntry(kind, message))
+	index := l.replica.AppendDeferred(l.replica.EncodeEntry(kind, message))
 	l.unchosen = append(l.unchosen, ownEntry{index: index, vote: v})
 	return index
 }

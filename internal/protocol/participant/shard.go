@@ -90,7 +90,7 @@ func (s *Shard) CaptureState() *wire.ShardState {
 	s.changes.CaptureState(state)
 	for _, v := range s.undecided {
 		state.Votes = append(state.Votes, &wire.UndecidedVote{
-			Index: v.index, Vote: v.encoded, Sealed: v.isSealed, RaisedTime: s.times.findRaisedTime(v.index),
+			Index: v.index, Vote: bytes.Clone(v.encoded), Sealed: v.isSealed, RaisedTime: s.times.findRaisedTime(v.index),
 		})
 	}
 	return state

@@ -17,14 +17,14 @@ func (r *Replica) CaptureChosenState() *wire.AcceptorState {
 	return state
 }
 
-// CaptureCheckpoint returns everything that the replica has written to the write-ahead log.
+// CaptureCheckpoint returns a copy of everything that the replica has written to the write-ahead log.
 func (r *Replica) CaptureCheckpoint() *wire.AcceptorState {
 	state := r.CaptureChosenState()
 	state.Promise, state.Tombstone = r.promise.Encode(), r.isTombstone
 	for index := r.appliedIndex; index < r.log.getLastIndex(); {
 		accept := &wire.Accept{}
 		r.log.fillAccept(accept, r.shard, r.promise, index, r.log.getLastIndex(), math.MaxInt)
-		state.Suffix = append(state.Suffix, accept)
+		state.Suffix = append(state.Suffix, accept.CloneVT())
 		index += uint64(len(accept.Entries))
 	}
 	return state

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -34,6 +35,7 @@ type Executor struct {
 	deferrableInterval time.Duration
 
 	logRecords
+	memory logMemory
 	fanOut fanOut
 	// The Accept being handled, and the one being built.
 	received, built wire.Accept
@@ -48,8 +50,9 @@ func (l *Executor) decodeAccept(encoded []byte) (*wire.Accept, error) {
 	return &l.received, l.received.UnmarshalVTUnsafe(encoded)
 }
 
-// HandleAccept processes an encoded phase 2a message for an open replica. The log keeps its memory.
+// HandleAccept processes an encoded phase 2a message for an open replica.
 func (l *Executor) HandleAccept(from uint32, encoded []byte) error {
+	encoded = l.memory[0].Clone(encoded) // for both the log and the write-ahead log
 	accept, err := l.decodeAccept(encoded)
 	if err == nil {
 		l.host.replicas[accept.Shard].handleAccept(from, accept, encoded)
@@ -95,12 +98,12 @@ func (l *Executor) tick(isNewPeriod bool) {
 // Flush runs the confirmations that have a quorum and turns appended entries into Accept messages.
 // The executor must have handled every message that has arrived, because one may report a higher ballot (S8).
 func (l *Executor) Flush() {
-	confirming := l.confirming
-	l.confirming = nil
-	for _, r := range confirming {
+	confirmingCount := len(l.confirming)
+	for _, r := range l.confirming {
 		r.isConfirming = false
 		r.runConfirmations()
 	}
+	l.confirming = slices.Delete(l.confirming, 0, confirmingCount)
 	l.widenLateSends()
 	for i := 0; i < len(l.unflushed); i++ {
 		r := l.unflushed[i]

@@ -27,7 +27,8 @@ type StateMachine interface {
 	FinishBatch()
 	// PrefetchApply loads what applying the entries up to chosenIndex is about to need.
 	PrefetchApply(chosenIndex uint64, depth prefetch.Depth)
-	// DetachEntries copies whatever the machine keeps of the data of the entries in (after, through].
+	// DetachEntries copies whatever the machine keeps of the data of the entries in (after, through], whose memory
+	// is about to be reused. Until then the data is valid, even if the log has dropped the entry.
 	DetachEntries(after, through uint64)
 	// StartLeading is called once the leader's first entry is applied.
 	StartLeading()
@@ -79,7 +80,7 @@ type Host struct {
 	inflightBytes     serverCounters // of entries sent and not acknowledged
 	havePeersChanged  bool
 	logBytesCheckedAt time.Duration
-	detachedShard     int // the last that detachOldEntries has visited
+	sweepTick         int // see log_memory.go
 	retainedLogBytes  int
 }
 
@@ -136,7 +137,7 @@ func (h *Host) Bootstrap() {
 		}
 		accept := &wire.Accept{
 			Shard: r.shard, Round: initialBallot.Round, PreviousBallot: &wire.Ballot{}, ChosenIndex: 1,
-			Entries: [][]byte{EncodeEntry(configurationEntry, configuration)},
+			Entries: [][]byte{r.EncodeEntry(configurationEntry, configuration)},
 		}
 		h.rejoins[shard].hasStartedEmpty = false
 		r.replayAccept(accept)
@@ -206,7 +207,7 @@ func (h *Host) Tick() {
 	h.requestPositions()
 	h.AdvanceCatchUps()
 	h.limitLogBytes()
-	h.detachOldEntries()
+	h.advanceSweep()
 }
 
 func (h *Host) updateReplicationPeers() {
@@ -236,20 +237,6 @@ func (h *Host) limitLogBytes() {
 	}
 	h.logBytesCheckedAt = h.process.Now
 	h.TrimLogs()
-}
-
-// detachOldEntries copies the entries that have been in memory for detachPeriod ticks. A received entry
-// shares the memory of its whole frame, which Limits.LogBytes does not count.
-func (h *Host) detachOldEntries() {
-	const detachPeriod = 100
-	for range (len(h.replicas) + detachPeriod - 1) / detachPeriod {
-		h.detachedShard = (h.detachedShard + 1) % len(h.replicas)
-		if r := h.replicas[h.detachedShard]; r != nil {
-			if after, through := r.log.detachOldEntries(); after < through {
-				r.machine.DetachEntries(after, through)
-			}
-		}
-	}
 }
 
 // TrimLogs brings the applied entries in memory under their limit. A follower's entries help an absent server only

@@ -69,7 +69,7 @@ type shardLog struct {
 	// These repeat the last entry's, which spares most messages a cache miss in entries.
 	lastBallot Ballot
 	endOffset  int
-	// The entries up to detachedIndex share no frame's memory. Those up to agingIndex are next.
+	// The entries up to detachedIndex are not in a logMemory. Those up to agingIndex are next.
 	detachedIndex, agingIndex uint64
 	// configurations has the last applied configuration, then those after it. It is empty only if
 	// the log is.
@@ -141,23 +141,12 @@ func (l *shardLog) dropPrefix(index uint64) {
 	count := int(index - l.baseIndex)
 	l.base, l.baseIndex = l.entries[count-1], index
 	l.base.data = nil
-	if count >= len(l.entries)-count && cap(l.entries) <= 256 {
+	if len(l.entries)-count <= 8*count && cap(l.entries) <= 64+8*len(l.entries) {
 		l.entries = slices.Delete(l.entries, 0, count) // reuses the array
 		return
 	}
 	clear(l.entries[:count])
 	l.entries = l.entries[count:]
-}
-
-// detachOldEntries copies the data of the entries that were new at the last call, (after, through].
-func (l *shardLog) detachOldEntries() (after, through uint64) {
-	after, through = l.detachedIndex, l.agingIndex
-	l.detachedIndex, l.agingIndex = through, l.getLastIndex()
-	for index := max(after, l.baseIndex) + 1; index <= through; index++ {
-		e := l.getEntry(index)
-		e.data = slices.Clone(e.data)
-	}
-	return after, through
 }
 
 // fillAccept makes accept an Accept in ballot with the entries in (after, through], or the first of
@@ -182,12 +171,4 @@ func (l *shardLog) fillAccept(accept *wire.Accept, shard uint32, ballot Ballot, 
 	for i := range count {
 		accept.Entries = append(accept.Entries, entries[i].data)
 	}
-}
-
-// EncodeEntry returns a log entry of the given kind.
-func EncodeEntry(kind byte, message wire.Marshaler) []byte {
-	data := make([]byte, 1+message.SizeVT())
-	data[0] = kind
-	wire.MustEncode(message.MarshalToSizedBufferVT(data[1:]))
-	return data
 }

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
@@ -15,6 +16,7 @@ type logWriter struct {
 	syncedSequence  uint64
 	issuedTimeLimit committime.Time
 	unsynced        []unsyncedBatch
+	spareBatches    []*wire.LogBatch // synced and emptied
 	unsyncedBytes   int
 	loggedBytes     int           // since process start, replayed bytes included
 	syncLatency     time.Duration // smoothed
@@ -34,9 +36,9 @@ type logRecords struct {
 }
 
 type unsyncedBatch struct {
-	bytes     int
-	issuedAt  time.Duration
-	timeLimit committime.Time
+	records  *wire.LogBatch
+	bytes    int
+	issuedAt time.Duration
 }
 
 // continuation is a step that waits for a sync: run or, if that is nil, phase 2b.
@@ -51,6 +53,7 @@ type continuation struct {
 
 func (l *Executor) logAccept(r *Replica, encoded []byte) {
 	r.logSequence = l.host.issuedSequence + 1
+	l.memory[0].logSequence = r.logSequence
 	l.accepts = append(l.accepts, encoded)
 	l.acceptBytes += len(encoded)
 }
@@ -100,7 +103,8 @@ func (c *continuation) execute() {
 	}
 }
 
-// TakeLogBatch returns the records to append to the write-ahead log, or nil.
+// TakeLogBatch returns the records to append to the write-ahead log, or nil. The caller borrows them until it reports
+// their sync.
 func (h *Host) TakeLogBatch() *wire.LogBatch { return h.takeLogBatch(h.isTimeLimitDue()) }
 
 func (h *Host) takeLogBatch(mayBeEmpty bool) *wire.LogBatch {
@@ -115,7 +119,8 @@ func (h *Host) takeLogBatch(mayBeEmpty bool) *wire.LogBatch {
 		bytes = timeLimitBytes
 	}
 	h.issuedSequence++
-	batch := &wire.LogBatch{Sequence: h.issuedSequence, Time: h.process.GetClusterTime(), Accepts: make([][]byte, 0, acceptCount)}
+	batch := h.takeSpareBatch()
+	batch.Sequence, batch.Time = h.issuedSequence, h.process.GetClusterTime()
 	for _, l := range h.Executors {
 		batch.Accepts, batch.Promises = append(batch.Accepts, l.accepts...), append(batch.Promises, l.promises...)
 		batch.ChosenPositions, l.positions = append(batch.ChosenPositions, l.positions...), nil
@@ -123,10 +128,28 @@ func (h *Host) takeLogBatch(mayBeEmpty bool) *wire.LogBatch {
 		l.accepts, l.promises, l.acceptBytes = l.accepts[:0], nil, 0
 	}
 	batch.TimeLimit = h.raiseTimeLimit()
-	h.unsynced = append(h.unsynced, unsyncedBatch{bytes, h.process.Now, batch.TimeLimit})
+	h.unsynced = append(h.unsynced, unsyncedBatch{batch, bytes, h.process.Now})
 	h.unsyncedBytes += bytes
 	h.loggedBytes += bytes
 	return batch
+}
+
+func (w *logWriter) takeSpareBatch() (batch *wire.LogBatch) {
+	last := len(w.spareBatches) - 1
+	if last < 0 {
+		return &wire.LogBatch{}
+	}
+	batch, w.spareBatches = w.spareBatches[last], w.spareBatches[:last]
+	return batch
+}
+
+func (w *logWriter) releaseBatch(batch *wire.LogBatch) {
+	const maxSpareCount = 32
+	clear(batch.Accepts)
+	*batch = wire.LogBatch{Accepts: batch.Accepts[:0]}
+	if len(w.spareBatches) < maxSpareCount {
+		w.spareBatches = append(w.spareBatches, batch)
+	}
 }
 
 // HandleLogSynced reports that the batches up to sequence are durable. Executor.RunContinuations follows.
@@ -138,9 +161,10 @@ func (h *Host) HandleLogSynced(sequence uint64) {
 	h.syncLatency += (h.lastSyncLatency - h.syncLatency) / 8
 	for _, batch := range h.unsynced[:sequence-h.syncedSequence] {
 		h.unsyncedBytes -= batch.bytes
-		h.links.SetSyncedTimeLimit(batch.timeLimit)
+		h.links.SetSyncedTimeLimit(batch.records.TimeLimit)
+		h.releaseBatch(batch.records)
 	}
-	h.unsynced = h.unsynced[sequence-h.syncedSequence:]
+	h.unsynced = slices.Delete(h.unsynced, 0, int(sequence-h.syncedSequence))
 	h.syncedSequence = sequence
 }
 

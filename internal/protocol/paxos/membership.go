@@ -36,7 +36,7 @@ func (r *Replica) reconfigure() {
 }
 
 func (r *Replica) appendConfiguration(configuration *wire.Configuration) {
-	r.Append(EncodeEntry(configurationEntry, configuration))
+	r.Append(r.EncodeEntry(configurationEntry, configuration))
 	r.rebuildQuorum()
 }
 

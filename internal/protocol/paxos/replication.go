@@ -76,7 +76,7 @@ func (r *Replica) publish() encodedAccept {
 	if p.publishedIndex == lastIndex {
 		return encodedAccept{}
 	}
-	accept := r.encodeAccept(p.publishedIndex, lastIndex, math.MaxInt, false, allocateBytes)
+	accept := r.encodeAccept(p.publishedIndex, lastIndex, math.MaxInt, false, r.ReserveEntry)
 	p.publishedIndex = lastIndex
 	p.members[0].sample.start(lastIndex, r.executor.Process.Now)
 	r.executor.logAccept(r, accept.data)
@@ -92,8 +92,6 @@ func (l *Executor) reserveScratch(size int) []byte {
 	l.scratch = slices.Grow(l.scratch[:0], size)
 	return l.scratch[:size]
 }
-
-func allocateBytes(size int) []byte { return make([]byte, size) }
 
 func (r *Replica) encodeAccept(after, through uint64, maxBytes int, isReplyRequested bool, reserveBytes func(size int) []byte) encodedAccept {
 	accept := &r.executor.built
@@ -177,7 +175,7 @@ func (r *Replica) sendProbe(m *member) {
 	}
 	m.isProbing, m.needsProbe, m.waitingSince = true, false, r.executor.Process.Now
 	m.setInflightBytes(0)
-	r.executor.Links.SendAccept(m.server, r.encodeAccept(m.sentIndex, m.sentIndex, 0, true, allocateBytes).data)
+	r.executor.Links.SendAccept(m.server, r.encodeAccept(m.sentIndex, m.sentIndex, 0, true, r.ReserveEntry).data)
 }
 
 func (r *Replica) sendAccept(m *member, accept encodedAccept) {
