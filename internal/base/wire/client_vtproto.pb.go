@@ -124,7 +124,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	if m == nil {
 		return (*RequestBatch)(nil)
 	}
-	r := new(RequestBatch)
+	r := RequestBatchFromVTPool()
 	r.Ping = m.Ping
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
@@ -553,7 +553,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	if m == nil {
 		return (*ReadRequest)(nil)
 	}
-	r := new(ReadRequest)
+	r := ReadRequestFromVTPool()
 	r.Mode = m.Mode
 	r.Transaction = m.Transaction
 	r.Priority = m.Priority
@@ -604,7 +604,7 @@ func (m *ValidateRequest) CloneVT() *ValidateRequest {
 	if m == nil {
 		return (*ValidateRequest)(nil)
 	}
-	r := new(ValidateRequest)
+	r := ValidateRequestFromVTPool()
 	r.Transaction = m.Transaction
 	r.Refresh = m.Refresh.CloneVT()
 	r.UnchangedSince = m.UnchangedSince.CloneVT()
@@ -2756,6 +2756,42 @@ func (m *Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_RequestBatch = sync.Pool{
+	New: func() interface{} {
+		return &RequestBatch{}
+	},
+}
+
+func (m *RequestBatch) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Requests {
+			mm.Reset()
+		}
+		f0 := m.Requests[:0]
+		for _, mm := range m.Acknowledgements {
+			mm.Reset()
+		}
+		f1 := m.Acknowledgements[:0]
+		for _, mm := range m.Releases {
+			mm.Reset()
+		}
+		f2 := m.Releases[:0]
+		m.Reset()
+		m.Requests = f0
+		m.Acknowledgements = f1
+		m.Releases = f2
+	}
+}
+func (m *RequestBatch) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_RequestBatch.Put(m)
+	}
+}
+func RequestBatchFromVTPool() *RequestBatch {
+	return vtprotoPool_RequestBatch.Get().(*RequestBatch)
+}
+
 var vtprotoPool_Response = sync.Pool{
 	New: func() interface{} {
 		return &Response{}
@@ -2799,6 +2835,63 @@ func (m *Response) ReturnToVTPool() {
 }
 func ResponseFromVTPool() *Response {
 	return vtprotoPool_Response.Get().(*Response)
+}
+
+var vtprotoPool_ReadRequest = sync.Pool{
+	New: func() interface{} {
+		return &ReadRequest{}
+	},
+}
+
+func (m *ReadRequest) ResetVT() {
+	if m != nil {
+		f0 := m.Keys[:0]
+		f1 := m.Counters[:0]
+		f2 := m.Locations[:0]
+		f3 := m.ReferentLabels[:0]
+		f4 := m.ReferentPositions[:0]
+		m.Reset()
+		m.Keys = f0
+		m.Counters = f1
+		m.Locations = f2
+		m.ReferentLabels = f3
+		m.ReferentPositions = f4
+	}
+}
+func (m *ReadRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ReadRequest.Put(m)
+	}
+}
+func ReadRequestFromVTPool() *ReadRequest {
+	return vtprotoPool_ReadRequest.Get().(*ReadRequest)
+}
+
+var vtprotoPool_ValidateRequest = sync.Pool{
+	New: func() interface{} {
+		return &ValidateRequest{}
+	},
+}
+
+func (m *ValidateRequest) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Parts {
+			mm.ResetVT()
+		}
+		f0 := m.Parts[:0]
+		m.Reset()
+		m.Parts = f0
+	}
+}
+func (m *ValidateRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ValidateRequest.Put(m)
+	}
+}
+func ValidateRequestFromVTPool() *ValidateRequest {
+	return vtprotoPool_ValidateRequest.Get().(*ValidateRequest)
 }
 func (m *Hello) SizeVT() (n int) {
 	if m == nil {
@@ -4654,7 +4747,14 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Requests = append(m.Requests, &Request{})
+			if len(m.Requests) == cap(m.Requests) {
+				m.Requests = append(m.Requests, &Request{})
+			} else {
+				m.Requests = m.Requests[:len(m.Requests)+1]
+				if m.Requests[len(m.Requests)-1] == nil {
+					m.Requests[len(m.Requests)-1] = &Request{}
+				}
+			}
 			if err := m.Requests[len(m.Requests)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4688,7 +4788,14 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Acknowledgements = append(m.Acknowledgements, &Acknowledge{})
+			if len(m.Acknowledgements) == cap(m.Acknowledgements) {
+				m.Acknowledgements = append(m.Acknowledgements, &Acknowledge{})
+			} else {
+				m.Acknowledgements = m.Acknowledgements[:len(m.Acknowledgements)+1]
+				if m.Acknowledgements[len(m.Acknowledgements)-1] == nil {
+					m.Acknowledgements[len(m.Acknowledgements)-1] = &Acknowledge{}
+				}
+			}
 			if err := m.Acknowledgements[len(m.Acknowledgements)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4722,7 +4829,14 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Releases = append(m.Releases, &Release{})
+			if len(m.Releases) == cap(m.Releases) {
+				m.Releases = append(m.Releases, &Release{})
+			} else {
+				m.Releases = m.Releases[:len(m.Releases)+1]
+				if m.Releases[len(m.Releases)-1] == nil {
+					m.Releases[len(m.Releases)-1] = &Release{}
+				}
+			}
 			if err := m.Releases[len(m.Releases)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -7692,7 +7806,7 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Locations) == 0 {
+				if elementCount != 0 && len(m.Locations) == 0 && cap(m.Locations) < elementCount {
 					m.Locations = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -7882,7 +7996,7 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.ReferentPositions) == 0 {
+				if elementCount != 0 && len(m.ReferentPositions) == 0 && cap(m.ReferentPositions) < elementCount {
 					m.ReferentPositions = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -8026,7 +8140,14 @@ func (m *ValidateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Parts = append(m.Parts, &Part{})
+			if len(m.Parts) == cap(m.Parts) {
+				m.Parts = append(m.Parts, &Part{})
+			} else {
+				m.Parts = m.Parts[:len(m.Parts)+1]
+				if m.Parts[len(m.Parts)-1] == nil {
+					m.Parts[len(m.Parts)-1] = &Part{}
+				}
+			}
 			if err := m.Parts[len(m.Parts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

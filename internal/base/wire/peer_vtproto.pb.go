@@ -639,7 +639,7 @@ func (m *ShardResponse) CloneVT() *ShardResponse {
 	if m == nil {
 		return (*ShardResponse)(nil)
 	}
-	r := new(ShardResponse)
+	r := ShardResponseFromVTPool()
 	r.Id = m.Id
 	r.Shard = m.Shard
 	r.Failure = m.Failure.CloneVT()
@@ -3303,6 +3303,47 @@ func (m *Prepare) ReturnToVTPool() {
 }
 func PrepareFromVTPool() *Prepare {
 	return vtprotoPool_Prepare.Get().(*Prepare)
+}
+
+var vtprotoPool_ShardResponse = sync.Pool{
+	New: func() interface{} {
+		return &ShardResponse{}
+	},
+}
+
+func (m *ShardResponse) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Items {
+			mm.Reset()
+		}
+		f0 := m.Items[:0]
+		for _, mm := range m.Redirects {
+			mm.Reset()
+		}
+		f1 := m.Redirects[:0]
+		for _, mm := range m.Referents {
+			mm.Reset()
+		}
+		f2 := m.Referents[:0]
+		for _, mm := range m.PreparedItems {
+			mm.Reset()
+		}
+		f3 := m.PreparedItems[:0]
+		m.Reset()
+		m.Items = f0
+		m.Redirects = f1
+		m.Referents = f2
+		m.PreparedItems = f3
+	}
+}
+func (m *ShardResponse) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ShardResponse.Put(m)
+	}
+}
+func ShardResponseFromVTPool() *ShardResponse {
+	return vtprotoPool_ShardResponse.Get().(*ShardResponse)
 }
 func (m *PeerBatch) SizeVT() (n int) {
 	if m == nil {
@@ -9394,7 +9435,14 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Items = append(m.Items, &Item{})
+			if len(m.Items) == cap(m.Items) {
+				m.Items = append(m.Items, &Item{})
+			} else {
+				m.Items = m.Items[:len(m.Items)+1]
+				if m.Items[len(m.Items)-1] == nil {
+					m.Items[len(m.Items)-1] = &Item{}
+				}
+			}
 			if err := m.Items[len(m.Items)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9503,7 +9551,14 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Redirects = append(m.Redirects, &Redirect{})
+			if len(m.Redirects) == cap(m.Redirects) {
+				m.Redirects = append(m.Redirects, &Redirect{})
+			} else {
+				m.Redirects = m.Redirects[:len(m.Redirects)+1]
+				if m.Redirects[len(m.Redirects)-1] == nil {
+					m.Redirects[len(m.Redirects)-1] = &Redirect{}
+				}
+			}
 			if err := m.Redirects[len(m.Redirects)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9556,7 +9611,14 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Referents = append(m.Referents, &Item{})
+			if len(m.Referents) == cap(m.Referents) {
+				m.Referents = append(m.Referents, &Item{})
+			} else {
+				m.Referents = m.Referents[:len(m.Referents)+1]
+				if m.Referents[len(m.Referents)-1] == nil {
+					m.Referents[len(m.Referents)-1] = &Item{}
+				}
+			}
 			if err := m.Referents[len(m.Referents)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -9626,7 +9688,14 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.PreparedItems = append(m.PreparedItems, &Item{})
+			if len(m.PreparedItems) == cap(m.PreparedItems) {
+				m.PreparedItems = append(m.PreparedItems, &Item{})
+			} else {
+				m.PreparedItems = m.PreparedItems[:len(m.PreparedItems)+1]
+				if m.PreparedItems[len(m.PreparedItems)-1] == nil {
+					m.PreparedItems[len(m.PreparedItems)-1] = &Item{}
+				}
+			}
 			if err := m.PreparedItems[len(m.PreparedItems)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -512,7 +512,7 @@ func (m *Commit) CloneVT() *Commit {
 	if m == nil {
 		return (*Commit)(nil)
 	}
-	r := new(Commit)
+	r := CommitFromVTPool()
 	r.AttemptTime = m.AttemptTime
 	r.AttemptNonce = m.AttemptNonce
 	r.AttemptSecret = m.AttemptSecret
@@ -2473,6 +2473,42 @@ func (m *Part) ReturnToVTPool() {
 }
 func PartFromVTPool() *Part {
 	return vtprotoPool_Part.Get().(*Part)
+}
+
+var vtprotoPool_Commit = sync.Pool{
+	New: func() interface{} {
+		return &Commit{}
+	},
+}
+
+func (m *Commit) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Parts {
+			mm.ResetVT()
+		}
+		f0 := m.Parts[:0]
+		for _, mm := range m.GroupChanges {
+			mm.Reset()
+		}
+		f1 := m.GroupChanges[:0]
+		for _, mm := range m.Members {
+			mm.Reset()
+		}
+		f2 := m.Members[:0]
+		m.Reset()
+		m.Parts = f0
+		m.GroupChanges = f1
+		m.Members = f2
+	}
+}
+func (m *Commit) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Commit.Put(m)
+	}
+}
+func CommitFromVTPool() *Commit {
+	return vtprotoPool_Commit.Get().(*Commit)
 }
 func (m *Content) SizeVT() (n int) {
 	if m == nil {
@@ -6502,7 +6538,14 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Parts = append(m.Parts, &Part{})
+			if len(m.Parts) == cap(m.Parts) {
+				m.Parts = append(m.Parts, &Part{})
+			} else {
+				m.Parts = m.Parts[:len(m.Parts)+1]
+				if m.Parts[len(m.Parts)-1] == nil {
+					m.Parts[len(m.Parts)-1] = &Part{}
+				}
+			}
 			if err := m.Parts[len(m.Parts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -6576,7 +6619,14 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.GroupChanges = append(m.GroupChanges, &GroupChange{})
+			if len(m.GroupChanges) == cap(m.GroupChanges) {
+				m.GroupChanges = append(m.GroupChanges, &GroupChange{})
+			} else {
+				m.GroupChanges = m.GroupChanges[:len(m.GroupChanges)+1]
+				if m.GroupChanges[len(m.GroupChanges)-1] == nil {
+					m.GroupChanges[len(m.GroupChanges)-1] = &GroupChange{}
+				}
+			}
 			if err := m.GroupChanges[len(m.GroupChanges)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -6813,7 +6863,14 @@ func (m *Commit) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Members = append(m.Members, &BatchMember{})
+			if len(m.Members) == cap(m.Members) {
+				m.Members = append(m.Members, &BatchMember{})
+			} else {
+				m.Members = m.Members[:len(m.Members)+1]
+				if m.Members[len(m.Members)-1] == nil {
+					m.Members[len(m.Members)-1] = &BatchMember{}
+				}
+			}
 			if err := m.Members[len(m.Members)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

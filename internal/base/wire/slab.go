@@ -1,0 +1,71 @@
+package wire
+
+// maxKeptElements is the capacity above which a slab gives its memory to the garbage collector at a reset.
+const maxKeptElements = 4096
+
+// slab hands out consecutive zero values. If it has to grow, the earlier ones stay where they are.
+type slab[T any] struct{ used []T }
+
+// take returns count values with no spare capacity, or nil for none.
+func (s *slab[T]) take(count int) []T {
+	if count == 0 {
+		return nil
+	}
+	if count > cap(s.used)-len(s.used) {
+		s.used = make([]T, 0, max(count, min(2*cap(s.used)+count, maxKeptElements)))
+	}
+	start, end := len(s.used), len(s.used)+count
+	s.used = s.used[:end]
+	return s.used[start:end:end]
+}
+
+func (s *slab[T]) takeOne() *T { return &s.take(1)[0] }
+
+func (s *slab[T]) copyOne(original *T) *T {
+	copied := s.takeOne()
+	*copied = *original
+	return copied
+}
+
+func (s *slab[T]) copyAll(originals []T) []T {
+	copies := s.take(len(originals))
+	copy(copies, originals)
+	return copies
+}
+
+func (s *slab[T]) reset() {
+	if len(s.used) == 0 {
+		return
+	}
+	clear(s.used)
+	if s.used = s.used[:0]; cap(s.used) > maxKeptElements {
+		s.used = nil
+	}
+}
+
+// messageSlab hands out lists of messages.
+type messageSlab[T any] struct {
+	messages slab[T]
+	pointers slab[*T]
+}
+
+func (s *messageSlab[T]) take(count int) []*T {
+	messages, list := s.messages.take(count), s.pointers.take(count)
+	for index := range list {
+		list[index] = &messages[index]
+	}
+	return list
+}
+
+func (s *messageSlab[T]) copyAll(originals []*T) []*T {
+	list := s.take(len(originals))
+	for index, original := range originals {
+		*list[index] = *original
+	}
+	return list
+}
+
+func (s *messageSlab[T]) reset() {
+	s.messages.reset()
+	s.pointers.reset()
+}
