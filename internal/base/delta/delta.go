@@ -63,7 +63,7 @@ func (e *Encoder) appendMatches(result, base, target []byte, start, limit int) (
 		}
 		if matchEnd-matchStart < wordBytes {
 			// Longer steps bound the cost of unrelated bytes. They are odd, so they reach every alignment.
-			position += 1 | bits.Len(uint(matchStart-encodedEnd)>>4)
+			position += 1 | (matchStart-encodedEnd)>>4
 			continue
 		}
 		shift = offset - position
