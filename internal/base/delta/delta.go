@@ -50,7 +50,7 @@ func (e *Encoder) appendMatches(result, base, target []byte, start, limit int) (
 	if min(len(base), len(target))-start < 2*wordBytes {
 		return result, target[start:]
 	}
-	e.indexWords(base, start)
+	intervalBits, missCount := e.indexWords(base, start), 0
 	encodedEnd, shift := start, 0 // shift is the last match's offset in base minus its offset in target
 	for position := start; position+wordBytes <= len(target) && len(result)+(position-encodedEnd)/2 <= limit; {
 		word, offset := loadWord(target, position), position+shift
@@ -62,8 +62,8 @@ func (e *Encoder) appendMatches(result, base, target []byte, start, limit int) (
 			matchEnd += countCommonPrefix(base[offset:], target[position:])
 		}
 		if matchEnd-matchStart < wordBytes {
-			// Longer steps bound the cost of unrelated bytes. They are odd, so they reach every alignment.
-			position += 1 | (matchStart-encodedEnd)>>4
+			// Longer steps bound the cost of unrelated bytes. Each is odd, and repeats until it has reached every alignment.
+			position, missCount = position+(1|missCount>>intervalBits), missCount+1
 			continue
 		}
 		shift = offset - position
@@ -71,20 +71,22 @@ func (e *Encoder) appendMatches(result, base, target []byte, start, limit int) (
 		result = appendCopy(appendInsertion(result, target[encodedEnd:matchStart]), matchStart+shift, matchEnd-matchStart)
 		// The search goes on with the words that contain the first different byte. In a list of similar elements, only those
 		// tell the elements apart.
-		encodedEnd, position = matchEnd, matchEnd-wordBytes+1
+		encodedEnd, position, missCount = matchEnd, matchEnd-wordBytes+1, 0
 	}
 	return result, target[encodedEnd:]
 }
 
-// indexWords keeps the lowest offset of equal words, which has the longest match in a run of equal bytes.
-func (e *Encoder) indexWords(base []byte, start int) {
+// indexWords indexes one word in each 1<<intervalBits bytes of base[start:]. It keeps the lowest offset of equal words,
+// which has the longest match in a run of equal bytes.
+func (e *Encoder) indexWords(base []byte, start int) (intervalBits int) {
 	wordCountBits := bits.Len(uint(len(base)-start) / wordBytes)
 	e.tableBits = min(wordCountBits+1, maxTableBits)
 	clear(e.offsets[:1<<e.tableBits])
-	interval := wordBytes << (wordCountBits + 1 - e.tableBits)
-	for offset := len(base) - wordBytes; offset >= start; offset -= interval {
+	intervalBits = bits.TrailingZeros(wordBytes) + wordCountBits + 1 - e.tableBits
+	for offset := len(base) - wordBytes; offset >= start; offset -= 1 << intervalBits {
 		e.offsets[e.hashWord(loadWord(base, offset))] = uint32(offset)
 	}
+	return intervalBits
 }
 
 func (e *Encoder) hashWord(word uint64) uint64 {
