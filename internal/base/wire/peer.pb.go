@@ -223,37 +223,38 @@ type PeerBatch struct {
 	NeedsRepair       bool   `protobuf:"varint,122,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`               // the sender has returned, or one of its voters needs a checkpoint
 	Time              uint64 `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
 	// The sender's commit clock; see package committime.
-	HighestTime        uint64                      `protobuf:"varint,12,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`
-	HighestCommitTime  uint64                      `protobuf:"varint,13,opt,name=highest_commit_time,json=highestCommitTime,proto3" json:"highest_commit_time,omitempty"`
-	SyncedTimeLimit    uint64                      `protobuf:"varint,14,opt,name=synced_time_limit,json=syncedTimeLimit,proto3" json:"synced_time_limit,omitempty"`
-	Epoch              uint64                      `protobuf:"varint,130,opt,name=epoch,proto3" json:"epoch,omitempty"`     // see Marker
-	Messages           []byte                      `protobuf:"bytes,11,opt,name=messages,proto3" json:"messages,omitempty"` // an encoded Messages, which is handled before the fields below
-	Elections          []*Election                 `protobuf:"bytes,22,rep,name=elections,proto3" json:"elections,omitempty"`
-	ForwardedCommits   []*ForwardedCommit          `protobuf:"bytes,23,rep,name=forwarded_commits,json=forwardedCommits,proto3" json:"forwarded_commits,omitempty"`
-	ForwardedCalls     []*ForwardedCall            `protobuf:"bytes,140,rep,name=forwarded_calls,json=forwardedCalls,proto3" json:"forwarded_calls,omitempty"`
-	CatalogGeneration  uint64                      `protobuf:"varint,141,opt,name=catalog_generation,json=catalogGeneration,proto3" json:"catalog_generation,omitempty"` // of the sender's deployed functions; see package deployment
-	MetadataVersion    uint64                      `protobuf:"varint,190,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`       // of the sender's copy; see package metadatacache
-	ForwardedResponses []*Response                 `protobuf:"bytes,24,rep,name=forwarded_responses,json=forwardedResponses,proto3" json:"forwarded_responses,omitempty"`
-	ContendedRuns      []uint64                    `protobuf:"fixed64,25,rep,packed,name=contended_runs,json=contendedRuns,proto3" json:"contended_runs,omitempty"` // runs whose locks other transactions wait for
-	Releases           []*ShardRelease             `protobuf:"bytes,26,rep,name=releases,proto3" json:"releases,omitempty"`
-	Routes             []*Route                    `protobuf:"bytes,27,rep,name=routes,proto3" json:"routes,omitempty"`
-	RouteQueries       []uint32                    `protobuf:"varint,28,rep,packed,name=route_queries,json=routeQueries,proto3" json:"route_queries,omitempty"`
-	WatchSubscriptions []*WatchSubscription        `protobuf:"bytes,50,rep,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
-	WatchPushes        []*WatchPush                `protobuf:"bytes,51,rep,name=watch_pushes,json=watchPushes,proto3" json:"watch_pushes,omitempty"`
-	SnapshotRequests   []*ForwardedSnapshotRequest `protobuf:"bytes,70,rep,name=snapshot_requests,json=snapshotRequests,proto3" json:"snapshot_requests,omitempty"`
-	BarrierRequests    []*BarrierRequest           `protobuf:"bytes,71,rep,name=barrier_requests,json=barrierRequests,proto3" json:"barrier_requests,omitempty"`
-	BarrierReplies     []*BarrierReply             `protobuf:"bytes,72,rep,name=barrier_replies,json=barrierReplies,proto3" json:"barrier_replies,omitempty"`
-	FeedRequests       []*PeerFeedRequest          `protobuf:"bytes,170,rep,name=feed_requests,json=feedRequests,proto3" json:"feed_requests,omitempty"`
-	ChangeExpiryTime   uint64                      `protobuf:"varint,171,opt,name=change_expiry_time,json=changeExpiryTime,proto3" json:"change_expiry_time,omitempty"` // sent with pings: the changes through this commit time have expired (H7)
-	WatermarkQueries   []uint32                    `protobuf:"varint,29,rep,packed,name=watermark_queries,json=watermarkQueries,proto3" json:"watermark_queries,omitempty"`
-	WatermarkShards    []uint32                    `protobuf:"varint,30,rep,packed,name=watermark_shards,json=watermarkShards,proto3" json:"watermark_shards,omitempty"`
-	Watermarks         []uint64                    `protobuf:"varint,31,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"` // parallel to watermark_shards
-	CheckpointChunks   []*CheckpointChunk          `protobuf:"bytes,32,rep,name=checkpoint_chunks,json=checkpointChunks,proto3" json:"checkpoint_chunks,omitempty"`
-	CheckpointReplies  []*CheckpointReply          `protobuf:"bytes,33,rep,name=checkpoint_replies,json=checkpointReplies,proto3" json:"checkpoint_replies,omitempty"`
-	DamageReport       *DamageReport               `protobuf:"bytes,80,opt,name=damage_report,json=damageReport,proto3" json:"damage_report,omitempty"`
-	ClockUs            uint64                      `protobuf:"varint,81,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`                 // sent with pings: the sender's monotonic clock; see package process
-	LayoutDigest       uint64                      `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"` // sent with pings and after a change
-	Layout             *Layout                     `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
+	HighestTime         uint64                      `protobuf:"varint,12,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`
+	HighestCommitTime   uint64                      `protobuf:"varint,13,opt,name=highest_commit_time,json=highestCommitTime,proto3" json:"highest_commit_time,omitempty"`
+	SyncedTimeLimit     uint64                      `protobuf:"varint,14,opt,name=synced_time_limit,json=syncedTimeLimit,proto3" json:"synced_time_limit,omitempty"`
+	Epoch               uint64                      `protobuf:"varint,130,opt,name=epoch,proto3" json:"epoch,omitempty"`     // see Marker
+	Messages            []byte                      `protobuf:"bytes,11,opt,name=messages,proto3" json:"messages,omitempty"` // an encoded Messages, which is handled before the fields below
+	Elections           []*Election                 `protobuf:"bytes,22,rep,name=elections,proto3" json:"elections,omitempty"`
+	ForwardedCommits    []*ForwardedCommit          `protobuf:"bytes,23,rep,name=forwarded_commits,json=forwardedCommits,proto3" json:"forwarded_commits,omitempty"`
+	ForwardedCalls      []*ForwardedCall            `protobuf:"bytes,140,rep,name=forwarded_calls,json=forwardedCalls,proto3" json:"forwarded_calls,omitempty"`
+	CatalogGeneration   uint64                      `protobuf:"varint,141,opt,name=catalog_generation,json=catalogGeneration,proto3" json:"catalog_generation,omitempty"` // of the sender's deployed functions; see package deployment
+	MetadataVersion     uint64                      `protobuf:"varint,190,opt,name=metadata_version,json=metadataVersion,proto3" json:"metadata_version,omitempty"`       // of the sender's copy; see package metadatacache
+	ForwardedResponses  []*Response                 `protobuf:"bytes,24,rep,name=forwarded_responses,json=forwardedResponses,proto3" json:"forwarded_responses,omitempty"`
+	ContendedRuns       []uint64                    `protobuf:"fixed64,25,rep,packed,name=contended_runs,json=contendedRuns,proto3" json:"contended_runs,omitempty"` // runs whose locks other transactions wait for
+	Releases            []*ShardRelease             `protobuf:"bytes,26,rep,name=releases,proto3" json:"releases,omitempty"`
+	Routes              []*Route                    `protobuf:"bytes,27,rep,name=routes,proto3" json:"routes,omitempty"`
+	RouteQueries        []uint32                    `protobuf:"varint,28,rep,packed,name=route_queries,json=routeQueries,proto3" json:"route_queries,omitempty"`
+	WatchSubscriptions  []*WatchSubscription        `protobuf:"bytes,50,rep,name=watch_subscriptions,json=watchSubscriptions,proto3" json:"watch_subscriptions,omitempty"`
+	WatchPushes         []*WatchPush                `protobuf:"bytes,51,rep,name=watch_pushes,json=watchPushes,proto3" json:"watch_pushes,omitempty"`
+	SnapshotRequests    []*ForwardedSnapshotRequest `protobuf:"bytes,70,rep,name=snapshot_requests,json=snapshotRequests,proto3" json:"snapshot_requests,omitempty"`
+	BarrierRequests     []*BarrierRequest           `protobuf:"bytes,71,rep,name=barrier_requests,json=barrierRequests,proto3" json:"barrier_requests,omitempty"`
+	BarrierReplies      []*BarrierReply             `protobuf:"bytes,72,rep,name=barrier_replies,json=barrierReplies,proto3" json:"barrier_replies,omitempty"`
+	FeedRequests        []*PeerFeedRequest          `protobuf:"bytes,170,rep,name=feed_requests,json=feedRequests,proto3" json:"feed_requests,omitempty"`
+	ChangeExpiryTime    uint64                      `protobuf:"varint,171,opt,name=change_expiry_time,json=changeExpiryTime,proto3" json:"change_expiry_time,omitempty"` // sent with pings: the changes through this commit time have expired (H7)
+	WatermarkQueries    []uint32                    `protobuf:"varint,29,rep,packed,name=watermark_queries,json=watermarkQueries,proto3" json:"watermark_queries,omitempty"`
+	WatermarkShards     []uint32                    `protobuf:"varint,30,rep,packed,name=watermark_shards,json=watermarkShards,proto3" json:"watermark_shards,omitempty"`
+	Watermarks          []uint64                    `protobuf:"varint,31,rep,packed,name=watermarks,proto3" json:"watermarks,omitempty"` // parallel to watermark_shards
+	CheckpointChunks    []*CheckpointChunk          `protobuf:"bytes,32,rep,name=checkpoint_chunks,json=checkpointChunks,proto3" json:"checkpoint_chunks,omitempty"`
+	CheckpointReplies   []*CheckpointReply          `protobuf:"bytes,33,rep,name=checkpoint_replies,json=checkpointReplies,proto3" json:"checkpoint_replies,omitempty"`
+	DamageReport        *DamageReport               `protobuf:"bytes,80,opt,name=damage_report,json=damageReport,proto3" json:"damage_report,omitempty"`
+	UncachedBaseVersion uint64                      `protobuf:"varint,82,opt,name=uncached_base_version,json=uncachedBaseVersion,proto3" json:"uncached_base_version,omitempty"` // the sender has had to load a delta's base of this version (S17)
+	ClockUs             uint64                      `protobuf:"varint,81,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`                                       // sent with pings: the sender's monotonic clock; see package process
+	LayoutDigest        uint64                      `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"`                       // sent with pings and after a change
+	Layout              *Layout                     `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Paths; see package link.
 	Relayed            []*RelayedBatch `protobuf:"bytes,60,rep,name=relayed,proto3" json:"relayed,omitempty"`
 	PathProbe          bool            `protobuf:"varint,61,opt,name=path_probe,json=pathProbe,proto3" json:"path_probe,omitempty"` // tests the direct path; the batch is not numbered and has no other field
@@ -585,6 +586,13 @@ func (x *PeerBatch) GetDamageReport() *DamageReport {
 		return x.DamageReport
 	}
 	return nil
+}
+
+func (x *PeerBatch) GetUncachedBaseVersion() uint64 {
+	if x != nil {
+		return x.UncachedBaseVersion
+	}
+	return 0
 }
 
 func (x *PeerBatch) GetClockUs() uint64 {
@@ -2560,7 +2568,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\x95\x14\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xc9\x14\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2605,7 +2613,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"watermarks\x12L\n" +
 	"\x11checkpoint_chunks\x18  \x03(\v2\x1f.qgraph.wire.v1.CheckpointChunkR\x10checkpointChunks\x12N\n" +
 	"\x12checkpoint_replies\x18! \x03(\v2\x1f.qgraph.wire.v1.CheckpointReplyR\x11checkpointReplies\x12A\n" +
-	"\rdamage_report\x18P \x01(\v2\x1c.qgraph.wire.v1.DamageReportR\fdamageReport\x12\x19\n" +
+	"\rdamage_report\x18P \x01(\v2\x1c.qgraph.wire.v1.DamageReportR\fdamageReport\x122\n" +
+	"\x15uncached_base_version\x18R \x01(\x04R\x13uncachedBaseVersion\x12\x19\n" +
 	"\bclock_us\x18Q \x01(\x04R\aclockUs\x12#\n" +
 	"\rlayout_digest\x18\" \x01(\x06R\flayoutDigest\x12.\n" +
 	"\x06layout\x18# \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x126\n" +

@@ -47,6 +47,7 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.MetadataVersion = m.MetadataVersion
 	r.ChangeExpiryTime = m.ChangeExpiryTime
 	r.DamageReport = m.DamageReport.CloneVT()
+	r.UncachedBaseVersion = m.UncachedBaseVersion
 	r.ClockUs = m.ClockUs
 	r.LayoutDigest = m.LayoutDigest
 	r.Layout = m.Layout.CloneVT()
@@ -1008,6 +1009,13 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.UncachedBaseVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncachedBaseVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
@@ -3526,6 +3534,9 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.ClockUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
 	}
+	if m.UncachedBaseVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncachedBaseVersion))
+	}
 	if len(m.SilentServers) > 0 {
 		l = 0
 		for _, e := range m.SilentServers {
@@ -5562,6 +5573,25 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncachedBaseVersion", wireType)
+			}
+			m.UncachedBaseVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncachedBaseVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

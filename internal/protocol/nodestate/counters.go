@@ -32,6 +32,10 @@ type Counters struct {
 	SingleEntryCommits   uint64 `name:"single_entry_commits"`
 	StorageReads         uint64 `name:"storage_reads"`
 
+	DeltaVotes          uint64 `name:"delta_votes"`
+	DeltaBaseLoads      uint64 `name:"delta_base_loads"`
+	DeltaBaseMismatches uint64 `name:"delta_base_mismatches"`
+
 	PreparesHandled  uint64 `name:"prepares_handled"`
 	VotesApplied     uint64 `name:"votes_applied"`
 	StaleRefusals    uint64 `name:"stale_refusals"`
