@@ -29,6 +29,7 @@ func startCallRunner(i *instance) *callRunner {
 	r.worker = callworker.New(callworker.Config{
 		Runtime: r.session, Replicas: i.node, ShardCount: int(r.session.sessionServer.ShardCount),
 		AcquireFunction: i.server.acquireFunction, StartTask: (&goroutinePool{instance: i}).startTask,
+		Submit: r.session.submitRequest,
 	})
 	i.node.SetCallRunner(r.startCall)
 	i.node.SetMetadataCache(i.server.metadata)

@@ -17,22 +17,16 @@ type localSession struct {
 	instance      *instance
 	id            uint32
 	sessionServer txn.SessionServer
-	lastID        atomic.Uint64
 
-	// Only the event loop uses pending.
-	pending map[uint64]*localRequest
-}
-
-type localRequest struct {
-	response chan []byte // encoded
-	// isClaimed is set by the event loop when it answers, or else by the caller when it stops waiting.
-	isClaimed atomic.Bool
+	// Only the event loop uses these.
+	lastID  uint64
+	pending map[uint64]func(*wire.Response)
 }
 
 func openLocalSession(i *instance, cacheBytes int) *localSession {
 	layout := i.layout.Load()
 	s := &localSession{
-		instance: i, id: i.lastClientID.Add(1), pending: map[uint64]*localRequest{},
+		instance: i, id: i.lastClientID.Add(1), pending: map[uint64]func(*wire.Response){},
 		sessionServer: txn.SessionServer{ClusterID: layout.ClusterId, ShardCount: uint32(len(layout.Shards)), Cache: txn.NewCache(cacheBytes)},
 	}
 	i.node.OpenSession(s.id, frontend.Identity{Principal: frontend.WorkerPrincipal, Address: i.server.config.Name})
@@ -43,12 +37,20 @@ func openLocalSession(i *instance, cacheBytes int) *localSession {
 func (s *localSession) handleResponses(batch *wire.ResponseBatch) {
 	s.sessionServer.Cache.Invalidate(batch)
 	for _, response := range batch.Responses {
-		if waiting := s.pending[response.Id]; waiting != nil && !waiting.isClaimed.Swap(true) {
-			s.instance.handoffs.recordRequest()
-			waiting.response <- wire.Encode(response)
+		if done := s.pending[response.Id]; done != nil {
+			delete(s.pending, response.Id)
+			done(response)
 		}
-		delete(s.pending, response.Id)
 	}
+}
+
+// submitRequest implements callworker.Config.Submit.
+func (s *localSession) submitRequest(request *wire.Request, done func(*wire.Response)) {
+	s.instance.peerEvents.push(event{call: func() {
+		s.lastID++
+		request.Id, s.pending[s.lastID] = s.lastID, done
+		s.instance.node.HandleRequests(s.id, &wire.RequestBatch{Requests: []*wire.Request{request}})
+	}})
 }
 
 // Call implements txn.Runtime. It copies both messages, because the engine and the node reuse their memory.
@@ -58,27 +60,31 @@ func (s *localSession) Call(
 	if err := ctx.Err(); err != nil {
 		return nil, false, err
 	}
-	request.Id = s.lastID.Add(1)
-	copied, waiting := request, &localRequest{response: make(chan []byte, 1)}
 	if !options.IsTransferred {
 		if failure := wire.CheckWorkerRequest(request, s.sessionServer.ShardCount); failure != nil {
 			return &wire.Response{Failure: failure}, true, nil
 		}
-		copied = new(wire.Request)
+		copied := new(wire.Request)
 		wire.MustDecode(wire.Encode(request), copied)
+		request = copied
 	}
-	s.instance.peerEvents.push(event{call: func() {
-		s.pending[copied.Id] = waiting
-		s.instance.node.HandleRequests(s.id, &wire.RequestBatch{Requests: []*wire.Request{copied}})
-	}})
+	// isClaimed is set by the event loop when it answers, or else by the caller when it stops waiting.
+	var isClaimed atomic.Bool
+	responses := make(chan []byte, 1)
+	s.submitRequest(request, func(response *wire.Response) {
+		if !isClaimed.Swap(true) {
+			s.instance.handoffs.recordRequest()
+			responses <- wire.Encode(response)
+		}
+	})
 	var encoded []byte
 	select {
-	case encoded = <-waiting.response:
+	case encoded = <-responses:
 	case <-ctx.Done():
-		if !waiting.isClaimed.Swap(true) {
+		if !isClaimed.Swap(true) {
 			return nil, true, ctx.Err()
 		}
-		encoded = <-waiting.response
+		encoded = <-responses
 	}
 	s.instance.handoffs.recordStart()
 	response, err = options.Buffer.Decode(encoded)
@@ -127,7 +133,7 @@ func (*localSession) Sleep(ctx context.Context, duration time.Duration, wake <-c
 
 // WithTimeout implements txn.Runtime.
 func (*localSession) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, timeout)
+	return withLazyTimeout(ctx, timeout)
 }
 
 // GetRemainingTime implements txn.Runtime.

@@ -44,6 +44,9 @@ type Config struct {
 	AcquireFunction func(ctx context.Context, request *wire.CallRequest) (Function, error)
 	// StartTask runs task concurrently. It does not block.
 	StartTask func(task func(context.Context))
+	// Submit sends a valid commit or validation through the session of Runtime, and takes its memory. It does not block.
+	// done is called once, later, unless the server stops. It borrows the response, and must not block.
+	Submit func(request *wire.Request, done func(*wire.Response))
 }
 
 // Worker runs calls. It is safe for concurrent use if its Config is.
@@ -52,6 +55,7 @@ type Worker struct {
 	replicas  Replicas
 	acquire   func(context.Context, *wire.CallRequest) (Function, error)
 	startTask func(func(context.Context))
+	submit    func(*wire.Request, func(*wire.Response))
 	engine    *txn.Engine
 	queues    []queue // by shard
 
@@ -62,7 +66,7 @@ type Worker struct {
 func New(config Config) *Worker {
 	w := &Worker{
 		runtime: config.Runtime, replicas: config.Replicas, acquire: config.AcquireFunction, startTask: config.StartTask,
-		engine: txn.NewEngine(recordingRuntime{config.Runtime}), queues: make([]queue, config.ShardCount),
+		submit: config.Submit, engine: txn.NewEngine(recordingRuntime{config.Runtime}), queues: make([]queue, config.ShardCount),
 	}
 	for shard := range w.queues {
 		w.queues[shard].worker, w.queues[shard].shard = w, uint32(shard)
@@ -83,6 +87,17 @@ var (
 func (w *Worker) StartCall(request *wire.CallRequest, reply func(*wire.Response)) {
 	deadline := w.runtime.GetMonotonicTime() + request.GetTimeout()
 	w.admitCall(&call{request: request, reply: reply, deadline: deadline})
+}
+
+// submitRequest is Config.Submit for a request that counts for the admission of the calls.
+func (w *Worker) submitRequest(request *wire.Request, done func(*wire.Response)) {
+	w.engine.DescribeRequest(request)
+	w.submit(request, func(response *wire.Response) {
+		w.engine.ObserveResponse(response)
+		w.engine.RecordIndexedPrefixes(response)
+		response.UpdateRetainsChanges(&w.retainsChanges)
+		done(response)
+	})
 }
 
 // runTransaction runs c until sequence, which may be nil, has taken its run. Otherwise it answers c and returns false.

@@ -79,6 +79,7 @@ func (p *process) startCall(request *wire.CallRequest, reply func(*wire.Response
 		p.workerClient.ownProcess = p
 		p.worker = callworker.New(callworker.Config{
 			Runtime: p.workerClient, Replicas: p.node, ShardCount: s.config.shardCount, StartTask: p.startWorkerTask,
+			Submit: p.submitWorkerRequest,
 			AcquireFunction: func(ctx context.Context, request *wire.CallRequest) (callworker.Function, error) {
 				ctx.(*task).runningCall = s.sentCalls[request.AttemptNonce]
 				return s.sentCalls[request.AttemptNonce], nil
@@ -97,4 +98,23 @@ func (p *process) startWorkerTask(run func(context.Context)) {
 			run(t)
 		})
 	}
+}
+
+// submitWorkerRequest implements callworker.Config.Submit. Unlike a server's own session, the simulated one can fail.
+func (p *process) submitWorkerRequest(request *wire.Request, done func(*wire.Response)) {
+	p.startWorkerTask(func(ctx context.Context) {
+		var response *wire.Response
+		sessionServer, err := p.workerClient.GetSessionServer(ctx)
+		sent := false
+		if err == nil {
+			response, sent, err = p.workerClient.Call(ctx, request, txn.CallOptions{ClusterID: sessionServer.ClusterID, IsTransferred: true})
+		}
+		switch {
+		case err != nil && sent:
+			response = &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_IN_DOUBT, "%v", err)}
+		case err != nil:
+			response = &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "%v", err)}
+		}
+		done(response)
+	})
 }
