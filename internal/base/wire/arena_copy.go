@@ -8,13 +8,17 @@ func (a *Arena) CopyPrepare(original *Prepare) *Prepare {
 }
 
 // CopyPart returns a copy of original, which may be nil, whose reads, writes and adds are in a. It shares what those
-// refer to, its ranges and its calls, none of which an Arena ever owns.
+// refer to, and its calls, none of which an Arena ever owns.
 func (a *Arena) CopyPart(original *Part) *Part {
 	if original == nil {
 		return nil
 	}
 	part := a.parts.messages.copyOne(original)
 	part.Reads, part.Writes, part.Adds = a.reads.copyAll(original.Reads), a.writes.copyAll(original.Writes), a.adds.copyAll(original.Adds)
+	part.Ranges = nil
+	for _, scanned := range original.Ranges {
+		part.Ranges = append(part.Ranges, scanned.CloneVT())
+	}
 	return part
 }
 

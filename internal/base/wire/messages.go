@@ -111,23 +111,32 @@ type Target struct {
 	HasAdd       bool
 }
 
-// PeekTarget returns the Target of an encoded message, without decoding the rest.
+// GetTarget returns the Target of r.
+func (r *ShardRequest) GetTarget() (target Target) {
+	if keys := r.Read.GetKeys(); len(keys) > 0 {
+		target.KeyHash = keyspace.HashKey(keys[0])
+	}
+	return target
+}
+
+// GetTarget returns the Target of p.
+func (p *Prepare) GetTarget() Target {
+	target := Target{AttemptNonce: p.AttemptNonce}
+	if part := p.Part; len(part.Reads) > 0 {
+		target.KeyHash = keyspace.HashKey(part.Reads[0].Key)
+	} else if len(part.Adds) > 0 {
+		target.KeyHash, target.HasAdd = keyspace.HashKey(part.Adds[0].Key), true
+	}
+	return target
+}
+
+// PeekTarget returns the Target of an encoded DecisionRequest or Acknowledge, without decoding the rest.
 func PeekTarget(kind MessageKind, encoded []byte) (target Target) {
 	switch kind {
 	case KindDecisionRequest:
 		target.AttemptNonce = PeekFixed64(encoded, 5)
 	case KindAcknowledge:
 		target.AttemptNonce = PeekFixed64(encoded, 2)
-	case KindShardRequest:
-		target.KeyHash = keyspace.HashKey(ViewString(findField(findField(encoded, 3), 1)))
-	case KindPrepare:
-		part := findField(encoded, 7)
-		first := findField(part, 2)
-		if first == nil {
-			first = findField(part, 4)
-			target.HasAdd = first != nil
-		}
-		target.AttemptNonce, target.KeyHash = PeekFixed64(encoded, 2), keyspace.HashKey(ViewString(findField(first, 1)))
 	}
 	return target
 }

@@ -17,6 +17,7 @@ func TestBoundRefusalOfAMoveWaitsForTheValidationOfItsCounters(t *testing.T) {
 	} {
 		state := nodestate.NewState(server, 1, &wire.Layout{Shards: []*wire.ReplicaSet{{}}})
 		links := link.NewTable(state, nil)
+		links.LocalLeaders = silentLeaders{}
 		h := New(state, links, route.NewTable(state, links), nil, nil, Limits{})
 		h.routes.HandleRoute(server, &wire.Route{Leader: server, Round: 1})
 		h.OpenSession(client, Identity{})

@@ -14,6 +14,7 @@ func TestValidationOfAMovedObjectEndsItsHoldsAfterAllCalls(t *testing.T) {
 	const server, client, transaction = 1, 1, 7
 	state := nodestate.NewState(server, 1, &wire.Layout{Shards: []*wire.ReplicaSet{{}, {}}})
 	links := link.NewTable(state, nil)
+	links.LocalLeaders = silentLeaders{}
 	h := New(state, links, route.NewTable(state, links), nil, nil, Limits{SubscriptionEntries: 16})
 	for shard := range uint32(2) {
 		h.routes.HandleRoute(server, &wire.Route{Shard: shard, Leader: server, Round: 1})

@@ -56,6 +56,9 @@ type link struct {
 
 // Table has a link to every server, this one included.
 type Table struct {
+	// LocalLeaders must be set before this server sends a request to itself.
+	LocalLeaders LocalLeaders
+
 	process    *nodestate.State
 	observer   Observer
 	links      []*link // by server ID

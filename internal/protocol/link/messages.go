@@ -5,6 +5,15 @@ import "github.com/dalmoor-freight/qgraph/internal/base/wire"
 // Each method encodes its message at once. They take concrete types, because a message passed as an
 // interface would have to be on the heap.
 
+// LocalLeaders takes the requests for the shards that this server leads, in order, instead of its link to itself.
+// It borrows each message.
+type LocalLeaders interface {
+	QueuePrepare(prepare *wire.Prepare)
+	QueueShardRequest(request *wire.ShardRequest)
+	// ReserveMessage queues a message of size bytes for shard, and returns the space to encode it in.
+	ReserveMessage(shard uint32, kind wire.MessageKind, size int) []byte
+}
+
 // SendAccept sends an encoded Accept.
 func (t *Table) SendAccept(server uint32, encoded []byte) {
 	copy(t.Send(server).ReserveMessage(wire.KindAccept, len(encoded)), encoded)
@@ -17,6 +26,10 @@ func (t *Table) SendAccepted(server uint32, m *wire.Accepted) {
 
 // SendPrepare sends a Prepare, and expects a reply.
 func (t *Table) SendPrepare(server uint32, m *wire.Prepare) {
+	if server == t.process.Server {
+		t.LocalLeaders.QueuePrepare(m)
+		return
+	}
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.SendRequest(server).ReserveMessage(wire.KindPrepare, m.SizeVT())))
 }
 
@@ -27,6 +40,10 @@ func (t *Table) SendVoteReply(server uint32, m *wire.VoteReply) {
 
 // SendDecisionRequest sends a Decide, Probe, Seal or Revoke.
 func (t *Table) SendDecisionRequest(server uint32, m *wire.DecisionRequest) {
+	if server == t.process.Server {
+		wire.MustEncode(m.MarshalToSizedBufferVT(t.LocalLeaders.ReserveMessage(m.Shard, wire.KindDecisionRequest, m.SizeVT())))
+		return
+	}
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindDecisionRequest, m.SizeVT())))
 }
 
@@ -43,11 +60,16 @@ func (t *Table) SendAnswer(server uint32, m *wire.Answer) {
 
 // SendShardRequest sends a read, validation or scan, and expects a reply.
 func (t *Table) SendShardRequest(server uint32, m *wire.ShardRequest) {
-	wire.MustEncode(m.MarshalToSizedBufferVT(t.SendRequest(server).ReserveMessage(wire.KindShardRequest, m.SizeVT())))
+	t.ExpectReply(server)
+	t.SendShardNotification(server, m)
 }
 
 // SendShardNotification sends a ShardRequest that has no response.
 func (t *Table) SendShardNotification(server uint32, m *wire.ShardRequest) {
+	if server == t.process.Server {
+		t.LocalLeaders.QueueShardRequest(m)
+		return
+	}
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindShardRequest, m.SizeVT())))
 }
 
@@ -74,5 +96,9 @@ func (t *Table) SendDeferredWatchPush(server uint32, push *wire.WatchPush) {
 
 // SendAcknowledge sends a client's acknowledgement, deferred.
 func (t *Table) SendAcknowledge(server uint32, m *wire.Acknowledge) {
+	if server == t.process.Server {
+		wire.MustEncode(m.MarshalToSizedBufferVT(t.LocalLeaders.ReserveMessage(m.Shard, wire.KindAcknowledge, m.SizeVT())))
+		return
+	}
 	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendDeferred(server, cleanupDeferralTimeout).ReserveMessage(wire.KindAcknowledge, m.SizeVT())))
 }

@@ -115,11 +115,13 @@ func (n *Node) handleExecutorInput(index int, in *input) error {
 	case wire.KindAccepted:
 		return replicas.HandleAccepted(in.from, in.encoded)
 	case wire.KindPrepare:
-		return shards.HandlePrepare(in.from, in.encoded)
+		shards.HandlePrepare(in.from, in.prepare)
+		return nil
 	case wire.KindDecisionRequest:
 		return shards.HandleDecisionRequest(in.from, in.encoded)
 	case wire.KindShardRequest:
-		return shards.HandleShardRequest(in.from, in.encoded)
+		shards.HandleShardRequest(in.from, in.request)
+		return nil
 	case wire.KindAcknowledge:
 		return shards.HandleAcknowledge(in.encoded)
 	}

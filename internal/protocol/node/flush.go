@@ -48,7 +48,7 @@ func (n *Node) handleQueuedInputs() {
 }
 
 func (n *Node) hasLocalWork() bool {
-	return n.links.HasLocalBatch() || n.routes.HasChanged() || n.feed.HasContinuations()
+	return n.links.HasLocalBatch() || n.hasExecutorInputs() || n.routes.HasChanged() || n.feed.HasContinuations()
 }
 
 // runExecutorsSerially flushes only after the last local message, so that a shard sends one Accept.

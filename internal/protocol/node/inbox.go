@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
@@ -26,12 +27,16 @@ func (i *executorInbox) takeQueued() { i.queued, i.taken = i.taken, i.queued }
 
 // inputList owns the encoded messages of its inputs. Each handler borrows its message until it returns.
 type inputList struct {
-	inputs []input
-	memory buffer.Arena
+	inputs       []input
+	memory       buffer.Arena
+	messages     wire.Arena
+	requestBytes buffer.Slab // of the requests for leaders, which keep keys and contents
 }
 
 func (l *inputList) add(in input) {
-	if in.encoded != nil {
+	if in.kind == wire.KindPrepare || in.kind == wire.KindShardRequest {
+		in.encoded = l.requestBytes.Clone(in.encoded)
+	} else if in.encoded != nil {
 		in.encoded = l.memory.Clone(in.encoded)
 	}
 	l.inputs = append(l.inputs, in)
@@ -41,15 +46,14 @@ func (l *inputList) reset() {
 	clear(l.inputs)
 	l.inputs = l.inputs[:0]
 	l.memory.Reset()
+	l.messages.Reset()
 }
 
 // copyIfKept gives the handlers that keep their message a copy.
 func (in *input) copyIfKept() *input {
 	switch in.kind {
 	case // participant
-		wire.KindPrepare,
 		wire.KindDecisionRequest,
-		wire.KindShardRequest,
 		// coordinator and frontend
 		wire.KindVoteReply,
 		wire.KindAnswer,
@@ -59,12 +63,14 @@ func (in *input) copyIfKept() *input {
 	return in
 }
 
-// input is an encoded message, or else one of release, requests and batch.
+// input is a message of some kind, or else one of release, requests and batch.
 type input struct {
 	from    uint32 // a server, or the client of requests
 	shard   uint32
 	kind    wire.MessageKind
 	encoded []byte
+	prepare *wire.Prepare      // see leader_requests.go
+	request *wire.ShardRequest //
 
 	release  *wire.ShardRelease
 	requests *wire.RequestBatch
@@ -125,17 +131,30 @@ func (n *Node) drainFrontendInbox() {
 
 func (n *Node) handleTakenInputs(index int) {
 	n.paxos.Executors[index].RunContinuations()
-	inputs := n.executorInboxes[index].taken.inputs
-	for i := range inputs {
-		if i%prefetch.Window == 0 {
-			n.prefetchInputs(inputs[i:min(i+prefetch.Window, len(inputs))])
-		}
-		if err := n.handleExecutorInput(index, inputs[i].copyIfKept()); err != nil {
-			n.stopForMessage(inputs[i].from, err)
+	taken := &n.executorInboxes[index].taken
+	for window := range slices.Chunk(taken.inputs, prefetch.Window) {
+		if failed, err := n.handleExecutorInputs(index, taken, window); err != nil {
+			n.stopForMessage(failed.from, err)
 			break
 		}
 	}
 	n.paxos.Executors[index].ApplyChosen()
 	n.shards.Executors[index].SendInvalidations()
-	n.executorInboxes[index].taken.reset()
+	taken.reset()
+}
+
+// handleExecutorInputs processes up to prefetch.Window inputs of list. With an error, it returns the malformed one.
+func (n *Node) handleExecutorInputs(index int, list *inputList, inputs []input) (*input, error) {
+	for i := range inputs {
+		if err := list.decodeRequest(&inputs[i]); err != nil {
+			return &inputs[i], err
+		}
+	}
+	n.prefetchInputs(inputs)
+	for i := range inputs {
+		if err := n.handleExecutorInput(index, inputs[i].copyIfKept()); err != nil {
+			return &inputs[i], err
+		}
+	}
+	return nil, nil
 }

@@ -76,6 +76,7 @@ func New(config Config, env Environment) (*Node, error) {
 	state.Scheduler.LargeCost = limits.LargeRequestCost
 	watermarks := make([]uint64, shardCount)
 	n.links = link.NewTable(state, (*linkObserver)(n))
+	n.links.LocalLeaders = (*localLeaders)(n)
 	n.executors = executor.NewSet(state, n.links, max(1, config.ExecutorCount))
 	n.executorInboxes = make([]executorInbox, len(n.executors.Executors))
 	n.env = &joiningEnvironment{env, n.executors}

@@ -18,11 +18,21 @@ func (n *Node) prefetchInputs(inputs []input) {
 				continue
 			}
 			if depth == 1 {
-				targets[i] = wire.PeekTarget(in.kind, in.encoded)
+				targets[i] = in.getTarget()
 			}
 			n.shards.Prefetch(in.shard, in.kind, targets[i], depth)
 		}
 	}
+}
+
+func (in *input) getTarget() wire.Target {
+	switch in.kind {
+	case wire.KindPrepare:
+		return in.prepare.GetTarget()
+	case wire.KindShardRequest:
+		return in.request.GetTarget()
+	}
+	return wire.PeekTarget(in.kind, in.encoded)
 }
 
 // prefetchFrontendInputs loads the rows that replies name in their first field.

@@ -42,9 +42,7 @@ type Executor struct {
 	decodedVote                    wire.Vote
 	decodedPart                    wire.Part
 	decodedDecision, builtDecision wire.Decision
-	decodedRequest                 wire.ShardRequest
 	decodedDecisionRequest         wire.DecisionRequest
-	decodedRead                    wire.ReadRequest
 	builtItems                     itemBuffer
 	builtClock                     vclock.Clock
 }
@@ -87,36 +85,27 @@ func (n *Executor) HandleDecisionRequest(from uint32, encoded []byte) error {
 	return nil
 }
 
-// HandlePrepare processes an encoded Prepare.
-func (n *Executor) HandlePrepare(from uint32, encoded []byte) error {
-	v := new(vote)
-	if err := v.decodePrepare(encoded); err != nil {
-		return err
-	}
+// HandlePrepare borrows the structs of prepare, and may keep its strings and bytes.
+func (n *Executor) HandlePrepare(from uint32, prepare *wire.Prepare) {
 	n.Process.Counters.PreparesHandled++
-	from = cmp.Or(v.prepare.Coordinator, from)
-	if l := n.host.findLeader(v.part.Shard); l != nil {
+	from = cmp.Or(prepare.Coordinator, from)
+	if l := n.host.findLeader(prepare.Part.Shard); l != nil {
+		v := new(vote)
+		v.prepare = v.messages.CopyPrepare(prepare)
 		l.handlePrepare(from, v)
 		l.runRequests()
 	} else {
-		n.Links.SendVoteReply(from, &wire.VoteReply{Run: v.prepare.Run, Shard: v.part.Shard, Failure: notLeader})
+		n.Links.SendVoteReply(from, &wire.VoteReply{Run: prepare.Run, Shard: prepare.Part.Shard, Failure: notLeader})
 	}
-	return nil
 }
 
-// HandleShardRequest processes an encoded read, validation or scan.
-func (n *Executor) HandleShardRequest(from uint32, encoded []byte) error {
-	n.decodedRead = wire.ReadRequest{Keys: n.decodedRead.Keys[:0]}
-	n.decodedRequest = wire.ShardRequest{Read: &n.decodedRead}
-	message := &n.decodedRequest
-	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
-		return err
-	}
+// HandleShardRequest processes a read, validation or scan. It borrows the structs of message, and may keep its strings and bytes.
+func (n *Executor) HandleShardRequest(from uint32, message *wire.ShardRequest) {
 	l := n.host.findLeader(message.Shard)
 	if l != nil && message.Validate != nil {
 		l.recordUsage(message.Validate, message.IsOnlyPart)
 	} else if l != nil {
-		l.countAccesses(len(message.Read.Keys))
+		l.countAccesses(len(message.Read.GetKeys()))
 	}
 	switch {
 	case l == nil:
@@ -124,16 +113,13 @@ func (n *Executor) HandleShardRequest(from uint32, encoded []byte) error {
 	case message.Usage != nil:
 		l.handleUsageRequest(from, message)
 	case !l.readUncontended(from, message) && !l.validateUncontended(from, message):
-		kept := &wire.ShardRequest{Id: message.Id, Shard: message.Shard, Validate: message.Validate, Scan: message.Scan, Measure: message.Measure, Transaction: message.Transaction}
-		kept.Lock, kept.View, kept.MayDeferConfirmation = message.Lock, message.View, message.MayDeferConfirmation
-		kept.UnchangedSince, kept.HasWait, kept.Catalog = message.UnchangedSince, message.HasWait, message.Catalog
-		if len(message.Read.Keys) > 0 {
-			kept.Read = message.Read.CloneVT()
+		kept := new(wire.Arena).CopyShardRequest(message)
+		if len(kept.Read.GetKeys()) == 0 {
+			kept.Read = nil
 		}
 		l.handleShardRequest(from, kept)
 		l.runRequests()
 	}
-	return nil
 }
 
 // HandleAcknowledge processes a client's encoded acknowledgement.

@@ -15,30 +15,17 @@ func getPrepareID(prepare *wire.Prepare) wire.AttemptID {
 
 var alreadyDecided = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the attempt was aborted after a timeout, or sent twice"}
 
-// prepareMemory is everything that a typical Prepare needs, of one object on one of four shards. As a
-// part of its vote it is contiguous, which costs far fewer cache misses than a dozen allocations.
+// prepareMemory is what a vote needs while it is a request.
 type prepareMemory struct {
 	request      request
 	ownLockOwner lockOwner
-	prepare      wire.Prepare
-	part         wire.Part
-	participants [4]uint32
-	reads        [1]*wire.Read
-	writes       [1]*wire.Write
-	read         wire.Read
-	write        wire.Write
-}
-
-func (m *prepareMemory) decodePrepare(encoded []byte) error {
-	m.reads[0], m.writes[0] = &m.read, &m.write
-	m.part.Reads, m.part.Writes = m.reads[:0], m.writes[:0]
-	m.prepare.Part, m.prepare.Participants = &m.part, m.participants[:0]
-	return m.prepare.UnmarshalVTUnsafe(encoded)
+	prepare      *wire.Prepare // in messages
+	messages     wire.Arena
 }
 
 // handlePrepare takes a vote that has only its Prepare so far.
 func (l *leader) handlePrepare(from uint32, v *vote) {
-	r, prepare := &v.request, &v.prepare
+	r, prepare := &v.request, v.prepare
 	r.from, r.prepare, r.vote, r.deadline = from, prepare, v, time.Duration(prepare.TimeoutExtensionMs)*time.Millisecond
 	if l.queuedPrepares.get(getPrepareID(prepare)) != nil {
 		l.sendFailure(r, alreadyDecided)

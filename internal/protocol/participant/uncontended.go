@@ -21,7 +21,7 @@ type itemBuffer struct {
 // readUncontended is the common case of evaluateRead: a few known, small bodies that nobody has claimed.
 func (l *leader) readUncontended(from uint32, message *wire.ShardRequest) bool {
 	read := message.Read
-	if len(read.Keys) == 0 || len(read.Keys) > maxUncontendedKeys || len(read.Counters) != 0 ||
+	if len(read.GetKeys()) == 0 || len(read.Keys) > maxUncontendedKeys || len(read.Counters) != 0 ||
 		read.Mode == wire.ReadMode_READ_MODE_HOLD || message.View != nil {
 		return false
 	}
