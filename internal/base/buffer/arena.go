@@ -1,7 +1,9 @@
 package buffer
 
 const (
-	chunkBytes = 64 << 10
+	// The chunks double from minChunkBytes to chunkBytes, because a client has an Arena for each of its transactions.
+	minChunkBytes = 8 << 10
+	chunkBytes    = 64 << 10
 	// An allocation above maxSharedBytes has a chunk of its own, so at most a quarter of a shared chunk stays unused.
 	maxSharedBytes = chunkBytes / 4
 )
@@ -24,7 +26,7 @@ func (a *Arena) Allocate(size int) []byte {
 	}
 	if len(a.current)+size > cap(a.current) {
 		a.finishChunk()
-		a.current = Get(chunkBytes)
+		a.current = Get(min(max(a.usedBytes, minChunkBytes), chunkBytes))
 	}
 	start, end := len(a.current), len(a.current)+size
 	a.current = a.current[:end]
@@ -39,12 +41,12 @@ func (a *Arena) CountBytes() int { return a.usedBytes }
 
 // Reset releases all allocations.
 func (a *Arena) Reset() {
-	a.finishChunk()
+	Put(a.current)
 	for _, chunk := range a.finished {
 		Put(chunk)
 	}
 	clear(a.finished)
-	a.finished, a.usedBytes = a.finished[:0], 0
+	a.current, a.finished, a.usedBytes = nil, a.finished[:0], 0
 }
 
 func (a *Arena) finishChunk() {

@@ -27,19 +27,28 @@ func (r *admissionRuntime) Call(
 	if request.IsBackground {
 		return r.Runtime.Call(ctx, request, options)
 	}
-	request.RunningCount = uint32(max(r.admission.countRunning(), 1))
-	request.Sequence = r.sequence.Add(1) % workcost.SequenceModulus
-	response, sent, err = r.Runtime.Call(ctx, request, options)
-	if response.GetFailure().GetIsSaturated() && request.TimeoutMs == 0 {
-		r.admission.startRefusing(r.GetMonotonicTime())
-	}
-	if limit := response.GetTransactionLimit(); limit != 0 {
-		r.admission.obeyLimit(r.GetMonotonicTime(), int64(limit), response.IsSaturated)
-	}
-	if err == nil && response.Failure == nil {
-		r.admission.breaker.close()
+	r.describeRequest(request)
+	if response, sent, err = r.Runtime.Call(ctx, request, options); err == nil {
+		r.observeResponse(response, request.TimeoutMs != 0)
 	}
 	return response, sent, err
+}
+
+func (r *admissionRuntime) describeRequest(request *wire.Request) {
+	request.RunningCount = uint32(max(r.admission.countRunning(), 1))
+	request.Sequence = r.sequence.Add(1) % workcost.SequenceModulus
+}
+
+func (r *admissionRuntime) observeResponse(response *wire.Response, hadTimeout bool) {
+	if response.Failure.GetIsSaturated() && !hadTimeout {
+		r.admission.startRefusing(r.GetMonotonicTime())
+	}
+	if limit := response.TransactionLimit; limit != 0 {
+		r.admission.obeyLimit(r.GetMonotonicTime(), int64(limit), response.IsSaturated)
+	}
+	if response.Failure == nil {
+		r.admission.breaker.close()
+	}
 }
 
 // callServer is Runtime.Call. A large or background request may wait in its server, so it holds no foreground slot.
@@ -62,12 +71,18 @@ func (t *Tx) callServer(request *wire.Request, options CallOptions) (response *w
 	return response, sent, err
 }
 
-// releaseSlot lets another transaction start while t waits, until resumeSlot.
-func (t *Tx) releaseSlot() { t.engine.getAdmission(&t.options).release(t.slot.Swap(nil)) }
+// admissionTicket is a transaction's part in an admission. It is safe for concurrent use.
+type admissionTicket struct {
+	admission *admission
+	slot      atomic.Pointer[cohort] // nil while it holds none
+}
+
+// releaseSlot lets another transaction start while this one waits, until resumeSlot.
+func (t *admissionTicket) releaseSlot() { t.admission.release(t.slot.Swap(nil)) }
 
 // resumeSlot takes a slot without waiting.
-func (t *Tx) resumeSlot() {
-	a := t.engine.getAdmission(&t.options)
+func (t *admissionTicket) resumeSlot() {
+	a := t.admission
 	slot := a.current.Load()
 	slot.Add(1)
 	a.release(t.slot.Swap(slot))
@@ -87,7 +102,7 @@ func (t *Tx) leaveAdmission() {
 		t.options.Slot.cohort = t.slot.Swap(nil)
 		return
 	}
-	a := t.engine.getAdmission(&t.options)
+	a := t.admission
 	if a.completionCount.Add(1); t.options.IsBackground { // servers regulate its rate, and grant it no limit
 		a.obeyLimit(t.engine.runtime.GetMonotonicTime(), workcost.InitialLimit, false)
 	}

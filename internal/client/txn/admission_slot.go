@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 )
 
 // Slot is the admission of a transaction that takes several calls of Engine.Run, as a function call does. Each of them
@@ -57,20 +56,7 @@ func (e *Engine) admitTransaction(ctx context.Context, options *Options) (slot *
 }
 
 // DescribeRequest tells the servers' schedulers, through a foreground request, how many transactions are running.
-func (e *Engine) DescribeRequest(request *wire.Request) {
-	request.RunningCount = uint32(max(e.admission.countRunning(), 1))
-	request.Sequence = e.runtime.(*admissionRuntime).sequence.Add(1) % workcost.SequenceModulus
-}
+func (e *Engine) DescribeRequest(request *wire.Request) { e.runtime.describeRequest(request) }
 
 // ObserveResponse passes the limits in the response to such a request, which had no timeout, to the admission.
-func (e *Engine) ObserveResponse(response *wire.Response) {
-	if response.Failure.GetIsSaturated() {
-		e.admission.startRefusing(e.runtime.GetMonotonicTime())
-	}
-	if limit := response.TransactionLimit; limit != 0 {
-		e.admission.obeyLimit(e.runtime.GetMonotonicTime(), int64(limit), response.IsSaturated)
-	}
-	if response.Failure == nil {
-		e.admission.breaker.close()
-	}
-}
+func (e *Engine) ObserveResponse(response *wire.Response) { e.runtime.observeResponse(response, false) }

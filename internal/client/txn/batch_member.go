@@ -122,7 +122,7 @@ func (t *Tx) commitBatch(b *batch) {
 		outcome = batchCancelled
 	}
 	t.releaseLock()
-	t.storeDeferredBodies()
+	t.copies.storeDeferredBodies()
 	t.run, t.committedBatch, t.retries.conflictCount = run{}, nil, conflictCount
 	t.engine.finishBatch(b, outcome, t.locking.refusals)
 }

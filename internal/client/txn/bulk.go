@@ -4,10 +4,9 @@ import "cmp"
 
 // CheckObject returns the error that Put, or Add to one of counters, would return for its arguments.
 func CheckObject(key string, value []byte, refs []Ref, counters []string) error {
-	var t Tx
-	err := cmp.Or(t.checkKey(key), checkContentSize(key, value, refs), checkCounterCount(key, len(counters)))
+	err := cmp.Or(CheckKey(key, false), checkContentSize(key, value, refs), checkCounterCount(key, len(counters)))
 	for _, ref := range refs {
-		err = cmp.Or(err, t.checkRef(ref))
+		err = cmp.Or(err, checkRef(ref, false))
 	}
 	for _, counter := range counters {
 		err = cmp.Or(err, checkCounterName(counter))

@@ -47,7 +47,7 @@ func TestSkippingTransactionKeepsHotMarksAndDropsOverwrittenCopies(t *testing.T)
 	for _, isHot := range []bool{true, false} {
 		runtime.setObject("hot", "", 1).Hot = isHot
 		err := engine.Run(t.Context(), Options{}, func(tx *Tx) error {
-			tx.skipsCache = true
+			tx.copies.skipsCache = true
 			return rewriteKeys("cached", "hot")(tx)
 		})
 		_, isCached := cache.lookUp("cached", keyspace.HashKey("cached"))

@@ -12,22 +12,22 @@ import (
 // updateCache stores what response tells about the objects of request.
 func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 	cache, failure := t.sessionServer.Cache, response.Failure
-	defer t.applyRedirects(response.Redirects)
-	defer t.applyRedirects(failure.GetRedirects())
+	defer t.locator.applyRedirects(response.Redirects)
+	defer t.locator.applyRedirects(failure.GetRedirects())
 	if read := request.GetRead(); read != nil && !read.ThroughSessionServer {
-		t.learnLocations(response.Items, read.NearbyLocation)
+		t.locator.learnLocations(response.Items, read.NearbyLocation)
 	}
 	if commit := request.GetCommit(); commit != nil && failure == nil && t.committedBatch != nil {
 		t.replaceProvisionalVersions(commit, response)
 	}
 	switch {
 	case failure != nil:
-		t.storeDeferredBodies() // first, so that the stale ones are dropped
+		t.copies.storeDeferredBodies() // first, so that the stale ones are dropped
 		for _, key := range failure.StaleKeys {
 			cache.drop(keyspace.HashKey(key))
 		}
 		if request.GetCommit().GetSkipsCache() {
-			t.storeHotMarks(failure.Items)
+			t.copies.storeHotMarks(failure.Items)
 			if failure.Code == wire.Code_CODE_STALE {
 				t.keepBodiesForRerun(failure.StaleKeys)
 			}
@@ -35,11 +35,11 @@ func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 			cache.storeItems(failure.Items)
 		}
 	case request.GetRead().GetSkipsCache(), request.GetLock() != nil:
-		t.storeHotMarks(response.Items)
+		t.copies.storeHotMarks(response.Items)
 	case request.GetCommit().GetSkipsCache():
-		t.dropWrites()
+		t.copies.dropWrites()
 	case request.GetCommit() != nil:
-		t.storeWrites(request.GetCommit(), response)
+		t.copies.storeWrites(request.GetCommit(), response)
 	case request.GetScan() != nil:
 		// A scan subscribes to nothing, so its items only displace older copies.
 		for _, item := range response.Items {
@@ -55,7 +55,7 @@ func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 		}
 	case request.GetRead().GetIsForUpdate():
 		for i, item := range response.Items {
-			if !t.deferStore(item) {
+			if !t.copies.deferStore(item) {
 				cache.storeItems(response.Items[i : i+1])
 			}
 		}
@@ -64,13 +64,20 @@ func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 	}
 }
 
+// cacheUpdater keeps a cache current with the reads and writes of a run.
+type cacheUpdater struct {
+	cache      *Cache
+	accesses   *accessSet
+	skipsCache bool // the transaction adds no copy to the cache, and asks for no invalidation
+}
+
 // storeHotMarks is all that a transaction with skipsCache does with the items that it receives.
-func (t *Tx) storeHotMarks(items []*wire.Item) {
+func (u *cacheUpdater) storeHotMarks(items []*wire.Item) {
 	for _, item := range items {
-		if index, found := t.findEntry(item.Key); found && item.Counter == "" {
-			e := &t.entries[index]
+		if index, found := u.accesses.findEntry(item.Key); found && item.Counter == "" {
+			e := &u.accesses.entries[index]
 			if item.Hot || e.body.hot || e.source == sourceCache {
-				t.sessionServer.Cache.storeHotMark(e.hash, item.Hot)
+				u.cache.storeHotMark(e.hash, item.Hot)
 			}
 		}
 	}
@@ -78,33 +85,32 @@ func (t *Tx) storeHotMarks(items []*wire.Item) {
 
 // deferStore returns false if item replaces a copy or changes a hot mark, which other transactions
 // must see at once.
-func (t *Tx) deferStore(item *wire.Item) bool {
-	index, found := t.findEntry(item.Key)
+func (u *cacheUpdater) deferStore(item *wire.Item) bool {
+	index, found := u.accesses.findEntry(item.Key)
 	if !found {
 		return false
 	}
-	e := &t.entries[index]
+	e := &u.accesses.entries[index]
 	e.isStoreDeferred = e.source == sourceRequested && !e.body.hot && !item.Hot && item.SpeculativeBallot == 0
 	return e.isStoreDeferred
 }
 
-func (t *Tx) storeDeferredBodies() {
-	for i := range t.entries {
-		if e := &t.entries[i]; e.isStoreDeferred {
+func (u *cacheUpdater) storeDeferredBodies() {
+	for i := range u.accesses.entries {
+		if e := &u.accesses.entries[i]; e.isStoreDeferred {
 			e.isStoreDeferred = false
-			t.sessionServer.Cache.store(e.key, e.body, false)
+			u.cache.store(e.key, e.body, false)
 		}
 	}
 }
 
-func (t *Tx) storeWrites(commit *wire.Commit, response *wire.Response) {
+func (u *cacheUpdater) storeWrites(commit *wire.Commit, response *wire.Response) {
 	if len(response.Versions) != len(commit.Parts) {
-		t.dropWrites()
+		u.dropWrites()
 		return
 	}
-	cache := t.sessionServer.Cache
-	for i := range t.entries {
-		e := &t.entries[i]
+	for i := range u.accesses.entries {
+		e := &u.accesses.entries[i]
 		if e.change.kind == changeNone {
 			continue
 		}
@@ -113,29 +119,39 @@ func (t *Tx) storeWrites(commit *wire.Commit, response *wire.Response) {
 		if version := response.Versions[partIndex]; e.change.kind == changePut {
 			written := body{content: e.change.content, clock: response.Clock, version: version, location: e.location}
 			written.readIndex = vclock.Clock(response.Clock).FindIndex(e.getShard())
-			cache.store(e.key, written, true)
+			u.cache.store(e.key, written, true)
 		} else {
-			cache.invalidateHash(e.hash, version)
+			u.cache.invalidateHash(e.hash, version)
 		}
 	}
 }
 
 // setCopiesHidden hides or shows the cached copies that the run overwrites. While its commit is in flight, another
 // transaction that used one would fail, whereas the leader answers a read with the new version.
-func (t *Tx) setCopiesHidden(isHidden bool) {
-	for i := range t.entries {
-		if e := &t.entries[i]; e.change.kind != changeNone && e.source == sourceCache {
-			t.sessionServer.Cache.setBeingOverwritten(e.hash, e.body.version, isHidden)
+func (u *cacheUpdater) setCopiesHidden(isHidden bool) {
+	for i := range u.accesses.entries {
+		if e := &u.accesses.entries[i]; e.change.kind != changeNone && e.source == sourceCache {
+			u.cache.setBeingOverwritten(e.hash, e.body.version, isHidden)
 		}
 	}
 }
 
 // dropWrites drops the copies that the run's commit makes stale, if it does not store its writes.
-func (t *Tx) dropWrites() {
-	for i := range t.entries {
-		if e := &t.entries[i]; e.change.kind != changeNone && (e.source != sourceServer || !t.skipsCache) {
+func (u *cacheUpdater) dropWrites() {
+	for i := range u.accesses.entries {
+		if e := &u.accesses.entries[i]; e.change.kind != changeNone && (e.source != sourceServer || !u.skipsCache) {
 			e.isStoreDeferred = false
-			t.sessionServer.Cache.drop(e.hash)
+			u.cache.drop(e.hash)
+		}
+	}
+}
+
+// dropUnvalidatedCopies follows ErrUnavailable, which must be returned without a validation. A stale copy may have
+// named the unavailable key, and would otherwise fail every later transaction too.
+func (u *cacheUpdater) dropUnvalidatedCopies() {
+	for i := range u.accesses.entries {
+		if e := &u.accesses.entries[i]; e.source == sourceCache {
+			u.cache.drop(e.hash)
 		}
 	}
 }

@@ -18,18 +18,26 @@ const maxCallRedirects = 3
 // commits on one more shard, instead of taking one more round trip.
 const highLatencyRoundTrip = 10 * time.Millisecond
 
+// functionCall is the state of Engine.Call.
+type functionCall struct {
+	requester
+	locator               locator
+	stats                 Stats
+	isBackground          bool
+	hasForgottenLocations bool
+}
+
 // Call runs the deployed function name at the leader of the shard of key, and returns its result. The error
 // means what that of Run does. Of options, it uses the idempotency key and Stats.
 func (e *Engine) Call(ctx context.Context, options Options, name, key string, argument []byte) ([]byte, error) {
-	t := &Tx{engine: e, ctx: ctx, options: Options{IsBackground: options.IsBackground}}
-	t.trace = e.startTrace(&options, phaseCommit)
-	defer func() { t.trace.writeStats(options.Stats, t.stats) }()
+	c := functionCall{requester: requester{engine: e, ctx: ctx, trace: e.startTrace(&options, phaseCommit)}, isBackground: options.IsBackground}
+	defer func() { c.trace.writeStats(options.Stats, c.stats) }()
 	request := &wire.CallRequest{Name: name, Key: key, Argument: argument}
 	if options.HasIdempotencyKey {
 		request.IdempotencyKey = &options.IdempotencyKey
 	}
 	for {
-		switch result, err := t.attemptCall(request); {
+		switch result, err := c.attemptCall(request); {
 		case err == nil && result.Error != nil:
 			return nil, convertFunctionError(result.Error)
 		case err == nil:
@@ -43,33 +51,33 @@ func (e *Engine) Call(ctx context.Context, options Options, name, key string, ar
 
 // attemptCall sends request once, with a new attempt ID (C1). It returns errConflict if that attempt has not
 // committed and another should follow.
-func (t *Tx) attemptCall(request *wire.CallRequest) (*wire.CallResult, error) {
-	if err := t.prepareCall(request); err != nil {
+func (c *functionCall) attemptCall(request *wire.CallRequest) (*wire.CallResult, error) {
+	if err := c.prepareCall(request); err != nil {
 		return nil, err
 	}
-	runtime := t.engine.runtime
+	runtime := c.engine.runtime
 	sentAt := runtime.GetMonotonicTime()
-	response, sent, err := runtime.Call(t.ctx,
-		&wire.Request{Operation: &wire.Request_Call{Call: request}, IsBackground: t.options.IsBackground},
-		CallOptions{ClusterID: t.sessionServer.ClusterID, Detour: t.retries.detour})
-	t.trace.recordResult(response.GetFailure(), err)
+	response, sent, err := runtime.Call(c.ctx,
+		&wire.Request{Operation: &wire.Request_Call{Call: request}, IsBackground: c.isBackground},
+		CallOptions{ClusterID: c.sessionServer.ClusterID, Detour: c.retries.detour})
+	c.trace.recordResult(response.GetFailure(), err)
 	if err != nil && sent || response.GetFailure().GetCode() == wire.Code_CODE_IN_DOUBT {
-		return t.resolveCall(request, sentAt)
+		return c.resolveCall(request, sentAt)
 	}
-	elapsed, fastest := int64(runtime.GetMonotonicTime()-sentAt), t.engine.fastestCall.Load()
+	elapsed, fastest := int64(runtime.GetMonotonicTime()-sentAt), c.engine.fastestCall.Load()
 	if err == nil && (fastest == 0 || elapsed < fastest) {
-		t.engine.fastestCall.Store(elapsed)
+		c.engine.fastestCall.Store(elapsed)
 	}
-	switch t.recordResult(response, err, sentAt); {
+	switch c.recordResult(response, err, sentAt); {
 	case errors.Is(err, ErrConnectionLost):
-		err = t.backOffAfterFailover()
+		err = c.backOffAfterFailover()
 	case err != nil:
 	case response.Failure != nil:
-		err = t.handleCallFailure(request, response.Failure, sentAt)
+		err = c.handleCallFailure(request, response.Failure, sentAt)
 	case response.Call == nil:
 		err = errors.New("qgraph: the server answered a call with neither a result nor a failure")
 	default:
-		t.finishCall(request, response)
+		c.finishCall(request, response)
 		return response.Call, nil
 	}
 	if err == nil {
@@ -78,75 +86,72 @@ func (t *Tx) attemptCall(request *wire.CallRequest) (*wire.CallResult, error) {
 	return nil, err
 }
 
-func (t *Tx) prepareCall(request *wire.CallRequest) error {
-	if err := t.ctx.Err(); err != nil {
+func (c *functionCall) prepareCall(request *wire.CallRequest) error {
+	isFirst := c.sessionServer == nil
+	if err := c.updateSessionServer(); err != nil {
 		return err
 	}
-	sessionServer, err := t.waitForSessionServer()
-	switch {
-	case err != nil:
-		return err
-	case t.sessionServer == nil:
-		t.sessionServer = sessionServer
-		location := t.findStoredLocation(request.Key)
-		request.Shard = wire.DecodeLocation(location, keyspace.FindShard(request.Key, sessionServer.ShardCount))
-	case t.sessionServer.ClusterID != sessionServer.ClusterID:
-		return NewClusterChangedError(t.sessionServer.ClusterID, sessionServer.ClusterID)
+	runtime, sessionServer := c.engine.runtime, c.sessionServer
+	c.locator = locator{hints: &c.engine.hints, sessionServer: sessionServer}
+	if isFirst {
+		request.Shard = wire.DecodeLocation(c.locator.findStoredLocation(request.Key), keyspace.FindShard(request.Key, sessionServer.ShardCount))
 	}
-	runtime := t.engine.runtime
-	t.sessionServer = sessionServer
 	request.Priority = cmp.Or(request.Priority, runtime.GetClusterTime())
-	request.SetAttemptID(runtime.GetClusterTime()+uint64(t.retries.timestampOffset.Microseconds()), runtime.DrawRandom())
-	request.TimeoutMs = t.getTimeoutMs()
-	request.IgnoresLocation = t.retries.redirectCount >= maxCallRedirects ||
-		time.Duration(t.engine.fastestCall.Load()) >= highLatencyRoundTrip
+	request.SetAttemptID(runtime.GetClusterTime()+uint64(c.retries.timestampOffset.Microseconds()), runtime.DrawRandom())
+	request.TimeoutMs = c.getTimeoutMs()
+	request.IgnoresLocation = c.retries.redirectCount >= maxCallRedirects ||
+		time.Duration(c.engine.fastestCall.Load()) >= highLatencyRoundTrip
 	if failure := wire.CheckCall(request, sessionServer.ShardCount); failure != nil {
 		return ConvertFailure(failure)
 	}
 	return nil
 }
 
-func (t *Tx) finishCall(request *wire.CallRequest, response *wire.Response) {
-	t.stats.Attempts, t.stats.Replayed = int(response.Call.RunCount), response.Call.IsReplayed
+func (c *functionCall) finishCall(request *wire.CallRequest, response *wire.Response) {
+	c.stats.Attempts, c.stats.Replayed = int(response.Call.RunCount), response.Call.IsReplayed
 	for _, redirect := range response.Redirects {
-		t.storeKeyShard(request.Key, redirect.Shard)
+		c.storeKeyShard(request.Key, redirect.Shard)
 	}
 	if response.Call.IsCommitted {
-		t.engine.runtime.PostAcknowledgement(&wire.Acknowledge{
+		c.engine.runtime.PostAcknowledgement(&wire.Acknowledge{
 			AttemptTime: request.AttemptTime, AttemptNonce: request.AttemptNonce, Shard: request.Shard,
 		})
 	}
 }
 
 // handleCallFailure returns nil if request should be sent again.
-func (t *Tx) handleCallFailure(request *wire.CallRequest, failure *wire.Failure, sentAt time.Duration) error {
-	directory := keyspace.FindShard(request.Key, t.sessionServer.ShardCount)
+func (c *functionCall) handleCallFailure(request *wire.CallRequest, failure *wire.Failure, sentAt time.Duration) error {
+	directory := keyspace.FindShard(request.Key, c.sessionServer.ShardCount)
 	switch {
 	case len(failure.Redirects) > 0:
-		t.retries.redirectCount++
+		c.retries.redirectCount++
 		request.Shard = failure.Redirects[0].Shard
-	case failure.UnavailableShard != nil && *failure.UnavailableShard == request.Shard && request.Shard != directory && !t.retries.hasForgottenLocations:
-		request.Shard, t.retries.hasForgottenLocations = directory, true // the key may have left the unavailable shard
+	case failure.UnavailableShard != nil && *failure.UnavailableShard == request.Shard && request.Shard != directory && !c.hasForgottenLocations:
+		request.Shard, c.hasForgottenLocations = directory, true // the key may have left the unavailable shard
+	case failure.Code == wire.Code_CODE_STALE, failure.Code == wire.Code_CODE_LOCKED:
+		defer c.trace.setPhase(c.trace.enterPhase(phaseRetry))
+		return c.backOffAfterLock()
 	default:
-		return t.handleFailure(failure, sentAt)
+		defer c.trace.setPhase(c.trace.enterPhase(phaseRetry))
+		return c.handleServerFailure(failure, sentAt, func(uint32) bool { return false })
 	}
-	t.storeKeyShard(request.Key, request.Shard)
+	c.storeKeyShard(request.Key, request.Shard)
 	return nil
 }
 
-func (t *Tx) storeKeyShard(key string, shard uint32) {
-	t.recordShard(keyspace.HashKey(key), shard, keyspace.FindShard(key, t.sessionServer.ShardCount))
+func (c *functionCall) storeKeyShard(key string, shard uint32) {
+	c.locator.recordShard(keyspace.HashKey(key), shard, keyspace.FindShard(key, c.sessionServer.ShardCount))
 }
 
 // resolveCall learns the outcome of a call whose response was lost or in doubt.
-func (t *Tx) resolveCall(request *wire.CallRequest, sentAt time.Duration) (*wire.CallResult, error) {
-	attempt := newAttempt(t.sessionServer.ClusterID, &wire.Commit{
+func (c *functionCall) resolveCall(request *wire.CallRequest, sentAt time.Duration) (*wire.CallResult, error) {
+	attempt := newAttempt(c.sessionServer.ClusterID, &wire.Commit{
 		AttemptTime: request.AttemptTime, AttemptNonce: request.AttemptNonce, RetainingShard: &request.Shard,
 	})
 	// The floor may have passed the call while it was queued or running (S6).
-	elapsed := t.engine.runtime.GetMonotonicTime() - sentAt
-	t.retries.timestampOffset = min(2*max(t.retries.timestampOffset, elapsed), wire.MaxCallTime)
-	response, err := t.waitForOutcome(attempt, sentAt)
+	elapsed := c.engine.runtime.GetMonotonicTime() - sentAt
+	c.retries.timestampOffset = min(2*max(c.retries.timestampOffset, elapsed), wire.MaxCallTime)
+	response, err := c.waitForOutcome(attempt, sentAt)
 	return &wire.CallResult{Value: response.GetCall().GetValue()}, err
 }
 

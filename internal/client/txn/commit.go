@@ -26,15 +26,6 @@ func (t *Tx) validate(transactionID uint64) error {
 	return t.sendValidation(transactionID)
 }
 
-func (t *Tx) hasSpeculativeRead() bool {
-	for i := range t.entries {
-		if t.entries[i].body.speculativeBallot != 0 {
-			return true
-		}
-	}
-	return false
-}
-
 func (t *Tx) sendValidation(transactionID uint64) error {
 	parts := t.buildParts(false)
 	if len(parts) == 0 {
@@ -81,7 +72,7 @@ func (t *Tx) commit() error {
 		RetryCount:   uint32(max(t.retries.failoverCount, min(t.retries.wrongEntryCount, 1))),
 		Parts:        t.buildParts(true),
 		GroupChanges: t.listGroupChanges(),
-		SkipsCache:   t.skipsCache || t.sequence.hasReads,
+		SkipsCache:   t.copies.skipsCache || t.sequence.hasReads,
 		IsDirect:     t.lockLocation != 0,
 	}
 	commit.SetAttemptID(runtime.GetClusterTime()+uint64(t.getTimestampOffset(commit).Microseconds()), runtime.DrawRandom())
@@ -100,10 +91,10 @@ func (t *Tx) commit() error {
 	t.memory.commitOperation.Commit = commit
 	t.memory.request = wire.Request{Operation: &t.memory.commitOperation, ClientTime: committime.FromMicroseconds(t.lastVersion)}
 	sentAt := runtime.GetMonotonicTime()
-	t.setCopiesHidden(true)
+	t.copies.setCopiesHidden(true)
 	response, sent, err := t.send(&t.memory.request, commit.IsDirect)
 	if err != nil || response.Failure != nil {
-		t.setCopiesHidden(false)
+		t.copies.setCopiesHidden(false)
 	}
 	t.engine.RecordIndexedPrefixes(response)
 	if sent {
@@ -112,7 +103,7 @@ func (t *Tx) commit() error {
 	isInDoubt := err != nil && sent || response.GetFailure().GetCode() == wire.Code_CODE_IN_DOUBT
 	mayAcknowledge, failoverCount := true, t.retries.failoverCount
 	if isInDoubt {
-		t.dropWrites()
+		t.copies.dropWrites()
 	} else {
 		t.recordResult(response, err, sentAt)
 	}
@@ -168,25 +159,4 @@ func dependsOnState(failure *wire.Failure) bool {
 	code := failure.GetCode()
 	return code == wire.Code_CODE_BOUND || code == wire.Code_CODE_NOT_FOUND || code == wire.Code_CODE_TOO_LARGE ||
 		code == wire.Code_CODE_UNIQUE_VIOLATION
-}
-
-// resolveAttempt learns the outcome of an attempt whose response was lost or in doubt.
-func (t *Tx) resolveAttempt(attempt Attempt, sentAt time.Duration) error {
-	_, err := t.waitForOutcome(attempt, sentAt)
-	return err
-}
-
-// waitForOutcome is resolveAttempt, and also returns the response that reports a commit.
-func (t *Tx) waitForOutcome(attempt Attempt, sentAt time.Duration) (response *wire.Response, err error) {
-	if err = t.ctx.Err(); err == nil {
-		response, err = t.engine.fetchOutcome(t.ctx, attempt)
-	}
-	switch {
-	case err != nil:
-		return nil, &PendingError{Attempt: attempt, Cause: err}
-	case response.Committed:
-		return response, nil
-	}
-	t.recordPendingTime(sentAt)
-	return nil, cmp.Or(t.backOffAfterFailover(), errConflict)
 }

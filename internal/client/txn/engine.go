@@ -73,7 +73,7 @@ type Stats struct {
 type Engine struct {
 	referents       referentPredictor
 	hints           hintTable
-	runtime         Runtime
+	runtime         *admissionRuntime
 	budget          retryBudget
 	admission       *admission
 	keyCounts       keyCounts
@@ -108,9 +108,9 @@ func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) er
 		return err
 	}
 	trace.setPhase(phaseFunction)
-	t := &Tx{engine: e, ctx: ctx, options: options, trace: trace, id: e.runtime.DrawRandom() | 1}
+	t := e.newTx(ctx, &options)
+	t.trace, t.id = trace, e.runtime.DrawRandom()|1
 	t.slot.Store(slot)
-	t.acquireMemory()
 	defer t.finish()
 	for {
 		if err := t.beginRun(); err != nil {
@@ -133,7 +133,7 @@ func (e *Engine) Run(ctx context.Context, options Options, function func(*Tx) er
 			}
 		default:
 			if errors.Is(err, ErrUnavailable) {
-				t.dropUnvalidatedCopies()
+				t.copies.dropUnvalidatedCopies()
 			}
 			return err
 		}
@@ -243,34 +243,18 @@ func (t *Tx) hasRefusedRead() bool {
 	return errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrTooLarge) || errors.Is(err, ErrInvalid) || errors.Is(err, ErrBound)
 }
 
-// dropUnvalidatedCopies follows ErrUnavailable, which must be returned without a validation. A stale copy may have
-// named the unavailable key, and would otherwise fail every later transaction too.
-func (t *Tx) dropUnvalidatedCopies() {
-	for i := range t.entries {
-		if e := &t.entries[i]; e.source == sourceCache {
-			t.sessionServer.Cache.drop(e.hash)
-		}
-	}
-}
-
 // beginRun resets the state of the previous run.
 func (t *Tx) beginRun() error {
 	runtime := t.engine.runtime
-	t.storeDeferredBodies()
-	if err := t.ctx.Err(); err != nil {
+	t.copies.storeDeferredBodies()
+	isFirst := t.sessionServer == nil
+	if err := t.updateSessionServer(); err != nil {
 		return err
 	}
-	sessionServer, err := t.waitForSessionServer()
-	if err != nil {
-		return err
+	t.locator.sessionServer, t.copies.cache = t.sessionServer, t.sessionServer.Cache
+	if isFirst && !t.options.ReadOnly {
+		t.copies.skipsCache = !t.copies.cache.shouldAdmit(t.id)
 	}
-	if t.sessionServer != nil && t.sessionServer.ClusterID != sessionServer.ClusterID {
-		return NewClusterChangedError(t.sessionServer.ClusterID, sessionServer.ClusterID)
-	}
-	if t.sessionServer == nil && !t.options.ReadOnly {
-		t.skipsCache = !sessionServer.Cache.shouldAdmit(t.id)
-	}
-	t.sessionServer = sessionServer
 	if t.priority == 0 {
 		t.priority = cmp.Or(t.options.Priority, runtime.GetClusterTime())
 		t.options.Priority = 0 // a rerun after Wait is a new transaction
@@ -280,7 +264,7 @@ func (t *Tx) beginRun() error {
 		nextValidation = max(nextValidation, t.nextValidation)
 	}
 	clear(t.entries)
-	t.run = run{entries: t.entries[:0], prefetched: t.refreshed, nextValidation: nextValidation, startedAt: runtime.GetMonotonicTime()}
+	t.run = run{accessSet: accessSet{entries: t.entries[:0]}, prefetched: t.refreshed, nextValidation: nextValidation, startedAt: runtime.GetMonotonicTime()}
 	if t.member != nil {
 		t.beginMemberRun()
 	}
@@ -301,11 +285,11 @@ func (t *Tx) finish() {
 	}
 	t.releaseLock()
 	t.releaseLease()
-	t.storeDeferredBodies()
-	t.releaseMemory()
+	t.copies.storeDeferredBodies()
 	t.leaveAdmission()
 	if t.stats.CacheHits > 0 && t.stats.Attempts == 1 { // a rerun would have its bodies without the cache too
 		t.sessionServer.Cache.recordHits(t.stats.CacheHits)
 	}
 	t.trace.writeStats(t.options.Stats, t.stats)
+	t.releaseMemory()
 }

@@ -56,35 +56,6 @@ func (t *Tx) Locate(key string) (Location, error) {
 	return Location{objects[0].Exists, e.getShard(), e.directory}, nil
 }
 
-func (t *Tx) listGroupChanges() (changes []*wire.GroupChange) {
-	for i := range t.entries {
-		if change := t.entries[i].change.groupChange; change != nil {
-			changes = append(changes, change)
-		}
-	}
-	return changes
-}
-
-// setLocation takes the wire.Item.Location of a read of e. The next read tries the same shard.
-func (t *Tx) setLocation(e *entry, location uint32) {
-	if e.location = location; location != 0 {
-		t.nearbyLocation = location
-	}
-}
-
-// getShard returns the shard on which the object of e is expected.
-func (e *entry) getShard() uint32 { return wire.DecodeLocation(e.location, e.directory) }
-
-// applyRedirects records the shards that a server has named, for the run and for later ones.
-func (t *Tx) applyRedirects(redirects []*wire.Redirect) {
-	for _, redirect := range redirects {
-		if index, found := t.findEntry(redirect.Read.Key); found && redirect.Shard < t.sessionServer.ShardCount {
-			e := &t.entries[index]
-			e.location = t.recordShard(e.hash, redirect.Shard, e.directory)
-		}
-	}
-}
-
 // forgetLocations drops the run's hints that name the unavailable shard, and their copies, because their objects may
 // have left it. It does so once per transaction and shard, and reports whether there were any. Other hints must stay:
 // their directories may be unavailable too.
@@ -93,16 +64,7 @@ func (t *Tx) forgetLocations(shard uint32) (hadHint bool) {
 		return false
 	}
 	t.retries.forgottenShards = append(t.retries.forgottenShards, shard)
-	for i := range t.entries {
-		e := &t.entries[i]
-		hint := t.engine.hints.findHint(e.hash, t.sessionServer.ShardCount)
-		if e.directory != shard && (e.getShard() == shard || wire.DecodeLocation(uint32(hint.location), e.directory) == shard) {
-			t.sessionServer.Cache.drop(e.hash)
-			t.recordShard(e.hash, e.directory, e.directory)
-			hadHint = true
-		}
-	}
-	return hadHint
+	return t.locator.dropHints(shard)
 }
 
 func (c *Cache) findLocation(hash uint64) uint32 {

@@ -72,47 +72,54 @@ func (h *hintTable) storeHintLocked(keyHash uint64, hint locationHint, isObserve
 	}
 }
 
+// locator predicts the shards of a run's keys, and learns from the responses.
+type locator struct {
+	hints         *hintTable
+	sessionServer *SessionServer
+	accesses      *accessSet // nil for a function call, which uses only findStoredLocation and recordShard
+}
+
 // recordShard remembers that the key with keyHash is on shard, and corrects its cached copy.
-func (t *Tx) recordShard(keyHash uint64, shard, directory uint32) (location uint32) {
-	t.engine.hints.storeHint(keyHash, locationHint{location: uint16(wire.EncodeLocation(shard))})
+func (l *locator) recordShard(keyHash uint64, shard, directory uint32) (location uint32) {
+	l.hints.storeHint(keyHash, locationHint{location: uint16(wire.EncodeLocation(shard))})
 	if shard != directory {
 		location = wire.EncodeLocation(shard)
 	}
-	t.sessionServer.Cache.updateLocation(keyHash, location)
+	l.sessionServer.Cache.updateLocation(keyHash, location)
 	return location
 }
 
 // findStoredLocation returns the location of a key that the run has not read, or 0 if the client has never found it.
-func (t *Tx) findStoredLocation(key string) uint32 {
+func (l *locator) findStoredLocation(key string) uint32 {
 	if !keyspace.IsMovable(key) { // a server would refuse the hint of another key with the same hash
 		return 0
 	}
 	keyHash := keyspace.HashKey(key)
-	if hint := t.engine.hints.findHint(keyHash, t.sessionServer.ShardCount); hint.location != 0 && !hint.isInferred {
+	if hint := l.hints.findHint(keyHash, l.sessionServer.ShardCount); hint.location != 0 && !hint.isInferred {
 		return uint32(hint.location)
 	}
-	return t.sessionServer.Cache.findLocation(keyHash)
+	return l.sessionServer.Cache.findLocation(keyHash)
 }
 
 // findHint returns what the run, the stored hints or the cache know about key, in that order.
-func (t *Tx) findHint(key string) locationHint {
+func (l *locator) findHint(key string) locationHint {
 	if !keyspace.IsMovable(key) {
 		return locationHint{}
 	}
 	var keyHash uint64
 	var cachedLocation uint32
-	if index, found := t.findEntry(key); !found {
+	if index, found := l.accesses.findEntry(key); !found {
 		keyHash = keyspace.HashKey(key)
-		cachedLocation = t.sessionServer.Cache.findLocation(keyHash)
-	} else if e := &t.entries[index]; e.hasBody() || len(e.counters) > 0 {
-		if e.location == 0 && t.nearbyLocation == 0 {
+		cachedLocation = l.sessionServer.Cache.findLocation(keyHash)
+	} else if e := &l.accesses.entries[index]; e.hasBody() || len(e.counters) > 0 {
+		if e.location == 0 && l.accesses.nearbyLocation == 0 {
 			return locationHint{}
 		}
 		return locationHint{location: uint16(wire.EncodeLocation(e.getShard()))}
 	} else {
 		keyHash, cachedLocation = e.hash, e.location
 	}
-	hint := t.engine.hints.findHint(keyHash, t.sessionServer.ShardCount)
+	hint := l.hints.findHint(keyHash, l.sessionServer.ShardCount)
 	if cachedLocation != 0 && (hint.location == 0 || hint.isInferred) {
 		return locationHint{location: uint16(cachedLocation)}
 	}
@@ -120,12 +127,12 @@ func (t *Tx) findHint(key string) locationHint {
 }
 
 // setHints sets read.Locations and read.NearbyLocation.
-func (t *Tx) setHints(read *wire.ReadRequest) {
+func (l *locator) setHints(read *wire.ReadRequest) {
 	var siblingLocation uint32
 	var unhintedKey string
 	for i, key := range read.Keys {
-		hint := t.findHint(key)
-		if !t.trustsHint(hint) {
+		hint := l.findHint(key)
+		if !l.trustsHint(hint) {
 			unhintedKey = key
 			continue
 		}
@@ -137,10 +144,10 @@ func (t *Tx) setHints(read *wire.ReadRequest) {
 	}
 	switch {
 	case unhintedKey == "":
-	case t.nearbyLocation != 0:
-		read.NearbyLocation = cmp.Or(t.findReferrerLocation(unhintedKey), t.nearbyLocation)
+	case l.accesses.nearbyLocation != 0:
+		read.NearbyLocation = cmp.Or(l.findReferrerLocation(unhintedKey), l.accesses.nearbyLocation)
 	case siblingLocation == 0:
-		if t.engine.hints.expectsGroups.Load() {
+		if l.hints.expectsGroups.Load() {
 			read.Locations = make([]uint32, len(read.Keys)) // see wire.ReadRequest.LacksLocations
 		}
 	case len(read.Keys) <= maxLinearEntries: // the keys of a wider first read are unlikely to be related
@@ -149,10 +156,10 @@ func (t *Tx) setHints(read *wire.ReadRequest) {
 }
 
 // findReferrerLocation returns the location of a recently read object that refers to key and is not at
-// t.nearbyLocation, or 0.
-func (t *Tx) findReferrerLocation(key string) uint32 {
-	for i := max(len(t.entries)-maxLinearEntries, 0); i < len(t.entries); i++ {
-		if e := &t.entries[i]; e.location != 0 && e.location != t.nearbyLocation && hasRefTo(e.body.content, key) {
+// l.accesses.nearbyLocation, or 0.
+func (l *locator) findReferrerLocation(key string) uint32 {
+	for i := max(len(l.accesses.entries)-maxLinearEntries, 0); i < len(l.accesses.entries); i++ {
+		if e := &l.accesses.entries[i]; e.location != 0 && e.location != l.accesses.nearbyLocation && hasRefTo(e.body.content, key) {
 			return e.location
 		}
 	}
@@ -177,23 +184,23 @@ func hasParent(item *wire.Item, items []*wire.Item) bool {
 
 // learnLocations stores the hints that would have led a read to items. guessedLocation is its NearbyLocation.
 // The run must not have taken the items yet.
-func (t *Tx) learnLocations(items []*wire.Item, guessedLocation uint32) {
-	hints, isFirstRead := &t.engine.hints, t.nearbyLocation == 0
+func (l *locator) learnLocations(items []*wire.Item, guessedLocation uint32) {
+	hints, isFirstRead := l.hints, l.accesses.nearbyLocation == 0
 	for _, item := range items {
 		if item.Location == 0 && guessedLocation == 0 && !hints.isUsed.Load() || !keyspace.IsMovable(item.Key) {
 			continue
 		}
-		hint, expectedLocation := t.findHint(item.Key), guessedLocation
-		if t.trustsHint(hint) {
+		hint, expectedLocation := l.findHint(item.Key), guessedLocation
+		if l.trustsHint(hint) {
 			expectedLocation = uint32(hint.location)
 		}
 		if hasGroup := item.Location != 0; expectedLocation == 0 && hasGroup != hints.expectsGroups.Load() {
 			hints.expectsGroups.Store(hasGroup)
 		}
-		directory := keyspace.FindShard(item.Key, t.sessionServer.ShardCount)
+		directory := keyspace.FindShard(item.Key, l.sessionServer.ShardCount)
 		shard := wire.DecodeLocation(item.Location, directory)
 		if shard != wire.DecodeLocation(expectedLocation, directory) && (!item.Absent || hint.location != 0) {
-			t.recordShard(keyspace.HashKey(item.Key), shard, directory)
+			l.recordShard(keyspace.HashKey(item.Key), shard, directory)
 			hint = locationHint{}
 		}
 		if isFirstRead && item.Location != 0 && !hint.isInferred && len(items) <= maxLinearEntries {
@@ -203,8 +210,8 @@ func (t *Tx) learnLocations(items []*wire.Item, guessedLocation uint32) {
 }
 
 // trustsHint reports whether a read should prefer hint to a guess.
-func (t *Tx) trustsHint(hint locationHint) bool {
-	return hint.location != 0 && (!hint.isInferred || t.nearbyLocation == 0)
+func (l *locator) trustsHint(hint locationHint) bool {
+	return hint.location != 0 && (!hint.isInferred || l.accesses.nearbyLocation == 0)
 }
 
 // recordFirstRead takes one of the items at which a transaction has started, and its previous hint. If the item's
@@ -235,4 +242,28 @@ func (h *hintTable) recordFirstRead(item *wire.Item, items []*wire.Item, previou
 	for _, refHash := range refHashes {
 		h.storeHintLocked(refHash, inferred, false)
 	}
+}
+
+// applyRedirects records the shards that a server has named, for the run and for later ones.
+func (l *locator) applyRedirects(redirects []*wire.Redirect) {
+	for _, redirect := range redirects {
+		if index, found := l.accesses.findEntry(redirect.Read.Key); found && redirect.Shard < l.sessionServer.ShardCount {
+			e := &l.accesses.entries[index]
+			e.location = l.recordShard(e.hash, redirect.Shard, e.directory)
+		}
+	}
+}
+
+// dropHints drops the hints of the run's keys that name shard, and their copies. It reports whether there were any.
+func (l *locator) dropHints(shard uint32) (hadHint bool) {
+	for i := range l.accesses.entries {
+		e := &l.accesses.entries[i]
+		hint := l.hints.findHint(e.hash, l.sessionServer.ShardCount)
+		if e.directory != shard && (e.getShard() == shard || wire.DecodeLocation(uint32(hint.location), e.directory) == shard) {
+			l.sessionServer.Cache.drop(e.hash)
+			l.recordShard(e.hash, e.directory, e.directory)
+			hadHint = true
+		}
+	}
+	return hadHint
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"context"
 	"sync"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -28,25 +29,31 @@ type txMemory struct {
 	writes          slab[wire.Write]
 }
 
-var memoryPool = sync.Pool{New: func() any { return new(txMemory) }}
+var transactionPool = sync.Pool{New: func() any { return new(transaction) }}
 
-func (t *Tx) acquireMemory() {
-	t.memory = memoryPool.Get().(*txMemory)
-	t.entries = t.memory.entries[:0]
+// newTx returns a Tx that has no admission, ID or session server yet.
+func (e *Engine) newTx(ctx context.Context, options *Options) *Tx {
+	t := &Tx{transaction: transactionPool.Get().(*transaction), yielded: options.Sequence}
+	t.admission = e.getAdmission(options)
+	t.engine, t.ctx, t.options, t.entries = e, ctx, *options, t.memory.entries[:0]
+	t.locator.hints, t.locator.accesses, t.copies.accesses = &e.hints, &t.accessSet, &t.accessSet
+	return t
 }
 
+// releaseMemory ends every use of t.transaction.
 func (t *Tx) releaseMemory() {
 	if !t.memory.isShared {
-		t.memory.arena.reset()
-		memoryPool.Put(t.memory)
+		t.memory.arena.Reset()
+		t.transactionState = transactionState{}
+		transactionPool.Put(t.transaction)
 	}
-	t.memory, t.entries = nil, nil
+	t.transaction = nil
 }
 
 // getResponseBuffer returns nil unless request is t.memory.request, whose sender keeps no message of
 // the response.
 func (t *Tx) getResponseBuffer(request *wire.Request) *ResponseBuffer {
-	if t.memory == nil || request != &t.memory.request {
+	if request != &t.memory.request {
 		return nil
 	}
 	return &t.memory.ResponseBuffer

@@ -3,6 +3,8 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -34,6 +36,37 @@ func TestNothingPointsIntoReusedMemory(t *testing.T) {
 		if string(object.Value) != object.Key || string(cached.content) != string(encodeContent(object.Value, nil)) {
 			t.Fatalf("object %q has the value %q, and the cached content %q", object.Key, object.Value, cached.content)
 		}
+	}
+}
+
+// TestEndedTxFailsEveryCall calls each method while a later transaction has the same memory.
+func TestEndedTxFailsEveryCall(t *testing.T) {
+	engine, _ := newScriptedEngine(t)
+	var ended *Tx
+	_ = engine.Run(t.Context(), Options{}, func(tx *Tx) error { ended = tx; return nil })
+	arguments := []any{"key", Query{Index: "index"}, &wire.GroupChange{Key: "key"}, Object{Value: make([]byte, committedRecordBytes)}}
+	err := engine.Run(t.Context(), Options{}, func(*Tx) error {
+		for method, function := range reflect.ValueOf(ended).Methods() {
+			var values []reflect.Value
+			for parameter := range function.Type().Ins() {
+				value := reflect.Zero(parameter)
+				if index := slices.IndexFunc(arguments, func(a any) bool { return reflect.TypeOf(a) == parameter }); index >= 0 {
+					value = reflect.ValueOf(arguments[index])
+				}
+				values = append(values, value)
+			}
+			if function.Type().IsVariadic() {
+				values = values[:len(values)-1]
+			}
+			results := function.Call(values)
+			if err, _ := results[len(results)-1].Interface().(error); !errors.Is(err, ErrTxDone) {
+				t.Errorf("%s returned %v, expected ErrTxDone", method.Name, err)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 

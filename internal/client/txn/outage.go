@@ -29,28 +29,28 @@ type outageState struct {
 
 // recordOutage counts the time from start until now, unless it has been counted. The time until the end of a download
 // does not count, because the response may have waited behind that.
-func (t *Tx) recordOutage(start time.Duration) {
-	outage, now := &t.retries.outage, t.engine.runtime.GetMonotonicTime()
-	if downloads, isKnown := t.engine.clientTimes.Runtime.(DownloadClock); isKnown {
+func (r *requester) recordOutage(start time.Duration) {
+	outage, now := &r.retries.outage, r.engine.runtime.GetMonotonicTime()
+	if downloads, isKnown := r.engine.clientTimes.Runtime.(DownloadClock); isKnown {
 		start = max(start, min(downloads.GetLastDownloadTime(), now))
 	}
 	outage.total += now - max(start, outage.countedUntil)
 	outage.isOngoing, outage.countedUntil = true, now
-	t.engine.admission.recordOutage(now)
+	r.engine.admission.recordOutage(now)
 }
 
 // recordPendingTime is recordOutage for the wait for a commit's outcome, which has no limit. The outcome
 // ends the outage: the reruns of many such commits may make the next request slow. They keep timeouts.Settling of
 // outageLimit.
-func (t *Tx) recordPendingTime(start time.Duration) {
-	limit := max(t.retries.outage.total, outageLimit-timeouts.Settling)
-	t.recordOutage(start)
-	t.retries.outage.total, t.retries.outage.isOngoing = min(t.retries.outage.total, limit), false
+func (r *requester) recordPendingTime(start time.Duration) {
+	limit := max(r.retries.outage.total, outageLimit-timeouts.Settling)
+	r.recordOutage(start)
+	r.retries.outage.total, r.retries.outage.isOngoing = min(r.retries.outage.total, limit), false
 }
 
-// limitWait calls wait, which must be safe to abandon. During an outage, t.ctx ends at outageLimit.
-func (t *Tx) limitWait(wait func() error) error {
-	outage, runtime, parent := &t.retries.outage, t.engine.runtime, t.ctx
+// limitWait calls wait, which must be safe to abandon. During an outage, r.ctx ends at outageLimit.
+func (r *requester) limitWait(wait func() error) error {
+	outage, runtime, parent := &r.retries.outage, r.engine.runtime, r.ctx
 	if !outage.isOngoing {
 		return wait()
 	}
@@ -59,32 +59,32 @@ func (t *Tx) limitWait(wait func() error) error {
 	}
 	start := runtime.GetMonotonicTime()
 	limited, cancel := runtime.WithTimeout(parent, outageLimit-outage.total)
-	t.ctx = limited
+	r.ctx = limited
 	err := wait()
 	cancel()
-	t.ctx = parent
-	if t.recordOutage(start); errors.Is(err, context.DeadlineExceeded) && parent.Err() == nil {
+	r.ctx = parent
+	if r.recordOutage(start); errors.Is(err, context.DeadlineExceeded) && parent.Err() == nil {
 		return errOutageLimit
 	}
 	return err
 }
 
 // waitForSessionServer is Runtime.GetSessionServer within outageLimit.
-func (t *Tx) waitForSessionServer() (sessionServer *SessionServer, err error) {
-	runtime := t.engine.runtime
+func (r *requester) waitForSessionServer() (sessionServer *SessionServer, err error) {
+	runtime := r.engine.runtime
 	start := runtime.GetMonotonicTime()
-	err = t.limitWait(func() (err error) {
-		if sessionServer, err = runtime.GetSessionServer(t.ctx); errors.Is(err, ErrUnavailable) {
-			t.engine.admission.breaker.open(runtime.GetMonotonicTime(), err)
+	err = r.limitWait(func() (err error) {
+		if sessionServer, err = runtime.GetSessionServer(r.ctx); errors.Is(err, ErrUnavailable) {
+			r.engine.admission.breaker.open(runtime.GetMonotonicTime(), err)
 		}
 		return err
 	})
 	elapsed := runtime.GetMonotonicTime() - start
 	if elapsed >= minReconnectionTime {
-		t.trace.reassignToRetry(elapsed)
+		r.trace.reassignToRetry(elapsed)
 	}
 	if elapsed >= timeouts.Stall {
-		t.recordOutage(start)
+		r.recordOutage(start)
 	}
 	return sessionServer, err
 }
@@ -96,11 +96,11 @@ func isOutage(response *wire.Response, err error) bool {
 }
 
 // recordResult starts or ends an outage, by the result of a request that was sent at sentAt.
-func (t *Tx) recordResult(response *wire.Response, err error, sentAt time.Duration) {
+func (r *requester) recordResult(response *wire.Response, err error, sentAt time.Duration) {
 	switch {
 	case isOutage(response, err):
-		t.recordOutage(sentAt)
+		r.recordOutage(sentAt)
 	case err == nil:
-		t.retries.outage.isOngoing = false
+		r.retries.outage.isOngoing = false
 	}
 }

@@ -53,7 +53,7 @@ func (t *Tx) buildParts(withWrites bool) (parts []*wire.Part) {
 		}
 	}
 	slices.Sort(order)
-	memory := t.memory
+	memory := &t.memory
 	memory.parts.reset(min(len(order), int(t.sessionServer.ShardCount)))
 	memory.reads.reset(readCount)
 	memory.writes.reset(writeCount)

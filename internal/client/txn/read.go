@@ -185,7 +185,7 @@ type readOptions struct {
 }
 
 func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Request) {
-	if memory := t.memory; options.isTransient {
+	if memory := &t.memory; options.isTransient {
 		memory.read, memory.readOperation.Read = wire.ReadRequest{Keys: memory.keys[:0]}, &memory.read
 		memory.request = wire.Request{Operation: &memory.readOperation}
 		request = &memory.request
@@ -195,7 +195,7 @@ func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Req
 	read := request.GetRead()
 	read.Keys = slices.Grow(read.Keys, len(names))
 	read.IsForUpdate, read.ThroughSessionServer = options.isForUpdate, options.throughSessionServer
-	read.SkipsCache = t.skipsCache && options.isForUpdate
+	read.SkipsCache = t.copies.skipsCache && options.isForUpdate
 	if t.lock != nil {
 		read.Transaction = t.lock.Lock
 	}
@@ -211,7 +211,7 @@ func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Req
 			read.Counters[i] = name.counter
 		}
 	}
-	t.setHints(read)
+	t.locator.setHints(read)
 	return request
 }
 

@@ -146,7 +146,7 @@ func (t *Tx) addReferents(referents []*wire.Item) {
 	const maxKeptReferents = 128
 	t.referents = t.referents[max(len(t.referents)-maxKeptReferents, 0):]
 	for _, item := range referents {
-		if t.referents == nil && t.memory != nil {
+		if t.referents == nil {
 			t.referents = t.memory.referents[:0]
 		}
 		t.referents = append(t.referents, referent{item.Key, convertItem(item)})

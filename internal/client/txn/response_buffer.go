@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -13,7 +14,7 @@ const inlineCount = 4
 // valid until the next Decode, and its strings and bytes until the transaction ends. A nil
 // *ResponseBuffer allocates memory that is never reused.
 type ResponseBuffer struct {
-	arena    arena
+	arena    buffer.Arena
 	response wire.Response
 	versions [inlineCount]uint64
 	// The first half of both is for Response.Items, and the second for Response.Referents.
@@ -26,7 +27,7 @@ func (b *ResponseBuffer) Copy(encoded []byte) []byte {
 	if b == nil {
 		return bytes.Clone(encoded)
 	}
-	return append(b.arena.allocate(len(encoded)), encoded...)
+	return b.arena.Clone(encoded)
 }
 
 // Decode decodes the result of Copy.

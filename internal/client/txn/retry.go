@@ -1,12 +1,12 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -63,20 +63,19 @@ func (b *retryBudget) withdraw() bool {
 
 // retryState counts the failures of a transaction, by cause.
 type retryState struct {
-	conflictCount         int
-	lockedCount           int
-	failoverCount         int
-	overloadCount         int
-	changedSessionServer  bool
-	detour                string // see maxDetourCount
-	detourCount           int
-	forbidsDetour         bool
-	redirectCount         int
-	wrongEntryCount       int
-	hasForgottenLocations bool // of a call
-	forgottenShards       []uint32
-	timestampOffset       time.Duration
-	outage                outageState
+	conflictCount        int
+	lockedCount          int
+	failoverCount        int
+	overloadCount        int
+	changedSessionServer bool
+	detour               string // see maxDetourCount
+	detourCount          int
+	forbidsDetour        bool
+	redirectCount        int
+	wrongEntryCount      int
+	forgottenShards      []uint32
+	timestampOffset      time.Duration
+	outage               outageState
 }
 
 // call sends a request that may be repeated, until it succeeds or fails for good.
@@ -122,20 +121,11 @@ func (t *Tx) call(request *wire.Request) (*wire.Response, error) {
 	}
 }
 
-// getTimeoutMs returns the milliseconds until the transaction's deadline, or 0 if it has none.
-func (t *Tx) getTimeoutMs() uint32 {
-	remaining, hasDeadline := t.engine.runtime.GetRemainingTime(t.ctx)
-	if !hasDeadline {
-		return 0
-	}
-	return uint32(min(max(remaining, time.Millisecond), time.Hour).Milliseconds())
-}
-
 // handleFailure returns nil, after any backoff, if the request should be sent again, and
 // errConflict if the function must be rerun first.
 func (t *Tx) handleFailure(failure *wire.Failure, sentAt time.Duration) error {
 	defer t.trace.setPhase(t.trace.enterPhase(phaseRetry))
-	engine, retries := t.engine, &t.retries
+	retries := &t.retries
 	if failure.IsConflict() {
 		t.recordRefusal(failure)
 	}
@@ -149,19 +139,8 @@ func (t *Tx) handleFailure(failure *wire.Failure, sentAt time.Duration) error {
 	case wire.Code_CODE_LOCKED:
 		retries.conflictCount++
 		return t.backOffAfterConflict()
-	case wire.Code_CODE_RETRY, wire.Code_CODE_NOT_LEADER:
-		return t.backOffAfterFailover()
-	case wire.Code_CODE_ATTEMPT_TIME:
-		retries.timestampOffset = min(max(2*retries.timestampOffset, timeouts.Stall), wire.MaxTimestampOffset/2)
-		return t.backOffAfterFailover()
-	case wire.Code_CODE_OVERLOADED:
-		if retries.overloadCount++; retries.overloadCount <= maxOverloadRetries && !failure.IsSaturated && engine.budget.withdraw() {
-			return engine.backOff(t.ctx, failoverBackoff, retries.overloadCount-1)
-		}
-	case wire.Code_CODE_UNAVAILABLE:
-		return t.handleUnavailable(failure, sentAt)
 	}
-	return ConvertFailure(failure)
+	return t.handleServerFailure(failure, sentAt, t.forgetLocations)
 }
 
 // backOffAfterConflict does not wait if the queue of an advisory lock is expected to order the rerun.
@@ -169,19 +148,5 @@ func (t *Tx) backOffAfterConflict() error {
 	if t.shouldLockAfterConflict() && !t.locking.wasDenied && t.locking.grantCount <= immediateGrantCount {
 		return errConflict
 	}
-	t.retries.lockedCount++
-	if err := t.engine.backOff(t.ctx, lockedBackoff, t.retries.lockedCount-1); err != nil {
-		return err
-	}
-	return errConflict
-}
-
-func (t *Tx) backOffAfterFailover() error {
-	defer t.trace.setPhase(t.trace.enterPhase(phaseRetry))
-	schedule := failoverBackoff
-	if !t.engine.budget.withdraw() {
-		schedule = throttledBackoff
-	}
-	t.retries.failoverCount++
-	return t.limitWait(func() error { return t.engine.backOff(t.ctx, schedule, t.retries.failoverCount-1) })
+	return cmp.Or(t.backOffAfterLock(), errConflict)
 }

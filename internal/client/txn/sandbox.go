@@ -62,8 +62,13 @@ func (t *Tx) chargeResponse(response *wire.Response) error {
 	return t.guard.readMeter.ChargeResponse(response.SizeVT())
 }
 
-// GetCaller returns Options.Caller.
-func GetCaller(t *Tx) string { return t.options.Caller }
+// GetCaller returns Options.Caller, or "" once the transaction has ended.
+func GetCaller(t *Tx) string {
+	if t.transaction == nil {
+		return ""
+	}
+	return t.options.Caller
+}
 
 // GetEncodedClock returns Object.Clock without decoding it.
 func GetEncodedClock(object *Object) []byte { return object.clock }

@@ -91,8 +91,8 @@ func (t *Tx) getSequence() Sequence {
 
 // YieldSequence lets the next transaction of the sequence start, if t has one. Any goroutine may call it.
 func YieldSequence(t *Tx) {
-	if t.options.Sequence != nil {
-		t.options.Sequence.Yield()
+	if t.yielded != nil {
+		t.yielded.Yield()
 	}
 }
 

@@ -164,9 +164,9 @@ func (t *Tx) prefetchWalk(w *walk, level []string, depth, doneCount int) error {
 	}
 	// A rerun adds copies, so that the next one need not fetch the whole walk again.
 	request.SkipsCache = t.options.ReadOnly && t.stats.Attempts == 1 && !t.sessionServer.Cache.shouldAdmit(t.id)
-	t.skipsCache = t.skipsCache || request.SkipsCache
+	t.copies.skipsCache = t.copies.skipsCache || request.SkipsCache
 	for _, key := range request.Keys {
-		request.Locations = append(request.Locations, uint32(t.findHint(key).location))
+		request.Locations = append(request.Locations, uint32(t.locator.findHint(key).location))
 	}
 	response, err := t.call(&wire.Request{Operation: &wire.Request_Traverse{Traverse: request}})
 	if err != nil {
@@ -175,7 +175,7 @@ func (t *Tx) prefetchWalk(w *walk, level []string, depth, doneCount int) error {
 	roots := request.Keys[:min(len(request.Keys), maxLinearEntries)]
 	for i, item := range response.Items {
 		if slices.Contains(roots, item.Key) {
-			t.learnLocations(response.Items[i:i+1], 0)
+			t.locator.learnLocations(response.Items[i:i+1], 0)
 		}
 	}
 	t.entries = slices.Grow(t.entries, len(response.Items))

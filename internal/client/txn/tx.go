@@ -2,9 +2,6 @@ package txn
 
 import (
 	"cmp"
-	"context"
-	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -12,22 +9,33 @@ import (
 )
 
 // Tx is a transaction. Package qgraph documents its methods. It is not safe for concurrent use.
+//
+// The application may keep a Tx after its transaction has ended, and so may a timer. So a Tx is never reused, and has only
+// what they can reach: the methods start with beginCall, which fails before it uses the transaction.
 type Tx struct {
-	slot atomic.Pointer[cohort] // nil while it holds none
+	*transaction // nil once it has ended
+	admissionTicket
+	guard   usageGuard
+	running bool // the function is executing
+	// yielded is Options.Sequence, for YieldSequence.
+	yielded Sequence
+}
 
-	engine        *Engine
-	ctx           context.Context
-	options       Options
-	sessionServer *SessionServer
-	id            uint64
-	priority      uint64
-	retries       retryState
-	stats         Stats
-	trace         trace
-	skipsCache    bool      // adds no copy to the cache, and asks for no invalidation
-	running       bool      // the function is executing
-	memory        *txMemory // nil in a Tx that only retries requests
-	guard         usageGuard
+// transaction is the state of a Tx. A later transaction reuses it.
+type transaction struct {
+	transactionState
+	memory txMemory
+}
+
+// transactionState is the part of a transaction that starts as the zero value.
+type transactionState struct {
+	requester
+	locator  locator
+	copies   cacheUpdater
+	options  Options
+	id       uint64
+	priority uint64
+	stats    Stats
 
 	view           viewState
 	locking        lockState
@@ -42,9 +50,7 @@ type Tx struct {
 
 // run is the state of one execution of the function.
 type run struct {
-	entries      []entry
-	entryIndexes map[string]int // built once there are more than maxLinearEntries
-	ranges       []shardRange
+	accessSet
 	scans        []*wire.ScanRequest // see recordScan
 	prefetched   itemSet             // fresh items that the function has not read yet
 	referents    []referent          // that the reads have brought along
@@ -60,57 +66,15 @@ type run struct {
 	overlay
 	viewRun
 
-	nearbyLocation uint32 // of the last object read that has a group
-
-	readObjects    int // distinct bodies and counters
 	readCount      int // all reads, repeated ones included
 	nextValidation int // the result of weighReads at which the read set is validated next
 	savedCommit    bool
-
-	writtenObjects int
-	writtenBytes   int
 	nestingDepth   int
-	undoLog        []undoRecord
 
 	// runError ends the run, whatever the function returns: a read failed, or a rerun is due.
 	runError error
 	// writeError is the first refused write. It prevents the commit of the other writes.
 	writeError error
-}
-
-// entry is all that a run knows about one key.
-type entry struct {
-	key             string
-	hash            uint64
-	directory       uint32
-	location        uint32 // as wire.Item.Location
-	source          source
-	returned        bool // the function has seen body
-	isStoreDeferred bool // the cache lacks body
-	body            body
-	counters        []*wire.Item // the counters that were read
-	change          change
-	inherited       *inheritedChange // nil unless an earlier member of the batch has changed the key
-	readNumber      int              // run.readCount when the entry was added
-}
-
-// source tells where an entry's body came from.
-type source uint8
-
-const (
-	sourceNone source = iota
-	sourceRequested
-	sourceCache
-	sourceServer
-	sourceScan // validated by its range
-)
-
-func (e *entry) hasBody() bool   { return e.source >= sourceCache }
-func (e *entry) needsRead() bool { return e.source == sourceCache || e.source == sourceServer }
-
-type shardRange struct {
-	shard uint32
-	read  *wire.RangeRead
 }
 
 type itemName struct{ key, counter string }
@@ -127,49 +91,16 @@ func (s *itemSet) addAll(items []*wire.Item) {
 	}
 }
 
-const (
-	maxLinearEntries         = 16
-	firstValidationReadCount = 500
-)
-
-func (t *Tx) findEntry(key string) (index int, found bool) {
-	if t.entryIndexes != nil {
-		index, found = t.entryIndexes[key]
-		return index, found
-	}
-	for i := range t.entries {
-		if t.entries[i].key == key {
-			return i, true
-		}
-	}
-	return 0, false
-}
+const firstValidationReadCount = 500
 
 // findOrAddEntry returns an index, because adding an entry moves the others.
 func (t *Tx) findOrAddEntry(key string) int {
 	index, found := t.findEntry(key)
 	if !found {
-		index = t.addEntry(key)
+		index = t.addEntry(key, t.sessionServer.ShardCount, t.readCount)
 	}
 	if t.member != nil {
 		t.touchedIndexes = append(t.touchedIndexes, index)
-	}
-	return index
-}
-
-func (t *Tx) addEntry(key string) int {
-	index := len(t.entries)
-	t.entries = append(t.entries, entry{
-		key: key, hash: keyspace.HashKey(key), directory: keyspace.FindShard(key, t.sessionServer.ShardCount), readNumber: t.readCount,
-	})
-	if index == maxLinearEntries {
-		t.entryIndexes = make(map[string]int, max(4*maxLinearEntries, cap(t.entries)))
-		for i := range index {
-			t.entryIndexes[t.entries[i].key] = i
-		}
-	}
-	if t.entryIndexes != nil {
-		t.entryIndexes[key] = index
 	}
 	return index
 }
@@ -227,16 +158,6 @@ func (t *Tx) weighReads() int {
 		return t.readCount
 	}
 	return max(t.callCount, t.readCount-t.readObjects, t.readObjects/objectsPerUnit)
-}
-
-// countReadObjects must precede the addition of count objects to the read set, so that a run that has exceeded the
-// limit can still be validated.
-func (t *Tx) countReadObjects(count int) error {
-	if total := t.readObjects + count; total > keyspace.MaxReadObjects {
-		return fmt.Errorf("%w: the transaction reads %d objects; the limit is %d", ErrTooLarge, total, keyspace.MaxReadObjects)
-	}
-	t.readObjects += count
-	return nil
 }
 
 // savepoint is the state of a run at the start of a nested transaction.

@@ -11,26 +11,26 @@ import (
 // alternates between them, and fails after maxDetourCount detours.
 const maxDetourCount = 3
 
-// handleUnavailable is handleFailure for CODE_UNAVAILABLE.
-func (t *Tx) handleUnavailable(failure *wire.Failure, sentAt time.Duration) error {
-	runtime, retries := t.engine.runtime, &t.retries
+// handleUnavailable is handleServerFailure for CODE_UNAVAILABLE.
+func (r *requester) handleUnavailable(failure *wire.Failure, sentAt time.Duration, forgetLocations func(shard uint32) bool) error {
+	runtime, retries := r.engine.runtime, &r.retries
 	retries.detour = ""
 	if len(failure.UnreachableReplicas) > 0 && !retries.forbidsDetour && retries.detourCount < maxDetourCount {
-		retries.detour = runtime.FindDetour(t.ctx, failure.UnreachableReplicas, sentAt)
+		retries.detour = runtime.FindDetour(r.ctx, failure.UnreachableReplicas, sentAt)
 	}
 	if retries.detour != "" {
 		retries.detourCount++
 	}
 	isFirstDetour := retries.detour != "" && retries.detourCount == 1
 	switch {
-	case !isFirstDetour && failure.UnavailableShard != nil && t.forgetLocations(*failure.UnavailableShard):
+	case !isFirstDetour && failure.UnavailableShard != nil && forgetLocations(*failure.UnavailableShard):
 		return errConflict
 	case retries.detour != "":
 		return nil
 	case retries.detourCount == 0 && !retries.changedSessionServer:
 		// The session server may be cut off, in a cluster that the client reaches only through proxies.
-		_ = t.limitWait(func() error { // at the limit, failure is the better explanation
-			retries.changedSessionServer = runtime.ChangeSessionServer(t.ctx, sentAt)
+		_ = r.limitWait(func() error { // at the limit, failure is the better explanation
+			retries.changedSessionServer = runtime.ChangeSessionServer(r.ctx, sentAt)
 			return nil
 		})
 		if retries.changedSessionServer {
@@ -39,7 +39,7 @@ func (t *Tx) handleUnavailable(failure *wire.Failure, sentAt time.Duration) erro
 	}
 	err := ConvertFailure(failure)
 	if failure.IsTotalOutage && retries.detourCount == 0 {
-		t.engine.admission.breaker.open(runtime.GetMonotonicTime(), err)
+		r.engine.admission.breaker.open(runtime.GetMonotonicTime(), err)
 	}
 	return err
 }

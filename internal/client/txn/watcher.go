@@ -191,10 +191,10 @@ func (w *Watcher) cacheItems(items []*wire.Item) {
 // newReader returns a Tx that is used only for its retries of requests. Its reads are never validated, so they must
 // reach the leaders to which sessionServer has subscribed.
 func (w *Watcher) newReader(ctx context.Context, sessionServer *SessionServer) *Tx {
-	return &Tx{
-		engine: w.engine, ctx: ctx, sessionServer: sessionServer, options: Options{ReadOnly: true},
-		retries: retryState{forbidsDetour: true},
-	}
+	reader := w.engine.newTx(ctx, &Options{ReadOnly: true})
+	reader.sessionServer, reader.locator.sessionServer, reader.copies.cache = sessionServer, sessionServer, sessionServer.Cache
+	reader.retries.forbidsDetour = true
+	return reader
 }
 
 func (w *Watcher) open(ctx context.Context, sessionServer *SessionServer) error {
@@ -209,7 +209,9 @@ func (w *Watcher) open(ctx context.Context, sessionServer *SessionServer) error 
 	if w.query == nil {
 		request.Keys, request.Prefixes = w.options.Keys, w.options.Prefixes
 	}
-	if _, err := w.newReader(ctx, sessionServer).call(&wire.Request{Operation: &wire.Request_Watch{Watch: request}}); err != nil {
+	reader := w.newReader(ctx, sessionServer)
+	defer reader.releaseMemory()
+	if _, err := reader.call(&wire.Request{Operation: &wire.Request_Watch{Watch: request}}); err != nil {
 		return err
 	}
 	w.sessionServer, w.contactAt = sessionServer, w.engine.runtime.GetMonotonicTime()
@@ -315,7 +317,9 @@ func (w *Watcher) getReceivedPosition() uint64 {
 // contactSessionServer reads missing shards until a report is due, or reports progress.
 func (w *Watcher) contactSessionServer(ctx context.Context, sessionServer *SessionServer) error {
 	if len(w.copies.missingShards) > 0 && !w.isReportDue() {
-		if err := w.loadMissingShards(w.newReader(ctx, sessionServer)); errors.Is(err, errLoadPaused) {
+		reader := w.newReader(ctx, sessionServer)
+		err := w.loadMissingShards(reader)
+		if reader.releaseMemory(); errors.Is(err, errLoadPaused) {
 			return nil
 		} else if err != nil {
 			return err

@@ -3,8 +3,8 @@ package txn
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -44,21 +44,6 @@ func (c *change) measure(key string) (objects, bytes int) {
 	return 1, len(key) + len(c.content) + int(c.operationBytes)
 }
 
-type undoRecord struct {
-	index    int
-	previous change
-}
-
-func (t *Tx) swapChange(index int, next change) (previous change) {
-	e := &t.entries[index]
-	previous, e.change = e.change, next
-	previousObjects, previousBytes := previous.measure(e.key)
-	objects, bytes := next.measure(e.key)
-	t.writtenObjects += objects - previousObjects
-	t.writtenBytes += bytes - previousBytes
-	return previous
-}
-
 // setChange replaces the change of an entry, unless that exceeds a limit.
 func (t *Tx) setChange(index int, next change) (err error) {
 	previous := t.swapChange(index, next)
@@ -76,13 +61,6 @@ func (t *Tx) setChange(index int, next change) (err error) {
 	return err
 }
 
-func (t *Tx) undoChanges(undoLength int) {
-	for _, record := range slices.Backward(t.undoLog[undoLength:]) {
-		t.swapChange(record.index, record.previous)
-	}
-	t.undoLog = t.undoLog[:undoLength]
-}
-
 // modify applies update to the change of key. An error prevents the commit, even if the function
 // ignores it.
 func (t *Tx) modify(key string, update func(change) (change, error)) error {
@@ -97,7 +75,7 @@ func (t *Tx) modify(key string, update func(change) (change, error)) error {
 	if err == nil {
 		index := t.findOrAddEntry(key)
 		if e := &t.entries[index]; e.source == sourceNone && e.location == 0 {
-			e.location = t.findStoredLocation(key)
+			e.location = t.locator.findStoredLocation(key)
 		}
 		var next change
 		if next, err = update(t.entries[index].change); err == nil {
@@ -121,8 +99,8 @@ func (t *Tx) RefuseWrite(key string, cause error) error {
 	return t.modify(key, func(c change) (change, error) { return c, cause })
 }
 
-func (t *Tx) checkRef(ref Ref) error {
-	if err := t.checkKey(ref.Key); err != nil {
+func checkRef(ref Ref, allowSystemKeys bool) error {
+	if err := CheckKey(ref.Key, allowSystemKeys); err != nil {
 		return fmt.Errorf("%w, in the reference labelled %.40q", err, ref.Label)
 	}
 	return checkText("reference label", ref.Label, keyspace.MaxKeyBytes)
@@ -135,11 +113,11 @@ func checkContentSize(key string, value []byte, refs []Ref) error {
 	return nil
 }
 
-func (c change) withContent(memory *arena, key string, value []byte, refs []Ref) (change, error) {
+func (c change) withContent(memory *buffer.Arena, key string, value []byte, refs []Ref) (change, error) {
 	if err := checkContentSize(key, value, refs); err != nil {
 		return c, err
 	}
-	return c.withEncodedContent(appendContent(memory.allocate(getContentSize(value, refs)), value, refs)), nil
+	return c.withEncodedContent(appendContent(memory.Allocate(getContentSize(value, refs))[:0], value, refs)), nil
 }
 
 func (c change) withEncodedContent(content []byte) change {
@@ -154,7 +132,7 @@ func (c change) withEncodedContent(content []byte) change {
 func (t *Tx) Put(key string, value []byte, refs ...Ref) error {
 	return t.modify(key, func(c change) (change, error) {
 		for _, ref := range refs {
-			if err := t.checkRef(ref); err != nil {
+			if err := checkRef(ref, t.options.AllowSystemKeys); err != nil {
 				return c, err
 			}
 		}
@@ -179,7 +157,7 @@ func newDeletedError(key string) error {
 
 func (t *Tx) editRefs(key string, ref Ref, remove bool) error {
 	return t.modify(key, func(c change) (change, error) {
-		if err := t.checkRef(ref); err != nil {
+		if err := checkRef(ref, t.options.AllowSystemKeys); err != nil {
 			return c, err
 		}
 		edit := &wire.RefEdit{Ref: &wire.Ref{Label: ref.Label, Key: ref.Key}, Remove: remove}
