@@ -206,6 +206,9 @@ func (i *instance) close() error {
 	i.peerEvents.close()
 	i.clientEvents.close()
 	i.mesh.Close()
+	if i.store != nil {
+		i.store.StopPacing()
+	}
 	result := make(chan error, 1)
 	go func() {
 		i.tasks.Wait()

@@ -9,15 +9,17 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/hugepages"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/storage/pebblestore"
 )
 
 const (
-	// gcPercent trades memory for CPU while the heap is far below the limit. The caches make up most of
-	// the live heap, and each collection marks them again.
+	// gcPercent trades memory for CPU while the heap is far below the limit.
 	gcPercent = 300
 	// executableBytes covers the program's resident code, its threads' stacks and the buffers of compactions.
 	executableBytes = 48 << 20
+	// minHeadroomBytes of the heap stay free of cached objects, for what requests allocate before the cache can shrink.
+	minHeadroomBytes = 256 << 20
 )
 
 // computeDataBytes returns the part of Config.MemoryBytes that the heap and the store's block cache share.
@@ -28,7 +30,10 @@ func computeDataBytes(memoryBytes int) int { return max(memoryBytes-executableBy
 // functionBytes of deployed functions. The runtime's limit is soft, so a tenth is kept in reserve.
 func computeHeapLimit(memoryBytes, functionBytes int) int {
 	dataBytes := computeDataBytes(memoryBytes)
-	limitBytes := max(dataBytes-pebblestore.ComputeCacheBytes(dataBytes), minMemoryBytes) * 9 / 10
+	if pebblestore.IsCacheOutsideHeap {
+		dataBytes -= pebblestore.ComputeCacheBytes(dataBytes)
+	}
+	limitBytes := max(dataBytes, minMemoryBytes) * 9 / 10
 	return limitBytes - min(functionBytes, limitBytes/2)
 }
 
@@ -51,43 +56,65 @@ func limitHeap(memoryBytes, functionBytes int) {
 	}
 }
 
-// PaceGarbageCollector is a Service for a process that has called ConfigureRuntime. It grants no
-// headroom for the log that is retained for a dead replica, which would otherwise raise the
-// process's memory by four times its size. It also takes the memory of deployed functions from the heap's limit.
+// computeCacheLimit returns what the heap's limit leaves for cached objects, if otherBytes are live beside them. The
+// collector needs headroom in proportion to what it marks. The result is at least the default of package node.
+func computeCacheLimit(memoryBytes, functionBytes, otherBytes int) int {
+	heapLimit := computeHeapLimit(memoryBytes, functionBytes)
+	headroomBytes := max(heapLimit/6, otherBytes/2, minHeadroomBytes)
+	return max(heapLimit-otherBytes-headroomBytes, node.DefaultLimits(computeDataBytes(memoryBytes)).CacheBytes)
+}
+
+// PaceGarbageCollector is a Service for a process that has called ConfigureRuntime. It gives the object cache
+// the part of the heap that nothing else uses, and takes the memory of deployed functions from the heap's limit. It grants no
+// headroom for the log that is retained for a dead replica, which would otherwise raise the process's memory by four times its size.
 func PaceGarbageCollector(ctx context.Context, server *Server) error {
-	var functionBytes int64
-	ticker := time.NewTicker(5 * time.Second)
+	pacer := heapPacer{server: server, percent: gcPercent}
+	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	liveHeap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent := gcPercent; ; {
+	for {
+		pacer.adjustLimits(ctx)
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
-		if next := server.estimateFunctionBytes(); next != functionBytes {
-			functionBytes = next
-			limitHeap(server.config.MemoryBytes, int(functionBytes))
-		}
-		if os.Getenv("GOGC") != "" {
-			continue
-		}
-		runtimemetrics.Read(liveHeap)
-		if next := computeGCPercent(liveHeap[0].Value.Uint64(), server.fetchRetainedLogBytes(ctx)); next != percent {
-			percent = next
-			debug.SetGCPercent(percent)
-		}
 	}
 }
 
-// fetchRetainedLogBytes returns 0 if the server has no running node.
-func (s *Server) fetchRetainedLogBytes(ctx context.Context) uint64 {
-	var byteCount int
-	current := s.instance.Load()
-	if current == nil || !current.call(ctx, func() { byteCount = current.node.GetRetainedLogBytes() }) {
-		return 0
+type heapPacer struct {
+	server                 *Server
+	percent, functionBytes int
+	// cacheBytes and collectionCount are of the last adjustment. otherBytes were live beside the cache at that collection.
+	cacheBytes, otherBytes int
+	collectionCount        uint64
+}
+
+func (p *heapPacer) adjustLimits(ctx context.Context) {
+	memoryBytes := p.server.config.MemoryBytes
+	if next := int(p.server.estimateFunctionBytes()); next != p.functionBytes {
+		p.functionBytes = next
+		limitHeap(memoryBytes, next)
 	}
-	return uint64(byteCount)
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	runtimemetrics.Read(samples)
+	liveBytes, collectionCount := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	var cacheBytes, retainedLogBytes int
+	current := p.server.instance.Load()
+	if current == nil || !current.call(ctx, func() {
+		cacheBytes, retainedLogBytes = current.node.GetCacheBytes(), current.node.GetRetainedLogBytes()
+	}) {
+		return
+	}
+	if collectionCount != p.collectionCount {
+		p.otherBytes = max(int(liveBytes)-min(cacheBytes, p.cacheBytes), 0)
+	}
+	p.cacheBytes, p.collectionCount = cacheBytes, collectionCount
+	limitBytes := computeCacheLimit(memoryBytes, p.functionBytes, p.otherBytes)
+	current.call(ctx, func() { current.node.ResizeCache(limitBytes) })
+	if next := computeGCPercent(liveBytes, uint64(retainedLogBytes)); next != p.percent && os.Getenv("GOGC") == "" {
+		p.percent = next
+		debug.SetGCPercent(next)
+	}
 }
 
 // computeGCPercent rounds up to a coarse step, because each change stops the world.

@@ -3,7 +3,11 @@ package storage
 import (
 	"bytes"
 	"slices"
+	"sync"
 )
+
+// mutationBytes is the memory of a Mutation apart from its key and value.
+const mutationBytes = 48
 
 // Cursor reads a range of a partition in key order, as it was when the cursor was opened. Its
 // methods block, and may run on any one goroutine at a time.
@@ -12,16 +16,23 @@ type Cursor struct {
 	snapshot  Snapshot
 	next, end []byte // store keys
 	isReverse bool   // it reads from end towards next
-	// changes has the cached items that the snapshot may lack, oldest first. The first Read sorts those
-	// in the range into overlay.
-	changes []item
-	overlay []Mutation
+	// changes has the cached items that the snapshot may lack, oldest first. detach copies those in the
+	// range to overlay, and the first Read sorts that.
+	changes            []item
+	overlay            []Mutation
+	detachOnce         sync.Once
+	copiedBytes        int
+	isSorted, isClosed bool
 }
 
 // OpenCursor returns a cursor over the keys in [start, end) of one space; an empty end means no bound.
 // It copies a reference to each of the partition's changes, so short reads use OpenPage.
 func (p *Partition) OpenCursor(family ColumnFamily, start, end string) *Cursor {
-	return p.openRange(family, start, end, slices.Concat(p.frozen, p.dirty))
+	return p.openRange(family, start, end, p.listChanges())
+}
+
+func (p *Partition) listChanges() []item {
+	return p.items.appendItems(p.items.appendItems(make([]item, 0, len(p.frozen)+len(p.dirty)), p.frozen), p.dirty)
 }
 
 // OpenFullCursor returns a cursor over every space.
@@ -32,11 +43,15 @@ func (p *Partition) OpenFullCursor() *Cursor {
 }
 
 func (p *Partition) openRange(family ColumnFamily, start, end string, changes []item) *Cursor {
-	p.openCursorCount.Add(1)
 	c := &Cursor{partition: p, snapshot: p.cache.store.OpenSnapshot(), changes: changes}
 	c.next, c.end = p.appendStoreKey(nil, family, start), p.appendStoreKey(nil, family, end)
 	if end == "" {
 		c.end = p.appendStoreKey(nil, family+1, "")
+	}
+	if len(changes) > 0 {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.sharingCursors = append(p.sharingCursors, c)
 	}
 	return c
 }
@@ -88,30 +103,69 @@ func (c *Cursor) ListFileChecks() ([]FileCheck, error) {
 	return c.partition.cache.store.ListFileChecks(KeyRange{Start: c.next, End: c.end})
 }
 
+// detach replaces the cursor's references to items by copies. Those would otherwise keep whole segments alive after
+// the cleaner has removed them. Any goroutine may call it.
+func (c *Cursor) detach() {
+	c.detachOnce.Do(func() {
+		p := c.partition
+		var key []byte
+		for _, it := range slices.Backward(c.changes) {
+			key = append(p.appendStoreKey(key[:0], it.getColumnFamily(), ""), it.getKey()...)
+			if bytes.Compare(key, c.next) >= 0 && bytes.Compare(key, c.end) < 0 {
+				copied := slices.Concat(key, it.getValue())
+				change := Mutation{Key: copied[:len(key):len(key)]}
+				if len(copied) > len(key) {
+					change.Value = copied[len(key):]
+				}
+				c.overlay, c.copiedBytes = append(c.overlay, change), c.copiedBytes+len(copied)+mutationBytes
+			}
+		}
+		p.cache.addCursorBytes(c.copiedBytes)
+		c.releaseItems()
+	})
+}
+
+func (c *Cursor) releaseItems() {
+	p := c.partition
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	c.changes, p.sharingCursors = nil, slices.DeleteFunc(p.sharingCursors, func(other *Cursor) bool { return other == c })
+}
+
+func (p *Partition) detachCursors() {
+	p.mutex.Lock()
+	cursors := slices.Clone(p.sharingCursors)
+	p.mutex.Unlock()
+	for _, c := range cursors {
+		c.detach()
+	}
+}
+
+func (c *Cache) addCursorBytes(byteCount int) {
+	c.cursorBytes.Add(int64(byteCount))
+	c.usedBytes.Add(int64(byteCount))
+}
+
 // sortChanges keeps the newest change of each key.
 func (c *Cursor) sortChanges() {
-	if c.changes == nil {
+	if c.isSorted {
 		return
 	}
-	var key []byte
-	for _, it := range slices.Backward(c.changes) {
-		key = append(c.partition.appendStoreKey(key[:0], it.getColumnFamily(), ""), it.getKey()...)
-		if bytes.Compare(key, c.next) >= 0 && bytes.Compare(key, c.end) < 0 {
-			c.overlay = append(c.overlay, Mutation{bytes.Clone(key), it.getValue()})
-		}
-	}
-	c.changes = nil
-	slices.SortStableFunc(c.overlay, func(a, b Mutation) int { return bytes.Compare(a.Key, b.Key) })
+	c.detach()
+	slices.SortStableFunc(c.overlay, compareMutations)
 	c.overlay = slices.CompactFunc(c.overlay, func(a, b Mutation) bool { return bytes.Equal(a.Key, b.Key) })
-	if c.isReverse {
+	if c.isSorted = true; c.isReverse {
 		slices.Reverse(c.overlay)
 	}
 }
 
 // Close releases the cursor's snapshot. It must be called exactly once.
 func (c *Cursor) Close() error {
-	if c.partition.openCursorCount.Add(-1) < 0 {
+	if c.isClosed {
 		panic("storage: a cursor was closed twice")
 	}
+	c.detachOnce.Do(c.releaseItems)
+	c.isClosed, c.overlay = true, nil
+	c.partition.cache.addCursorBytes(-c.copiedBytes)
 	return c.snapshot.Close()
 }

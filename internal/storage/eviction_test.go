@@ -14,9 +14,9 @@ func TestCheckpointEvictsOnlyStoredDisposableItems(t *testing.T) {
 	f.Put(Bodies, systemKey, []byte("2"))
 	f.Put(Bodies, "deleted", nil)
 	f.Put(Bodies, "recreated", nil)
-	listMutations := f.cache.Freeze()
+	frozen := f.cache.Freeze()
 	f.Put(Bodies, "recreated", []byte("3"))
-	_ = f.store.Write(&Batch{Mutations: listMutations()})
+	_ = f.store.Write(&Batch{Items: frozen.All})
 	f.cache.FinishCheckpoint()
 	f.cache.Evict()
 	for key, expected := range map[string]bool{"kept": true, "recreated": true, systemKey: false, "deleted": false} {
@@ -31,10 +31,10 @@ func TestTableShrinksAfterABurstOfDeletions(t *testing.T) {
 	for index := range 200 {
 		f.Put(Bodies, strconv.Itoa(index), nil)
 	}
-	f.cache.Freeze()()
+	_ = f.store.Write(&Batch{Items: f.cache.Freeze().All})
 	f.cache.FinishCheckpoint()
 	f.cache.Evict()
-	if slotCount := f.items.CountSlots(); slotCount > 64 {
+	if slotCount := f.items.slots.CountSlots(); slotCount > 64 {
 		t.Errorf("the table has %d slots, expected at most 64", slotCount)
 	}
 }

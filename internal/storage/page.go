@@ -35,20 +35,20 @@ type pageIndex struct {
 }
 
 // extend indexes at most maxCount more of changes, and returns how many it did.
-func (x *changeIndex) extend(cache *Cache, family ColumnFamily, changes []item, maxCount int) int {
+func (x *changeIndex) extend(p *Partition, family ColumnFamily, changes []location, maxCount int) int {
 	const degree = 32
 	if x.entries == nil {
 		x.entries = btree.NewG(degree, func(a, b indexEntry) bool { return a.key < b.key })
 	}
 	count, previousBytes := min(maxCount, len(changes)-x.indexedCount), x.usedBytes
 	for range count {
-		if it := changes[x.indexedCount]; it.getColumnFamily() == family {
+		if it := p.items.getItem(changes[x.indexedCount]); it.getColumnFamily() == family {
 			x.entries.ReplaceOrInsert(indexEntry{string(it.getKey()), x.indexedCount})
 			x.usedBytes += int64(len(it.getKey()) + indexEntryBytes)
 		}
 		x.indexedCount++
 	}
-	cache.usedBytes.Add(x.usedBytes - previousBytes)
+	p.cache.usedBytes.Add(x.usedBytes - previousBytes)
 	return count
 }
 
@@ -89,8 +89,8 @@ func (p *Partition) PreparePage(family ColumnFamily, done func()) (isReady bool)
 func (p *Partition) indexSlice(family ColumnFamily, previousCount int) (isComplete bool) {
 	index, remainingCount := p.pageIndexes[family], max(previousCount-indexSliceLength, 0)
 	count := max(p.countUnindexed(family)-remainingCount, 0)
-	count -= index.frozen.extend(p.cache, family, p.frozen, count)
-	index.dirty.extend(p.cache, family, p.dirty, count)
+	count -= index.frozen.extend(p, family, p.frozen, count)
+	index.dirty.extend(p, family, p.dirty, count)
 	if remainingCount == 0 {
 		return true
 	}
@@ -147,8 +147,8 @@ func (p *Partition) OpenPage(page *Page) *Cursor {
 		changes = append(changes, it)
 		return true
 	}
-	takeChanges := func(list []item, index *changeIndex) {
-		index.visitPage(page, func(entry indexEntry) bool { return takeChange(entry.key, list[entry.changeIndex]) })
+	takeChanges := func(list []location, index *changeIndex) {
+		index.visitPage(page, func(entry indexEntry) bool { return takeChange(entry.key, p.items.getItem(list[entry.changeIndex])) })
 		itemCount, deletionCount, byteCount = 0, 0, 0
 	}
 	if p.countUnindexed(page.ColumnFamily) != 0 {
@@ -160,7 +160,7 @@ func (p *Partition) OpenPage(page *Page) *Cursor {
 		slices.Reverse(page.OwnKeys)
 	}
 	for _, key := range page.OwnKeys {
-		if !takeChange(key, newItemWithValue(page.ColumnFamily, key, page.GetOwnValue(key))) {
+		if !takeChange(key, newItem(page.ColumnFamily, key, page.GetOwnValue(key))) {
 			break
 		}
 	}

@@ -23,7 +23,7 @@ func (s mapStore) OpenSnapshot() Snapshot { return maps.Clone(s) }
 func (s mapStore) Close() error           { return nil }
 
 func (s mapStore) Write(batch *Batch) error {
-	for _, mutation := range batch.Mutations {
+	for mutation := range batch.AllMutations {
 		s[string(mutation.Key)] = slices.Clone(mutation.Value)
 	}
 	return nil
@@ -125,10 +125,10 @@ func TestPagesAndCursorsAgreeWithAMap(t *testing.T) {
 		cursor, atOpen, actual := f.OpenCursor(Bodies, "", ""), maps.Clone(expected), map[string]string{}
 		changePartition()
 		checkPages()
-		listMutations := f.cache.Freeze()
+		frozen := f.cache.Freeze()
 		changePartition()
 		checkPages()
-		_ = f.store.Write(&Batch{Mutations: listMutations()})
+		_ = f.store.Write(&Batch{Items: frozen.All})
 		f.cache.FinishCheckpoint()
 		changePartition()
 		if readAll(t, cursor, actual); !maps.Equal(actual, atOpen) {

@@ -4,6 +4,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"slices"
 )
 
@@ -48,6 +49,11 @@ type Snapshot interface {
 type Batch struct {
 	DeletedRanges []KeyRange
 	Mutations     []Mutation
+	// Items, unless nil, lists further mutations in key order, all below those of Mutations. Each is valid until the
+	// next. It may be run again.
+	Items iter.Seq[Mutation]
+	// MayPause, unless nil, reports whether the writer is ahead of its schedule, and may leave the CPU to others.
+	MayPause func() bool
 }
 
 // Mutation sets a key to a non-empty value or, if Value is nil, deletes it.
@@ -55,16 +61,15 @@ type Mutation struct{ Key, Value []byte }
 
 func compareMutations(a, b Mutation) int { return bytes.Compare(a.Key, b.Key) }
 
-// SortMutations orders b.Mutations by key. It takes linear time for a sorted prefix below all other keys.
-func (b *Batch) SortMutations() {
-	sortedCount := 1
-	for sortedCount < len(b.Mutations) && compareMutations(b.Mutations[sortedCount-1], b.Mutations[sortedCount]) < 0 {
-		sortedCount++
+// AllMutations lists Items, then Mutations in key order.
+func (b *Batch) AllMutations(yield func(Mutation) bool) {
+	if b.Items != nil {
+		for mutation := range b.Items {
+			if !yield(mutation) {
+				return
+			}
+		}
 	}
-	if sortedCount >= len(b.Mutations) {
-		return
-	}
-	lowest := slices.MinFunc(b.Mutations[sortedCount:], compareMutations)
-	start, _ := slices.BinarySearchFunc(b.Mutations[:sortedCount], lowest, compareMutations)
-	slices.SortFunc(b.Mutations[start:], compareMutations)
+	slices.SortFunc(b.Mutations, compareMutations)
+	slices.Values(b.Mutations)(yield)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -31,6 +32,8 @@ type checkpointer struct {
 
 	checkpointedAt    time.Duration
 	checkpointedBytes int // paxos.Host.GetLoggedBytes at that time
+	// scheduledPermille is how much the checkpoint in progress should have written by now. Its worker reads it.
+	scheduledPermille atomic.Int64
 }
 
 type checkpoint struct {
@@ -42,7 +45,12 @@ type checkpoint struct {
 	hasRepairs    bool
 	requesters    []func() // see RequestCheckpoint
 	records       []storeRecord
-	listChanges   func() []storage.Mutation // of the items; nil if isPartial
+	changes       *storage.FrozenChanges // nil if isPartial
+}
+
+// isAwaited reports whether anything but the write-ahead log's space depends on the end of c.
+func (c *checkpoint) isAwaited() bool {
+	return len(c.installs) > 0 || len(c.requesters) > 0 || c.hasRepairs
 }
 
 // install is a replica whose state a transfer has replaced. It accepts nothing until onDurable is called.
@@ -69,32 +77,58 @@ func (n *Node) deletePartition(shard uint32, generation uint64) {
 	n.next.deletedRanges = append(n.next.deletedRanges, getPartitionRange(shard, generation, generation))
 }
 
+// ResizeCache replaces Limits.CacheBytes.
+func (n *Node) ResizeCache(limitBytes int) {
+	n.executors.RunExclusively(func() { n.cache.SetLimitBytes(limitBytes) })
+}
+
+// GetCacheBytes returns the memory of the cached objects.
+func (n *Node) GetCacheBytes() int { return n.cache.GetUsedBytes() }
+
 // RequestCheckpoint calls done once a new checkpoint is durable, and has truncated the write-ahead log.
 func (n *Node) RequestCheckpoint(done func()) { n.next.requesters = append(n.next.requesters, done) }
 
 // considerCheckpoint runs at the end of a flush, when the write-ahead log has every record so far.
 func (n *Node) considerCheckpoint() {
-	elapsed, loggedBytes := n.process.Now-n.checkpointedAt, n.paxos.GetLoggedBytes()-n.checkpointedBytes
-	isDue := loggedBytes > n.staggerLimit(n.limits.CheckpointLogBytes) || n.cache.GetDirtyBytes() > n.staggerLimit(n.limits.CacheBytes/3) ||
-		(loggedBytes > 0 || n.cache.HasChanges()) && elapsed > n.getCheckpointInterval() ||
-		len(n.next.deletedRanges) > 0 && elapsed > deletionInterval ||
-		n.next.hasRepairs && elapsed > repairInterval || n.hasUnreadableRecords() || len(n.next.requesters) > 0
+	elapsed, dueFraction := n.process.Now-n.checkpointedAt, n.computeDueFraction()
 	if n.isCheckpointing {
+		if n.next.isAwaited() {
+			dueFraction = 1
+		}
+		// A checkpoint ends halfway to the next, so that its work is spread over time.
+		n.scheduledPermille.Store(int64(2000 * dueFraction))
 		return
 	}
+	isDue := dueFraction > 1 || len(n.next.deletedRanges) > 0 && elapsed > deletionInterval ||
+		n.next.hasRepairs && elapsed > repairInterval || n.hasUnreadableRecords() || len(n.next.requesters) > 0
 	if !isDue {
 		n.considerSavingInstalls()
 		return
 	}
 	captured := n.next
-	captured.logSequence, captured.records, captured.listChanges = n.GetLogSequence(), n.captureRecords(), n.cache.Freeze()
+	captured.logSequence, captured.records, captured.changes = n.GetLogSequence(), n.captureRecords(), n.cache.Freeze()
 	captured.changeFlush = n.changes.RequestFlush()
 	if n.hasUnreadableRecords() {
 		captured.deletedRanges = append(captured.deletedRanges, recordKeys, copyKeys)
 	}
 	n.isCheckpointing, n.captured, n.next = true, &captured, checkpoint{}
+	n.scheduledPermille.Store(0)
 	n.checkpointedAt, n.checkpointedBytes = n.process.Now, n.paxos.GetLoggedBytes()
 	n.writeCheckpointOnceSynced()
+}
+
+// computeDueFraction exceeds 1 when the log, the changes or their age call for a checkpoint. A checkpoint's cost is
+// proportional to the changes, so the log may grow with them, to at most maxLogFactor times CheckpointLogBytes.
+func (n *Node) computeDueFraction() float64 {
+	const logBytesPerDirtyByte, maxLogFactor = 8, 4
+	loggedBytes, dirtyBytes := n.paxos.GetLoggedBytes()-n.checkpointedBytes, n.cache.GetDirtyBytes()
+	if loggedBytes == 0 && !n.cache.HasChanges() {
+		return 0
+	}
+	logLimitBytes := min(max(logBytesPerDirtyByte*dirtyBytes, n.limits.CheckpointLogBytes), maxLogFactor*n.limits.CheckpointLogBytes)
+	return max(float64(loggedBytes)/float64(n.staggerLimit(logLimitBytes)),
+		float64(dirtyBytes)/float64(n.staggerLimit(n.cache.GetLimitBytes()/2)),
+		float64(n.process.Now-n.checkpointedAt)/float64(n.getCheckpointInterval()))
 }
 
 // considerSavingInstalls makes installed replicas durable without a checkpoint of all the others.
@@ -156,7 +190,10 @@ func (n *Node) writeCheckpointOnceSynced() {
 	n.env.RunAsync(func() error {
 		batch := &storage.Batch{DeletedRanges: c.deletedRanges}
 		if !c.isPartial {
-			batch.Mutations = c.listChanges()
+			batch.Items = c.changes.All
+			batch.MayPause = func() bool {
+				return !c.isAwaited() && 1000*c.changes.GetProgress() > float64(n.scheduledPermille.Load())
+			}
 		}
 		if err := addRecords(batch, c.records); err != nil {
 			return err

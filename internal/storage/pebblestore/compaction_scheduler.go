@@ -66,6 +66,9 @@ func (s *compactionScheduler) reserveSlot() bool {
 	return false
 }
 
+// isKeepingUp is false once Pebble permits a second compaction, because level 0 or the compaction debt is large.
+func (s *compactionScheduler) isKeepingUp() bool { return s.db.GetAllowedWithoutPermission() == 1 }
+
 // Register implements pebble.CompactionScheduler.
 func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }
 

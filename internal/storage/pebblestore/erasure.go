@@ -92,13 +92,16 @@ func (s *Store) rewriteRange(ctx context.Context, keys storage.KeyRange) error {
 func (s *Store) ingestRewriteMarker(ctx context.Context, keys storage.KeyRange) (err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	path, ingestErr := s.getIngestPath(0), error(nil)
+	var ingestErr error
 	err = s.failure.runOperation(func() error {
-		err := s.writeTable(path, func(writer *sstable.Writer) error {
+		path, err := s.writeTable(func(writer *sstable.Writer) error {
 			return writer.RangeKeyUnset(keys.Start, keys.End, []byte(rewriteMarker))
 		})
 		if err == nil { // a damaged block is no failure of the store
 			ingestErr = s.classifyReadError(s.db.Ingest(context.WithoutCancel(ctx), []string{path}))
+		}
+		if ingestErr != nil {
+			return s.options.FS.RemoveAll(path)
 		}
 		return err
 	})

@@ -166,8 +166,7 @@ func (s *Store) isolateKeys(damaged storage.KeyRange) error {
 	if err != nil {
 		return err
 	}
-	path := s.getIngestPath(0)
-	err = s.writeTable(path, func(writer *sstable.Writer) error {
+	path, err := s.writeTable(func(writer *sstable.Writer) error {
 		return writer.RangeKeySet(keys.Start, keys.End, nil, nil)
 	})
 	if err != nil {

@@ -45,7 +45,11 @@ type Store struct {
 	failure       *failure
 	reads         readMonitor
 
-	writeMutex sync.Mutex // guards the ingest directory
+	scheduler *compactionScheduler
+
+	writeMutex         sync.Mutex // orders ingestions and excisions
+	ingestedTableCount atomic.Uint64
+	isPacingStopped    atomic.Bool
 
 	mutex      sync.Mutex // guards snapshots, and changes of unreadable
 	snapshots  map[*snapshot]struct{}
@@ -65,8 +69,8 @@ func Open(options Options) (*Store, error) {
 	store := &Store{options: options, failure: newFailure(options), snapshots: map[*snapshot]struct{}{}}
 	store.suspectedPaths = make(chan string, 1)
 	store.pebbleOptions = store.newPebbleOptions()
-	scheduler := newCompactionScheduler()
-	store.pebbleOptions.Experimental.CompactionScheduler = scheduler
+	store.scheduler = newCompactionScheduler()
+	store.pebbleOptions.Experimental.CompactionScheduler = store.scheduler
 	err := store.failure.runOperation(func() (err error) {
 		if err := checkFormat(options); err != nil {
 			return err
@@ -74,7 +78,7 @@ func Open(options Options) (*Store, error) {
 		if store.db, err = pebble.Open(options.Directory, store.pebbleOptions); err != nil {
 			return classifyOpenError(err)
 		}
-		scheduler.startCompactions()
+		store.scheduler.startCompactions()
 		if !options.IsReadOnly {
 			if err := store.resetIngestDirectory(); err != nil {
 				return err
@@ -94,7 +98,7 @@ func ComputeCacheBytes(memoryBytes int) int { return memoryBytes / 8 }
 func (s *Store) newPebbleOptions() *pebble.Options {
 	options := s.options
 	result := &pebble.Options{
-		FS:                 checksumFS{manifestCopyFS{options.FS}, &s.reads},
+		FS:                 checksumFS{manifestCopyFS{compactionPacingFS{options.FS, s}}, &s.reads},
 		ReadOnly:           options.IsReadOnly,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -143,6 +147,7 @@ func (s *Store) Err() error { return s.failure.getError() }
 // Close closes open snapshots and the store. No other call may be in
 // progress. If a failure has left Pebble unable to close, the error is ErrCloseTimeout.
 func (s *Store) Close() error {
+	s.StopPacing()
 	return s.failure.runShutdown(func() error {
 		if s.db == nil {
 			return nil

@@ -18,7 +18,7 @@ var selfLimitedTables = []string{
 	"hashtable.Table[uint64,github.com/dalmoor-freight/qgraph/internal/protocol/affinity.usage].",
 	"hashtable.Table[uint64,uint32].", // of relocation.Cache
 	"hashtable.Table[uint32,github.com/dalmoor-freight/qgraph/internal/protocol/subscription.cachedCopy].",
-	"hashtable.Table[github.com/dalmoor-freight/qgraph/internal/storage.ColumnFamily,",
+	"hashtable.Table[struct {},github.com/dalmoor-freight/qgraph/internal/storage.location].", "storage.arena.", "storage.Cache.segmentOwners",
 	"index.Index.partitionPrefixes", "paxos.member.inherited",
 	"btree.", "inheritance.", "paxos.shardLog.entries",
 	"versions.Budget.", "versions.Ranges.", "wire.",

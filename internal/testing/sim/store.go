@@ -45,7 +45,7 @@ func (s *memoryStore) Write(batch *storage.Batch) error {
 			return true
 		})
 	}
-	for _, mutation := range batch.Mutations {
+	for mutation := range batch.AllMutations {
 		if mutation.Value == nil {
 			s.items.Delete(mutation)
 		} else {

@@ -1,0 +1,6 @@
+//go:build !cgo
+
+package pebblestore
+
+// IsCacheOutsideHeap reports whether Pebble allocates its block cache with calloc.
+const IsCacheOutsideHeap = false
