@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
@@ -24,6 +25,17 @@ func (r *CallRequest) GetTimeout() time.Duration {
 		return MaxCallTime
 	}
 	return min(time.Duration(r.TimeoutMs)*time.Millisecond, MaxCallTime)
+}
+
+// GetMaxQueueDelay returns how long the call may wait in the queue of a hot object.
+func (r *CallRequest) GetMaxQueueDelay() time.Duration {
+	return chooseMaxQueueDelay(r.MaxQueueDelayMs, r.GetTimeout())
+}
+
+// chooseMaxQueueDelay returns requestedMs or, if that is 0, the default for timeout.
+func chooseMaxQueueDelay(requestedMs uint32, timeout time.Duration) time.Duration {
+	const defaultDivisor = 3
+	return cmp.Or(time.Duration(requestedMs)*time.Millisecond, timeout/defaultDivisor)
 }
 
 // FindAttempt returns the ID and the retaining shard of a commit or a call. Such a request is sent only once (S3).

@@ -38,9 +38,11 @@ type CallRequest struct {
 	IgnoresLocation bool    `protobuf:"varint,9,opt,name=ignores_location,json=ignoresLocation,proto3" json:"ignores_location,omitempty"` // the call runs even if key is on another shard, and its response has the redirect
 	Caller          *Caller `protobuf:"bytes,10,opt,name=caller,proto3" json:"caller,omitempty"`                                          // set by the front end; unset: the cluster has no authentication
 	// The cluster time of the first attempt, so that a repeated call keeps its position in lock queues; 0: now.
-	Priority      uint64 `protobuf:"varint,11,opt,name=priority,proto3" json:"priority,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Priority uint64 `protobuf:"varint,11,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The call is refused with CODE_OVERLOADED if it would wait longer in a hot object's queue. 0: a third of the timeout.
+	MaxQueueDelayMs uint32 `protobuf:"varint,13,opt,name=max_queue_delay_ms,json=maxQueueDelayMs,proto3" json:"max_queue_delay_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CallRequest) Reset() {
@@ -153,6 +155,13 @@ func (x *CallRequest) GetCaller() *Caller {
 func (x *CallRequest) GetPriority() uint64 {
 	if x != nil {
 		return x.Priority
+	}
+	return 0
+}
+
+func (x *CallRequest) GetMaxQueueDelayMs() uint32 {
+	if x != nil {
+		return x.MaxQueueDelayMs
 	}
 	return 0
 }
@@ -480,7 +489,7 @@ var File_qgraph_wire_v1_call_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/call.proto\x12\x0eqgraph.wire.v1\"\xac\x03\n" +
+	"\x19qgraph/wire/v1/call.proto\x12\x0eqgraph.wire.v1\"\xd9\x03\n" +
 	"\vCallRequest\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12%\n" +
@@ -495,7 +504,8 @@ const file_qgraph_wire_v1_call_proto_rawDesc = "" +
 	"\x10ignores_location\x18\t \x01(\bR\x0fignoresLocation\x12.\n" +
 	"\x06caller\x18\n" +
 	" \x01(\v2\x16.qgraph.wire.v1.CallerR\x06caller\x12\x1a\n" +
-	"\bpriority\x18\v \x01(\x04R\bpriorityB\x12\n" +
+	"\bpriority\x18\v \x01(\x04R\bpriority\x12+\n" +
+	"\x12max_queue_delay_ms\x18\r \x01(\rR\x0fmaxQueueDelayMsB\x12\n" +
 	"\x10_idempotency_key\"\x8d\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +

@@ -36,6 +36,7 @@ func (m *CallRequest) CloneVT() *CallRequest {
 	r.IgnoresLocation = m.IgnoresLocation
 	r.Caller = m.Caller.CloneVT()
 	r.Priority = m.Priority
+	r.MaxQueueDelayMs = m.MaxQueueDelayMs
 	if rhs := m.Argument; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -198,6 +199,11 @@ func (m *CallRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxQueueDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxQueueDelayMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.AttemptSecret != 0 {
 		i -= 8
@@ -625,6 +631,9 @@ func (m *CallRequest) SizeVT() (n int) {
 	}
 	if m.AttemptSecret != 0 {
 		n += 9
+	}
+	if m.MaxQueueDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxQueueDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1066,6 +1075,25 @@ func (m *CallRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AttemptSecret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxQueueDelayMs", wireType)
+			}
+			m.MaxQueueDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxQueueDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,14 +33,15 @@ type LockRequest struct {
 	// The time left until the transaction's deadline; 0: none. If the grant would come too late, the
 	// request is refused with CODE_OVERLOADED.
 	TimeoutMs       uint32         `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	RunUs           uint32         `protobuf:"varint,7,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`                                // the duration of the run, without its requests
-	RoundTripUs     uint32         `protobuf:"varint,8,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`            // the client's estimate; 0: unknown
-	ConflictCount   uint32         `protobuf:"varint,9,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`        // the transaction's runs that ended in a conflict
-	GrantCount      uint32         `protobuf:"varint,10,opt,name=grant_count,json=grantCount,proto3" json:"grant_count,omitempty"`                // the transaction's earlier grants that ended without a commit
-	RunsAlone       bool           `protobuf:"varint,11,opt,name=runs_alone,json=runsAlone,proto3" json:"runs_alone,omitempty"`                   // the transaction must not share its lock (M3)
-	FollowsRedirect bool           `protobuf:"varint,12,opt,name=follows_redirect,json=followsRedirect,proto3" json:"follows_redirect,omitempty"` // the response may be a redirect; see LockGrant
-	QueueKey        string         `protobuf:"bytes,13,opt,name=queue_key,json=queueKey,proto3" json:"queue_key,omitempty"`                       // the key of the last redirect
-	Scans           []*ScanRequest `protobuf:"bytes,20,rep,name=scans,proto3" json:"scans,omitempty"`                                             // the first page of each scan; the grant has them in Response.pages
+	RunUs           uint32         `protobuf:"varint,7,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`                                    // the duration of the run, without its requests
+	RoundTripUs     uint32         `protobuf:"varint,8,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`                // the client's estimate; 0: unknown
+	ConflictCount   uint32         `protobuf:"varint,9,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`            // the transaction's runs that ended in a conflict
+	GrantCount      uint32         `protobuf:"varint,10,opt,name=grant_count,json=grantCount,proto3" json:"grant_count,omitempty"`                    // the transaction's earlier grants that ended without a commit
+	RunsAlone       bool           `protobuf:"varint,11,opt,name=runs_alone,json=runsAlone,proto3" json:"runs_alone,omitempty"`                       // the transaction must not share its lock (M3)
+	FollowsRedirect bool           `protobuf:"varint,12,opt,name=follows_redirect,json=followsRedirect,proto3" json:"follows_redirect,omitempty"`     // the response may be a redirect; see LockGrant
+	QueueKey        string         `protobuf:"bytes,13,opt,name=queue_key,json=queueKey,proto3" json:"queue_key,omitempty"`                           // the key of the last redirect
+	MaxQueueDelayMs uint32         `protobuf:"varint,14,opt,name=max_queue_delay_ms,json=maxQueueDelayMs,proto3" json:"max_queue_delay_ms,omitempty"` // see CallRequest
+	Scans           []*ScanRequest `protobuf:"bytes,20,rep,name=scans,proto3" json:"scans,omitempty"`                                                 // the first page of each scan; the grant has them in Response.pages
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -164,6 +165,13 @@ func (x *LockRequest) GetQueueKey() string {
 		return x.QueueKey
 	}
 	return ""
+}
+
+func (x *LockRequest) GetMaxQueueDelayMs() uint32 {
+	if x != nil {
+		return x.MaxQueueDelayMs
+	}
+	return 0
 }
 
 func (x *LockRequest) GetScans() []*ScanRequest {
@@ -461,7 +469,7 @@ var File_qgraph_wire_v1_lock_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_lock_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/lock.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\"\x8a\x04\n" +
+	"\x19qgraph/wire/v1/lock.proto\x12\x0eqgraph.wire.v1\x1a qgraph/wire/v1/transaction.proto\"\xb7\x04\n" +
 	"\vLockRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12*\n" +
 	"\x05parts\x18\x02 \x03(\v2\x14.qgraph.wire.v1.PartR\x05parts\x12%\n" +
@@ -479,7 +487,8 @@ const file_qgraph_wire_v1_lock_proto_rawDesc = "" +
 	"\n" +
 	"runs_alone\x18\v \x01(\bR\trunsAlone\x12)\n" +
 	"\x10follows_redirect\x18\f \x01(\bR\x0ffollowsRedirect\x12\x1b\n" +
-	"\tqueue_key\x18\r \x01(\tR\bqueueKey\x121\n" +
+	"\tqueue_key\x18\r \x01(\tR\bqueueKey\x12+\n" +
+	"\x12max_queue_delay_ms\x18\x0e \x01(\rR\x0fmaxQueueDelayMs\x121\n" +
 	"\x05scans\x18\x14 \x03(\v2\x1b.qgraph.wire.v1.ScanRequestR\x05scans\"\x80\x01\n" +
 	"\vScannedPage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +

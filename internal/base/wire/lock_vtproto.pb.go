@@ -36,6 +36,7 @@ func (m *LockRequest) CloneVT() *LockRequest {
 	r.RunsAlone = m.RunsAlone
 	r.FollowsRedirect = m.FollowsRedirect
 	r.QueueKey = m.QueueKey
+	r.MaxQueueDelayMs = m.MaxQueueDelayMs
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Part, len(rhs))
 		for k, v := range rhs {
@@ -207,6 +208,11 @@ func (m *LockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.MaxQueueDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxQueueDelayMs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.QueueKey) > 0 {
 		i -= len(m.QueueKey)
@@ -639,6 +645,9 @@ func (m *LockRequest) SizeVT() (n int) {
 	l = len(m.QueueKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxQueueDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxQueueDelayMs))
 	}
 	if len(m.Scans) > 0 {
 		for _, e := range m.Scans {
@@ -1093,6 +1102,25 @@ func (m *LockRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.QueueKey = stringValue
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxQueueDelayMs", wireType)
+			}
+			m.MaxQueueDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxQueueDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scans", wireType)
