@@ -21,6 +21,7 @@ type detector struct {
 	isDegraded        bool
 	isCatchingUp      bool
 	healthScore       time.Duration
+	syncLatency       time.Duration // of the server's log, as of its last ping
 
 	// As of the last tick or batch. Failed lasts until the next batch.
 	level                            accrual.Level
@@ -89,8 +90,9 @@ func (t *Table) recordReceipt(l *link, batch *wire.PeerBatch, isReset bool) {
 	l.lastBatchTime = max(l.lastBatchTime, batch.Time)
 	l.isUnreachable, l.isDegraded, l.isCatchingUp = batch.Unreachable, batch.Degraded, batch.CatchingUp
 	if batch.Ping {
+		l.syncLatency = time.Duration(batch.SyncLatencyMs) * time.Millisecond
 		l.healthScore = health.ComputeScore(time.Duration(batch.NearestRoundTripUs)*time.Microsecond,
-			time.Duration(batch.SyncLatencyMs)*time.Millisecond, time.Duration(batch.TickLagMs)*time.Millisecond)
+			l.syncLatency, time.Duration(batch.TickLagMs)*time.Millisecond)
 	}
 }
 

@@ -67,7 +67,7 @@ func (r *Replica) handleAccept(from uint32, accept *wire.Accept, encoded []byte)
 		r.recordBehind(accept)
 	}
 	if len(accept.Entries) > 0 || accept.ReplyRequested {
-		r.executor.continueAfterSync(continuation{replica: r, server: from, ballot: ballot, index: matchIndex})
+		r.executor.continueAfterSync(continuation{replica: r, server: from, ballot: ballot, index: matchIndex, isDeferred: accept.IsDeferred})
 	}
 }
 
@@ -126,7 +126,8 @@ func (r *Replica) appendToLog(data []byte, ballot Ballot) {
 }
 
 // acknowledge sends phase 2b for a synced log.
-func (r *Replica) acknowledge(leader uint32, ballot Ballot, index uint64) {
+func (r *Replica) acknowledge(leader uint32, ballot Ballot, index uint64, isDeferred bool) {
+	accepted := wire.Accepted{Shard: r.shard, Round: ballot.Round, Incarnation: ballot.Incarnation, Index: index}
 	switch {
 	case r.promise != ballot:
 		// raisePromise has told the leader, and an acknowledgement now would contradict that.
@@ -134,8 +135,10 @@ func (r *Replica) acknowledge(leader uint32, ballot Ballot, index uint64) {
 		if r.isLeader() {
 			r.recordMatch(r.proposer.members[0], index)
 		}
+	case isDeferred:
+		r.executor.Links.SendDeferredAccepted(leader, &accepted)
 	default:
-		r.executor.Links.SendAccepted(leader, &wire.Accepted{Shard: r.shard, Round: ballot.Round, Incarnation: ballot.Incarnation, Index: index})
+		r.executor.Links.SendAccepted(leader, &accepted)
 	}
 }
 

@@ -80,7 +80,7 @@ func (c *catchUp) advance(maxBytes int) bool {
 	}
 	publishedIndex := c.proposer.publishedIndex
 	if m.inflightBytes == 0 && m.sentIndex < publishedIndex {
-		r.sendAccept(m, r.encodeAccept(m.sentIndex, publishedIndex, maxBytes, false, r.executor.reserveScratch))
+		r.sendAccept(m, r.encodeAccept(m.sentIndex, publishedIndex, maxBytes, false, r.executor.reserveScratch), false)
 	}
 	if c.finalIndex == 0 && m.sentIndex >= publishedIndex {
 		c.finalIndex = publishedIndex

@@ -19,7 +19,7 @@ func (h *Host) TakeStopBatch() *wire.LogBatch {
 		}
 	}
 	h.updateReplicationPeers() // the grantors are among them, and no tick may have run yet
-	batch := h.takeLogBatch(true)
+	batch := h.takeLogBatch()
 	batch.StopRecord = h.inheritance.BuildStopRecord()
 	batch.StopRecord.UnsavedShards, batch.StopRecord.AcceptorDigest = unsavedShards, h.computeAcceptorDigest(unsavedShards)
 	return batch

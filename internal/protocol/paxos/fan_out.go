@@ -85,14 +85,13 @@ func (r *Replica) chooseRecipients() (recipients memberSet, timeout time.Duratio
 	const none = time.Duration(math.MaxInt64)
 	slowestPrimary, fastestOther := time.Duration(0), none
 	for i, m := range p.members {
-		latency := *r.executor.fanOut.getLatency(m.server)
 		switch isPrimary := p.primaryQuorum&(1<<i) != 0; {
 		case isPrimary && i > 0 && (m.isProbing || !r.executor.Links.IsResponsive(m.server)):
 			return allMembers, 0
 		case isPrimary:
-			slowestPrimary = max(slowestPrimary, latency)
-		case !m.isProbing:
-			fastestOther = min(fastestOther, latency)
+			slowestPrimary = max(slowestPrimary, *r.executor.fanOut.getLatency(m.server))
+		case !m.isProbing: // its replies are deferred, so they yield no samples
+			fastestOther = min(fastestOther, r.executor.Links.EstimateAcceptLatency(m.server))
 		}
 	}
 	if fastestOther == none || slowestPrimary > addTolerance(fastestOther) {

@@ -142,6 +142,7 @@ func (h *Host) Bootstrap() {
 		h.rejoins[shard].hasStartedEmpty = false
 		r.replayAccept(accept)
 		r.executor.logAccept(r, wire.Encode(accept))
+		r.executor.requestSync(r)
 		r.loseLeader(0)
 	}
 }

@@ -19,7 +19,8 @@ type leadership struct {
 	firstIndex     uint64 // the empty entry that opened this ballot
 	publishedIndex uint64 // entries up to here are in the write-ahead log and may be sent
 	chosenIndex    uint64 // above appliedIndex only until Executor.ApplyChosen
-	mustPublish    bool
+	isExpedited    bool   // somebody waits for the next flush
+	isDeferralDue  bool   // the next flush does the deferred work
 	mustSendToAll  bool
 	primaryQuorum  memberSet // valid while isSettled
 	deferredUntil  uint64    // a Host.periodNumber; 0 if nothing is deferred
@@ -65,7 +66,7 @@ func (r *Replica) AppendDeferred(data []byte) uint64 {
 
 // Expedite replicates the deferred entries in the next flush.
 func (r *Replica) Expedite() {
-	r.proposer.mustPublish = true
+	r.proposer.isExpedited = true
 	r.scheduleFlush()
 }
 
@@ -73,6 +74,16 @@ func (r *Replica) Expedite() {
 func (r *Replica) expediteToAll() {
 	r.proposer.mustSendToAll = true
 	r.Expedite()
+}
+
+// scheduleDeferredWork makes the next flush bring all members up to date. A change of configuration or leader waits for that.
+func (r *Replica) scheduleDeferredWork() {
+	if p := r.proposer; !p.isSettled || p.phase != phaseServing {
+		r.expediteToAll()
+		return
+	}
+	r.proposer.isDeferralDue = true
+	r.scheduleFlush()
 }
 
 func (r *Replica) scheduleFlush() {
@@ -195,7 +206,7 @@ func (r *Replica) stepDown(successor uint32) {
 		r.proposer = nil
 		return
 	}
-	r.publish() // the entries stay in the log, so they must be in the write-ahead log
+	r.publish(false) // the entries stay in the log, so they must be in the write-ahead log
 	r.proposer, r.leader = nil, 0
 	resignation := &wire.Election{Shard: r.shard, Kind: wire.ElectionKind_ELECTION_KIND_RESIGN, Ballot: r.promise.Encode(), Successor: successor}
 	for _, m := range p.members[1:] {
@@ -219,7 +230,7 @@ func (r *Replica) tickLeader() bool {
 		return true
 	}
 	if p.deferredUntil != 0 && r.host.periodNumber >= p.deferredUntil {
-		r.expediteToAll()
+		r.scheduleDeferredWork()
 	}
 	isReplicating := r.retransmit()
 	if len(p.confirmations) > 0 && now-p.pingedAt > deferralPeriod {

@@ -1,13 +1,18 @@
 package paxos
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
 )
+
+// syncDeferralTimeout is how long records that nobody waits for wait for a batch with others.
+const syncDeferralTimeout = 2 * link.TickInterval
 
 // logWriter collects the records of all replicas into write-ahead log batches, and holds back
 // every reply until the records that it depends on are synced (S1).
@@ -31,6 +36,7 @@ type logRecords struct {
 	promises          []*wire.Promise
 	positions         []*wire.ChosenPosition
 	acceptBytes       int
+	syncAt            time.Duration // when the accepts need a batch, if there are any
 	continuations     []continuation
 	continuedSequence uint64 // the synced sequence at the last RunContinuations
 }
@@ -43,17 +49,21 @@ type unsyncedBatch struct {
 
 // continuation is a step that waits for a sync: run or, if that is nil, phase 2b.
 type continuation struct {
-	sequence uint64
-	replica  *Replica
-	server   uint32
-	ballot   Ballot
-	index    uint64
-	run      func()
+	sequence   uint64
+	replica    *Replica
+	server     uint32
+	ballot     Ballot
+	index      uint64
+	run        func()
+	isDeferred bool // it starts no sync before syncDeferralTimeout
 }
 
 func (l *Executor) logAccept(r *Replica, encoded []byte) {
 	r.logSequence = l.host.issuedSequence + 1
 	l.memory[0].logSequence = r.logSequence
+	if len(l.accepts) == 0 {
+		l.syncAt = l.Process.Now + syncDeferralTimeout
+	}
 	l.accepts = append(l.accepts, encoded)
 	l.acceptBytes += len(encoded)
 }
@@ -63,11 +73,21 @@ func (l *Executor) logPromise(r *Replica) {
 	l.promises = append(l.promises, &wire.Promise{Shard: r.shard, Ballot: r.promise.Encode()})
 }
 
+// requestSync ends the deferral of the records that r has logged.
+func (l *Executor) requestSync(r *Replica) {
+	if r.logSequence > l.host.issuedSequence {
+		l.syncAt = 0
+	}
+}
+
 // continueAfterSync runs c once everything that its replica has logged is synced.
 func (l *Executor) continueAfterSync(c continuation) {
 	if c.sequence = c.replica.logSequence; c.sequence <= l.continuedSequence {
 		c.execute()
 		return
+	}
+	if !c.isDeferred {
+		l.requestSync(c.replica)
 	}
 	l.continuations = append(l.continuations, c)
 }
@@ -99,25 +119,34 @@ func (c *continuation) execute() {
 	if c.run != nil {
 		c.run()
 	} else {
-		c.replica.acknowledge(c.server, c.ballot, c.index)
+		c.replica.acknowledge(c.server, c.ballot, c.index, c.isDeferred)
 	}
 }
 
 // TakeLogBatch returns the records to append to the write-ahead log, or nil. The caller borrows them until it reports
 // their sync.
-func (h *Host) TakeLogBatch() *wire.LogBatch { return h.takeLogBatch(h.isTimeLimitDue()) }
+func (h *Host) TakeLogBatch() *wire.LogBatch {
+	if !h.isTimeLimitDue() && !slices.ContainsFunc(h.Executors, (*Executor).needsBatch) {
+		return nil
+	}
+	return h.takeLogBatch()
+}
 
-func (h *Host) takeLogBatch(mayBeEmpty bool) *wire.LogBatch {
-	acceptCount, otherCount, bytes := 0, 0, 0
+func (l *Executor) needsBatch() bool {
+	return len(l.promises)+len(l.positions) > 0 || len(l.accepts) > 0 && (l.Process.Now >= l.syncAt || l.acceptBytes >= maxAcceptBytes)
+}
+
+// HasDeferredRecords reports whether TakeLogBatch has left records for a later batch.
+func (h *Host) HasDeferredRecords() bool {
+	return slices.ContainsFunc(h.Executors, func(l *Executor) bool { return len(l.accepts) > 0 })
+}
+
+func (h *Host) takeLogBatch() *wire.LogBatch {
+	bytes := 0
 	for _, l := range h.Executors {
-		acceptCount, otherCount, bytes = acceptCount+len(l.accepts), otherCount+len(l.promises)+len(l.positions), bytes+l.acceptBytes
+		bytes += l.acceptBytes
 	}
-	if acceptCount+otherCount == 0 {
-		if !mayBeEmpty {
-			return nil
-		}
-		bytes = timeLimitBytes
-	}
+	bytes = cmp.Or(bytes, timeLimitBytes)
 	h.issuedSequence++
 	batch := h.takeSpareBatch()
 	batch.Sequence, batch.Time = h.issuedSequence, h.process.GetClusterTime()

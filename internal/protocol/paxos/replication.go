@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	// Unacknowledged entries per server, over all shards. A backlog may use a quarter of it, so
 	// that new entries still flow.
 	maxInflightBytes = 24 << 20
+	// A deferred Accept, its sync and its reply each wait for other work, until the first tick after their timeout.
+	maxReplyDeferral = 2*link.ReplicationDeferralTimeout + syncDeferralTimeout + 3*link.TickInterval
 )
 
 // progress is how far a leader has replicated its log to one acceptor.
@@ -26,11 +29,12 @@ type progress struct {
 	// isEstablished is set if the acceptor has acknowledged this ballot since its link's last reset.
 	isEstablished bool
 	// isAfterTransfer is set from the end of a checkpoint transfer until the acceptor has caught up.
-	isAfterTransfer bool
-	isCatchingUp    bool // it is in its server's queue; see catch_up.go
-	sentChosenIndex uint64
-	waitingSince    time.Duration // for the next acknowledgement
-	sample          latencySample
+	isAfterTransfer  bool
+	isCatchingUp     bool // it is in its server's queue; see catch_up.go
+	hasDeferredReply bool // the last entries were sent as deferred work
+	sentChosenIndex  uint64
+	waitingSince     time.Duration // for the next acknowledgement
+	sample           latencySample
 
 	inflightBytes       int
 	serverInflightBytes *atomic.Int64
@@ -69,18 +73,22 @@ type encodedAccept struct {
 
 // publish writes the new entries to the leader's own write-ahead log, in parallel with phase 2a. It
 // returns them as an Accept, which has no data if there are none.
-func (r *Replica) publish() encodedAccept {
+func (r *Replica) publish(isDeferred bool) encodedAccept {
 	p := r.proposer
-	p.mustPublish = false
 	lastIndex := r.log.getLastIndex()
 	if p.publishedIndex == lastIndex {
+		if !isDeferred {
+			r.executor.requestSync(r)
+		}
 		return encodedAccept{}
 	}
 	accept := r.encodeAccept(p.publishedIndex, lastIndex, math.MaxInt, false, r.ReserveEntry)
 	p.publishedIndex = lastIndex
-	p.members[0].sample.start(lastIndex, r.executor.Process.Now)
+	if !isDeferred {
+		p.members[0].sample.start(lastIndex, r.executor.Process.Now)
+	}
 	r.executor.logAccept(r, accept.data)
-	r.executor.continueAfterSync(continuation{replica: r, server: r.executor.Process.Server, ballot: r.promise, index: lastIndex})
+	r.executor.continueAfterSync(continuation{replica: r, server: r.executor.Process.Server, ballot: r.promise, index: lastIndex, isDeferred: isDeferred})
 	return accept
 }
 
@@ -111,38 +119,51 @@ func (r *Replica) flush() {
 		replicatedIndex = min(replicatedIndex, m.matchIndex)
 	}
 	r.log.dropPrefix(replicatedIndex)
+	isExpedited, isDeferralDue := p.isExpedited, p.isDeferralDue
 	recipients, timeout := allMembers, time.Duration(0)
-	if !p.mustSendToAll {
+	if isDeferralDue && !isExpedited {
+		recipients = 0
+	} else if !p.mustSendToAll {
 		recipients, timeout = r.chooseRecipients()
 	}
+	p.isExpedited, p.isDeferralDue, p.mustSendToAll = false, false, false
 	var shared, backlog encodedAccept
-	isPublishing := p.mustPublish
+	isPublishing := isExpedited || isDeferralDue
 	if isPublishing {
-		shared = r.publish()
+		shared = r.publish(!isExpedited)
 	}
-	if isPublishing && recipients == allMembers {
-		p.mustSendToAll, p.deferredUntil = false, 0
-	} else if shared.data != nil {
+	if isDeferralDue || isExpedited && recipients == allMembers {
+		p.deferredUntil = 0
+	}
+	if isExpedited && recipients != allMembers && shared.data != nil {
 		r.executor.fanOut.partial = append(r.executor.fanOut.partial, partialSend{r, shared.through, r.executor.Process.Now + timeout})
 	}
 	for i, m := range p.members {
-		switch {
-		case i == 0 || !r.executor.Links.IsAlive(m.server):
-		case m.isProbing || m.sentIndex < r.log.baseIndex:
+		if i == 0 || !r.executor.Links.IsAlive(m.server) {
+			continue
+		}
+		if m.isProbing || m.sentIndex < r.log.baseIndex {
 			r.sendProbe(m)
+			continue
+		}
+		isDeferred := recipients&(1<<i) == 0 && r.log.countBytes(m.sentIndex, p.publishedIndex) < maxAcceptBytes
+		switch {
 		case m.isCatchingUp && r.hasCurrentQuorum():
-		case recipients&(1<<i) == 0 && r.log.countBytes(m.sentIndex, p.publishedIndex) < maxAcceptBytes:
+		case isDeferred && !isDeferralDue:
 			if m.sentIndex < p.publishedIndex {
 				r.deferFlush()
 			}
 		case shared.data != nil && m.sentIndex == shared.after && m.serverInflightBytes.Load() < maxInflightBytes:
-			r.sendAccept(m, shared)
+			r.sendAccept(m, shared, isDeferred)
 		case m.sentIndex < p.publishedIndex:
 			for m.sentIndex < p.publishedIndex && m.maySendBacklog() {
-				r.sendBacklog(m, &backlog)
+				r.sendBacklog(m, &backlog, isDeferred)
 			}
+		case isExpedited && !isDeferred && m.hasDeferredReply && m.matchIndex < m.sentIndex:
+			m.hasDeferredReply = false
+			r.requestReply(m)
 		case isPublishing && m.sentChosenIndex < r.appliedIndex:
-			r.sendBacklog(m, &backlog)
+			r.sendBacklog(m, &backlog, isDeferred)
 		}
 	}
 	r.activatePeriodically()
@@ -158,12 +179,12 @@ func (p *progress) maySendBacklog() bool {
 
 // sendBacklog sends m the chosen index and its next published entries, if any. It reuses previous, the last such
 // message of this flush, if that starts at the same index.
-func (r *Replica) sendBacklog(m *member, previous *encodedAccept) {
+func (r *Replica) sendBacklog(m *member, previous *encodedAccept, isDeferred bool) {
 	if previous.data == nil || previous.after != m.sentIndex {
 		through := max(m.sentIndex, r.proposer.publishedIndex)
 		*previous = r.encodeAccept(m.sentIndex, through, maxAcceptBytes, false, r.executor.reserveScratch)
 	}
-	r.sendAccept(m, *previous)
+	r.sendAccept(m, *previous, isDeferred)
 }
 
 func (r *Replica) sendProbe(m *member) {
@@ -175,19 +196,31 @@ func (r *Replica) sendProbe(m *member) {
 	}
 	m.isProbing, m.needsProbe, m.waitingSince = true, false, r.executor.Process.Now
 	m.setInflightBytes(0)
+	r.requestReply(m)
+}
+
+// requestReply makes m sync and acknowledge the entries up to its sentIndex at once.
+func (r *Replica) requestReply(m *member) {
 	r.executor.Links.SendAccept(m.server, r.encodeAccept(m.sentIndex, m.sentIndex, 0, true, r.ReserveEntry).data)
 }
 
-func (r *Replica) sendAccept(m *member, accept encodedAccept) {
+func (r *Replica) sendAccept(m *member, accept encodedAccept, isDeferred bool) {
 	if m.inflightBytes == 0 {
 		m.waitingSince = r.executor.Process.Now
 	}
 	if accept.through > accept.after {
-		m.sample.start(accept.through, r.executor.Process.Now)
+		m.hasDeferredReply = isDeferred
+		if !isDeferred {
+			m.sample.start(accept.through, r.executor.Process.Now)
+		}
 	}
 	m.sentIndex, m.sentChosenIndex = accept.through, accept.chosenIndex
 	m.setInflightBytes(m.inflightBytes + accept.bytes)
-	r.executor.Links.SendAccept(m.server, accept.data)
+	if isDeferred {
+		r.executor.Links.SendDeferredAccept(m.server, accept.data)
+	} else {
+		r.executor.Links.SendAccept(m.server, accept.data)
+	}
 }
 
 // handleAccepted is the leader's side of phase 2b.
@@ -260,13 +293,21 @@ func (r *Replica) retransmit() (isBehind bool) {
 		}
 		isBehind = true
 		isWaiting := m.isProbing || m.sentIndex > m.matchIndex
-		if isWaiting && r.executor.Process.Now-m.waitingSince > r.getTimeout(replyTimeout) {
+		if isWaiting && r.isReplyLate(m) {
 			r.startProbing(m, m.sentIndex)
 		} else if !m.isProbing && m.sentIndex < p.publishedIndex {
 			r.scheduleFlush()
 		}
 	}
 	return isBehind
+}
+
+func (r *Replica) isReplyLate(m *member) bool {
+	waitTime := r.executor.Process.Now - m.waitingSince
+	if m.hasDeferredReply && !m.isProbing {
+		waitTime -= maxReplyDeferral
+	}
+	return waitTime > r.getTimeout(replyTimeout)
 }
 
 func (r *Replica) handleMemberChange(server uint32, isReset bool) {
