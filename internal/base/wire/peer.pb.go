@@ -938,6 +938,7 @@ type Accept struct {
 	ChosenIndex     uint64                 `protobuf:"varint,8,opt,name=chosen_index,json=chosenIndex,proto3" json:"chosen_index,omitempty"`
 	ReplicatedIndex uint64                 `protobuf:"varint,9,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"` // every replica has the log up to here
 	ReplyRequested  bool                   `protobuf:"varint,10,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`   // reply even though entries is empty
+	IsDeferred      bool                   `protobuf:"varint,11,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`               // nobody waits for the reply, so it and its sync may wait for other work
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1038,6 +1039,13 @@ func (x *Accept) GetReplicatedIndex() uint64 {
 func (x *Accept) GetReplyRequested() bool {
 	if x != nil {
 		return x.ReplyRequested
+	}
+	return false
+}
+
+func (x *Accept) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
 	}
 	return false
 }
@@ -2649,7 +2657,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\fRelayedBatch\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12/\n" +
-	"\x05batch\x18\x03 \x01(\v2\x19.qgraph.wire.v1.PeerBatchR\x05batch\"\x8a\x03\n" +
+	"\x05batch\x18\x03 \x01(\v2\x19.qgraph.wire.v1.PeerBatchR\x05batch\"\xab\x03\n" +
 	"\x06Accept\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12 \n" +
@@ -2661,7 +2669,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\fchosen_index\x18\b \x01(\x04R\vchosenIndex\x12)\n" +
 	"\x10replicated_index\x18\t \x01(\x04R\x0freplicatedIndex\x12'\n" +
 	"\x0freply_requested\x18\n" +
-	" \x01(\bR\x0ereplyRequested\"\xb5\x01\n" +
+	" \x01(\bR\x0ereplyRequested\x12\x1f\n" +
+	"\vis_deferred\x18\v \x01(\bR\n" +
+	"isDeferred\"\xb5\x01\n" +
 	"\bAccepted\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12 \n" +

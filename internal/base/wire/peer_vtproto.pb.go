@@ -348,6 +348,7 @@ func (m *Accept) CloneVT() *Accept {
 	r.ChosenIndex = m.ChosenIndex
 	r.ReplicatedIndex = m.ReplicatedIndex
 	r.ReplyRequested = m.ReplyRequested
+	r.IsDeferred = m.IsDeferred
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1744,6 +1745,16 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDeferred {
+		i--
+		if m.IsDeferred {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.ReplyRequested {
 		i--
@@ -3745,6 +3756,9 @@ func (m *Accept) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicatedIndex))
 	}
 	if m.ReplyRequested {
+		n += 2
+	}
+	if m.IsDeferred {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6872,6 +6886,26 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReplyRequested = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferred = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
