@@ -72,8 +72,10 @@ func (n *Node) appendLog() {
 	}
 }
 
-// maintainCache follows appendLog.
+// maintainCache follows appendLog. A checkpoint needs every record so far in the write-ahead log.
 func (n *Node) maintainCache() {
-	n.considerCheckpoint()
+	if !n.paxos.HasDeferredRecords() {
+		n.considerCheckpoint()
+	}
 	n.cache.Evict()
 }
