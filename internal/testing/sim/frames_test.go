@@ -30,7 +30,7 @@ func TestDeferredWorkSharesFramesAndSyncs(t *testing.T) {
 	for _, c := range []struct {
 		serverCount               int
 		rate, maxFrames, maxSyncs float64
-	}{{5, 800, 0, 0}, {20, 5000, 0, 0}} {
+	}{{5, 800, 5.7, 3.1}, {20, 5000, 6.2, 3.2}} {
 		t.Run(fmt.Sprint(c.serverCount, " servers"), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(1, nil)
@@ -47,7 +47,7 @@ func TestDeferredWorkSharesFramesAndSyncs(t *testing.T) {
 				}
 				return float64(s.sumCounter("batches_sent")), batchCount
 			}
-			var frames, syncs float64 // per commit in the second second
+			var frames, syncs float64 // per commit after one second of load
 			s.runAfter(time.Second, func() {
 				earlierFrames, earlierBatches := count()
 				s.runAfter(time.Second, func() {
