@@ -173,7 +173,7 @@ func (w *logWriter) takeSpareBatch() (batch *wire.LogBatch) {
 }
 
 func (w *logWriter) releaseBatch(batch *wire.LogBatch) {
-	const maxSpareCount = 32
+	const maxSpareCount = 8
 	clear(batch.Accepts)
 	*batch = wire.LogBatch{Accepts: batch.Accepts[:0]}
 	if len(w.spareBatches) < maxSpareCount {

@@ -13,7 +13,7 @@ const (
 	quietDuration = 80 * time.Millisecond
 
 	// targetSlowdown is the mean foreground latency, as a multiple of its baseline, that background work may cause.
-	targetSlowdown = 1.3
+	targetSlowdown = 1.25
 	// The rate changes by a factor of e per second for each 1/rateGain by which the slowdown misses its target.
 	rateGain = 8
 	// minCores is the cost per time that background work always gets.
