@@ -59,6 +59,7 @@ type instance struct {
 	// Only the event loop uses these.
 	node           *node.Node
 	parallelism    parallelismMonitor
+	replayer       *replayer // nil once the write-ahead log is replayed
 	startTime      time.Time
 	sessions       map[uint32]*session
 	conflicts      conflictlog.Log
@@ -158,10 +159,15 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 	if err != nil {
 		return err
 	}
-	i.logWriter.log, err = wal.Open(i.server.getLogOptions(), i.node.GetLogSequence(), i.node.Replay)
+	i.replayer = &replayer{node: i.node}
+	i.logWriter.log, err = wal.Open(i.server.getLogOptions(), i.node.GetLogSequence(), i.replayer.replayBatch)
 	if err != nil {
 		return err
 	}
+	if err := i.replayer.finishReads(); err != nil {
+		return err
+	}
+	i.replayer = nil
 	if count := i.logWriter.log.CountRestoredSectors(); count > 0 {
 		i.server.logger.Warn("restored damaged or torn sectors of the log from parity", "sector_count", count)
 		i.server.metrics.restoredLogSectors.Add(uint64(count))
@@ -285,6 +291,10 @@ func (i *instance) TruncateLog(sequence uint64) { i.logWriter.truncatedSequence 
 
 // RunAsync implements node.Environment.
 func (i *instance) RunAsync(work func() error, done func()) {
+	if i.replayer != nil {
+		i.replayer.reads = append(i.replayer.reads, asyncWork{work, done})
+		return
+	}
 	i.workers.submit(func() {
 		if i.ctx.Err() != nil {
 			return

@@ -49,14 +49,14 @@ func (n *Node) tickDamage() {
 // reportDamage updates damagedShards from the Store, and sends it to the peers if that is due.
 func (n *Node) reportDamage() {
 	unreadable := n.store.GetUnreadableRanges()
-	if len(unreadable)+len(n.damagedShards) == 0 {
+	if !n.shards.TakeLostBase() && len(unreadable)+len(n.damagedShards) == 0 {
 		return
 	}
 	var shards []uint32
 	for replica := range n.paxos.AllReplicas {
 		shard := replica.GetShard()
 		generation := n.replicas[shard].generation
-		isDamaged := replica.HasItems() && unreadable.Overlaps(getPartitionRange(shard, generation, generation))
+		isDamaged := replica.HasItems() && unreadable.Overlaps(getPartitionRange(shard, generation, generation)) || n.replicas[shard].shard.HasLostBase()
 		if replica.SetDamaged(n.process.Server, isDamaged); isDamaged {
 			shards = append(shards, shard)
 		}
@@ -90,8 +90,11 @@ func (n *Node) handleDamageReport(from uint32, report *wire.DamageReport) {
 // reports whether it could. The replica's log does not change, so its record in the Store remains valid
 // until the next checkpoint saves the switch.
 func (n *Node) repairReplica(data *replicaData, received *wire.ReplicaCheckpoint, generation uint64) bool {
-	restore := func() { n.replaceData(data, received.Shard, generation) }
-	if !data.replica.IsDamaged(n.process.Server) || !data.replica.ReplaceMachineState(received.Acceptor.AppliedIndex, restore) {
+	restore := func() {
+		n.replaceData(data, received.Shard, generation)
+		data.shard.RaiseWatermark(received.Acceptor.GetAppliedIndex())
+	}
+	if !data.replica.IsDamaged(n.process.Server) || !data.replica.ReplaceMachineState(received.Acceptor, restore) {
 		return false
 	}
 	n.process.Counters.ReplicasRepaired++

@@ -20,7 +20,7 @@ func (n *Node) updateIdleness() {
 	issuedSequence, syncedSequence := n.paxos.GetLogSequences()
 	eventCount := d.inputCount + n.process.Counters.MessagesSent + issuedSequence
 	if eventCount != d.eventCount || syncedSequence < issuedSequence || n.commits.CountRows() > 0 ||
-		len(n.incoming)+len(n.outgoing) > 0 || n.process.Scheduler.HasWork() || n.feed.HasWork() || !n.links.CanTakeWork(self) {
+		len(n.incoming)+len(n.outgoing) > 0 || n.process.Scheduler.HasWork() || n.feed.HasWork() || n.paxos.HasBlockedReplica() || !n.links.CanTakeWork(self) {
 		d.eventCount, d.activeAt = eventCount, n.process.Now
 	}
 	d.skipsTicksUntil = n.links.PlanTick(n.IsIdle())

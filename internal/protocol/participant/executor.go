@@ -30,6 +30,7 @@ type Executor struct {
 	catalog       *index.Catalog // the last that a shard has compiled
 	pendingWrites []pendingWrite // of the shard that is applying entries
 
+	deltas        deltaMemory
 	budget        workBudget
 	changeBudget  versions.Budget
 	epochs        versions.Epochs

@@ -9,6 +9,7 @@ package participant
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -71,6 +72,10 @@ type Host struct {
 	tickUntil []time.Duration
 	tickCount int
 
+	deltaHorizon      deltaHorizon
+	loadedBaseVersion uint64 // the highest since the last tick
+	hasNewLostBase    atomic.Bool
+
 	snapshotTable
 	barrierCoordinator *barrier.Coordinator
 	barrierParticipant *barrier.Participant
@@ -121,6 +126,7 @@ var notLeader = &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: "the sha
 // HandleBatch processes the watermarks, watch subscriptions, snapshot requests and barrier messages in batch.
 func (h *Host) HandleBatch(from uint32, batch *wire.PeerBatch) {
 	h.handleWatermarks(from, batch)
+	h.deltaHorizon.recordLoad(batch.UncachedBaseVersion)
 	h.Watches.HandleBatch(from, batch)
 	h.handleSnapshotRequests(from, batch)
 	h.barrierParticipant.HandleBatch(from, batch)
@@ -174,6 +180,7 @@ func (h *Host) Tick() {
 	h.queryWatermarks()
 	h.Watches.Tick()
 	h.expireSnapshots()
+	h.tickDeltas()
 	h.barrierParticipant.Tick()
 	h.barrierCoordinator.Tick()
 }

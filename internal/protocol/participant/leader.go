@@ -60,6 +60,7 @@ type leader struct {
 type ownEntry struct {
 	index            uint64
 	vote             *vote                    // that the entry is, decides or seals
+	expanded         []byte                   // of a delta entry
 	decisionRequests []pendingDecisionRequest // answered when the entry is chosen
 	// The first Decide among them needs no more than its sender and ID, and so no allocation.
 	decideSender uint32
@@ -181,9 +182,15 @@ func (l *leader) recoverAtOnce(v *vote) {
 
 // appendEntry logs message. v is the vote that the entry is, decides or seals, or nil.
 func (l *leader) appendEntry(kind byte, message wire.Marshaler, v *vote) uint64 {
-	index := l.replica.AppendDeferred(l.replica.EncodeEntry(kind, message))
-	l.unchosen = append(l.unchosen, ownEntry{index: index, vote: v})
-	return index
+	entry, data := ownEntry{vote: v}, l.replica.EncodeEntry(kind, message)
+	if kind == voteEntry || kind == decidedVoteEntry {
+		if compressed := l.compressVote(data, v); compressed != nil {
+			entry.expanded, data = data, compressed
+		}
+	}
+	entry.index = l.replica.AppendDeferred(data)
+	l.unchosen = append(l.unchosen, entry)
+	return entry.index
 }
 
 // applyOwnEntry executes the next entry, which is chosen, and tells those who wait for that (S4).
@@ -193,6 +200,9 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 		panic("the leader's unchosen entries do not match its log")
 	}
 	l.unchosen = fifo.RemoveAt(l.unchosen, 0)
+	if data[0] == deltaEntry {
+		data = entry.expanded
+	}
 	l.execute(index, data)
 	l.FinishBatch()
 	switch kind, v := data[0], entry.vote; {

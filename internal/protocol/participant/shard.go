@@ -29,6 +29,7 @@ const (
 	decidedVoteEntry                                  // wire.Vote with decided set
 	catalogEntry                                      // wire.IndexCatalog
 	retentionEntry                                    // wire.RetentionEntry
+	deltaEntry                                        // a voteEntry or decidedVoteEntry that package delta has compressed
 )
 
 // Shard is the state that a shard's chosen log determines.
@@ -60,6 +61,7 @@ type Shard struct {
 	digest *wire.Digest // of the last digest entry
 
 	recordingPins []*pin
+	baseLoads     baseLoads
 }
 
 // loggedVote is a Vote entry without a chosen decision. It stays encoded until it commits.
@@ -119,15 +121,18 @@ func (s *Shard) RestoreState(state *wire.ShardState, partition *storage.Partitio
 }
 
 // Apply implements paxos.StateMachine.
-func (s *Shard) Apply(index uint64, data []byte) {
+func (s *Shard) Apply(index uint64, data []byte) (isApplied bool) {
 	switch {
 	case data == nil:
 	case s.leader != nil:
 		s.leader.applyOwnEntry(index, data)
-	default:
+	case data[0] != deltaEntry:
 		s.execute(index, data)
+	case !s.applyDeltaEntry(index, data[1:]):
+		return false
 	}
 	s.RaiseWatermark(index)
+	return true
 }
 
 // RaiseWatermark takes the chosen index that the state is at. The resolved watermark counts chosen decisions only (S5).
@@ -295,6 +300,14 @@ func (s *Shard) DetachEntries(after, through uint64) {
 	for i := range s.undecided {
 		if v := &s.undecided[i]; v.index > after && v.index <= through {
 			v.encoded = bytes.Clone(v.encoded)
+		}
+	}
+	if s.leader == nil {
+		return
+	}
+	for i := range s.leader.unchosen {
+		if entry := &s.leader.unchosen[i]; entry.index > after && entry.index <= through {
+			entry.expanded = bytes.Clone(entry.expanded)
 		}
 	}
 }

@@ -35,8 +35,9 @@ func (l *Executor) ApplyBacklogs() {
 			}
 		}
 		for _, due := range window {
-			due.replica.isUnapplied = false
-			due.replica.applyBacklog()
+			if due.replica.isUnapplied = false; !due.replica.isApplyBlocked { // it may have been elected meanwhile
+				due.replica.applyBacklog()
+			}
 		}
 		if len(l.unapplied) > 0 && l.Process.Now < l.unapplied[0].applyAt+applyDelay {
 			return
@@ -78,7 +79,9 @@ func (r *Replica) applyBacklog() {
 	}
 }
 
+// applyChosen applies the entries up to chosenIndex, or blocks the replica before one of them.
 func (r *Replica) applyChosen(chosenIndex uint64) {
+	r.isApplyBlocked = false
 	for r.appliedIndex < chosenIndex {
 		r.appliedIndex++
 		data := r.log.getEntry(r.appliedIndex).data
@@ -88,7 +91,11 @@ func (r *Replica) applyChosen(chosenIndex uint64) {
 		if data[0] < FirstCommandKind {
 			data = nil
 		}
-		r.machine.Apply(r.appliedIndex, data)
+		if !r.machine.Apply(r.appliedIndex, data) {
+			r.appliedIndex--
+			r.blockApplying(chosenIndex)
+			break
+		}
 	}
 	r.machine.FinishBatch()
 }

@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// A replica is damaged if some of its stored items are unreadable. Its promise and log are intact, and
-// applying an entry reads no item, so it remains an acceptor and a voter. It leads only while no intact
-// voter can (S14).
+// A replica is damaged if some of its stored items are unreadable or wrong. Its promise and log are intact, so it
+// remains an acceptor and a voter, even while it cannot apply an entry. It leads only while no intact voter can (S14).
 
 // SetDamaged records whether server's replica of this shard is damaged.
 func (r *Replica) SetDamaged(server uint32, isDamaged bool) {
@@ -29,6 +29,9 @@ func (r *Replica) SetDamaged(server uint32, isDamaged bool) {
 // IsDamaged returns the last value that SetDamaged has recorded for server.
 func (r *Replica) IsDamaged(server uint32) bool { return slices.Contains(r.damagedServers, server) }
 
+// HasDamagedMember reports whether IsDamaged is true of any server.
+func (r *Replica) HasDamagedMember() bool { return len(r.damagedServers) > 0 }
+
 // HasItems reports whether the replica has a state machine with data, unlike an empty one or a tombstone.
 func (r *Replica) HasItems() bool { return r.hasData() }
 
@@ -48,31 +51,29 @@ func (r *Replica) CanRepair(server uint32) bool {
 	return m != nil
 }
 
-// ReplaceMachineState lets restore set a follower's state machine to its state at the chosen index, and
-// then applies the later chosen entries again. The promise and the log do not change. The log must match
-// the leader's up to index. The result is false, and nothing changes, if the entries after index are no
+// ReplaceMachineState lets restore set a follower's state machine to its state at a leader's chosen position, and
+// then applies the later chosen entries, again if it already has. The promise and the log do not change. The log must match
+// the leader's up to that position. The result is false, and nothing changes, if the entries after it are no
 // longer in memory.
-func (r *Replica) ReplaceMachineState(index uint64, restore func()) bool {
+func (r *Replica) ReplaceMachineState(state *wire.AcceptorState, restore func()) bool {
+	index := state.AppliedIndex
 	if r.isInstalling || r.isLeader() || !r.hasData() || index < r.log.baseIndex || index > r.log.getLastIndex() {
 		return false
 	}
-	r.chosenIndex = max(r.chosenIndex, index)
-	r.applyChosen(index)
 	restore()
-	for index < r.appliedIndex {
-		index++
-		if data := r.log.getEntry(index).data; data[0] >= FirstCommandKind {
-			r.machine.Apply(index, data)
-		}
+	r.chosenIndex, r.appliedIndex = max(r.chosenIndex, r.appliedIndex, index), index
+	r.log.configurations = []loggedConfiguration{{state.Configuration, state.ConfigurationIndex, DecodeBallot(state.ConfigurationBallot)}}
+	for later := index + 1; later <= r.log.getLastIndex(); later++ {
+		r.log.recordConfiguration(later)
 	}
-	r.machine.FinishBatch()
+	r.applyChosen(r.chosenIndex)
 	return true
 }
 
 // isAwaitingRepair reports whether a follower has to keep its applied entries for ReplaceMachineState.
 func (r *Replica) isAwaitingRepair() bool { return r.IsDamaged(r.executor.Process.Server) }
 
-// YieldToIntactReplica makes a damaged leader resign in favour of an intact replica that has its log. It
+// YieldToIntactReplica makes a damaged or blocked leader resign in favour of an intact replica that has its log. It
 // covers the cases that a leadership transfer does not: the leader cannot serve because its quorum needs a replica to
 // which it cannot send a checkpoint, or the only intact replica is degraded or outside the layout.
 func (r *Replica) YieldToIntactReplica() {
@@ -89,5 +90,13 @@ func (r *Replica) YieldToIntactReplica() {
 			r.postponeCampaign(3)
 			return
 		}
+	}
+	// If all are damaged, one that is not blocked can still serve the readable objects. The leader does not know which.
+	if !r.isApplyBlocked {
+		return
+	}
+	if m := p.members[r.executor.Process.DrawID()%uint64(len(p.members))]; m != p.members[0] && r.isCaughtUp(m) {
+		r.stepDown(m.server)
+		r.postponeCampaign(3)
 	}
 }

@@ -21,8 +21,9 @@ import (
 
 // StateMachine is what a replica's log drives.
 type StateMachine interface {
-	// Apply executes a chosen entry. Every index is passed, the log's own entries with nil data.
-	Apply(index uint64, data []byte)
+	// Apply executes a chosen entry. Every index is passed, the log's own entries with nil data. If it returns
+	// false, it has had no effect, and gets the same entry again after Replica.ResumeApplying or in the next tick.
+	Apply(index uint64, data []byte) (isApplied bool)
 	// FinishBatch follows each series of calls of Apply, which may leave work until then.
 	FinishBatch()
 	// PrefetchApply loads what applying the entries up to chosenIndex is about to need.
@@ -82,6 +83,7 @@ type Host struct {
 	logBytesCheckedAt time.Duration
 	sweepTick         int // see log_memory.go
 	retainedLogBytes  int
+	blockedBytes      int // countBlockedBytes at the last check
 }
 
 // NewHost returns a Host with no replica.
@@ -236,7 +238,7 @@ func (h *Host) limitLogBytes() {
 	if h.process.Now-h.logBytesCheckedAt < checkInterval {
 		return
 	}
-	h.logBytesCheckedAt = h.process.Now
+	h.logBytesCheckedAt, h.blockedBytes = h.process.Now, h.countBlockedBytes()
 	h.TrimLogs()
 }
 

@@ -18,7 +18,7 @@ const (
 type leadership struct {
 	firstIndex     uint64 // the empty entry that opened this ballot
 	publishedIndex uint64 // entries up to here are in the write-ahead log and may be sent
-	chosenIndex    uint64 // above appliedIndex only until Executor.ApplyChosen
+	chosenIndex    uint64 // above appliedIndex only until Executor.ApplyChosen, or while the replica is blocked
 	isExpedited    bool   // somebody waits for the next flush
 	isDeferralDue  bool   // the next flush does the deferred work
 	mustSendToAll  bool
@@ -167,7 +167,9 @@ func (r *Replica) advanceChosenIndex() {
 
 func (r *Replica) applyAsLeader() {
 	p := r.proposer
-	r.applyChosen(p.chosenIndex)
+	if r.applyChosen(p.chosenIndex); r.isApplyBlocked {
+		return
+	}
 	r.deferFlush()
 	if p.phase == phaseRecovering {
 		p.phase = phaseServing

@@ -116,12 +116,17 @@ func (l *shardLog) getLastPosition() position { return position{l.lastBallot, l.
 func (l *shardLog) append(data []byte, ballot Ballot) {
 	l.lastBallot, l.endOffset = ballot, l.endOffset+len(data)+entryOverheadBytes
 	l.entries = append(l.entries, entry{data, ballot, l.endOffset})
-	if data[0] == configurationEntry {
+	l.recordConfiguration(l.getLastIndex())
+}
+
+// recordConfiguration appends the entry at index to configurations, if it is one.
+func (l *shardLog) recordConfiguration(index uint64) {
+	if e := l.getEntry(index); e.data[0] == configurationEntry {
 		configuration := &wire.Configuration{}
-		if err := wire.Decode(data[1:], configuration); err != nil {
-			panic(fmt.Sprintf("configuration entry %d is malformed: %v", l.getLastIndex(), err))
+		if err := wire.Decode(e.data[1:], configuration); err != nil {
+			panic(fmt.Sprintf("configuration entry %d is malformed: %v", index, err))
 		}
-		l.configurations = append(l.configurations, loggedConfiguration{configuration, l.getLastIndex(), ballot})
+		l.configurations = append(l.configurations, loggedConfiguration{configuration, index, e.ballot})
 	}
 }
 

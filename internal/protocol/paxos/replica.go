@@ -24,6 +24,7 @@ type Replica struct {
 	chosenIndex, replicatedIndex uint64
 	logSequence                  uint64 // the write-ahead log batch with the replica's last record
 	skippedSequence              uint64 // replay ignores the accepts of the batches up to this one
+	isApplyBlocked               bool   // see blocked_apply.go
 	isTombstone                  bool   // the data is deleted; the log is only its last position (S13)
 	isInstalling                 bool   // a checkpoint has replaced the state, and is not durable yet
 
@@ -81,6 +82,7 @@ func (r *Replica) activatePeriodically() {
 
 // tick reports whether the replica still needs its timer.
 func (r *Replica) tick() bool {
+	r.tickBlockedApply()
 	if r.isLeader() {
 		return r.tickLeader()
 	}

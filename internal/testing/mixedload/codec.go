@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -25,8 +26,9 @@ var labels = []string{1: "", nextLabel: "next"}
 // codec converts between the model's keys, values and counters and the store's.
 type codec struct {
 	keyTable
-	counterNames [model.CounterCount][]string
-	valueSizes   []int // by model.Body.Value
+	counterNames      [model.CounterCount][]string
+	valueSizes        []int // by model.Body.Value
+	usesSimilarValues bool
 	// fields has the same index. It is nil unless the values are JSON.
 	fields map[int]indexedFields
 	// editedKeys have had a reference edit, which gives a value another version.
@@ -36,7 +38,7 @@ type codec struct {
 }
 
 func newCodec(keys keyTable, config Config) *codec {
-	c := &codec{keyTable: keys, valueSizes: []int{0}}
+	c := &codec{keyTable: keys, valueSizes: []int{0}, usesSimilarValues: config.UsesSimilarValues}
 	for index := range keyspace.MaxCountersPerKey {
 		name, counter := "c"+strconv.Itoa(index), min(index, bulkCounter)
 		if index == 1 && config.UsesSizeLimits {
@@ -59,15 +61,31 @@ func (c *codec) addValue(size int) int {
 	return len(c.valueSizes) - 1
 }
 
-// encodeValue repeats the number up to its size, so that a read can detect a change of any byte.
 func (c *codec) encodeValue(value int) []byte {
-	unit := append(strconv.AppendInt(nil, int64(value), 10), ' ')
-	if fields, isJSON := c.fields[value]; isJSON {
-		suffix := fmt.Appendf(nil, `","rank":%d,"slot":%s}`, fields.rank, cmp.Or(strings.TrimLeft(strconv.Itoa(fields.slot), "0"), "null"))
-		size := max(c.valueSizes[value]-len(jsonPrefix)-len(suffix), len(unit))
-		return slices.Concat([]byte(jsonPrefix), bytes.Repeat(unit, size/len(unit)+1)[:size], suffix)
+	fields, isJSON := c.fields[value]
+	if !isJSON {
+		return c.buildText(value, c.valueSizes[value])
 	}
-	size := max(c.valueSizes[value], len(unit))
+	suffix := fmt.Appendf(nil, `","rank":%d,"slot":%s}`, fields.rank, cmp.Or(strings.TrimLeft(strconv.Itoa(fields.slot), "0"), "null"))
+	return slices.Concat([]byte(jsonPrefix), c.buildText(value, c.valueSizes[value]-len(jsonPrefix)-len(suffix)), suffix)
+}
+
+var getCommonText = sync.OnceValue(func() (text []byte) {
+	for number := 0; len(text) < 2*keyspace.MaxObjectBytes; number++ {
+		text = strconv.AppendInt(text, int64(number), 36)
+	}
+	return text
+})
+
+// buildText returns at least size bytes that start with the number of value. The rest depends on it too, so that a read
+// can detect a byte of another value.
+func (c *codec) buildText(value, size int) []byte {
+	const minSimilarBytes, offsetCount = 96, 13
+	unit := append(strconv.AppendInt(nil, int64(value), 10), ' ')
+	if c.usesSimilarValues {
+		return append(unit, getCommonText()[value%offsetCount:][:max(size, minSimilarBytes)-len(unit)]...)
+	}
+	size = max(size, len(unit))
 	return bytes.Repeat(unit, size/len(unit)+1)[:size]
 }
 

@@ -46,6 +46,8 @@ type Config struct {
 	FocusesOnExistence bool
 	// MaxValueBytes is the size of the largest values. Most values have a few bytes.
 	MaxValueBytes int
+	// UsesSimilarValues gives all values much text in common, so that leaders log deltas.
+	UsesSimilarValues bool
 	// UsesSizeLimits allows keys, counter names and numbers of counters at their limits.
 	UsesSizeLimits bool
 	// MovesObjects leaves most keys without a tag, and lets transactions change their groups.

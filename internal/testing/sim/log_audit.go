@@ -23,6 +23,8 @@ const (
 	digestEntry
 	decidedVoteEntry
 	catalogEntry
+	retentionEntry
+	deltaEntry
 )
 
 type logPosition struct {
@@ -75,13 +77,13 @@ func (t *logTree) listPositions() []logPosition {
 	return positions
 }
 
-// listEntries returns the final log. Element 0 is unused.
-func (t *logTree) listEntries() []loggedEntry {
+// listEntries returns the final log, with its delta entries expanded. Element 0 is unused.
+func (t *logTree) listEntries() ([]loggedEntry, error) {
 	log := make([]loggedEntry, t.tip.index+1)
 	for _, position := range t.listPositions() {
 		log[position.index] = t.entries[position]
 	}
-	return log
+	return log, expandDeltaEntries(log[1:])
 }
 
 type auditedVote struct {
@@ -126,7 +128,12 @@ func (s *simulation) auditLogs() []*shardAudit {
 	audits := make([]*shardAudit, len(s.logs))
 	for shard := range s.logs {
 		audits[shard] = &shardAudit{simulation: s, attempts: map[wire.AttemptID]*auditedVote{}}
-		for index, entry := range s.logs[shard].listEntries()[1:] {
+		log, err := s.logs[shard].listEntries()
+		if err != nil {
+			s.failf("shard %d: %w", shard, err)
+			return nil
+		}
+		for index, entry := range log[1:] {
 			if err := audits[shard].applyEntry(uint64(index+1), entry); err != nil {
 				s.failf("entry %d of shard %d %w", index+1, shard, err)
 				return nil

@@ -90,6 +90,7 @@ var rarePaths = []string{
 	"seals", "revokes", "probe_aborts", "expired_answers", "expiry_aborts", "recoveries", "resolves",
 	"records_forgotten", "records_retained", "records_expired",
 	"cold_restarts", "inherited_votes", "handovers", "log_truncations", "configuration_changes", "replicas_retired",
+	"delta_votes", "delta_base_loads",
 	"checkpoints_sent", "checkpoints_installed", "storage_reads", "replicas_repaired", "transfers_abandoned",
 	"lock_waits", "intent_waits", "sim_batches", "lock_grants", "lock_redirects", "lock_restarts", "expired_locks", "dependent_votes", "dependent_aborts", "commits_prepared_at_home", "overload_refusals", "commits_forwarded",
 	"view_copies", "view_refreshes", "view_refresh_failures", "view_locks", "view_leases",

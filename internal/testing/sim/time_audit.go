@@ -107,8 +107,12 @@ func (s *simulation) auditTimes() {
 func (a *timeAudit) readLog(tree *logTree) (votes []timedVote, err error) {
 	var highest committime.Time
 	undecided := map[uint64]*wire.Vote{}
+	log, err := tree.listEntries()
+	if err != nil {
+		return nil, err
+	}
 	for _, position := range tree.listPositions() {
-		data, vote := tree.entries[position].data, &wire.Vote{}
+		data, vote := log[position.index].data, &wire.Vote{}
 		decision := &wire.Decision{VoteIndex: position.index}
 		switch {
 		case participant.DecodeVoteEntry(data, vote):

@@ -21,6 +21,7 @@ func newMixedWorkload(s *simulation) workload {
 	config.GetTime, config.Counters = s.getTime, s.counters
 	config.MovesObjects = config.Seed%2 == 0
 	config.UsesIndexes = config.UsesIndexes || config.Seed%7 < 2
+	config.UsesSimilarValues = config.UsesSimilarValues || config.Seed%11 < 6
 	config.UsesQueries = true
 	config.CallProbability = []float64{0, 0, 0, 0.3, 0.8}[config.Seed%5]
 	if config.UsesOnlyBodies {

@@ -1,0 +1,226 @@
+package participant
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+	"github.com/dalmoor-freight/qgraph/internal/base/delta"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+// A delta entry is a compressed vote entry (S17, spec/delta). The base of each of its deltas is the body that storage has
+// after all earlier entries. A replica expands the entry before it applies it, so no other code sees a delta.
+
+const (
+	// maxExpandedBytesPerTick bounds the time that a server spends on a backlog of small entries with large contents.
+	maxExpandedBytesPerTick = 32 << 20
+	// lookaheadEntryCount entries have their bases loaded together, so that a cold cache does not cost one round trip each.
+	lookaheadEntryCount = 32
+)
+
+// deltaMemory is an executor's reused memory.
+type deltaMemory struct {
+	compressor    delta.Compressor
+	entry         []byte
+	bases         []delta.Base
+	keyHashes     []uint64
+	contents      [][]byte
+	expandedBytes int // in this tick
+}
+
+// baseLoads is the state of a follower whose next entry has bases that were not cached.
+type baseLoads struct {
+	pendingCount   int
+	lookaheadIndex uint64            // of the last entry whose bases have been loaded ahead
+	loadedBodies   map[string][]byte // the cache may evict them before the last has arrived
+	// hasLostBase is set if one is unreadable or has another version. Only a repair ends that.
+	hasLostBase bool
+}
+
+// compressVote returns the delta entry for entry, which is the encoding of v, or nil if it would have no delta.
+func (l *leader) compressVote(entry []byte, v *vote) []byte {
+	// Without an intact replica to repair it, a replica that has lost a base could never apply its later entries.
+	if layout := l.executor.Process.Layout; !layout.HasVersion(wire.Version3) || layout.FaultTolerance == 0 || l.replica.HasDamagedMember() {
+		return nil
+	}
+	memory, horizon := &l.executor.deltas, l.host.deltaHorizon.version
+	memory.compressor.Start(append(memory.entry, deltaEntry), entry)
+	_, objects, _ := v.request.lockOwner.SplitEntries(v.Part)
+	for i, write := range v.Part.Writes {
+		if o := objects[i]; isUsableBase(o, write) && o.Data.body.Version > horizon {
+			memory.compressor.ReplaceTarget(write.Content, o.Key, o.Data.body.Version, o.Data.body.Content)
+		}
+	}
+	compressed, hasDelta := memory.compressor.Finish()
+	var result []byte
+	if hasDelta {
+		l.executor.Process.Counters.DeltaVotes++
+		result = append(l.replica.ReserveEntry(len(compressed))[:0], compressed...)
+	}
+	memory.entry = buffer.Reset(compressed)
+	return result
+}
+
+// isUsableBase reports whether storage has o's body after the last entry of the log, and is likely to cache it. The leader shows
+// a commit entry as soon as it appends it, but a vote that is its own decision only once that is chosen.
+func isUsableBase(o *object, write *wire.Write) bool {
+	if writer := o.FindFirstWriter(); writer != nil && writer.Data.vote.Decided {
+		return false
+	}
+	// The limit on its size bounds the bases that a follower holds for one entry.
+	return o.Data.isBodyKnown && len(o.Data.body.Content) <= 2*len(write.Content) && !strings.HasPrefix(o.Key, keyspace.SystemPrefix)
+}
+
+// applyDeltaEntry applies the entry at index, unless it has to wait.
+func (s *Shard) applyDeltaEntry(index uint64, compressed []byte) (isApplied bool) {
+	memory := &s.executor.deltas
+	if s.baseLoads.pendingCount > 0 || s.baseLoads.hasLostBase || !s.mayExpand() {
+		return false
+	}
+	s.FinishBatch()
+	defer func() { clear(memory.contents) }()
+	if !s.collectBases(index, compressed) {
+		return false
+	}
+	entry, err := delta.AppendMessage(memory.entry, compressed, memory.contents)
+	if err != nil {
+		s.recordMismatch()
+		return false
+	}
+	if entry[0] == decidedVoteEntry {
+		s.execute(index, entry)
+		s.FinishBatch()
+	} else {
+		s.execute(index, s.replica.CloneEntry(index, entry))
+	}
+	memory.entry, memory.expandedBytes, s.baseLoads.loadedBodies = buffer.Reset(entry), memory.expandedBytes+len(entry), nil
+	return true
+}
+
+// mayExpand limits the expanded bytes, which the limits on the log do not count. A replay has no tick or checkpoint to wait for.
+func (s *Shard) mayExpand() bool {
+	isWithinBudget := s.executor.deltas.expandedBytes <= maxExpandedBytesPerTick/len(s.host.Executors)
+	return !s.host.isTicking || isWithinBudget && !s.replica.IsStorageFull()
+}
+
+// collectBases sets deltaMemory.contents for the entry at index. Otherwise it starts loads, or records a mismatch.
+func (s *Shard) collectBases(index uint64, compressed []byte) (isComplete bool) {
+	memory := &s.executor.deltas
+	memory.bases, memory.keyHashes, memory.contents = delta.AppendBases(memory.bases[:0], compressed), memory.keyHashes[:0], memory.contents[:0]
+	for i, base := range memory.bases {
+		memory.keyHashes = append(memory.keyHashes, keyspace.HashKey(wire.ViewString(base.Key)))
+		s.partition.Prefetch(storage.Bodies, memory.keyHashes[i])
+	}
+	for _, keyHash := range memory.keyHashes {
+		s.partition.PrefetchItem(storage.Bodies, keyHash)
+	}
+	for i, base := range memory.bases {
+		stored, isKnown := s.findBase(base, memory.keyHashes[i])
+		if !isKnown {
+			s.loadBases(index)
+			return false
+		}
+		body := mustDecodeBody(stored)
+		if body.Version != base.Version {
+			s.recordMismatch()
+			return false
+		}
+		memory.contents = append(memory.contents, body.Content)
+	}
+	return true
+}
+
+func (s *Shard) findBase(base delta.Base, keyHash uint64) (stored []byte, isKnown bool) {
+	if stored, isKnown = s.partition.GetHashed(storage.Bodies, wire.ViewString(base.Key), keyHash); !isKnown {
+		stored, isKnown = s.baseLoads.loadedBodies[string(base.Key)]
+	}
+	return stored, isKnown
+}
+
+// loadBases loads the bases of the entry at index that are not cached, and warms the cache for the next entries.
+func (s *Shard) loadBases(index uint64) {
+	s.loadEntryBases(index, true)
+	last := min(index+lookaheadEntryCount, s.replica.GetChosenIndex())
+	for next := max(index, s.baseLoads.lookaheadIndex) + 1; next <= last; next++ {
+		s.loadEntryBases(next, false)
+	}
+	s.baseLoads.lookaheadIndex = last
+}
+
+func (s *Shard) loadEntryBases(index uint64, isAwaited bool) {
+	data, memory := s.replica.GetEntry(index), &s.executor.deltas
+	if data[0] != deltaEntry {
+		return
+	}
+	memory.bases = delta.AppendBases(memory.bases[:0], data[1:])
+	for _, base := range memory.bases {
+		if _, isKnown := s.findBase(base, keyspace.HashKey(wire.ViewString(base.Key))); !isKnown {
+			s.loadBase(string(base.Key), base.Version, isAwaited)
+		}
+	}
+}
+
+func (s *Shard) loadBase(key string, version uint64, isAwaited bool) {
+	s.executor.Process.Counters.DeltaBaseLoads++
+	if isAwaited {
+		s.baseLoads.pendingCount++
+	}
+	s.partition.Load(storage.Bodies, key, func(stored []byte, err error) {
+		if err == nil && mustDecodeBody(stored).Version == version {
+			s.host.loadedBaseVersion = max(s.host.loadedBaseVersion, version)
+		}
+		if isAwaited {
+			s.finishBaseLoad(key, stored, err)
+		}
+	})
+}
+
+func (s *Shard) finishBaseLoad(key string, stored []byte, err error) {
+	loads := &s.baseLoads
+	if err != nil {
+		s.recordLostBase()
+	}
+	if loads.loadedBodies == nil {
+		loads.loadedBodies = map[string][]byte{}
+	}
+	loads.loadedBodies[key] = bytes.Clone(stored)
+	if loads.pendingCount--; loads.pendingCount == 0 {
+		s.replica.ResumeApplying()
+	}
+}
+
+func (s *Shard) recordMismatch() {
+	s.executor.Process.Counters.DeltaBaseMismatches++
+	s.recordLostBase()
+}
+
+func (s *Shard) recordLostBase() {
+	s.baseLoads.hasLostBase = true
+	s.host.hasNewLostBase.Store(true)
+}
+
+// HasLostBase reports whether the replica cannot apply its next entry until it is repaired (S14).
+func (s *Shard) HasLostBase() bool { return s.baseLoads.hasLostBase }
+
+// TakeLostBase reports whether Shard.HasLostBase has become true of a shard since the last call.
+func (h *Host) TakeLostBase() bool { return h.hasNewLostBase.Swap(false) }
+
+// tickDeltas renews the budget of expansions, and reports the last tick's loads. If a report is lost, the next load repeats it.
+func (h *Host) tickDeltas() {
+	for _, n := range h.Executors {
+		n.deltas.expandedBytes = 0
+	}
+	h.deltaHorizon.advance(h.process.GetClusterTime())
+	if h.loadedBaseVersion == 0 {
+		return
+	}
+	for _, server := range h.process.Layout.Servers {
+		if server.Id != h.process.Server && h.links.IsReplicationPeer(server.Id) && h.links.IsAlive(server.Id) {
+			h.links.Send(server.Id).UncachedBaseVersion = h.loadedBaseVersion
+		}
+	}
+	h.loadedBaseVersion = 0
+}
