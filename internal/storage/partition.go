@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
-	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 )
 
 // ColumnFamily separates the kinds of items in a partition.
@@ -23,8 +22,6 @@ const (
 const (
 	itemKeyPrefix     = 'i'
 	partitionKeyBytes = 13
-	// prefetchedItemBytes is how much of an item is prefetched, whose size is not known yet.
-	prefetchedItemBytes = 384
 )
 
 // Partition is the items of one generation of one replica. Installing a checkpoint from another
@@ -134,11 +131,10 @@ func (p *Partition) Prefetch(family ColumnFamily, keyHash uint64) {
 	p.items.slots.Prefetch(hashItem(family, keyHash))
 }
 
-// PrefetchItem follows Prefetch, and loads the start of the item that is probably the key's.
+// PrefetchItem follows Prefetch, and loads the item that is probably the key's.
 func (p *Partition) PrefetchItem(family ColumnFamily, keyHash uint64) {
 	if index := p.items.slots.FindFirst(hashItem(family, keyHash)); index >= 0 {
-		it := p.items.getItem(*p.items.getSlot(index))
-		prefetch.All(it[:min(len(it), prefetchedItemBytes)])
+		p.items.prefetchItem(*p.items.getSlot(index))
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 // largeBlockBytes is the size from which checksumFS verifies a block. Pebble reads a local table one
 // block at a time, apart from the footer, which is far smaller.
-const largeBlockBytes = 16 << 10
+const largeBlockBytes = 4 << 10
 
 const tableSuffix = ".sst"
 

@@ -17,7 +17,10 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
-const damagedStoreKeyCount = 600
+const (
+	damagedStoreKeyCount = 600
+	damagedValueBytes    = ingestedBlockBytes * 60 / 4096 // so that a table has about ten blocks
+)
 
 var allKeys = storage.KeyRange{Start: []byte{0}, End: []byte{0xff}}
 
@@ -28,7 +31,7 @@ func newDamagedStore(t *testing.T, tableCount int, damage func(file []byte)) (st
 	store = openStore(t, newOptions(fs))
 	snapshots := []storage.Snapshot{} // keep all versions of a key, which the tables store in value blocks
 	for stride := 1; stride <= tableCount; stride++ {
-		requireSuccess(t, store.Write(newFilledBatch(damagedStoreKeyCount/stride, stride, 60+stride)))
+		requireSuccess(t, store.Write(newFilledBatch(damagedStoreKeyCount/stride, stride, damagedValueBytes+stride)))
 		snapshots = append(snapshots, store.OpenSnapshot())
 	}
 	expected, err := readAll(snapshots[tableCount-1])
@@ -166,7 +169,7 @@ func TestUnreadableSectorIsIsolated(t *testing.T) {
 	store, expected := newDamagedStore(t, 1, func([]byte) {})
 	requireSuccess(t, store.Close())
 	store = openStore(t, newOptions(errorfs.Wrap(store.options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && op.Offset > 16<<10 && op.Offset < 21<<10 {
+		if op.Kind == errorfs.OpFileReadAt && op.Offset > 4*ingestedBlockBytes && op.Offset < 21*ingestedBlockBytes/4 {
 			return syscall.EIO
 		}
 		return nil

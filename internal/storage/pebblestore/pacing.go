@@ -1,6 +1,8 @@
 package pebblestore
 
 import (
+	"bufio"
+	"cmp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,19 +16,26 @@ const (
 	checkpointPause = 4 * time.Millisecond
 	compactionPause = 2 * time.Millisecond
 
+	writeBufferBytes = 128 << 10
+
 	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// pacedFile pauses its writer while mayPause returns true.
+// pacedFile is a table that is being written. It pauses its writer while mayPause returns true.
 type pacedFile struct {
 	vfs.File
+	buffer    *bufio.Writer // Pebble would make a system call for each block
 	mayPause  func() bool
 	pause     time.Duration
 	resumedAt time.Time
 }
 
+// paceFile never pauses if mayPause is nil.
 func (s *Store) paceFile(file vfs.File, pause time.Duration, mayPause func() bool) vfs.File {
-	return &pacedFile{file, func() bool { return !s.isPacingStopped.Load() && mayPause() }, pause, time.Now()}
+	return &pacedFile{
+		File: file, buffer: bufio.NewWriterSize(file, writeBufferBytes), pause: pause, resumedAt: time.Now(),
+		mayPause: func() bool { return mayPause != nil && !s.isPacingStopped.Load() && mayPause() },
+	}
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
@@ -36,7 +45,18 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 		}
 		f.resumedAt = time.Now()
 	}
-	return f.File.Write(data)
+	return f.buffer.Write(data)
+}
+
+func (f *pacedFile) Sync() error     { return cmp.Or(f.buffer.Flush(), f.File.Sync()) }
+func (f *pacedFile) SyncData() error { return cmp.Or(f.buffer.Flush(), f.File.SyncData()) }
+func (f *pacedFile) Close() error    { return cmp.Or(f.buffer.Flush(), f.File.Close()) }
+
+func (f *pacedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
 }
 
 // StopPacing lets all writes and compactions finish at full speed. It precedes a shutdown.

@@ -8,6 +8,7 @@ package pebblestore
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -49,7 +50,10 @@ type Store struct {
 
 	writeMutex         sync.Mutex // orders ingestions and excisions
 	ingestedTableCount atomic.Uint64
-	isPacingStopped    atomic.Bool
+	// closing is done once Close has been called.
+	closing         context.Context
+	startClosing    context.CancelFunc
+	isPacingStopped atomic.Bool
 
 	mutex      sync.Mutex // guards snapshots, and changes of unreadable
 	snapshots  map[*snapshot]struct{}
@@ -67,6 +71,7 @@ var _ storage.Store = (*Store)(nil)
 func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	store := &Store{options: options, failure: newFailure(options), snapshots: map[*snapshot]struct{}{}}
+	store.closing, store.startClosing = context.WithCancel(context.Background())
 	store.suspectedPaths = make(chan string, 1)
 	store.pebbleOptions = store.newPebbleOptions()
 	store.scheduler = newCompactionScheduler()
@@ -103,9 +108,12 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          int64(ComputeCacheBytes(options.MemoryBytes)),
+		// A checkpoint spans all keys, so each compaction of level 0 rewrites the whole base level. This makes one serve four
+		// checkpoints instead of two (journal/checkpoint-cost.md).
+		L0CompactionThreshold: 8,
 		// A stalled write delays a checkpoint, so allow more sublevels than Pebble's default of 12.
 		L0StopWritesThreshold: 24,
-		LBaseMaxBytes:         256 << 20,
+		LBaseMaxBytes:         1 << 30,
 		// The second compaction starts only when the first falls behind.
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		MaxOpenFiles:               options.MaxOpenFiles,
@@ -119,6 +127,9 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	result.Experimental.SpanPolicyFunc = splitAtPrefixes
 	result.TargetFileSizes[0] = targetFileBytes
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	// Each block costs a handoff between goroutines, and each read decompresses one. The lower levels inherit from level 1.
+	result.Levels[0].BlockSize, result.Levels[1].BlockSize = ingestedBlockBytes, ingestedBlockBytes/2
+	result.Levels[0].IndexBlockSize = 4 << 10
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	result.EnsureDefaults()
 	return result
@@ -148,6 +159,7 @@ func (s *Store) Err() error { return s.failure.getError() }
 // progress. If a failure has left Pebble unable to close, the error is ErrCloseTimeout.
 func (s *Store) Close() error {
 	s.StopPacing()
+	s.startClosing()
 	return s.failure.runShutdown(func() error {
 		if s.db == nil {
 			return nil

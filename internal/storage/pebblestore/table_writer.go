@@ -98,9 +98,7 @@ func (s *Store) createTable(mayPause func() bool) (table *sstable.Writer, path s
 	if err != nil {
 		return nil, path, err
 	}
-	if file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}); mayPause != nil {
-		file = s.paceFile(file, checkpointPause, mayPause)
-	}
+	file = s.paceFile(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}), checkpointPause, mayPause)
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.pebbleOptions.MakeWriterOptions(0, s.db.TableFormat())), path, nil
 }
 

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	targetFileBytes = 8 << 20
+	targetFileBytes    = 8 << 20
+	ingestedBlockBytes = 16 << 10
 	// ingestDirectoryName holds the tables of the batches that are being written.
 	ingestDirectoryName = "ingest"
 	// writebackBytes is how much of a table is written before the kernel is told to write it back, so
@@ -33,11 +34,29 @@ func (s *Store) Write(batch *storage.Batch) error {
 		if err := s.ingestDespiteDamage(ranges, unreadable, batch, paths); err != nil {
 			return err
 		}
+		if len(ranges) > 0 {
+			s.failure.operations.Go(func() { s.reclaimSpace(ranges) })
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.unreadable.Store(new(s.GetUnreadableRanges().Subtract(ranges...)))
 		return nil
 	})
+}
+
+// reclaimSpace compacts the deleted ranges if they take a quarter of a small store. Otherwise they wait for level 0
+// to fill. In a large store they cover whole tables, which Pebble drops by itself, and one compaction would take minutes.
+// An error needs no record here: a compaction reports its own to the event listener, and a failed estimate only delays it.
+func (s *Store) reclaimSpace(deleted storage.RangeSet) {
+	const maxStoreBytes = 2 << 30
+	var deletedBytes uint64
+	for _, keys := range deleted {
+		byteCount, _ := s.db.EstimateDiskUsage(keys.Start, keys.End)
+		deletedBytes += byteCount
+	}
+	if deletedBytes > targetFileBytes && s.db.Metrics().DiskSpaceUsage() < min(4*deletedBytes, maxStoreBytes) {
+		_ = s.db.Compact(s.closing, deleted[0].Start, deleted[len(deleted)-1].End, false)
+	}
 }
 
 // ingestDespiteDamage isolates the damaged blocks that Pebble reads when it looks for overlapping keys. The tables at
