@@ -16,7 +16,8 @@ import (
 // ResolveCall returns the outcome and the result. With WithIdempotencyKey, a repeated call returns the result of the
 // one that committed, or ErrIdempotencyKeyReused if that had another name, key or argument.
 func (c *Client) Call(ctx context.Context, name, key string, argument []byte, opts ...TxOption) ([]byte, error) {
-	options := c.buildOptions(txn.Options{Name: name}, opts)
+	options := txn.Options{Name: name}
+	c.applyOptions(&options, opts)
 	result, err := c.session.Engine.Call(ctx, options, name, key, argument)
 	return result, c.finishTransaction(ctx, "Call", &options, err)
 }

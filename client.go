@@ -86,18 +86,19 @@ func (c *Client) Address() string { return c.session.GetAddress() }
 // outcome was unknown. After any other error it has not committed, and never will. An error or a
 // panic of fn reaches the caller only if fn read current data.
 func (c *Client) Update(ctx context.Context, fn func(*Tx) error, opts ...TxOption) error {
-	return c.runTransaction(ctx, "Update", c.buildOptions(txn.Options{}, opts), fn)
+	return c.runTransaction(ctx, "Update", &txn.Options{}, opts, fn)
 }
 
 // View runs fn as a read-only transaction. fn may see inconsistent copies, but then it is rerun: use
 // what it computed only after View has returned.
 func (c *Client) View(ctx context.Context, fn func(*Tx) error, opts ...TxOption) error {
-	return c.runTransaction(ctx, "View", c.buildOptions(txn.Options{ReadOnly: true}, opts), fn)
+	return c.runTransaction(ctx, "View", &txn.Options{ReadOnly: true}, opts, fn)
 }
 
-func (c *Client) runTransaction(ctx context.Context, operation string, options txn.Options, fn func(*Tx) error) error {
-	err := c.session.Engine.Run(ctx, options, func(tx *txn.Tx) error { return fn((*Tx)(tx)) })
-	return c.finishTransaction(ctx, operation, &options, err)
+func (c *Client) runTransaction(ctx context.Context, operation string, options *txn.Options, opts []TxOption, fn func(*Tx) error) error {
+	c.applyOptions(options, opts)
+	err := c.session.Engine.Run(ctx, *options, func(tx *txn.Tx) error { return fn((*Tx)(tx)) })
+	return c.finishTransaction(ctx, operation, options, err)
 }
 
 // Resolve returns the outcome of the Attempt of a PendingError, from any client of the cluster. It

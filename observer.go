@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,15 +64,23 @@ func listLogAttributes(event TransactionEvent) []slog.Attr {
 	return attributes
 }
 
-// buildOptions applies opts to options, and asks for the statistics that the observers need.
-func (c *Client) buildOptions(options txn.Options, opts []TxOption) txn.Options {
-	for _, apply := range opts {
-		apply(&options)
+// optionsPool has the argument of a TxOption, which would otherwise be allocated for each transaction.
+var optionsPool = sync.Pool{New: func() any { return new(txn.Options) }}
+
+// applyOptions applies opts to options, and asks for the statistics that the observers need.
+func (c *Client) applyOptions(options *txn.Options, opts []TxOption) {
+	if len(opts) > 0 {
+		pooled := optionsPool.Get().(*txn.Options)
+		*pooled = *options
+		for _, apply := range opts {
+			apply(pooled)
+		}
+		*options, *pooled = *pooled, txn.Options{}
+		optionsPool.Put(pooled)
 	}
 	if len(c.observers) > 0 && options.Stats == nil {
 		options.Stats, options.IsTraced = new(txn.Stats), true
 	}
-	return options
 }
 
 // finishTransaction reports err, the result of a transaction with options, to the observers, and returns its public form.

@@ -91,18 +91,62 @@ func VisitFields(message []byte, visit func(field protowire.Number, data []byte)
 	return true
 }
 
+// The tags of Content.Value, Content.Refs, Ref.Label and Ref.Key.
+const (
+	ContentValueTag = 1<<3 | byte(protowire.BytesType)
+	ContentRefTag   = 2<<3 | byte(protowire.BytesType)
+	RefLabelTag     = 1<<3 | byte(protowire.BytesType)
+	RefKeyTag       = 2<<3 | byte(protowire.BytesType)
+)
+
+// CutRef returns the first reference in content, which is an encoded Content or the rest of one. found is false at the
+// end, where rest is empty, and at malformed data. The strings share the memory of content.
+func CutRef(content []byte) (label, key string, rest []byte, found bool) {
+	// Most references have a label and a key, and one byte for each length.
+	if len(content) > 6 && content[0] == ContentRefTag && content[1] < 0x80 && content[2] == RefLabelTag {
+		end, keyTag := 2+int(content[1]), 4+int(content[3])
+		if end <= len(content) && keyTag+2 <= end && content[keyTag] == RefKeyTag && keyTag+2+int(content[keyTag+1]) == end {
+			return ViewString(content[4:keyTag]), ViewString(content[keyTag+2 : end]), content[end:], true
+		}
+	}
+	if len(content) == 0 {
+		return "", "", nil, false
+	}
+	return cutAnyRef(content)
+}
+
+func cutAnyRef(content []byte) (label, key string, rest []byte, found bool) {
+	for len(content) > 0 {
+		field, fieldType, length := protowire.ConsumeField(content)
+		if length < 0 {
+			break
+		}
+		if field == protowire.Number(ContentRefTag>>3) && fieldType == protowire.BytesType {
+			_, _, tagLength := protowire.ConsumeTag(content)
+			encoded, _ := protowire.ConsumeBytes(content[tagLength:])
+			var ref Ref
+			if ref.UnmarshalVTUnsafe(encoded) != nil {
+				break
+			}
+			return ref.Label, ref.Key, content[length:], true
+		}
+		content = content[length:]
+	}
+	return "", "", content, false
+}
+
+
 // AllRefs iterates over the labels and keys of the references in an encoded Content, without an allocation.
 // It stops at malformed data. The strings share the memory of content.
 func AllRefs(content []byte) iter.Seq2[string, string] {
-	const refsField = 2
 	return func(yield func(label, key string) bool) {
-		isStopped := false
-		VisitFields(content, func(field protowire.Number, data []byte) {
-			if field == refsField && !isStopped {
-				var ref Ref
-				isStopped = ref.UnmarshalVTUnsafe(data) != nil || !yield(ref.Label, ref.Key)
+		for rest := TrimValueField(content); ; {
+			label, key, next, found := CutRef(rest)
+			if !found || !yield(label, key) {
+				return
 			}
-		})
+			rest = next
+		}
 	}
 }
 
@@ -128,13 +172,15 @@ func (r *ReadRequest) AllSelectedRefs(content []byte) iter.Seq[string] {
 // HaveEqualRefs reports whether two encoded Contents differ at most in their values. It may return false for equal
 // references that are encoded in another order of fields.
 func HaveEqualRefs(first, second []byte) bool {
-	return bytes.Equal(trimValueField(first), trimValueField(second))
+	return bytes.Equal(TrimValueField(first), TrimValueField(second))
 }
 
-func trimValueField(content []byte) []byte {
-	const valueField = 1
-	if field, _, length := protowire.ConsumeField(content); field == valueField && length > 0 {
-		return content[length:]
+// TrimValueField returns an encoded Content without its first field, if that is the value.
+func TrimValueField(content []byte) []byte {
+	if len(content) > 0 && content[0] == ContentValueTag {
+		if _, rest, isValid := CutLengthPrefixed(content[1:]); isValid {
+			return rest
+		}
 	}
 	return content
 }

@@ -52,12 +52,14 @@ type batchState struct {
 	pendingBytes      int
 	batch             *transport.Frame // a wire.RequestBatch that is not yet sent, or nil
 	batchRequestCount int
-	isDue             bool // unlockAndSend sends batch; false while mutex is free
-	isFlushing        bool // see scheduleFlushLocked
-	isDelaying        bool // delayTimer will send batch
+	acknowledgements  []acknowledgement // for the next batch
+	isDue             bool              // unlockAndSend sends batch; false while mutex is free
+	isFlushing        bool              // see scheduleFlushLocked
+	isDelaying        bool              // delayTimer will send batch
 	delayTimer        Timer
-	acknowledgedAt    time.Duration // when an acknowledgement last started a batch
-	isAcknowledging   bool          // a timer will send batch within maxAcknowledgementDelay
+	finishYield       func()        // flushAfterYield, bound once
+	acknowledgedAt    time.Duration // of acknowledgements[0]
+	isAcknowledging   bool          // a timer will send acknowledgements within maxAcknowledgementDelay
 	isRetired         bool          // closes when no call is pending
 	silentTicks       int           // since the last batch arrived, while calls were pending or isRetired was set
 }
@@ -118,25 +120,40 @@ func (c *Connection) flush() {
 	c.unlockAndSend()
 }
 
-// postAcknowledgement lets the acknowledgement wait for the next request, or for maxAcknowledgementDelay.
-func (c *Connection) postAcknowledgement(acknowledgement *wire.Acknowledge) {
+// acknowledgement has the fields of a wire.Acknowledge.
+type acknowledgement struct {
+	attemptID wire.AttemptID
+	shard     uint32
+}
+
+// postAcknowledgement lets the acknowledgement wait for the next request, or for maxAcknowledgementDelay. It opens no
+// batch, whose memory would have left the CPU's cache by then.
+func (c *Connection) postAcknowledgement(posted *wire.Acknowledge) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.batch == nil {
-		c.batch, c.acknowledgedAt = transport.NewFrame(), c.pool.environment.GetMonotonicTime()
+	if len(c.acknowledgements) == 0 {
+		c.acknowledgedAt = c.pool.environment.GetMonotonicTime()
 	}
-	c.batch.AppendMessage(batchAcknowledgementsField, acknowledgement, acknowledgement.SizeVT())
+	c.acknowledgements = append(c.acknowledgements, acknowledgement{wire.AttemptID{Time: posted.AttemptTime, Nonce: posted.AttemptNonce}, posted.Shard})
 	if !c.isAcknowledging {
 		c.isAcknowledging = true
 		c.pool.environment.StartTimer(maxAcknowledgementDelay, c.sendOverdueAcknowledgements)
 	}
 }
 
+func (c *Connection) encodeAcknowledgementsLocked() {
+	for _, posted := range c.acknowledgements {
+		message := wire.Acknowledge{AttemptTime: posted.attemptID.Time, AttemptNonce: posted.attemptID.Nonce, Shard: posted.shard}
+		wire.MustEncode(message.MarshalToSizedBufferVT(c.openBatchLocked().AppendField(batchAcknowledgementsField, message.SizeVT())))
+	}
+	c.acknowledgements = c.acknowledgements[:0]
+}
+
 func (c *Connection) sendOverdueAcknowledgements() {
 	c.mutex.Lock()
 	defer c.unlockAndSend()
 	remaining := c.acknowledgedAt + maxAcknowledgementDelay - c.pool.environment.GetMonotonicTime()
-	c.isAcknowledging = c.batch != nil && remaining > 0
+	c.isAcknowledging = len(c.acknowledgements) > 0 && remaining > 0
 	c.isDue = !c.isAcknowledging
 	if c.isAcknowledging {
 		c.pool.environment.StartTimer(remaining, c.sendOverdueAcknowledgements)
@@ -160,6 +177,9 @@ func (c *Connection) openBatchLocked() *transport.Frame {
 // unlockAndSend unlocks c.mutex, and then sends the batch if it is due, so that the system call
 // does not delay the next batch's callers.
 func (c *Connection) unlockAndSend() {
+	if c.isDue {
+		c.encodeAcknowledgementsLocked()
+	}
 	batch, isDue := c.batch, c.isDue
 	if c.isDue = false; batch == nil || !isDue {
 		c.mutex.Unlock()
@@ -181,15 +201,17 @@ func (c *Connection) scheduleFlushLocked() {
 	if c.isFlushing {
 		return
 	}
-	if c.isDue = len(c.pending) <= 1; c.isDue {
+	if c.isDue = len(c.pending) <= 1 && !c.pool.environment.IsBusy(); c.isDue {
 		return
 	}
 	c.isFlushing = true
-	c.pool.environment.RunAfterYield(func() {
-		c.mutex.Lock()
-		c.isFlushing, c.isDue = false, true
-		c.unlockAndSend()
-	})
+	c.pool.environment.RunAfterYield(c.finishYield)
+}
+
+func (c *Connection) flushAfterYield() {
+	c.mutex.Lock()
+	c.isFlushing, c.isDue = false, true
+	c.unlockAndSend()
 }
 
 func (c *Connection) flushAndClose() {
@@ -223,7 +245,7 @@ func (c *Connection) countTick() (isSilent, isDrained bool) {
 	c.isDue = c.isRetired // sends the last acknowledgements
 	c.silentTicks++
 	isQuiet := c.silentTicks > 1+c.pendingBytes/uploadBytesPerTick
-	return isQuiet && len(c.pending) > 0, isQuiet && len(c.pending) == 0 && c.batch == nil
+	return isQuiet && len(c.pending) > 0, isQuiet && len(c.pending) == 0 && c.batch == nil && len(c.acknowledgements) == 0
 }
 
 func (c *Connection) isUploading() bool {

@@ -54,7 +54,7 @@ func (p *Pool) dialLocked(address string, target dialTarget) *Connection {
 		pool: p, address: address, target: target,
 		dialedAt: p.environment.GetMonotonicTime(), detector: p.monitor.NewDetector(),
 	}
-	c.pending = map[uint64]*call{}
+	c.pending, c.finishYield = map[uint64]*call{}, c.flushAfterYield
 	c.stream = p.environment.Dial(c)
 	p.connections = append(p.connections, c)
 	return c

@@ -18,6 +18,8 @@ type Environment interface {
 	StartTimer(delay time.Duration, run func()) Timer
 	// RunAfterYield calls run once the callers that are runnable now have had the chance to run.
 	RunAfterYield(run func())
+	// IsBusy reports whether other callers are likely to be runnable.
+	IsBusy() bool
 	// Wait receives from done, unless ctx ends first.
 	Wait(ctx context.Context, done <-chan struct{}) error
 

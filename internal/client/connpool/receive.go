@@ -34,8 +34,12 @@ func splitBatch(payload []byte, responses []encodedResponse, batch *wire.Respons
 		id, _ := binary.Uvarint(encoded[1:]) // a malformed ID is 0, which no call has
 		responses, payload = append(responses, encodedResponse{id: id, encoded: encoded}), rest
 	}
-	batch.Reset()
-	err := batch.UnmarshalVTUnsafe(bytes.Clone(payload))
+	hasViews := false // most batches have only numbers
+	if wire.VisitFields(payload, func(protowire.Number, []byte) { hasViews = true }); hasViews {
+		payload = bytes.Clone(payload)
+	}
+	*batch = wire.ResponseBatch{}
+	err := batch.UnmarshalVTUnsafe(payload)
 	for _, response := range batch.Responses { // only if the fields were not in ascending order
 		responses = append(responses, encodedResponse{id: response.Id, encoded: wire.Encode(response)})
 	}

@@ -2,11 +2,20 @@ package session
 
 import (
 	"context"
-	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/connpool"
+)
+
+// A process is busy while busyWaitingCount of its calls wait for a response.
+const busyWaitingCount = 32
+
+// All sessions share these, as they share the scheduler and the processors' caches.
+var (
+	waitingCount atomic.Int64
+	flushes      yieldQueue
 )
 
 // environment implements connpool.Environment.
@@ -26,14 +35,13 @@ func (environment) StartTimer(delay time.Duration, run func()) connpool.Timer {
 	return time.AfterFunc(delay, run)
 }
 
-func (environment) RunAfterYield(run func()) {
-	go func() {
-		runtime.Gosched()
-		run()
-	}()
-}
+func (environment) RunAfterYield(run func()) { flushes.add(run) }
+
+func (environment) IsBusy() bool { return waitingCount.Load() >= busyWaitingCount }
 
 func (environment) Wait(ctx context.Context, done <-chan struct{}) error {
+	waitingCount.Add(1)
+	defer waitingCount.Add(-1)
 	select {
 	case <-done:
 		return nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -82,9 +83,9 @@ func (s *accessSet) findEntry(key string) (index int, found bool) {
 
 func (s *accessSet) addEntry(key string, shardCount uint32, readNumber int) int {
 	index := len(s.entries)
-	s.entries = append(s.entries, entry{
-		key: key, hash: keyspace.HashKey(key), directory: keyspace.FindShard(key, shardCount), readNumber: readNumber,
-	})
+	s.entries = append(s.entries, entry{})
+	e := &s.entries[index]
+	e.key, e.hash, e.directory, e.readNumber = key, keyspace.HashKey(key), keyspace.FindShard(key, shardCount), readNumber
 	if index == maxLinearEntries {
 		s.entryIndexes = make(map[string]int, max(4*maxLinearEntries, cap(s.entries)))
 		for i := range index {
@@ -147,4 +148,12 @@ func (s *accessSet) undoChanges(undoLength int) {
 		s.swapChange(record.index, record.previous)
 	}
 	s.undoLog = s.undoLog[:undoLength]
+}
+
+// findHighestIndex returns the highest log index of shard in the clocks of the bodies, or 0.
+func (s *accessSet) findHighestIndex(shard uint32) (highest uint64) {
+	for i := range s.entries {
+		highest = max(highest, vclock.Clock(s.entries[i].body.clock).FindIndex(shard))
+	}
+	return highest
 }

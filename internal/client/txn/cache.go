@@ -45,6 +45,20 @@ type slot struct {
 	isBeingOverwritten bool // by a commit of this client
 }
 
+// maxReusedBytes is the size up to which copying the data for each reader costs less than allocating it for each version.
+const maxReusedBytes = 4 << 10
+
+// isReusable reports whether a later version may overwrite s.data. Otherwise readers share it.
+func (s *slot) isReusable() bool { return cap(s.data) <= maxReusedBytes }
+
+// prepareData returns an empty slice with room for size bytes, in the memory of s.data if that fits.
+func (s *slot) prepareData(size int) []byte {
+	if s.isReusable() && size <= cap(s.data) && size >= cap(s.data)/2 {
+		return s.data[:0]
+	}
+	return slices.Grow([]byte(nil), size)
+}
+
 func (s *slot) isOlderThan(other *slot) bool {
 	switch {
 	case s.absent || other.absent: // only the log indexes of one shard can order these
@@ -97,72 +111,79 @@ func (s *stripe) countUsedBytes() int { return len(s.slots)*slotOverheadBytes + 
 // evictAndUnlock brings s within its capacity.
 func (c *Cache) evictAndUnlock(s *stripe) {
 	for s.countUsedBytes() > c.stripeCapacity {
-		s.dataBytes -= cap(s.evict().data)
+		if evicted := s.evict(); evicted.data != nil {
+			s.dataBytes -= cap(evicted.data)
+			c.waste.add(1)
+		}
 	}
 	s.mutex.Unlock()
 }
 
-func (c *Cache) lookUp(key string, hash uint64) (body, bool) {
+// lookUp returns a body whose slices are valid as long as memory, which may be nil.
+func (c *Cache) lookUp(key string, hash uint64, memory *ResponseBuffer) (body, bool) {
 	s := c.lockStripe(hash)
+	defer s.mutex.Unlock()
 	known := s.find(hash)
 	if known == nil {
-		s.mutex.Unlock()
 		return body{}, false
 	}
 	known.referenced = true
-	copied := *known
-	s.mutex.Unlock()
-	if copied.data == nil || copied.isBeingOverwritten && !copied.hot || string(copied.data[:copied.keyLength]) != key {
-		return body{hot: copied.hot, location: copied.location}, false
+	if known.data == nil || known.isBeingOverwritten && !known.hot || string(known.data[:known.keyLength]) != key {
+		return body{hot: known.hot, location: known.location}, false
 	}
-	rest := copied.data[copied.keyLength:]
+	rest := known.data[known.keyLength:]
+	if known.isReusable() {
+		rest = memory.Copy(rest)
+	}
 	return body{
-		content: rest[:copied.contentLength], clock: rest[copied.contentLength:],
-		version: copied.version, readIndex: copied.readIndex, absent: copied.absent, hot: copied.hot, location: copied.location,
+		content: rest[:known.contentLength], clock: rest[known.contentLength:],
+		version: known.version, readIndex: known.readIndex, absent: known.absent, hot: known.hot, location: known.location,
 	}, true
 }
 
 // store keeps the known hot mark if isOwnWrite, because only a read reports it.
 func (c *Cache) store(key string, b body, isOwnWrite bool) {
 	hash := keyspace.HashKey(key)
-	size := len(key) + len(b.content) + len(b.clock)
-	if size+slotOverheadBytes > c.stripeCapacity/4 {
+	if len(key)+len(b.content)+len(b.clock)+slotOverheadBytes > c.stripeCapacity/4 {
 		c.drop(hash)
 		return
 	}
+	s := c.lockStripe(hash)
+	s.storeLocked(key, hash, &b, isOwnWrite)
+	c.evictAndUnlock(s)
+}
+
+func (s *stripe) storeLocked(key string, hash uint64, b *body, keepHot bool) {
 	added := slot{
 		hash: hash, version: b.version, readIndex: b.readIndex, location: b.location,
 		contentLength: uint32(len(b.content)), keyLength: uint16(len(key)), absent: b.absent, hot: b.hot,
 	}
-	// Speculative content is not cached, but its hot mark is.
-	if b.speculativeBallot == 0 {
-		added.data = append(append(append(slices.Grow([]byte(nil), size), key...), b.content...), b.clock...)
-	} else {
+	isSpeculative := b.speculativeBallot != 0 // its content is not cached, but its hot mark is
+	if isSpeculative {
 		added.version = 0
 	}
-	s := c.lockStripe(hash)
-	s.storeLocked(added, isOwnWrite)
-	c.evictAndUnlock(s)
-}
-
-func (s *stripe) storeLocked(added slot, keepHot bool) {
-	known := s.find(added.hash)
+	known := s.find(hash)
 	switch {
 	case known == nil:
-		*s.insert(added.hash) = added
-		s.dataBytes += cap(added.data)
-	case !added.isOlderThan(known):
-		added.referenced = known.referenced
+		known = s.insert(hash)
+	case added.isOlderThan(known):
 		if keepHot {
-			added.hot = known.hot
+			return
 		}
-		s.dataBytes += cap(added.data) - cap(known.data)
-		*known = added
-	case !keepHot:
-		if known.hot = added.hot; added.data == nil {
+		if known.hot = b.hot; isSpeculative {
 			s.clearLocked(known)
 		}
+		return
+	case keepHot:
+		added.hot = known.hot
 	}
+	if !isSpeculative {
+		data := known.prepareData(len(key) + len(b.content) + len(b.clock))
+		added.data = append(append(append(data, key...), b.content...), b.clock...)
+	}
+	added.referenced = known.referenced
+	s.dataBytes += cap(added.data) - cap(known.data)
+	*known = added
 }
 
 func (s *stripe) clearLocked(known *slot) {
@@ -227,7 +248,9 @@ func (s *stripe) invalidateLocked(known *slot, version uint64) {
 // Invalidate applies the invalidations of batch.
 func (c *Cache) Invalidate(batch *wire.ResponseBatch) {
 	hashes := batch.InvalidatedHashes[:min(len(batch.InvalidatedHashes), len(batch.InvalidatedVersions))]
-	c.waste.add(len(hashes))
+	if len(hashes) > 0 {
+		c.waste.add(len(hashes))
+	}
 	for _, id := range batch.WokenWaits {
 		c.waits.wakeWait(id)
 	}

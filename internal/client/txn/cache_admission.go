@@ -7,7 +7,7 @@ import (
 )
 
 // A copy costs the client and two servers a subscription and an invalidation, and causes a conflict
-// while it is stale. That is wasted if other clients overwrite most copies before they are used. Then
+// while it is stale. That is wasted if most copies are overwritten by other clients, or evicted, before they are used. Then
 // only a sample of the read-write transactions and traversals adds copies, which still admits the popular objects
 // soon. See journal/client-cache.md.
 const (
@@ -19,7 +19,7 @@ const (
 	samplingInterval = 64
 )
 
-// invalidationScore counts the recent invalidations that hits have not paid for.
+// invalidationScore counts the recent invalidations and evictions that hits have not paid for.
 type invalidationScore struct{ count atomic.Int64 }
 
 // add may lose concurrent updates.

@@ -22,7 +22,7 @@ func TestCacheAdmitsASampleUntilHitsPayForInvalidations(t *testing.T) {
 			if err := engine.Run(t.Context(), Options{}, rewriteKeys(keys...)); err != nil {
 				t.Fatal(err)
 			}
-			_, isCached := runtime.sessionServer.Cache.lookUp(keys[0], keyspace.HashKey(keys[0]))
+			_, isCached := runtime.sessionServer.Cache.lookUp(keys[0], keyspace.HashKey(keys[0]), nil)
 			if skipsCache := runtime.requests[len(runtime.requests)-1].GetCommit().SkipsCache; isCached == skipsCache {
 				t.Fatalf("key %s is cached: %t; its commit has SkipsCache: %t", keys[0], isCached, skipsCache)
 			} else if isCached {
@@ -50,8 +50,8 @@ func TestSkippingTransactionKeepsHotMarksAndDropsOverwrittenCopies(t *testing.T)
 			tx.copies.skipsCache = true
 			return rewriteKeys("cached", "hot")(tx)
 		})
-		_, isCached := cache.lookUp("cached", keyspace.HashKey("cached"))
-		if found, isHotCached := cache.lookUp("hot", keyspace.HashKey("hot")); err != nil || isCached || isHotCached || found.hot != isHot {
+		_, isCached := cache.lookUp("cached", keyspace.HashKey("cached"), nil)
+		if found, isHotCached := cache.lookUp("hot", keyspace.HashKey("hot"), nil); err != nil || isCached || isHotCached || found.hot != isHot {
 			t.Fatalf("got error %v, copies %t and %t, and hot mark %t; expected only hot mark %t", err, isCached, isHotCached, found.hot, isHot)
 		}
 	}
@@ -96,7 +96,7 @@ func TestSampledTraversalsKeepLocationsWithoutCopies(t *testing.T) {
 			_, err := tx.Traverse(Traversal{Roots: []string{key}, Depth: 1})
 			return err
 		})
-		_, isCached := cache.lookUp(key, keyspace.HashKey(key))
+		_, isCached := cache.lookUp(key, keyspace.HashKey(key), nil)
 		found := engine.hints.findHint(keyspace.HashKey(key), testShardCount)
 		if isCached {
 			found.location = uint16(cache.findLocation(keyspace.HashKey(key)))

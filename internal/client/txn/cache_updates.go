@@ -12,10 +12,8 @@ import (
 // updateCache stores what response tells about the objects of request.
 func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 	cache, failure := t.sessionServer.Cache, response.Failure
-	defer t.locator.applyRedirects(response.Redirects)
-	defer t.locator.applyRedirects(failure.GetRedirects())
 	if read := request.GetRead(); read != nil && !read.ThroughSessionServer {
-		t.locator.learnLocations(response.Items, read.NearbyLocation)
+		t.locator.learnLocations(read, response.Items)
 	}
 	if commit := request.GetCommit(); commit != nil && failure == nil && t.committedBatch != nil {
 		t.replaceProvisionalVersions(commit, response)
@@ -62,6 +60,8 @@ func (t *Tx) updateCache(request *wire.Request, response *wire.Response) {
 	default:
 		cache.storeItems(response.Items)
 	}
+	t.locator.applyRedirects(failure.GetRedirects())
+	t.locator.applyRedirects(response.Redirects)
 }
 
 // cacheUpdater keeps a cache current with the reads and writes of a run.

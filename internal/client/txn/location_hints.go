@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/recentmap"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -20,6 +22,8 @@ const (
 	hintCapacity = 400_000
 	// maxInferredHints bounds the hints that one object's references add.
 	maxInferredHints = 64
+	// maxDigestedBytes covers that many references of a usual size.
+	maxDigestedBytes = 4 << 10
 )
 
 // locationHint has a location as in wire.Item, except that it may name the key's directory. Zero means none.
@@ -77,6 +81,10 @@ type locator struct {
 	hints         *hintTable
 	sessionServer *SessionServer
 	accesses      *accessSet // nil for a function call, which uses only findStoredLocation and recordShard
+	// sentHints has the results of findHint for the first keys of the last read. By its response, they have left the CPU's cache.
+	sentHints [inlineCount]locationHint
+	// locations is the memory of that read's Locations.
+	locations [inlineCount]uint32
 }
 
 // recordShard remembers that the key with keyHash is on shard, and corrects its cached copy.
@@ -132,12 +140,15 @@ func (l *locator) setHints(read *wire.ReadRequest) {
 	var unhintedKey string
 	for i, key := range read.Keys {
 		hint := l.findHint(key)
+		if i < len(l.sentHints) {
+			l.sentHints[i] = hint
+		}
 		if !l.trustsHint(hint) {
 			unhintedKey = key
 			continue
 		}
 		if read.Locations == nil {
-			read.Locations = make([]uint32, len(read.Keys))
+			read.Locations = l.allocateLocations(len(read.Keys))
 		}
 		siblingLocation = uint32(hint.location)
 		read.Locations[i] = siblingLocation
@@ -148,11 +159,23 @@ func (l *locator) setHints(read *wire.ReadRequest) {
 		read.NearbyLocation = cmp.Or(l.findReferrerLocation(unhintedKey), l.accesses.nearbyLocation)
 	case siblingLocation == 0:
 		if l.hints.expectsGroups.Load() {
-			read.Locations = make([]uint32, len(read.Keys)) // see wire.ReadRequest.LacksLocations
+			read.Locations = l.allocateLocations(len(read.Keys)) // see wire.ReadRequest.LacksLocations
 		}
 	case len(read.Keys) <= maxLinearEntries: // the keys of a wider first read are unlikely to be related
 		read.NearbyLocation = siblingLocation
 	}
+}
+
+func (l *locator) allocateLocations(count int) []uint32 {
+	return append(l.locations[:0], make([]uint32, count)...)
+}
+
+// findSentHint returns the result of findHint for a key of read, which is the last argument of setHints.
+func (l *locator) findSentHint(read *wire.ReadRequest, key string) locationHint {
+	if index := slices.Index(read.Keys[:min(len(read.Keys), len(l.sentHints))], key); index >= 0 {
+		return l.sentHints[index]
+	}
+	return l.findHint(key)
 }
 
 // findReferrerLocation returns the location of a recently read object that refers to key and is not at
@@ -178,19 +201,18 @@ func hasRefTo(content []byte, key string) bool {
 // hasParent reports whether one of items is on the shard of item and refers to it, and item does not refer back.
 func hasParent(item *wire.Item, items []*wire.Item) bool {
 	return slices.ContainsFunc(items, func(other *wire.Item) bool {
-		return other.Location == item.Location && hasRefTo(other.Content, item.Key) && !hasRefTo(item.Content, other.Key)
+		return other != item && other.Location == item.Location && hasRefTo(other.Content, item.Key) && !hasRefTo(item.Content, other.Key)
 	})
 }
 
-// learnLocations stores the hints that would have led a read to items. guessedLocation is its NearbyLocation.
-// The run must not have taken the items yet.
-func (l *locator) learnLocations(items []*wire.Item, guessedLocation uint32) {
-	hints, isFirstRead := l.hints, l.accesses.nearbyLocation == 0
+// learnLocations stores the hints that would have led read to items. The run must not have taken the items yet.
+func (l *locator) learnLocations(read *wire.ReadRequest, items []*wire.Item) {
+	hints, isFirstRead, guessedLocation := l.hints, l.accesses.nearbyLocation == 0, read.NearbyLocation
 	for _, item := range items {
 		if item.Location == 0 && guessedLocation == 0 && !hints.isUsed.Load() || !keyspace.IsMovable(item.Key) {
 			continue
 		}
-		hint, expectedLocation := l.findHint(item.Key), guessedLocation
+		hint, expectedLocation := l.findSentHint(read, item.Key), guessedLocation
 		if l.trustsHint(hint) {
 			expectedLocation = uint32(hint.location)
 		}
@@ -217,21 +239,22 @@ func (l *locator) trustsHint(hint locationHint) bool {
 // recordFirstRead takes one of the items at which a transaction has started, and its previous hint. If the item's
 // references have changed, it expects the objects that they lead to on its shard, in case a transaction starts there.
 func (h *hintTable) recordFirstRead(item *wire.Item, items []*wire.Item, previous locationHint) {
-	refHashes, hashSum := make([]uint64, 0, maxInferredHints), uint64(0)
-	for _, key := range wire.AllRefs(item.Content) {
-		if len(refHashes) == maxInferredHints {
-			break
-		}
-		refHashes = append(refHashes, keyspace.HashKey(key))
-		hashSum += refHashes[len(refHashes)-1]
+	hint := locationHint{location: uint16(item.Location)}
+	if refs := wire.TrimValueField(item.Content); len(refs) > 0 {
+		hint.refsDigest = uint8(xxhash.Sum64(refs[:min(len(refs), maxDigestedBytes)]))
 	}
-	hint := locationHint{location: uint16(item.Location), refsDigest: uint8(hashSum)}
 	if hint == previous {
 		return
 	}
-	inferred := locationHint{location: hint.location, isInferred: true}
+	inferred, refHashes := locationHint{location: hint.location, isInferred: true}, make([]uint64, 0, maxInferredHints)
 	if hasParent(item, items) {
-		hint, refHashes = inferred, nil
+		hint = inferred
+	} else {
+		for _, key := range wire.AllRefs(item.Content) {
+			if refHashes = append(refHashes, keyspace.HashKey(key)); len(refHashes) == maxInferredHints {
+				break
+			}
+		}
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -32,7 +33,7 @@ func TestNothingPointsIntoReusedMemory(t *testing.T) {
 		}
 	}
 	for _, object := range objects {
-		cached, _ := runtime.sessionServer.Cache.lookUp(object.Key, keyspace.HashKey(object.Key))
+		cached, _ := runtime.sessionServer.Cache.lookUp(object.Key, keyspace.HashKey(object.Key), nil)
 		if string(object.Value) != object.Key || string(cached.content) != string(encodeContent(object.Value, nil)) {
 			t.Fatalf("object %q has the value %q, and the cached content %q", object.Key, object.Value, cached.content)
 		}
@@ -70,6 +71,37 @@ func TestEndedTxFailsEveryCall(t *testing.T) {
 	}
 }
 
+func TestRepeatedWritesKeepBoundedMemory(t *testing.T) {
+	engine, _ := newScriptedEngine(t)
+	value := make([]byte, 10<<10)
+	err := engine.Run(t.Context(), Options{}, func(tx *Tx) (err error) {
+		for range 2 * maxArenaBytes / len(value) {
+			err = errors.Join(err, tx.Put("a", value))
+		}
+		if keptBytes := tx.memory.arena.CountBytes(); keptBytes > maxArenaBytes {
+			t.Errorf("the transaction keeps %d bytes for one value of %d", keptBytes, len(value))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCachedBodyOutlivesItsReplacement(t *testing.T) {
+	for _, size := range []int{100, maxReusedBytes - 1, maxReusedBytes, 3 * maxReusedBytes} {
+		cache, contents := NewCache(1<<20), [][]byte{bytes.Repeat([]byte{1}, size), bytes.Repeat([]byte{2}, size)}
+		var found [2]body
+		for i, content := range contents {
+			cache.store("a", body{content: content, version: uint64(i + 1)}, false)
+			found[i], _ = cache.lookUp("a", keyspace.HashKey("a"), nil)
+		}
+		if !bytes.Equal(found[0].content, contents[0]) || !bytes.Equal(found[1].content, contents[1]) {
+			t.Errorf("a body of %d bytes has changed after its lookup", size)
+		}
+	}
+}
+
 func TestDeferredStoreKeepsNoStaleCopy(t *testing.T) {
 	for _, isInvalidated := range []bool{false, true} {
 		engine, runtime := newScriptedEngine(t)
@@ -102,7 +134,7 @@ func TestCopyIsNotUsedWhileItsClientOverwritesIt(t *testing.T) {
 	cache.storeItems([]*wire.Item{runtime.setObject("a", "", 1)})
 	commitCount := 0
 	runtime.intercept = func(request *wire.Request) (*wire.Response, error) {
-		if _, isCached := cache.lookUp("a", keyspace.HashKey("a")); isCached || request.GetCommit() == nil {
+		if _, isCached := cache.lookUp("a", keyspace.HashKey("a"), nil); isCached || request.GetCommit() == nil {
 			t.Errorf("got the request %v with a usable copy: %t; expected a commit without one", request, isCached)
 		}
 		commitCount++

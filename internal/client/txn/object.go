@@ -1,11 +1,11 @@
 package txn
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
-	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -52,41 +52,33 @@ func decodeClock(encoded vclock.Clock) Clock {
 	return append(Clock(nil), entries...)
 }
 
-// Field numbers of wire.Content and wire.Ref. This file encodes and decodes them directly, because
-// the generated code allocates once per reference.
-const (
-	contentValueField = 1
-	contentRefField   = 2
-	refLabelField     = 1
-	refKeyField       = 2
-)
+// This file encodes and decodes wire.Content directly, because the generated code allocates once per reference.
 
 func getFieldSize(length int) int {
-	if length == 0 {
+	switch {
+	case length == 0:
 		return 0
+	case length < 0x80:
+		return 2 + length
 	}
 	return 1 + protowire.SizeBytes(length)
 }
 
-func getRefSize(ref Ref) int { return getFieldSize(len(ref.Label)) + getFieldSize(len(ref.Key)) }
+func getRefSize(ref *Ref) int { return getFieldSize(len(ref.Label)) + getFieldSize(len(ref.Key)) }
 
 func getContentSize(value []byte, refs []Ref) int {
 	size := getFieldSize(len(value))
-	for _, ref := range refs {
-		size += getFieldSize(getRefSize(ref))
+	for i := range refs {
+		size += getFieldSize(getRefSize(&refs[i]))
 	}
 	return size
 }
 
-func appendField[T string | []byte](buffer []byte, field protowire.Number, data T) []byte {
+func appendField[T string | []byte](buffer []byte, tag byte, data T) []byte {
 	if len(data) == 0 {
 		return buffer
 	}
-	return append(appendFieldHeader(buffer, field, len(data)), data...)
-}
-
-func appendFieldHeader(buffer []byte, field protowire.Number, length int) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.BytesType), uint64(length))
+	return append(binary.AppendUvarint(append(buffer, tag), uint64(len(data))), data...)
 }
 
 func encodeContent(value []byte, refs []Ref) []byte {
@@ -94,10 +86,11 @@ func encodeContent(value []byte, refs []Ref) []byte {
 }
 
 func appendContent(content, value []byte, refs []Ref) []byte {
-	content = appendField(content, contentValueField, value)
-	for _, ref := range refs {
-		content = appendFieldHeader(content, contentRefField, getRefSize(ref))
-		content = appendField(appendField(content, refLabelField, ref.Label), refKeyField, ref.Key)
+	content = appendField(content, wire.ContentValueTag, value)
+	for i := range refs {
+		ref := &refs[i]
+		content = binary.AppendUvarint(append(content, wire.ContentRefTag), uint64(getRefSize(ref)))
+		content = appendField(appendField(content, wire.RefLabelTag, ref.Label), wire.RefKeyTag, ref.Key)
 	}
 	return content
 }
@@ -105,44 +98,32 @@ func appendContent(content, value []byte, refs []Ref) []byte {
 // decodeObject copies content and clock into one new buffer. The strings of Refs point into parts
 // of that buffer that Value does not cover, so nothing can modify them.
 func decodeObject(key string, content, clock []byte, version uint64) (Object, error) {
-	buffer := slices.Concat(content, clock)
+	buffer := make([]byte, len(content)+len(clock))
+	copy(buffer[copy(buffer, content):], clock)
 	content = buffer[:len(content)]
 	object := Object{Key: key, Exists: true, version: version, clock: buffer[len(content):]}
 	refCount := 0
-	valid := wire.VisitFields(content, func(field protowire.Number, data []byte) {
+	isValid := wire.VisitFields(content, func(field protowire.Number, data []byte) {
 		switch field {
-		case contentValueField:
+		case protowire.Number(wire.ContentValueTag >> 3):
 			object.Value = data
-		case contentRefField:
+		case protowire.Number(wire.ContentRefTag >> 3):
 			refCount++
 		}
 	})
-	if refCount > 0 {
-		object.Refs = make([]Ref, 0, refCount)
-		wire.VisitFields(content, func(field protowire.Number, data []byte) {
-			if field == contentRefField {
-				ref, refValid := decodeRef(data)
-				object.Refs, valid = append(object.Refs, ref), valid && refValid
-			}
-		})
+	if refCount > 0 && isValid {
+		// A caller often appends one reference, which would otherwise allocate twice as many again.
+		object.Refs = make([]Ref, refCount, refCount+1)
+		rest := wire.TrimValueField(content)
+		for i := 0; i < refCount && isValid; i++ {
+			ref := &object.Refs[i]
+			ref.Label, ref.Key, rest, isValid = wire.CutRef(rest)
+		}
 	}
-	if !valid {
+	if !isValid {
 		return Object{}, fmt.Errorf("qgraph: content of object %q is malformed", key)
 	}
 	return object, nil
-}
-
-func decodeRef(message []byte) (ref Ref, valid bool) {
-	valid = wire.VisitFields(message, func(field protowire.Number, data []byte) {
-		text := unsafe.String(unsafe.SliceData(data), len(data))
-		switch field {
-		case refLabelField:
-			ref.Label = text
-		case refKeyField:
-			ref.Key = text
-		}
-	})
-	return ref, valid
 }
 
 // DecodeItem returns a copy of the body in item.

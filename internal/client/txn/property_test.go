@@ -65,7 +65,7 @@ func TestCacheStaysBoundedAndReturnsStoredCopies(t *testing.T) {
 		key := fmt.Sprint(random.IntN(300))
 		cache.store(key, body{content: bytes.Repeat([]byte(key), random.IntN(200)), version: version}, false)
 		key = fmt.Sprint(random.IntN(300))
-		if found, isCached := cache.lookUp(key, keyspace.HashKey(key)); isCached {
+		if found, isCached := cache.lookUp(key, keyspace.HashKey(key), nil); isCached {
 			if hitCount++; len(bytes.ReplaceAll(found.content, []byte(key), nil)) > 0 {
 				t.Fatalf("key %s has content %q", key, found.content)
 			}
@@ -97,7 +97,7 @@ func TestInvalidatedCopiesDoNotGrowTheCache(t *testing.T) {
 	}
 	for i := range 20 * keptCount {
 		key := fmt.Sprint(i)
-		found, isCached := cache.lookUp(key, keyspace.HashKey(key))
+		found, isCached := cache.lookUp(key, keyspace.HashKey(key), nil)
 		if isCached != (i%20 == 0) || isCached && string(found.content) != key || found.hot != (i%100 == 1) {
 			t.Fatalf("key %s has the copy %+v (cached: %t)", key, found, isCached)
 		}
@@ -130,12 +130,12 @@ func TestCacheOrdersVersions(t *testing.T) {
 		{invalidate(31), 0},
 	} {
 		test.action()
-		if found, _ := cache.lookUp("a", hash); found.version != test.expectedVersion {
+		if found, _ := cache.lookUp("a", hash, nil); found.version != test.expectedVersion {
 			t.Fatalf("step %d: got version %d, expected %d", step, found.version, test.expectedVersion)
 		}
 	}
 	store(body{version: 40})()
-	if _, isCached := cache.lookUp("a colliding key", hash); isCached {
+	if _, isCached := cache.lookUp("a colliding key", hash, nil); isCached {
 		t.Fatal("the copy of another key was returned")
 	}
 }
@@ -153,6 +153,32 @@ func FuzzDecodeObject(f *testing.F) {
 		if err := wire.Decode(encodeContent(object.Value, object.Refs), &actual); err != nil || !bytes.Equal(actual.Value, expected.Value) ||
 			!slices.EqualFunc(actual.Refs, expected.Refs, func(a, b *wire.Ref) bool { return a.Label == b.Label && a.Key == b.Key }) {
 			t.Fatalf("got %v, %v; expected %v", &actual, err, &expected)
+		}
+	})
+}
+
+// FuzzPutChecksEachReference compares the single check of encodeChecked with one per reference.
+func FuzzPutChecksEachReference(f *testing.F) {
+	for _, text := range []string{"", "plain", "é", "\xc3", "\xa9", "\x00key", strings.Repeat("a", 195), strings.Repeat("é", 512), strings.Repeat("a", 1025)} {
+		f.Add(text, "key", "label")
+		f.Add("label", text, "\xa9")
+		f.Add("label", text, "")
+	}
+	f.Fuzz(func(t *testing.T, label, key, nextLabel string) {
+		engine, _ := newScriptedEngine(t)
+		refs := []Ref{{label, key}, {nextLabel, "next"}}
+		expected := CheckObject("a", nil, refs, nil)
+		err := engine.Run(t.Context(), Options{}, func(tx *Tx) error {
+			if err := tx.Put("a", []byte("\xff"), refs...); err != nil {
+				return err
+			}
+			if object, err := tx.Get("a"); err != nil || !slices.Equal(object.Refs, refs) {
+				t.Errorf("read the references %q with error %v, expected %q", object.Refs, err, refs)
+			}
+			return nil
+		})
+		if fmt.Sprint(err) != fmt.Sprint(expected) {
+			t.Fatalf("got the error %v, expected %v", err, expected)
 		}
 	})
 }

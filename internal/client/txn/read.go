@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
-	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -50,7 +49,10 @@ func (t *Tx) readInto(objects []Object, keys []string) error {
 // loadObjects reads the keys that the run lacks, in one request, and fills objects.
 func (t *Tx) loadObjects(objects []Object, keys []string) (err error) {
 	t.readCount += len(keys) - 1
-	indexes, missing := make([]int, 0, 8), make([]int, 0, 8)
+	indexes, missing := slices.Grow(make([]int, 0, 8), len(keys)), slices.Grow(make([]int, 0, 8), len(keys))
+	if len(keys) > maxLinearEntries {
+		t.entries = slices.Grow(t.entries, len(keys))
+	}
 	for _, key := range keys {
 		if err := t.checkReadRight(key); err != nil {
 			return err
@@ -104,7 +106,7 @@ func (t *Tx) findLocalBody(key string, hash uint64) (body, source) {
 		found, origin = convertItem(item), sourceServer
 	} else if referent := t.findReferent(key); referent != nil {
 		found, origin = *referent, sourceServer
-	} else if cached, isCached := t.sessionServer.Cache.lookUp(key, hash); isCached || cached.hot || cached.location != 0 {
+	} else if cached, isCached := t.sessionServer.Cache.lookUp(key, hash, &t.memory.ResponseBuffer); isCached || cached.hot || cached.location != 0 {
 		if found = cached; isCached {
 			origin = sourceCache
 		}
@@ -141,7 +143,7 @@ func (t *Tx) fetchBodies(indexes []int) error {
 	if t.deferRead(indexes) {
 		return errReadDeferred
 	}
-	names := make([]itemName, 0, 8)
+	names := slices.Grow(make([]itemName, 0, 8), len(indexes))
 	for _, index := range indexes {
 		names = append(names, itemName{key: t.entries[index].key})
 	}
@@ -263,19 +265,11 @@ func (t *Tx) refreshOutdatedCopies() error {
 	if t.options.ReadOnly || len(t.entries) > maxClockCheckedEntries {
 		return nil
 	}
-	if !slices.ContainsFunc(t.entries, func(e entry) bool { return e.source == sourceCache }) {
-		return nil
-	}
 	suspects := make([]int, 0, maxClockCheckedEntries)
-	for i := range t.entries {
-		for dependency := range vclock.Clock(t.entries[i].body.clock).All() {
-			for index := range t.entries {
-				e := &t.entries[index]
-				if e.getShard() == dependency.Shard && e.source == sourceCache && !e.body.hot && e.location == 0 &&
-					e.body.readIndex < dependency.Index && !slices.Contains(suspects, index) {
-					suspects = append(suspects, index)
-				}
-			}
+	for index := range t.entries {
+		e := &t.entries[index]
+		if e.source == sourceCache && !e.body.hot && e.location == 0 && t.findHighestIndex(e.directory) > e.body.readIndex {
+			suspects = append(suspects, index)
 		}
 	}
 	t.stats.ClockRefreshes += len(suspects)

@@ -22,12 +22,20 @@ type ResponseBuffer struct {
 	items    [2 * inlineCount]wire.Item
 }
 
+// maxArenaBytes bounds the memory that a transaction keeps until its end, however often it is rerun or writes a key.
+const maxArenaBytes = 2 << 20
+
+// allocate returns an empty slice with capacity size, which is valid until the transaction ends.
+func (b *ResponseBuffer) allocate(size int) []byte {
+	if b == nil || b.arena.CountBytes()+size > maxArenaBytes {
+		return make([]byte, 0, size)
+	}
+	return b.arena.Allocate(size)[:0]
+}
+
 // Copy returns a copy of an encoded wire.Response, for Decode.
 func (b *ResponseBuffer) Copy(encoded []byte) []byte {
-	if b == nil {
-		return bytes.Clone(encoded)
-	}
-	return b.arena.Clone(encoded)
+	return append(b.allocate(len(encoded)), encoded...)
 }
 
 // Decode decodes the result of Copy.

@@ -175,7 +175,7 @@ func (t *Tx) prefetchWalk(w *walk, level []string, depth, doneCount int) error {
 	roots := request.Keys[:min(len(request.Keys), maxLinearEntries)]
 	for i, item := range response.Items {
 		if slices.Contains(roots, item.Key) {
-			t.locator.learnLocations(response.Items[i:i+1], 0)
+			t.locator.learnLocations(&wire.ReadRequest{}, response.Items[i:i+1])
 		}
 	}
 	t.entries = slices.Grow(t.entries, len(response.Items))

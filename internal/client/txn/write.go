@@ -3,8 +3,8 @@ package txn
 import (
 	"cmp"
 	"fmt"
+	"unicode/utf8"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -113,11 +113,29 @@ func checkContentSize(key string, value []byte, refs []Ref) error {
 	return nil
 }
 
-func (c change) withContent(memory *buffer.Arena, key string, value []byte, refs []Ref) (change, error) {
-	if err := checkContentSize(key, value, refs); err != nil {
-		return c, err
+// encodeChecked returns the wire.Content of an object, in the memory of the transaction, or the error of Put.
+func (t *Tx) encodeChecked(key string, value []byte, refs []Ref) ([]byte, error) {
+	size, isPlain := getFieldSize(len(value)), true
+	for i := range refs {
+		ref := &refs[i]
+		refSize := getRefSize(ref)
+		size += getFieldSize(refSize)
+		isPlain = isPlain && refSize <= keyspace.MaxKeyBytes && ref.Key != "" && ref.Key[0] != keyspace.SystemPrefix[0]
 	}
-	return c.withEncodedContent(appendContent(memory.Allocate(getContentSize(value, refs))[:0], value, refs)), nil
+	var content []byte
+	if size <= keyspace.MaxObjectBytes {
+		content = appendContent(t.memory.allocate(size), value, refs)
+		// The byte before and the byte after each label and key are ASCII, so one check covers them all.
+		if isPlain && utf8.Valid(content[getFieldSize(len(value)):]) {
+			return content, nil
+		}
+	}
+	for _, ref := range refs {
+		if err := checkRef(ref, t.options.AllowSystemKeys); err != nil {
+			return nil, err
+		}
+	}
+	return content, checkContentSize(key, value, refs)
 }
 
 func (c change) withEncodedContent(content []byte) change {
@@ -131,12 +149,8 @@ func (c change) withEncodedContent(content []byte) change {
 // Put replaces the value and references of an object, or creates it.
 func (t *Tx) Put(key string, value []byte, refs ...Ref) error {
 	return t.modify(key, func(c change) (change, error) {
-		for _, ref := range refs {
-			if err := checkRef(ref, t.options.AllowSystemKeys); err != nil {
-				return c, err
-			}
-		}
-		return c.withContent(&t.memory.arena, key, value, refs)
+		content, err := t.encodeChecked(key, value, refs)
+		return c.withEncodedContent(content), err
 	})
 }
 
@@ -169,7 +183,7 @@ func (t *Tx) editRefs(key string, ref Ref, remove bool) error {
 			if err != nil {
 				return c, err
 			}
-			return c.withContent(&t.memory.arena, key, object.Value, object.Refs)
+			return c.withEncodedContent(encodeContent(object.Value, object.Refs)), checkContentSize(key, object.Value, object.Refs)
 		default:
 			c.kind, c.edits, c.isInherited = changeEdit, append(c.edits, edit), false
 			c.operationBytes += int32(edit.SizeVT())

@@ -39,11 +39,16 @@ func (f *Frame) TakePayload() []byte {
 	return slices.Clone(f.buffer[frameHeaderBytes:])
 }
 
-// AppendMessage adds a field whose value is message. size is message.SizeVT().
-func (f *Frame) AppendMessage(field protowire.Number, message wire.Marshaler, size int) {
+// AppendField adds a length-delimited field of size bytes, and returns them for the caller to fill.
+func (f *Frame) AppendField(field protowire.Number, size int) []byte {
 	header := protowire.AppendVarint(protowire.AppendTag(f.buffer, field, protowire.BytesType), uint64(size))
 	f.buffer = slices.Grow(header, size)[:len(header)+size]
-	wire.MustEncode(message.MarshalToSizedBufferVT(f.buffer[len(header):]))
+	return f.buffer[len(header):]
+}
+
+// AppendMessage adds a field whose value is message. size is message.SizeVT().
+func (f *Frame) AppendMessage(field protowire.Number, message wire.Marshaler, size int) {
+	wire.MustEncode(message.MarshalToSizedBufferVT(f.AppendField(field, size)))
 }
 
 // AppendFlag adds a boolean field whose value is true.

@@ -97,6 +97,9 @@ func (t *clientTimer) Stop() (wasActive bool) {
 	return wasActive
 }
 
+// IsBusy implements connpool.Environment.
+func (*client) IsBusy() bool { return false }
+
 // RunAfterYield implements connpool.Environment.
 func (c *client) RunAfterYield(run func()) { c.simulation.runAfter(time.Microsecond, run) }
 
