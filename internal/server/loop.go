@@ -22,7 +22,7 @@ type event struct {
 	source   uint32 // a server
 	batch    *wire.PeerBatch
 	session  *session
-	requests *wire.RequestBatch
+	requests *wire.RequestFrame
 }
 
 func (i *instance) getMonotonicTime() time.Duration { return time.Since(i.startTime) + time.Second }
@@ -142,7 +142,7 @@ func (i *instance) handleEvents(events []event) {
 		case next.requests != nil:
 			next.session.requestCount += len(next.requests.Requests)
 			next.session.recordReads(next.requests.Requests)
-			i.node.HandleRequests(next.session.id, next.requests)
+			i.node.HandleRequestFrame(next.session.id, next.requests)
 		case next.call != nil:
 			next.call()
 		default:

@@ -80,19 +80,21 @@ func (s *session) run(ctx context.Context) error {
 		if err := frame.sendRefusals(func(batch *wire.ResponseBatch) error { return s.conn.Send(batch) }); err != nil {
 			return err
 		}
-		s.handleBatch(ctx, &frame.RequestBatch, size, welcome.ShardCount)
+		s.handleFrame(ctx, wire.NewRequestFrame(&frame.RequestBatch), size, welcome.ShardCount)
 	}
 }
 
 // handlePayload runs on the event loop. It leaves a frame that is large, undecodable or administrative
 // to the session's goroutine.
 func (s *session) handlePayload(ctx context.Context, payload []byte, shardCount uint32) (isHandled bool) {
-	batch := new(wire.RequestBatch)
-	if len(payload) > maxPolledFrameBytes || wire.Decode(payload, batch) != nil ||
-		slices.ContainsFunc(batch.Requests, mayBlock) {
+	if len(payload) > maxPolledFrameBytes {
 		return false
 	}
-	s.handleBatch(ctx, batch, len(payload), shardCount)
+	frame, err := wire.DecodeRequestFrame(payload)
+	if err != nil || slices.ContainsFunc(frame.Requests, mayBlock) {
+		return false
+	}
+	s.handleFrame(ctx, frame, len(payload), shardCount)
 	return true
 }
 
@@ -112,32 +114,40 @@ func (i *instance) newWelcome() *wire.Welcome {
 	return welcome
 }
 
-func (s *session) handleBatch(ctx context.Context, batch *wire.RequestBatch, sizeBytes int, shardCount uint32) {
+// handleFrame takes over frame.
+func (s *session) handleFrame(ctx context.Context, frame *wire.RequestFrame, sizeBytes int, shardCount uint32) {
 	var responses []*wire.Response
-	admitted := batch.Requests[:0]
-	for _, request := range batch.Requests {
-		if response := s.answerLocally(ctx, request, shardCount); response != nil {
+	frame.DeleteRequests(func(request *wire.Request) bool {
+		response := s.answerLocally(ctx, request, shardCount)
+		if response != nil {
 			responses = append(responses, response)
 		} else if request.GetIndexes() != nil {
 			s.startIndexRequest(ctx, request)
-		} else {
-			admitted = append(admitted, request)
 		}
+		return response != nil || request.GetIndexes() != nil
+	})
+	s.acknowledgements.FilterRequests(frame.RequestBatch)
+	needsBatch := len(responses) > 0
+	isEmpty := len(frame.Requests)+len(frame.Acknowledgements)+len(frame.Releases) == 0 && !frame.Ping
+	if s.instance == nil || isEmpty || !s.queueFrame(frame, sizeBytes) {
+		responses, needsBatch = s.appendQueueRefusals(responses, frame.Requests), needsBatch || len(frame.Requests) > 0 || frame.Ping
+		frame.Release()
 	}
-	batch.Requests = admitted
-	s.acknowledgements.FilterRequests(batch)
-	isEmpty := len(admitted)+len(batch.Acknowledgements)+len(batch.Releases) == 0 && !batch.Ping
-	isQueued := s.instance != nil && !isEmpty && s.queueBatch(batch, sizeBytes)
-	if !isQueued && len(admitted) > 0 {
-		s.server.metrics.queueRefusals.Add(uint64(len(admitted)))
-		failure := wire.NewFailure(wire.Code_CODE_OVERLOADED, "the request queue of server %s is full", s.server.config.Name)
-		for _, request := range admitted {
-			responses = append(responses, &wire.Response{Id: request.Id, Failure: failure})
-		}
-	}
-	if len(responses) > 0 || !isQueued && batch.Ping {
+	if needsBatch {
 		s.sendBatch(&wire.ResponseBatch{Responses: responses})
 	}
+}
+
+func (s *session) appendQueueRefusals(responses []*wire.Response, requests []*wire.Request) []*wire.Response {
+	if len(requests) == 0 {
+		return responses
+	}
+	s.server.metrics.queueRefusals.Add(uint64(len(requests)))
+	failure := wire.NewFailure(wire.Code_CODE_OVERLOADED, "the request queue of server %s is full", s.server.config.Name)
+	for _, request := range requests {
+		responses = append(responses, &wire.Response{Id: request.Id, Failure: failure})
+	}
+	return responses
 }
 
 // sendBatch sends a batch that does not come from the node. Any goroutine may call it.
@@ -206,13 +216,13 @@ func (s *session) checkRequest(request *wire.Request, shardCount uint32) *wire.F
 	return s.principal.CheckRequest(request)
 }
 
-// queueBatch reports whether the event loop's queue had room for batch.
-func (s *session) queueBatch(batch *wire.RequestBatch, sizeBytes int) bool {
+// queueFrame reports whether the event loop's queue had room for frame, and has taken it over.
+func (s *session) queueFrame(frame *wire.RequestFrame, sizeBytes int) bool {
 	current := s.instance
 	if s.id == 0 {
 		s.open()
 	}
-	return current.clientEvents.pushUnlessFull(event{session: s, requests: batch}, sizeBytes+eventOverheadBytes)
+	return current.clientEvents.pushUnlessFull(event{session: s, requests: frame}, sizeBytes+eventOverheadBytes)
 }
 
 func (s *session) open() {

@@ -65,49 +65,21 @@ func (a *Arena) Reset() {
 	a.shardRequests.reset()
 }
 
-// DecodeRequestBatch decodes a client's frame into batch, which must be empty. Of its requests, only reads, commits and
-// validations are in a.
-func (a *Arena) DecodeRequestBatch(encoded []byte, batch *RequestBatch) error {
-	const requestsField, acknowledgementsField = 1, 2
-	counts := countFields(encoded)
-	requests, rest := a.requests.take(counts[requestsField]), encoded
-	for _, request := range requests {
-		var field []byte
-		field, rest = cutField(rest, requestsField)
-		request.Operation = a.reserveOperation(field)
+// NewRead returns a ReadRequest with keyCount empty keys and, if hasCounters, as many empty counters.
+func (a *Arena) NewRead(keyCount int, hasCounters bool) *ReadRequest {
+	read := &a.readRequests.takeOne().read
+	if read.Keys = a.strings.take(keyCount); hasCounters {
+		read.Counters = a.strings.take(keyCount)
 	}
-	batch.Requests, batch.Acknowledgements = requests[:0], a.acknowledgements.take(counts[acknowledgementsField])[:0]
-	err := batch.UnmarshalVTUnsafe(encoded)
-	for index, request := range batch.Requests {
-		switch request.Operation.(type) {
-		case *Request_Read, *Request_Commit, *Request_Validate:
-		default:
-			batch.Requests[index] = new(Request)
-			assign(batch.Requests[index], request)
-		}
-	}
-	return err
+	return read
 }
 
-// reserveOperation returns the first operation of an encoded Request, empty, or nil if it belongs on the heap. The decoder
-// replaces it by any other that follows.
-func (a *Arena) reserveOperation(encoded []byte) (operation isRequest_Operation) {
-	const readField, commitField, validateField, commitPartsField, validatePartsField = 2, 3, 4, 6, 1
-	switch number, field, _ := cutBytesField(encoded); number {
-	case readField:
-		reserved := a.readRequests.takeOne()
-		reserved.operation.Read, operation = &reserved.read, &reserved.operation
-		a.reserveRead(&reserved.read, field)
-	case commitField:
-		reserved := a.commits.takeOne()
-		reserved.operation.Commit, operation = &reserved.commit, &reserved.operation
-		reserved.commit.Parts = a.reserveParts(field, commitPartsField)
-	case validateField:
-		reserved := a.validations.takeOne()
-		reserved.operation.Validate, operation = &reserved.validate, &reserved.operation
-		reserved.validate.Parts = a.reserveParts(field, validatePartsField)
+// AppendItems is append for a list in a.
+func (a *Arena) AppendItems(list, items []*Item) []*Item {
+	if count := len(list) + len(items); count > cap(list) {
+		list = append(a.items.pointers.take(2 * count)[:0], list...)
 	}
-	return operation
+	return append(list, items...)
 }
 
 func (a *Arena) reserveRead(read *ReadRequest, encoded []byte) {

@@ -111,10 +111,17 @@ func checkArenaDecoder[M generatedMessage](t *testing.T, newMessage func() M, de
 	}
 }
 
-func TestArenaDecodesRequestBatchesLikeTheLibrary(t *testing.T) {
-	checkArenaDecoder(t, func() *RequestBatch { return new(RequestBatch) }, func(arena *Arena, encoded []byte) (*RequestBatch, error) {
-		batch := new(RequestBatch)
-		return batch, arena.DecodeRequestBatch(encoded, batch)
+func TestRequestFrameDecodesLikeTheLibrary(t *testing.T) {
+	checkArenaDecoder(t, func() *RequestBatch { return new(RequestBatch) }, func(_ *Arena, encoded []byte) (*RequestBatch, error) {
+		frame, err := DecodeRequestFrame(encoded)
+		if err != nil {
+			return nil, err
+		}
+		defer frame.Release()
+		if len(frame.memory) != len(frame.Requests) {
+			t.Fatalf("the frame %x has memory for %d of %d requests", encoded, len(frame.memory), len(frame.Requests))
+		}
+		return frame.CloneVT(), nil
 	})
 }
 
@@ -148,36 +155,33 @@ func TestArenaDecodesAndCopiesShardRequestsLikeTheLibrary(t *testing.T) {
 
 func TestOnlyReadsCommitsAndValidationsAreInAnArena(t *testing.T) {
 	read, lock := Encode(&Request{Operation: &Request_Read{&ReadRequest{}}}), Encode(&Request{Id: 7, Operation: &Request_Lock{&LockRequest{}}})
-	var arena Arena
-	var batch RequestBatch
-	if err := arena.DecodeRequestBatch(Encode(&RequestEnvelope{Requests: [][]byte{lock, slices.Concat(read, lock)}}), &batch); err != nil {
+	frame, err := DecodeRequestFrame(Encode(&RequestEnvelope{Requests: [][]byte{lock, slices.Concat(read, lock)}}))
+	if err != nil {
 		t.Fatal(err)
 	}
-	requests := slices.Clone(batch.Requests)
-	arena.Reset()
+	requests := slices.Clone(frame.Requests)
+	frame.Release()
 	for index, request := range requests {
 		if request.Id != 7 || request.GetLock() == nil {
-			t.Errorf("request %d is %v after the reset, expected the lock request", index, request)
+			t.Errorf("request %d is %v after the release, expected the lock request", index, request)
 		}
 	}
 }
 
-func TestArenaDecodesACommitAndAReadWithoutAllocating(t *testing.T) {
-	part := &Part{Reads: []*Read{{Key: "a"}, {Key: "b"}}, Writes: []*Write{{Key: "a", Content: []byte{1}}}, Adds: []*Add{{Key: "c"}}}
-	read := &ReadRequest{Keys: []string{"a", "b"}, Locations: []uint32{1, 900}, ReferentLabels: []string{"l"}, ReferentPositions: []uint32{1}}
-	encoded := Encode(&RequestBatch{
-		Requests:         []*Request{{Operation: &Request_Commit{&Commit{Parts: []*Part{part, part}}}}, {Operation: &Request_Read{read}}},
-		Acknowledgements: []*Acknowledge{{Shard: 1}},
-	})
-	var arena Arena
-	allocationCount := testing.AllocsPerRun(100, func() {
-		var batch RequestBatch
-		if err := arena.DecodeRequestBatch(encoded, &batch); err != nil {
-			t.Fatal(err)
-		}
-		arena.Reset()
-	})
-	if allocationCount != 0 {
-		t.Errorf("decoding made %v allocations, expected 0", allocationCount)
+func TestRequestWhoseMemoryIsTakenOutlivesItsFrame(t *testing.T) {
+	batch := new(RequestBatch)
+	for id := range uint64(3) {
+		batch.Requests = append(batch.Requests, &Request{Id: id + 1, Operation: &Request_Read{&ReadRequest{Keys: make([]string, id)}}})
+	}
+	frame, err := DecodeRequestFrame(Encode(batch))
+	if err != nil {
+		t.Fatal(err)
+	}
+	frame.DeleteRequests(func(request *Request) bool { return request.Id == 1 })
+	released, taken := frame.Requests[0], frame.Requests[1]
+	_, sizeBytes := frame.TakeMemory(1)
+	frame.Release()
+	if expected := batch.Requests[2]; !Equal(taken, expected) || sizeBytes != expected.SizeVT() || released.Id != 0 {
+		t.Errorf("took %v of %d bytes and released %v, expected %v and an erased request", taken, sizeBytes, released, expected)
 	}
 }

@@ -1,7 +1,14 @@
 package wire
 
-// maxKeptElements is the capacity above which a slab gives its memory to the garbage collector at a reset.
-const maxKeptElements = 4096
+import "unsafe"
+
+// maxKeptBytes is the capacity above which a slab gives its memory to the garbage collector at a reset.
+const maxKeptBytes = 512 << 10
+
+func countKeptElements[T any]() int {
+	var element T
+	return maxKeptBytes / int(unsafe.Sizeof(element))
+}
 
 // slab hands out consecutive zero values. If it has to grow, the earlier ones stay where they are.
 type slab[T any] struct{ used []T }
@@ -12,7 +19,7 @@ func (s *slab[T]) take(count int) []T {
 		return nil
 	}
 	if count > cap(s.used)-len(s.used) {
-		s.used = make([]T, 0, max(count, min(2*cap(s.used)+count, maxKeptElements)))
+		s.used = make([]T, 0, max(count, min(2*cap(s.used)+count, countKeptElements[T]())))
 	}
 	start, end := len(s.used), len(s.used)+count
 	s.used = s.used[:end]
@@ -38,7 +45,7 @@ func (s *slab[T]) reset() {
 		return
 	}
 	clear(s.used)
-	if s.used = s.used[:0]; cap(s.used) > maxKeptElements {
+	if s.used = s.used[:0]; cap(s.used) > countKeptElements[T]() {
 		s.used = nil
 	}
 }

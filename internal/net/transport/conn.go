@@ -76,8 +76,7 @@ func (o Options) applyDefaults() Options {
 }
 
 type queuedFrame struct {
-	message Message
-	encoded *Frame // instead of message
+	encoded *Frame
 	size    int
 	due     time.Duration // on the clock of getMonotonicTime; zero without injected faults
 }
@@ -134,13 +133,18 @@ func NewConn(stream net.Conn, options Options) *Conn {
 	return c
 }
 
-// Send queues message, which must not change afterwards. It never blocks. If the queue is full, it
+// Send encodes and queues message, which it only borrows. It never blocks. If the queue is full, it
 // closes the connection and returns ErrQueueFull. After an error, no byte of message is ever sent.
 func (c *Conn) Send(message Message) error {
 	if polled := c.polled.Load(); polled != nil {
 		return polled.send(message)
 	}
-	return c.enqueue(queuedFrame{message: message, size: message.SizeVT()})
+	frame, size := NewFrame(), message.SizeVT()
+	var err error
+	if frame.buffer, err = appendFrame(frame.buffer[:0], message, size); err != nil {
+		return c.fail(err)
+	}
+	return c.enqueue(queuedFrame{encoded: frame, size: size})
 }
 
 func (c *Conn) enqueue(frame queuedFrame) error {
@@ -155,7 +159,7 @@ func (c *Conn) enqueue(frame queuedFrame) error {
 	}
 	if c.outgoing != nil {
 		frame.due = c.outgoing.drawDueTime(frame.size)
-	} else if frame.encoded != nil && c.queuedBytes == 0 && c.tryWriteLocked(frame.encoded) {
+	} else if c.queuedBytes == 0 && c.tryWriteLocked(frame.encoded) {
 		c.mutex.Unlock()
 		return nil
 	}
@@ -341,13 +345,8 @@ func (c *Conn) writeFrames(frames []queuedFrame) error {
 	pooled := writeBuffers.Get().(*[]byte)
 	buffer := (*pooled)[:0]
 	for index, frame := range frames {
-		var err error
-		if encoded := frame.encoded; encoded != nil {
-			buffer = append(buffer, encoded.buffer[encoded.writtenBytes:]...)
-			encoded.release()
-		} else if buffer, err = appendFrame(buffer, frame.message, frame.size); err != nil {
-			return err
-		}
+		buffer = append(buffer, frame.encoded.buffer[frame.encoded.writtenBytes:]...)
+		frame.encoded.release()
 		if len(buffer) < writeChunkBytes && index < len(frames)-1 {
 			continue
 		}

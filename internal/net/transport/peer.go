@@ -60,9 +60,6 @@ func (p *peer) send(batch *wire.PeerBatch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.conn != nil {
-		if p.conn.polled.Load() == nil {
-			batch = batch.CloneVT()
-		}
 		_ = p.conn.Send(batch) // an error has closed the connection, which run reports
 	} else if !p.isStopped && !p.isOverflowingLocked() {
 		p.pending = append(p.pending, batch.CloneVT())

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -23,7 +22,7 @@ const (
 )
 
 // Commit coordinates an attempt, and calls reply once: with its outcome, or with CODE_IN_DOUBT.
-// sessionServer will cache the writes. The table owns commit from then on.
+// sessionServer will cache the writes. The table borrows commit until then. reply borrows its response, and may keep the failure.
 func (t *Table) Commit(commit *wire.Commit, sessionServer uint32, reply func(*wire.Response)) {
 	if t.isTooFarAhead(commit) {
 		reply(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_ATTEMPT_TIME, "attempt time %d is too far ahead of the cluster time", commit.AttemptTime)})
@@ -185,7 +184,9 @@ func (t *Table) handleVoteReply(r *row, reply *wire.VoteReply) {
 	if r.phase != phasePreparing || !p.isPending {
 		return // after a Revoke the coordinator never commits on votes (S4)
 	}
-	p.isPending, p.voteIndex, p.inherited = false, reply.Index, reply.Clock
+	start := len(r.inheritedClocks)
+	r.inheritedClocks = append(r.inheritedClocks, reply.Clock...)
+	p.isPending, p.voteIndex, p.inherited = false, reply.Index, r.inheritedClocks[start:]
 	r.commitTime = max(r.commitTime, reply.Time)
 	p.version = cmp.Or(reply.Version, reply.Index)
 	if reply.Committed {
@@ -232,26 +233,26 @@ func (t *Table) checkVotes(r *row) {
 
 // commit announces the outcome once every vote index is known.
 func (t *Table) commit(r *row) {
-	versions := make([]uint64, len(r.participants))
+	versions := t.outcome.Versions[:0]
 	r.ownClock = r.inlineOwnClock[:0]
 	for i := range r.participants {
-		prefetch.Head(r.participants[i].inherited)
 		entry := vclock.Entry{Shard: r.participants[i].shard, Index: r.participants[i].voteIndex}
-		versions[i], r.ownClock = r.participants[i].version, r.ownClock.Append(entry)
+		versions, r.ownClock = append(versions, r.participants[i].version), r.ownClock.Append(entry)
 		t.merger.Add(entry, 0)
 	}
 	for i := range r.participants {
 		t.merger.Inherit(r.participants[i].inherited, t.watermarks)
 	}
-	r.clock = t.merger.Finish()
+	r.clock = t.merger.FinishInto(r.inlineClocks[:0])
 	t.process.CommitClock.ObserveCommit(r.commitTime)
 	if r.role == roleCoordinator {
 		t.process.Counters.CommitsCoordinated++
 	}
 	if slices.Contains(versions, 0) {
-		versions = nil
+		versions = versions[:0]
 	}
-	r.respond(&wire.Response{Versions: versions, Clock: r.clock})
+	t.outcome.Versions, t.outcome.Clock = versions, r.clock
+	r.respond(&t.outcome)
 	if len(r.participants) == 1 && r.participants[0].state == wire.AttemptState_ATTEMPT_STATE_COMMITTED && r.phase == phasePreparing {
 		t.remove(r) // the vote was its own decision
 		return

@@ -186,7 +186,7 @@ func (t *Table) handleResolverAnswer(r *row, p *participantState, answer *wire.A
 	case answer.State == wire.AttemptState_ATTEMPT_STATE_COMMITTED && !r.isOwnCommit(answer):
 		r.respond(&wire.Response{}) // the shard's one vote under this ID was for another commit (S2)
 	case answer.State == wire.AttemptState_ATTEMPT_STATE_COMMITTED:
-		r.respond(&wire.Response{Committed: true, Call: &wire.CallResult{Value: answer.CallResult}})
+		r.respond(&wire.Response{Committed: true, Call: &wire.CallResult{Value: slices.Clone(answer.CallResult)}})
 	case answer.State == wire.AttemptState_ATTEMPT_STATE_ABORTED, isExpired && answer.WithinRetention && p.shard == r.retainingShard:
 		r.respond(&wire.Response{})
 	case isExpired && p.isPending:

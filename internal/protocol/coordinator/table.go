@@ -3,10 +3,12 @@
 package coordinator
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/freelist"
 	"github.com/dalmoor-freight/qgraph/internal/base/hashtable"
 	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
@@ -36,7 +38,10 @@ const (
 	roleResolver         // for a client; knows no run, and only probes
 )
 
-const inlineParticipantCount = 4
+const (
+	inlineParticipantCount = 4
+	inlineClockBytes       = 8 * vclock.MaxStoredEntries
+)
 
 // row is one attempt in progress.
 type row struct {
@@ -64,12 +69,14 @@ type row struct {
 	reply         func(*wire.Response) // nil once called
 	vote          participant.UndecidedVote
 
+	inheritedClocks []byte // of the vote replies so far
 	ownClock, clock vclock.Clock
 	commitTime      committime.Time // the highest time of the votes that are known so far (H1)
 
 	// A typical attempt needs no further allocation, and so no further cache miss.
 	inlineParticipants [inlineParticipantCount]participantState
 	inlineOwnClock     [8 * inlineParticipantCount]byte
+	inlineClocks       [inlineClockBytes]byte // for inheritedClocks, and then for clock
 }
 
 type participantState struct {
@@ -80,7 +87,7 @@ type participantState struct {
 	isPending bool
 	state     wire.AttemptState
 	voteIndex uint64
-	inherited vclock.Clock
+	inherited vclock.Clock // a part of the row's inheritedClocks
 	sentAt    time.Duration
 }
 
@@ -103,6 +110,10 @@ type Table struct {
 	rows   hashtable.Table[uint64, *row]
 	timers []timer  // in order of creation
 	shards []uint32 // the result of listShards
+	// removedRows may still be in use by the callers of remove. They become freeRows at the start of the next input.
+	removedRows []*row
+	freeRows    freelist.List[row]
+	outcome     wire.Response // lent to each reply of a commit
 	// voteLatency is the smoothed time from Prepare to the last vote.
 	voteLatency time.Duration
 
@@ -122,7 +133,8 @@ func (t *Table) CountRows() int { return t.rows.Len() }
 func (t *Table) GetVoteLatency() time.Duration { return t.voteLatency }
 
 func (t *Table) addRow(id uint64, attempt wire.AttemptID, shards []uint32) *row {
-	r := new(row)
+	r := t.freeRows.Get()
+	r.inheritedClocks = r.inlineClocks[:0]
 	r.id, r.attempt, r.startedAt = id, attempt, t.process.Now
 	r.participants = slices.Grow(r.inlineParticipants[:0], len(shards))[:len(shards)]
 	for i, shard := range shards {
@@ -140,6 +152,18 @@ func (t *Table) remove(r *row) {
 	t.routes.Unpark(&r.parking)
 	r.phase, t.timers[r.timerIndex].row = phaseDone, nil
 	t.rows.Delete(r.id, r.id)
+	if r.fanOut == nil { // the scheduler may refer to the others
+		t.removedRows = append(t.removedRows, r)
+	}
+}
+
+func (t *Table) recycleRows() {
+	for _, r := range t.removedRows {
+		*r = row{}
+		t.freeRows.Put(r)
+	}
+	clear(t.removedRows)
+	t.removedRows = t.removedRows[:0]
 }
 
 func (t *Table) findRow(id uint64) *row { return t.rows.Get(id, id) }
@@ -160,11 +184,16 @@ func (r *row) respond(response *wire.Response) {
 	}
 }
 
-// HandleVoteReply processes an encoded VoteReply.
+// HandleVoteReply processes an encoded VoteReply, which it borrows.
 func (t *Table) HandleVoteReply(from uint32, encoded []byte) error {
+	t.recycleRows()
 	var reply wire.VoteReply
 	if err := reply.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
+	}
+	if reply.Failure != nil { // the client's response keeps it
+		reply = wire.VoteReply{}
+		_ = reply.UnmarshalVTUnsafe(bytes.Clone(encoded)) // it has just succeeded
 	}
 	t.watermarks[reply.Shard] = max(t.watermarks[reply.Shard], reply.Watermark)
 	if reply.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
@@ -176,8 +205,9 @@ func (t *Table) HandleVoteReply(from uint32, encoded []byte) error {
 	return nil
 }
 
-// HandleAnswer processes an encoded Answer.
+// HandleAnswer processes an encoded Answer, which it borrows.
 func (t *Table) HandleAnswer(from uint32, encoded []byte) error {
+	t.recycleRows()
 	var answer wire.Answer
 	if err := answer.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
@@ -209,6 +239,8 @@ type timer struct {
 
 // Advance runs the timers that are due or, after a change of routes, all of them.
 func (t *Table) Advance(hasRouteChanged bool) {
+	t.recycleRows()
+	t.freeRows.Trim()
 	keptCount := 0
 	for i := 0; i < len(t.timers); i++ {
 		if r := t.timers[i].row; r != nil && (hasRouteChanged || t.process.Now >= t.timers[i].dueAt) {

@@ -99,7 +99,7 @@ func (h *Frontend) chargeOccasionalCost(cost time.Duration) {
 	h.occasionalPaidAt = max(h.occasionalPaidAt, h.process.Now) + occasionalShareDivisor*cost
 }
 
-func (op operation) isLargeUpdate() bool { return op.isUpdate && op.priority != foreground }
+func (op *operation) isLargeUpdate() bool { return op.isUpdate && op.priority != foreground }
 
 func (h *Frontend) isUnderLock(request *wire.Request) bool {
 	if request.GetCommit().GetContendedKey() != "" { // a batch of calls, for which the next one waits
@@ -117,7 +117,7 @@ func (h *Frontend) isUnderRepair(part *wire.Part) bool {
 }
 
 // submitRequest starts a background request when the scheduler allows it.
-func (h *Frontend) submitRequest(op operation, request *wire.Request) {
+func (h *Frontend) submitRequest(op *operation, request *wire.Request) {
 	task, failure := scheduler.Task{Cost: op.cost, EndsTransaction: op.isCommit}, noSpareCapacity
 	task.DelaysRepair = slices.ContainsFunc(request.GetCommit().GetParts(), h.isUnderRepair)
 	if timeoutMs := cmp.Or(request.TimeoutMs, request.GetCall().GetTimeoutMs()); timeoutMs != 0 {
@@ -175,7 +175,7 @@ func (h *Frontend) reportToScheduler(op *operation, response *wire.Response) {
 }
 
 // getBackgroundCost returns the cost over which the messages of op may be spread.
-func (op operation) getBackgroundCost() time.Duration {
+func (op *operation) getBackgroundCost() time.Duration {
 	if op.priority != background {
 		return 0
 	}
@@ -188,11 +188,15 @@ func (h *Frontend) startSpreadGroup(group *callGroup, calls []call, backgroundCo
 		h.startGroup(group, calls)
 		return
 	}
+	var fanOut *scheduler.FanOut
+	done := group.done
+	group.done = func(response *wire.Response) {
+		fanOut.Cancel()
+		done(response)
+	}
 	group.pendingCount += len(calls)
-	h.process.Scheduler.StartFanOut(backgroundCost, len(calls), func(index int) {
-		if !group.isFinished {
-			group.pendingCount--
-			h.startGroup(group, calls[index:index+1])
-		}
+	fanOut = h.process.Scheduler.StartFanOut(backgroundCost, len(calls), func(index int) {
+		group.pendingCount--
+		h.startGroup(group, calls[index:index+1])
 	})
 }

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -22,7 +23,7 @@ const (
 // callTable has the requests to shard leaders. They change nothing, so a failover repeats them.
 type callTable struct {
 	calls       hashtable.Table[uint64, *call]
-	activeCalls []*call // may include finished calls
+	activeCalls []uint64 // the IDs in calls, oldest first, and those of some finished calls
 }
 
 // callGroup is the calls that answer one request, or one step of it.
@@ -37,6 +38,9 @@ type callGroup struct {
 	// takeResponse, unless nil, takes each successful response, whose items are then not merged.
 	takeResponse func(*wire.ShardRequest, *wire.ShardResponse)
 	done         func(*wire.Response)
+	// itemOwner, unless nil, provides the memory of the items. Otherwise they are on the heap.
+	itemOwner *operation
+	lastCall  *call // that has been started
 }
 
 type call struct {
@@ -52,6 +56,14 @@ type call struct {
 	measuredBytes    uint64 // the answer to request.Measure
 	parking          route.Parking
 	isFinished       bool
+	previous         *call // of the group
+}
+
+// appendCall appends an empty call to shard.
+func appendCall(calls []call, shard uint32) []call {
+	calls = append(calls, call{})
+	calls[len(calls)-1].request.Shard = shard
+	return calls
 }
 
 // startCalls sends each call to its shard's leader, and calls done with the merged response.
@@ -65,8 +77,7 @@ func (h *Frontend) startGroup(group *callGroup, calls []call) {
 	// A read that is bound to fail must not take advisory locks on the healthy shards.
 	for i := range calls {
 		if failure := h.routes.CheckAvailability(calls[i].request.Shard); failure != nil {
-			group.isFinished = true
-			group.done(&wire.Response{Failure: failure})
+			h.finishGroup(group, &wire.Response{Failure: failure})
 			return
 		}
 	}
@@ -75,10 +86,28 @@ func (h *Frontend) startGroup(group *callGroup, calls []call) {
 		c.group, c.request.Id, c.startedAt = group, h.process.DrawID(), h.process.Now
 		c.request.MayDeferConfirmation = isWide
 		h.calls.Set(c.request.Id, c.request.Id, c)
-		h.activeCalls = append(h.activeCalls, c)
+		h.activeCalls = append(h.activeCalls, c.request.Id)
+		c.previous, group.lastCall = group.lastCall, c
 		if h.sendCall(c); group.isFinished {
 			return
 		}
+	}
+}
+
+// finishGroup abandons the unanswered calls of group, whose memory may be reused once it has passed response to done.
+func (h *Frontend) finishGroup(group *callGroup, response *wire.Response) {
+	group.isFinished = true
+	for c := group.lastCall; c != nil; c = c.previous {
+		h.removeCall(c)
+	}
+	group.done(response)
+}
+
+func (h *Frontend) removeCall(c *call) {
+	if !c.isFinished {
+		h.routes.Unpark(&c.parking)
+		c.isFinished = true
+		h.calls.Delete(c.request.Id, c.request.Id)
 	}
 }
 
@@ -106,13 +135,20 @@ func (h *Frontend) Prefetch(id uint64, depth prefetch.Depth) {
 	}
 }
 
-// HandleShardResponse processes an encoded ShardResponse.
-func (h *Frontend) HandleShardResponse(from uint32, encoded []byte) error {
+// HandleShardResponse processes an encoded ShardResponse, which it borrows.
+func (h *Frontend) HandleShardResponse(from uint32, encoded []byte) (err error) {
 	var response wire.ShardResponse
-	if err := response.UnmarshalVTUnsafe(encoded); err != nil {
+	id := wire.PeekFixed64(encoded, 1)
+	c := h.calls.Get(id, id)
+	if c != nil && c.group.itemOwner != nil {
+		err = c.group.itemOwner.decodeItems(encoded, &response)
+	} else {
+		err = response.UnmarshalVTUnsafe(bytes.Clone(encoded))
+	}
+	if err != nil {
 		return err
 	}
-	c := h.calls.Get(response.Id, response.Id)
+	h.reconcileCatalogs(response.Failure)
 	if response.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
 		h.routes.HandleNotLeader(from, response.Shard)
 		if c != nil && c.server == from {
@@ -132,14 +168,8 @@ func (h *Frontend) HandleShardResponse(from uint32, encoded []byte) error {
 // finishCall merges a shard's response. Stale reads are collected from every shard, so that one
 // rerun has all current copies; any other failure ends the group at once.
 func (h *Frontend) finishCall(c *call, response *wire.ShardResponse) {
-	h.routes.Unpark(&c.parking)
-	c.isFinished = true
-	h.calls.Delete(c.request.Id, c.request.Id)
-	h.reconcileCatalogs(response.Failure)
+	h.removeCall(c)
 	group, merged := c.group, &c.group.response
-	if group.isFinished {
-		return
-	}
 	group.pendingCount--
 	if len(response.Redirects) > 0 && c.redirectCount >= maxRedirects {
 		response.Failure = wire.NewFailure(wire.Code_CODE_RETRY, "an object was not found after %d redirects", maxRedirects)
@@ -183,10 +213,10 @@ func (h *Frontend) finishCall(c *call, response *wire.ShardResponse) {
 		}
 	}
 	if group.pendingCount == 0 {
-		if group.isFinished = true; merged.Failure != nil {
+		if merged.Failure != nil {
 			merged.Items = nil
 		}
-		group.done(merged)
+		h.finishGroup(group, merged)
 	}
 }
 
@@ -251,15 +281,20 @@ func (g *callGroup) appendItems(merged, items []*wire.Item) []*wire.Item {
 	if merged == nil && g.pendingCount == 0 {
 		return items
 	}
+	if g.itemOwner != nil {
+		return g.itemOwner.memory.AppendItems(merged, items)
+	}
 	return append(slices.Grow(merged, len(items)+g.pendingCount), items...)
 }
 
 func (h *Frontend) advanceCalls() {
-	now := h.process.Now
-	for i := 0; i < len(h.activeCalls); i++ {
-		switch c := h.activeCalls[i]; {
-		case c.isFinished:
-		case c.group.isFinished || c.group.session.isClosed || now-c.startedAt > timeouts.Backstop:
+	now, keptCount := h.process.Now, 0
+	for i := 0; i < len(h.activeCalls); i++ { // finishing a call may start others
+		id := h.activeCalls[i]
+		switch c := h.calls.Get(id, id); {
+		case c == nil:
+			continue
+		case c.group.session.isClosed || now-c.startedAt > timeouts.Backstop:
 			h.finishCall(c, &wire.ShardResponse{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "shard %d did not answer within %v", c.request.Shard, timeouts.Backstop)})
 		case c.server == 0 || c.epoch != h.routes.GetEpoch(c.request.Shard):
 			h.sendCall(c)
@@ -267,6 +302,8 @@ func (h *Frontend) advanceCalls() {
 			c.checkedAt = now
 			h.links.ExpectReply(c.server)
 		}
+		h.activeCalls[keptCount] = id
+		keptCount++
 	}
-	h.activeCalls = slices.DeleteFunc(h.activeCalls, func(c *call) bool { return c.isFinished })
+	h.activeCalls = h.activeCalls[:keptCount]
 }

@@ -34,7 +34,7 @@ func listInstallations(catalog *wire.IndexCatalog, firstShard uint32, shardCount
 }
 
 // installCatalog answers once every shard has logged catalog, or a later one.
-func (h *Frontend) installCatalog(op operation, catalog *wire.IndexCatalog) {
+func (h *Frontend) installCatalog(op *operation, catalog *wire.IndexCatalog) {
 	if _, err := index.CompileCatalog(catalog); err != nil {
 		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)})
 		return

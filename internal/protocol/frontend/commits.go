@@ -18,14 +18,12 @@ type coordinatorChoice struct {
 
 // pendingCommit is what the response to a commit needs of its request.
 type pendingCommit struct {
-	operation
-	plan         relocation.Result
-	shardCount   int // 0 unless the commit is a client's
-	sample       *affinity.Sample
-	writes       []cachedWrite
-	inlineWrites [4]cachedWrite
-	plannedPuts  plannedPuts
-	indexed      indexedCommit
+	plan        relocation.Result
+	shardCount  int // 0 unless the commit is a client's
+	sample      *affinity.Sample
+	plannedPuts plannedPuts
+	indexed     indexedCommit
+	writer      *copyWriter // or nil
 }
 
 // cachedWrite is a write whose result the client will cache.
@@ -34,19 +32,17 @@ type cachedWrite struct {
 	partIndex int
 }
 
-func (h *Frontend) startCommit(op operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
+func (h *Frontend) startCommit(op *operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
 	if commit.OmitsMembers && h.process.ChangeRetention != nil {
 		h.refuseCommit(op, commit, membersMissing)
 		return
 	}
 	h.releaseMoveLocks(op.moveLocks, commit.Parts)
-	pending := new(pendingCommit)
-	pending.operation, pending.writes = op, pending.inlineWrites[:0]
-	pending.plan = plan
+	op.commit, op.cachedWrites = pendingCommit{plan: plan, indexed: indexed}, op.cachedWrites[:0]
+	pending := &op.commit
 	if op.moves == nil {
 		pending.shardCount, pending.sample = len(commit.Parts), h.placer.DrawSample(commit.Parts, op.contention)
 	}
-	pending.indexed = indexed
 	h.process.Counters.IndexEntryWrites += uint64(indexed.entries.AddWrites(commit))
 	if h.process.ChangeRetention != nil {
 		h.attachOrigin(op.session, commit)
@@ -57,7 +53,7 @@ func (h *Frontend) startCommit(op operation, commit *wire.Commit, plan relocatio
 		if !commit.SkipsCache && len(part.Writes) <= keyspace.MaxSubscribedWrites {
 			for _, write := range part.Writes {
 				if !index.IsEntryKey(write.Key) {
-					pending.writes = append(pending.writes, cachedWrite{keyspace.HashKey(write.Key), i})
+					op.cachedWrites = append(op.cachedWrites, cachedWrite{keyspace.HashKey(write.Key), i})
 				}
 			}
 		}
@@ -65,26 +61,19 @@ func (h *Frontend) startCommit(op operation, commit *wire.Commit, plan relocatio
 	if (commit.ReturnsVersions || commit.IsBatch) && plan.IsChanged {
 		pending.plannedPuts = listPlannedPuts(commit.Parts)
 	}
-	writer := h.trackWrites(commit, h.endCommittedLock(commit))
+	pending.writer = h.trackWrites(commit, h.endCommittedLock(commit))
 	defer h.advanceCopies()
-	reply := func(response *wire.Response) {
-		if writer != nil {
-			h.copies.finishWrites(writer, response.Failure, h.process.Now)
-			h.advanceCopies()
-		}
-		h.finishCommit(pending, response)
-	}
 	if commit.IsDirect {
 		h.process.Counters.DirectCommits++
 	}
 	server := h.chooseCoordinator(commit)
 	if server == h.process.Server {
-		h.commits.Commit(commit, server, reply)
+		h.commits.Commit(commit, server, op.finishCommit)
 		return
 	}
 	h.process.Counters.CommitsForwarded++
 	commit.Members = nil // the parts have them
-	forwarded := &wire.ForwardedCommit{Id: h.startForward(server, coordinator.MaxTimeoutExtension, reply), Commit: commit}
+	forwarded := &wire.ForwardedCommit{Id: h.startForward(server, coordinator.MaxTimeoutExtension, op.finishCommit), Commit: commit}
 	batch := h.links.SendRequest(server)
 	batch.ForwardedCommits = append(batch.ForwardedCommits, forwarded)
 	if commit.IsDirect || commit.HasAdvisoryLock {
@@ -92,13 +81,21 @@ func (h *Frontend) startCommit(op operation, commit *wire.Commit, plan relocatio
 	}
 }
 
-func (h *Frontend) finishCommit(pending *pendingCommit, response *wire.Response) {
-	if response.Failure != nil && h.handleIndexRefusal(pending, response.Failure) {
+// finishCommit takes a coordinator's response, of which it keeps only the failure.
+func (h *Frontend) finishCommit(op *operation, outcome *wire.Response) {
+	pending, response := &op.commit, &op.group.response
+	if pending.writer != nil {
+		h.copies.finishWrites(pending.writer, outcome.Failure, h.process.Now)
+		h.advanceCopies()
+	}
+	if outcome.Failure != nil && h.handleIndexRefusal(op, outcome.Failure) {
 		return
 	}
+	op.versions, op.clock = append(op.versions[:0], outcome.Versions...), append(op.clock[:0], outcome.Clock...)
+	response.Failure, response.Versions, response.Clock = outcome.Failure, op.versions, op.clock
 	h.recordRedirects(response.Failure.GetRedirects())
 	if response.Failure == nil {
-		pending.moveLocks = nil
+		op.moveLocks = nil
 	}
 	if response.Failure == nil && pending.plan.IsChanged {
 		response.Items = pending.plannedPuts.buildItems(response.Versions)
@@ -111,16 +108,16 @@ func (h *Frontend) finishCommit(pending *pendingCommit, response *wire.Response)
 		h.placer.SubmitSample(pending.sample)
 	}
 	if len(response.Versions) > 0 {
-		for _, write := range pending.writes {
-			h.interest.Subscribe(pending.session.client, write.keyHash, response.Versions[write.partIndex])
+		for _, write := range op.cachedWrites {
+			h.interest.Subscribe(op.session.client, write.keyHash, response.Versions[write.partIndex])
 		}
 		response.Versions = pending.indexed.entries.RemoveAddedVersions(response.Versions)
 	}
 	// The target of a move checks adds against the counters that the move carries.
 	if code := response.Failure.GetCode(); code == wire.Code_CODE_BOUND || code == wire.Code_CODE_TOO_LARGE {
-		h.refuseAfterValidation(pending.operation, pending.plan.MoveReads, response.Failure)
+		h.refuseAfterValidation(op, pending.plan.MoveReads, response.Failure)
 	} else {
-		h.finish(pending.operation, response)
+		h.finish(op, response)
 	}
 }
 
@@ -167,6 +164,7 @@ func (h *Frontend) chooseCoordinator(commit *wire.Commit) uint32 {
 func (h *Frontend) HandleForwardedCommits(from uint32, batch *wire.PeerBatch) {
 	for _, forwarded := range batch.ForwardedCommits {
 		reply := func(response *wire.Response) {
+			response = response.CloneVT()
 			response.Id = forwarded.Id
 			outgoing := h.links.Send(from)
 			outgoing.ForwardedResponses = append(outgoing.ForwardedResponses, response)

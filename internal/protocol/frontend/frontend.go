@@ -6,6 +6,7 @@ package frontend
 import (
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/freelist"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -64,6 +65,9 @@ type Frontend struct {
 	resolveCount           int // has a budget of its own too: it ends work instead of adding any
 	// occasionalPaidAt is when the occasional large requests' share of time will have covered their cost.
 	occasionalPaidAt time.Duration
+
+	operations  operationPool
+	freeBatches freelist.List[wire.ResponseBatch]
 
 	callTable
 	forwardTable
@@ -158,14 +162,14 @@ func (h *Frontend) AddStatus(status *wire.NodeStatus) {
 
 func (h *Frontend) openBatch(s *session) *wire.ResponseBatch {
 	if s.outgoing == nil {
-		s.outgoing = &wire.ResponseBatch{}
+		s.outgoing = h.freeBatches.Get()
 		h.unflushed = append(h.unflushed, s)
 		s.moveInvalidations()
 	}
 	return s.outgoing
 }
 
-// Flush passes each client's batch to send.
+// Flush lends each client's batch to send. It follows a flush of the links, whose batches may refer to requests.
 func (h *Frontend) Flush(send func(client uint32, batch *wire.ResponseBatch)) {
 	h.interest.Flush()
 	h.Watches.Flush()
@@ -174,8 +178,15 @@ func (h *Frontend) Flush(send func(client uint32, batch *wire.ResponseBatch)) {
 			s.outgoing.Time = h.process.GetClusterTime()
 			send(s.client, s.outgoing)
 		}
+		batch := s.outgoing
+		*batch = wire.ResponseBatch{
+			Responses: resetList(batch.Responses), InvalidatedHashes: resetList(batch.InvalidatedHashes),
+			InvalidatedVersions: resetList(batch.InvalidatedVersions),
+		}
+		h.freeBatches.Put(batch)
 		s.outgoing, s.outgoingFrameBytes = nil, 0
 	}
+	h.operations.recycle()
 	clear(h.unflushed)
 	h.unflushed = h.unflushed[:0]
 }
@@ -201,6 +212,8 @@ func (h *Frontend) HandleLinkChange(server uint32, isReset bool) {
 
 // Advance runs the timers and reacts to changed routes.
 func (h *Frontend) Advance() {
+	h.operations.free.Trim()
+	h.freeBatches.Trim()
 	h.placer.Advance()
 	h.advanceCalls()
 	h.advanceLocks()

@@ -13,7 +13,7 @@ import (
 type CallRunner func(request *wire.CallRequest, reply func(*wire.Response))
 
 // callFunction runs request here, or forwards it to the leader of its shard. It does so once (C1).
-func (h *Frontend) callFunction(op operation, request *wire.CallRequest) {
+func (h *Frontend) callFunction(op *operation, request *wire.CallRequest) {
 	// A redirect would tell a caller that may not read the key that the object exists, and its shard.
 	hidesLocation := request.Caller.GetIsRestricted() && op.session.canRead != nil && !op.session.canRead(request.Key)
 	request.IgnoresLocation = request.IgnoresLocation || hidesLocation

@@ -21,8 +21,8 @@ var wrongGuess = &wire.Failure{Code: wire.Code_CODE_RETRY, HasWrongEntries: true
 var outdatedCatalog = &wire.Failure{Code: wire.Code_CODE_RETRY, HasWrongEntries: true, Message: "an index is being created or dropped"}
 
 // indexAndCommit adds the index entries that commit changes (H10), and starts it.
-func (h *Frontend) indexAndCommit(op operation, commit *wire.Commit, plan relocation.Result) {
-	indexed := indexedCommit{entries: h.planEntries(&op, commit)}
+func (h *Frontend) indexAndCommit(op *operation, commit *wire.Commit, plan relocation.Result) {
+	indexed := indexedCommit{entries: h.planEntries(op, commit)}
 	// A second run would lack the hints, without which a move or a batch is not safe.
 	if len(commit.Parts) == 1 && len(plan.MoveReads) == 0 && !commit.IsBatch {
 		indexed.repeatable = commit
@@ -45,7 +45,7 @@ func (h *Frontend) planEntries(op *operation, commit *wire.Commit) *indexing.Pla
 }
 
 // readReplacedBodies completes the entries in as many rounds as the size of responses requires, and starts commit.
-func (h *Frontend) readReplacedBodies(op operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
+func (h *Frontend) readReplacedBodies(op *operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
 	request := indexed.entries.BuildRead()
 	if request == nil {
 		h.startIndexedCommit(op, commit, plan, indexed)
@@ -61,7 +61,7 @@ func (h *Frontend) readReplacedBodies(op operation, commit *wire.Commit, plan re
 	})
 }
 
-func (h *Frontend) startIndexedCommit(op operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
+func (h *Frontend) startIndexedCommit(op *operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
 	if indexed.entries.HasWrites() {
 		indexed.repeatable = nil
 	}
@@ -78,7 +78,7 @@ func (h *Frontend) startIndexedCommit(op operation, commit *wire.Commit, plan re
 
 // refuseEntries reports a failure that the front end has derived from its catalog, if that is current. No leader
 // receives a Prepare of commit, so none would notice that an index has been dropped (H9).
-func (h *Frontend) refuseEntries(op operation, commit *wire.Commit, plan relocation.Result, entries *indexing.Plan, failure *wire.Failure) {
+func (h *Frontend) refuseEntries(op *operation, commit *wire.Commit, plan relocation.Result, entries *indexing.Plan, failure *wire.Failure) {
 	h.fetchCatalogFrom(op.session, commit.Parts[0].Shard, func(response *wire.Response) {
 		switch {
 		case response.Failure != nil:
@@ -94,33 +94,34 @@ func (h *Frontend) refuseEntries(op operation, commit *wire.Commit, plan relocat
 }
 
 // refuseCommit also ends the commit's advisory lock, as its Prepares would have.
-func (h *Frontend) refuseCommit(op operation, commit *wire.Commit, failure *wire.Failure) {
+func (h *Frontend) refuseCommit(op *operation, commit *wire.Commit, failure *wire.Failure) {
 	h.endLock(h.findGrantedLock(commit.Transaction), nil)
 	h.finish(op, &wire.Response{Failure: failure})
 }
 
 // handleIndexRefusal reports whether it has taken over the commit that failure refuses.
-func (h *Frontend) handleIndexRefusal(pending *pendingCommit, failure *wire.Failure) bool {
+func (h *Frontend) handleIndexRefusal(op *operation, failure *wire.Failure) bool {
+	pending := &op.commit
 	h.reconcileCatalogs(failure)
 	commit := pending.indexed.repeatable
 	switch entries := pending.indexed.entries; {
 	case entries.IsAddedShardUnavailable(failure) && h.routes.FindLeader(entries.GetRetainingShard()) != 0:
 		// No leader may have received a Prepare, and noticed that the index on that shard has been dropped (H9).
-		h.fetchCatalogFrom(pending.session, entries.GetRetainingShard(), func(*wire.Response) {
+		h.fetchCatalogFrom(op.session, entries.GetRetainingShard(), func(*wire.Response) {
 			if entries.GetCatalogVersion() != h.catalog.GetVersion() {
 				failure = outdatedCatalog
 			}
-			h.finish(pending.operation, &wire.Response{Failure: failure})
+			h.finish(op, &wire.Response{Failure: failure})
 		})
 	case failure.UniqueViolation != nil:
-		h.reportViolation(pending.operation, pending.plan, entries, failure)
+		h.reportViolation(op, pending.plan, entries, failure)
 	case failure.HasWrongEntries && commit != nil:
-		entries = h.planEntries(&pending.operation, commit)
+		entries = h.planEntries(op, commit)
 		if entries != nil {
 			entries.StopGuessing()
 			entries.AddBodies(failure.Items)
 		}
-		h.readReplacedBodies(pending.operation, commit, pending.plan, indexedCommit{entries: entries})
+		h.readReplacedBodies(op, commit, pending.plan, indexedCommit{entries: entries})
 	case failure.HasWrongEntries:
 		failure.Items = nil // they have no subscriptions
 		return false
@@ -131,7 +132,7 @@ func (h *Frontend) handleIndexRefusal(pending *pendingCommit, failure *wire.Fail
 }
 
 // reportViolation refuses a commit because of a unique index, if the bodies that led to that are current (S8).
-func (h *Frontend) reportViolation(op operation, plan relocation.Result, entries *indexing.Plan, failure *wire.Failure) {
+func (h *Frontend) reportViolation(op *operation, plan relocation.Result, entries *indexing.Plan, failure *wire.Failure) {
 	reads, isGuessed := entries.AppendViolationReads(plan.MoveReads, failure.UniqueViolation)
 	if isGuessed {
 		reads, failure = nil, wrongGuess

@@ -25,7 +25,9 @@ func (s *InternalSession) Submit(request *wire.Request, reply func(*wire.Respons
 	}
 	s.lastID++
 	request.Id, s.replies[s.lastID] = s.lastID, reply
-	s.frontend.handleRequest(s.session, request)
+	op := s.frontend.newOperation(s.session)
+	op.bytes = request.SizeVT()
+	s.frontend.handleRequest(op, request)
 }
 
 // Acknowledge tells a commit's retaining shard that its outcome is not needed any more.
@@ -38,5 +40,5 @@ func (s *InternalSession) Acknowledge(acknowledgement *wire.Acknowledge) {
 func (s *InternalSession) deliver(response *wire.Response) {
 	reply := s.replies[response.Id]
 	delete(s.replies, response.Id)
-	reply(response)
+	reply(response.CloneVT()) // the original may be a part of its operation
 }

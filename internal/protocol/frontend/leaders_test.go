@@ -10,3 +10,5 @@ func (silentLeaders) QueueShardRequest(*wire.ShardRequest) {}
 func (silentLeaders) ReserveMessage(_ uint32, _ wire.MessageKind, size int) []byte {
 	return make([]byte, size)
 }
+
+func (h *Frontend) getOldestCall() *call { return h.calls.Get(h.activeCalls[0], h.activeCalls[0]) }

@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -78,16 +79,17 @@ func followRedirects(c *call, redirects []*wire.Redirect) (calls []call) {
 			request.Validate.Reads = append(request.Validate.Reads, redirect.Read)
 			continue
 		}
-		request.Read.Keys = append(request.Read.Keys, redirect.Read.Key)
+		// A leader may keep these strings, and the memory of a response is reused.
+		request.Read.Keys = append(request.Read.Keys, strings.Clone(redirect.Read.Key))
 		if len(c.request.Read.Counters) > 0 {
-			request.Read.Counters = append(request.Read.Counters, redirect.Read.Counter)
+			request.Read.Counters = append(request.Read.Counters, strings.Clone(redirect.Read.Counter))
 		}
 	}
 	return calls
 }
 
 // commit locates the objects of a commit, measures it and starts it. Most commits need neither of the first two.
-func (h *Frontend) commit(op operation, commit *wire.Commit) {
+func (h *Frontend) commit(op *operation, commit *wire.Commit) {
 	op.knownCatalogVersion = commit.CatalogVersion
 	if commit.ContendedKey != "" {
 		op.contention = findCallContention(commit)
@@ -134,7 +136,7 @@ func (h *Frontend) listPlanningReads(commit *wire.Commit) (reads []*wire.Read) {
 }
 
 // readForPlan fills plan.Items in as many rounds as the size of responses requires, and then applies plan.
-func (h *Frontend) readForPlan(op operation, plan *relocation.Plan, reads []*wire.Read, movedBytes uint64) {
+func (h *Frontend) readForPlan(op *operation, plan *relocation.Plan, reads []*wire.Read, movedBytes uint64) {
 	var calls []call
 	for _, counter := range []string{wire.WholeObject, wire.LocationOnly} {
 		request := &wire.ReadRequest{SkipsCache: true}
@@ -179,7 +181,7 @@ func (h *Frontend) readForPlan(op operation, plan *relocation.Plan, reads []*wir
 	})
 }
 
-func (h *Frontend) applyPlan(op operation, plan *relocation.Plan) {
+func (h *Frontend) applyPlan(op *operation, plan *relocation.Plan) {
 	switch result, failure := plan.Apply(); {
 	case failure != nil:
 		h.refuseAfterValidation(op, result.MoveReads, failure)

@@ -24,7 +24,7 @@ func (h *Frontend) needsMeasurement(commit *wire.Commit) bool {
 }
 
 // measureAndCommit asks the leaders how many stored bytes commit rewrites, and refuses or starts it.
-func (h *Frontend) measureAndCommit(op operation, commit *wire.Commit, plan relocation.Result) {
+func (h *Frontend) measureAndCommit(op *operation, commit *wire.Commit, plan relocation.Result) {
 	calls := make([]call, len(commit.Parts))
 	for i, part := range commit.Parts {
 		edits := slices.DeleteFunc(slices.Clone(part.Writes), func(write *wire.Write) bool { return len(write.RefEdits) == 0 })

@@ -4,7 +4,7 @@ import "github.com/dalmoor-freight/qgraph/internal/base/wire"
 
 // refuseAfterValidation reports failure only if moveReads are current. Such a refusal is a read (S8), and the
 // objects that a move has read may have come from a deposed leader.
-func (h *Frontend) refuseAfterValidation(op operation, moveReads []*wire.Part, failure *wire.Failure) {
+func (h *Frontend) refuseAfterValidation(op *operation, moveReads []*wire.Part, failure *wire.Failure) {
 	if len(moveReads) == 0 {
 		h.finish(op, &wire.Response{Failure: failure})
 		return

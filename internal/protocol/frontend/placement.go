@@ -26,7 +26,11 @@ func (h *placementEnvironment) HasSpareCapacity() bool { return h.process.Schedu
 func (h *placementEnvironment) StartMoves(batch *affinity.Batch) {
 	h.process.Scheduler.Placement.Spend(workcost.EstimateCommitCost(batch.Commit))
 	frontend := (*Frontend)(h)
-	frontend.moveBetweenBatches(batch, func() { frontend.commit(operation{session: &session{}, moves: batch}, batch.Commit) })
+	frontend.moveBetweenBatches(batch, func() {
+		op := frontend.newOperation(&session{})
+		op.moves = batch
+		frontend.commit(op, batch.Commit)
+	})
 }
 
 // finishMoves acknowledges a success at once, because nobody asks for the outcome.

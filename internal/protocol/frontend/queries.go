@@ -45,7 +45,7 @@ func needsCurrentCatalog(source *wire.Query, plan *query.Plan) bool {
 }
 
 // runQuery scans the query's range, reads the objects of its page and, if the client asks for that, makes both consistent.
-func (h *Frontend) runQuery(op operation, request *wire.QueryRequest) {
+func (h *Frontend) runQuery(op *operation, request *wire.QueryRequest) {
 	h.compileQuery(op.session, request.Query, func(plan *query.Plan, failure *wire.Failure) {
 		if failure != nil {
 			h.finish(op, &wire.Response{Failure: failure})
@@ -72,7 +72,7 @@ func (h *Frontend) runQuery(op operation, request *wire.QueryRequest) {
 
 // refuseUnavailableQuery reports failure, unless the query's partitions came from an outdated catalog. If one of them is
 // unavailable, no leader receives a scan, so none would notice that.
-func (h *Frontend) refuseUnavailableQuery(op operation, request *wire.QueryRequest, catalogVersion uint64, failure *wire.Failure) {
+func (h *Frontend) refuseUnavailableQuery(op *operation, request *wire.QueryRequest, catalogVersion uint64, failure *wire.Failure) {
 	h.fetchCatalog(op.session, func(*wire.Response) {
 		if catalogVersion != h.catalog.GetVersion() {
 			h.runQuery(op, request)
@@ -112,7 +112,7 @@ func (h *Frontend) scanQueries(s *session, evaluators []*query.Evaluator, done f
 }
 
 // readQueryObjects reads as many objects as fit in one response. The client reads the others itself.
-func (h *Frontend) readQueryObjects(op operation, e *query.Evaluator, prefersAtomic bool) {
+func (h *Frontend) readQueryObjects(op *operation, e *query.Evaluator, prefersAtomic bool) {
 	var scanned []*wire.Item
 	read := &wire.ReadRequest{SkipsCache: true}
 	e.VisitObjects(func(key string, body *wire.Item) {
@@ -145,7 +145,7 @@ func (h *Frontend) readQueryObjects(op operation, e *query.Evaluator, prefersAto
 
 // validateQuery sends response, the result of e, once it is known to be consistent (S8) or has been refreshed (V1).
 // If neither succeeds, the client validates it as usual.
-func (h *Frontend) validateQuery(op operation, e *query.Evaluator, response *wire.Response) {
+func (h *Frontend) validateQuery(op *operation, e *query.Evaluator, response *wire.Response) {
 	request := &wire.ValidateRequest{Refresh: &wire.RefreshOptions{RunUs: uint32((h.process.Now - op.startedAt).Microseconds())}}
 	for _, part := range response.Query.Parts {
 		request.Parts = append(request.Parts, &wire.Part{Shard: part.Shard, Ranges: slices.Clone(part.Ranges)})

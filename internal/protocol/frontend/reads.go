@@ -1,66 +1,55 @@
 package frontend
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-func (h *Frontend) read(op operation, request *wire.ReadRequest) {
+func (h *Frontend) read(op *operation, request *wire.ReadRequest) {
 	request.ReferentLabels = wire.LimitLabels(request.ReferentLabels)
-	done := func(response *wire.Response) { h.finish(op, response) }
-	group := &callGroup{session: op.session, subscribes: !request.SkipsCache, done: done}
-	h.startSpreadGroup(group, h.splitRead(request), op.getBackgroundCost())
+	op.calls = h.appendReadCalls(op.calls, request, op.getMemory())
+	op.group = callGroup{session: op.session, subscribes: !request.SkipsCache, done: op.finish}
+	if op.session.internal == nil { // a client only borrows the response
+		op.group.itemOwner = op
+	}
+	h.startSpreadGroup(&op.group, op.calls, op.getBackgroundCost())
 }
 
-// splitRead returns one call for each shard of request's keys.
+// splitRead returns one call for each shard of request's keys, on the heap.
 func (h *Frontend) splitRead(request *wire.ReadRequest) []call {
-	chooseShard := func(index int) uint32 {
-		return h.chooseShard(request.Keys[index], request.GetLocation(index), request.NearbyLocation)
+	return h.appendReadCalls(nil, request, new(wire.Arena))
+}
+
+// appendReadCalls appends one call for each shard of request's keys. Their reads are in memory.
+func (h *Frontend) appendReadCalls(calls []call, request *wire.ReadRequest, memory *wire.Arena) []call {
+	// A position is a key's shard above its index, so sorting keeps the order within each shard.
+	positions := make([]uint64, 0, 16)
+	for index, key := range request.Keys {
+		shard := h.chooseShard(key, request.GetLocation(index), request.NearbyLocation)
+		positions = append(positions, uint64(shard)<<32|uint64(index))
 	}
-	if len(request.Keys) == 1 {
-		calls := make([]call, 1)
-		calls[0].request.Shard, calls[0].request.Read = chooseShard(0), request
-		return calls
-	}
-	type position struct{ shard, index uint32 }
-	positions := make([]position, 0, 8)
-	for i := range request.Keys {
-		positions = append(positions, position{chooseShard(i), uint32(i)})
-	}
-	slices.SortFunc(positions, func(a, b position) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.index, b.index)) })
-	keys, counters := make([]string, len(positions)), make([]string, len(request.Counters))
-	shardCount := 0
-	for i, p := range positions {
-		if keys[i] = request.Keys[p.index]; len(counters) > 0 {
-			counters[i] = request.Counters[p.index]
+	slices.Sort(positions)
+	for len(positions) > 0 {
+		shard, keyCount := positions[0]>>32, 1
+		for keyCount < len(positions) && positions[keyCount]>>32 == shard {
+			keyCount++
 		}
-		if i == 0 || p.shard != positions[i-1].shard {
-			shardCount++
-		}
-	}
-	calls, reads := make([]call, shardCount), make([]wire.ReadRequest, shardCount)
-	start := 0
-	for i := range calls {
-		end := start + 1
-		for end < len(positions) && positions[end].shard == positions[start].shard {
-			end++
-		}
-		read := &reads[i]
-		read.Keys = keys[start:end]
+		read := memory.NewRead(keyCount, len(request.Counters) > 0)
 		read.SetOptions(request)
-		if len(counters) > 0 {
-			read.Counters = counters[start:end]
+		for index, position := range positions[:keyCount] {
+			if read.Keys[index] = request.Keys[uint32(position)]; len(request.Counters) > 0 {
+				read.Counters[index] = request.Counters[uint32(position)]
+			}
 		}
-		calls[i].request.Shard, calls[i].request.Read = positions[start].shard, read
-		start = end
+		calls, positions = appendCall(calls, uint32(shard)), positions[keyCount:]
+		calls[len(calls)-1].request.Read = read
 	}
 	return calls
 }
 
-func (h *Frontend) scan(op operation, request *wire.ScanRequest) {
-	calls := make([]call, 1)
-	calls[0].request.Shard, calls[0].request.Scan = request.Shard, request
-	h.startCalls(op.session, calls, false, func(response *wire.Response) { h.finish(op, response) })
+func (h *Frontend) scan(op *operation, request *wire.ScanRequest) {
+	op.calls = appendCall(op.calls, request.Shard)
+	op.calls[0].request.Scan = request
+	h.startCalls(op.session, op.calls, false, op.finish)
 }

@@ -6,35 +6,11 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
-	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 )
 
-// operation is an admitted request.
-type operation struct {
-	session                *session
-	requestID              uint64
-	bytes                  int
-	startedAt              time.Duration
-	cost                   time.Duration // as estimated before it runs
-	priority               priority
-	isCommit, isValidation bool
-	isUpdate               bool // a commit, or a read before one
-	isSearch               bool // a scan, a traversal or a query, whose cost is known only afterwards
-	isWatchLoad            bool
-	isBulkWrite            bool // a foreground commit whose latency does not limit background work
-	contention             affinity.Contention
-	lock                   *advisoryLock // that the request is made under, or nil
-	// moves is set for a commit of automatic placement, which has no client and has not been admitted.
-	moves *affinity.Batch
-	// moveLocks is set for a commit with group changes, until it succeeds.
-	moveLocks *moveLocks
-	// knownCatalogVersion is that of the wire.IndexedPrefixes with which the client has built its commit.
-	knownCatalogVersion uint64
-}
-
-// HandleRequests processes a client's batch, whose requests have passed wire.CheckRequest. The
-// caller must not use the requests afterwards.
-func (h *Frontend) HandleRequests(client uint32, batch *wire.RequestBatch) {
+// HandleRequests processes and releases a client's frame, whose requests have passed wire.CheckRequest.
+func (h *Frontend) HandleRequests(client uint32, batch *wire.RequestFrame) {
+	defer batch.Release()
 	s := h.sessions[client]
 	if s == nil {
 		return
@@ -57,9 +33,11 @@ func (h *Frontend) HandleRequests(client uint32, batch *wire.RequestBatch) {
 			s.recordActivity(h.process.Now)
 		}
 	}
-	for _, request := range batch.Requests {
+	for index, request := range batch.Requests {
 		h.process.Counters.Requests++
-		h.handleRequest(s, request)
+		op := h.newOperation(s)
+		op.memory, op.bytes = batch.TakeMemory(index)
+		h.handleRequest(op, request)
 	}
 }
 
@@ -75,47 +53,62 @@ func (h *Frontend) forwardRelease(release *wire.Release) {
 	}
 }
 
-func (h *Frontend) handleRequest(s *session, request *wire.Request) {
+// handleRequest takes an operation that has only its session, its memory and its size.
+func (h *Frontend) handleRequest(op *operation, request *wire.Request) {
+	if h.serveWithoutAdmission(op.session, request) {
+		h.operations.retire(op)
+	} else {
+		h.admitRequest(op, request)
+	}
+}
+
+// serveWithoutAdmission reports whether it has refused request, or passed it to a part that has limits of its own.
+func (h *Frontend) serveWithoutAdmission(s *session, request *wire.Request) bool {
 	if request.GetResolve() != nil {
 		h.resolve(s, request)
-		return
+		return true
 	}
 	if failure := h.observeClientTime(request.ClientTime); failure != nil {
 		h.sendResponse(s, request.Id, &wire.Response{Failure: failure})
-		return
+		return true
 	}
 	if request.GetWatch() != nil && h.answerWatch(s, request) {
-		return
+		return true
 	}
 	if request.GetFeed() != nil {
 		h.serveFeed(s, request)
-		return
+		return true
 	}
 	if s.canRead != nil && !h.checkEntryRights(s, request) {
-		return
+		return true
 	}
 	s.recordActivity(h.process.Now)
 	if request.GetLock() != nil {
 		h.requestLock(s, request)
-		return
+		return true
 	}
-	op := operation{
-		session: s, requestID: request.Id, bytes: request.SizeVT(), cost: workcost.EstimateRequestCost(request),
-		isCommit: request.GetCommit() != nil, isValidation: request.GetValidate() != nil,
-		isUpdate: request.GetCommit() != nil || request.GetRead().GetIsForUpdate(),
-		isSearch: request.GetScan() != nil || request.GetTraverse() != nil || request.GetQuery() != nil,
-	}
+	return false
+}
+
+// admitRequest starts, queues or refuses request.
+func (h *Frontend) admitRequest(op *operation, request *wire.Request) {
+	s := op.session
+	op.requestID, op.cost = request.Id, workcost.EstimateRequestCost(request)
+	op.isCommit, op.isValidation = request.GetCommit() != nil, request.GetValidate() != nil
+	op.isUpdate = op.isCommit || request.GetRead().GetIsForUpdate()
+	op.isSearch = request.GetScan() != nil || request.GetTraverse() != nil || request.GetQuery() != nil
 	op.isWatchLoad = request.GetRead().GetThroughSessionServer() || request.GetScan().GetThroughSessionServer()
-	if op.priority = h.choosePriority(&op, request); op.priority == foreground {
+	if op.priority = h.choosePriority(op, request); op.priority == foreground {
 		op.isBulkWrite = s.detectBulkWrite(request.GetCommit(), h.process.Now)
 		s.schedule.RecordRequest(request, s.requestCount)
 	}
-	switch failure := h.admit(&op, request); {
+	switch failure := h.admit(op, request); {
 	case failure != nil:
 		h.process.Counters.OverloadRefusals++
 		response := &wire.Response{Failure: failure}
 		s.schedule.WriteLimit(response)
 		h.sendResponse(s, request.Id, response)
+		h.operations.retire(op)
 	case op.priority == background:
 		h.submitRequest(op, request)
 	case h.process.Scheduler.TryStart() || h.isUnderLock(request):
@@ -125,14 +118,14 @@ func (h *Frontend) handleRequest(s *session, request *wire.Request) {
 	}
 }
 
-func (h *Frontend) enqueueRequest(op operation, request *wire.Request) {
+func (h *Frontend) enqueueRequest(op *operation, request *wire.Request) {
 	if !h.process.Scheduler.Enqueue(op.isCommit || op.isValidation, func() { h.startRequest(op, request) }) {
 		h.process.Counters.OverloadRefusals++
 		h.finish(op, &wire.Response{Failure: saturatedFailure})
 	}
 }
 
-func (h *Frontend) startRequest(op operation, request *wire.Request) {
+func (h *Frontend) startRequest(op *operation, request *wire.Request) {
 	op.startedAt = h.process.Now
 	op.contention = h.findContention(request.GetCommit().GetTransaction())
 	if op.lock = h.findRequestLock(request); op.lock != nil {
@@ -210,7 +203,9 @@ func (h *Frontend) admit(op *operation, request *wire.Request) *wire.Failure {
 	return nil
 }
 
-func (h *Frontend) finish(op operation, response *wire.Response) {
+// finish sends the response of op, which it keeps until the next flush.
+func (h *Frontend) finish(op *operation, response *wire.Response) {
+	h.operations.retire(op)
 	if h.releaseMoveLocks(op.moveLocks, nil); op.lock != nil {
 		h.renewLock(op.lock, op.lock.lease)
 	}
@@ -221,10 +216,10 @@ func (h *Frontend) finish(op operation, response *wire.Response) {
 	if op.session.requestCount--; op.isWatchLoad {
 		op.session.watchLoadCount--
 	}
-	budget := h.getBudget(&op)
+	budget := h.getBudget(op)
 	budget.count--
 	budget.bytes -= op.bytes
-	h.reportToScheduler(&op, response)
+	h.reportToScheduler(op, response)
 	if op.isCommit && op.knownCatalogVersion != h.catalog.GetVersion() {
 		response.IndexedPrefixes = h.catalog.GetPrefixes()
 	}

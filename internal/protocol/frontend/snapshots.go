@@ -4,7 +4,7 @@ import "github.com/dalmoor-freight/qgraph/internal/base/wire"
 
 // forwardSnapshotRequest passes one step of a snapshot to the server that has the pin, or to the
 // shard's leader if the step needs that. The client repeats a step that gets no answer.
-func (h *Frontend) forwardSnapshotRequest(op operation, request *wire.SnapshotRequest) {
+func (h *Frontend) forwardSnapshotRequest(op *operation, request *wire.SnapshotRequest) {
 	if request.Owner = ""; op.session.canRead != nil {
 		request.Owner = op.session.principal
 	}

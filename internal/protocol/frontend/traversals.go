@@ -7,7 +7,7 @@ import (
 
 // traversal is an admitted wire.TraverseRequest.
 type traversal struct {
-	operation
+	*operation
 	*view.Traversal
 	request       *wire.TraverseRequest
 	checkedCount  int // the reached keys that the client may read
@@ -15,7 +15,7 @@ type traversal struct {
 	isCopied      bool
 }
 
-func (h *Frontend) traverse(op operation, request *wire.TraverseRequest) {
+func (h *Frontend) traverse(op *operation, request *wire.TraverseRequest) {
 	h.continueTraversal(&traversal{operation: op, Traversal: view.NewTraversal(request, maxResponseBytes), request: request})
 }
 

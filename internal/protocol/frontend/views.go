@@ -6,6 +6,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/query"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/view"
 )
@@ -21,90 +22,105 @@ type refresh struct {
 	done      func(*wire.Response)
 }
 
-func (h *Frontend) validate(op operation, request *wire.ValidateRequest) {
-	hasWait := h.addWait(op.session, request)
+// pendingValidation is what the end of a validation needs.
+type pendingValidation struct {
+	request    *wire.ValidateRequest
+	evaluators []*query.Evaluator
+	sample     *affinity.Sample
+	startedAt  time.Duration
+	release    *wire.Release // see deferRelease
+	done       func(*wire.Response)
+}
+
+func (h *Frontend) validate(op *operation, request *wire.ValidateRequest) {
+	op.hasWait = h.addWait(op.session, request)
 	request.UnchangedSince = request.UnchangedSince.Truncate(len(h.process.Layout.Servers)) // every call gets a copy
-	done := func(response *wire.Response) {
-		response.HasWait = hasWait
-		h.finish(op, h.takeFirstPage(op.session, response))
-	}
 	if id := request.Refresh.GetContinuation(); id != 0 {
-		done(h.takeContinuation(op.session, id))
+		h.sendValidation(op, h.takeContinuation(op.session, id))
 	} else {
-		h.validateReads(op, request, nil, done)
+		h.validateReads(op, request, nil, op.sendValidation)
 	}
+}
+
+func (h *Frontend) sendValidation(op *operation, response *wire.Response) {
+	response.HasWait = op.hasWait
+	h.finish(op, h.takeFirstPage(op.session, response))
 }
 
 // validateReads validates a read set (S8), and refreshes a stale one if the request asks for that (V1).
-// evaluators, unless it is nil, has the queries of the set.
-func (h *Frontend) validateReads(op operation, request *wire.ValidateRequest, evaluators []*query.Evaluator, done func(*wire.Response)) {
-	s, sample := op.session, h.placer.DrawSample(request.Parts, op.contention)
-	group, startedAt := &callGroup{session: s}, h.process.Now
-	group.done = func(response *wire.Response) {
-		needsRefresh := request.Refresh != nil && response.Failure.GetCode() == wire.Code_CODE_STALE
-		if needsRefresh || response.Failure == nil {
-			h.placer.SubmitSample(sample)
-		}
-		if !needsRefresh {
-			done(response)
-			return
-		}
-		locateKey := func(key string) (uint32, bool) { return h.locateReferent(s, key) }
-		h.startRefresh(&refresh{session: s, refusal: response, done: done}, request, evaluators, func() *view.Refresh {
-			return view.NewRefresh(h.process.DrawID(), request, locateKey, group.staleShards, startedAt, h.process.Now)
-		})
+// evaluators, unless it is nil, has the queries of the set. An operation calls it at most once.
+func (h *Frontend) validateReads(op *operation, request *wire.ValidateRequest, evaluators []*query.Evaluator, done func(*wire.Response)) {
+	op.validation = pendingValidation{
+		request: request, evaluators: evaluators, sample: h.placer.DrawSample(request.Parts, op.contention),
+		startedAt: h.process.Now, release: h.deferRelease(request), done: done,
 	}
-	h.deferRelease(request, group)
-	calls := splitValidation(request)
+	op.group, op.calls = callGroup{session: op.session, done: op.finishValidation}, appendValidationCalls(op.calls, request)
 	if request.Refresh != nil {
-		markMainShard(calls)
+		markMainShard(op.calls)
 	}
-	h.startGroup(group, calls)
+	h.startGroup(&op.group, op.calls)
 }
 
-// deferRelease moves the end of request's advisory locks to the end of group, if a read names its directory although its
-// object has moved. That read reaches its shard only after a redirect, and so after the call that would end the locks there.
-func (h *Frontend) deferRelease(request *wire.ValidateRequest, group *callGroup) {
-	if request.Transaction == 0 {
+func (h *Frontend) finishValidation(op *operation, response *wire.Response) {
+	s, pending, request := op.session, &op.validation, op.validation.request
+	if pending.release != nil {
+		h.forwardRelease(pending.release)
+	}
+	needsRefresh := request.Refresh != nil && response.Failure.GetCode() == wire.Code_CODE_STALE
+	if needsRefresh || response.Failure == nil {
+		h.placer.SubmitSample(pending.sample)
+	}
+	if !needsRefresh {
+		pending.done(response)
 		return
 	}
-	release := &wire.Release{Transaction: request.Transaction}
+	locateKey := func(key string) (uint32, bool) { return h.locateReferent(s, key) }
+	h.startRefresh(&refresh{session: s, refusal: response, done: pending.done}, request, pending.evaluators, func() *view.Refresh {
+		return view.NewRefresh(h.process.DrawID(), request, locateKey, op.group.staleShards, pending.startedAt, h.process.Now)
+	})
+}
+
+// deferRelease takes the end of the advisory locks out of request and returns it, if a read names its directory although its
+// object has moved. That read reaches its shard only after a redirect, and so after the call that would end the locks there.
+func (h *Frontend) deferRelease(request *wire.ValidateRequest) *wire.Release {
+	if request.Transaction == 0 {
+		return nil
+	}
+	var shards []uint32
 	for _, part := range request.Parts {
 		for _, read := range part.Reads {
 			if shard, found := h.locations.FindShard(read.Key); found && shard != part.Shard && part.Shard == h.getShard(read.Key) {
-				release.Shards = append(release.Shards, shard)
+				shards = append(shards, shard)
 			}
 		}
 	}
-	if len(release.Shards) == 0 {
-		return
+	if len(shards) == 0 {
+		return nil
 	}
 	for _, part := range request.Parts {
-		release.Shards = append(release.Shards, part.Shard)
+		shards = append(shards, part.Shard)
 	}
-	done := group.done
-	request.Transaction, group.done = 0, func(response *wire.Response) {
-		h.forwardRelease(release)
-		done(response)
-	}
+	release := &wire.Release{Transaction: request.Transaction, Shards: shards}
+	request.Transaction = 0
+	return release
 }
 
-// splitValidation returns one call for each slice of request. A leader handles other requests between the slices.
+// appendValidationCalls appends one call for each slice of request. A leader handles other requests between the slices.
 // The last one ends the advisory locks.
-func splitValidation(request *wire.ValidateRequest) []call {
-	calls := make([]call, 0, len(request.Parts))
+func appendValidationCalls(calls []call, request *wire.ValidateRequest) []call {
+	appendSlice := func(shard uint32, slice *wire.Part) *wire.ShardRequest {
+		calls = appendCall(calls, shard)
+		added := &calls[len(calls)-1].request
+		added.Validate, added.UnchangedSince, added.HasWait = slice, request.UnchangedSince, request.Wait != 0
+		return added
+	}
 	for _, part := range request.Parts {
 		for len(part.Reads) > view.SliceItems {
-			slice := &wire.Part{Reads: part.Reads[:view.SliceItems]}
-			calls = append(calls, call{request: wire.ShardRequest{Shard: part.Shard, Validate: slice}})
+			appendSlice(part.Shard, &wire.Part{Reads: part.Reads[:view.SliceItems]})
 			part = &wire.Part{Shard: part.Shard, Reads: part.Reads[view.SliceItems:], Ranges: part.Ranges}
 		}
-		calls = append(calls, call{request: wire.ShardRequest{
-			Shard: part.Shard, Validate: part, Transaction: request.Transaction, IsOnlyPart: len(request.Parts) == 1,
-		}})
-	}
-	for i := range calls {
-		calls[i].request.UnchangedSince, calls[i].request.HasWait = request.UnchangedSince, request.Wait != 0
+		last := appendSlice(part.Shard, part)
+		last.Transaction, last.IsOnlyPart = request.Transaction, len(request.Parts) == 1
 	}
 	return calls
 }

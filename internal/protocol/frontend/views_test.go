@@ -23,11 +23,11 @@ func TestValidationOfAMovedObjectEndsItsHoldsAfterAllCalls(t *testing.T) {
 	directory := h.getShard("moved")
 	h.locations.RecordShard("moved", 1-directory)
 	request := &wire.ValidateRequest{Transaction: transaction, Parts: []*wire.Part{{Shard: directory, Reads: []*wire.Read{{Key: "moved"}}}}}
-	h.validateReads(operation{session: h.sessions[client]}, request, nil, func(*wire.Response) {})
-	if first := h.activeCalls[0]; first.request.Transaction != 0 {
+	h.validateReads(h.newOperation(h.sessions[client]), request, nil, func(*wire.Response) {})
+	if first := h.getOldestCall(); first.request.Transaction != 0 {
 		t.Fatal("the first call ends the holds")
 	}
-	h.finishCall(h.activeCalls[0], &wire.ShardResponse{})
+	h.finishCall(h.getOldestCall(), &wire.ShardResponse{})
 	if releases := links.Send(server).Releases; len(releases) != 2 || releases[0].Release.Transaction != transaction {
 		t.Errorf("got the releases %v, expected one for each shard", releases)
 	}

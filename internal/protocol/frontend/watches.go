@@ -71,7 +71,7 @@ func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bo
 }
 
 // fetchWatchedIndex opens no watch, because the client may release it before the catalog arrives.
-func (h *Frontend) fetchWatchedIndex(op operation, selected *wire.Query) {
+func (h *Frontend) fetchWatchedIndex(op *operation, selected *wire.Query) {
 	h.compileQuery(op.session, selected, func(plan *query.Plan, failure *wire.Failure) {
 		if failure == nil {
 			if needsCurrentCatalog(selected, plan) {

@@ -18,7 +18,7 @@ const TickInterval = link.TickInterval
 type Environment interface {
 	// SendToServer delivers batch at most once. It may lose it. batch is valid only during the call.
 	SendToServer(server uint32, batch *wire.PeerBatch)
-	// SendToClient delivers batch in order, or ends the session.
+	// SendToClient delivers batch in order, or ends the session. It borrows batch, with its strings and bytes.
 	SendToClient(client uint32, batch *wire.ResponseBatch)
 	// GetClientQueueBytes returns the size of the batches that still wait for client's connection.
 	GetClientQueueBytes(client uint32) int

@@ -52,12 +52,7 @@ func (l *inputList) reset() {
 // copyIfKept gives the handlers that keep their message a copy.
 func (in *input) copyIfKept() *input {
 	switch in.kind {
-	case // participant
-		wire.KindDecisionRequest,
-		// coordinator and frontend
-		wire.KindVoteReply,
-		wire.KindAnswer,
-		wire.KindShardResponse:
+	case wire.KindDecisionRequest:
 		in.encoded = bytes.Clone(in.encoded)
 	}
 	return in
@@ -73,7 +68,7 @@ type input struct {
 	request *wire.ShardRequest //
 
 	release  *wire.ShardRelease
-	requests *wire.RequestBatch
+	requests *wire.RequestFrame
 	batch    *wire.PeerBatch
 }
 
@@ -121,7 +116,7 @@ func (n *Node) drainFrontendInbox() {
 		if i%prefetch.Window == 0 {
 			n.prefetchFrontendInputs(inputs[i:min(i+prefetch.Window, len(inputs))])
 		}
-		if err := n.handleFrontendInput(inputs[i].copyIfKept()); err != nil {
+		if err := n.handleFrontendInput(&inputs[i]); err != nil {
 			n.stopForMessage(inputs[i].from, err)
 			break
 		}

@@ -182,10 +182,15 @@ func (n *Node) OpenSession(client uint32, identity frontend.Identity) {
 	n.frontend.OpenSession(client, identity)
 }
 
-// HandleRequests takes a client's batch, whose requests have passed wire.CheckRequest.
-func (n *Node) HandleRequests(client uint32, batch *wire.RequestBatch) {
+// HandleRequestFrame takes over a client's frame, whose requests have passed wire.CheckRequest.
+func (n *Node) HandleRequestFrame(client uint32, frame *wire.RequestFrame) {
 	n.process.Scheduler.CountInput()
-	n.queueForFrontend(input{from: client, requests: batch})
+	n.queueForFrontend(input{from: client, requests: frame})
+}
+
+// HandleRequests is HandleRequestFrame for a batch on the heap. Its strings and bytes must never change.
+func (n *Node) HandleRequests(client uint32, batch *wire.RequestBatch) {
+	n.HandleRequestFrame(client, wire.NewRequestFrame(batch))
 }
 
 // SetCallRunner sets what runs function calls. It precedes Start.

@@ -169,14 +169,16 @@ func (s *server) handleInputs() {
 		s.node.HandleLogSynced(s.syncedSequence)
 	}
 	for payload := range s.requests.takeFrames {
-		batch := new(wire.RequestBatch)
-		wire.MustDecode(slices.Clone(payload), batch)
-		for _, request := range batch.Requests {
+		frame, err := wire.DecodeRequestFrame(payload)
+		if err != nil {
+			s.cluster.t.Fatal(err)
+		}
+		for _, request := range frame.Requests {
 			if failure := wire.CheckRequest(request, shardCount); failure != nil {
 				s.cluster.t.Fatal(failure.Message)
 			}
 		}
-		s.node.HandleRequests(sessionID, batch)
+		s.node.HandleRequestFrame(sessionID, frame)
 	}
 }
 

@@ -108,8 +108,12 @@ func (c *connection) Send(frame *transport.Frame) {
 		return
 	}
 	_, _ = s.digest.Write(payload) // documented never to fail
-	received := &wire.RequestBatch{}
-	s.decodeMessage(payload, received)
+	decoded, err := wire.DecodeRequestFrame(payload)
+	if err != nil {
+		s.failf("client %d sent a malformed frame: %w", c.client.number, err)
+		return
+	}
+	received := decoded.RequestBatch
 	s.traceMessage(c, "->", received)
 	checkRequest := wire.CheckRequest
 	if c.client.ownProcess != nil {
@@ -129,7 +133,7 @@ func (c *connection) Send(frame *transport.Frame) {
 		p.handleInput(clientSource, func() {
 			if p.connections[c.id-1] != nil {
 				c.acknowledgements.FilterRequests(received)
-				p.node.HandleRequests(c.id, received)
+				p.node.HandleRequestFrame(c.id, decoded)
 			}
 		})
 	})
@@ -148,12 +152,12 @@ func (c *connection) sendResponses(sent *wire.ResponseBatch) {
 	if t != nil && t.losesMessage {
 		c.loseResponses(s.drawFaultDuration())
 	}
+	payload, ids := s.encodeMessage(sent), make([]uint64, len(sent.Responses))
+	for i, response := range sent.Responses {
+		ids[i] = response.Id
+	}
 	s.fireTrigger(t, c.process, nil, func() {
 		if arrival, arrives := s.drawArrival(&c.responseLink); arrives {
-			payload, ids := s.encodeMessage(sent), make([]uint64, len(sent.Responses))
-			for i, response := range sent.Responses {
-				ids[i] = response.Id
-			}
 			s.runAt(arrival, func() { c.receiveResponses(payload, ids) })
 		}
 	})
