@@ -3,7 +3,6 @@ package guest
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -11,14 +10,21 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 )
 
-var functions = map[string]func(*Tx, []byte) ([]byte, error){}
+// functions is parallel to functionNames. A module has few, and a map costs a run more than a search.
+var (
+	functionNames []string
+	functions     []func(*Tx, []byte) ([]byte, error)
+)
+
+// currentTx is that of the only run that a copy of the image has.
+var currentTx Tx
 
 // Register lets the host call fn as name.
 func Register(name string, fn func(*Tx, []byte) ([]byte, error)) {
-	if functions[name] != nil {
+	if slices.Contains(functionNames, name) {
 		panic(fmt.Sprintf("function.Register: name %q is registered twice", name))
 	}
-	functions[name] = fn
+	functionNames, functions = append(functionNames, name), append(functions, fn)
 }
 
 // describeModule reports the registered names. If there are any, the host then takes the image from which
@@ -28,7 +34,7 @@ func Register(name string, fn func(*Tx, []byte) ([]byte, error)) {
 func describeModule() {
 	beginRequest(funcabi.OperationDescribe)
 	request.WriteUint32(funcabi.Version)
-	request.WriteStrings(slices.Sorted(maps.Keys(functions)))
+	request.WriteStrings(functionNames)
 	_ = sendCommand() // this operation has no error
 	if len(functions) > 0 {
 		prepareImage()
@@ -47,9 +53,11 @@ func runCall() {
 	}()
 	beginRequest(funcabi.OperationBeginCall)
 	call, _ := sendRequest() // this operation has no error
-	fn, tx, argument := functions[call.ReadString()], &Tx{caller: call.ReadString()}, call.ReadBytes()
+	fn := functions[slices.Index(functionNames, call.ReadString())]
+	currentTx.caller = call.ReadString()
+	argument := call.ReadBytes()
 	generator.reseed(&call)
-	result, err := fn(tx, argument)
+	result, err := fn(&currentTx, argument)
 	if err != nil {
 		sendFailure(err)
 		return

@@ -32,6 +32,15 @@ func describeArray[T any](unused []T) funcabi.Array {
 	return funcabi.Array{Address: uint32(uintptr(unsafe.Pointer(unsafe.SliceData(unused)))), Capacity: uint32(len(unused))}
 }
 
+// allocateBytes uses the allocator only if p has too few.
+func (p *objectPool) allocateBytes(length int) (allocated []byte) {
+	if length > len(p.bytes) {
+		return make([]byte, length)
+	}
+	allocated, p.bytes = p.bytes[:length:length], p.bytes[length:]
+	return allocated
+}
+
 // takeObjects returns the result of the last read, if it fits into p. memory gets the counts that it needs.
 func (p *objectPool) takeObjects(memory *funcabi.ObjectMemory) (objects []Object, fits bool) {
 	memory.Objects, memory.Refs, memory.Bytes = describeArray(p.objects), describeArray(p.refs), describeArray(p.bytes)

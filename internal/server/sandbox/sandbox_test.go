@@ -43,6 +43,17 @@ func TestEveryOperationGivesTheSameResultsAsOutsideTheSandbox(t *testing.T) {
 	}
 }
 
+func TestRewrittenCodeGivesTheSameResultsAsNativeCode(t *testing.T) {
+	f := newFixture(t)
+	for seed := range 50 {
+		expected, err := samplefunctions.Functions["exercise-language"](nil, fmt.Append(nil, seed))
+		requireNoError(t, err)
+		if actual, err := f.callFunction("exercise-language", strconv.Itoa(seed)); actual != string(expected) {
+			t.Fatalf("seed %d: got error %v and the trace\n%s\nexpected\n%s", seed, err, actual, expected)
+		}
+	}
+}
+
 func TestFailureHasItsCodeAndCommitsNothing(t *testing.T) {
 	f := newFixture(t)
 	for _, test := range []struct {
@@ -98,6 +109,7 @@ func TestReusedInstanceEqualsTheImage(t *testing.T) {
 	for _, call := range [][2]string{
 		{"remember", "secret"}, {"random-operations", "1"}, {"fail", "panic"}, {"allocate", "1"}, {"allocate", "100"},
 		{"remember", strings.Repeat("x", 50_000)}, {"add", "{"}, {"sleep-and-draw", ""}, {"draw-random", ""},
+		{"exercise-language", "1"},
 	} {
 		_, _ = f.callFunction(call[0], call[1])
 		idle := f.module.engine.idleInstances

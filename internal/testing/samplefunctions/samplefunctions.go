@@ -23,6 +23,7 @@ var ErrOverCapacity = function.Errorf("over_capacity", "the truck is full")
 
 // Functions has the functions that also run outside the sandbox, by name.
 var Functions = map[string]func(*qgraph.Tx, []byte) ([]byte, error){
+	"exercise-language":      exerciseLanguage,
 	"random-operations":      runRandomOperations,
 	"reassign-binary":        newReassignment(editBinary),
 	"reassign-encoding-json": newReassignment(editWithEncodingJSON),

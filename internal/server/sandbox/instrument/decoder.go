@@ -7,6 +7,8 @@ import (
 
 // WebAssembly opcodes.
 const (
+	opUnreachable  = 0x00
+	opNop          = 0x01
 	opBlock        = 0x02
 	opLoop         = 0x03
 	opIf           = 0x04
@@ -26,7 +28,10 @@ const (
 	opGlobalGet    = 0x23
 	opGlobalSet    = 0x24
 	opI32Load      = 0x28
+	opI64Load      = 0x29
+	opI32Load8U    = 0x2d
 	opI32Store     = 0x36
+	opI64Store     = 0x37
 	opF32Store     = 0x38
 	opF64Store     = 0x39
 	opI32Store8    = 0x3a
@@ -39,23 +44,39 @@ const (
 	opF32Const     = 0x43
 	opF64Const     = 0x44
 	opI32Eqz       = 0x45
+	opI32Eq        = 0x46
 	opI32Ne        = 0x47
 	opI32LtS       = 0x48
-	opI32GtU       = 0x4b
 	opI32LeU       = 0x4d
+	opI32GeU       = 0x4f
+	opI64Eqz       = 0x50
+	opI64Eq        = 0x51
+	opI64GtU       = 0x56
 	opI32Add       = 0x6a
 	opI32Sub       = 0x6b
 	opI32And       = 0x71
+	opI32Or        = 0x72
 	opI32ShrU      = 0x76
 	opI64Add       = 0x7c
+	opI64Sub       = 0x7d
+	opI64Xor       = 0x85
+	opI64Shl       = 0x86
 	opI32Wrap      = 0xa7
 	opI64ExtendU   = 0xad
 	opLastNumeric  = 0xc4
 	opPrefix       = 0xfc
+	opVectorPrefix = 0xfd
+	// opLoadBase is no WebAssembly instruction. It pushes the base of the load or store whose index is its immediate.
+	opLoadBase = 0xff
 
 	// These follow opPrefix. Lower values are saturating truncations.
 	opMemoryCopy = 10
 	opMemoryFill = 11
+
+	// These follow opVectorPrefix.
+	opV128Load   = 0
+	opV128Store  = 11
+	opI8x16Splat = 15
 )
 
 // WebAssembly types.
@@ -92,14 +113,45 @@ func (d *decoder) readInteger() (value int) {
 	}
 }
 
+// readSignedInteger consumes one signed LEB128 integer.
+func (d *decoder) readSignedInteger() int {
+	length := len(*d)
+	value := d.readInteger()
+	unusedBits := max(64-7*(length-len(*d)), 0)
+	return value << unusedBits >> unusedBits
+}
+
 func (d *decoder) readWithLength() decoder { return d.readBytes(d.readInteger()) }
 
 // instruction is one decoded instruction.
 type instruction struct {
 	opcode byte
+	// hasBase is set for a load or store whose address is an opLoadBase of base.
+	hasBase bool
+	base    uint8
 	// immediate is the last immediate, such as an index or a memory offset, or the opcode after opPrefix.
 	immediate int
-	encoding  decoder
+	// encoding is nil for an instruction that the rewriter has created.
+	encoding decoder
+}
+
+func (i instruction) appendTo(output []byte) []byte {
+	switch opcode := i.opcode; {
+	case i.encoding != nil:
+		return append(output, i.encoding...)
+	case opcode >= opI32Eqz, opcode == opElse, opcode == opReturn:
+		return append(output, opcode)
+	case isLoad(opcode), isStore(opcode):
+		return appendInteger(append(output, opcode, 0), i.immediate)
+	}
+	return appendInteger(append(output, i.opcode), i.immediate) // a created constant is 0
+}
+
+func decodeInstructions(input decoder) (body []instruction) {
+	for len(input) > 0 {
+		body = appendSimplified(body, input.readInstruction())
+	}
+	return body
 }
 
 // readInstruction decodes only the instructions that the Go compiler emits.
@@ -110,8 +162,10 @@ func (d *decoder) readInstruction() instruction {
 	case opcode < opBlock, opcode == opElse, opcode == opEnd, opcode == opReturn, opcode == opDrop, opcode == opSelect,
 		opcode >= opI32Eqz && opcode <= opLastNumeric:
 	case opcode <= opIf, opcode == opBr, opcode == opBrIf, opcode == opCall,
-		opcode >= opLocalGet && opcode <= opGlobalSet, opcode >= opMemorySize && opcode <= opI64Const:
+		opcode >= opLocalGet && opcode <= opGlobalSet, opcode == opMemorySize, opcode == opMemoryGrow:
 		immediate = d.readInteger()
+	case opcode == opI32Const, opcode == opI64Const:
+		immediate = d.readSignedInteger()
 	case opcode == opCallIndirect, opcode >= opI32Load && opcode <= opI64Store32:
 		d.readInteger()
 		immediate = d.readInteger()
@@ -128,7 +182,7 @@ func (d *decoder) readInstruction() instruction {
 	default:
 		panic(fmt.Sprintf("unsupported opcode %#x", opcode))
 	}
-	return instruction{opcode, immediate, start[:len(start)-len(*d)]}
+	return instruction{opcode: opcode, immediate: immediate, encoding: start[:len(start)-len(*d)]}
 }
 
 func (d *decoder) readPrefixedOpcode() int {

@@ -3,6 +3,7 @@ package instrument
 import (
 	"bytes"
 	"fmt"
+	"slices"
 )
 
 // Locals of the Go compiler.
@@ -13,59 +14,55 @@ const (
 
 // functionRewriter instruments the body of one function.
 type functionRewriter struct {
-	module    *moduleRewriter
-	input     decoder
-	output    []byte
-	fuelCheck []byte
-	// firstScratchLocal is the index of the added locals, whose types are scratchTypes.
-	firstScratchLocal int
-	operands          operandStack
-	control           controlStack
+	module *moduleRewriter
+	output []byte
+	// firstScratchLocal is the index of the added locals.
+	firstScratchLocal    int
+	hasStackPointerLocal bool
+	bases                baseTracker
+	generationCount      int32
 }
 
-// Indexes of scratchTypes.
+// Indexes of the added locals.
 const (
-	scratchAddress = iota
-	scratchLength
-	scratchI32
-	scratchI64
+	scratchI64 = iota
 	scratchF32
 	scratchF64
+	scratchI32 // the type of all further ones
+	scratchAddress
+	scratchFirstBase
+	scratchCount = scratchFirstBase + baseCount
 )
 
-var scratchTypes = []byte{typeI32, typeI32, typeI32, typeI64, typeF32, typeF64}
-
-func (m *moduleRewriter) rewriteFunction(body decoder, entryHook []byte) []byte {
-	f := functionRewriter{module: m, input: body, output: make([]byte, 0, 2*len(body)), fuelCheck: m.assembleFuelCheck()}
-	f.rewriteLocals()
+func (m *moduleRewriter) rewriteFunction(input decoder, entryHook []byte) []byte {
+	f := functionRewriter{module: m, output: make([]byte, 0, 2*len(input))}
+	f.rewriteLocals(&input)
 	f.output = append(f.output, entryHook...)
-	f.operands.hasStackPointerLocal = bytes.HasPrefix(f.input,
-		[]byte{opGlobalGet, stackPointerGlobal, opLocalSet, stackPointerLocal})
-	if !startsWithLoop(f.input) {
-		f.output = append(f.output, f.fuelCheck...)
+	f.hasStackPointerLocal = bytes.HasPrefix(input, []byte{opGlobalGet, stackPointerGlobal, opLocalSet, stackPointerLocal})
+	if !startsWithLoop(input) {
+		f.output = append(f.output, m.fuelCheck...)
 	}
-	for len(f.input) > 0 {
-		if current := f.input.readInstruction(); !f.rewriteForwardJump(current) {
-			f.rewriteInstruction(current)
-			f.operands.apply(current)
-			f.control.apply(current)
-		}
+	body := m.decodeSimplified(input)
+	foldAddresses(body, f.hasStackPointerLocal)
+	for position, current := range body {
+		f.emitInstruction(body, position)
+		f.bases.apply(body[:position], current)
 	}
+	m.spareBody = body
 	return f.output
 }
 
-func (f *functionRewriter) rewriteLocals() {
-	groupCount := f.input.readInteger()
-	f.output = appendInteger(f.output, groupCount+len(scratchTypes))
+func (f *functionRewriter) rewriteLocals(input *decoder) {
+	const addedGroupCount = scratchI32 + 1
+	groupCount := input.readInteger()
+	f.output = appendInteger(f.output, groupCount+addedGroupCount)
 	f.firstScratchLocal = f.module.takeParameterCount()
 	for range groupCount {
-		count := f.input.readInteger()
+		count := input.readInteger()
 		f.firstScratchLocal += count
-		f.output = append(appendInteger(f.output, count), f.input.readByte())
+		f.output = append(appendInteger(f.output, count), input.readByte())
 	}
-	for _, valueType := range scratchTypes {
-		f.output = append(f.output, 1, valueType)
-	}
+	f.output = append(f.output, 1, typeI64, 1, typeF32, 1, typeF64, scratchCount-scratchI32, typeI32)
 }
 
 // startsWithLoop reports whether body reaches a loop header before any branch or call.
@@ -77,56 +74,119 @@ func startsWithLoop(body decoder) bool {
 	}
 }
 
-// rewriteForwardJump replaces "i32.const N; local.set 0; br DISPATCH_LOOP", if current starts that sequence and its
-// target is ahead, by one branch.
-func (f *functionRewriter) rewriteForwardJump(current instruction) bool {
-	if current.opcode != opI32Const || !bytes.HasPrefix(f.input, []byte{opLocalSet, blockLocal, opBr}) {
-		return false
+// decodeSimplified returns the instructions of input, with direct branches and short conditions.
+func (m *moduleRewriter) decodeSimplified(input decoder) []instruction {
+	var table dispatchTable
+	body := m.spareBody[:0]
+	for len(input) > 0 {
+		current := input.readInstruction()
+		switch {
+		case current.opcode == opBrIf && endsWith(body, opCall, opGlobalGet, opLocalSet) &&
+			slices.Contains(nonReturningFunctions, m.getFunctionName(body[len(body)-3].immediate)):
+			body = finishNonReturningCall(body[:len(body)-2])
+			continue
+		case current.opcode == opBr, current.opcode == opBrIf:
+			body, current = table.resolveBranch(body, current)
+		case current.opcode == opCall && m.getFunctionName(current.immediate) == "runtime.deferreturn": // recover resumes there
+			table.keepCurrentBlock()
+		}
+		table.apply(body, current)
+		body = appendSimplified(body, current)
 	}
-	rest := f.input[3:]
-	label, found := f.control.findDirectLabel(rest.readInteger(), current.immediate)
-	if found {
-		f.input, f.output = rest, appendInteger(append(f.output, opBr), label)
-	}
-	return found
+	return table.replaceTable(body)
 }
 
-func (f *functionRewriter) rewriteInstruction(current instruction) {
+func (f *functionRewriter) emitInstruction(body []instruction, position int) {
+	current := body[position]
 	switch opcode := current.opcode; {
-	case opcode >= opI32Store && opcode <= opI64Store32 && !f.operands.isStackAddress(1):
+	case opcode == opNop:
+	case opcode == opLoadBase:
+		f.emitBase(body[current.immediate])
+	case current.hasBase:
+		current.immediate += int(f.bases.copies[current.base].distance)
+		f.output = current.appendTo(f.output)
+	case isStore(opcode):
 		f.emitStoreBarrier(current)
-	case opcode == opPrefix && current.immediate >= opMemoryCopy && !f.operands.isStackAddress(2):
-		f.emitRangeBarrier()
-	case opcode == opBrTable && bytes.HasSuffix(f.output, []byte{opBlock, typeEmpty, opLocalGet, blockLocal}):
-		// The first entry of the dispatch table is the usual one, and needs no indirect jump.
-		labels := current.encoding[1:]
-		labels.readInteger()
-		f.output = append(f.output, assemble(opI32Eqz, opBrIf, index(labels.readInteger()), opLocalGet, blockLocal)...)
+		f.output = current.appendTo(f.output)
+	case opcode == opPrefix && current.immediate >= opMemoryCopy:
+		f.emitRangeOperation(body[:position], current.immediate == opMemoryCopy)
 	case opcode == opMemoryGrow:
 		f.emit(opCall, int(f.module.growFunction))
-		return
 	case opcode == opMemorySize:
 		f.emit(opGlobalGet, int(f.module.pageCountGlobal))
-		return
 	case opcode == opGlobalSet && current.immediate >= int(f.module.fuelGlobal):
 		panic(fmt.Sprintf("global %d does not exist", current.immediate))
-	}
-	f.output = append(f.output, current.encoding...)
-	if current.opcode == opLoop {
-		f.output = append(f.output, f.fuelCheck...)
-	} else if current.opcode == opGlobalSet && current.immediate == GoroutineGlobal {
-		f.emitStackBarrier()
+	case opcode == opGlobalSet && current.immediate == GoroutineGlobal:
+		f.output = append(current.appendTo(f.output), f.module.stackBarrier...)
+	case opcode == opEnd && f.bases.lacksElse(): // wazero forgets its bounds checks on an implicit "else"
+		f.output = append(f.output, opElse, opEnd)
+	case opcode == opLoop:
+		f.output = append(current.appendTo(f.output), f.module.fuelCheck...)
+	default:
+		f.output = current.appendTo(f.output)
 	}
 }
 
 func (f *functionRewriter) emit(opcode byte, immediate int) {
-	f.output = appendInteger(append(f.output, opcode), immediate)
+	f.output = instruction{opcode: opcode, immediate: immediate}.appendTo(f.output)
 }
 
 func (f *functionRewriter) emitScratch(opcode byte, scratchIndexes ...int) {
 	for _, scratchIndex := range scratchIndexes {
 		f.emit(opcode, f.firstScratchLocal+scratchIndex)
 	}
+}
+
+// emitProbe pops an address, and checks the bounds of all accesses up to offset from it.
+func (f *functionRewriter) emitProbe(offset int) {
+	f.emit(opI32Load8U, offset)
+	f.output = append(f.output, opDrop)
+}
+
+// emitMark pops an address, and marks the card at offset from it.
+func (f *functionRewriter) emitMark(offset int) {
+	if offset != 0 {
+		f.output = append(appendConstant(f.output, int32(offset)), opI32Add)
+	}
+	f.output = append(f.output, markAddress...)
+}
+
+// emitBase pushes the copy of the base of access, after the write barrier if that needs one.
+func (f *functionRewriter) emitBase(access instruction) {
+	base, isStack := int(access.base), access.base == stackPointerLocal && f.hasStackPointerLocal
+	copied, scratch := &f.bases.copies[base], scratchFirstBase+base
+	if copied.generation == 0 {
+		f.generationCount++
+		*copied = baseCopy{generation: f.generationCount}
+		offset := probeOffset
+		switch {
+		case base == absoluteBase:
+			f.output, offset = appendConstant(f.output, 0), f.module.initialPages*pageBytes
+		case isStack:
+			f.emit(opLocalGet, base)
+			f.output, copied.distance = append(appendConstant(f.output, returnAddressBytes), opI32Sub), returnAddressBytes
+		default:
+			f.emit(opLocalGet, base)
+			f.output = append(f.output, opI32Wrap)
+		}
+		f.emitScratch(opLocalTee, scratch)
+		f.emitProbe(offset)
+	}
+	switch isNear := access.immediate+8 <= MaxStoreBytes; {
+	case !isStore(access.opcode), isStack, isNear && copied.isMarked:
+	case base == absoluteBase:
+		f.emitScratch(opLocalGet, scratch)
+		f.output = appendConstant(f.output, 1)
+		f.emit(opI32Store8, CardTableOffset+access.immediate/CardBytes%CardTableLength)
+	case isNear:
+		f.emitScratch(opLocalGet, scratch)
+		f.emitMark(0)
+		copied.isMarked = true
+	default:
+		f.emitScratch(opLocalGet, scratch)
+		f.emitMark(access.immediate)
+	}
+	f.emitScratch(opLocalGet, scratch)
 }
 
 // emitStoreBarrier marks the target of store, and keeps its operands (address, value).
@@ -142,26 +202,45 @@ func (f *functionRewriter) emitStoreBarrier(store instruction) {
 	}
 	f.emitScratch(opLocalSet, value)
 	f.emitScratch(opLocalTee, scratchAddress)
-	if store.immediate != 0 {
-		f.output = append(appendConstant(f.output, int32(store.immediate)), opI32Add)
-	}
-	f.output = append(f.output, markAddress...)
+	f.emitMark(store.immediate)
 	f.emitScratch(opLocalGet, scratchAddress, value)
 }
 
-// emitRangeBarrier marks the target of memory.copy or memory.fill, and keeps its operands (address, i32, length).
-func (f *functionRewriter) emitRangeBarrier() {
-	f.emitScratch(opLocalSet, scratchLength, scratchI32, scratchAddress)
-	f.emitScratch(opLocalGet, scratchAddress, scratchLength)
-	f.emit(opCall, int(f.module.markFunction))
-	f.emitScratch(opLocalGet, scratchAddress, scratchI32, scratchLength)
-}
-
-// emitStackBarrier marks the stack of the running goroutine. It adds one card, because the system stack
-// starts slightly above its recorded bound.
-func (f *functionRewriter) emitStackBarrier() {
-	loadField := assemble(opGlobalGet, GoroutineGlobal, opI32Wrap, opI32Load, 2)
-	const low, high = 0, 8
-	f.output = append(f.output, assemble(loadField, low, loadField, high, loadField, low, opI32Sub,
-		constant(CardBytes), opI32Add, opCall, f.module.markFunction)...)
+// emitRangeOperation replaces a memory.copy or a memory.fill that follows previous. Those are calls for which wazero
+// saves all vector registers at the function's entry, so a short one gets vector instructions, and any other a helper.
+func (f *functionRewriter) emitRangeOperation(previous []instruction, isCopy bool) {
+	const vectorBytes, target, source = 16, scratchAddress, scratchI32
+	length := 0
+	if endsWith(previous, opI32Const) {
+		length = previous[len(previous)-1].immediate
+	}
+	if length < vectorBytes || length > MaxStoreBytes {
+		helper := f.module.fillFunction
+		if isCopy {
+			helper = f.module.copyFunction
+		}
+		f.emit(opCall, int(helper))
+		return
+	}
+	f.output = append(f.output, opDrop)
+	f.emitScratch(opLocalSet, source)
+	f.emitScratch(opLocalTee, target)
+	f.emitMark(0)
+	if isCopy {
+		f.emitScratch(opLocalGet, source)
+		f.emitProbe(length - 1)
+	}
+	// All loads precede all stores, because the ranges may overlap. The last two vectors may overlap too.
+	vectorCount := (length + vectorBytes - 1) / vectorBytes
+	getOffset := func(vector int) int { return min(vector*vectorBytes, length-vectorBytes) }
+	for vector := range vectorCount {
+		if f.emitScratch(opLocalGet, target, source); isCopy {
+			f.output = appendInteger(append(f.output, opVectorPrefix, opV128Load, 0), getOffset(vector))
+		} else {
+			f.output = append(f.output, opVectorPrefix, opI8x16Splat)
+		}
+	}
+	for vector := vectorCount - 1; vector >= 0; vector-- {
+		f.output = appendInteger(append(f.output, opVectorPrefix, opV128Store, 0), getOffset(vector))
+	}
 }

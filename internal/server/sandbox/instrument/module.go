@@ -4,7 +4,8 @@
 //     sched_yield after each quantum. So the host can stop it, and Go can preempt its goroutine.
 //   - A write barrier, which marks each modified card of memory in a table. So the host can reset an instance by
 //     copying only those cards. memory.grow reuses the pages that an instance had before its reset.
-//   - Direct forward branches, where the compiler jumps through a function's dispatch table.
+//   - Shorter machine code: direct branches instead of a function's dispatch table, and one bounds check for all
+//     accesses from one register. A server runs a function with cold caches, so its size decides its speed.
 //   - A record of the last use of the clock or of randomness, so that the host can refuse an initialization with one.
 package instrument
 
@@ -19,8 +20,8 @@ const (
 	CardBytes       = 1 << cardShift
 	CardTableOffset = 4096
 	CardTableLength = 8192
-	// MaxStoreBytes bounds how far a store that starts in a marked card extends into the next.
-	MaxStoreBytes = 8
+	// MaxStoreBytes bounds how far the stores that mark one card extend into the next.
+	MaxStoreBytes = 256
 
 	cardShift = 10
 )
@@ -34,6 +35,7 @@ const (
 )
 
 const (
+	pageBytes   = 64 << 10
 	fuelQuantum = 20_000
 	fuelPerCard = 4
 )
@@ -60,15 +62,19 @@ func FormatGlobalName(globalIndex int) string { return "qgraph_global_" + strcon
 type moduleRewriter struct {
 	importCount  int
 	initialPages int
-	markType     index // that of growFunction follows
+	markType     index // those of growFunction, copyFunction and refuelFunction follow
 	// parameterCounts is indexed by type. functionTypes has the types of the functions that are not rewritten yet.
 	parameterCounts []int
 	functionTypes   decoder
 	functionNames   []string // parallel to the code section
 
-	yieldFunction, markFunction, growFunction index
-	fuelGlobal, pageCountGlobal               index
-	initializerGlobal, entropyGlobal          index
+	yieldFunction, refuelFunction                          index
+	markFunction, growFunction, copyFunction, fillFunction index
+	fuelGlobal, pageCountGlobal                            index
+	initializerGlobal, entropyGlobal                       index
+
+	fuelCheck, stackBarrier []byte
+	spareBody               []instruction // the memory of the previous function
 }
 
 // DataSegment is a part of a module's initial memory.
@@ -129,16 +135,20 @@ func (m *moduleRewriter) rewriteSection(sectionID byte, section decoder) []byte 
 	case typeSection:
 		m.readTypes(entries, entryCount)
 		return appendEntries(section,
-			[]byte{typeFunction, 2, typeI32, typeI32, 0}, []byte{typeFunction, 1, typeI32, 1, typeI32})
+			[]byte{typeFunction, 2, typeI32, typeI32, 0}, []byte{typeFunction, 1, typeI32, 1, typeI32},
+			[]byte{typeFunction, 3, typeI32, typeI32, typeI32, 0}, []byte{typeFunction, 0, 0})
 	case importSection:
 		m.readImports(entries, entryCount)
 	case functionSection:
 		m.functionTypes = entries
-		m.markFunction, m.growFunction = index(m.importCount+entryCount), index(m.importCount+entryCount+1)
-		return appendEntries(section, assemble(m.markType), assemble(m.markType+1))
+		first := index(m.importCount + entryCount)
+		m.markFunction, m.growFunction, m.copyFunction, m.fillFunction, m.refuelFunction = first, first+1, first+2, first+3, first+4
+		return appendEntries(section, assemble(m.markType), assemble(m.markType+1), assemble(m.markType+2), assemble(m.markType+2),
+			assemble(m.markType+3))
 	case memorySection:
-		entries.readByte()
+		flags := entries.readBytes(1)
 		m.initialPages = entries.readInteger()
+		return assemble(index(entryCount), []byte(flags), index(m.initialPages+1), []byte(entries)) // see probeOffset
 	case globalSection:
 		if entryCount <= GoroutineGlobal || entryCount > len(entries) {
 			panic(fmt.Sprintf("%d globals", entryCount))
@@ -173,6 +183,14 @@ func (m *moduleRewriter) takeParameterCount() int {
 	return m.parameterCounts[m.functionTypes.readInteger()]
 }
 
+// getFunctionName returns "" for an import.
+func (m *moduleRewriter) getFunctionName(function int) string {
+	if function < m.importCount {
+		return ""
+	}
+	return m.functionNames[function-m.importCount]
+}
+
 func (m *moduleRewriter) readImports(entries decoder, entryCount int) {
 	m.importCount = entryCount
 	for i := range entryCount {
@@ -201,52 +219,22 @@ func (m *moduleRewriter) rewriteCode(entries decoder, entryCount int) []byte {
 	if m.yieldFunction < 0 {
 		panic("no import of sched_yield")
 	}
-	output := appendInteger(make([]byte, 0, 2*len(entries)), entryCount+2)
-	for i := range entryCount {
-		output = appendWithLength(output, m.rewriteFunction(entries.readWithLength(), m.assembleEntryHook(i)))
+	m.fuelCheck, m.stackBarrier = m.assembleFuelCheck(), m.assembleStackBarrier()
+	helpers := [][]byte{
+		m.assembleMarkFunction(), m.assembleGrowFunction(),
+		m.assembleRangeFunction([]byte{opPrefix, opMemoryCopy, 0, 0}), m.assembleRangeFunction([]byte{opPrefix, opMemoryFill, 0}),
+		m.assembleRefuelFunction(),
 	}
-	return appendWithLength(appendWithLength(output, m.assembleMarkFunction()), m.assembleGrowFunction())
+	output := appendInteger(make([]byte, 0, 2*len(entries)), entryCount+len(helpers))
+	for i := range entryCount {
+		body := entries.readWithLength()
+		if m.functionNames[i] == "memeqbody" {
+			body = wordEqualityBody
+		}
+		output = appendWithLength(output, m.rewriteFunction(body, m.assembleEntryHook(i)))
+	}
+	for _, helper := range helpers {
+		output = appendWithLength(output, helper)
+	}
+	return output
 }
-
-// assembleFuelCheck returns code that charges one unit, and yields if the quantum is used up.
-func (m *moduleRewriter) assembleFuelCheck() []byte {
-	return assemble(
-		opGlobalGet, m.fuelGlobal, constant(1), opI32Sub, opGlobalSet, m.fuelGlobal,
-		opGlobalGet, m.fuelGlobal, constant(0), opI32LtS, opIf, typeEmpty,
-		constant(fuelQuantum), opGlobalSet, m.fuelGlobal, opCall, m.yieldFunction, opDrop,
-		opEnd)
-}
-
-// assembleMarkFunction returns the body of a function (address, length) that marks the cards of that range,
-// and charges fuel for them.
-func (m *moduleRewriter) assembleMarkFunction() []byte {
-	const card, lastCard = 0, 1 // these locals start as the parameters
-	return assemble(0,
-		opLocalGet, card, opLocalGet, lastCard, opI32Add, constant(cardShift), opI32ShrU, opLocalSet, lastCard,
-		opLocalGet, card, constant(cardShift), opI32ShrU, opLocalSet, card,
-		opLoop, typeEmpty,
-		opLocalGet, card, markCard,
-		opGlobalGet, m.fuelGlobal, constant(fuelPerCard), opI32Sub, opGlobalSet, m.fuelGlobal,
-		opLocalGet, card, constant(1), opI32Add, opLocalTee, card, opLocalGet, lastCard, opI32LeU, opBrIf, 0,
-		opEnd, opEnd)
-}
-
-// assembleGrowFunction returns the body of the function that replaces memory.grow. The memory's size, as the
-// module knows it, is in pageCountGlobal, which a reset restores.
-func (m *moduleRewriter) assembleGrowFunction() []byte {
-	const pageCount = 0 // this local starts as the number of pages to add
-	return assemble(0,
-		opLocalGet, pageCount, opGlobalGet, m.pageCountGlobal, opI32Add, opLocalTee, pageCount,
-		opMemorySize, 0, opI32GtU, opIf, typeEmpty,
-		opLocalGet, pageCount, opMemorySize, 0, opI32Sub, opMemoryGrow, 0,
-		constant(0), opI32LtS, opIf, typeEmpty, constant(-1), opReturn, opEnd,
-		opEnd,
-		opGlobalGet, m.pageCountGlobal, opLocalGet, pageCount, opGlobalSet, m.pageCountGlobal, opEnd)
-}
-
-var (
-	// markCard pops the index of a card, and marks it.
-	markCard = assemble(constant(CardTableLength-1), opI32And, constant(1), opI32Store8, 0, index(CardTableOffset))
-	// markAddress pops an address, and marks its card.
-	markAddress = assemble(constant(cardShift), opI32ShrU, markCard)
-)
