@@ -133,6 +133,7 @@ func (i *instance) start() error {
 		i.tasks.Go(func() { i.executors.serve(i.ctx, wakeup) })
 	}
 	i.startTask(func() error { return i.logWriter.runJobs(i.ctx) })
+	i.startTask(func() error { return i.logWriter.maintainSpares(i.ctx) })
 	i.startTask(func() error { return i.saveLayouts(*identity) })
 	i.startTask(func() error { return i.store.RunScrubber(i.ctx, i.waitForScrubTurn) })
 	i.startTask(i.runErasures)

@@ -49,8 +49,11 @@ func (w *logWriter) canSync() bool {
 func (w *logWriter) startSync() (err error) {
 	remaining := w.batches
 	w.syncStartTime, w.needsMark = time.Now(), true
+	if err := w.truncate(); err != nil {
+		return err
+	}
 	// A sync that ended without effect is repeated by the goroutine.
-	if !w.hasDueWork() && w.log.GetSyncedSequence() == w.log.GetLastSequence() {
+	if w.task == nil && w.log.GetSyncedSequence() == w.log.GetLastSequence() {
 		if remaining, err = w.log.StartSync(w.batches); err != nil {
 			return err
 		}
@@ -82,29 +85,40 @@ func (w *logWriter) publishSync() {
 	}
 }
 
+// truncate must not be called while the log is busy.
+func (w *logWriter) truncate() error {
+	sequence := w.truncatedSequence
+	if sequence == 0 {
+		return nil
+	}
+	w.truncatedSequence = 0
+	return w.log.Truncate(sequence)
+}
+
 // maintainIdleLog records the last sync, and truncates a log that has nothing to sync.
-func (w *logWriter) maintainIdleLog() {
-	if !w.isBusy() && (w.needsMark || w.hasDueWork()) && time.Since(w.syncStartTime) >= syncMarkInterval {
+func (w *logWriter) maintainIdleLog() error {
+	if w.isBusy() {
+		return nil
+	}
+	if err := w.truncate(); err != nil {
+		return err
+	}
+	if (w.needsMark || w.task != nil) && time.Since(w.syncStartTime) >= syncMarkInterval {
 		w.needsMark = false
 		w.delegate(w.log.MarkSynced)
 	}
+	return nil
 }
 
-func (w *logWriter) hasDueWork() bool { return w.truncatedSequence > 0 || w.task != nil }
-
-// delegate passes job, and then a truncation and a task that are due, to the goroutine.
+// delegate passes job, and then a task that is due, to the goroutine.
 func (w *logWriter) delegate(job func() error) {
-	truncatedSequence, task := w.truncatedSequence, w.task
-	w.truncatedSequence, w.task = 0, nil
+	task := w.task
+	w.task = nil
 	w.isDelegated.Store(true)
 	w.handoffs.recordRequest()
 	w.jobs <- func() error {
 		w.handoffs.recordStart()
 		err := job()
-		if err == nil && truncatedSequence > 0 {
-			w.wakeLoop()
-			err = w.log.Truncate(truncatedSequence)
-		}
 		if err == nil && task != nil {
 			w.wakeLoop()
 			err = task()
@@ -122,6 +136,21 @@ func (w *logWriter) runJobs(ctx context.Context) error {
 			}
 			w.isDelegated.Store(false)
 			w.wakeLoop()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// maintainSpares creates and deletes the log's files beside its syncs.
+func (w *logWriter) maintainSpares(ctx context.Context) error {
+	spares := w.log.GetSpares()
+	for {
+		select {
+		case <-spares.Due():
+			if err := spares.Maintain(ctx); err != nil {
+				return err
+			}
 		case <-ctx.Done():
 			return nil
 		}

@@ -119,7 +119,7 @@ func (i *instance) runTick() {
 	i.node.SetReadDelay(i.store.MeasureReadDelay(i.getMonotonicTime()))
 	i.node.Tick()
 	i.logHealth()
-	i.logWriter.maintainIdleLog()
+	i.stopOnError(i.logWriter.maintainIdleLog())
 	i.isUnhealthySessionServer.Store(i.node.IsUnhealthySessionServer() || i.isDraining.Load())
 	if i.node.IsIdle() {
 		i.pacer.reset()

@@ -7,7 +7,7 @@ import (
 )
 
 // maxAsyncBytes bounds the time that StartSync spends on encoding.
-const maxAsyncBytes = 256 << 10
+const maxAsyncBytes = 1 << 20
 
 // asyncWriter performs one write at a time in the background. Like a write with O_DSYNC, it makes its
 // own bytes durable, but no others and not the file's size.

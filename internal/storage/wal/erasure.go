@@ -6,7 +6,7 @@ import "slices"
 // the present files is reused from now on.
 func (l *Log) RetireFiles() error {
 	return l.runOperation(func() error {
-		l.retired, l.spares = append(l.retired, l.spares...), nil
+		l.retired = append(l.retired, l.spares.takeAll()...)
 		if err := l.rotateSegment(nil); err != nil {
 			return err
 		}
@@ -17,13 +17,12 @@ func (l *Log) RetireFiles() error {
 
 // releaseSegments takes the segments that Truncate has covered.
 func (l *Log) releaseSegments(covered []segment) {
-	for _, released := range covered {
-		if released.number < l.firstReusableNumber {
-			l.retired = append(l.retired, released)
-		} else {
-			l.spares = append(l.spares, released)
-		}
+	// The next interval between truncations probably needs as many files as the last.
+	retainedCount := len(covered) + 1
+	for len(covered) > 0 && covered[0].number < l.firstReusableNumber {
+		l.retired, covered = append(l.retired, covered[0].path), covered[1:]
 	}
+	l.spares.add(covered, retainedCount)
 }
 
 // RemoveRetiredFile durably deletes one retired file that Truncate has released, and reports whether more remain.
@@ -32,7 +31,7 @@ func (l *Log) RemoveRetiredFile() (hasMore bool, err error) {
 		if len(l.retired) == 0 {
 			return nil
 		}
-		if err := l.options.FS.Remove(l.retired[0].path); err != nil {
+		if err := l.options.FS.Remove(l.retired[0]); err != nil {
 			return err
 		}
 		l.retired = slices.Delete(l.retired, 0, 1)

@@ -1,8 +1,8 @@
 // Package wal is a server's write-ahead log: consecutive wire.LogBatch records in segment files.
 //
 // A sync costs one data write and no metadata write, because it overwrites blocks that the file
-// already has: a new file is extended with zeros ahead of its records, and a truncated segment's
-// file is reused under the same name. The number in a segment's header orders it, not its name.
+// already has: a segment starts in one of the Spares, or else its file is extended with zeros ahead of its
+// records. A file keeps its name when it is reused, so the number in a segment's header orders it.
 //
 // Invariants:
 //   - A segment's header is durable before its file has a segment name or any record.
@@ -34,6 +34,8 @@ const (
 	// A file grows by its own size, within these bounds, so an idle log stays small.
 	minGrowthBytes = 16 << 10
 	maxGrowthBytes = 1 << 20
+	// A larger write is not worth writing its blocks twice, first as zeros.
+	maxSmallWriteBytes = 256 << 10
 	// maxBufferBytes is how much Append buffers before it writes.
 	maxBufferBytes = 1 << 20
 )
@@ -50,6 +52,8 @@ type Options struct {
 	setDirect func(file vfs.File, isDirect bool) (bool, error)
 }
 
+func (o Options) getSegmentEnd() int64 { return int64(pageBytes + o.SegmentBytes) }
+
 // directState is what the first direct write has shown. A device may need more alignment than pageBytes.
 type directState uint8
 
@@ -64,8 +68,10 @@ const (
 type Log struct {
 	options  Options
 	segments []segment // ascending by number; the last is open as file
-	spares   []segment // truncated segments, whose files can be reused
-	retired  []segment // truncated segments, whose files must be deleted
+	spares   *Spares
+	retired  []string // the paths of truncated segments, whose files must be deleted
+	// isSpareRequested is set once the last segment's successor has been requested.
+	isSpareRequested bool
 	// firstReusableNumber is that of the segment that RetireFiles has last started.
 	firstReusableNumber uint64
 
@@ -93,6 +99,9 @@ func (l *Log) GetLastSequence() uint64 { return l.lastSequence }
 // GetSyncedSequence returns the sequence up to which the batches are durable.
 func (l *Log) GetSyncedSequence() uint64 { return l.syncedSequence }
 
+// GetSpares returns the spare files. The caller has to call their Maintain when it is due.
+func (l *Log) GetSpares() *Spares { return l.spares }
+
 // CountRestoredSectors returns the number of damaged or torn sectors that Open has restored from parity.
 func (l *Log) CountRestoredSectors() int { return l.restoredSectorCount }
 
@@ -111,9 +120,7 @@ func (l *Log) Append(batch *wire.LogBatch) error {
 	})
 }
 
-func (l *Log) isSegmentFull() bool { return l.buffer.getEndOffset() >= l.getSegmentEnd() }
-
-func (l *Log) getSegmentEnd() int64 { return int64(pageBytes + l.options.SegmentBytes) }
+func (l *Log) isSegmentFull() bool { return l.buffer.getEndOffset() >= l.options.getSegmentEnd() }
 
 // Sync makes every appended batch durable.
 func (l *Log) Sync() error { return l.runOperation(l.syncFile) }
@@ -132,14 +139,13 @@ func (l *Log) MarkSynced() error {
 }
 
 // Truncate releases the segments that hold only batches up to and including sequence. No later Open
-// may ask for those batches.
+// may ask for those batches. It waits for a pending sync, but not otherwise for the disk.
 func (l *Log) Truncate(sequence uint64) error {
 	return l.runOperation(func() error {
 		count := countCoveredSegments(l.segments, sequence)
 		l.releaseSegments(l.segments[:count])
 		l.segments = slices.Delete(l.segments, 0, count)
-		// The next interval between truncations probably needs as many files as the last.
-		return l.removeSpares(count + 1)
+		return nil
 	})
 }
 
@@ -202,9 +208,14 @@ func (l *Log) sealBuffer() []byte {
 		l.fillRecordHeader(l.buffer.appendParity(), kindParityMark)
 	}
 	end := l.buffer.getEndOffset()
-	if end > l.fileBytes && len(l.buffer.data) < maxGrowthBytes/4 {
+	isSmall := len(l.buffer.data) < maxSmallWriteBytes
+	if isSmall && !l.isSpareRequested && end > l.options.getSegmentEnd()/2 {
+		l.isSpareRequested = true
+		l.spares.request()
+	}
+	if isSmall && end > l.fileBytes {
 		growth := min(max(l.fileBytes, minGrowthBytes), maxGrowthBytes)
-		end = min(end+growth, l.getSegmentEnd())
+		end = min(end+growth, l.options.getSegmentEnd())
 	}
 	return l.buffer.padPages(end)
 }

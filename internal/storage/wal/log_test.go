@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -107,6 +108,9 @@ func (m *crashModel) applyRandomOperation(log *Log, random *rand.Rand) error {
 			return err
 		}
 		m.synced = last
+		if err := log.GetSpares().Maintain(context.Background()); err != nil {
+			return errors.Join(err, log.Close()) // as a server stops
+		}
 		return nil
 	case choice < 19:
 		return log.MarkSynced()
@@ -164,6 +168,7 @@ func TestTruncationReusesFilesWithoutReplayingThem(t *testing.T) {
 	for range 50 {
 		appendSyncedBatches(t, log, 20, 100) // two and a half segments
 		requireSuccess(t, log.Truncate(log.GetLastSequence()-3))
+		requireSuccess(t, log.GetSpares().Maintain(t.Context()))
 	}
 	if names, _ := fs.List("/log"); len(names) > 5 {
 		t.Errorf("the log has files %v, expected at most 5", names)

@@ -124,7 +124,7 @@ func (d *volatileDisk) cutPower(t *testing.T, random *rand.Rand) vfs.FS {
 }
 
 // testPowerCuts cuts the power during and after every write, also those of recovery.
-func testPowerCuts(t *testing.T, seed uint64, garblesPages, retiresFiles bool) (asyncCount int) {
+func testPowerCuts(t *testing.T, seed uint64, garblesPages, retiresFiles, preparesSpares bool) (asyncCount int) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	disk := &volatileDisk{FS: vfs.NewMem(), images: map[string]*fileImage{}, garblesPages: garblesPages}
 	var checkpoint, acknowledged uint64
@@ -150,6 +150,9 @@ func testPowerCuts(t *testing.T, seed uint64, garblesPages, retiresFiles bool) (
 			requireSuccess(t, errors.Join(err, log.Sync()))
 			acknowledged = log.GetSyncedSequence()
 			disk.afterWrite()
+			if preparesSpares {
+				requireSuccess(t, log.GetSpares().Maintain(t.Context()))
+			}
 			switch random.IntN(8) {
 			case 0, 1:
 				requireSuccess(t, log.MarkSynced())
@@ -171,7 +174,13 @@ func testPowerCuts(t *testing.T, seed uint64, garblesPages, retiresFiles bool) (
 
 func TestPowerCutWhileFilesAreRetired(t *testing.T) {
 	for seed := range uint64(4) {
-		testPowerCuts(t, seed, seed%2 == 0, true)
+		testPowerCuts(t, seed, seed%2 == 0, true, false)
+	}
+}
+
+func TestPowerCutWhileSparesArePrepared(t *testing.T) {
+	for seed := range uint64(4) {
+		testPowerCuts(t, seed, seed%2 == 0, seed >= 2, true)
 	}
 }
 
@@ -180,7 +189,7 @@ func TestPowerCutKeepsAcknowledgedDirectWrites(t *testing.T) {
 	for name, garblesPages := range map[string]bool{"dropped sectors": false, "garbled pages": true} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(4) {
-				if asyncCount := testPowerCuts(t, seed, garblesPages, false); asyncCount < 30 {
+				if asyncCount := testPowerCuts(t, seed, garblesPages, false, false); asyncCount < 30 {
 					t.Errorf("seed %d: only %d of 90 syncs were asynchronous", seed, asyncCount)
 				}
 			}

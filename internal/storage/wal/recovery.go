@@ -23,7 +23,7 @@ func Open(options Options, afterSequence uint64, replay func(*wire.LogBatch) err
 	if options.setDirect == nil {
 		options.setDirect = setDirectIO
 	}
-	log := &Log{options: options, lastSequence: afterSequence}
+	log := &Log{options: options, spares: newSpares(options), lastSequence: afterSequence}
 	if err := log.recoverSegments(replay); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), log.Close())
 	}
@@ -66,7 +66,7 @@ func (l *Log) recoverSegments(replay func(*wire.LogBatch) error) error {
 		return newCorruptionError("no segment exists, but the checkpoint covers batch %d", l.lastSequence)
 	}
 	coveredCount := countCoveredSegments(segments, l.lastSequence)
-	l.spares = slices.Concat(invalid, segments[:coveredCount])
+	l.spares.add(slices.Concat(invalid, segments[:coveredCount]), len(invalid)+coveredCount)
 	var unsyncedPayloads [][]byte
 	for index := coveredCount; index < len(segments); index++ {
 		next := segments[index]

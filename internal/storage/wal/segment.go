@@ -17,8 +17,6 @@ import (
 const (
 	segmentSuffix = ".wal"
 	temporaryName = "segment.tmp"
-	// maxRemovalsPerTruncation bounds how long Truncate delays the next sync.
-	maxRemovalsPerTruncation = 4
 )
 
 type segment struct {
@@ -104,7 +102,7 @@ func (l *Log) rotateSegment(lastPayloads [][]byte) error {
 		}
 	}
 	l.segments = append(l.segments, segment{header, path})
-	l.markedSequence, l.durableEnd = l.lastSequence, int64(len(content))
+	l.markedSequence, l.durableEnd, l.isSpareRequested = l.lastSequence, int64(len(content)), false
 	l.buffer.reset(l.durableEnd)
 	if err := l.openFile(path); err != nil {
 		return err
@@ -166,8 +164,11 @@ func (l *Log) closeFile() error {
 // writeSegment durably makes content the start of a spare file, if mayUseSpare, or else of a new one.
 func (l *Log) writeSegment(header segmentHeader, content []byte, mayUseSpare bool) (path string, err error) {
 	fs := l.options.FS
-	if len(l.spares) > 0 && mayUseSpare {
-		path, l.spares = l.spares[0].path, l.spares[1:]
+	hasSpare := false
+	if mayUseSpare {
+		path, hasSpare = l.spares.take()
+	}
+	if hasSpare {
 		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return "", err
@@ -183,24 +184,11 @@ func (l *Log) writeSegment(header segmentHeader, content []byte, mayUseSpare boo
 		return "", err
 	}
 	path = fs.PathJoin(l.options.Directory, fmt.Sprintf("%012d%s", header.number, segmentSuffix))
-	// A spare with an invalid header may have this name.
-	l.spares = slices.DeleteFunc(l.spares, func(spare segment) bool { return spare.path == path })
+	l.spares.forget(path)
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return "", err
 	}
 	return path, SyncDirectory(fs, l.options.Directory)
-}
-
-// removeSpares deletes some of the spare files beyond retainedCount. A deletion that a crash undoes
-// is harmless.
-func (l *Log) removeSpares(retainedCount int) error {
-	for range min(len(l.spares)-retainedCount, maxRemovalsPerTruncation) {
-		if err := l.options.FS.Remove(l.spares[0].path); err != nil {
-			return err
-		}
-		l.spares = l.spares[1:]
-	}
-	return nil
 }
 
 func writeDurably(file vfs.File, data []byte, offset int64) error {

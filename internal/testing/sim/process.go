@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -259,7 +260,9 @@ func (p *process) runOnDisk(operation func()) {
 
 // TruncateLog implements node.Environment.
 func (p *process) TruncateLog(sequence uint64) {
-	p.runOnDisk(func() { p.stopOnError(p.log.Truncate(sequence)) })
+	p.runOnDisk(func() {
+		p.stopOnError(errors.Join(p.log.Truncate(sequence), p.log.GetSpares().Maintain(context.Background())))
+	})
 }
 
 // RunAsync implements node.Environment. Calls overtake each other, both to work and to done.
