@@ -61,6 +61,7 @@ var contendersByWorkload = map[string][]contender{
 	bench.Regional: {
 		{"qgraph", startQgraph, scenario{Idiom: idiomPlain, Concurrency: 256}, slices.Concat(
 			listScenarios(idiomPlain, 400, 1, 256, 1024),
+			listScenarios(idiomJSON, 400, 1, 256),
 			listScenarios(idiomCall, 1024, 1, 256, 1024),
 			listScenarios(idiomJSONCall, 1024, 1, 256))},
 		{"postgresql", startPostgres, scenario{Idiom: idiomRowLocks, Concurrency: 128}, slices.Concat(

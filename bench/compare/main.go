@@ -30,23 +30,29 @@ type settings struct {
 	workload                                      string
 	initialWarmUp, settleTimeout                  time.Duration
 	warmUp, duration                              time.Duration
-	isZipf                                        bool
+	isZipf, usesTLS                               bool
 	fleet                                         fleet.Fleet
 }
 
 // system is a running cluster that holds the fleet.
 type system interface {
-	runScenario(ctx context.Context, scenario scenario) (series *generator.Series, cpuMicrosecondsPerCommit float64, err error)
+	runScenario(ctx context.Context, scenario scenario) (*generator.Series, cpuCost, error)
 	checkInvariants(ctx context.Context) error
 	stopServers()
+}
+
+// cpuCost is the CPU time per commit, in microseconds.
+type cpuCost struct {
+	Servers float64 `json:"server_cpu_us_per_commit"`
+	Driver  float64 `json:"driver_cpu_us_per_commit"`
 }
 
 type measurement struct {
 	System string `json:"system"`
 	scenario
-	Round                    int               `json:"round"`
-	Summary                  generator.Summary `json:"summary"`
-	CPUMicrosecondsPerCommit float64           `json:"server_cpu_us_per_commit"`
+	Round   int               `json:"round"`
+	Summary generator.Summary `json:"summary"`
+	cpuCost
 }
 
 func main() {
@@ -72,12 +78,15 @@ func runComparison(ctx context.Context) (err error) {
 	flag.DurationVar(&s.warmUp, "warm-up", time.Second, "time before each measurement")
 	flag.DurationVar(&s.duration, "duration", 3*time.Second, "time of each measurement")
 	flag.BoolVar(&s.isZipf, "zipf", false, "choose among the 50 hot depots by Zipf(1.0), not uniformly")
+	flag.BoolVar(&s.usesTLS, "qgraph-tls", false, "give qgraph's cluster mutual TLS")
 	flag.StringVar(&s.workload, "workload", bench.Reassign, "reassign or regional")
 	flag.DurationVar(&s.settleTimeout, "settle-timeout", 3*time.Minute, "longest time in which qgraph's placement settles, for regional")
 	fleetName := flag.String("fleet", "small", "data set")
 	roundCount := flag.Int("rounds", 3, "number of times that each system is measured")
 	keepsClusters := flag.Bool("keep-clusters", false, "start each system once, not once per round")
 	systemNames := flag.String("systems", "", "systems to measure, separated by commas (default: all)")
+	var levels levelsByIdiom
+	flag.Var(&levels, "levels", "measure only these numbers in flight of an idiom, such as 'row locks=1,64'; may be repeated")
 	jsonPath := flag.String("json", "", "file that receives every measurement")
 	flag.BoolFunc("quick", "-keep-clusters with short times, which later flags override", func(string) error {
 		*keepsClusters, s.initialWarmUp, s.settleTimeout, s.duration = true, 4*time.Second, time.Minute, time.Second
@@ -86,6 +95,9 @@ func runComparison(ctx context.Context) (err error) {
 	flag.Parse()
 	contenders, err := selectContenders(s.workload, *systemNames)
 	if err != nil {
+		return err
+	}
+	if contenders, err = levels.replaceScenarios(contenders); err != nil {
 		return err
 	}
 	if s.fleet, err = fleet.FindPreset(*fleetName); err != nil {
@@ -198,13 +210,13 @@ func (c *comparison) measureContender(ctx context.Context, contender contender, 
 	}
 	syscall.Sync() // so that the write-back of the load, or of another system, is not measured
 	for _, scenario := range contender.scenarios {
-		series, cpuPerCommit, err := running.runScenario(ctx, scenario)
+		series, cost, err := running.runScenario(ctx, scenario)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return fmt.Errorf("%s: %w", scenario, err)
 		}
-		log.Printf("%s %s: %.0f txn/s, p50 %s ms, p99 %s ms, %.2f attempts, %.0f us of CPU, errors %v",
-			contender.name, scenario, series.PerSecond, series.P50, series.P99, series.AttemptsPerCommit, cpuPerCommit, series.Errors)
-		c.measurements = append(c.measurements, measurement{contender.name, scenario, round, series.Summary, cpuPerCommit})
+		log.Printf("%s %s: %.0f txn/s, p50 %s ms, p99 %s ms, %.2f attempts, %.0f + %.0f us of CPU, errors %v",
+			contender.name, scenario, series.PerSecond, series.P50, series.P99, series.AttemptsPerCommit, cost.Servers, cost.Driver, series.Errors)
+		c.measurements = append(c.measurements, measurement{contender.name, scenario, round, series.Summary, cost})
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/testing/bench"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/fleet"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
 )
@@ -48,12 +49,12 @@ func startPeer(ctx context.Context, settings *settings, database peer) (system, 
 	return &peerSystem{peer: database, settings: settings}, nil
 }
 
-func (s *peerSystem) runScenario(ctx context.Context, scenario scenario) (*generator.Series, float64, error) {
+func (s *peerSystem) runScenario(ctx context.Context, scenario scenario) (*generator.Series, cpuCost, error) {
 	sessions := make([]session, scenario.Concurrency)
 	for worker := range sessions {
 		var err error
 		if sessions[worker], err = s.openSession(ctx, worker, scenario.Idiom); err != nil {
-			return nil, 0, err
+			return nil, cpuCost{}, err
 		}
 		defer sessions[worker].close()
 	}
@@ -62,7 +63,7 @@ func (s *peerSystem) runScenario(ctx context.Context, scenario scenario) (*gener
 	schedule := generator.Schedule{Start: time.Now(), WarmUp: s.settings.warmUp, Duration: s.settings.duration, DrainTimeout: 10 * time.Second}
 	recorder := generator.NewRecorder(schedule)
 
-	var cpuTimes [2]time.Duration
+	var cpuTimes, driverTimes [2]time.Duration
 	var cpuErrors [2]error
 	sampled := make(chan struct{})
 	go func() {
@@ -70,6 +71,7 @@ func (s *peerSystem) runScenario(ctx context.Context, scenario scenario) (*gener
 		for index, sampleTime := range []time.Time{schedule.GetMeasurementStart(), schedule.GetEnd()} {
 			generator.SleepUntil(ctx, sampleTime)
 			cpuTimes[index], cpuErrors[index] = s.readCPUTime()
+			driverTimes[index] = bench.ReadCPUTime()
 		}
 	}()
 	generator.Run(ctx, recorder, generator.Stream{Name: "reassign", Concurrency: scenario.Concurrency,
@@ -83,7 +85,11 @@ func (s *peerSystem) runScenario(ctx context.Context, scenario scenario) (*gener
 	for _, count := range series.Errors {
 		s.unknown += count
 	}
-	return series, generator.Divide((cpuTimes[1] - cpuTimes[0]).Microseconds(), series.Completed), errors.Join(cpuErrors[:]...)
+	cost := cpuCost{
+		Servers: generator.Divide((cpuTimes[1] - cpuTimes[0]).Microseconds(), series.Completed),
+		Driver:  generator.Divide((driverTimes[1] - driverTimes[0]).Microseconds(), series.Completed),
+	}
+	return series, cost, errors.Join(cpuErrors[:]...)
 }
 
 // reassignWithRetries retries at once the first time, and then with jittered exponential backoff.

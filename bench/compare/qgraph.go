@@ -14,6 +14,7 @@ import (
 
 const (
 	idiomPlain    = "plain"
+	idiomJSON     = "JSON plain"
 	idiomCounters = "counters"
 	idiomCall     = "Call"
 	idiomJSONCall = "JSON Call"
@@ -40,7 +41,7 @@ func startDelayedQgraph(ctx context.Context, settings *settings, directory strin
 
 func startQgraphCluster(ctx context.Context, settings *settings, directory string, latency time.Duration) (system, error) {
 	local, err := devcluster.Start(ctx, devcluster.Config{
-		Binary: settings.qgraphProgram, Directory: directory, ServerCount: memberCount,
+		Binary: settings.qgraphProgram, Directory: directory, ServerCount: memberCount, TLS: settings.usesTLS,
 		CPUList: settings.serverCPUs, CPUCount: settings.qgraphThreadCount, Conditions: transport.Conditions{Latency: latency},
 	})
 	if err != nil {
@@ -48,6 +49,7 @@ func startQgraphCluster(ctx context.Context, settings *settings, directory strin
 	}
 	s := &qgraphSystem{options: bench.NewOptions(settings.workload)}
 	s.options.Local, s.options.Client.Addresses, s.options.DataSet.Fleet = local, local.GetAddresses(), settings.fleet
+	s.options.Client.TLS, s.options.Caller = local.GetClientTLS(), local.GetCaller()
 	s.options.WarmUp, s.options.Duration, s.options.HotUniform = settings.warmUp, settings.duration, !settings.isZipf
 	s.options.Settle, s.options.SettleTimeout = settings.workload == bench.Regional && latency == 0, settings.settleTimeout
 	if _, err := s.steps.Execute(ctx, bench.StepLoad, s.options); err != nil {
@@ -58,10 +60,10 @@ func startQgraphCluster(ctx context.Context, settings *settings, directory strin
 }
 
 // runScenario first lets placement settle, if this is the cluster's first regional scenario.
-func (s *qgraphSystem) runScenario(ctx context.Context, scenario scenario) (*generator.Series, float64, error) {
+func (s *qgraphSystem) runScenario(ctx context.Context, scenario scenario) (*generator.Series, cpuCost, error) {
 	options := s.options
-	options.Counters, options.JSONValues = scenario.Idiom == idiomCounters, scenario.Idiom == idiomJSONCall
-	options.Call = scenario.Idiom == idiomCall || options.JSONValues
+	options.Counters, options.JSONValues = scenario.Idiom == idiomCounters, scenario.Idiom == idiomJSON || scenario.Idiom == idiomJSONCall
+	options.Call = scenario.Idiom == idiomCall || scenario.Idiom == idiomJSONCall
 	options.Concurrency, options.SingleDepot = scenario.Concurrency, scenario.SingleDepot
 	options.ClientCount, options.ClientRoundTrip = min(options.ClientCount, scenario.Concurrency), scenario.ClientRoundTrip
 	if scenario.SingleDepot && options.Workload == bench.Regional {
@@ -71,13 +73,13 @@ func (s *qgraphSystem) runScenario(ctx context.Context, scenario scenario) (*gen
 	}
 	report, err := s.steps.Execute(ctx, bench.StepRun, options)
 	if err != nil {
-		return nil, 0, err
+		return nil, cpuCost{}, err
 	}
 	if s.options.Settle = false; options.Settle {
 		s.placement = fmt.Sprintf("%.2f shards per commit after %.0f s, settled: %t",
 			report.Run.ShardsPerCommit, report.Run.Settling.Seconds, report.Run.Settling.IsSettled)
 	}
-	return report.GetMainSeries(), report.Run.PerCommit["cpu_microseconds"], nil
+	return report.GetMainSeries(), cpuCost{report.Run.PerCommit["cpu_microseconds"], report.Run.PerCommit["client_cpu_microseconds"]}, nil
 }
 
 func (s *qgraphSystem) checkInvariants(ctx context.Context) error {

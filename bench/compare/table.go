@@ -25,9 +25,9 @@ func (s sample) getMedian(getFigure func(measurement) float64) float64 {
 	return (figures[(len(s)-1)/2] + figures[len(s)/2]) / 2
 }
 
-func (s sample) formatRange(getFigure func(measurement) float64) string {
+func (s sample) formatRange(format string, getFigure func(measurement) float64) string {
 	figures := s.listSorted(getFigure)
-	return fmt.Sprintf("%.0f (%.0f-%.0f)", s.getMedian(getFigure), figures[0], figures[len(s)-1])
+	return fmt.Sprintf(format+" ("+format+"-"+format+")", s.getMedian(getFigure), figures[0], figures[len(s)-1])
 }
 
 // printTable prints one row per scenario, under the name of its system. "xN" is the number of transactions in flight.
@@ -38,7 +38,7 @@ func printTable(output io.Writer, measurements []measurement) error {
 			break
 		}
 		if first.System != previousSystem {
-			rows, previousSystem = rows+first.System+"\ttxn/s\tp50\tp99\tCPU\n", first.System
+			rows, previousSystem = rows+first.System+"\ttxn/s\tp50\tp99\tCPU\tdriver\n", first.System
 		}
 		var rounds sample
 		var missCount int64
@@ -47,17 +47,18 @@ func printTable(output io.Writer, measurements []measurement) error {
 				rounds, missCount = append(rounds, m), missCount+m.Summary.Misses
 			}
 		}
-		rows += fmt.Sprintf(" %s\t%s\t%.2f\t%.1f\t%.0f", first.scenario, rounds.formatRange(getRate),
+		rows += fmt.Sprintf(" %s\t%s\t%.2f\t%s\t%.0f\t%.0f", first.scenario, rounds.formatRange("%.0f", getRate),
 			rounds.getMedian(func(m measurement) float64 { return float64(m.Summary.P50) }),
-			rounds.getMedian(func(m measurement) float64 { return float64(m.Summary.P99) }),
-			rounds.getMedian(func(m measurement) float64 { return m.CPUMicrosecondsPerCommit }))
+			rounds.formatRange("%.1f", func(m measurement) float64 { return float64(m.Summary.P99) }),
+			rounds.getMedian(func(m measurement) float64 { return m.Servers }),
+			rounds.getMedian(func(m measurement) float64 { return m.Driver }))
 		if missCount > 0 {
 			rows += fmt.Sprintf(" (%d misses)", missCount)
 		}
 		rows += "\n"
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 1, ' ', 0)
-	if _, err := io.WriteString(table, rows+"p50 and p99 in ms; server CPU in us per commit\n"); err != nil {
+	if _, err := io.WriteString(table, rows+"p50 and p99 in ms; CPU of the servers and the driver in us per commit\n"); err != nil {
 		return err
 	}
 	return table.Flush()

@@ -160,9 +160,9 @@ func (d *driver) measure(ctx context.Context, schedule generator.Schedule, recor
 	var group errgroup.Group
 	group.Go(func() error {
 		generator.SleepUntil(ctx, schedule.GetMeasurementStart())
-		start := readCPUTime()
+		start := ReadCPUTime()
 		generator.SleepUntil(ctx, schedule.GetEnd())
-		result.ClientCPUMicroseconds = (readCPUTime() - start).Microseconds()
+		result.ClientCPUMicroseconds = (ReadCPUTime() - start).Microseconds()
 		return nil
 	})
 	if d.Part.Number == 1 {
@@ -224,8 +224,8 @@ func (d *driver) printLiveFigures(ctx context.Context, schedule generator.Schedu
 	}
 }
 
-// readCPUTime returns the user and system time of this process.
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the user and system time of this process.
+func ReadCPUTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
