@@ -211,7 +211,7 @@ func (l *Log) sealBuffer() []byte {
 	isSmall := len(l.buffer.data) < maxSmallWriteBytes
 	if isSmall && !l.isSpareRequested && end > l.options.getSegmentEnd()/2 {
 		l.isSpareRequested = true
-		l.spares.request()
+		l.spares.request(l.isDirect && l.directState == directSupported)
 	}
 	if isSmall && end > l.fileBytes {
 		growth := min(max(l.fileBytes, minGrowthBytes), maxGrowthBytes)

@@ -30,6 +30,7 @@ type Spares struct {
 	paths         []string
 	retainedCount int  // Maintain deletes the files beyond this number
 	isRequested   bool // Maintain has to create a file
+	isDirect      bool
 }
 
 func newSpares(options Options) *Spares {
@@ -71,12 +72,12 @@ func (s *Spares) add(segments []segment, retainedCount int) {
 	}
 }
 
-// request asks for a file, unless there is one.
-func (s *Spares) request() {
+// request asks for a file, unless there is one. isDirect tells that direct writes are known to work.
+func (s *Spares) request(isDirect bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.paths) == 0 {
-		s.isRequested = true
+		s.isRequested, s.isDirect = true, isDirect
 		s.signalWork()
 	}
 }
@@ -130,7 +131,7 @@ func (s *Spares) removeExcess() (isRemoved bool, err error) {
 // createRequested gives the file its name once its blocks and size are durable, which asynchronous syncs rely on.
 func (s *Spares) createRequested(ctx context.Context) error {
 	s.mutex.Lock()
-	isRequested := s.isRequested
+	isRequested, isDirect := s.isRequested, s.isDirect
 	s.isRequested = false
 	s.mutex.Unlock()
 	if !isRequested {
@@ -146,7 +147,7 @@ func (s *Spares) createRequested(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.writeZeros(ctx, file), file.Close()); err != nil {
+	if err := errors.Join(s.writeZeros(ctx, file, isDirect), file.Close()); err != nil {
 		return err
 	}
 	if err := fs.Rename(temporaryPath, path); err != nil {
@@ -171,14 +172,18 @@ func (s *Spares) findUnusedName() (string, error) {
 	}
 }
 
-// writeZeros syncs each chunk, because a sync of the log would otherwise flush many from the drive's cache.
-// It leaves a shorter file once ctx is done.
-func (s *Spares) writeZeros(ctx context.Context, file vfs.File) error {
-	zeros, fileBytes := make([]byte, min(zeroChunkBytes, s.options.getSegmentEnd())), s.options.getSegmentEnd()
+// writeZeros leaves a shorter file once ctx is done.
+func (s *Spares) writeZeros(ctx context.Context, file vfs.File, isDirect bool) error {
+	if _, err := s.options.setDirect(file, isDirect); err != nil {
+		return err
+	}
+	fileBytes := s.options.getSegmentEnd()
+	chunkBytes := min(zeroChunkBytes, roundUpToPage(int(fileBytes)))
+	zeros := allocatePages(chunkBytes)[:chunkBytes]
 	for offset := int64(0); offset < fileBytes && ctx.Err() == nil; offset += int64(len(zeros)) {
-		if err := writeDurably(file, zeros, offset); err != nil {
+		if _, err := file.WriteAt(zeros, offset); err != nil {
 			return err
 		}
 	}
-	return nil
+	return file.SyncData()
 }
