@@ -58,11 +58,11 @@ func GetMaxKeyBytes(key string) int {
 
 // FindTag returns the text between the first "{" and the next "}", if there is any.
 func FindTag(key string) (tag string, found bool) {
-	_, rest, found := strings.Cut(key, "{")
-	if !found {
+	start := strings.IndexByte(key, '{')
+	if start < 0 {
 		return "", false
 	}
-	tag, _, found = strings.Cut(rest, "}")
+	tag, _, found = strings.Cut(key[start+1:], "}")
 	return tag, found && tag != ""
 }
 

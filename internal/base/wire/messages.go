@@ -8,8 +8,6 @@ import (
 	unsafe "unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
 // MessageKind is a field number of Messages.
@@ -104,41 +102,12 @@ func PeekShard(kind MessageKind, encoded []byte) (shard uint32, ok bool) {
 	return uint32(value), true
 }
 
-// Target is what a message for a shard's leader is about, as far as prefetching needs it.
-type Target struct {
-	AttemptNonce uint64
-	KeyHash      uint64 // of the first key that the message reads or adds to
-	HasAdd       bool
-}
-
-// GetTarget returns the Target of r.
-func (r *ShardRequest) GetTarget() (target Target) {
-	if keys := r.Read.GetKeys(); len(keys) > 0 {
-		target.KeyHash = keyspace.HashKey(keys[0])
+// PeekAttemptNonce returns the nonce of an encoded DecisionRequest or Acknowledge, without decoding the rest.
+func PeekAttemptNonce(kind MessageKind, encoded []byte) uint64 {
+	if kind == KindDecisionRequest {
+		return PeekFixed64(encoded, 5)
 	}
-	return target
-}
-
-// GetTarget returns the Target of p.
-func (p *Prepare) GetTarget() Target {
-	target := Target{AttemptNonce: p.AttemptNonce}
-	if part := p.Part; len(part.Reads) > 0 {
-		target.KeyHash = keyspace.HashKey(part.Reads[0].Key)
-	} else if len(part.Adds) > 0 {
-		target.KeyHash, target.HasAdd = keyspace.HashKey(part.Adds[0].Key), true
-	}
-	return target
-}
-
-// PeekTarget returns the Target of an encoded DecisionRequest or Acknowledge, without decoding the rest.
-func PeekTarget(kind MessageKind, encoded []byte) (target Target) {
-	switch kind {
-	case KindDecisionRequest:
-		target.AttemptNonce = PeekFixed64(encoded, 5)
-	case KindAcknowledge:
-		target.AttemptNonce = PeekFixed64(encoded, 2)
-	}
-	return target
+	return PeekFixed64(encoded, 2)
 }
 
 // PeekDependencies returns the dependencies of an encoded Vote, without decoding the rest.

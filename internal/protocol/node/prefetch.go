@@ -7,32 +7,22 @@ import (
 
 // prefetchInputs loads the state that the inputs of an executor will need. See journal/commit-cpu.md for the gain.
 func (n *Node) prefetchInputs(inputs []input) {
-	var targets [prefetch.Window]wire.Target
 	for depth := range prefetch.DepthCount {
 		for i := range inputs {
 			in := &inputs[i]
 			if depth == 0 {
 				prefetch.Head(in.encoded)
 			}
-			if n.paxos.Prefetch(in.shard, in.kind, depth); in.kind == wire.KindAccept || in.kind == wire.KindAccepted {
-				continue
+			switch n.paxos.Prefetch(in.shard, in.kind, depth); in.kind {
+			case wire.KindPrepare:
+				n.shards.PrefetchPrepare(in.prepare, depth)
+			case wire.KindShardRequest:
+				n.shards.PrefetchShardRequest(in.request, depth)
+			case wire.KindDecisionRequest, wire.KindAcknowledge:
+				n.shards.PrefetchAttempt(in.shard, in.kind, in.encoded, depth)
 			}
-			if depth == 1 {
-				targets[i] = in.getTarget()
-			}
-			n.shards.Prefetch(in.shard, in.kind, targets[i], depth)
 		}
 	}
-}
-
-func (in *input) getTarget() wire.Target {
-	switch in.kind {
-	case wire.KindPrepare:
-		return in.prepare.GetTarget()
-	case wire.KindShardRequest:
-		return in.request.GetTarget()
-	}
-	return wire.PeekTarget(in.kind, in.encoded)
 }
 
 // prefetchFrontendInputs loads the rows that replies name in their first field.

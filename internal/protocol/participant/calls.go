@@ -41,6 +41,9 @@ func (l *leader) hasRoomForResults(calls []*wire.CallRecord) bool {
 // checkCalls refuses r, or makes it wait, unless each of its calls is above the low watermark and has no other outcome.
 func (l *leader) checkCalls(r *request) bool {
 	calls := r.prepare.Part.Calls
+	if len(calls) == 0 {
+		return true
+	}
 	if !l.hasRoomForResults(calls) {
 		failure := wire.NewFailure(wire.Code_CODE_OVERLOADED,
 			"the results of recent calls fill their share of the memory of server %d", l.executor.Process.Server)

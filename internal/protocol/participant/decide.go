@@ -97,8 +97,9 @@ func (l *leader) advanceVote(from uint32, decisionRequest *wire.DecisionRequest,
 		*decision = wire.Decision{OwnClock: decisionRequest.OwnClock, Clock: decisionRequest.Clock, CounterSets: decision.CounterSets[:0]}
 		decision.CommitTime = decisionRequest.CommitTime
 		decision.CounterSets = appendCounterSets(decision.CounterSets, v.lockOwner, v.Part, v.lockOwner.Version)
-		l.makeCommitVisible(v, decision.Clock)
-		l.publishCommit(v, decisionRequest.Clock, decisionRequest.CommitTime)
+		clock := l.executor.keptBytes.Clone(decisionRequest.Clock)
+		l.makeCommitVisible(v, clock)
+		l.publishCommit(v, clock, decisionRequest.CommitTime)
 		l.logDecision(v, commitEntry, decision)
 		l.releaseLocks(v)
 		l.releaseDependents(v, decisionRequest.Clock, decisionRequest.CommitTime)
@@ -150,8 +151,8 @@ func (l *leader) exceedsFutureRecordLimit(id wire.AttemptID) bool {
 		return false
 	}
 	count := l.unchosenAborts.Len()
-	for _, r := range l.records.All() {
-		if r.ID.Time > horizon {
+	for _, recorded := range l.records.AllIDs() {
+		if recorded.Time > horizon {
 			count++
 		}
 	}

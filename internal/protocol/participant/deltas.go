@@ -91,10 +91,10 @@ func (s *Shard) applyDeltaEntry(index uint64, compressed []byte) (isApplied bool
 		return false
 	}
 	if entry[0] == decidedVoteEntry {
-		s.execute(index, entry)
+		s.execute(index, entry, nil)
 		s.FinishBatch()
 	} else {
-		s.execute(index, s.replica.CloneEntry(index, entry))
+		s.execute(index, s.replica.CloneEntry(index, entry), nil)
 	}
 	memory.entry, memory.expandedBytes, s.baseLoads.loadedBodies = buffer.Reset(entry), memory.expandedBytes+len(entry), nil
 	return true

@@ -3,6 +3,7 @@ package participant
 import (
 	"cmp"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -38,6 +39,10 @@ type Executor struct {
 	trackerBudget readset.Budget
 	results       resultMeter
 	changeTimes   *watch.ChangeTimes // nil until a live query asks for a page
+
+	lockEntries lockPool
+	pool        requestPool
+	keptBytes   buffer.Slab // has the clocks and placements of votes, which their objects may outlive
 
 	// Reused messages:
 	decodedVote                    wire.Vote
@@ -91,9 +96,7 @@ func (n *Executor) HandlePrepare(from uint32, prepare *wire.Prepare) {
 	n.Process.Counters.PreparesHandled++
 	from = cmp.Or(prepare.Coordinator, from)
 	if l := n.host.findLeader(prepare.Part.Shard); l != nil {
-		v := new(vote)
-		v.prepare = v.messages.CopyPrepare(prepare)
-		l.handlePrepare(from, v)
+		l.handlePrepare(from, prepare)
 		l.runRequests()
 	} else {
 		n.Links.SendVoteReply(from, &wire.VoteReply{Run: prepare.Run, Shard: prepare.Part.Shard, Failure: notLeader})
@@ -113,12 +116,8 @@ func (n *Executor) HandleShardRequest(from uint32, message *wire.ShardRequest) {
 		n.sendResponse(from, message, &wire.ShardResponse{Failure: notLeader})
 	case message.Usage != nil:
 		l.handleUsageRequest(from, message)
-	case !l.readUncontended(from, message) && !l.validateUncontended(from, message):
-		kept := new(wire.Arena).CopyShardRequest(message)
-		if len(kept.Read.GetKeys()) == 0 {
-			kept.Read = nil
-		}
-		l.handleShardRequest(from, kept)
+	default:
+		l.handleShardRequest(from, message)
 		l.runRequests()
 	}
 }
@@ -141,4 +140,10 @@ func (n *Executor) sendAnswer(server uint32, decisionRequest *wire.DecisionReque
 func (n *Executor) sendResponse(server uint32, request *wire.ShardRequest, response *wire.ShardResponse) {
 	response.Id, response.Shard = request.Id, request.Shard
 	n.Links.SendShardResponse(server, response)
+}
+
+// finishClock returns the result of n.merger, in memory that is never reused.
+func (n *Executor) finishClock() vclock.Clock {
+	n.builtClock = n.merger.FinishInto(n.builtClock[:0])
+	return n.keptBytes.Clone(n.builtClock)
 }

@@ -39,9 +39,9 @@ type garbageCollector struct {
 func newGarbageCollector(s *Shard, leader entryAppender) garbageCollector {
 	f := garbageCollector{shard: s, leader: leader, loggedLowWatermark: s.lowWatermark}
 	f.forgetAt = s.executor.Process.Now + s.executor.Process.AddJitter(s.host.LowWatermarkLag/2)
-	for _, r := range s.records.All() {
-		if r.IsRetaining {
-			f.awaitAcknowledgement(r.ID)
+	for offset, id := range s.records.AllIDs() {
+		if r, _ := s.records.GetRecord(offset); r.IsRetaining {
+			f.awaitAcknowledgement(id)
 		}
 	}
 	return f
@@ -97,23 +97,23 @@ func (f *garbageCollector) isResolved(r outcome.Record) bool {
 // acknowledged it.
 func (f *garbageCollector) forgetRecords() {
 	now := f.shard.executor.Process.GetClusterTime()
-	entry := &wire.LowWatermark{LowWatermark: max(f.shard.lowWatermark, subtractTime(now, f.shard.host.LowWatermarkLag)), RecordBytes: uint64(f.shard.records.CountBytes())}
+	entry := &wire.LowWatermark{LowWatermark: max(f.shard.lowWatermark, subtractTime(now, f.shard.host.LowWatermarkLag))}
 	nextLowWatermark := subtractTime(now, f.shard.host.LowWatermarkLag/2)
-	hasOldRecord := false
-	for offset, r := range f.shard.records.All() {
-		if r.ID.Time > nextLowWatermark {
+	for offset, id := range f.shard.records.AllIDs() {
+		if id.Time > nextLowWatermark {
 			continue
 		}
+		r, end := f.shard.records.GetRecord(offset)
 		isResolved := f.isResolved(r)
 		if r.ID.Time > entry.LowWatermark {
 			continue
 		}
-		hasOldRecord = true
+		entry.RecordBytes = uint64(end)
 		if r.IsCommitted && (!isResolved || r.IsRetaining && f.unacknowledged.get(r.ID)) {
 			entry.RetainedOffsets = append(entry.RetainedOffsets, uint64(offset))
 		}
 	}
-	if hasOldRecord {
+	if entry.RecordBytes > 0 {
 		f.isCollecting, f.loggedLowWatermark = true, entry.LowWatermark
 		f.shard.host.leaderViews[f.shard.number].loggedLowWatermark.Store(entry.LowWatermark)
 		f.lowWatermarkIndex = f.leader.appendEntry(lowWatermarkEntry, entry, nil)

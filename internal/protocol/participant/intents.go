@@ -11,6 +11,9 @@ import (
 // queue needs an advisory lock, so it counts as a conflict.
 const maxIntentWaits = 3
 
+// maxIntentKeys is the most keys of a read that has intents.
+const maxIntentKeys = 16
+
 // intentWait is the state of a read that has met another transaction's intent (journal/update-intents.md).
 type intentWait struct {
 	keyHash    uint64
@@ -21,7 +24,7 @@ type intentWait struct {
 
 // usesIntents is true of the small reads of an update without an advisory lock.
 func usesIntents(read *wire.ReadRequest) bool {
-	return read.IsForUpdate && read.Transaction == 0 && len(read.Counters) == 0 && len(read.Keys) <= maxUncontendedKeys
+	return read.IsForUpdate && read.Transaction == 0 && len(read.Counters) == 0 && len(read.Keys) <= maxIntentKeys
 }
 
 func (l *leader) hasIntent(keyHash uint64) bool {
@@ -55,8 +58,11 @@ func (l *leader) waitForIntent(r *request, objects []*object) bool {
 // endIntents follows a Prepare, validation or lock request, whose transaction has finished reading its objects.
 func (l *leader) endIntents(r *request) {
 	objects := r.lockOwner.Entries
-	if r.keepsIntents || len(objects) > 2*maxUncontendedKeys { // a read and a write of each
+	if r.keepsIntents || len(objects) > 2*maxIntentKeys { // a read and a write of each
 		return
+	}
+	if r.message.GetValidate() != nil && !slices.ContainsFunc(objects, func(o *object) bool { return l.hasIntent(o.KeyHash) }) {
+		return // it may belong to a read-only transaction, which says nothing about the next update
 	}
 	for _, o := range objects {
 		if r.prepare != nil && o.IsWrittenBy(r.lockOwner) {

@@ -82,15 +82,13 @@ type vote struct {
 	isReported       bool // the coordinator knows that others wait
 
 	inheritedClock   vclock.Clock
-	firstKeyHash     uint64 // for prefetching
 	sessionServer    uint32
 	timeoutExtension time.Duration
 	votedAt          time.Duration
 	recoverAt        time.Duration
 
 	dependencyState
-	prepareMemory // unused if an earlier leader has voted
-	inlineClock   [5 * vclock.MaxStoredEntries]byte
+	request request // unused if an earlier leader has voted
 }
 
 func (v *vote) getAttemptID() wire.AttemptID {
@@ -108,7 +106,7 @@ func (s *Shard) StartLeading() {
 		absence:             versions.NewAbsence(s.replica.GetFirstIndex()),
 		inheritedCommitTime: s.times.highestCommitTime,
 	}
-	l.advisoryLocks = advisory.NewTable(l.wake)
+	l.locks, l.advisoryLocks = locktable.NewTable(&s.executor.lockEntries), advisory.NewTable(l.wake)
 	s.executor.recordEpoch(&l.startEpoch)
 	l.trackers = readset.NewTable(&s.executor.trackerBudget, l.firstIndex)
 	l.garbageCollector = newGarbageCollector(s, l)
@@ -146,6 +144,7 @@ func (s *Shard) StopLeading() {
 			l.sendFailure(r, notLeader)
 		}
 	}
+	l.locks.Discard()
 }
 
 func (l *leader) isCurrent() bool { return l.leader == l }
@@ -156,9 +155,6 @@ func (l *leader) openVote(v *vote, h *lockOwner, timeoutExtension time.Duration)
 	v.timeoutExtension, v.votedAt, v.recoverAt = timeoutExtension, now, now+timeouts.Stall+timeoutExtension
 	h.Data.vote, h.VoteIndex, h.Version = v, v.index, committime.ToVersion(v.Time, v.index)
 	l.hasPlacedObjects = l.hasPlacedObjects || hasRelocation(v.Part)
-	if len(h.Entries) > 0 {
-		v.firstKeyHash = h.Entries[0].KeyHash
-	}
 	l.openVotes.set(v.getAttemptID(), v)
 	l.openCalls(v)
 	l.addVotedVersions(v)
@@ -203,7 +199,7 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 	if data[0] == deltaEntry {
 		data = entry.expanded
 	}
-	l.execute(index, data)
+	l.execute(index, data, entry.vote)
 	l.FinishBatch()
 	switch kind, v := data[0], entry.vote; {
 	case kind == voteEntry:
@@ -252,7 +248,7 @@ func (l *leader) sendVote(v *vote) {
 	})
 }
 
-// closeVote follows a vote's chosen decision. Storage now has what the vote's objects showed.
+// closeVote follows a vote's chosen decision. Storage now has what the vote's objects showed. It may erase v.
 func (l *leader) closeVote(v *vote) {
 	l.openVotes.delete(v.getAttemptID())
 	l.closeCalls(v)
@@ -264,6 +260,7 @@ func (l *leader) closeVote(v *vote) {
 		l.releaseLockRequests(v.lockOwner)
 	}
 	l.locks.Close(v.lockOwner)
+	l.executor.pool.releaseVote(v)
 }
 
 // releaseLocks follows a Decide, which is a fact before it is chosen.

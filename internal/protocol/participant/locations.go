@@ -1,7 +1,6 @@
 package participant
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -77,11 +76,11 @@ func (l *leader) checkLocations(r *request) bool {
 }
 
 // keepPlacements copies each overwritten body's placement into its write, so that followers apply it without a read.
-func keepPlacements(h *lockOwner, part *wire.Part) {
+func (l *leader) keepPlacements(h *lockOwner, part *wire.Part) {
 	_, objects, _ := h.SplitEntries(part)
 	for i, write := range part.Writes {
 		if write.Relocation == nil && !write.Delete {
-			write.Placement = bytes.Clone(objects[i].Data.body.Placement)
+			write.Placement = l.executor.keptBytes.Clone(objects[i].Data.body.Placement)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 type (
 	object    = locktable.Entry[lockOwnerState, objectState]
 	lockOwner = locktable.Owner[lockOwnerState, objectState]
+	lockPool  = locktable.Pool[lockOwnerState, objectState]
 	conflict  = locktable.Conflict[lockOwnerState, objectState]
 )
 
@@ -53,7 +54,7 @@ func (r *request) takeValue(o *object, family storage.ColumnFamily, value []byte
 }
 
 func (l *leader) loadValue(r *request, o *object, family storage.ColumnFamily, needsOnlyHeader bool) {
-	if value, isCached := l.partition.Get(family, o.Key); isCached || family == storage.Counters && !l.mayHaveCounters {
+	if value, isCached := l.partition.GetHashed(family, o.Key, o.KeyHash); isCached || family == storage.Counters && !l.mayHaveCounters {
 		r.takeValue(o, family, value, needsOnlyHeader)
 		return
 	}
@@ -64,6 +65,7 @@ func (l *leader) loadValue(r *request, o *object, family storage.ColumnFamily, n
 func (l *leader) readStorage(r *request, family storage.ColumnFamily, key string, take func(value []byte)) {
 	l.executor.Process.Counters.StorageReads++
 	r.loadCount++
+	r.isReferenced = true
 	l.partition.Load(family, key, func(value []byte, err error) {
 		if !l.isCurrent() || r.isFinished {
 			return

@@ -1,30 +1,86 @@
 package participant
 
 import (
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
-// Prefetch loads what a message for the leader of shard is about to need.
-func (h *Host) Prefetch(shard uint32, kind wire.MessageKind, target wire.Target, depth prefetch.Depth) {
-	switch l := h.leaders[shard]; {
-	case l == nil:
-	case depth == 0:
-		prefetch.Struct(l)
-		prefetch.Struct(h.shards[shard])
-	case kind == wire.KindAcknowledge && depth == 1:
-		l.openVotes.Prefetch(target.AttemptNonce)
-		l.garbageCollector.unacknowledged.Prefetch(target.AttemptNonce)
-	case kind == wire.KindAcknowledge:
-	case kind == wire.KindDecisionRequest:
-		l.prefetchVote(target.AttemptNonce, depth)
-	default:
-		if kind == wire.KindPrepare && depth == 1 {
-			l.prefetchVote(target.AttemptNonce, depth)
-			l.executor.usage.Prefetch(target.KeyHash)
+// maxPrefetchedKeys of each message are loaded together with those of the other messages.
+const maxPrefetchedKeys = 8
+
+// prefetchLeader returns the leader of shard if depth is past it.
+func (h *Host) prefetchLeader(shard uint32, depth prefetch.Depth) *leader {
+	l := h.leaders[shard]
+	if l == nil || depth > 0 {
+		return l
+	}
+	prefetch.Struct(l)
+	prefetch.Struct(h.shards[shard])
+	return nil
+}
+
+// PrefetchPrepare loads what HandlePrepare is about to need.
+func (h *Host) PrefetchPrepare(prepare *wire.Prepare, depth prefetch.Depth) {
+	l, part := h.prefetchLeader(prepare.Part.Shard, depth), prepare.Part
+	if l == nil {
+		return
+	}
+	if depth == 1 {
+		prefetch.Struct(l.partition)
+		l.prefetchVote(prepare.AttemptNonce, depth)
+		return
+	}
+	for i, read := range part.Reads[:min(len(part.Reads), maxPrefetchedKeys)] {
+		if i >= len(part.Writes) || part.Writes[i].Key != read.Key {
+			l.prefetchItem(storage.Bodies, keyspace.HashKey(read.Key), depth)
 		}
-		l.prefetchObject(target.KeyHash, target.HasAdd, depth)
+	}
+	for _, write := range part.Writes[:min(len(part.Writes), maxPrefetchedKeys)] {
+		keyHash := keyspace.HashKey(write.Key)
+		if l.prefetchItem(storage.Bodies, keyHash, depth); depth == 2 {
+			l.executor.intents.Prefetch(keyHash)
+			l.executor.usage.Prefetch(keyHash)
+		}
+	}
+	for _, add := range part.Adds[:min(len(part.Adds), maxPrefetchedKeys)] {
+		keyHash := keyspace.HashKey(add.Key)
+		l.prefetchItem(storage.Bodies, keyHash, depth)
+		l.prefetchItem(storage.Counters, keyHash, depth)
+	}
+}
+
+// PrefetchShardRequest loads what HandleShardRequest is about to need.
+func (h *Host) PrefetchShardRequest(message *wire.ShardRequest, depth prefetch.Depth) {
+	l := h.prefetchLeader(message.Shard, depth)
+	if l == nil {
+		return
+	}
+	if depth == 1 {
+		prefetch.Struct(l.partition)
+		return
+	}
+	keys, reads := message.Read.GetKeys(), message.Validate.GetReads()
+	for _, key := range keys[:min(len(keys), maxPrefetchedKeys)] {
+		keyHash := keyspace.HashKey(key)
+		if l.prefetchItem(storage.Bodies, keyHash, depth); depth == 2 && usesIntents(message.Read) {
+			l.executor.intents.Prefetch(keyHash)
+		}
+	}
+	for _, read := range reads[:min(len(reads), maxPrefetchedKeys)] {
+		l.prefetchItem(storage.Bodies, keyspace.HashKey(read.Key), depth)
+	}
+}
+
+// PrefetchAttempt loads what an encoded DecisionRequest or Acknowledge is about to need.
+func (h *Host) PrefetchAttempt(shard uint32, kind wire.MessageKind, encoded []byte, depth prefetch.Depth) {
+	switch l := h.prefetchLeader(shard, depth); {
+	case l == nil:
+	case kind == wire.KindDecisionRequest:
+		l.prefetchVote(wire.PeekAttemptNonce(kind, encoded), depth)
+	case kind == wire.KindAcknowledge && depth == 1:
+		l.garbageCollector.unacknowledged.Prefetch(wire.PeekAttemptNonce(kind, encoded))
 	}
 }
 
@@ -39,28 +95,25 @@ func (l *leader) prefetchVote(nonce uint64, depth prefetch.Depth) {
 	}
 }
 
-func (l *leader) prefetchObject(keyHash uint64, hasAdd bool, depth prefetch.Depth) {
-	if depth == 1 {
-		prefetch.Struct(l.partition)
-		l.locks.Prefetch(keyHash)
-		return
-	}
-	load := l.partition.Prefetch
-	if depth == 3 {
-		load = l.partition.PrefetchItem
-	}
-	if load(storage.Bodies, keyHash); hasAdd {
-		load(storage.Counters, keyHash)
+// prefetchItem loads a key's slot at depth 2, and then its item.
+func (l *leader) prefetchItem(family storage.ColumnFamily, keyHash uint64, depth prefetch.Depth) {
+	if depth == 2 {
+		l.partition.Prefetch(family, keyHash)
+	} else {
+		l.partition.PrefetchItem(family, keyHash)
 	}
 }
 
-// prefetchBodies overlaps the cache misses of a request's keyCount objects. Host.Prefetch has loaded the first.
-func (l *leader) prefetchBodies(keyCount int, getKeyHash func(index int) uint64) {
-	for index := 1; index < min(keyCount, prefetch.Window); index++ {
-		l.partition.Prefetch(storage.Bodies, getKeyHash(index))
+// prefetchFurtherBodies overlaps the cache misses of a request's objects past those that the Host has loaded.
+func (l *leader) prefetchFurtherBodies(objects []*object) {
+	const maxObjectCount = 128
+	if len(objects) <= maxPrefetchedKeys {
+		return
 	}
-	for index := 1; index < min(keyCount, prefetch.Window); index++ {
-		l.partition.PrefetchItem(storage.Bodies, getKeyHash(index))
+	for depth := prefetch.Depth(2); depth < prefetch.DepthCount; depth++ {
+		for _, o := range objects[maxPrefetchedKeys:min(len(objects), maxObjectCount)] {
+			l.prefetchItem(storage.Bodies, o.KeyHash, depth)
+		}
 	}
 }
 
@@ -100,21 +153,20 @@ func (l *leader) prefetchOwnEntries(chosenIndex uint64, depth prefetch.Depth) {
 		case depth == 4:
 			l.openVotes.Prefetch(v.AttemptNonce)
 			l.garbageCollector.unacknowledged.Prefetch(v.AttemptNonce)
-			l.locks.Prefetch(v.firstKeyHash)
-			l.partition.Prefetch(v.getChangedColumnFamily(), v.firstKeyHash)
-			prefetch.Struct(v.lockOwner.GetFirstEntry())
-			if position, found := l.findUndecided(v.index); found {
-				prefetch.Head(l.undecided[position].encoded)
-			}
+			l.prefetchChangedItems(v, 2)
 		default:
-			l.partition.PrefetchItem(v.getChangedColumnFamily(), v.firstKeyHash)
+			l.prefetchChangedItems(v, 3)
 		}
 	}
 }
 
-func (v *vote) getChangedColumnFamily() storage.ColumnFamily {
-	if len(v.Part.Writes) == 0 {
-		return storage.Counters
+// prefetchChangedItems loads the slots, or else the items, that the commit of v writes.
+func (l *leader) prefetchChangedItems(v *vote, depth prefetch.Depth) {
+	_, writes, adds := v.lockOwner.SplitEntries(v.Part)
+	for _, o := range writes[:min(len(writes), maxPrefetchedKeys)] {
+		l.prefetchItem(storage.Bodies, o.KeyHash, depth)
 	}
-	return storage.Bodies
+	for _, o := range adds[:min(len(adds), maxPrefetchedKeys)] {
+		l.prefetchItem(storage.Counters, o.KeyHash, depth)
+	}
 }

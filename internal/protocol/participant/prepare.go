@@ -15,24 +15,18 @@ func getPrepareID(prepare *wire.Prepare) wire.AttemptID {
 
 var alreadyDecided = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the attempt was aborted after a timeout, or sent twice"}
 
-// prepareMemory is what a vote needs while it is a request.
-type prepareMemory struct {
-	request      request
-	ownLockOwner lockOwner
-	prepare      *wire.Prepare // in messages
-	messages     wire.Arena
-}
-
-// handlePrepare takes a vote that has only its Prepare so far.
-func (l *leader) handlePrepare(from uint32, v *vote) {
-	r, prepare := &v.request, v.prepare
-	r.from, r.prepare, r.vote, r.deadline = from, prepare, v, time.Duration(prepare.TimeoutExtensionMs)*time.Millisecond
+func (l *leader) handlePrepare(from uint32, prepare *wire.Prepare) {
 	if l.queuedPrepares.get(getPrepareID(prepare)) != nil {
-		l.sendFailure(r, alreadyDecided)
+		l.executor.Links.SendVoteReply(from, &wire.VoteReply{Run: prepare.Run, Shard: l.number, Failure: alreadyDecided})
 		return
 	}
-	r.lockOwner = l.locks.InitializeOwner(&v.ownLockOwner, prepare.Priority, prepare.Transaction)
-	l.startRequest(r)
+	v := l.executor.pool.takeVote(prepare)
+	r := &v.request
+	r.from, r.deadline = from, time.Duration(prepare.TimeoutExtensionMs)*time.Millisecond
+	r.lockOwner = l.locks.InitializeOwner(&r.ownLockOwner, prepare.Priority, prepare.Transaction)
+	if l.startRequest(r); v.index == 0 {
+		l.executor.pool.releaseVote(v)
+	}
 }
 
 // evaluatePrepare votes, refuses or waits. A refusal is not logged (S3).
@@ -100,7 +94,6 @@ func (l *leader) loadPart(r *request, part *wire.Part) {
 		l.loadVersion(r, o, part.Reads[i].Counter)
 	}
 	for i, o := range writes {
-		l.executor.usage.Prefetch(o.KeyHash)
 		switch {
 		case part.Writes[i].Relocation != nil:
 		case l.needsEntryCheck(o.Key):
@@ -117,6 +110,7 @@ func (l *leader) loadPart(r *request, part *wire.Part) {
 // refuseAfterRead refuses r because of the state that it found, which makes the refusal a read (S8).
 func (l *leader) refuseAfterRead(r *request, failure *wire.Failure) {
 	l.finish(r)
+	r.isReferenced = true
 	l.replica.ConfirmBallot(func(isConfirmed bool) {
 		if !isConfirmed {
 			failure = notLeader
@@ -155,7 +149,8 @@ func (l *leader) appendVote(r *request) {
 	reads, _, _ := h.SplitEntries(part)
 	// A version that is not in memory is too old to have entries above the watermarks.
 	for i, o := range h.Entries {
-		if !o.Data.body.isAbsent() && (i == 0 || o != h.Entries[i-1]) {
+		isWrittenLater := i < len(reads) && o.IsWrittenBy(h)
+		if !o.Data.body.isAbsent() && !isWrittenLater {
 			l.executor.merger.Inherit(o.Data.body.Clock, l.executor.watermarks)
 		}
 	}
@@ -167,7 +162,7 @@ func (l *leader) appendVote(r *request) {
 		}
 	}
 	part.Reads, part.MeasuredBytes = loggedReads, nil
-	keepPlacements(h, part)
+	l.keepPlacements(h, part)
 	v := r.vote
 	v.index = l.replica.GetLastIndex() + 1
 	v.Vote = wire.Vote{
@@ -185,7 +180,7 @@ func (l *leader) appendVote(r *request) {
 		l.executor.Process.Counters.SingleEntryCommits++
 		v.CounterSets = appendCounterSets(nil, h, part, committime.ToVersion(v.Time, v.index))
 		l.executor.merger.Add(vclock.Entry{Shard: l.number, Index: v.index}, 0)
-		v.Clock = l.executor.merger.Finish()
+		v.Clock = l.executor.finishClock()
 	}
 	l.appendEntry(kind, &v.Vote, v)
 	l.replica.Expedite()
@@ -194,7 +189,7 @@ func (l *leader) appendVote(r *request) {
 	v.isUnreported = true
 	v.linkDependencies(dependencies)
 	if v.sessionServer, v.inheritedClock = prepare.SessionServer, v.Clock; !v.Decided {
-		v.inheritedClock = l.executor.merger.FinishInto(v.inlineClock[:0])
+		v.inheritedClock = l.executor.finishClock()
 	}
 	l.reportPreparedWrites(prepare, h)
 	l.wakeWaiters(h)

@@ -30,7 +30,13 @@ func (l *leader) handleShardRequest(from uint32, message *wire.ShardRequest) {
 	if message.View != nil {
 		priority, transaction = message.View.Priority, message.View.Id
 	}
-	l.startRequest(&request{from: from, message: message, lockOwner: l.locks.NewOwner(priority, transaction)})
+	r := l.executor.pool.takeRequest(message)
+	if len(message.Read.GetKeys()) == 0 {
+		r.message.Read = nil
+	}
+	r.from, r.lockOwner = from, l.locks.InitializeOwner(&r.ownLockOwner, priority, transaction)
+	l.startRequest(r)
+	l.executor.pool.releaseRequest(r)
 }
 
 // openObjects opens the objects of r's ShardRequest.
@@ -112,8 +118,7 @@ func (l *leader) evaluateRead(r *request) {
 				l.executor.intents.RecordRead(o.KeyHash, l.executor.Process.Now)
 			}
 		}
-		items, redirects := l.buildItems(r)
-		l.sendItems(r.from, r.message, items, redirects)
+		l.sendItems(r)
 		l.finish(r)
 	}
 }
@@ -126,28 +131,31 @@ func getSubscriber(read *wire.ReadRequest, from uint32) uint32 {
 	return from
 }
 
-func (l *leader) buildItems(r *request) (items []*wire.Item, redirects []*wire.Redirect) {
-	items = make([]*wire.Item, 0, r.loadedCount)
-	responseBytes := 0
+// sendItems answers the read r with the items that it has loaded.
+func (l *leader) sendItems(r *request) {
+	var redirects []*wire.Redirect
+	built, responseBytes := &l.executor.builtItems, 0
 	for i, o := range r.lockOwner.Entries[:r.loadedCount] {
 		counter := getCounterName(r.message.Read, i)
 		if l.isElsewhere(o) {
 			redirects = l.appendRedirect(redirects, o, &wire.Read{Key: o.Key, Counter: counter})
 			continue
 		}
-		item := l.buildItem(o, counter, getSubscriber(r.message.Read, r.from))
+		item := l.fillItem(built.addItem(), o, counter, getSubscriber(r.message.Read, r.from))
 		if counter == "" && r.message.Read.IsForUpdate && (r.lockOwner.Transaction != 0 || item.Hot) {
 			l.showPreparedWrite(o, item)
 		}
 		if r.message.Read.OmitsContent {
 			item.Content = nil
 		}
-		items = append(items, item)
 		if responseBytes += len(item.Content); responseBytes > maxResponseBytes {
 			break
 		}
 	}
-	return items, redirects
+	itemCount := len(built.items)
+	l.addReferents(built, r.message.Read)
+	l.executor.sendResponse(r.from, r.message, &wire.ShardResponse{Items: built.items[:itemCount], Referents: built.items[itemCount:], Redirects: redirects})
+	built.reset()
 }
 
 // evaluateValidation checks a read-only transaction's reads, then confirms the ballot (S8).
@@ -194,11 +202,6 @@ func (l *leader) findValidationBlocker(r *request) *lockOwner {
 		}
 	}
 	return l.locks.FindUndecidedRangeWrite(locktable.CollectRanges(part), r.barrier)
-}
-
-func (l *leader) sendItems(from uint32, message *wire.ShardRequest, items []*wire.Item, redirects []*wire.Redirect) {
-	referents := l.listReferents(items, message.Read)
-	l.executor.sendResponse(from, message, &wire.ShardResponse{Items: items, Redirects: redirects, Referents: referents})
 }
 
 // sendOnceConfirmed sends response after a ballot confirmation (S8). It keeps neither argument.

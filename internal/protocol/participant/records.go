@@ -19,16 +19,7 @@ func (s *Shard) raiseLowWatermark(entry *wire.LowWatermark) {
 		s.retentionLowWatermark, s.oldestRetainedTime = max(s.retentionLowWatermark, entry.RetentionLowWatermark), entry.OldestRetainedTime
 		return
 	}
-	s.records.Remove(entry, func(r outcome.Record, isRetained bool) {
-		if isRetained {
-			s.storeRecord(r)
-		} else {
-			counters.RecordsForgotten++
-		}
-		if s.leader != nil {
-			s.leader.garbageCollector.acknowledge(r.ID)
-		}
-	})
+	counters.RecordsForgotten += s.records.Remove(entry, s.storeRecord)
 }
 
 func (s *Shard) storeRecord(r outcome.Record) {
@@ -37,4 +28,7 @@ func (s *Shard) storeRecord(r outcome.Record) {
 		s.oldestRetainedTime = r.ID.Time
 	}
 	s.executor.Process.Counters.RecordsRetained++
+	if s.leader != nil {
+		s.leader.garbageCollector.acknowledge(r.ID)
+	}
 }

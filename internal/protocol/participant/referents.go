@@ -3,6 +3,7 @@ package participant
 import (
 	"slices"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
@@ -15,40 +16,64 @@ const (
 	maxExaminedRefs = 4 * maxReferents
 )
 
-// findUnlockedBody returns the body of key if it is in memory, and no lock on it may precede a change.
-func (l *leader) findUnlockedBody(key string) (body Body, found bool) {
-	if o := l.locks.Find(key); o != nil {
+// referent is a key that a selected reference names.
+type referent struct {
+	key     string
+	keyHash uint64
+}
+
+// findUnlockedBody returns the body of next if it is in memory, and no lock on it may precede a change.
+func (l *leader) findUnlockedBody(next referent) (body Body, found bool) {
+	if o := l.locks.FindHashed(next.key, next.keyHash); o != nil {
 		return o.Data.body, o.Data.isBodyKnown && len(o.Locks) == 0
 	}
-	stored, isCached := l.partition.Get(storage.Bodies, key)
+	stored, isCached := l.partition.GetHashed(storage.Bodies, next.key, next.keyHash)
 	return mustDecodeBody(stored), isCached
 }
 
-// listReferents returns the objects on this shard that items lead to through the references that read selects,
+// addReferents appends the objects on this shard that the items of built lead to through the references that read selects,
 // as far as they can be read at once. They save the client the round trip of a dependent read.
-func (l *leader) listReferents(items []*wire.Item, read *wire.ReadRequest) (referents []*wire.Item) {
-	if len(read.ReferentLabels) == 0 || len(items) > maxReferents {
-		return nil
+func (l *leader) addReferents(built *itemBuffer, read *wire.ReadRequest) {
+	if len(read.ReferentLabels) == 0 || len(built.items) > maxReferents {
+		return
 	}
-	all, byteCount, refCount := slices.Clip(items), 0, 0
-	for i := 0; i < len(all); i++ {
-		if len(all[i].Content) > maxReferentBytes || all[i].Counter != "" {
-			continue
+	examined, maxItemCount, byteCount := make([]referent, 0, 8), len(built.items)+maxReferents, 0
+	for start, end := 0, len(built.items); start < end; start, end = end, len(built.items) {
+		examinedCount := len(examined)
+		examined = appendReferents(examined, built.items, start, read)
+		for _, next := range examined[examinedCount:] {
+			l.partition.Prefetch(storage.Bodies, next.keyHash)
 		}
-		for key := range read.AllSelectedRefs(all[i].Content) {
-			if slices.ContainsFunc(all, func(item *wire.Item) bool { return item.Key == key }) {
-				continue
-			}
-			refCount++
-			body, found := l.findUnlockedBody(key)
-			byteCount += len(body.Content)
-			if refCount > maxExaminedRefs || byteCount > maxReferentBytes || len(all)-len(items) == maxReferents {
-				return all[len(items):]
+		for _, next := range examined[examinedCount:] {
+			l.partition.PrefetchItem(storage.Bodies, next.keyHash)
+		}
+		for _, next := range examined[examinedCount:] {
+			body, found := l.findUnlockedBody(next)
+			if byteCount += len(body.Content); byteCount > maxReferentBytes || len(built.items) == maxItemCount {
+				return
 			}
 			if found && !body.isAbsent() {
-				all = append(all, l.fillBodyItem(&l.executor.builtItems.referents[len(all)-len(items)], key, body, 0))
+				l.fillBodyItem(built.addItem(), next.key, next.keyHash, &body, 0)
 			}
 		}
 	}
-	return all[len(items):]
+}
+
+// appendReferents appends the new keys that read selects of the references of items[start:], up to maxExaminedRefs in all.
+func appendReferents(examined []referent, items []*wire.Item, start int, read *wire.ReadRequest) []referent {
+	for _, item := range items[start:] {
+		if len(item.Content) > maxReferentBytes || item.Counter != "" {
+			continue
+		}
+		for key := range read.AllSelectedRefs(item.Content) {
+			if len(examined) == maxExaminedRefs {
+				return examined
+			}
+			next := referent{key, keyspace.HashKey(key)}
+			if !slices.Contains(examined, next) && !slices.ContainsFunc(items, func(item *wire.Item) bool { return item.Key == key }) {
+				examined = append(examined, next)
+			}
+		}
+	}
+	return examined
 }

@@ -18,7 +18,8 @@ type request struct {
 	message         *wire.ShardRequest    //
 	decisionRequest *wire.DecisionRequest // a Decide(commit) that needs counters from storage
 	lockOwner       *lockOwner
-	vote            *vote // that prepare may become
+	vote            *vote       // that prepare may become
+	messages        *wire.Arena // has prepare or message
 
 	// barrier is the end of the log when the request arrived. A read need not wait for later votes.
 	barrier                  uint64
@@ -34,6 +35,18 @@ type request struct {
 	keepsIntents             bool // the transaction runs again with the copies that it has
 
 	isOpen, isWaiting, isRunnable, isDeferred, isFinished bool
+	// isReferenced is set once a queue or a callback has had the request, which may then outlive its end.
+	isReferenced bool
+
+	ownLockOwner lockOwner
+}
+
+// countItems returns the number of reads, writes, adds and ranges that r has in its arena.
+func (r *request) countItems() int {
+	if r.prepare != nil {
+		return countItems(r.prepare.Part)
+	}
+	return countItems(r.message.Validate) + len(r.message.Read.GetKeys())
 }
 
 type requestQueue struct {
@@ -52,6 +65,7 @@ func (l *leader) startRequest(r *request) {
 	if r.isFinished {
 		return
 	}
+	r.isReferenced = true
 	if l.waitingCount >= maxWaitingRequests && r.decisionRequest == nil {
 		l.executor.Process.Counters.OverloadRefusals++
 		l.refuse(r, wire.NewFailure(wire.Code_CODE_OVERLOADED, "shard %d has %d waiting requests", l.number, l.waitingCount))
@@ -108,7 +122,7 @@ func (l *leader) openRequest(r *request) bool {
 	default:
 		l.openObjects(r)
 	}
-	l.prefetchBodies(len(r.lockOwner.Entries), func(index int) uint64 { return r.lockOwner.Entries[index].KeyHash })
+	l.prefetchFurtherBodies(r.lockOwner.Entries)
 	return true
 }
 

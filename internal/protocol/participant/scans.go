@@ -15,6 +15,7 @@ import (
 // evaluateScan reads one page of a range as it is now, off the event loop.
 func (l *leader) evaluateScan(r *request) {
 	scan, budget := r.message.Scan, &l.executor.budget
+	r.isReferenced = true
 	if !l.partition.PreparePage(storage.Bodies, func() { l.finishLoad(r) }) {
 		r.loadCount++
 		return

@@ -127,7 +127,7 @@ func (s *Shard) Apply(index uint64, data []byte) (isApplied bool) {
 	case s.leader != nil:
 		s.leader.applyOwnEntry(index, data)
 	case data[0] != deltaEntry:
-		s.execute(index, data)
+		s.execute(index, data, nil)
 	case !s.applyDeltaEntry(index, data[1:]):
 		return false
 	}
@@ -162,8 +162,18 @@ func (n *Executor) decodeVote(encoded []byte) *wire.Vote {
 	return v
 }
 
-// execute applies a chosen entry. The leader has checked it against the log before it.
-func (s *Shard) execute(index uint64, data []byte) {
+// openLoggedVote returns the vote that is encoded at index, and the version of its writes. The leader has it in own.
+func (s *Shard) openLoggedVote(index uint64, encoded []byte, own *vote) (v *wire.Vote, version uint64) {
+	if own != nil {
+		return &own.Vote, own.lockOwner.Version
+	}
+	v = s.executor.decodeVote(encoded)
+	return v, committime.ToVersion(v.Time, index)
+}
+
+// execute applies a chosen entry. The leader has checked it against the log before it. own is the vote that the
+// entry is or decides, and nil at a follower.
+func (s *Shard) execute(index uint64, data []byte, own *vote) {
 	switch kind, encoded := data[0], data[1:]; kind {
 	case voteEntry:
 		s.executor.Process.Counters.VotesApplied++
@@ -171,13 +181,13 @@ func (s *Shard) execute(index uint64, data []byte) {
 		s.times.addVote(index, encoded, 0)
 	case decidedVoteEntry:
 		s.executor.Process.Counters.VotesApplied++
-		v := s.executor.decodeVote(encoded)
-		s.commit(index, v, s.buildOwnDecision(index, v))
+		v, version := s.openLoggedVote(index, encoded, own)
+		s.commit(index, v, version, s.buildOwnDecision(index, v))
 	case commitEntry, abortEntry, sealEntry:
 		decision := &s.executor.decodedDecision
 		*decision = wire.Decision{CounterSets: decision.CounterSets[:0]}
 		wire.MustDecode(encoded, decision)
-		s.applyDecision(kind, decision)
+		s.applyDecision(kind, decision, own)
 	case lowWatermarkEntry:
 		var lowWatermark wire.LowWatermark
 		wire.MustDecode(encoded, &lowWatermark)
@@ -196,7 +206,7 @@ func (s *Shard) execute(index uint64, data []byte) {
 	}
 }
 
-func (s *Shard) applyDecision(kind byte, decision *wire.Decision) {
+func (s *Shard) applyDecision(kind byte, decision *wire.Decision, own *vote) {
 	if decision.VoteIndex == 0 {
 		s.records.Add(outcome.Record{ID: wire.AttemptID{Time: decision.AttemptTime, Nonce: decision.AttemptNonce}})
 		return
@@ -210,9 +220,9 @@ func (s *Shard) applyDecision(kind byte, decision *wire.Decision) {
 		return
 	}
 	s.times.removeVote(decision.VoteIndex)
-	v := s.executor.decodeVote(s.undecided[position].encoded)
+	v, version := s.openLoggedVote(decision.VoteIndex, s.undecided[position].encoded, own)
 	if s.undecided = fifo.RemoveAt(s.undecided, position); kind == commitEntry {
-		s.commit(decision.VoteIndex, v, decision)
+		s.commit(decision.VoteIndex, v, version, decision)
 	} else {
 		s.records.Add(outcome.Record{ID: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}})
 	}
@@ -233,13 +243,12 @@ func (s *Shard) buildOwnDecision(index uint64, v *wire.Vote) *wire.Decision {
 	return &n.decodedDecision
 }
 
-func (s *Shard) commit(index uint64, v *wire.Vote, decision *wire.Decision) {
+func (s *Shard) commit(index uint64, v *wire.Vote, version uint64, decision *wire.Decision) {
 	s.times.applyCommit(index, decision.CommitTime)
 	s.executor.Process.CommitClock.ObserveCommit(decision.CommitTime)
 	if len(s.recordingPins) > 0 {
 		s.recordCommit(v.Part, decision.CommitTime)
 	}
-	version := committime.ToVersion(v.Time, index)
 	s.logChange(v, decision.CommitTime, version)
 	for _, write := range v.Part.Writes {
 		s.hasRelocated = s.hasRelocated || write.Relocation != nil
@@ -288,7 +297,7 @@ func (s *Shard) FinishBatch() {
 		if p := &pending[i]; p.body.isEmpty() {
 			s.partition.Put(p.family, p.key, p.counters)
 		} else {
-			s.partition.Write(p.family, p.key, p.body.countBytes(), func(destination []byte) { p.body.appendTo(destination[:0]) })
+			s.partition.WriteHashed(p.family, p.key, p.keyHash, p.body.countBytes(), func(destination []byte) { p.body.appendTo(destination[:0]) })
 		}
 	}
 	clear(pending)

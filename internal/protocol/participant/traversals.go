@@ -100,7 +100,7 @@ func (l *leader) walkShard(r *request) (result localWalk) {
 		if o := l.locks.Find(node.Key); o != nil && o.FindUndecidedWrite("", math.MaxUint64) != nil {
 			result.hasWriters = true
 		}
-		result.items = append(result.items, l.fillBodyItem(new(wire.Item), node.Key, body, getSubscriber(r.message.Read, r.from)))
+		result.items = append(result.items, l.fillBodyItem(new(wire.Item), node.Key, keyspace.HashKey(node.Key), &body, getSubscriber(r.message.Read, r.from)))
 		result.byteCount += len(body.Content)
 		hasGroup = hasGroup || len(body.Placement) > 0
 		walk.ExpandNode(node, body.Content)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -40,10 +39,15 @@ func (l *leader) getLocation(body Body) uint32 {
 
 // buildItem returns the committed state of o's body or counter, and subscribes server to a body.
 func (l *leader) buildItem(o *object, counter string, server uint32) *wire.Item {
+	return l.fillItem(new(wire.Item), o, counter, server)
+}
+
+// fillItem is buildItem in the caller's memory.
+func (l *leader) fillItem(item *wire.Item, o *object, counter string, server uint32) *wire.Item {
 	if counter == "" {
-		return l.fillBodyItem(new(wire.Item), o.Key, o.Data.body, server)
+		return l.fillBodyItem(item, o.Key, o.KeyHash, &o.Data.body, server)
 	}
-	item := &wire.Item{Key: o.Key, Counter: counter, ReadIndex: l.replica.GetAppliedIndex(), Location: l.getLocation(o.Data.body)}
+	*item = wire.Item{Key: o.Key, Counter: counter, ReadIndex: l.replica.GetAppliedIndex(), Location: l.getLocation(o.Data.body)}
 	item.Version, item.Absent = l.getVersion(o, counter)
 	switch {
 	case item.Absent:
@@ -55,15 +59,15 @@ func (l *leader) buildItem(o *object, counter string, server uint32) *wire.Item 
 	return item
 }
 
-func (l *leader) fillBodyItem(item *wire.Item, key string, body Body, server uint32) *wire.Item {
-	*item = wire.Item{Key: key, ReadIndex: l.replica.GetAppliedIndex(), Hot: l.isHot(key), Location: l.getLocation(body)}
+func (l *leader) fillBodyItem(item *wire.Item, key string, keyHash uint64, body *Body, server uint32) *wire.Item {
+	*item = wire.Item{Key: key, ReadIndex: l.replica.GetAppliedIndex(), Hot: l.isHot(key), Location: l.getLocation(*body)}
 	if body.isAbsent() {
-		item.Version, item.Absent = l.absence.GetVersion(keyspace.HashKey(key)), true
-		l.executor.interest.Subscribe(server, keyspace.HashKey(key), 0)
+		item.Version, item.Absent = l.absence.GetVersion(keyHash), true
+		l.executor.interest.Subscribe(server, keyHash, 0)
 		return item
 	}
 	item.Version, item.Content, item.Clock = body.Version, body.Content, body.Clock
-	l.executor.interest.Subscribe(server, keyspace.HashKey(key), body.Version)
+	l.executor.interest.Subscribe(server, keyHash, body.Version)
 	return item
 }
 

@@ -2,7 +2,11 @@
 // such an object would fail at its commit, so it is cheaper to delay that read. No safety rule depends on it.
 package intent
 
-import "time"
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
+)
 
 const (
 	// slotCount covers the writes of a few hundred milliseconds on a saturated server.
@@ -70,5 +74,12 @@ func (t *Table) RecordWrite(keyHash uint64, now time.Duration) {
 func (t *Table) Remove(keyHash uint64) {
 	if s := t.findSlot(keyHash); s != nil {
 		*s = slot{}
+	}
+}
+
+// Prefetch loads the slot of an object.
+func (t *Table) Prefetch(keyHash uint64) {
+	if t.slots != nil {
+		prefetch.Struct(&t.slots[computeIndex(keyHash)])
 	}
 }

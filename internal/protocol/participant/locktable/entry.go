@@ -24,7 +24,9 @@ type Entry[O, E any] struct {
 	Adds           escrow.Summary // of the locks with AddToCounter
 	Data           E
 
-	inlineLocks [1]Lock[O, E]
+	table                        *Table[O, E]
+	previous, next, nextInBucket *Entry[O, E]
+	inlineLocks                  [1]Lock[O, E]
 }
 
 // findBodyLock returns the lock of owner on the body, or nil.

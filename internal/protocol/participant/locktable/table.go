@@ -13,7 +13,6 @@ import (
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
-	"github.com/dalmoor-freight/qgraph/internal/base/hashtable"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/rangeset"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -44,7 +43,7 @@ type Owner[O, E any] struct {
 	coarseEntries []*Entry[O, E]
 	Data          O
 
-	inlineEntries [2]*Entry[O, E]
+	inlineEntries [8]*Entry[O, E]
 }
 
 // HasVoted reports whether the owner's locks are granted.
@@ -66,28 +65,34 @@ func (o *Owner[O, E]) SplitEntries(part *wire.Part) (reads, writes, adds []*Entr
 	return o.Entries[:writeStart], o.Entries[writeStart:addStart], o.Entries[addStart:]
 }
 
-// Table has an entry for each key that an owner has opened. The zero value is an empty table.
+// Table has an entry for each key that an owner has opened. It must not be copied once it has one.
 type Table[O, E any] struct {
-	entries      hashtable.Table[string, *Entry[O, E]]
+	pool         *Pool[O, E]
+	first        *Entry[O, E] // of a list through Entry.next
+	count        int
 	rangeOwners  []*Owner[O, E]
 	lastSequence uint64
 }
 
+// NewTable returns an empty table whose entries are in pool.
+func NewTable[O, E any](pool *Pool[O, E]) Table[O, E] { return Table[O, E]{pool: pool} }
+
 // Len returns the number of entries.
-func (t *Table[O, E]) Len() int { return t.entries.Len() }
+func (t *Table[O, E]) Len() int { return t.count }
 
 // All iterates over the keys and their entries. The table must not change meanwhile.
-func (t *Table[O, E]) All(yield func(string, *Entry[O, E]) bool) { t.entries.All(yield) }
-
-// Prefetch loads the memory at which a lookup of the key with keyHash starts.
-func (t *Table[O, E]) Prefetch(keyHash uint64) { t.entries.Prefetch(keyHash) }
+func (t *Table[O, E]) All(yield func(string, *Entry[O, E]) bool) {
+	for entry := t.first; entry != nil && yield(entry.Key, entry); {
+		entry = entry.next
+	}
+}
 
 // Find returns the entry of key, or nil.
-func (t *Table[O, E]) Find(key string) *Entry[O, E] {
-	if t.Len() == 0 {
-		return nil
-	}
-	return t.entries.Get(keyspace.HashKey(key), key)
+func (t *Table[O, E]) Find(key string) *Entry[O, E] { return t.FindHashed(key, keyspace.HashKey(key)) }
+
+// FindHashed is Find for a caller that has the keyspace.HashKey of key.
+func (t *Table[O, E]) FindHashed(key string, keyHash uint64) *Entry[O, E] {
+	return t.pool.findEntry(t, key, keyHash)
 }
 
 // NewOwner returns an owner that arrives after all others.
@@ -106,18 +111,20 @@ func (t *Table[O, E]) InitializeOwner(owner *Owner[O, E], priority, transaction 
 // Open keeps the entry of key in the table until owner is closed. It takes no lock.
 func (t *Table[O, E]) Open(owner *Owner[O, E], key string) *Entry[O, E] {
 	hash := keyspace.HashKey(key)
-	entry := t.entries.Get(hash, key)
+	entry := t.FindHashed(key, hash)
 	if entry == nil {
-		entry = &Entry[O, E]{Key: key, KeyHash: hash}
-		entry.Locks = entry.inlineLocks[:0]
-		t.entries.Set(hash, key, entry)
+		entry = t.pool.addEntry(t, key, hash)
+		if entry.next = t.first; t.first != nil {
+			t.first.previous = entry
+		}
+		t.first, t.count = entry, t.count+1
 	}
 	entry.referenceCount++
 	owner.Entries = append(owner.Entries, entry)
 	return entry
 }
 
-// Close drops the references of owner, which has no locks. Entries without a reference are removed.
+// Close drops the references of owner, which has no locks. Entries without a reference are erased.
 func (t *Table[O, E]) Close(owner *Owner[O, E]) {
 	for _, entry := range owner.Entries {
 		entry.referenceCount--
@@ -127,9 +134,30 @@ func (t *Table[O, E]) Close(owner *Owner[O, E]) {
 		if len(entry.Locks) > 0 {
 			panic("locktable: an owner was closed before its locks were released")
 		}
-		t.entries.Delete(entry.KeyHash, entry.Key)
+		t.removeEntry(entry)
 	}
 	owner.Entries = nil
+}
+
+func (t *Table[O, E]) removeEntry(entry *Entry[O, E]) {
+	if entry.next != nil {
+		entry.next.previous = entry.previous
+	}
+	if entry.previous != nil {
+		entry.previous.next = entry.next
+	} else {
+		t.first = entry.next
+	}
+	t.count--
+	t.pool.removeEntry(entry)
+}
+
+// Discard returns all entries to the pool. The table and the entries of its owners must not be used afterwards.
+func (t *Table[O, E]) Discard() {
+	for t.first != nil {
+		t.removeEntry(t.first)
+	}
+	t.pool = nil
 }
 
 // Enqueue queues the locks of part for owner, which has opened no entry yet.

@@ -82,7 +82,7 @@ func listShapes(votes []partShape) (shapes []partShape) {
 }
 
 func newTestTable() *testTable {
-	return new(Table[*wire.Part, struct{}])
+	return new(NewTable(new(Pool[*wire.Part, struct{}])))
 }
 
 func enqueueShape(table *testTable, shape partShape, priority uint64) *testOwner {

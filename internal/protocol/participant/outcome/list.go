@@ -22,8 +22,8 @@ type List struct {
 // RestoreList returns the list whose Capture returned encoded.
 func RestoreList(encoded []byte) List {
 	l := List{encoded: slices.Clip(encoded)}
-	for _, r := range l.All() {
-		l.newestTime = max(l.newestTime, r.ID.Time)
+	for _, id := range allIDs(encoded) {
+		l.newestTime = max(l.newestTime, id.Time)
 	}
 	return l
 }
@@ -37,8 +37,27 @@ func (l *List) Capture() []byte {
 // CountBytes returns the size of the encoded records.
 func (l *List) CountBytes() int { return len(l.encoded) }
 
-// All iterates over the records with their offsets.
-func (l *List) All() iter.Seq2[int, Record] { return allRecords(l.encoded) }
+// AllIDs iterates over the offsets and attempts of the records.
+func (l *List) AllIDs() iter.Seq2[int, wire.AttemptID] { return allIDs(l.encoded) }
+
+func allIDs(data []byte) iter.Seq2[int, wire.AttemptID] {
+	return func(yield func(int, wire.AttemptID) bool) {
+		prefetch.All(data)
+		for offset := 0; offset < len(data); {
+			id, length := peekRecord(data[offset:])
+			if !yield(offset, id) {
+				return
+			}
+			offset += length
+		}
+	}
+}
+
+// GetRecord returns the record at offset, and the offset after it.
+func (l *List) GetRecord(offset int) (r Record, end int) {
+	r, length := MustDecodeRecord(l.encoded[offset:])
+	return r, offset + length
+}
 
 // Prefetch loads the memory that Add needs.
 func (l *List) Prefetch() { prefetch.Head(l.encoded[len(l.encoded):cap(l.encoded)]) }
@@ -62,8 +81,8 @@ func (l *List) Find(id wire.AttemptID) (r Record, found bool) {
 	if l.index == nil {
 		l.index = new(index)
 	}
-	for offset, added := range allRecords(l.encoded[l.index.byteCount:]) {
-		l.index.offsets.Set(added.ID.Nonce, added.ID, l.index.byteCount+offset)
+	for offset, added := range allIDs(l.encoded[l.index.byteCount:]) {
+		l.index.offsets.Set(added.Nonce, added, l.index.byteCount+offset)
 	}
 	l.index.byteCount = len(l.encoded)
 	offset := l.index.offsets.Find(id.Nonce, id)
@@ -73,27 +92,29 @@ func (l *List) Find(id wire.AttemptID) (r Record, found bool) {
 	return r, offset != nil
 }
 
-// Remove drops the records that low watermark covers, and passes each to visit. isRetained tells that it moves to storage.
-func (l *List) Remove(lowWatermark *wire.LowWatermark, visit func(r Record, isRetained bool)) {
+// Remove drops the records that lowWatermark covers. It passes those that move to storage to retain, and counts the others.
+func (l *List) Remove(lowWatermark *wire.LowWatermark, retain func(Record)) (forgottenCount uint64) {
 	kept, retainedOffsets := l.encoded[:0], lowWatermark.RetainedOffsets
 	if l.isShared || cap(l.encoded) > 4*len(l.encoded) {
 		kept, l.isShared = make([]byte, 0, len(l.encoded)), false
 	}
 	prefetch.All(l.encoded)
 	for offset, length := 0, 0; offset < int(lowWatermark.RecordBytes); offset += length {
-		var r Record
-		switch r, length = MustDecodeRecord(l.encoded[offset:lowWatermark.RecordBytes]); {
-		case r.ID.Time > lowWatermark.LowWatermark:
+		var id wire.AttemptID
+		switch id, length = peekRecord(l.encoded[offset:lowWatermark.RecordBytes]); {
+		case id.Time > lowWatermark.LowWatermark:
 			kept = append(kept, l.encoded[offset:offset+length]...)
 		case len(retainedOffsets) > 0 && retainedOffsets[0] == uint64(offset):
 			retainedOffsets = retainedOffsets[1:]
-			visit(r, true)
+			r, _ := l.GetRecord(offset)
+			retain(r)
 		default:
-			visit(r, false)
+			forgottenCount++
 		}
 	}
 	l.index = nil
 	if l.encoded = append(kept, l.encoded[lowWatermark.RecordBytes:]...); len(l.encoded) == 0 {
 		l.encoded = nil
 	}
+	return forgottenCount
 }

@@ -4,9 +4,7 @@ package outcome
 import (
 	"encoding/binary"
 	"errors"
-	"iter"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -104,16 +102,17 @@ func MustDecodeRecord(data []byte) (Record, int) {
 	return r, length
 }
 
-// allRecords iterates over the records in data with their offsets.
-func allRecords(data []byte) iter.Seq2[int, Record] {
-	return func(yield func(int, Record) bool) {
-		prefetch.All(data)
-		for offset := 0; offset < len(data); {
-			r, length := MustDecodeRecord(data[offset:])
-			if !yield(offset, r) {
-				return
-			}
-			offset += length
-		}
+// peekRecord returns the attempt and the length of the first record of data, which has passed a checksum.
+func peekRecord(data []byte) (id wire.AttemptID, length int) {
+	flags, clockBytes := data[recordHeaderBytes-1], data[recordHeaderBytes]
+	id = wire.AttemptID{Time: binary.BigEndian.Uint64(data), Nonce: binary.BigEndian.Uint64(data[8:])}
+	if flags&callResultFlag != 0 || clockBytes >= 0x80 {
+		_, length = MustDecodeRecord(data)
+		return id, length
 	}
+	length = recordHeaderBytes + 1 + int(clockBytes)
+	if flags&commitTimeFlag != 0 {
+		length += 8
+	}
+	return id, length
 }
