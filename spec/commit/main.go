@@ -5,6 +5,7 @@
 //	go run . -runs 2            # a client sends one attempt ID to two coordinators; seconds
 //	go run . -shards 3 -runs 2  # 77 million states: 15 minutes, 6 GB
 //	go run . -retention         # adds outcome retention and Resolve; see retention.go
+//	go run . -shards 3 -wide    # only the first participant knows all the others; see wide.go
 //	go run . -home 1            # the leader of shard X sends its own Prepare; see home.go
 //	go run . -mutants           # every rule, when broken, must give a counterexample
 //	go run . -mutate no-seal -check atomicity  # print a shortest counterexample
@@ -40,12 +41,13 @@ func main() {
 	runs := flag.Int("runs", 1, "coordinator runs with the same attempt ID: 1 or 2")
 	overlap := flag.Bool("overlap", false, "run A omits the last shard and run B the first (needs -shards 3 -runs 2)")
 	retention := flag.Bool("retention", false, "model outcome retention and Resolve (not with -overlap)")
+	wide := flag.Bool("wide", false, "model a wide attempt (not with -overlap)")
 	sessionServer := flag.Uint("home", 0, "bit `mask` of the shards whose Prepare the session server sends: not all (not with -overlap)")
 	mutate := flag.String("mutate", "", "comma-separated `mutations`; see mutations.go")
 	check := flag.String("check", "", "comma-separated `properties` (default all); see properties.go")
-	suite := flag.Bool("mutants", false, "check that every mutation has a counterexample on two shards")
+	suite := flag.Bool("mutants", false, "check that every mutation has a counterexample")
 	flag.Parse()
-	if *shards < 2 || *shards > maxShards || *runs < 1 || *runs > maxRuns || *overlap && (*shards != 3 || *runs != 2 || *retention || *sessionServer != 0) ||
+	if *shards < 2 || *shards > maxShards || *runs < 1 || *runs > maxRuns || *overlap && (*shards != 3 || *runs != 2 || *retention || *wide || *sessionServer != 0) ||
 		*sessionServer >= 1<<*shards-1 {
 		flag.Usage()
 		os.Exit(2)
@@ -58,7 +60,7 @@ func main() {
 	}
 
 	m := newModel(*shards, *runs, parseMutations(*mutate))
-	m.Retention = m.Retention || *retention
+	m.Retention, m.IsWide = m.Retention || *retention, m.IsWide || *wide
 	m.SessionServerShards |= *sessionServer
 	if *overlap {
 		m.Participants = [][]int{{0, 1}, {1, 2}}
@@ -77,12 +79,16 @@ func main() {
 }
 
 func newModel(shards, runs int, mutations Mutation) *Model {
+	if mutations&wideMutations != 0 {
+		shards = maxShards // with two, each knows all
+	}
 	all := []int{0, 1, 2}[:shards]
 	m := &Model{
 		Shards:       shards,
 		Participants: slices.Repeat([][]int{all}, runs),
 		Mutations:    mutations,
 		Retention:    mutations&retentionMutations != 0,
+		IsWide:       mutations&wideMutations != 0,
 	}
 	if mutations&sessionServerMutations != 0 {
 		m.SessionServerShards = 1

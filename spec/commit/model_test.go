@@ -10,18 +10,21 @@ func TestRulesHold(t *testing.T) {
 		shards, runs        int
 		retention           bool
 		sessionServerShards uint
+		isWide              bool
 	}{
-		"three shards":              {3, 1, false, 0},
-		"two runs":                  {2, 2, false, 0},
-		"two shards with retention": {2, 1, true, 0},
-		"first participant prepared at session server": {2, 1, true, 0b01},
-		"other participant prepared at session server": {2, 1, true, 0b10},
+		"three shards":              {3, 1, false, 0, false},
+		"wide attempt":              {3, 1, false, 0, true},
+		"two runs":                  {2, 2, false, 0, false},
+		"two shards with retention": {2, 1, true, 0, false},
+		"first participant prepared at session server": {2, 1, true, 0b01, false},
+		"other participant prepared at session server": {2, 1, true, 0b10, false},
 	}
 	for name, configuration := range configurations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newModel(configuration.shards, configuration.runs, 0)
 			m.Retention, m.SessionServerShards = configuration.retention, configuration.sessionServerShards
+			m.IsWide = configuration.isWide
 			result := checkModel(m, properties)
 			if result.Violation != "" {
 				t.Fatalf("%s\n%s", result.Violation, strings.Join(result.Trace, "\n"))

@@ -43,6 +43,9 @@ const (
 	repeatForward
 	refuseWithoutDecide
 	abortOnSilentCoordinator
+	firstKnowsOnePeer
+	forgetWithoutFirst
+	sealAmongPeers
 )
 
 // sessionServerMutations are the mutations that need Model.SessionServerShards.
@@ -51,6 +54,8 @@ const sessionServerMutations = sessionServerPreparesAll | prepareSessionServerSh
 // retentionMutations are the mutations that need Model.Retention.
 const retentionMutations = concludeFromAnyExpired | dropUnacknowledged | concludeAfterRetention |
 	unloggedRetention | resolveAfterAcknowledging | concludeFromAllPrepared
+
+const wideMutations = firstKnowsOnePeer | forgetWithoutFirst | sealAmongPeers
 
 // Mutant is a mutation with a number of runs and a property that expose it.
 type Mutant struct {
@@ -101,4 +106,7 @@ var mutants = []Mutant{
 	{"repeat-forward", repeatForward, 1, "client", "the session server forwards an attempt twice"},
 	{"refuse-without-decide", refuseWithoutDecide, 1, "dead-shard", "a coordinator that lacks a route sends no Decide"},
 	{"abort-on-silent-coordinator", abortOnSilentCoordinator, 1, "client", "the session server reports an unanswered forward as aborted"},
+	{"first-knows-one-peer", firstKnowsOnePeer, 1, "atomicity", "the first participant of a wide attempt has a short list too"},
+	{"forget-without-first", forgetWithoutFirst, 1, "atomicity", "a participant of a wide attempt drops its record before the first has decided"},
+	{"seal-among-peers", sealAmongPeers, 1, "atomicity", "a participant of a wide attempt seals and commits with the first alone"},
 }

@@ -85,12 +85,13 @@ func (m *Model) checkRelease(s *State) string {
 }
 
 // checkDeadShard: if any one shard dies now and for good, a live coordinator gets the locks on the
-// other shards released, unless it is sealed out.
+// other shards released, unless it is sealed out. In a wide attempt, each shard that recovery has sealed may stay locked.
 func (m *Model) checkDeadShard(s *State) string {
 	for dead := range m.Shards {
 		for i := range m.Shards {
 			r := s.Shards[i].Chosen
-			if i == dead || !r.holdsLocks() || m.isSealedOut(s, int(r.Run), dead) {
+			if i == dead || !r.holdsLocks() || m.isSealedOut(s, int(r.Run), dead) ||
+				m.IsWide && r.Status == sealed && s.Runs[r.Run].Decision == 0 {
 				continue
 			}
 			if m.canProgress(s, dead) {

@@ -8,6 +8,7 @@ type Model struct {
 	Participants        [][]int // the participant list of each coordinator run
 	Mutations           Mutation
 	Retention           bool // the rules of retention.go apply
+	IsWide              bool // the rules of wide.go apply
 	SessionServerShards uint // bit i: the session server sends the Prepare of shard i; see home.go
 
 	suffixOverflowed bool
@@ -265,7 +266,7 @@ func (m *Model) forgetRecord(s *State, i, _ int) bool {
 	if !tail.BelowLowWatermark && !m.has(noLowWatermark) && (!isCommit || !m.has(forgetCommitAboveLowWatermark)) {
 		return false
 	}
-	if isCommit && !m.has(noWatermark) && !m.isBelowWatermarks(s, int(sh.Chosen.Run)) {
+	if isCommit && !m.has(noWatermark) && !m.isBelowWatermarks(s, i, int(sh.Chosen.Run)) {
 		return false
 	}
 	if isCommit && m.mustRetain(s, i) {
@@ -274,9 +275,9 @@ func (m *Model) forgetRecord(s *State, i, _ int) bool {
 	return m.appendEntry(sh, entryForget, 0)
 }
 
-// isBelowWatermarks reports whether the run's vote has a chosen decision at every participant.
-func (m *Model) isBelowWatermarks(s *State, run int) bool {
-	for _, i := range m.Participants[run] {
+// isBelowWatermarks reports whether the run's vote has a chosen decision at every participant that shard knows.
+func (m *Model) isBelowWatermarks(s *State, shard, run int) bool {
+	for _, i := range m.listPeers(shard, run) {
 		sh := &s.Shards[i]
 		r := sh.Chosen
 		if m.has(unchosenWatermark) {
@@ -346,7 +347,7 @@ type Verdict struct {
 	Expired bool
 }
 
-func (m *Model) evaluateAnswers(answers [maxShards]AnswerSet, run int) Verdict {
+func (m *Model) evaluateAnswers(answers [maxShards]AnswerSet, run int, participants []int) Verdict {
 	own := func(status Status) AnswerSet {
 		if m.has(ignoreRunInAnswers) {
 			return answerFor(status, 0) | answerFor(status, 1)
@@ -358,7 +359,7 @@ func (m *Model) evaluateAnswers(answers [maxShards]AnswerSet, run int) Verdict {
 
 	var v Verdict
 	allPrepared, allSealed := true, true
-	for _, i := range m.Participants[run] {
+	for _, i := range participants {
 		a := answers[i]
 		allPrepared = allPrepared && a&(own(prepared)|own(sealed)) != 0
 		allSealed = allSealed && a&own(sealed) != 0
@@ -379,11 +380,13 @@ func (m *Model) evaluateAnswers(answers [maxShards]AnswerSet, run int) Verdict {
 
 // evaluateNetwork covers any number of recoverers, each of which has received any of the answers.
 func (m *Model) evaluateNetwork(s *State, run int) Verdict {
-	var answers [maxShards]AnswerSet
-	for i := range m.Shards {
-		answers[i] = s.Shards[i].Answers
+	answers := m.listAnswers(s)
+	v := m.evaluateAnswers(answers, run, m.Participants[run])
+	for i := 0; m.IsWide && i < m.Shards; i++ {
+		own := m.evaluateOwnRecovery(answers, i, run)
+		v.CanSeal, v.Outcome = v.CanSeal || own.CanSeal, v.Outcome|own.Outcome
 	}
-	return m.evaluateAnswers(answers, run)
+	return v
 }
 
 // listDecides returns the outcomes for which a recoverer sends Decide.

@@ -35,7 +35,7 @@ type search struct {
 
 // checkModel searches breadth first, so a counterexample is a shortest one.
 func checkModel(m *Model, checks []Property) Result {
-	sr := &search{model: m, symmetric: m.SessionServerShards == 0, shardIDs: map[Shard]uint16{}, seen: map[key]struct{}{}}
+	sr := &search{model: m, symmetric: m.SessionServerShards == 0 && !m.IsWide, shardIDs: map[Shard]uint16{}, seen: map[key]struct{}{}}
 	for _, participants := range m.Participants {
 		sr.symmetric = sr.symmetric && len(participants) == m.Shards
 	}

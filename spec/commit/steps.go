@@ -62,7 +62,7 @@ func (m *Model) visitSteps(s *State, visit func(Step, *State)) {
 			if decides&abort != 0 {
 				st.try("gets Decide(abort)", m.handleAbort, i, run)
 			}
-			if v.Expired {
+			if v.Expired && m.evaluateOwnRecovery(m.listAnswers(s), i, run).Expired {
 				st.try("gets the answer expired", m.abortOwnVote, i, run)
 			}
 		}
@@ -93,10 +93,16 @@ func (m *Model) visitFairSteps(s *State, dead int, visit func(Step, *State)) {
 		}
 	}
 	for run, participants := range m.Participants {
-		v := m.evaluateAnswers(answers, run)
-		recovering := false
+		var verdicts [maxShards]Verdict
+		var isProbed, isSealed [maxShards]bool
 		for _, i := range participants {
-			recovering = recovering || i != dead && s.Shards[i].readTail().holdsLocksFor(run)
+			if i == dead || !s.Shards[i].readTail().holdsLocksFor(run) {
+				continue
+			}
+			verdicts[i] = m.evaluateOwnRecovery(answers, i, run)
+			for _, peer := range m.listPeers(i, run) {
+				isProbed[peer], isSealed[peer] = true, isSealed[peer] || verdicts[i].CanSeal
+			}
 		}
 		if dead != none {
 			st.try("coordinator gets the forward, sends Prepares", m.sendRemainingPrepares, none, run)
@@ -112,16 +118,13 @@ func (m *Model) visitFairSteps(s *State, dead int, visit func(Step, *State)) {
 					st.try("gets Revoke", m.handleRevoke, i, run)
 				}
 			}
-			if recovering {
+			if isProbed[i] {
 				st.try("gets Probe", m.handleProbe, i, none)
-				if v.CanSeal {
-					st.try("gets Seal", m.handleSeal, i, run)
-				}
 			}
-			if !s.Shards[i].readTail().holdsLocksFor(run) {
-				continue
+			if isSealed[i] {
+				st.try("gets Seal", m.handleSeal, i, run)
 			}
-			// A participant relies only on its own recovery for the outcome.
+			v := verdicts[i] // a participant relies only on its own recovery for the outcome
 			if m.listDecides(v)&commit != 0 {
 				st.try("gets Decide(commit)", m.handleCommit, i, run)
 			}
