@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
@@ -49,14 +48,6 @@ func (l *inputList) reset() {
 	l.messages.Reset()
 }
 
-// copyIfKept gives the handlers that keep their message a copy.
-func (in *input) copyIfKept() *input {
-	switch in.kind {
-	case wire.KindDecisionRequest:
-		in.encoded = bytes.Clone(in.encoded)
-	}
-	return in
-}
 
 // input is a message of some kind, or else one of release, requests and batch.
 type input struct {
@@ -147,7 +138,7 @@ func (n *Node) handleExecutorInputs(index int, list *inputList, inputs []input) 
 	}
 	n.prefetchInputs(inputs)
 	for i := range inputs {
-		if err := n.handleExecutorInput(index, inputs[i].copyIfKept()); err != nil {
+		if err := n.handleExecutorInput(index, &inputs[i]); err != nil {
 			return &inputs[i], err
 		}
 	}

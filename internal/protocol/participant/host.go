@@ -176,6 +176,10 @@ func (h *Host) Tick() {
 			l.runRequests()
 		}
 	}
+	for _, n := range h.Executors {
+		n.pool.trim()
+		n.lockEntries.Trim()
+	}
 	h.gossipWatermarks()
 	h.queryWatermarks()
 	h.Watches.Tick()

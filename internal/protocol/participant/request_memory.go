@@ -1,42 +1,36 @@
 package participant
 
 import (
+	"github.com/dalmoor-freight/qgraph/internal/base/freelist"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// Most requests finish in their first evaluation, and most votes are decided without contention or recovery. Nothing refers
-// to those afterwards, so their memory is erased and reused. The garbage collector gets the others.
-const (
-	maxFreeCount = 1024
-	// maxReusedItemCount bounds the memory of a free request or vote, and of an itemBuffer.
-	maxReusedItemCount = 64
-)
+// maxReusedItemCount bounds the memory of a free request or vote, and of an itemBuffer.
+const maxReusedItemCount = 64
 
-// requestPool has the free requests and votes of an executor.
+// requestPool has the free requests and votes of an executor. Most requests finish in their first evaluation, and most
+// votes are decided without contention or recovery. Nothing refers to those afterwards, so they are erased and reused.
+// The garbage collector gets the others.
 type requestPool struct {
-	requests []*request
-	votes    []*vote
+	requests freelist.List[request]
+	votes    freelist.List[vote]
 }
 
-func takeLast[T any](free *[]*T) (taken *T) {
-	last := len(*free) - 1
-	if last < 0 {
-		return new(T)
-	}
-	taken, *free = (*free)[last], (*free)[:last]
-	return taken
+func (p *requestPool) trim() {
+	p.requests.Trim()
+	p.votes.Trim()
 }
 
 // takeRequest returns a request with a copy of message.
 func (p *requestPool) takeRequest(message *wire.ShardRequest) *request {
-	r := takeLast(&p.requests)
+	r := p.requests.Get()
 	r.message = r.openArena().CopyShardRequest(message)
 	return r
 }
 
 // takeVote returns a vote whose request has a copy of prepare.
 func (p *requestPool) takeVote(prepare *wire.Prepare) *vote {
-	v := takeLast(&p.votes)
+	v := p.votes.Get()
 	v.request.prepare, v.request.vote = v.request.openArena().CopyPrepare(prepare), v
 	return v
 }
@@ -54,19 +48,20 @@ func (r *request) isReusable() bool {
 
 // releaseRequest follows the first evaluation of r, which is no Prepare.
 func (p *requestPool) releaseRequest(r *request) {
-	if r.isReusable() && len(p.requests) < maxFreeCount {
+	if r.isReusable() {
 		r.messages.Reset()
 		*r = request{messages: r.messages}
-		p.requests = append(p.requests, r)
+		p.requests.Put(r)
 	}
 }
 
 // releaseVote follows the chosen decision of v, or the first evaluation of its Prepare if that has logged no vote.
 func (p *requestPool) releaseVote(v *vote) {
-	if messages := v.request.messages; v.request.isReusable() && !v.isRecovering && len(v.Dependencies) == 0 && len(p.votes) < maxFreeCount {
+	if messages := v.request.messages; v.request.isReusable() && !v.isRecovering && len(v.Dependencies) == 0 {
 		messages.Reset()
 		*v = vote{}
-		v.request.messages, p.votes = messages, append(p.votes, v)
+		v.request.messages = messages
+		p.votes.Put(v)
 	}
 }
 

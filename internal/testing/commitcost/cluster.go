@@ -27,8 +27,6 @@ const (
 	shardCount  = keyspace.DefaultShardCount
 	memoryBytes = 3 << 30
 	sessionID   = 1
-	// roundInterval is the virtual time between two flushes of a server, and the latency of a sync.
-	roundInterval = 500 * time.Microsecond
 )
 
 // totals are sums over all servers.
@@ -42,6 +40,8 @@ type cluster struct {
 	servers [serverCount]*server
 	leaders [shardCount]*server
 	now     time.Duration
+	// roundInterval is the virtual time between two flushes of a server, and the latency of a sync. It divides node.TickInterval.
+	roundInterval time.Duration
 	totals
 }
 
@@ -95,7 +95,7 @@ func (q *frameQueue) discardFrames() { q.buffer, q.ends = q.buffer[:0], q.ends[:
 
 // startCluster returns once every shard has its preferred leader.
 func startCluster(t testing.TB) *cluster {
-	c := &cluster{t: t, now: time.Second}
+	c := &cluster{t: t, now: time.Second, roundInterval: time.Millisecond}
 	var members []*wire.ServerInfo
 	for id := uint32(1); id <= serverCount; id++ {
 		members = append(members, &wire.ServerInfo{Id: id, Name: fmt.Sprint("s", id), Address: fmt.Sprintf("s%d:1", id)})
@@ -117,7 +117,7 @@ func startCluster(t testing.TB) *cluster {
 		s.node.OpenSession(sessionID, frontend.Identity{})
 		c.servers[index] = s
 	}
-	for range 900 * time.Millisecond / roundInterval {
+	for range 900 * time.Millisecond / c.roundInterval {
 		c.runRound()
 	}
 	for shard, replicas := range layout.Shards {
@@ -138,7 +138,7 @@ func (c *cluster) requireNoError(err error) {
 // runRound runs one iteration of each server's event loop.
 func (c *cluster) runRound() {
 	start := time.Now()
-	c.now += roundInterval
+	c.now += c.roundInterval
 	for _, s := range c.servers {
 		s.node.SetTime(c.now)
 		s.handleInputs()

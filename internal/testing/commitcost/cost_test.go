@@ -6,6 +6,9 @@ import (
 	"runtime/pprof"
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 )
 
 // cost is the mean per commit, of all servers together.
@@ -18,23 +21,33 @@ type workload struct {
 	hasGroups     bool
 	concurrency   int
 	chooseObjects func(*fleet, *transaction) bool
-	// warmUpCount commits fill the pools.
-	warmUpCount int
+	// roundInterval gives the benchmark about the rate of real servers.
+	roundInterval time.Duration
 	// Lower a bound when a change lowers its cost.
 	bounds cost
 }
 
 var workloads = []workload{
-	{"OneShard", true, 256, (*fleet).chooseReassignment, 10_000, cost{85, 28_000, 3.9, 0.25, 7600, 6700}},
-	{"FourShards", false, 256, (*fleet).chooseReassignment, 10_000, cost{165, 58_000, 42, 0.75, 16_200, 12_400}},
-	{"PositionBatch", false, 4, (*fleet).choosePositionBatch, 40, cost{9200, 26e6, 4200, 21, 7.3e6, 7.7e6}},
+	{"OneShard", true, 256, (*fleet).chooseReassignment, 500 * time.Microsecond, cost{85, 28_000, 3.9, 0.25, 7600, 6700}},
+	{"FourShards", false, 256, (*fleet).chooseReassignment, time.Millisecond, cost{165, 58_000, 42, 0.75, 16_200, 12_400}},
+	{"PositionBatch", false, 1, (*fleet).choosePositionBatch, node.TickInterval, cost{9200, 26e6, 4200, 21, 7.3e6, 7.7e6}},
 }
 
-func (w workload) startClient(t testing.TB, depotCount int) *client {
+func TestMain(m *testing.M) {
+	buffer.IsPoisoning = false
+	m.Run()
+}
+
+// startClient returns once outcome records and log entries are dropped as fast as they are added.
+func (w workload) startClient(t testing.TB, depotCount int, roundInterval time.Duration) *client {
+	const warmUpDuration = 3 * time.Second
 	c := startCluster(t)
+	c.roundInterval = roundInterval
 	f := createFleet(c, depotCount, w.hasGroups)
 	running := newClient(c, w.concurrency, func(next *transaction) bool { return w.chooseObjects(f, next) })
-	running.runCommits(w.warmUpCount)
+	for end := c.now + warmUpDuration; c.now < end; {
+		running.runCommits(1)
+	}
 	return running
 }
 
@@ -65,11 +78,13 @@ func (c cost) listMetrics() map[string]float64 {
 	}
 }
 
+// The test has fewer commits per second than the benchmark, and so more messages per commit.
 func TestCommitCostIsWithinBounds(t *testing.T) {
 	const depotCount = 400
 	for _, w := range workloads {
 		t.Run(w.name, func(t *testing.T) {
-			measured, _, failures := measureCommits(w.startClient(t, depotCount), w.warmUpCount/2)
+			running := w.startClient(t, depotCount, node.TickInterval)
+			measured, _, failures := measureCommits(running, running.commitCount/2)
 			t.Logf("%+v, %.3f failures", measured, failures)
 			for unit, value := range measured.listMetrics() {
 				if bound := w.bounds.listMetrics()[unit]; value > bound {
@@ -88,8 +103,7 @@ func BenchmarkCommit(b *testing.B) {
 		parent := b
 		b.Run(w.name, func(b *testing.B) {
 			if running == nil {
-				running = w.startClient(parent, depotCount)
-				running.runCommits(15 * w.warmUpCount) // until outcome records and log entries are dropped as fast as added
+				running = w.startClient(parent, depotCount, w.roundInterval)
 			}
 			running.cluster.t = b
 			commitCount := b.N

@@ -1,17 +1,23 @@
 package locktable
 
-const (
-	minBucketCount = 1 << 10
-	// maxFreeEntries is more than the requests of a saturated server keep open.
-	maxFreeEntries = 1 << 13
-)
+import "github.com/dalmoor-freight/qgraph/internal/base/freelist"
+
+// A Pool never shrinks below maxIdleBucketCount, which is more than the requests of a saturated server need.
+const minBucketCount, maxIdleBucketCount = 1 << 10, 1 << 14
 
 // Pool has the entries of the Tables of one thread, and their index. Few entries are open at a time, so unlike an index
 // per shard, or a word per cached object, this memory stays in the processor's cache. The zero value is empty.
 type Pool[O, E any] struct {
 	buckets   []*Entry[O, E] // chains through Entry.nextInBucket; none or a power of two of them
 	openCount int
-	free      []*Entry[O, E]
+	free      freelist.List[Entry[O, E]]
+}
+
+// Trim frees the memory that a burst has left behind. The owner calls it with each tick.
+func (p *Pool[O, E]) Trim() {
+	if p.free.Trim(); len(p.buckets) > maxIdleBucketCount && p.openCount < len(p.buckets)/64 {
+		p.resize(len(p.buckets) / 4)
+	}
 }
 
 // findBucket uses the upper bits of keyHash, because the lower ones choose the shard.
@@ -35,11 +41,7 @@ func (p *Pool[O, E]) addEntry(table *Table[O, E], key string, keyHash uint64) (e
 	if p.openCount++; p.openCount > len(p.buckets)/2 {
 		p.resize(max(4*len(p.buckets), minBucketCount))
 	}
-	if last := len(p.free) - 1; last >= 0 {
-		entry, p.free = p.free[last], p.free[:last]
-	} else {
-		entry = new(Entry[O, E])
-	}
+	entry = p.free.Get()
 	entry.Key, entry.KeyHash, entry.table, entry.Locks = key, keyHash, table, entry.inlineLocks[:0]
 	p.linkEntry(entry)
 	return entry
@@ -57,12 +59,8 @@ func (p *Pool[O, E]) removeEntry(entry *Entry[O, E]) {
 		link = &(*link).nextInBucket
 	}
 	*link, *entry = entry.nextInBucket, Entry[O, E]{}
-	if len(p.free) < maxFreeEntries {
-		p.free = append(p.free, entry)
-	}
-	if p.openCount--; len(p.buckets) > 4*maxFreeEntries && p.openCount < len(p.buckets)/64 {
-		p.resize(len(p.buckets) / 4)
-	}
+	p.free.Put(entry)
+	p.openCount--
 }
 
 func (p *Pool[O, E]) resize(bucketCount int) {
