@@ -62,6 +62,9 @@ func (t *Tx) chargeResponse(response *wire.Response) error {
 	return t.guard.readMeter.ChargeResponse(response.SizeVT())
 }
 
+// ReadInto is Tx.GetMany for a caller that has the memory for the objects, which is parallel to keys.
+func ReadInto(t *Tx, objects []Object, keys []string) error { return t.readInto(objects, keys) }
+
 // GetCaller returns Options.Caller, or "" once the transaction has ended.
 func GetCaller(t *Tx) string {
 	if t.transaction == nil {

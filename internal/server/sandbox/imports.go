@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -57,11 +56,11 @@ func getInstance(ctx context.Context) *instance {
 
 // getRange returns a part of the guest's memory. offset and length are arguments of type i32.
 func (i *instance) getRange(offset, length uint64) []byte {
-	data, isValid := i.guest.Memory().Read(api.DecodeU32(offset), api.DecodeU32(length))
-	if !isValid {
+	start, end := uint64(uint32(offset)), uint64(uint32(offset))+uint64(uint32(length))
+	if end > uint64(len(i.memory.data)) {
 		panic(funcabi.ErrMalformed)
 	}
-	return data
+	return i.memory.data[start:end:end]
 }
 
 // modifyRange is getRange for a part that the host writes to.
@@ -74,7 +73,7 @@ func (i *instance) modifyRange(offset, length uint64) []byte {
 // handleSend executes the request at (address, length), and returns the length of its response.
 func handleSend(ctx context.Context, stack []uint64) {
 	i := getInstance(ctx)
-	message := bytes.Clone(i.getRange(stack[0], stack[1])) // the transaction keeps its strings
+	message := i.run.copyBytes(i.getRange(stack[0], stack[1]))
 	request := funcabi.NewDecoder(message)
 	i.beginResponse()
 	stack[0] = i.finishResponse(len(message), i.run.executeRequest(&request, &i.response))

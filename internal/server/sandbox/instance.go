@@ -26,6 +26,7 @@ type instance struct {
 	hostContext context.Context
 	response    funcabi.Encoder
 	run         run
+	scratch     requestScratch
 }
 
 type instanceKey struct{}
@@ -87,6 +88,8 @@ func (i *instance) release(isUsable bool) {
 	finished := i.run.meter
 	defer finished.finishRun() // after its memory
 	i.run = run{}
+	clear(i.scratch.keys[:])
+	clear(i.scratch.objects[:])
 	if !isUsable || i.memory.growthBytes > 0 {
 		i.close()
 		i.module.engine.releaseInstance(i.module, nil)

@@ -122,7 +122,7 @@ func (m *Module) createImage(ctx context.Context, rewritten *instrument.Module) 
 func (m *Module) ListNames() []string { return slices.Sorted(maps.Keys(m.functions)) }
 
 // EstimateCodeBytes returns the size of the module's machine code, which is outside the Go heap.
-func (m *Module) EstimateCodeBytes() int64 { return 5 * m.codeBytes }
+func (m *Module) EstimateCodeBytes() int64 { return 4 * m.codeBytes }
 
 // Acquire returns the function with name, or nil. It keeps the module usable until Function.Release.
 func (m *Module) Acquire(name string) *Function {

@@ -3,7 +3,7 @@ package sandbox
 import (
 	"context"
 	"encoding/binary"
-	"strings"
+	"slices"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -35,19 +35,31 @@ const (
 	contentRefField   = 2
 )
 
-// borrowString returns the guest's string with header. It is valid until the guest runs again.
+// requestScratch is the memory for the arguments and the results of a small read or write.
+type requestScratch struct {
+	keys    [8]string
+	objects [8]txn.Object
+	refs    [64]txn.Ref // these point into the guest's memory
+}
+
+// borrowBytes returns the guest's string with header. It is valid until the guest runs again.
+func (i *instance) borrowBytes(header []byte) []byte {
+	return i.getRange(binary.LittleEndian.Uint64(header), binary.LittleEndian.Uint64(header[8:]))
+}
+
 func (i *instance) borrowString(header []byte) string {
-	data := i.getRange(binary.LittleEndian.Uint64(header), binary.LittleEndian.Uint64(header[8:]))
+	data := i.borrowBytes(header)
 	return unsafe.String(unsafe.SliceData(data), len(data))
 }
 
 // handlePut takes the address and the length of a key, a value and a []Ref. It returns the length of its response.
 func handlePut(ctx context.Context, stack []uint64) {
-	i, refs := getInstance(ctx), make([]txn.Ref, 0, 32)
+	i := getInstance(ctx)
+	refs := i.scratch.refs[:0]
 	for headers := i.getRange(stack[4], stack[5]*guestRefBytes); len(headers) > 0; headers = headers[guestRefBytes:] {
 		refs = append(refs, txn.Ref{Label: i.borrowString(headers), Key: i.borrowString(headers[guestStringBytes:])})
 	}
-	key, value, err := string(i.getRange(stack[0], stack[1])), i.getRange(stack[2], stack[3]), txn.ErrTxDone
+	key, value, err := i.run.copyString(i.getRange(stack[0], stack[1])), i.getRange(stack[2], stack[3]), txn.ErrTxDone
 	if i.beginResponse(); i.run.tx != nil {
 		err = i.run.tx.Put(key, value, refs...) // copies value and refs
 	}
@@ -57,23 +69,25 @@ func handlePut(ctx context.Context, stack []uint64) {
 // handleGet takes the address and the length of a []string of keys, and whether to call Tx.Get and not Tx.GetMany.
 // It returns the length of its response.
 func handleGet(ctx context.Context, stack []uint64) {
-	i, keys, byteCount := getInstance(ctx), make([]string, 0, 8), 0
-	headers := i.getRange(stack[0], stack[1]*guestStringBytes)
+	i := getInstance(ctx)
+	keys, byteCount, headers := i.scratch.keys[:0], 0, i.getRange(stack[0], stack[1]*guestStringBytes)
 	i.beginResponse()
 	err := txn.ErrTxDone
 	if i.run.tx != nil {
 		err = nil
 	}
 	for ; len(headers) > 0 && err == nil; headers = headers[guestStringBytes:] {
-		key := i.borrowString(headers)
-		keys, byteCount = append(keys, strings.Clone(key)), byteCount+len(key) // the transaction keeps the key
-		err = i.run.meter.ChargeCopy(len(key))                                 // many headers may point to one long key
+		key := i.borrowBytes(headers)
+		keys, byteCount = append(keys, i.run.copyString(key)), byteCount+len(key)
+		err = i.run.meter.ChargeCopy(len(key)) // many headers may point to one long key
 	}
-	if i.run.meter.copyBytes = 0; err == nil && uint32(stack[2]) != 0 {
-		i.run.objects = i.run.singleObject[:]
-		i.run.objects[0], err = i.run.tx.Get(keys[0])
-	} else if err == nil {
-		i.run.objects, err = i.run.tx.GetMany(keys...)
+	if i.run.meter.copyBytes = 0; err == nil {
+		i.run.objects = slices.Grow(i.scratch.objects[:0], len(keys))[:len(keys)]
+		if uint32(stack[2]) != 0 {
+			i.run.objects[0], err = i.run.tx.Get(keys[0])
+		} else {
+			err = txn.ReadInto(i.run.tx, i.run.objects, keys)
+		}
 	}
 	stack[0] = i.finishResponse(byteCount, err)
 }

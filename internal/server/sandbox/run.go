@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
@@ -19,8 +20,9 @@ type run struct {
 	argument     []byte
 
 	// objects is the result of the last read, until the guest has received it.
-	objects      []txn.Object
-	singleObject [1]txn.Object
+	objects []txn.Object
+	// copies has the latest results of copyBytes, and room for more.
+	copies []byte
 
 	// nestedTransactions has the function that ends each open nested transaction, the innermost last.
 	nestedTransactions []func(succeeded bool) error
@@ -33,6 +35,20 @@ type run struct {
 	registeredNames []string
 	result          []byte
 	failure         error
+}
+
+// copyBytes returns a copy of guest memory that is never reused, because a commit keeps its keys and its result.
+func (r *run) copyBytes(data []byte) []byte {
+	const chunkBytes = 256
+	if len(data) > cap(r.copies)-len(r.copies) {
+		r.copies = make([]byte, 0, max(len(data), chunkBytes))
+	}
+	r.copies = append(r.copies, data...)
+	return slices.Clip(r.copies[len(r.copies)-len(data):])
+}
+
+func (r *run) copyString(data []byte) string {
+	return unsafe.String(unsafe.SliceData(r.copyBytes(data)), len(data))
 }
 
 // executeRequest appends the result of request to response, or returns an error for the guest.
