@@ -49,13 +49,21 @@ func NewEngine(memoryBytes int64) *Engine {
 	}
 }
 
+// acquireWeight is Acquire, except that it calls ctx.Done, which starts a timer, only in order to wait.
+func acquireWeight(ctx context.Context, budget *semaphore.Weighted, weight int64) error {
+	if budget.TryAcquire(weight) {
+		return nil
+	}
+	return budget.Acquire(ctx, weight)
+}
+
 // acquireInstance returns an instance of module in the state of its image. It waits while the budget is in use.
 func (e *Engine) acquireInstance(ctx context.Context, module *Module) (*instance, error) {
-	if err := e.running.Acquire(ctx, module.instanceBytes); err != nil {
+	if err := acquireWeight(ctx, e.running, module.instanceBytes); err != nil {
 		return nil, err
 	}
 	if !e.hasIdleInstance(module) {
-		if err := e.creation.Acquire(ctx, 1); err != nil {
+		if err := acquireWeight(ctx, e.creation, 1); err != nil {
 			e.running.Release(module.instanceBytes)
 			return nil, err
 		}

@@ -3,13 +3,14 @@ package sandbox
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/dalmoor-freight/qgraph/internal/server/sandbox/instrument"
 )
 
 // image is the state of an instance after its package's initialization.
 type image struct {
-	memory  []byte
+	imageFile
 	globals []uint64
 	// stackStart and stackEnd bound the stack on which every run starts, which no write barrier marks.
 	stackStart, stackEnd int
@@ -26,28 +27,19 @@ func markRange(memory []byte, offset, length int) {
 	}
 }
 
-func captureImage(source *instance) image {
-	captured := image{memory: bytes.Clone(source.memory.data)}
-	clear(getCardTable(captured.memory))
+// captureImage returns an image that must be closed, also with an error.
+func captureImage(source *instance) (captured image, err error) {
+	clear(getCardTable(source.memory.data))
+	if captured.imageFile, err = newImageFile(source.memory.data); err != nil {
+		return captured, fmt.Errorf("save the initialized package: %w", err)
+	}
 	for _, global := range source.globals {
 		captured.globals = append(captured.globals, global.Get())
 	}
 	goroutine := captured.memory[captured.globals[instrument.GoroutineGlobal]:]
 	captured.stackStart = int(binary.LittleEndian.Uint32(goroutine))
 	captured.stackEnd = int(binary.LittleEndian.Uint32(goroutine[8:]))
-	return captured
-}
-
-// copyTo gives a new instance the image's state. It skips equal pages, so that unused ones need no physical memory.
-func (m *image) copyTo(target *instance) {
-	const systemPageBytes = 4096
-	for offset := 0; offset < len(m.memory); offset += systemPageBytes {
-		source, destination := m.memory[offset:][:systemPageBytes], target.memory.data[offset:][:systemPageBytes]
-		if !bytes.Equal(source, destination) {
-			copy(destination, source)
-		}
-	}
-	m.restoreGlobals(target)
+	return captured, nil
 }
 
 // resetInstance undoes all changes of a run.

@@ -68,7 +68,11 @@ func (m *Module) cloneImage() (*instance, error) {
 		i.close()
 		return nil, errors.New("its memory cannot grow to the size of the image")
 	}
-	m.image.copyTo(i)
+	if err := m.image.copyTo(i.memory.data); err != nil {
+		i.close()
+		return nil, err
+	}
+	m.image.restoreGlobals(i)
 	return i, nil
 }
 

@@ -108,8 +108,8 @@ func (m *Module) createImage(ctx context.Context, rewritten *instrument.Module) 
 			return nil, fmt.Errorf("initialize the package: %w", err)
 		}
 		if names := first.run.registeredNames; len(names) > 0 {
-			m.image = captureImage(first)
-			return names, nil
+			m.image, err = captureImage(first)
+			return names, err
 		}
 		if source, importPath := rewritten.DecodeEntropyUse(first.globals[rewritten.EntropyGlobal].Get()); source != "" {
 			return nil, &InitializationError{source, importPath}
@@ -138,5 +138,6 @@ func (m *Module) Release() {
 	if m.referenceCount.Add(-1) == 0 {
 		m.engine.closeIdleInstances(m)
 		m.closeRuntime()
+		m.image.close()
 	}
 }
