@@ -21,16 +21,16 @@ type workload struct {
 	hasGroups     bool
 	concurrency   int
 	chooseObjects func(*fleet, *transaction) bool
-	// roundInterval gives the benchmark about the rate of real servers.
+	// roundInterval gives about the rate of real servers.
 	roundInterval time.Duration
 	// Lower a bound when a change lowers its cost.
 	bounds cost
 }
 
 var workloads = []workload{
-	{"OneShard", true, 256, (*fleet).chooseReassignment, 500 * time.Microsecond, cost{85, 28_000, 3.9, 0.25, 7600, 6700}},
-	{"FourShards", false, 256, (*fleet).chooseReassignment, time.Millisecond, cost{165, 58_000, 42, 0.75, 16_200, 12_400}},
-	{"PositionBatch", false, 1, (*fleet).choosePositionBatch, node.TickInterval, cost{9200, 26e6, 4200, 21, 7.3e6, 7.7e6}},
+	{"OneShard", true, 256, (*fleet).chooseReassignment, 500 * time.Microsecond, cost{4.6, 6200, 6.9, 1, 4100, 2300}},
+	{"FourShards", false, 256, (*fleet).chooseReassignment, time.Millisecond, cost{480, 120_000, 130, 6.1, 34_000, 23_000}},
+	{"PositionBatch", false, 1, (*fleet).choosePositionBatch, node.TickInterval, cost{1000, 29_000_000, 7700, 56, 13_000_000, 13_000_000}},
 }
 
 func TestMain(m *testing.M) {
@@ -39,10 +39,10 @@ func TestMain(m *testing.M) {
 }
 
 // startClient returns once outcome records and log entries are dropped as fast as they are added.
-func (w workload) startClient(t testing.TB, depotCount int, roundInterval time.Duration) *client {
+func (w workload) startClient(t testing.TB, depotCount int) *client {
 	const warmUpDuration = 3 * time.Second
 	c := startCluster(t)
-	c.roundInterval = roundInterval
+	c.roundInterval = w.roundInterval
 	f := createFleet(c, depotCount, w.hasGroups)
 	running := newClient(c, w.concurrency, func(next *transaction) bool { return w.chooseObjects(f, next) })
 	for end := c.now + warmUpDuration; c.now < end; {
@@ -83,7 +83,8 @@ func TestCommitCostIsWithinBounds(t *testing.T) {
 	const depotCount = 400
 	for _, w := range workloads {
 		t.Run(w.name, func(t *testing.T) {
-			running := w.startClient(t, depotCount, node.TickInterval)
+			w.concurrency, w.roundInterval = max(w.concurrency/4, 1), max(w.roundInterval, 2*time.Millisecond)
+			running := w.startClient(t, depotCount)
 			measured, _, failures := measureCommits(running, running.commitCount/2)
 			t.Logf("%+v, %.3f failures", measured, failures)
 			for unit, value := range measured.listMetrics() {
@@ -103,7 +104,7 @@ func BenchmarkCommit(b *testing.B) {
 		parent := b
 		b.Run(w.name, func(b *testing.B) {
 			if running == nil {
-				running = w.startClient(parent, depotCount, w.roundInterval)
+				running = w.startClient(parent, depotCount)
 			}
 			running.cluster.t = b
 			commitCount := b.N
