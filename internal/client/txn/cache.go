@@ -85,7 +85,7 @@ type stripe struct {
 type Cache struct {
 	stripes        []stripe
 	stripeCapacity int // in bytes
-	waste          invalidationScore
+	waste          wasteScore
 	waits          waitTable
 }
 
@@ -113,7 +113,7 @@ func (c *Cache) evictAndUnlock(s *stripe) {
 	for s.countUsedBytes() > c.stripeCapacity {
 		if evicted := s.evict(); evicted.data != nil {
 			s.dataBytes -= cap(evicted.data)
-			c.waste.add(1)
+			c.waste.add(lostCopyCost)
 		}
 	}
 	s.mutex.Unlock()
@@ -216,15 +216,18 @@ func (c *Cache) setBeingOverwritten(hash, version uint64, isBeingOverwritten boo
 }
 
 // invalidateHash leaves a tombstone even for an unknown hash, because the transaction that read the
-// invalidated copy may not have stored it yet.
-func (c *Cache) invalidateHash(hash, version uint64) {
+// invalidated copy may not have stored it yet. It reports whether the write is probably this client's: it may have
+// read the object through another server.
+func (c *Cache) invalidateHash(hash, version uint64) (isOwnWrite bool) {
 	s := c.lockStripe(hash)
 	if known := s.find(hash); known != nil {
+		isOwnWrite = known.isBeingOverwritten || known.data != nil && known.version >= version
 		s.invalidateLocked(known, version)
 	} else if c.stripeCapacity > 0 {
 		s.invalidateLocked(s.insert(hash), version)
 	}
 	c.evictAndUnlock(s)
+	return isOwnWrite
 }
 
 // displaceOlderCopy is invalidateHash for a key that is unlikely to be cached.
@@ -248,14 +251,13 @@ func (s *stripe) invalidateLocked(known *slot, version uint64) {
 // Invalidate applies the invalidations of batch.
 func (c *Cache) Invalidate(batch *wire.ResponseBatch) {
 	hashes := batch.InvalidatedHashes[:min(len(batch.InvalidatedHashes), len(batch.InvalidatedVersions))]
-	if len(hashes) > 0 {
-		c.waste.add(len(hashes))
-	}
 	for _, id := range batch.WokenWaits {
 		c.waits.wakeWait(id)
 	}
 	for i, hash := range hashes {
-		c.invalidateHash(hash, batch.InvalidatedVersions[i])
+		if isOwnWrite := c.invalidateHash(hash, batch.InvalidatedVersions[i]); !isOwnWrite {
+			c.waste.add(lostCopyCost)
+		}
 	}
 }
 

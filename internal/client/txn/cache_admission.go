@@ -11,26 +11,34 @@ import (
 // only a sample of the read-write transactions and traversals adds copies, which still admits the popular objects
 // soon. See journal/client-cache.md.
 const (
-	// invalidationsPerHit is the number of invalidations that one hit pays for.
-	invalidationsPerHit = 4
-	// Sampling starts at a waste of samplingScore invalidations, which is half of the most that is counted.
-	samplingScore = 1024
+	// These weigh a lost copy, a hit of a transaction that misses nothing, and any other hit. That rarely saves a request,
+	// because a request for the other keys would have brought the object too.
+	lostCopyCost, completeHitGain, partialHitGain = 4, 16, 1
+	// Sampling starts at a waste of samplingScore, which is half of the most that is counted.
+	samplingScore = 128 * lostCopyCost
 	// While sampling, one in samplingInterval transactions adds copies.
 	samplingInterval = 64
 )
 
-// invalidationScore counts the recent invalidations and evictions that hits have not paid for.
-type invalidationScore struct{ count atomic.Int64 }
+// wasteScore is the cost of the recent invalidations and evictions that hits have not paid for.
+type wasteScore struct{ count atomic.Int64 }
 
 // add may lose concurrent updates.
-func (w *invalidationScore) add(delta int) {
+func (w *wasteScore) add(delta int) {
 	previous := w.count.Load()
 	if next := min(max(previous+int64(delta), 0), 2*samplingScore); next != previous {
 		w.count.Store(next)
 	}
 }
 
-func (c *Cache) recordHits(count int) { c.waste.add(-invalidationsPerHit * count) }
+// recordHits takes the counts of a transaction that has run once. A rerun would have its bodies without the cache too.
+func (c *Cache) recordHits(hitCount, missCount int) {
+	if missCount == 0 {
+		c.waste.add(-completeHitGain * hitCount)
+	} else {
+		c.waste.add(-partialHitGain * hitCount)
+	}
+}
 
 // shouldAdmit reports whether the transaction with a random ID should add copies.
 func (c *Cache) shouldAdmit(transactionID uint64) bool {

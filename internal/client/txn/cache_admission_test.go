@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -16,15 +17,19 @@ func startSampling(cache *Cache) {
 func TestCacheAdmitsASampleUntilHitsPayForInvalidations(t *testing.T) {
 	const transactionCount = 100 * samplingInterval
 	engine, runtime := newScriptedEngine(t)
-	countAdmitted := func(getKeys func(int) []string) (admittedCount int) {
+	countAdmitted := func(prefix string, getReadKey func(written string) string) (admittedCount int) {
 		for i := range transactionCount {
-			keys := getKeys(i)
-			if err := engine.Run(t.Context(), Options{}, rewriteKeys(keys...)); err != nil {
+			key := fmt.Sprint(prefix, i)
+			err := engine.Run(t.Context(), Options{}, func(tx *Tx) error {
+				_, err := tx.GetMany(getReadKey(key))
+				return errors.Join(err, tx.Put(key, nil))
+			})
+			if err != nil {
 				t.Fatal(err)
 			}
-			_, isCached := runtime.sessionServer.Cache.lookUp(keys[0], keyspace.HashKey(keys[0]), nil)
+			_, isCached := runtime.sessionServer.Cache.lookUp(key, keyspace.HashKey(key), nil)
 			if skipsCache := runtime.requests[len(runtime.requests)-1].GetCommit().SkipsCache; isCached == skipsCache {
-				t.Fatalf("key %s is cached: %t; its commit has SkipsCache: %t", keys[0], isCached, skipsCache)
+				t.Fatalf("key %s is cached: %t; its commit has SkipsCache: %t", key, isCached, skipsCache)
 			} else if isCached {
 				admittedCount++
 			}
@@ -32,11 +37,32 @@ func TestCacheAdmitsASampleUntilHitsPayForInvalidations(t *testing.T) {
 		return admittedCount
 	}
 	startSampling(runtime.sessionServer.Cache)
-	if count := countAdmitted(func(i int) []string { return []string{fmt.Sprint("a", i)} }); count < 50 || count > 200 {
+	if count := countAdmitted("a", func(written string) string { return written }); count < 50 || count > 200 {
 		t.Fatalf("%d transactions without hits added copies, expected about 100", count)
 	}
-	if count := countAdmitted(func(i int) []string { return []string{fmt.Sprint("b", i), "popular"} }); count < transactionCount*3/4 {
+	if count := countAdmitted("b", func(string) string { return "popular" }); count < transactionCount*3/4 {
 		t.Fatalf("%d of %d transactions with a popular key added copies", count, transactionCount)
+	}
+}
+
+// Each transaction hits one popular key, which saves no request. A cache that cannot hold the others must stop adding them.
+func TestCacheThatSavesNoRequestStartsSampling(t *testing.T) {
+	const transactionCount = 4000
+	for _, test := range []struct {
+		keyCount        int
+		expectsSampling bool
+	}{{20, false}, {transactionCount, true}} {
+		engine, runtime := newScriptedEngine(t)
+		runtime.sessionServer.Cache = NewCache(64 * slotOverheadBytes)
+		for i := range transactionCount {
+			if err := engine.Run(t.Context(), Options{}, rewriteKeys(fmt.Sprint(i%test.keyCount), "popular")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		commits := collectRequests(runtime, (*wire.Request).GetCommit)
+		if isSampling := slices.ContainsFunc(commits, (*wire.Commit).GetSkipsCache); isSampling != test.expectsSampling {
+			t.Errorf("with %d keys, a commit has skipped the cache: %t", test.keyCount, isSampling)
+		}
 	}
 }
 

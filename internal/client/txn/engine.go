@@ -287,8 +287,8 @@ func (t *Tx) finish() {
 	t.releaseLease()
 	t.copies.storeDeferredBodies()
 	t.leaveAdmission()
-	if t.stats.CacheHits > 0 && t.stats.Attempts == 1 { // a rerun would have its bodies without the cache too
-		t.sessionServer.Cache.recordHits(t.stats.CacheHits)
+	if t.stats.CacheHits > 0 && t.stats.Attempts == 1 {
+		t.sessionServer.Cache.recordHits(t.stats.CacheHits, t.stats.CacheMisses)
 	}
 	t.trace.writeStats(t.options.Stats, t.stats)
 	t.releaseMemory()

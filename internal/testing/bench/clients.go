@@ -90,6 +90,10 @@ type transactionRunner func(context.Context, func(*qgraph.Tx) error, ...qgraph.T
 func measureTransaction(ctx context.Context, run transactionRunner, function func(*qgraph.Tx) error) generator.Outcome {
 	var stats qgraph.Stats
 	err := run(ctx, function, qgraph.WithStats(&stats))
+	return convertStats(&stats, err)
+}
+
+func convertStats(stats *qgraph.Stats, err error) generator.Outcome {
 	return generator.Outcome{Err: err, Attempts: stats.Attempts, Reads: stats.CacheHits + stats.CacheMisses, CacheHits: stats.CacheHits, ClockEntries: len(stats.Clock)}
 }
 

@@ -56,9 +56,11 @@ func (d *driver) measureReassignment(
 	if d.Call {
 		outcome = d.measureCall(ctx, client, input)
 	} else {
-		outcome = measureTransaction(ctx, client.Update, func(tx *qgraph.Tx) error {
+		var stats qgraph.Stats
+		err := client.Update(ctx, func(tx *qgraph.Tx) error {
 			return d.executeWithRoster(input, random, func() ([]int64, error) { return input.Execute(tx) })
-		})
+		}, qgraph.WithStats(&stats))
+		outcome = convertStats(&stats, err)
 	}
 	if outcome.Err != nil {
 		outcome.Err = d.pending.addIfPending(outcome.Err)

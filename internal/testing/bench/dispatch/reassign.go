@@ -20,7 +20,13 @@ func (r *Request) reassignShipment(tx *qgraph.Tx) error {
 		return err
 	}
 	r.setKeys(objects)
-	return r.moveShipment(tx, objects, shipment)
+	var others []qgraph.Object
+	if !r.UsesCounters {
+		if others, err = tx.GetMany(r.Keys[fleet.OldTruckIndex:]...); err != nil {
+			return err
+		}
+	}
+	return r.moveShipment(tx, objects, shipment, others)
 }
 
 // setKeys sets the keys of the trucks and the depot.
@@ -30,23 +36,20 @@ func (r *Request) setKeys(objects [4]fleet.Object) {
 	}
 }
 
-func (r *Request) moveShipment(tx *qgraph.Tx, objects [4]fleet.Object, shipment qgraph.Object) error {
+// moveShipment takes the copies of the old truck, the new truck and the depot in others, unless it uses counters.
+func (r *Request) moveShipment(tx *qgraph.Tx, objects [4]fleet.Object, shipment qgraph.Object, others []qgraph.Object) error {
 	if r.UsesCounters {
 		return r.moveWithCounters(tx, objects, shipment)
 	}
-	return r.moveWithReads(tx, objects, shipment)
+	return r.moveWithReads(tx, objects, shipment, others)
 }
 
 // moveWithReads is the plain read-modify-write of all four objects.
-func (r *Request) moveWithReads(tx *qgraph.Tx, objects [4]fleet.Object, shipment qgraph.Object) error {
-	others, err := tx.GetMany(r.Keys[fleet.OldTruckIndex:]...)
-	if err != nil {
-		return err
-	}
+func (r *Request) moveWithReads(tx *qgraph.Tx, objects [4]fleet.Object, shipment qgraph.Object, others []qgraph.Object) error {
 	oldTruck, newTruck, depot := &others[0], &others[1], &others[2]
 	if r.IsLinked(objects[fleet.ShipmentIndex].Index) {
 		toShipment, toTruck := r.newLinks()
-		shipment.Refs, newTruck.Refs = []qgraph.Ref{toTruck}, append(newTruck.Refs, toShipment)
+		shipment.Refs, newTruck.Refs = append(shipment.Refs[:0], toTruck), append(newTruck.Refs, toShipment)
 		oldTruck.Refs = slices.DeleteFunc(oldTruck.Refs, func(ref qgraph.Ref) bool { return ref == toShipment })
 	}
 	deltas, now := fleet.ListDeltas(objects), time.Now()

@@ -49,7 +49,7 @@ func (r *Request) moveBetweenTrucks(tx *qgraph.Tx) (currentTrucks []int64, err e
 	if objects[fleet.ShipmentIndex], err = r.ParseKey(shipment.Key); err != nil {
 		return nil, err
 	}
-	if err = r.moveShipment(tx, objects, shipment); err != nil || depots[0] == depots[1] {
+	if err = r.moveShipment(tx, objects, shipment, copies); err != nil || depots[0] == depots[1] {
 		return nil, err
 	}
 	return nil, r.DeclareGroup(tx, shipment.Key, r.formatDepotKey(depots[1]))
