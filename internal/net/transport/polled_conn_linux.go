@@ -40,6 +40,8 @@ type polledConn struct {
 	dueEnd      int     // the prefix of output that may be written
 	delays      []frameDelay
 	isRequested bool // the poller will call writeOutput
+	isOffloaded bool // the poller's writeOffloader will call writeOffloaded
+	isWriting   bool // a goroutine is in writeOutputLocked, and will see further output
 	isClosing   bool
 }
 
@@ -56,7 +58,7 @@ type frameDelay struct {
 	due        time.Duration
 }
 
-// send encodes message, and writes it from the calling goroutine if it is due.
+// send encodes message, and writes it if it is due: from the calling goroutine, unless the writeOffloader takes it.
 func (p *polledConn) send(message Message) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -82,13 +84,33 @@ func (p *polledConn) send(message Message) error {
 	} else {
 		p.delays = append(p.delays, frameDelay{frameHeaderBytes + size, c.outgoing.drawDueTime(size)})
 	}
-	if !p.isRequested {
-		if _, isDone := p.writeOutputLocked(); !isDone {
-			p.isRequested = true
-			p.poller.requestService(p)
-		}
+	switch {
+	case p.isOffloaded:
+	case len(p.delays) == 0 && p.poller.offloader.shouldTake():
+		p.isOffloaded = true
+		p.poller.offloader.add(p)
+	default:
+		p.startWritingLocked()
 	}
 	return nil
+}
+
+func (p *polledConn) writeOffloaded() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isOffloaded = false
+	p.startWritingLocked()
+}
+
+// startWritingLocked writes what is due and fits in the socket, and leaves the rest to the poller.
+func (p *polledConn) startWritingLocked() {
+	if p.isRequested || p.isWriting {
+		return
+	}
+	if _, isDone := p.writeOutputLocked(); !isDone {
+		p.isRequested = true
+		p.poller.requestService(p)
+	}
 }
 
 func (p *polledConn) getQueuedBytes() int {
@@ -104,39 +126,60 @@ func (p *polledConn) getQueuedBytes() int {
 func (p *polledConn) writeOutput() (due time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	due, isDone := p.writeOutputLocked()
-	if p.isRequested = !isDone; isDone && p.isClosing {
-		p.conn.Close()
+	if p.isWriting {
+		return never
 	}
+	due, isDone := p.writeOutputLocked()
+	p.isRequested = !isDone
 	return due
 }
 
-// writeOutputLocked writes the frames that are due, until the socket is full. It returns when the next
-// delayed frame is due, or never.
+// writeOutputLocked writes the frames that are due, until the socket is full. It releases the mutex during each write, so that
+// send never waits for one. It returns when the next delayed frame is due, or never.
 func (p *polledConn) writeOutputLocked() (due time.Duration, isDone bool) {
-	c, dueCount := p.conn, 0
-	for ; dueCount < len(p.delays) && c.outgoing.isDue(p.delays[dueCount].due); dueCount++ {
-		p.dueEnd += p.delays[dueCount].frameBytes
-	}
-	if due, p.delays = never, dropPrefix(p.delays, dueCount); len(p.delays) > 0 {
-		due = c.outgoing.getRecheckTime(p.delays[0].due)
-	}
+	c := p.conn
 	isWritable, err := p.socket.writeUnsent()
-	for isWritable && err == nil && p.writtenEnd < p.dueEnd {
+	for due = p.releaseDueFramesLocked(); isWritable && err == nil && p.writtenEnd < p.dueEnd; due = p.releaseDueFramesLocked() {
 		chunk := (*p.output)[p.writtenEnd:min(p.dueEnd, p.writtenEnd+writeChunkBytes)]
-		p.writtenEnd += len(chunk)
-		c.options.Counters.Writes.Add(1)
-		c.options.Counters.BytesSent.Add(uint64(len(chunk)))
-		if _, err = c.stream.Write(chunk); err == nil {
-			isWritable, err = p.socket.writeUnsent()
-		}
+		p.writtenEnd, p.isWriting = p.writtenEnd+len(chunk), true
+		p.mutex.Unlock()
+		isWritable, err = p.writeChunk(chunk)
+		p.mutex.Lock()
+		p.isWriting = false
 	}
 	if err != nil {
 		_ = c.fail(err)
 		return never, true
 	}
 	p.dropWrittenLocked()
-	return due, isWritable && p.output == nil
+	isDone = isWritable && p.output == nil
+	if isDone && p.isClosing {
+		c.Close()
+	}
+	return due, isDone
+}
+
+// releaseDueFramesLocked advances dueEnd, and returns when the next delayed frame is due, or never.
+func (p *polledConn) releaseDueFramesLocked() time.Duration {
+	line, dueCount := p.conn.outgoing, 0
+	for ; dueCount < len(p.delays) && line.isDue(p.delays[dueCount].due); dueCount++ {
+		p.dueEnd += p.delays[dueCount].frameBytes
+	}
+	p.delays = dropPrefix(p.delays, dueCount)
+	if len(p.delays) == 0 {
+		return never
+	}
+	return line.getRecheckTime(p.delays[0].due)
+}
+
+func (p *polledConn) writeChunk(chunk []byte) (isWritable bool, err error) {
+	c := p.conn
+	c.options.Counters.Writes.Add(1)
+	c.options.Counters.BytesSent.Add(uint64(len(chunk)))
+	if _, err := c.stream.Write(chunk); err != nil {
+		return false, err
+	}
+	return p.socket.writeUnsent()
 }
 
 func (p *polledConn) dropWrittenLocked() {
@@ -165,9 +208,8 @@ func dropPrefix[T any](elements []T, count int) []T {
 func (p *polledConn) closeAfterOutput() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isClosing = true; !p.isRequested {
-		p.conn.Close()
-	}
+	p.isClosing = true
+	p.startWritingLocked()
 }
 
 // receiveDeclined lets the poller deliver frames, until the handler declines one or an error occurs.

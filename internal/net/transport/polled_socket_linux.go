@@ -23,6 +23,9 @@ var errWouldBlock net.Error = wouldBlockError{}
 type polledSocket struct {
 	readBudget int // the bytes that Read may return until the next event; only the poller uses it
 
+	// readMutex lets a read overlap a write on another thread. Changing descriptor takes both mutexes.
+	readMutex sync.Mutex
+
 	mutex      sync.Mutex
 	descriptor int // -1 once closed
 	epoll      int
@@ -67,9 +70,9 @@ func (s *polledSocket) Read(buffer []byte) (int, error) {
 	if s.readBudget <= 0 {
 		return 0, errWouldBlock
 	}
-	s.mutex.Lock()
+	s.readMutex.Lock()
 	count, err := s.transferLocked(unix.SYS_RECVFROM, "read", buffer)
-	s.mutex.Unlock()
+	s.readMutex.Unlock()
 	if s.readBudget -= count; count < len(buffer) {
 		s.readBudget = 0 // the socket is empty, which saves the call that would say so
 	}
@@ -153,6 +156,8 @@ func (s *polledSocket) control(function func(descriptor int)) {
 }
 
 func (s *polledSocket) Close() error {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.descriptor < 0 {

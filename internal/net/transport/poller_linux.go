@@ -29,6 +29,8 @@ type Poller struct {
 	isWoken       atomic.Bool // Wake has been called since the last Wait
 	hasRequests   atomic.Bool
 	isSleeping    atomic.Bool // Wake has to write to wakeup
+	offloader     writeOffloader
+	done          chan struct{}
 
 	// Only the loop uses these.
 	parker        *parker
@@ -64,10 +66,13 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(epoll), unix.Close(wakeup))
 	}
-	return &Poller{
-		epoll: epoll, wakeup: wakeup, parker: parker,
+	p := &Poller{
+		epoll: epoll, wakeup: wakeup, parker: parker, done: make(chan struct{}),
 		readBuffer: make([]byte, maxReadBufferBytes), conns: map[int32]*polledConn{},
-	}, nil
+	}
+	p.offloader.wakeup = make(chan struct{}, 1)
+	go p.offloader.run(p.done)
+	return p, nil
 }
 
 // Attach moves a connection from Dial or Accept, on which nothing has been sent since, to poller. Send
@@ -205,13 +210,22 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 	}
 	for {
 		outputTime, inputTime := p.writePending()
-		if now = getMonotonicTime(); now+timerSlack < pauseEnd {
+		now = getMonotonicTime()
+		hasWrites, isWriterLate := p.offloader.getState(now)
+		if isWriterLate || hasWrites && now+timerSlack < pauseEnd {
+			p.offloader.writeNext()
+			continue
+		}
+		if now+timerSlack < pauseEnd {
 			sleepOn(nil, min(pauseEnd, outputTime)-now)
 			continue
 		}
 		end := min(deadline, inputTime)
 		if p.isWoken.Swap(false) || now+timerSlack >= end {
 			return
+		}
+		if hasWrites { // helps instead of sleeping
+			end = now
 		}
 		p.isSleeping.Store(true)
 		isReady := !p.isWoken.Load() && !p.hasRequests.Load() && p.waitForEvent(min(end, outputTime)-now)
@@ -221,11 +235,15 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 			p.takeRequests()
 			return
 		}
+		p.offloader.writeNext()
 	}
 }
 
 // SetIdle chooses a way to wait that uses less CPU if events are rare, and more if they are frequent.
 func (p *Poller) SetIdle(isIdle bool) { p.isIdle = isIdle }
+
+// SetOffloading lets another thread write the frames of an iteration that sends many.
+func (p *Poller) SetOffloading(isOffloading bool) { p.offloader.isEnabled.Store(isOffloading) }
 
 // SetBusyPolling makes Wait poll for events instead of sleeping, unless the Poller is idle.
 func (p *Poller) SetBusyPolling(isBusyPolling bool) { p.isBusyPolling = isBusyPolling }
@@ -262,6 +280,7 @@ func sleepOn(descriptors []unix.PollFd, timeout time.Duration) bool {
 // Deliver reads the connections that have input, and calls their handlers. A connection whose Receive
 // began after the last Wait is left for the next call.
 func (p *Poller) Deliver() {
+	p.offloader.writeCount.Store(0)
 	events := takeEvents(p.epoll, p.events[:])
 	p.hasBacklog = len(events) == len(p.events)
 	for _, conn := range p.pending {
@@ -310,6 +329,7 @@ func (p *Poller) closeIfEmpty() []*polledConn {
 	defer p.mutex.Unlock()
 	if len(p.conns) == 0 && p.conns != nil {
 		p.conns, p.requests = nil, nil
+		close(p.done)
 		_, _, _ = p.parker.close(), unix.Close(p.epoll), unix.Close(p.wakeup)
 	}
 	return slices.Collect(maps.Values(p.conns))

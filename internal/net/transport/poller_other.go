@@ -42,6 +42,9 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 // SetIdle does nothing.
 func (*Poller) SetIdle(bool) {}
 
+// SetOffloading does nothing.
+func (*Poller) SetOffloading(bool) {}
+
 // SetBusyPolling does nothing.
 func (*Poller) SetBusyPolling(bool) {}
 
