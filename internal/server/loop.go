@@ -75,10 +75,11 @@ func (i *instance) runEventLoop() error {
 			periodicTick = max(periodicTick, start-node.TickInterval/2) + node.TickInterval
 			i.runTick()
 		}
-		if i.node.Flush() {
+		i.node.EmitOutput()
+		i.startSync()
+		if i.node.FinishFlush() {
 			i.poller.Wake()
 		}
-		i.startSync()
 		if len(i.executors.wakeups) > 0 {
 			i.parallelism.recordIteration(start, i.getMonotonicTime())
 		}

@@ -4,12 +4,22 @@ package node
 // leave the executors running, and then emits their results in a later call. It reports whether another
 // flush is due even if no input arrives.
 func (n *Node) Flush() (hasMoreWork bool) {
+	n.EmitOutput()
+	return n.FinishFlush()
+}
+
+// EmitOutput is the part of Flush that others wait for. An environment can start its sync between this and FinishFlush.
+func (n *Node) EmitOutput() {
 	n.readMetadata()
 	n.process.Scheduler.Run(n.process.Now, n.process.GetClusterTime())
 	n.handleQueuedInputs()
 	n.appendLog()
 	n.links.Flush(n.sendToServer)
 	n.frontend.Flush(n.sendToClient)
+}
+
+// FinishFlush is the rest of Flush.
+func (n *Node) FinishFlush() (hasMoreWork bool) {
 	if !n.executors.IsForked() {
 		for _, l := range n.paxos.Executors {
 			l.ApplyBacklogs()

@@ -7,7 +7,7 @@ import "github.com/dalmoor-freight/qgraph/internal/protocol/executor"
 // until they are joined. See journal/lanes.md.
 
 func (n *Node) isWorthForking() bool {
-	if len(n.executorInboxes) == 1 || !n.env.ShouldRunInParallel() {
+	if !n.env.ShouldRunInParallel() {
 		return false
 	}
 	const inputsPerBacklog = 8

@@ -3,7 +3,7 @@ package sim
 import "time"
 
 // ShouldRunInParallel implements node.Environment.
-func (p *process) ShouldRunInParallel() bool { return true }
+func (p *process) ShouldRunInParallel() bool { return p.executorCount > 1 }
 
 // StartParallelWork implements node.Environment. Each task runs at once or at a time of its own.
 func (p *process) StartParallelWork(taskCount int, task func(index int)) {

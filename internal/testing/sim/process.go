@@ -45,8 +45,9 @@ type process struct {
 
 	connections   []*connection // by client ID - 1; nil once the session is closed
 	proposals     []proposals   // by shard
-	parallelTasks []func()      // of the executors, not yet run
-	isClone       bool          // another process has run as this server at the same time
+	executorCount int
+	parallelTasks []func() // of the executors, not yet run
+	isClone       bool     // another process has run as this server at the same time
 }
 
 // input is a call of the node. Inputs of one source keep their order.
@@ -85,6 +86,7 @@ func (s *simulation) openProcess(owner *server, d *disk) (*process, error) {
 	var err error
 	config := node.Config{Server: owner.id, Incarnation: p.incarnation, Layout: d.layout, Store: d.store, Limits: s.config.limits}
 	config.ExecutorCount, config.Limits.MinParallelInputs = 1+int(p.incarnation>>8%3), 1+int(p.incarnation>>16%4)
+	p.executorCount = config.ExecutorCount
 	if p.node, err = node.New(config, p); err != nil {
 		return nil, err
 	}
