@@ -64,6 +64,7 @@ func (i *instance) runEventLoop() error {
 		deadline := min(nextTick, max(i.handoffs.yieldIfOverdue(now), start+i.pacer.interval))
 		i.poller.SetIdle(i.node.IsIdle())
 		i.poller.SetBusyPolling(i.server.config.BusyPoll && i.pacer.interval == 0)
+		i.poller.SetOffloading(i.parallelism.isParallel)
 		i.poller.Wait(start+i.pacer.interval-now, deadline-now)
 		if i.ctx.Err() != nil {
 			return nil
