@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -12,19 +13,38 @@ import (
 
 const minCallBytes = 32 << 20
 
-// callRunner passes function calls from the event loop to the worker. Only the event loop changes its fields.
+// callRunner passes function calls from the event loop to the worker.
 type callRunner struct {
 	instance *instance
 	session  *localSession
 	worker   *callworker.Worker
 
+	finished *queue[finishedCall]
+	// isExchanging is set while the event loop is certain to take finished and the session's messages next.
+	isExchanging atomic.Bool
+
+	// Only the event loop uses these.
 	budget       *callworker.Budget
 	runningCount int
+	taken        []finishedCall
+}
+
+type finishedCall struct {
+	request   *wire.CallRequest
+	startedAt time.Duration
+	reply     func(*wire.Response)
+	response  *wire.Response
 }
 
 // startCallRunner precedes the start of the event loop.
 func startCallRunner(i *instance) *callRunner {
-	r := &callRunner{instance: i, session: openLocalSession(i, i.server.config.MemoryBytes/64)}
+	r := &callRunner{instance: i}
+	wake := func() {
+		if !r.isExchanging.Load() {
+			i.poller.Wake()
+		}
+	}
+	r.session, r.finished = openLocalSession(i, i.server.config.MemoryBytes/64, wake), newQueue[finishedCall](0, wake)
 	r.budget = callworker.NewBudget(max(i.server.config.MemoryBytes/16, minCallBytes))
 	r.worker = callworker.New(callworker.Config{
 		Runtime: r.session, Replicas: i.node, ShardCount: int(r.session.sessionServer.ShardCount),
@@ -57,11 +77,27 @@ func (r *callRunner) startCall(request *wire.CallRequest, reply func(*wire.Respo
 	r.runningCount++
 	startedAt := time.Since(r.instance.startTime)
 	r.worker.StartCall(request, func(response *wire.Response) {
-		r.instance.peerEvents.push(event{call: func() {
-			r.runningCount--
-			r.budget.Release(request)
-			r.instance.conflicts.RecordCall(request.Key, startedAt, time.Since(r.instance.startTime))
-			reply(response)
-		}})
+		r.finished.push(finishedCall{request, startedAt, reply, response})
 	})
+}
+
+// exchangeWithWorker precedes each flush. The worker gets its responses first, so that the answers to its committed
+// calls and the next batch of a hot object leave in this flush.
+func (r *callRunner) exchangeWithWorker() {
+	if len(r.session.pending) > 0 {
+		r.isExchanging.Store(true)
+		r.instance.node.FlushClient(r.session.id)
+		r.isExchanging.Store(false)
+	}
+	r.session.sendPosted()
+	if r.taken = r.finished.take(r.taken); len(r.taken) == 0 {
+		return
+	}
+	now := time.Since(r.instance.startTime)
+	for _, c := range r.taken {
+		r.runningCount--
+		r.budget.Release(c.request)
+		r.instance.conflicts.RecordCall(c.request.Key, c.startedAt, now)
+		c.reply(c.response)
+	}
 }

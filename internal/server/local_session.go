@@ -11,22 +11,35 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/frontend"
 )
 
-// localSession is a txn.Runtime that reaches the node through the event loop's queue, without a connection.
+// localSession is a txn.Runtime that reaches the node through a queue, without a connection.
 // It has all rights. Its users bound the number of its requests.
 type localSession struct {
 	instance      *instance
 	id            uint32
 	sessionServer txn.SessionServer
 
+	posted *queue[localMessage]
+
 	// Only the event loop uses these.
+	taken   []localMessage
 	lastID  uint64
 	pending map[uint64]func(*wire.Response)
 }
 
-func openLocalSession(i *instance, cacheBytes int) *localSession {
+// localMessage is a request with the handler of its response, an acknowledgement or a release.
+type localMessage struct {
+	request         *wire.Request
+	done            func(*wire.Response)
+	acknowledgement *wire.Acknowledge
+	release         *wire.Release
+}
+
+// openLocalSession returns a session that calls wake when the event loop should call sendPosted.
+func openLocalSession(i *instance, cacheBytes int, wake func()) *localSession {
 	layout := i.layout.Load()
 	s := &localSession{
 		instance: i, id: i.lastClientID.Add(1), pending: map[uint64]func(*wire.Response){},
+		posted:        newQueue[localMessage](0, wake),
 		sessionServer: txn.SessionServer{ClusterID: layout.ClusterId, ShardCount: uint32(len(layout.Shards)), Cache: txn.NewCache(cacheBytes)},
 	}
 	i.node.OpenSession(s.id, frontend.Identity{Principal: frontend.WorkerPrincipal, Address: i.server.config.Name})
@@ -46,11 +59,28 @@ func (s *localSession) handleResponses(batch *wire.ResponseBatch) {
 
 // submitRequest implements callworker.Config.Submit.
 func (s *localSession) submitRequest(request *wire.Request, done func(*wire.Response)) {
-	s.instance.peerEvents.push(event{call: func() {
-		s.lastID++
-		request.Id, s.pending[s.lastID] = s.lastID, done
-		s.instance.node.HandleRequests(s.id, &wire.RequestBatch{Requests: []*wire.Request{request}})
-	}})
+	s.posted.push(localMessage{request: request, done: done})
+}
+
+// sendPosted runs on the event loop, and gives the node all queued messages as one batch.
+func (s *localSession) sendPosted() {
+	if s.taken = s.posted.take(s.taken); len(s.taken) == 0 {
+		return
+	}
+	batch := new(wire.RequestBatch)
+	for _, message := range s.taken {
+		switch {
+		case message.request != nil:
+			s.lastID++
+			message.request.Id, s.pending[s.lastID] = s.lastID, message.done
+			batch.Requests = append(batch.Requests, message.request)
+		case message.acknowledgement != nil:
+			batch.Acknowledgements = append(batch.Acknowledgements, message.acknowledgement)
+		default:
+			batch.Releases = append(batch.Releases, message.release)
+		}
+	}
+	s.instance.node.HandleRequests(s.id, batch)
 }
 
 // Call implements txn.Runtime. It copies both messages, because the engine and the node reuse their memory.
@@ -91,20 +121,16 @@ func (s *localSession) Call(
 	return response, true, err
 }
 
-func (s *localSession) postBatch(batch *wire.RequestBatch) {
-	s.instance.peerEvents.push(event{call: func() { s.instance.node.HandleRequests(s.id, batch) }})
-}
-
 // PostAcknowledgement implements txn.Runtime.
 func (s *localSession) PostAcknowledgement(acknowledgement *wire.Acknowledge) {
-	s.postBatch(&wire.RequestBatch{Acknowledgements: []*wire.Acknowledge{acknowledgement.CloneVT()}})
+	s.posted.push(localMessage{acknowledgement: acknowledgement.CloneVT()})
 }
 
 // PostRelease implements txn.Runtime.
 func (s *localSession) PostRelease(release *wire.Release) {
 	copied := new(wire.Release)
 	wire.MustDecode(wire.Encode(release), copied)
-	s.postBatch(&wire.RequestBatch{Releases: []*wire.Release{copied}})
+	s.posted.push(localMessage{release: copied})
 }
 
 // GetSessionServer implements txn.Runtime.

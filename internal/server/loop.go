@@ -76,6 +76,7 @@ func (i *instance) runEventLoop() error {
 			periodicTick = max(periodicTick, start-node.TickInterval/2) + node.TickInterval
 			i.runTick()
 		}
+		i.calls.exchangeWithWorker()
 		i.node.EmitOutput()
 		i.startSync()
 		if i.node.FinishFlush() {

@@ -174,21 +174,35 @@ func (h *Frontend) Flush(send func(client uint32, batch *wire.ResponseBatch)) {
 	h.interest.Flush()
 	h.Watches.Flush()
 	for _, s := range h.unflushed {
-		if !s.isClosed {
-			s.outgoing.Time = h.process.GetClusterTime()
-			send(s.client, s.outgoing)
-		}
-		batch := s.outgoing
-		*batch = wire.ResponseBatch{
-			Responses: resetList(batch.Responses), InvalidatedHashes: resetList(batch.InvalidatedHashes),
-			InvalidatedVersions: resetList(batch.InvalidatedVersions),
-		}
-		h.freeBatches.Put(batch)
-		s.outgoing, s.outgoingFrameBytes = nil, 0
+		h.flushSession(s, send)
 	}
 	h.operations.recycle()
 	clear(h.unflushed)
 	h.unflushed = h.unflushed[:0]
+}
+
+// FlushClient is the part of Flush that concerns one client's responses.
+func (h *Frontend) FlushClient(client uint32, send func(client uint32, batch *wire.ResponseBatch)) {
+	if s := h.sessions[client]; s != nil {
+		h.flushSession(s, send)
+	}
+}
+
+func (h *Frontend) flushSession(s *session, send func(client uint32, batch *wire.ResponseBatch)) {
+	batch := s.outgoing
+	if batch == nil {
+		return
+	}
+	if !s.isClosed {
+		batch.Time = h.process.GetClusterTime()
+		send(s.client, batch)
+	}
+	*batch = wire.ResponseBatch{
+		Responses: resetList(batch.Responses), InvalidatedHashes: resetList(batch.InvalidatedHashes),
+		InvalidatedVersions: resetList(batch.InvalidatedVersions),
+	}
+	h.freeBatches.Put(batch)
+	s.outgoing, s.outgoingFrameBytes = nil, 0
 }
 
 func (h *Frontend) getShard(key string) uint32 {

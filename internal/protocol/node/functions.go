@@ -38,3 +38,11 @@ func (n *Node) FindVotedVersion(shard uint32, keyHash uint64) uint64 {
 func (n *Node) InspectCall(shard uint32, id wire.AttemptID) (isLeader, isRefused bool) {
 	return n.shards.InspectCall(shard, id)
 }
+
+// FlushClient handles the queued inputs, and passes one client's responses to Environment.SendToClient. A flush must
+// follow. What a client inside the server sends in between joins that flush.
+func (n *Node) FlushClient(client uint32) {
+	n.readMetadata()
+	n.handleQueuedInputs()
+	n.frontend.FlushClient(client, n.sendToClient)
+}
