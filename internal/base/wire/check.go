@@ -107,7 +107,13 @@ func (c *checker) require(condition bool, message string) {
 }
 
 func (c *checker) checkLimit(name string, value, limit int) {
-	if value > limit && c.failure == nil {
+	if value > limit {
+		c.refuseExcess(name, value, limit)
+	}
+}
+
+func (c *checker) refuseExcess(name string, value, limit int) {
+	if c.failure == nil {
 		c.failure = NewFailure(Code_CODE_TOO_LARGE, "%s is %d, over the limit of %d", name, value, limit)
 	}
 }
@@ -195,24 +201,44 @@ func (c *checker) checkLoggedReads(parts []*Part) {
 	}
 }
 
+// itemSet has the names of a part's changed items: a key and a counter, or "" for the body. The zero value is empty.
+type itemSet struct {
+	first      [8][2]string // for so few, comparing is faster than hashing
+	firstCount int
+	others     map[[2]string]bool
+}
+
+// add reports whether the item is new.
+func (s *itemSet) add(key, counter string) bool {
+	name := [2]string{key, counter}
+	switch {
+	case slices.Contains(s.first[:s.firstCount], name) || s.others[name]:
+		return false
+	case s.firstCount < len(s.first):
+		s.first[s.firstCount] = name
+		s.firstCount++
+	case s.others == nil:
+		s.others = map[[2]string]bool{name: true}
+	default:
+		s.others[name] = true
+	}
+	return true
+}
+
 func (c *checker) checkChanges(part *Part) {
-	// The map stays on the stack for a small part.
-	changed := map[[2]string]bool{}
+	var changed itemSet
 	for _, write := range part.Writes {
 		c.checkKeyOfPart(part, write.Key)
 		c.checkWrite(write)
-		c.require(!changed[[2]string{write.Key}], "part writes one key twice")
-		changed[[2]string{write.Key}] = true
+		c.require(changed.add(write.Key, ""), "part writes one key twice")
 		c.writtenCount++
 	}
 	for _, add := range part.Adds {
 		c.checkKeyOfPart(part, add.Key)
 		c.checkCounterName(add.Counter)
-		c.require(add.Counter != "" && !changed[[2]string{add.Key, add.Counter}], "counter name is empty or repeated")
-		changed[[2]string{add.Key, add.Counter}] = true
+		c.require(add.Counter != "" && changed.add(add.Key, add.Counter), "counter name is empty or repeated")
 		c.writtenBytes += len(add.Key) + len(add.Counter)
-		if !changed[[2]string{add.Key}] {
-			changed[[2]string{add.Key}] = true
+		if changed.add(add.Key, "") {
 			c.writtenCount++
 		}
 	}

@@ -1,5 +1,10 @@
 package wire
 
+import (
+	"encoding/binary"
+	"unicode/utf8"
+)
+
 // The first bytes of the fields of an encoded Content, and of an encoded Ref.
 const (
 	contentValueTag = 1<<3 | lengthDelimitedType
@@ -17,11 +22,29 @@ func (c *checker) checkContent(key string, encoded []byte) {
 		tag := encoded[0]
 		field, rest, ok := CutLengthPrefixed(encoded[1:])
 		c.require(ok && (tag == contentRefTag || tag == contentValueTag && !hasValue), malformedContentMessage)
-		if tag == contentRefTag {
+		if tag == contentRefTag && !isPlainRef(field) {
 			c.checkEncodedRef(key, field)
 		}
 		encoded, hasValue = rest, hasValue || tag == contentValueTag
 	}
+}
+
+// isPlainRef reports whether encoded is a short ASCII label followed by a short ASCII key outside the system's key space.
+// Such a Ref is within every limit. An object often has dozens, and checkEncodedRef costs four times as much.
+func isPlainRef(encoded []byte) bool {
+	const wordBytes, highBits = 8, 0x8080808080808080
+	if len(encoded) < wordBytes || len(encoded) >= utf8.RuneSelf || encoded[0] != refLabelTag {
+		return false
+	}
+	keyStart := 4 + int(encoded[1])
+	if keyStart >= len(encoded) || encoded[keyStart-2] != refKeyTag || int(encoded[keyStart-1]) != len(encoded)-keyStart || encoded[keyStart] == 0 {
+		return false
+	}
+	bits := binary.LittleEndian.Uint64(encoded[len(encoded)-wordBytes:])
+	for ; len(encoded) > wordBytes; encoded = encoded[wordBytes:] {
+		bits |= binary.LittleEndian.Uint64(encoded)
+	}
+	return bits&highBits == 0
 }
 
 func (c *checker) checkEncodedRef(key string, encoded []byte) {

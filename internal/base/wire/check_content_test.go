@@ -3,6 +3,7 @@ package wire
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,11 +14,12 @@ import (
 )
 
 func TestCheckContentAgreesWithTheDecoder(t *testing.T) {
-	valid := Encode(&Content{Value: []byte("value"), Refs: []*Ref{{Label: "a", Key: "b"}, {Label: "c", Key: "d"}}})
+	valid := Encode(&Content{Value: []byte("value"), Refs: []*Ref{{Label: "a", Key: "b"}, {Label: "c", Key: "d"},
+		{Label: "shipment", Key: "shipment/1234"}, {Label: "l", Key: "key"}, {Label: "é", Key: "clé/1234"}}})
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 20_000 {
+	for range 100_000 {
 		encoded := slices.Clone(valid)
-		encoded[random.IntN(len(encoded))] = byte(random.Uint32())
+		encoded[random.IntN(len(encoded))] = byte(random.UintN(256) >> (5 * random.IntN(2))) // often a short length, or NUL
 		encoded = encoded[:len(encoded)-random.IntN(2)]
 		var content, reflected Content
 		var expected, actual checker
@@ -62,6 +64,22 @@ func TestContentThatBreaksReadersIsRefused(t *testing.T) {
 	} {
 		if failure := CheckRequest(request, 1); failure != nil {
 			t.Errorf("the %s was refused: %v", name, failure)
+		}
+	}
+}
+
+func TestRepeatedChangesAreRefusedInPartsOfAnySize(t *testing.T) {
+	for count := 1; count < 20; count++ {
+		for repeatedIndex := -1; repeatedIndex < count; repeatedIndex++ {
+			request := buildCommit()
+			part := request.GetCommit().Parts[0]
+			for index := range count {
+				part.Writes = append(part.Writes, &Write{Key: strconv.Itoa(index)})
+			}
+			part.Writes = append(part.Writes, &Write{Key: strconv.Itoa(repeatedIndex)})
+			if failure := CheckRequest(request, 1); (failure != nil) != (repeatedIndex >= 0) {
+				t.Errorf("with %d writes and then key %d, the failure is %v", count, repeatedIndex, failure)
+			}
 		}
 	}
 }

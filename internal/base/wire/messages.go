@@ -70,6 +70,10 @@ const ResponseIDTag = 1<<3 | byte(protowire.VarintType)
 
 // CutLengthPrefixed splits off a field that follows its length, a varint.
 func CutLengthPrefixed(data []byte) (field, rest []byte, ok bool) {
+	if len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
+		end := 1 + int(data[0])
+		return data[1:end:end], data[end:], true
+	}
 	length, headerLength := binary.Uvarint(data)
 	if headerLength <= 0 || length > uint64(len(data)-headerLength) {
 		return nil, nil, false
