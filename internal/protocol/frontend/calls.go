@@ -56,7 +56,16 @@ type call struct {
 	measuredBytes    uint64 // the answer to request.Measure
 	parking          route.Parking
 	isFinished       bool
-	previous         *call // of the group
+	probedRead       *wire.ReadRequest // the client's read, if request has only its first key; see guessNearbyLocation
+	previous         *call             // of the group
+}
+
+// getMemory returns an arena that lasts as long as g.
+func (g *callGroup) getMemory() *wire.Arena {
+	if g.itemOwner == nil {
+		return new(wire.Arena)
+	}
+	return g.itemOwner.getMemory()
 }
 
 // appendCall appends an empty call to shard.
@@ -188,7 +197,10 @@ func (h *Frontend) finishCall(c *call, response *wire.ShardResponse) {
 		h.adoptCatalog(response.Catalog)
 		h.recordLocations(response.Items)
 		h.recordRedirects(response.Redirects)
-		if c.request.Read == nil && c.request.Validate == nil {
+		if c.probedRead != nil {
+			h.startGroup(group, h.followProbe(c, response))
+			return
+		} else if c.request.Read == nil && c.request.Validate == nil {
 			merged.Redirects = append(merged.Redirects, response.Redirects...)
 		} else if len(response.Redirects) > 0 {
 			h.startGroup(group, followRedirects(c, response.Redirects))
