@@ -15,6 +15,8 @@ type SequenceBugs struct {
 	SurvivesRefusal bool
 	// UsesCurrentVersion gives a batch the object's current version, instead of that of its predecessor's commit.
 	UsesCurrentVersion bool
+	// SurvivesAbandonment keeps the open batch when its predecessor is abandoned, with the version that it has read.
+	SurvivesAbandonment bool
 }
 
 const (
@@ -42,6 +44,10 @@ type sequenceState struct {
 	reads                                     [sequencedCallCount]objectCopy
 	hasRead, hasJoined                        [sequencedCallCount]bool
 	sent, open                                callBatch
+	// abandoned is an attempt in progress that the overlay no longer shows.
+	abandoned callBatch
+	// copied is a committed state that the overlay keeps, however old it becomes.
+	copied objectCopy
 }
 
 // findLastWrite returns the overlay's copy of the object, if it has one.
@@ -59,7 +65,7 @@ func (s sequenceState) advanceCall(index int, bugs SequenceBugs) sequenceState {
 	case !s.hasRead[index] && found:
 		s.reads[index], s.hasRead[index] = last, true
 	case !s.hasRead[index]:
-		s.reads[index], s.hasRead[index] = s.stored, true
+		s.reads[index], s.hasRead[index] = s.copied, true
 	case found && read.version != last.version && !bugs.JoinsAfterMissedWrite:
 		s.hasRead[index] = false
 	default:
@@ -110,7 +116,28 @@ func (s sequenceState) advanceBatch(bugs SequenceBugs) sequenceState {
 	return s
 }
 
-// ExploreSequences checks every order of three calls, their batches and two other writes.
+// abandonBatch stops waiting for the sent batch. Its attempt goes on.
+func (s sequenceState) abandonBatch(bugs SequenceBugs) sequenceState {
+	s.abandoned, s.sent = s.sent, callBatch{}
+	if bugs.SurvivesAbandonment {
+		s.open.readVersion = s.abandoned.readVersion
+		return s
+	}
+	s = s.cancelBatch(s.open)
+	s.open = callBatch{}
+	return s
+}
+
+// advanceAbandonedBatch is advanceBatch for the abandoned one, which has no successor.
+func (s sequenceState) advanceAbandonedBatch() sequenceState {
+	sent, open := s.sent, s.open
+	s.sent, s.open = s.abandoned, callBatch{}
+	s = s.advanceBatch(SequenceBugs{})
+	s.abandoned, s.sent, s.open = s.sent, sent, open
+	return s
+}
+
+// ExploreSequences checks every order of three calls, their batches, the overlay's copies and two other writes.
 func ExploreSequences(bugs SequenceBugs) (stateCount int, err error) {
 	visitSuccessors := func(s sequenceState, visit func(transition, sequenceState)) {
 		for index, hasJoined := range s.hasJoined {
@@ -119,6 +146,14 @@ func ExploreSequences(bugs SequenceBugs) (stateCount int, err error) {
 			}
 		}
 		visit(transition{sequencedCallCount, "advances a batch"}, s.advanceBatch(bugs))
+		if s.abandoned.memberCount > 0 {
+			visit(transition{sequencedCallCount, "advances the abandoned batch"}, s.advanceAbandonedBatch())
+		} else if s.sent.memberCount > 0 {
+			visit(transition{sequencedCallCount, "abandons a batch"}, s.abandonBatch(bugs))
+		}
+		refreshed := s
+		refreshed.copied = s.stored
+		visit(transition{sequencedCallCount, "copies the object"}, refreshed)
 		if s.otherWriteCount < maxOtherWrites {
 			s.otherWriteCount++
 			s.incrementCount++

@@ -12,7 +12,7 @@ func TestSequencedCallsLoseNoUpdate(t *testing.T) {
 }
 
 func TestEachSequenceMutationIsCaught(t *testing.T) {
-	for _, bugs := range []SequenceBugs{{JoinsAfterMissedWrite: true}, {SurvivesRefusal: true}, {UsesCurrentVersion: true}} {
+	for _, bugs := range []SequenceBugs{{JoinsAfterMissedWrite: true}, {SurvivesRefusal: true}, {UsesCurrentVersion: true}, {SurvivesAbandonment: true}} {
 		if _, err := ExploreSequences(bugs); !errors.Is(err, ErrLostUpdate) {
 			t.Errorf("%+v gives %v, expected %v", bugs, err, ErrLostUpdate)
 		}

@@ -147,7 +147,7 @@ func (t *Tx) fetchBodies(indexes []int) error {
 	for _, index := range indexes {
 		names = append(names, itemName{key: t.entries[index].key})
 	}
-	options := readOptions{isTransient: true, isForUpdate: !t.options.ReadOnly && !t.avoidsPreparedValues(indexes)}
+	options := readOptions{isTransient: true, isForUpdate: !t.options.ReadOnly && t.getSequence() == nil}
 	isOutdated := false
 	err := t.fetchItems(names, options, func(item *wire.Item) {
 		index, found := t.findEntry(item.Key)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/rwset"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -50,25 +51,7 @@ type Sequence interface {
 }
 
 // Access is what a run does to one key. It shares no memory with the transaction, apart from immutable strings.
-type Access struct {
-	Key     string
-	KeyHash uint64
-	// Version is that of the read, if IsRead.
-	Version uint64
-	// Content is the new body, if IsPut.
-	Content     []byte
-	GroupChange *wire.GroupChange
-	// Previous is the body that was read, if an index covers the key.
-	Previous *wire.Body
-	// Location is as in wire.Item.
-	Shard, Location uint32
-
-	IsRead, IsAbsent                bool
-	IsPut, IsDelete, ClearsCounters bool
-}
-
-// HasChange reports whether a does more than read.
-func (a *Access) HasChange() bool { return a.IsPut || a.IsDelete || a.GroupChange != nil }
+type Access = rwset.Access
 
 // sequenceState is a transaction's use of Options.Sequence.
 type sequenceState struct {
@@ -127,12 +110,6 @@ func (t *Tx) findSequencedBody(key string, hash uint64, local body, origin sourc
 		return body{hot: local.hot, location: local.location}, sourceNone
 	}
 	return local, origin
-}
-
-// avoidsPreparedValues reports whether the read of the entries with the given indexes should wait for undecided writes.
-// A read for update returns those of a hot object, and the run would then compete with its sequence.
-func (t *Tx) avoidsPreparedValues(indexes []int) bool {
-	return t.getSequence() != nil && slices.ContainsFunc(indexes, func(index int) bool { return t.entries[index].body.hot })
 }
 
 // deferRead reports whether the read of the entries with the given indexes has to wait for the end of the run.

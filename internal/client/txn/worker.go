@@ -68,7 +68,7 @@ func LocateKey(t *Tx, key string, expectedShard uint32) (shard uint32, err error
 	if origin != sourceNone && wire.DecodeLocation(local.location, directory) == expectedShard {
 		return expectedShard, nil
 	}
-	err = t.fetchItems([]itemName{{key: key}}, readOptions{isTransient: true, isForUpdate: true}, func(item *wire.Item) {
+	err = t.fetchItems([]itemName{{key: key}}, readOptions{isTransient: true, isForUpdate: t.getSequence() == nil}, func(item *wire.Item) {
 		shard = wire.DecodeLocation(item.Location, directory)
 		t.prefetched.addAll([]*wire.Item{item.CloneVT()})
 	})

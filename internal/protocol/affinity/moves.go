@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 )
 
@@ -40,6 +42,7 @@ type move struct {
 	rate           float32
 	contentBytes   int
 	isUrgent       bool // its target has a contended object
+	awaitsBatch    bool // a sequencer's batch on the target's shard has not used the object, but a later one may
 	attemptCount   int
 	queuedAt       time.Duration // for its next attempt
 	priority       uint64        // the cluster time of the decision
@@ -101,7 +104,7 @@ func (q *moveQueue) startUrgentBatches() {
 		q.tokens > -maxTokens && q.runningCount < 2*maxRunningBatches {
 		var companions, others []move
 		for _, m := range q.urgent {
-			if m.target == q.urgent[0].target {
+			if m.target == q.urgent[0].target && (!m.awaitsBatch || q.process.Now-m.queuedAt >= urgentBatchDelay) {
 				companions = append(companions, m)
 			} else {
 				others = append(others, m)
@@ -111,6 +114,39 @@ func (q *moveQueue) startUrgentBatches() {
 		q.urgent = append(others, companions...)
 		q.startBatch(batch)
 	}
+}
+
+// attachMoves adds to commit, a sequencer's batch, the urgent moves of its own objects to its retaining shard. An attempt of
+// their own would conflict with the batches, which use those objects all the time.
+func (q *moveQueue) attachMoves(commit *wire.Commit) {
+	if len(q.urgent) == 0 || q.tokens <= -maxTokens {
+		return
+	}
+	exists := map[string]bool{}
+	for _, part := range commit.Parts {
+		for _, read := range part.Reads {
+			exists[read.Key] = !read.Absent
+		}
+		for _, write := range part.Writes {
+			exists[write.Key] = !write.Delete
+		}
+	}
+	for _, change := range commit.GroupChanges {
+		delete(exists, change.Key)
+	}
+	remaining := q.urgent[:0]
+	for _, m := range q.urgent {
+		isTarget := keyspace.FindGroupShard(m.target, uint32(len(q.process.Layout.Shards))) == commit.GetRetainingShard()
+		if isTarget && exists[m.key] {
+			commit.GroupChanges = append(commit.GroupChanges, &wire.GroupChange{Key: m.key, Group: m.target})
+			q.tokens--
+			delete(q.isQueued, m.key)
+		} else {
+			m.awaitsBatch = m.awaitsBatch || isTarget
+			remaining = append(remaining, m)
+		}
+	}
+	q.urgent = remaining
 }
 
 func (q *moveQueue) startOrdinaryBatches() {

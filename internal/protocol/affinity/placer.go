@@ -149,6 +149,9 @@ func (p *Placer) applyPolicy(sample *Sample) {
 	}
 }
 
+// AttachMoves adds to commit, a sequencer's batch, the waiting moves of its objects to its shard.
+func (p *Placer) AttachMoves(commit *wire.Commit) { p.moves.attachMoves(commit) }
+
 // Advance runs the timers and starts moves.
 func (p *Placer) Advance() {
 	now := p.process.Now

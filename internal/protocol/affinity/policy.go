@@ -140,6 +140,8 @@ func (p *policy) collectGroups(sample *Sample) (groups []*group) {
 		m.group.rate, m.group.mode = max(m.group.rate, m.usage.Rate), max(m.group.mode, m.mode)
 		if m.key == sample.contention.Key {
 			m.group.rate = max(m.group.rate, m.usage.Rate*float32(sample.contention.TransactionCount))
+			// The batches of a sequencer have no conflicts, so the leader does not find their object hot.
+			m.group.isContended = m.group.isContended || sample.contention.TransactionCount > 1
 			contended = m.group
 		}
 	}

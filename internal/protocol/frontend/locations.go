@@ -93,6 +93,7 @@ func (h *Frontend) commit(op *operation, commit *wire.Commit) {
 	op.knownCatalogVersion = commit.CatalogVersion
 	if commit.ContendedKey != "" {
 		op.contention = findCallContention(commit)
+		h.placer.AttachMoves(commit)
 	}
 	if len(commit.GroupChanges) > 0 {
 		op.moveLocks = &moveLocks{transaction: commit.Transaction}

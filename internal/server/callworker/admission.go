@@ -3,7 +3,6 @@ package callworker
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -14,13 +13,9 @@ import (
 const (
 	// Shorter queues keep their slots: in an overload every queue would otherwise grow, and each call run several times.
 	maxSlotsPerQueue = 8
-	// maxWaitingCalls keeps one shard from using up the server's Budget.
-	maxWaitingCalls = maxCallCount / 2
-	// A call may wait for the turn for 1/waitDivisor of its timeout, and needs as long for its run and commit.
-	waitDivisor = 3
+	// No run starts in the last 1/commitTimeDivisor of a call's timeout, because its client might not learn the outcome.
+	commitTimeDivisor = 3
 )
-
-var errTooLate = fmt.Errorf("%w: the call has waited for other calls until shortly before its deadline", txn.ErrOverloaded)
 
 // admitCall adds c to its queue, now or once the server has capacity, or refuses it.
 func (w *Worker) admitCall(c *call) {
@@ -46,28 +41,7 @@ func (w *Worker) refuseCall(c *call, err error) {
 	w.finishCall(c, err)
 }
 
-// checkWaitLocked returns an error if c should not wait for the turn.
-func (q *queue) checkWaitLocked(c *call) error {
-	wait := time.Duration(len(q.waiting)) * q.turnTime
-	if len(q.waiting) >= maxWaitingCalls || wait > c.request.GetTimeout()/waitDivisor {
-		return fmt.Errorf("%w: %d calls wait for the objects of key %.100q", txn.ErrOverloaded, len(q.waiting), c.request.Key)
-	}
-	return nil
-}
-
-// recordTurnLocked follows the removal of a waiting call at now.
-func (q *queue) recordTurnLocked(now time.Duration) {
-	const smoothing = 64
-	if q.lastTurnAt != 0 { // a stall counts for little, because it says nothing about the calls
-		q.turnTime += (min(now-q.lastTurnAt, 4*txn.MaxSequencedRunTime) - q.turnTime) / smoothing
-	}
-	if q.lastTurnAt = now; len(q.waiting) == 0 {
-		q.lastTurnAt = 0
-	}
-}
-
-// isTooLate reports whether a run of c that starts at now might commit only after the deadline, when its client
-// could no longer learn the outcome.
-func (c *call) isTooLate(now time.Duration) bool {
-	return c.deadline-now < c.request.GetTimeout()/waitDivisor
+func newQueueDelayError(c *call) error {
+	return fmt.Errorf("%w: too many calls wait for the objects of key %.100q to start this one within %v",
+		txn.ErrOverloaded, c.request.Key, c.request.GetMaxQueueDelay())
 }

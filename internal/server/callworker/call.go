@@ -14,6 +14,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/sequencer"
 )
 
 // maxErrorBytes bounds the code and the message of a function's error.
@@ -37,26 +38,12 @@ type call struct {
 	stats          txn.Stats // of the last txn.Engine.Run
 	result         []byte    // of the last run
 
-	// These describe the runs that the queue has taken.
-	accesses                         []txn.Access
-	functionError                    error
-	fetched                          []*wire.Item // the newest first
-	staleRunCount, deferredReadCount int
-	refusalCount                     int    // of the batches that the call may have failed
-	awaitedFallback                  *batch // the first that the call has waited for, or nil
+	sequenced     sequencer.Transaction
+	functionError error // of the last run that the sequencer has taken
 
 	// The goroutine that commits a batch sets these for all its calls.
 	isInAttempt atomic.Bool // an attempt has carried the writes of the last run
 	isRefused   atomic.Bool // the retaining shard will never vote for the call again
-}
-
-func (c *call) hasWrites() bool {
-	for i := range c.accesses {
-		if c.accesses[i].HasChange() {
-			return true
-		}
-	}
-	return false
 }
 
 func (c *call) buildOptions(sequence txn.Sequence) txn.Options {

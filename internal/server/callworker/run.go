@@ -2,67 +2,98 @@ package callworker
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/sequencer"
 )
-
-// maxFetchedBytes bounds the copies that a call keeps between its runs.
-const maxFetchedBytes = callOverheadBytes
 
 // run is the txn.Sequence of one run of a call.
 type run struct {
 	queue   *queue
 	call    *call
 	hasTurn atomic.Bool
-	// hasFetched is set if the run has waited for a request.
-	hasFetched bool
+
+	accesses []txn.Access
+	fetched  []*wire.Item
 	// fetch is nil unless the run has ended at a deferred read.
 	fetch func(context.Context) bool
 }
 
-// FindBody implements txn.Sequence. It tries the overlay, the shard's replica and the call's earlier runs.
+// execute runs the call, and passes the result to the sequencer. It returns the run that this goroutine does next, or nil.
+func (r *run) execute(ctx context.Context) (next *run) {
+	q, t := r.queue, &r.call.sequenced
+	isTaken := q.worker.runTransaction(ctx, r.call, r)
+	r.hasTurn.Store(false)
+	now := q.lock()
+	defer q.unlock()
+	switch q.takesNextRun = true; {
+	case !isTaken:
+		q.sequencer.Remove(t, now)
+	case r.fetch != nil:
+		q.sequencer.DeferRun(t, now)
+		q.worker.startTask(r.finishRead)
+	default:
+		t.ResultBytes, t.RunTime = len(r.call.result), min(r.call.longestRunTime, txn.MaxSequencedRunTime)
+		q.sequencer.FinishRun(t, r.accesses, r.fetched, now)
+	}
+	next, q.nextRun, q.takesNextRun = q.nextRun, nil, false
+	return next
+}
+
+// finishRead makes the read at which r has ended.
+func (r *run) finishRead(ctx context.Context) {
+	q, runtime := r.queue, r.queue.worker.runtime
+	ctx, cancel := runtime.WithTimeout(ctx, r.call.sequenced.LatestStart-runtime.GetMonotonicTime())
+	defer cancel()
+	hasItems := r.fetch(ctx)
+	r.call.runCount++
+	now := q.lock()
+	defer q.unlock()
+	q.sequencer.FinishFetch(&r.call.sequenced, r.fetched, hasItems, now)
+}
+
+// FindBody implements txn.Sequence. It takes the newer of the overlay's body and the replica's.
 func (r *run) FindBody(key string, keyHash uint64, item *wire.Item) (found, isStale bool) {
-	q := r.queue
-	isCurrent := func(copied *wire.Item) bool {
-		return copied.Version >= q.worker.replicas.FindVotedVersion(wire.DecodeLocation(copied.Location, q.shard), keyHash)
-	}
+	q, replicas := r.queue, r.queue.worker.replicas
 	q.mutex.Lock()
-	found = q.overlay.findBody(key, item)
+	origin := q.sequencer.FindBody(&r.call.sequenced, key, keyHash, item)
 	q.mutex.Unlock()
-	if found = found || q.worker.replicas.ReadConcurrently(q.shard, key, keyHash, item); found && isCurrent(item) {
+	switch origin {
+	case sequencer.UncommittedWrite:
 		return true, false
-	}
-	for _, fetched := range r.call.fetched {
-		if fetched.Key == key && isCurrent(fetched) {
-			*item = wire.Item{
-				Key: key, Version: fetched.Version, Absent: fetched.Absent, Content: fetched.Content,
-				Clock: fetched.Clock, Location: fetched.Location,
-			}
-			return true, false
+	case sequencer.NotFound:
+		if !replicas.ReadConcurrently(q.shard, key, keyHash, item) {
+			return false, false
+		}
+	case sequencer.RecentRead, sequencer.OtherCopy:
+		stored := new(wire.Item)
+		if replicas.ReadConcurrently(q.shard, key, keyHash, stored) && (item.Absent || stored.Version >= item.Version) {
+			*item = wire.Item{Key: key, Version: stored.Version, Content: stored.Content, Clock: stored.Clock, Location: stored.Location}
 		}
 	}
-	return found, found
+	// A read has waited for the votes before it, so the one that the replica still lists has probably aborted.
+	return true, origin != sequencer.RecentRead && item.Version < replicas.FindVotedVersion(wire.DecodeLocation(item.Location, q.shard), keyHash)
 }
 
 // Yield implements txn.Sequence.
 func (r *run) Yield() {
 	if r.hasTurn.Swap(false) {
-		r.queue.mutex.Lock()
-		defer r.queue.mutex.Unlock()
-		r.queue.releaseTurnLocked()
+		now := r.queue.lock()
+		defer r.queue.unlock()
+		r.queue.sequencer.Yield(&r.call.sequenced, now)
 	}
 }
 
-// DefersReads implements txn.Sequence. In a busy queue, the other reads of a run would be stale after a request,
-// and it would keep an instance of the sandbox meanwhile.
+// DefersReads implements txn.Sequence.
 func (r *run) DefersReads() bool {
-	q := r.queue
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return r.hasTurn.Load() && r.call.deferredReadCount < maxDeferredReads && (q.open != nil || len(q.waiting) > 0)
+	if !r.hasTurn.Load() {
+		return false
+	}
+	r.queue.mutex.Lock()
+	defer r.queue.mutex.Unlock()
+	return r.queue.sequencer.DefersRead(&r.call.sequenced)
 }
 
 // TakeRead implements txn.Sequence.
@@ -70,32 +101,8 @@ func (r *run) TakeRead(fetch func(context.Context) bool) { r.fetch = fetch }
 
 // TakeRun implements txn.Sequence.
 func (r *run) TakeRun(accesses []txn.Access, result error) {
-	r.call.accesses, r.call.functionError = accesses, result
+	r.accesses, r.call.functionError = accesses, result
 }
 
 // KeepItems implements txn.Sequence.
-func (r *run) KeepItems(fetched []*wire.Item) {
-	c := r.call
-	r.hasFetched = true
-	byteCount := 0
-	c.fetched = slices.DeleteFunc(append(fetched, c.fetched...), func(item *wire.Item) bool {
-		byteCount += len(item.Key) + len(item.Content)
-		return byteCount > maxFetchedBytes
-	})
-}
-
-// hasMissedWrite reports whether the replica has a later write of a key that the run has read. A run that has waited
-// may have lasted longer than the overlay has kept that write.
-func (r *run) hasMissedWrite() bool {
-	if !r.hasFetched {
-		return false
-	}
-	replicas, item := r.queue.worker.replicas, new(wire.Item)
-	return slices.ContainsFunc(r.call.accesses, func(a txn.Access) bool {
-		if !a.IsRead || a.IsAbsent {
-			return false
-		}
-		return replicas.FindVotedVersion(a.Shard, a.KeyHash) > a.Version ||
-			replicas.ReadConcurrently(a.Shard, a.Key, a.KeyHash, item) && item.Version > a.Version
-	})
-}
+func (r *run) KeepItems(fetched []*wire.Item) { r.fetched = fetched }

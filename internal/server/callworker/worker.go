@@ -1,7 +1,7 @@
 // Package callworker runs the function calls that reach a server.
 //
-// Each shard has a queue, which runs overlapping calls one after the other on an overlay of their writes. The calls
-// that run while one batch commits form the next. Any other call is an ordinary transaction of one txn.Engine.
+// Each shard has a sequencer.Sequencer, which decides when a call runs, and merges the runs into attempts. A call that it
+// cannot take is an ordinary transaction of one txn.Engine.
 //
 // Like package txn, it blocks only inside a txn.Runtime, so the deterministic simulator runs it.
 package callworker
@@ -44,7 +44,7 @@ type Config struct {
 	AcquireFunction func(ctx context.Context, request *wire.CallRequest) (Function, error)
 	// StartTask runs task concurrently. It does not block.
 	StartTask func(task func(context.Context))
-	// Submit sends a valid commit or validation through the session of Runtime, and takes its memory. It does not block.
+	// Submit sends a valid request through the session of Runtime, and takes its memory. It does not block.
 	// done is called once, later, unless the server stops. It borrows the response, and must not block.
 	Submit func(request *wire.Request, done func(*wire.Response))
 }

@@ -118,9 +118,12 @@ var Bugs = []Bug{
 	{"call_record_not_retained", "protocol/participant/calls.go", "IsRetaining: true", "IsRetaining: false"},
 	{"call_in_doubt_is_retried", "server/callworker/call.go", "case isPending || ", "case isPending && false || "},
 	{"call_batch_in_doubt_is_retried", "server/callworker/call.go", " || errors.Is(err, errInDoubt)", ""},
-	{"call_batch_ignores_missed_write", "server/callworker/overlay.go", "\t\td.isStale = true\n", ""},
-	{"call_batch_merges_any_change", "server/callworker/overlay.go", "\t\td.isBlocked = true\n", ""},
-	{"call_batch_has_prepared_read", "client/txn/sequence.go", " && !t.hasSpeculativeRead()", ""},
+	{"call_batch_ignores_missed_write", "protocol/sequencer/overlay.go", "\tswitch isProvisional := ", `
+		if last != nil && last.isUnfinished() && last.IsPut && !read.IsAbsent {
+			read.Version = last.provisionalVersion
+		}
+		switch isProvisional := `},
+	{"call_batch_merges_any_change", "protocol/sequencer/batch.go", "if isUnmergeable || ", "if isUnmergeable && false || "},
 	{"call_batch_omits_reads_of_error", "client/txn/sequence.go", "IsRead: e.needsRead()", "IsRead: e.needsRead() && withWrites"},
 	{"call_error_skips_validation", "client/txn/engine.go", "\tt.result = result\n", `
 		if t.result = result; result != nil && fmt.Sprintf("%T", t.options.Tag) == "*callworker.call" && t.runError == nil {
