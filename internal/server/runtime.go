@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/hugepages"
-	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/storage/pebblestore"
 )
 
@@ -18,8 +17,8 @@ const (
 	gcPercent = 300
 	// executableBytes covers the program's resident code, its threads' stacks and the buffers of compactions.
 	executableBytes = 48 << 20
-	// minHeadroomBytes of the heap stay free of cached objects, for what requests allocate before the cache can shrink.
-	minHeadroomBytes = 256 << 20
+	// burstBytes of the heap stay free of cached objects, for what requests allocate before the cache can shrink.
+	burstBytes = 384 << 20
 )
 
 // computeDataBytes returns the part of Config.MemoryBytes that the heap and the store's block cache share.
@@ -57,11 +56,11 @@ func limitHeap(memoryBytes, functionBytes int) {
 }
 
 // computeCacheLimit returns what the heap's limit leaves for cached objects, if otherBytes are live beside them. The
-// collector needs headroom in proportion to what it marks. The result is at least the default of package node.
+// collector needs headroom in proportion to the heap and to what it marks.
 func computeCacheLimit(memoryBytes, functionBytes, otherBytes int) int {
 	heapLimit := computeHeapLimit(memoryBytes, functionBytes)
-	headroomBytes := max(heapLimit/6, otherBytes/2, minHeadroomBytes)
-	return max(heapLimit-otherBytes-headroomBytes, node.DefaultLimits(computeDataBytes(memoryBytes)).CacheBytes)
+	reservedBytes := max(otherBytes+max(heapLimit/6, otherBytes/2), min(burstBytes, heapLimit*2/3))
+	return max(heapLimit-reservedBytes, heapLimit/8)
 }
 
 // PaceGarbageCollector is a Service for a process that has called ConfigureRuntime. It gives the object cache

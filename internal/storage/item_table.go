@@ -9,7 +9,7 @@ import (
 // itemTable finds items by the keys that they contain. A lookup costs two cache misses, the slot and the item,
 // where a map of pointers costs six, and cache misses are most of a follower's work. A slot has no pointer.
 type itemTable struct {
-	slots hashtable.Table[struct{}, location]
+	slots hashtable.Incremental[location]
 	arena
 }
 
@@ -37,7 +37,4 @@ func (t *itemTable) findSlot(it item, l location) (slotIndex int) {
 	return index
 }
 
-func (t *itemTable) getSlot(index int) *location {
-	_, l := t.slots.GetSlot(index)
-	return l
-}
+func (t *itemTable) getSlot(index int) *location { return t.slots.GetValue(index) }

@@ -227,7 +227,7 @@ func (p *Partition) allocate(size int) (item, location) {
 // insertItem adds an item with room for a value of length bytes, for a key that has none.
 func (p *Partition) insertItem(family ColumnFamily, key string, keyHash uint64, length int) (item, location) {
 	it, l := p.allocate(computeItemBytes(len(key), length))
-	p.items.slots.Add(hashItem(family, keyHash), struct{}{}, l)
+	p.items.slots.Add(hashItem(family, keyHash), l)
 	p.cache.usedBytes.Add(itemOverheadBytes)
 	return it.initialize(family, key), l
 }

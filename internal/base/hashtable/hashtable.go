@@ -140,6 +140,11 @@ func (t *Table[K, V]) Delete(hash uint64, key K) {
 
 // DeleteSlot empties the slot at slotIndex, which is in use.
 func (t *Table[K, V]) DeleteSlot(slotIndex int) {
+	t.emptySlot(slotIndex)
+	t.shrinkIfSparse()
+}
+
+func (t *Table[K, V]) emptySlot(slotIndex int) {
 	index, mask := uint32(slotIndex), uint32(len(t.slots)-1)
 	// Move back the keys that probing would no longer reach.
 	for next := (index + 1) & mask; t.slots[next].tag != 0; next = (next + 1) & mask {
@@ -149,7 +154,6 @@ func (t *Table[K, V]) DeleteSlot(slotIndex int) {
 	}
 	t.slots[index] = slot[K, V]{}
 	t.count--
-	t.shrinkIfSparse()
 }
 
 // DeleteFunc removes the slots that may have hash and for which shouldDelete returns true, in time linear in their
@@ -176,8 +180,10 @@ func (t *Table[K, V]) DeleteFunc(hash uint64, shouldDelete func(K, V) bool) {
 	t.shrinkIfSparse()
 }
 
+func (t *Table[K, V]) isFull() bool { return 4*t.count >= 3*len(t.slots) }
+
 func (t *Table[K, V]) growIfFull() {
-	if 4*t.count >= 3*len(t.slots) {
+	if t.isFull() {
 		t.resize(max(2*len(t.slots), minSlotCount))
 	}
 }
