@@ -8,18 +8,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// A compressed message is the length of the message as a varint, and then its parts. A part is some bytes of the message,
-// the key and the version of a base, and the delta of the bytes that follow. The last part has only the first of these.
-// A version is a varint, and the others follow their lengths as varints.
+// A compressed message is the length of the message, and then its parts. A part is a literal, which is some bytes of the
+// message; the offset and the length of a key in the literal; the version of that key's content; and the delta from that content to
+// the bytes that follow. The last part has only a literal. Numbers are varints, and literals and deltas follow their lengths.
 
-// partOverheadBytes is the usual size of a part's version and lengths.
-const partOverheadBytes = 10
-
-// Base is one version of a key's content.
-type Base struct {
-	Key     []byte
-	Version uint64
-}
+// partOverheadBytes is the usual size of a part's numbers.
+const partOverheadBytes = 12
 
 // Compressor replaces targets in a message by their deltas. The zero value is ready for Start.
 type Compressor struct {
@@ -36,9 +30,9 @@ func (c *Compressor) Start(destination, message []byte) {
 }
 
 // ReplaceTarget replaces the next occurrence of target in the message by its delta from content, which is that of key
-// at version, provided that this saves a quarter of it.
-func (c *Compressor) ReplaceTarget(target []byte, key string, version uint64, content []byte) {
-	maxBytes := len(target)*3/4 - len(key) - partOverheadBytes
+// at version, provided that this saves a quarter of it, and that key occurs between the previous target and this one.
+func (c *Compressor) ReplaceTarget(target, key []byte, version uint64, content []byte) {
+	maxBytes := len(target)*3/4 - partOverheadBytes
 	if maxBytes <= 0 {
 		return
 	}
@@ -46,8 +40,9 @@ func (c *Compressor) ReplaceTarget(target []byte, key string, version uint64, co
 	if c.delta, isSmaller = c.encoder.AppendDelta(c.delta[:0], content, target, maxBytes); !isSmaller {
 		return
 	}
-	if preceding, remainder, found := bytes.Cut(c.remainder, target); found {
-		c.result = protowire.AppendString(protowire.AppendBytes(c.result, preceding), key)
+	literal, remainder, found := bytes.Cut(c.remainder, target)
+	if keyOffset := bytes.LastIndex(literal, key); found && keyOffset >= 0 {
+		c.result = binary.AppendUvarint(binary.AppendUvarint(protowire.AppendBytes(c.result, literal), uint64(keyOffset)), uint64(len(key)))
 		c.result = protowire.AppendBytes(binary.AppendUvarint(c.result, version), c.delta)
 		c.remainder, c.isChanged = remainder, true
 	}
@@ -63,79 +58,87 @@ func (c *Compressor) Finish() (result []byte, isCompressed bool) {
 	return result, c.isChanged
 }
 
-// parser reads the fields of a compressed message. After an error, each is empty.
+// Part is one delta of a compressed message, whose memory it shares.
+type Part struct {
+	Key     []byte
+	Version uint64
+	// Content is that of Key at Version. The caller sets it between Parse and AppendMessage.
+	Content []byte
+
+	literal, delta []byte
+}
+
+// Expander restores compressed messages. The zero value is ready for Parse.
+type Expander struct {
+	Parts []Part
+
+	messageBytes uint64
+	lastLiteral  []byte
+}
+
+// Parse sets e.Parts, or fails with ErrMalformed.
+func (e *Expander) Parse(compressed []byte) error {
+	const maxMessageBytes = 1 << 30
+	p := parser{data: compressed}
+	e.Parts, e.messageBytes = e.Parts[:0], p.readNumber()
+	for e.lastLiteral = p.readBytes(); p.offset < len(compressed); e.lastLiteral = p.readBytes() {
+		keyOffset, keyLength, version, literalLength := p.readNumber(), p.readNumber(), p.readNumber(), uint64(len(e.lastLiteral))
+		if keyOffset > literalLength || keyLength > literalLength-keyOffset {
+			return ErrMalformed
+		}
+		e.Parts = append(e.Parts, Part{Key: e.lastLiteral[keyOffset:][:keyLength], Version: version, literal: e.lastLiteral, delta: p.readBytes()})
+	}
+	if p.isMalformed || e.messageBytes > maxMessageBytes {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// AppendMessage appends the message that was parsed.
+func (e *Expander) AppendMessage(destination []byte) (result []byte, err error) {
+	end := len(destination) + int(e.messageBytes)
+	result = slices.Grow(destination, min(int(e.messageBytes), 1<<20))
+	for i := range e.Parts {
+		part := &e.Parts[i]
+		result = append(result, part.literal...)
+		if result, err = AppendTarget(result, part.Content, part.delta, max(end-len(result), 0)); err != nil {
+			return nil, err
+		}
+	}
+	if result = append(result, e.lastLiteral...); len(result) != end {
+		return nil, ErrMalformed
+	}
+	return result, nil
+}
+
+// Reset drops the references to the message and the contents.
+func (e *Expander) Reset() {
+	clear(e.Parts)
+	e.Parts, e.lastLiteral = e.Parts[:0], nil
+}
+
+// parser reads the fields of a compressed message. An error moves it to the end.
 type parser struct {
-	remainder   []byte
+	data        []byte
+	offset      int
 	isMalformed bool
 }
 
 func (p *parser) readNumber() uint64 {
-	number, byteCount := binary.Uvarint(p.remainder)
-	if byteCount <= 0 {
-		*p = parser{isMalformed: true}
-		return 0
+	number, byteCount := binary.Uvarint(p.data[p.offset:])
+	if p.offset += byteCount; byteCount <= 0 {
+		p.offset, p.isMalformed = len(p.data), true
 	}
-	p.remainder = p.remainder[byteCount:]
 	return number
 }
 
-func (p *parser) readBytes() (field []byte) {
+func (p *parser) readBytes() []byte {
 	length := p.readNumber()
-	if length > uint64(len(p.remainder)) {
-		*p = parser{isMalformed: true}
+	start := p.offset
+	if length > uint64(len(p.data)-start) {
+		p.offset, p.isMalformed = len(p.data), true
 		return nil
 	}
-	field, p.remainder = p.remainder[:length], p.remainder[length:]
-	return field
-}
-
-// readDelta reads a part after its first field. The result is false in the last part, and after an error.
-func (p *parser) readDelta(base *Base) (delta []byte, found bool) {
-	if len(p.remainder) == 0 {
-		return nil, false
-	}
-	base.Key = p.readBytes()
-	base.Version = p.readNumber()
-	delta = p.readBytes()
-	return delta, !p.isMalformed
-}
-
-// AppendBases appends the bases that a compressed message needs. Their keys share its memory.
-func AppendBases(bases []Base, compressed []byte) []Base {
-	p := parser{remainder: compressed}
-	p.readNumber()
-	for {
-		var base Base
-		p.readBytes()
-		if _, found := p.readDelta(&base); !found {
-			return bases
-		}
-		bases = append(bases, base)
-	}
-}
-
-// AppendMessage appends the message that compressed stands for. contents has an element for each result of AppendBases.
-func AppendMessage(destination, compressed []byte, contents [][]byte) (result []byte, err error) {
-	const maxMessageBytes = 1 << 30
-	p := parser{remainder: compressed}
-	length := p.readNumber()
-	if length > maxMessageBytes {
-		return nil, ErrMalformed
-	}
-	end := len(destination) + int(length)
-	result = append(slices.Grow(destination, min(int(length), 1<<20)), p.readBytes()...)
-	for _, content := range contents {
-		delta, found := p.readDelta(new(Base))
-		if !found || len(result) > end {
-			return nil, ErrMalformed
-		}
-		if result, err = AppendTarget(result, content, delta, end-len(result)); err != nil {
-			return nil, err
-		}
-		result = append(result, p.readBytes()...)
-	}
-	if p.isMalformed || len(p.remainder) > 0 || len(result) != end {
-		return nil, ErrMalformed
-	}
-	return result, nil
+	p.offset += int(length)
+	return p.data[start:p.offset]
 }

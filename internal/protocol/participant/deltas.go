@@ -25,9 +25,8 @@ const (
 type deltaMemory struct {
 	compressor    delta.Compressor
 	entry         []byte
-	bases         []delta.Base
+	expander      delta.Expander
 	keyHashes     []uint64
-	contents      [][]byte
 	expandedBytes int // in this tick
 }
 
@@ -51,7 +50,7 @@ func (l *leader) compressVote(entry []byte, v *vote) []byte {
 	_, objects, _ := v.request.lockOwner.SplitEntries(v.Part)
 	for i, write := range v.Part.Writes {
 		if o := objects[i]; isUsableBase(o, write) && o.Data.body.Version > horizon {
-			memory.compressor.ReplaceTarget(write.Content, o.Key, o.Data.body.Version, o.Data.body.Content)
+			memory.compressor.ReplaceTarget(write.Content, []byte(o.Key), o.Data.body.Version, o.Data.body.Content)
 		}
 	}
 	compressed, hasDelta := memory.compressor.Finish()
@@ -81,11 +80,11 @@ func (s *Shard) applyDeltaEntry(index uint64, compressed []byte) (isApplied bool
 		return false
 	}
 	s.FinishBatch()
-	defer func() { clear(memory.contents) }()
+	defer memory.expander.Reset()
 	if !s.collectBases(index, compressed) {
 		return false
 	}
-	entry, err := delta.AppendMessage(memory.entry, compressed, memory.contents)
+	entry, err := memory.expander.AppendMessage(memory.entry)
 	if err != nil {
 		s.recordMismatch()
 		return false
@@ -106,19 +105,21 @@ func (s *Shard) mayExpand() bool {
 	return !s.host.isTicking || isWithinBudget && !s.replica.IsStorageFull()
 }
 
-// collectBases sets deltaMemory.contents for the entry at index. Otherwise it starts loads, or records a mismatch.
+// collectBases prepares the expander for the entry at index. Otherwise it starts loads, or records a mismatch.
 func (s *Shard) collectBases(index uint64, compressed []byte) (isComplete bool) {
 	memory := &s.executor.deltas
-	memory.bases, memory.keyHashes, memory.contents = delta.AppendBases(memory.bases[:0], compressed), memory.keyHashes[:0], memory.contents[:0]
-	for i, base := range memory.bases {
-		memory.keyHashes = append(memory.keyHashes, keyspace.HashKey(wire.ViewString(base.Key)))
+	parts := memory.parseEntry(compressed)
+	memory.keyHashes = memory.keyHashes[:0]
+	for i := range parts {
+		memory.keyHashes = append(memory.keyHashes, keyspace.HashKey(wire.ViewString(parts[i].Key)))
 		s.partition.Prefetch(storage.Bodies, memory.keyHashes[i])
 	}
 	for _, keyHash := range memory.keyHashes {
 		s.partition.PrefetchItem(storage.Bodies, keyHash)
 	}
-	for i, base := range memory.bases {
-		stored, isKnown := s.findBase(base, memory.keyHashes[i])
+	for i := range parts {
+		base := &parts[i]
+		stored, isKnown := s.findBase(base.Key, memory.keyHashes[i])
 		if !isKnown {
 			s.loadBases(index)
 			return false
@@ -128,14 +129,22 @@ func (s *Shard) collectBases(index uint64, compressed []byte) (isComplete bool) 
 			s.recordMismatch()
 			return false
 		}
-		memory.contents = append(memory.contents, body.Content)
+		base.Content = body.Content
 	}
 	return true
 }
 
-func (s *Shard) findBase(base delta.Base, keyHash uint64) (stored []byte, isKnown bool) {
-	if stored, isKnown = s.partition.GetHashed(storage.Bodies, wire.ViewString(base.Key), keyHash); !isKnown {
-		stored, isKnown = s.baseLoads.loadedBodies[string(base.Key)]
+// parseEntry takes data that has passed a checksum, where a failure is a programming error. The result is valid until the next call.
+func (m *deltaMemory) parseEntry(compressed []byte) []delta.Part {
+	if err := m.expander.Parse(compressed); err != nil {
+		panic(err)
+	}
+	return m.expander.Parts
+}
+
+func (s *Shard) findBase(key []byte, keyHash uint64) (stored []byte, isKnown bool) {
+	if stored, isKnown = s.partition.GetHashed(storage.Bodies, wire.ViewString(key), keyHash); !isKnown {
+		stored, isKnown = s.baseLoads.loadedBodies[string(key)]
 	}
 	return stored, isKnown
 }
@@ -155,9 +164,8 @@ func (s *Shard) loadEntryBases(index uint64, isAwaited bool) {
 	if data[0] != deltaEntry {
 		return
 	}
-	memory.bases = delta.AppendBases(memory.bases[:0], data[1:])
-	for _, base := range memory.bases {
-		if _, isKnown := s.findBase(base, keyspace.HashKey(wire.ViewString(base.Key))); !isKnown {
+	for _, base := range memory.parseEntry(data[1:]) {
+		if _, isKnown := s.findBase(base.Key, keyspace.HashKey(wire.ViewString(base.Key))); !isKnown {
 			s.loadBase(string(base.Key), base.Version, isAwaited)
 		}
 	}

@@ -38,15 +38,18 @@ func expandDeltaEntries(log []loggedEntry) error {
 }
 
 func (a *deltaAudit) expandEntry(compressed []byte) ([]byte, error) {
-	var contents [][]byte
-	for _, base := range delta.AppendBases(nil, compressed) {
+	var expander delta.Expander
+	if err := expander.Parse(compressed); err != nil {
+		return nil, err
+	}
+	for i, base := range expander.Parts {
 		body := a.bodies[string(base.Key)]
 		if body.Version != base.Version {
 			return nil, fmt.Errorf("the base of %q has version %d, expected that of the stored body, %d", base.Key, base.Version, body.Version)
 		}
-		contents = append(contents, body.Content)
+		expander.Parts[i].Content = body.Content
 	}
-	return delta.AppendMessage(nil, compressed, contents)
+	return expander.AppendMessage(nil)
 }
 
 func (a *deltaAudit) applyEntry(index uint64, data []byte) {
