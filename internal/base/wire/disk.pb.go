@@ -479,19 +479,22 @@ func (x *Promise) GetBallot() *Ballot {
 // Vote is the shard log entry that prepares an attempt. The part's writes have no ref_edits, and
 // its reads omit keys that it writes.
 type Vote struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	AttemptTime    uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
-	AttemptNonce   uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
-	Run            uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
-	Priority       uint64                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
-	Participants   []uint32               `protobuf:"varint,5,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	Part           *Part                  `protobuf:"bytes,6,opt,name=part,proto3" json:"part,omitempty"`
-	Coordinator    uint32                 `protobuf:"varint,7,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
-	Decided        bool                   `protobuf:"varint,8,opt,name=decided,proto3" json:"decided,omitempty"`                                            // the only participant: commits when chosen
-	Clock          []byte                 `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`                                                 // if decided
-	CounterSets    [][]byte               `protobuf:"bytes,12,rep,name=counter_sets,json=counterSets,proto3" json:"counter_sets,omitempty"`                 // if decided: as in Decision
-	RetainingShard *uint32                `protobuf:"varint,11,opt,name=retaining_shard,json=retainingShard,proto3,oneof" json:"retaining_shard,omitempty"` // unset: the first participant
-	Time           uint64                 `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`                                                 // see package committime; 0 if the vote was logged at cluster version 1
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AttemptTime  uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
+	AttemptNonce uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	Run          uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	Priority     uint64                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	Participants []uint32               `protobuf:"varint,5,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// From cluster version 3, the number of participants of a wide attempt, and otherwise 0. Unless this shard is the
+	// retaining one of such an attempt, participants has only the two of them (S18).
+	WideParticipantCount uint32   `protobuf:"varint,13,opt,name=wide_participant_count,json=wideParticipantCount,proto3" json:"wide_participant_count,omitempty"`
+	Part                 *Part    `protobuf:"bytes,6,opt,name=part,proto3" json:"part,omitempty"`
+	Coordinator          uint32   `protobuf:"varint,7,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	Decided              bool     `protobuf:"varint,8,opt,name=decided,proto3" json:"decided,omitempty"`                                            // the only participant: commits when chosen
+	Clock                []byte   `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`                                                 // if decided
+	CounterSets          [][]byte `protobuf:"bytes,12,rep,name=counter_sets,json=counterSets,proto3" json:"counter_sets,omitempty"`                 // if decided: as in Decision
+	RetainingShard       *uint32  `protobuf:"varint,11,opt,name=retaining_shard,json=retainingShard,proto3,oneof" json:"retaining_shard,omitempty"` // unset: the first participant
+	Time                 uint64   `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`                                                 // see package committime; 0 if the vote was logged at cluster version 1
 	// Indexes of undecided votes whose writes this attempt read. The vote counts once they have committed.
 	Dependencies  []uint64 `protobuf:"varint,15,rep,packed,name=dependencies,proto3" json:"dependencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -561,6 +564,13 @@ func (x *Vote) GetParticipants() []uint32 {
 		return x.Participants
 	}
 	return nil
+}
+
+func (x *Vote) GetWideParticipantCount() uint32 {
+	if x != nil {
+		return x.WideParticipantCount
+	}
+	return 0
 }
 
 func (x *Vote) GetPart() *Part {
@@ -1353,13 +1363,14 @@ const file_qgraph_wire_v1_disk_proto_rawDesc = "" +
 	"\tsuccessor\x18\x03 \x01(\x06R\tsuccessor\"O\n" +
 	"\aPromise\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
-	"\x06ballot\x18\x02 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\"\xb9\x03\n" +
+	"\x06ballot\x18\x02 \x01(\v2\x16.qgraph.wire.v1.BallotR\x06ballot\"\xef\x03\n" +
 	"\x04Vote\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x04R\bpriority\x12\"\n" +
-	"\fparticipants\x18\x05 \x03(\rR\fparticipants\x12(\n" +
+	"\fparticipants\x18\x05 \x03(\rR\fparticipants\x124\n" +
+	"\x16wide_participant_count\x18\r \x01(\rR\x14wideParticipantCount\x12(\n" +
 	"\x04part\x18\x06 \x01(\v2\x14.qgraph.wire.v1.PartR\x04part\x12 \n" +
 	"\vcoordinator\x18\a \x01(\rR\vcoordinator\x12\x18\n" +
 	"\adecided\x18\b \x01(\bR\adecided\x12\x14\n" +

@@ -216,6 +216,7 @@ func (m *Vote) CloneVT() *Vote {
 	r.AttemptNonce = m.AttemptNonce
 	r.Run = m.Run
 	r.Priority = m.Priority
+	r.WideParticipantCount = m.WideParticipantCount
 	r.Part = m.Part.CloneVT()
 	r.Coordinator = m.Coordinator
 	r.Decided = m.Decided
@@ -992,6 +993,11 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.WideParticipantCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WideParticipantCount))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.CounterSets) > 0 {
 		for iNdEx := len(m.CounterSets) - 1; iNdEx >= 0; iNdEx-- {
@@ -1989,6 +1995,9 @@ func (m *Vote) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WideParticipantCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WideParticipantCount))
 	}
 	if len(m.Dependencies) > 0 {
 		l = 0
@@ -3744,6 +3753,25 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CounterSets = append(m.CounterSets, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideParticipantCount", wireType)
+			}
+			m.WideParticipantCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WideParticipantCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType == 0 {
 				var v uint64

@@ -1429,24 +1429,25 @@ func (x *Route) GetReportsPosition() bool {
 
 // Prepare asks a shard's leader for its vote. It is sent at most once (S3).
 type Prepare struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	AttemptTime        uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
-	AttemptNonce       uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
-	Run                uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
-	Transaction        uint64                 `protobuf:"fixed64,4,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Priority           uint64                 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
-	Participants       []uint32               `protobuf:"varint,6,rep,packed,name=participants,proto3" json:"participants,omitempty"`
-	Part               *Part                  `protobuf:"bytes,7,opt,name=part,proto3" json:"part,omitempty"`
-	SessionServer      uint32                 `protobuf:"varint,8,opt,name=session_server,json=sessionServer,proto3" json:"session_server,omitempty"`                  // will cache the writes
-	TimeoutExtensionMs uint32                 `protobuf:"varint,9,opt,name=timeout_extension_ms,json=timeoutExtensionMs,proto3" json:"timeout_extension_ms,omitempty"` // added to the timeouts of a large or retried attempt
-	Coordinator        uint32                 `protobuf:"varint,10,opt,name=coordinator,proto3" json:"coordinator,omitempty"`                                          // if it is not the sender
-	CatalogVersion     uint64                 `protobuf:"varint,50,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`              // from which the index entries were derived (H9)
-	IsMaintenance      bool                   `protobuf:"varint,40,opt,name=is_maintenance,json=isMaintenance,proto3" json:"is_maintenance,omitempty"`                 // see Commit
-	RetainingShard     *uint32                `protobuf:"varint,11,opt,name=retaining_shard,json=retainingShard,proto3,oneof" json:"retaining_shard,omitempty"`
-	HasAdvisoryLock    bool                   `protobuf:"varint,110,opt,name=has_advisory_lock,json=hasAdvisoryLock,proto3" json:"has_advisory_lock,omitempty"` // on one of the attempt's shards
-	LockPriority       uint64                 `protobuf:"varint,111,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`            // of that lock; 0 if it is unknown
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	AttemptTime          uint64                 `protobuf:"varint,1,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
+	AttemptNonce         uint64                 `protobuf:"fixed64,2,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	Run                  uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	Transaction          uint64                 `protobuf:"fixed64,4,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Priority             uint64                 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
+	Participants         []uint32               `protobuf:"varint,6,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	WideParticipantCount uint32                 `protobuf:"varint,12,opt,name=wide_participant_count,json=wideParticipantCount,proto3" json:"wide_participant_count,omitempty"` // see Vote
+	Part                 *Part                  `protobuf:"bytes,7,opt,name=part,proto3" json:"part,omitempty"`
+	SessionServer        uint32                 `protobuf:"varint,8,opt,name=session_server,json=sessionServer,proto3" json:"session_server,omitempty"`                  // will cache the writes
+	TimeoutExtensionMs   uint32                 `protobuf:"varint,9,opt,name=timeout_extension_ms,json=timeoutExtensionMs,proto3" json:"timeout_extension_ms,omitempty"` // added to the timeouts of a large or retried attempt
+	Coordinator          uint32                 `protobuf:"varint,10,opt,name=coordinator,proto3" json:"coordinator,omitempty"`                                          // if it is not the sender
+	CatalogVersion       uint64                 `protobuf:"varint,50,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`              // from which the index entries were derived (H9)
+	IsMaintenance        bool                   `protobuf:"varint,40,opt,name=is_maintenance,json=isMaintenance,proto3" json:"is_maintenance,omitempty"`                 // see Commit
+	RetainingShard       *uint32                `protobuf:"varint,11,opt,name=retaining_shard,json=retainingShard,proto3,oneof" json:"retaining_shard,omitempty"`
+	HasAdvisoryLock      bool                   `protobuf:"varint,110,opt,name=has_advisory_lock,json=hasAdvisoryLock,proto3" json:"has_advisory_lock,omitempty"` // on one of the attempt's shards
+	LockPriority         uint64                 `protobuf:"varint,111,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`            // of that lock; 0 if it is unknown
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -1519,6 +1520,13 @@ func (x *Prepare) GetParticipants() []uint32 {
 		return x.Participants
 	}
 	return nil
+}
+
+func (x *Prepare) GetWideParticipantCount() uint32 {
+	if x != nil {
+		return x.WideParticipantCount
+	}
+	return 0
 }
 
 func (x *Prepare) GetPart() *Part {
@@ -1695,18 +1703,19 @@ func (x *VoteReply) GetFailure() *Failure {
 
 // DecisionRequest is a message about an attempt that may be repeated. Each gets an Answer.
 type DecisionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Kind          DecisionRequestKind    `protobuf:"varint,3,opt,name=kind,proto3,enum=qgraph.wire.v1.DecisionRequestKind" json:"kind,omitempty"`
-	AttemptTime   uint64                 `protobuf:"varint,4,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
-	AttemptNonce  uint64                 `protobuf:"fixed64,5,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`
-	OwnClock      []byte                 `protobuf:"bytes,7,opt,name=own_clock,json=ownClock,proto3" json:"own_clock,omitempty"`        // for commit: the index of every vote
-	CommitTime    uint64                 `protobuf:"varint,9,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // for commit (H1)
-	Clock         []byte                 `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`                              // for commit: the clock to store with the writes
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard           uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Kind            DecisionRequestKind    `protobuf:"varint,3,opt,name=kind,proto3,enum=qgraph.wire.v1.DecisionRequestKind" json:"kind,omitempty"`
+	AttemptTime     uint64                 `protobuf:"varint,4,opt,name=attempt_time,json=attemptTime,proto3" json:"attempt_time,omitempty"`
+	AttemptNonce    uint64                 `protobuf:"fixed64,5,opt,name=attempt_nonce,json=attemptNonce,proto3" json:"attempt_nonce,omitempty"`
+	Run             uint64                 `protobuf:"fixed64,6,opt,name=run,proto3" json:"run,omitempty"`
+	OwnClock        []byte                 `protobuf:"bytes,7,opt,name=own_clock,json=ownClock,proto3" json:"own_clock,omitempty"`                          // for commit: the index of the vote of each participant that the receiver's vote lists
+	OmitsOtherVotes bool                   `protobuf:"varint,10,opt,name=omits_other_votes,json=omitsOtherVotes,proto3" json:"omits_other_votes,omitempty"` // Answer.own_clock needs only the receiver's entry
+	CommitTime      uint64                 `protobuf:"varint,9,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`                   // for commit (H1)
+	Clock           []byte                 `protobuf:"bytes,8,opt,name=clock,proto3" json:"clock,omitempty"`                                                // for commit: the clock to store with the writes
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DecisionRequest) Reset() {
@@ -1786,6 +1795,13 @@ func (x *DecisionRequest) GetOwnClock() []byte {
 		return x.OwnClock
 	}
 	return nil
+}
+
+func (x *DecisionRequest) GetOmitsOtherVotes() bool {
+	if x != nil {
+		return x.OmitsOtherVotes
+	}
+	return false
 }
 
 func (x *DecisionRequest) GetCommitTime() uint64 {
@@ -2706,14 +2722,15 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x18\n" +
 	"\aservers\x18\x04 \x03(\rR\aservers\x12)\n" +
-	"\x10reports_position\x18\x05 \x01(\bR\x0freportsPosition\"\xcd\x04\n" +
+	"\x10reports_position\x18\x05 \x01(\bR\x0freportsPosition\"\x83\x05\n" +
 	"\aPrepare\x12!\n" +
 	"\fattempt_time\x18\x01 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x02 \x01(\x06R\fattemptNonce\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\x06R\x03run\x12 \n" +
 	"\vtransaction\x18\x04 \x01(\x06R\vtransaction\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x04R\bpriority\x12\"\n" +
-	"\fparticipants\x18\x06 \x03(\rR\fparticipants\x12(\n" +
+	"\fparticipants\x18\x06 \x03(\rR\fparticipants\x124\n" +
+	"\x16wide_participant_count\x18\f \x01(\rR\x14wideParticipantCount\x12(\n" +
 	"\x04part\x18\a \x01(\v2\x14.qgraph.wire.v1.PartR\x04part\x12%\n" +
 	"\x0esession_server\x18\b \x01(\rR\rsessionServer\x120\n" +
 	"\x14timeout_extension_ms\x18\t \x01(\rR\x12timeoutExtensionMs\x12 \n" +
@@ -2734,7 +2751,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\b \x01(\x04R\x04time\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\bR\tcommitted\x121\n" +
-	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailureJ\x04\b\x0f\x10\x10\"\xa4\x02\n" +
+	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailureJ\x04\b\x0f\x10\x10\"\xd0\x02\n" +
 	"\x0fDecisionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x127\n" +
@@ -2742,7 +2759,9 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\fattempt_time\x18\x04 \x01(\x04R\vattemptTime\x12#\n" +
 	"\rattempt_nonce\x18\x05 \x01(\x06R\fattemptNonce\x12\x10\n" +
 	"\x03run\x18\x06 \x01(\x06R\x03run\x12\x1b\n" +
-	"\town_clock\x18\a \x01(\fR\bownClock\x12\x1f\n" +
+	"\town_clock\x18\a \x01(\fR\bownClock\x12*\n" +
+	"\x11omits_other_votes\x18\n" +
+	" \x01(\bR\x0fomitsOtherVotes\x12\x1f\n" +
 	"\vcommit_time\x18\t \x01(\x04R\n" +
 	"commitTime\x12\x14\n" +
 	"\x05clock\x18\b \x01(\fR\x05clockJ\x04\b\x0f\x10\x10\"\x88\x02\n" +

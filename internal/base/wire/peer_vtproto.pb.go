@@ -483,6 +483,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.Run = m.Run
 	r.Transaction = m.Transaction
 	r.Priority = m.Priority
+	r.WideParticipantCount = m.WideParticipantCount
 	r.Part = m.Part.CloneVT()
 	r.SessionServer = m.SessionServer
 	r.TimeoutExtensionMs = m.TimeoutExtensionMs
@@ -551,6 +552,7 @@ func (m *DecisionRequest) CloneVT() *DecisionRequest {
 	r.AttemptTime = m.AttemptTime
 	r.AttemptNonce = m.AttemptNonce
 	r.Run = m.Run
+	r.OmitsOtherVotes = m.OmitsOtherVotes
 	r.CommitTime = m.CommitTime
 	if rhs := m.OwnClock; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -2246,6 +2248,11 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.WideParticipantCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WideParticipantCount))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.RetainingShard != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RetainingShard))
 		i--
@@ -2447,6 +2454,16 @@ func (m *DecisionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsOtherVotes {
+		i--
+		if m.OmitsOtherVotes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.CommitTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTime))
@@ -3941,6 +3958,9 @@ func (m *Prepare) SizeVT() (n int) {
 	if m.RetainingShard != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RetainingShard))
 	}
+	if m.WideParticipantCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WideParticipantCount))
+	}
 	if m.IsMaintenance {
 		n += 3
 	}
@@ -4030,6 +4050,9 @@ func (m *DecisionRequest) SizeVT() (n int) {
 	}
 	if m.CommitTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTime))
+	}
+	if m.OmitsOtherVotes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8111,6 +8134,25 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RetainingShard = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideParticipantCount", wireType)
+			}
+			m.WideParticipantCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WideParticipantCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsMaintenance", wireType)
@@ -8651,6 +8693,26 @@ func (m *DecisionRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsOtherVotes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsOtherVotes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

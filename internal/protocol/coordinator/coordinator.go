@@ -70,6 +70,7 @@ func (t *Table) CommitPrepared(forwarded *wire.ForwardedCommit, sessionServer ui
 	t.process.Counters.CommitsPreparedAtHome++
 	forwarded.Commit.BackgroundCostUs = 0 // spreadPrepares would repeat the session server's Prepares (S3)
 	r := t.addCoordinatorRow(forwarded.Id, forwarded.Commit, sessionServer, reply)
+	r.isPreparedElsewhere = true
 	failure, isRoutable := t.routeParticipants(r)
 	for i := range r.participants {
 		if p := &r.participants[i]; slices.Contains(forwarded.PreparedShards, p.shard) {
@@ -140,6 +141,7 @@ func (t *Table) sendPrepares(r *row) {
 	t.routes.Unpark(&r.parking)
 	commit := r.commit
 	r.phase, r.pendingCount, r.startedAt, r.timeoutExtension = phasePreparing, len(commit.Parts), t.process.Now, t.computeTimeoutExtension(commit)
+	t.chooseWidth(r)
 	if t.shouldSpread(commit) {
 		t.spreadPrepares(r)
 		return
@@ -149,8 +151,8 @@ func (t *Table) sendPrepares(r *row) {
 		if p := &r.participants[i]; p.isPending { // see CommitPrepared
 			t.links.ExpectReply(r.sessionServer)
 		} else {
-			p.isPending, prepare.Part = true, commit.Parts[i]
-			t.links.SendPrepare(p.server, &prepare)
+			prepare.Part = commit.Parts[i]
+			t.sendPrepare(r, p, &prepare)
 		}
 	}
 	t.setTimer(r, voteTimeout)

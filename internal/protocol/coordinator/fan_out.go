@@ -34,8 +34,8 @@ func (t *Table) spreadPrepares(r *row) {
 			t.abort(r, cmp.Or(t.routes.CheckAvailability(p.shard), revoked))
 			return
 		}
-		p.isPending, prepare.Part = true, commit.Parts[index]
-		t.links.SendPrepare(p.server, &prepare)
+		prepare.Part = commit.Parts[index]
+		t.sendPrepare(r, p, &prepare)
 	})
 }
 

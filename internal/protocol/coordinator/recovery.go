@@ -18,18 +18,19 @@ var (
 )
 
 // Recover finishes the attempt of a vote on this server: Probe every participant and, only if all
-// are prepared, Seal them. It returns false, and does nothing, while another vote of a wide attempt is being
+// are prepared, Seal them. It returns false, and does nothing, while another vote of an attempt on many shards is being
 // recovered here: each recovery sends several messages to every participant, and one usually decides them all.
 func (t *Table) Recover(vote participant.UndecidedVote) (hasStarted bool) {
 	v := vote.GetVote()
-	if t.wideRecoveries[v.Run] != nil {
+	if t.longRecoveries[v.Run] != nil {
 		return false
 	}
 	t.process.Counters.Recoveries++
 	r := t.addRow(t.process.DrawID(), wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}, v.Participants)
 	r.role, r.run, r.vote = roleRecoverer, v.Run, vote
+	r.retainingShard, r.isWide, r.isPartial = v.FindRetainingShard(), v.WideParticipantCount > 0, int(v.WideParticipantCount) > len(v.Participants)
 	if len(v.Participants) > inlineParticipantCount {
-		t.wideRecoveries[v.Run] = r
+		t.longRecoveries[v.Run] = r
 	}
 	t.startDecisionRequest(r, phaseRequestingDecision, wire.DecisionRequestKind_DECISION_REQUEST_KIND_PROBE)
 	return true
@@ -50,7 +51,9 @@ func (t *Table) startDecisionRequest(r *row, phase phase, kind wire.DecisionRequ
 	for i := range r.participants {
 		p := &r.participants[i]
 		p.server, p.inherited = 0, nil
-		if p.isPending = p.state != wire.AttemptState_ATTEMPT_STATE_ABORTED; p.isPending {
+		// The commit entry of the retaining shard needs the indexes of all votes (S18).
+		lacksIndexes := r.isPartial && r.isCommitted && r.retainingShard == p.shard
+		if p.isPending = p.state != wire.AttemptState_ATTEMPT_STATE_ABORTED && !lacksIndexes; p.isPending {
 			r.pendingCount++
 		}
 	}
@@ -91,7 +94,7 @@ func (t *Table) sendDecisionRequest(r *row, p *participantState) {
 	}
 	t.links.SendDecisionRequest(p.server, &wire.DecisionRequest{
 		Id: r.id, Shard: p.shard, Kind: r.decisionRequestKind, AttemptTime: r.attempt.Time, AttemptNonce: r.attempt.Nonce, Run: r.run,
-		OwnClock: r.ownClock, Clock: r.clock, CommitTime: r.commitTime,
+		OwnClock: t.selectOwnClock(r, p), Clock: r.clock, CommitTime: r.commitTime, OmitsOtherVotes: r.isPartial,
 	})
 }
 
@@ -152,22 +155,26 @@ func (t *Table) handleRecoveryAnswer(r *row, p *participantState, answer *wire.A
 		for entry := range vclock.Clock(answer.OwnClock).All() {
 			r.findParticipant(entry.Shard).voteIndex = entry.Index
 		}
-		r.commitTime = answer.Time
-		t.commit(r)
+		r.isCommitted, r.commitTime = true, answer.Time
+		t.advanceRecovery(r, p)
 	default:
-		p.state, p.voteIndex = max(p.state, answer.State), answer.Index
-		r.commitTime = max(r.commitTime, answer.Time)
+		if p.state, p.voteIndex = max(p.state, answer.State), answer.Index; !r.isCommitted {
+			r.commitTime = max(r.commitTime, answer.Time)
+		}
 		t.advanceRecovery(r, p)
 	}
 }
 
-// advanceRecovery follows an answer of prepared or sealed. Prepared everywhere is not enough to
-// commit, because the coordinator's Revoke may still arrive; sealed everywhere is.
+// advanceRecovery follows an answer of prepared, sealed or committed. Prepared everywhere is not enough to
+// commit, because the coordinator's Revoke may still arrive; sealed everywhere is. A row that knows only some
+// participants can tell neither (S18).
 func (t *Table) advanceRecovery(r *row, p *participantState) {
 	hasAllReached := func(state wire.AttemptState) bool {
-		return !slices.ContainsFunc(r.participants, func(p participantState) bool { return p.state < state })
+		return !r.isPartial && !slices.ContainsFunc(r.participants, func(p participantState) bool { return p.state < state })
 	}
 	switch {
+	case r.isCommitted && !slices.ContainsFunc(r.participants, func(p participantState) bool { return p.voteIndex == 0 }):
+		t.commit(r)
 	case hasAllReached(wire.AttemptState_ATTEMPT_STATE_SEALED):
 		t.commit(r)
 	case r.decisionRequestKind == wire.DecisionRequestKind_DECISION_REQUEST_KIND_PROBE && hasAllReached(wire.AttemptState_ATTEMPT_STATE_PREPARED):
@@ -181,15 +188,17 @@ func (t *Table) advanceRecovery(r *row, p *participantState) {
 // handleResolverAnswer relies on the first participant keeping the record of a commit until the
 // client has acknowledged it or the retention period has ended.
 func (t *Table) handleResolverAnswer(r *row, p *participantState, answer *wire.Answer) {
-	isExpired := answer.State == wire.AttemptState_ATTEMPT_STATE_EXPIRED
+	isExpired, isCommitted := answer.State == wire.AttemptState_ATTEMPT_STATE_EXPIRED, answer.State == wire.AttemptState_ATTEMPT_STATE_COMMITTED
+	// The record of a wide attempt may lack the other votes, and then only the retaining shard's is conclusive (S18).
+	isInconclusive := isCommitted && p.shard != r.retainingShard && vclock.Clock(answer.OwnClock).FindIndex(r.retainingShard) != 0
 	switch {
-	case answer.State == wire.AttemptState_ATTEMPT_STATE_COMMITTED && !r.isOwnCommit(answer):
-		r.respond(&wire.Response{}) // the shard's one vote under this ID was for another commit (S2)
-	case answer.State == wire.AttemptState_ATTEMPT_STATE_COMMITTED:
+	case isCommitted && r.isOwnCommit(answer):
 		r.respond(&wire.Response{Committed: true, Call: &wire.CallResult{Value: slices.Clone(answer.CallResult)}})
+	case isCommitted && !isInconclusive:
+		r.respond(&wire.Response{}) // the shard's one vote under this ID was for another commit (S2)
 	case answer.State == wire.AttemptState_ATTEMPT_STATE_ABORTED, isExpired && answer.WithinRetention && p.shard == r.retainingShard:
 		r.respond(&wire.Response{})
-	case isExpired && p.isPending:
+	case (isExpired || isInconclusive) && p.isPending:
 		p.isPending = false
 		if r.pendingCount--; r.pendingCount == 0 {
 			r.respond(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_OUTCOME_EXPIRED, "the outcome of attempt %v is no longer stored", r.attempt)})

@@ -52,13 +52,20 @@ type row struct {
 	phase               phase
 	decisionRequestKind wire.DecisionRequestKind
 	participants        []participantState
-	retainingShard      uint32 // of a resolver
-	pendingCount        int    // participants that the current phase waits for
+	retainingShard      uint32
+	pendingCount        int // participants that the current phase waits for
 	startedAt           time.Duration
 	timeoutExtension    time.Duration
 	isContended         bool
 	parking             route.Parking
 	timerIndex          int
+
+	isPreparedElsewhere bool // see CommitPrepared
+	isWide              bool // see wide_attempts.go
+	// isPartial is set if the row recovers a wide attempt for a shard that knows only two participants.
+	isPartial bool
+	// isCommitted is set once a participant has answered so. The row may still lack the indexes of votes.
+	isCommitted bool
 
 	// These are set for a commit whose messages are sent gradually.
 	fanOut         *scheduler.FanOut // of the Prepares
@@ -101,15 +108,20 @@ func (r *row) findParticipant(shard uint32) *participantState {
 
 // Table has the attempts that this server drives.
 type Table struct {
+	// MaxListedParticipants is DefaultMaxListedParticipants, or lower in a test. It is at least 2.
+	MaxListedParticipants int
+
 	process    *nodestate.State
 	links      *link.Table
 	routes     *route.Table
 	watermarks []uint64
 	merger     vclock.Merger
 
-	rows   hashtable.Table[uint64, *row]
-	timers []timer  // in order of creation
-	shards []uint32 // the result of listShards
+	rows      hashtable.Table[uint64, *row]
+	timers    []timer      // in order of creation
+	shards    []uint32     // the result of listShards
+	shardPair [2]uint32    // see sendPrepare
+	clockPair vclock.Clock // see selectOwnClock
 	// removedRows may still be in use by the callers of remove. They become freeRows at the start of the next input.
 	removedRows []*row
 	freeRows    freelist.List[row]
@@ -118,12 +130,12 @@ type Table struct {
 	voteLatency time.Duration
 
 	backpressure   backpressure
-	wideRecoveries map[uint64]*row // by run
+	longRecoveries map[uint64]*row // by run
 }
 
 // NewTable returns an empty table. It shares watermarks with the server's shards.
 func NewTable(state *nodestate.State, links *link.Table, routes *route.Table, watermarks []uint64) *Table {
-	return &Table{process: state, links: links, routes: routes, watermarks: watermarks, wideRecoveries: map[uint64]*row{}}
+	return &Table{process: state, links: links, routes: routes, watermarks: watermarks, longRecoveries: map[uint64]*row{}}
 }
 
 // CountRows returns the number of attempts in progress.
@@ -146,8 +158,8 @@ func (t *Table) addRow(id uint64, attempt wire.AttemptID, shards []uint32) *row 
 }
 
 func (t *Table) remove(r *row) {
-	if r.role == roleRecoverer && t.wideRecoveries[r.run] == r {
-		delete(t.wideRecoveries, r.run)
+	if r.role == roleRecoverer && t.longRecoveries[r.run] == r {
+		delete(t.longRecoveries, r.run)
 	}
 	t.routes.Unpark(&r.parking)
 	r.phase, t.timers[r.timerIndex].row = phaseDone, nil

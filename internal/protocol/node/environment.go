@@ -5,6 +5,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/coordinator"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
@@ -82,6 +83,7 @@ type Limits struct {
 	Requests              int // client requests in progress
 	RequestBytes          int
 	RequestsPerClient     int
+	MaxListedParticipants int           // an attempt with more is wide (S18)
 	MinParallelInputs     int           // fewer are not worth waking other threads for
 	BarrierInterval       time.Duration // the least time between two barriers that succeed
 	LowWatermarkLag       time.Duration // how far the low watermark trails the cluster time
@@ -114,6 +116,7 @@ func DefaultLimits(memoryBytes int) Limits {
 		Requests:              8192,
 		RequestBytes:          64 << 20,
 		RequestsPerClient:     4096,
+		MaxListedParticipants: coordinator.DefaultMaxListedParticipants,
 		MinParallelInputs:     16,
 		BarrierInterval:       time.Second,
 		LowWatermarkLag:       2 * time.Second,

@@ -48,7 +48,6 @@ func (l *inputList) reset() {
 	l.messages.Reset()
 }
 
-
 // input is a message of some kind, or else one of release, requests and batch.
 type input struct {
 	from    uint32 // a server, or the client of requests

@@ -88,6 +88,7 @@ func New(config Config, env Environment) (*Node, error) {
 	n.routes.MaxParkedCount = limits.Requests / 2
 	n.paxos = paxos.NewHost(n.executors, (*replicaOwner)(n), paxos.Limits{LogBytes: limits.LogBytes, UnsyncedLogBytes: limits.UnsyncedLogBytes})
 	n.commits = coordinator.NewTable(state, n.links, n.routes, watermarks)
+	n.commits.MaxListedParticipants = limits.MaxListedParticipants
 	n.shards = participant.NewHost(participant.Config{
 		ExecutorSet: n.executors, Routes: n.routes, RunAsync: n.env.RunAsync, Watermarks: watermarks, Recover: n.commits.Recover,
 		SubscriptionEntries: limits.SubscriptionEntries, LowWatermarkLag: limits.LowWatermarkLag, OutcomeRetention: limits.OutcomeRetention,

@@ -249,7 +249,9 @@ func (l *leader) answerFromRecord(from uint32, decisionRequest *wire.DecisionReq
 	answer := &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_ABORTED}
 	if r.IsCommitted {
 		answer = &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_COMMITTED, Run: r.Run, OwnClock: r.OwnClock, Time: r.CommitTime}
-		answer.CallResult = r.CallResult
+		if answer.CallResult = r.CallResult; decisionRequest.OmitsOtherVotes {
+			answer.OwnClock = vclock.Clock(nil).Append(vclock.Entry{Shard: l.number, Index: r.OwnClock.FindIndex(l.number)})
+		}
 	}
 	l.executor.sendAnswer(from, decisionRequest, answer)
 }

@@ -13,6 +13,10 @@ func getPrepareID(prepare *wire.Prepare) wire.AttemptID {
 	return wire.AttemptID{Time: prepare.AttemptTime, Nonce: prepare.AttemptNonce}
 }
 
+func countParticipants(prepare *wire.Prepare) int {
+	return max(len(prepare.Participants), int(prepare.WideParticipantCount))
+}
+
 var alreadyDecided = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the attempt was aborted after a timeout, or sent twice"}
 
 func (l *leader) handlePrepare(from uint32, prepare *wire.Prepare) {
@@ -167,7 +171,7 @@ func (l *leader) appendVote(r *request) {
 	v.index = l.replica.GetLastIndex() + 1
 	v.Vote = wire.Vote{
 		AttemptTime: prepare.AttemptTime, AttemptNonce: prepare.AttemptNonce, Run: prepare.Run, Priority: prepare.Priority,
-		Participants: prepare.Participants, RetainingShard: prepare.RetainingShard,
+		Participants: prepare.Participants, RetainingShard: prepare.RetainingShard, WideParticipantCount: prepare.WideParticipantCount,
 		Part: part, Coordinator: r.from, Time: l.executor.Process.AdvanceCommitClock(),
 		Decided: len(prepare.Participants) == 1 && len(dependencies) == 0,
 	}

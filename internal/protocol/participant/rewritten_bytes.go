@@ -87,7 +87,7 @@ func (l *leader) evaluateMeasurement(r *request) {
 // checkRewrittenBytes reports whether the Prepare r is within the limit. Otherwise r waits or is refused.
 func (l *leader) checkRewrittenBytes(r *request) bool {
 	part := r.prepare.Part
-	maxGrowthBytes := keyspace.MaxRewrittenBytes / len(r.prepare.Participants)
+	maxGrowthBytes := keyspace.MaxRewrittenBytes / countParticipants(r.prepare)
 	switch byteCount, isKnown := l.measurePart(r, part); {
 	case !isKnown:
 	case byteCount > keyspace.MaxRewrittenBytes:

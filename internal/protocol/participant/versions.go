@@ -88,7 +88,7 @@ func (l *leader) validateReads(r *request, part *wire.Part) *wire.Failure {
 	var failure *wire.Failure
 	budget, sessionServer := maxRefusalBytes, r.from
 	if r.prepare != nil {
-		budget, sessionServer = max(maxRefusalBytes/len(r.prepare.Participants), 4<<10), r.prepare.SessionServer
+		budget, sessionServer = max(maxRefusalBytes/countParticipants(r.prepare), 4<<10), r.prepare.SessionServer
 	}
 	for i, read := range part.Reads {
 		o := r.lockOwner.Entries[i]

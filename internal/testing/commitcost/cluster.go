@@ -94,7 +94,7 @@ func (q *frameQueue) takeFrames(yield func([]byte) bool) {
 func (q *frameQueue) discardFrames() { q.buffer, q.ends = q.buffer[:0], q.ends[:0] }
 
 // startCluster returns once every shard has its preferred leader.
-func startCluster(t testing.TB) *cluster {
+func startCluster(t testing.TB, hasPlacement bool) *cluster {
 	c := &cluster{t: t, now: time.Second, roundInterval: time.Millisecond}
 	var members []*wire.ServerInfo
 	for id := uint32(1); id <= serverCount; id++ {
@@ -104,6 +104,9 @@ func startCluster(t testing.TB) *cluster {
 	c.requireNoError(err)
 	limits := node.DefaultLimits(memoryBytes)
 	limits.CheckpointLogBytes, limits.CheckpointInterval = math.MaxInt, time.Hour
+	if !hasPlacement {
+		limits.MovesPerSecond = 0
+	}
 	for index := range c.servers {
 		store, err := pebblestore.Open(pebblestore.Options{FS: vfs.NewMem(), Directory: "store", MemoryBytes: 256 << 20})
 		c.requireNoError(err)

@@ -28,9 +28,9 @@ type workload struct {
 }
 
 var workloads = []workload{
-	{"OneShard", true, 256, (*fleet).chooseReassignment, 500 * time.Microsecond, cost{4.6, 6200, 6.9, 1, 4100, 2300}},
-	{"FourShards", false, 256, (*fleet).chooseReassignment, time.Millisecond, cost{480, 120_000, 130, 6.1, 34_000, 23_000}},
-	{"PositionBatch", false, 1, (*fleet).choosePositionBatch, node.TickInterval, cost{1000, 29_000_000, 7700, 56, 13_000_000, 13_000_000}},
+	{"OneShard", true, 256, (*fleet).chooseReassignment, 500 * time.Microsecond, cost{4.3, 5500, 6.9, 1, 4100, 2300}},
+	{"FourShards", false, 256, (*fleet).chooseReassignment, time.Millisecond, cost{9.3, 18_000, 53, 3, 10_000, 4500}},
+	{"PositionBatch", false, 1, (*fleet).choosePositionBatch, node.TickInterval, cost{4500, 3_600_000, 7700, 56, 1_900_000, 1_900_000}},
 }
 
 func TestMain(m *testing.M) {
@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 // startClient returns once outcome records and log entries are dropped as fast as they are added.
 func (w workload) startClient(t testing.TB, depotCount int) *client {
 	const warmUpDuration = 3 * time.Second
-	c := startCluster(t)
+	c := startCluster(t, w.hasGroups) // automatic placement would group the others
 	c.roundInterval = w.roundInterval
 	f := createFleet(c, depotCount, w.hasGroups)
 	running := newClient(c, w.concurrency, func(next *transaction) bool { return w.chooseObjects(f, next) })

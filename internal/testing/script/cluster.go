@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,6 +31,8 @@ type cluster struct {
 	now     time.Duration
 	events  []func()
 	output  strings.Builder
+
+	maxListedParticipants int // 0: the default
 
 	network
 	attemptTable
@@ -94,6 +97,7 @@ func (s *server) startNode() {
 	s.startCount++
 	limits := node.DefaultLimits(memoryBytes)
 	limits.MovesPerSecond, limits.LowWatermarkLag = 0, time.Minute
+	limits.MaxListedParticipants = cmp.Or(c.maxListedParticipants, limits.MaxListedParticipants)
 	config := node.Config{Server: s.id, Incarnation: uint64(s.id)*incarnationsPerServer + s.startCount, Layout: c.layout, Store: s.store, Limits: limits}
 	started, err := node.New(config, s)
 	c.requireNoError(err)

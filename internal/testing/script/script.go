@@ -4,6 +4,7 @@
 // Servers are numbers. Attempt n is "Tn", and writes its name. A key ends with its shard's number, as "x0" does.
 //
 //	cluster servers=4 shards=(123,231)   starts the servers, with one replica set per shard; its first server leads
+//	        [max-listed=2]               makes an attempt on more shards wide
 //	show FILTER                          prints those messages from now on; FILTER has kind=, from=, to= and shard= lists
 //	hold FILTER                          holds those messages back, or a server's syncs with kind=sync
 //	release [FILTER]                     sends them, and ends the holds of their kinds
@@ -92,6 +93,7 @@ func (c *cluster) runCommand(line command) {
 		for _, digits := range getArgument[[]string](line, "shards") {
 			replicaSets = append(replicaSets, parseDigits(digits))
 		}
+		c.maxListedParticipants = int(line.getNumber("max-listed"))
 		c.createCluster(int(line.getNumber("servers")), replicaSets)
 	case "show":
 		c.shown = new(line.getFilter())

@@ -111,6 +111,9 @@ func drawLimits(r random) node.Limits {
 	limits.CheckpointInterval = r.drawDuration(100*time.Millisecond, 3*time.Second)
 	limits.LowWatermarkLag = r.drawDuration(100*time.Millisecond, 2*time.Second)
 	limits.OutcomeRetention = drawElement(r, limits.LowWatermarkLag+r.drawDuration(100*time.Millisecond, 2*time.Second), 24*time.Hour)
+	if limits.CheckpointInterval%2 == 0 { // a draw of its own would change every seed
+		limits.MaxListedParticipants = 2
+	}
 	limits.BarrierInterval = limits.LowWatermarkLag / 10
 	return limits
 }

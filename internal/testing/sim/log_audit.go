@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/paxos"
 	"github.com/dalmoor-freight/qgraph/internal/testing/model"
@@ -221,9 +222,12 @@ func (a *shardAudit) applyDecision(kind byte, decision *wire.Decision) error {
 		return nil
 	}
 	position := slices.IndexFunc(a.undecided, func(v *auditedVote) bool { return v.index == decision.VoteIndex })
+	lacksIndex := func(shard uint32) bool { return vclock.Clock(decision.OwnClock).FindIndex(shard) == 0 }
 	switch {
 	case position < 0:
 		return fmt.Errorf("refers to index %d, which is no undecided vote", decision.VoteIndex)
+	case kind == commitEntry && slices.ContainsFunc(a.undecided[position].Participants, lacksIndex):
+		return fmt.Errorf("commits the vote at index %d without the index of every listed participant", decision.VoteIndex)
 	case kind != sealEntry:
 		a.undecided[position].decision = kind
 		a.undecided = slices.Delete(a.undecided, position, position+1)
@@ -236,7 +240,7 @@ func (a *shardAudit) applyDecision(kind byte, decision *wire.Decision) error {
 }
 
 func checkAtomicity(v *auditedVote, audits []*shardAudit) error {
-	isSealedEverywhere := true
+	isSealedEverywhere := len(v.Participants) >= int(v.WideParticipantCount) // otherwise the vote of the retaining shard tells
 	for _, shard := range v.Participants {
 		other := audits[shard].attempts[v.getAttemptID()]
 		hasVoted := other != nil && other.Run == v.Run

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/coordinator"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
 )
@@ -332,23 +334,51 @@ func TestStatusNamesTheClientOfABulkJob(t *testing.T) {
 	})
 }
 
-func TestWideAttemptWithoutACoordinatorIsRecoveredOncePerServer(t *testing.T) {
+// killCoordinatorOfJob kills the first server during its commit of objectCount objects, and returns the others' status 2 s later.
+func (c *saturableCluster) killCoordinatorOfJob(objectCount int) (statuses []*wire.NodeStatus) {
+	process := c.servers[0].findProcess(0)
+	client := c.addClients(1, c.servers[0])[0]
+	c.startJob("job", client, txn.Options{}, 1, objectCount, 0, time.Microsecond)
+	for process.getStatus().Counters["prepares_handled"] == 0 {
+		c.runFor(dataCenterHop)
+	}
+	client.sessionServers = c.servers[1:]
+	c.killProcess(process, false, time.Hour)
+	c.runFor(2 * time.Second)
+	for _, survivor := range c.servers[1:] {
+		statuses = append(statuses, survivor.findProcess(0).getStatus())
+	}
+	return statuses
+}
+
+func TestAttemptWithoutACoordinatorIsRecoveredOncePerServer(t *testing.T) {
 	t.Parallel()
 	runSaturable(t, 1, func(c *saturableCluster) {
-		coordinator := c.servers[0].findProcess(0)
-		client := c.addClients(1, c.servers[0])[0]
-		c.startJob("job", client, txn.Options{}, 1, 1000, 0, time.Millisecond)
-		for coordinator.getStatus().Counters["prepares_handled"] == 0 {
-			c.runFor(dataCenterHop)
-		}
-		client.sessionServers = c.servers[1:]
-		c.killProcess(coordinator, false, time.Hour)
-		c.runFor(2 * time.Second)
-		for _, survivor := range c.servers[1:] {
-			status := survivor.findProcess(0).getStatus()
+		for _, status := range c.killCoordinatorOfJob(coordinator.DefaultMaxListedParticipants) {
 			if count := status.Counters["recoveries"]; count == 0 || count > 3 || status.PendingAttemptCount > 0 {
 				t.Errorf("got %d recoveries and %d pending attempts, expected 1 to 3 and none", count, status.PendingAttemptCount)
 			}
+		}
+	})
+}
+
+func TestRecoveryOfAWideAttemptSendsFewRequestsPerShard(t *testing.T) {
+	t.Parallel()
+	const maxRequestsPerShard = 8 // including the client's Resolve and its next attempt
+	runSaturable(t, 1, func(c *saturableCluster) {
+		requestCount := 0
+		c.editPeerBatch = func(_ *server, batch *wire.PeerBatch) {
+			var messages wire.Messages
+			wire.MustDecode(batch.Messages, &messages)
+			requestCount += len(messages.DecisionRequests)
+		}
+		for _, status := range c.killCoordinatorOfJob(1000) {
+			if count := status.Counters["recoveries"]; count == 0 || status.PendingAttemptCount > 0 {
+				t.Errorf("got %d recoveries and %d pending attempts, expected some and none", count, status.PendingAttemptCount)
+			}
+		}
+		if requestCount > maxRequestsPerShard*c.config.shardCount {
+			t.Errorf("got %d decision requests for %d shards, expected at most %d each", requestCount, c.config.shardCount, maxRequestsPerShard)
 		}
 	})
 }

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // Both commits write as many objects as their cluster has shards, so they touch the same share of them.
@@ -19,9 +17,7 @@ func TestBytesOfACommitGrowLinearlyWithItsShards(t *testing.T) {
 		s.mustCommit(t, applyToKeys(listNumberedKeys("wide/", shardCount), func(tx *txn.Tx, key string) error { return tx.Put(key, nil) }))
 		return byteCount / shardCount
 	}
-	var violation error
 	if narrowBytes, wideBytes := measureBytesPerObject(128), measureBytesPerObject(1024); wideBytes > 2*narrowBytes {
-		violation = fmt.Errorf("the servers sent %d bytes per object with 1,024 shards and %d with 128, expected at most twice as many", wideBytes, narrowBytes)
+		t.Errorf("the servers sent %d bytes per object with 1,024 shards and %d with 128, expected at most twice as many", wideBytes, narrowBytes)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
