@@ -49,20 +49,20 @@ const (
 	occasional
 )
 
-func (h *Frontend) choosePriority(op *operation, request *wire.Request) priority {
-	isLarge := workcost.IsLarge(request, op.cost, h.process.Scheduler.LargeCost) ||
+func (a *admission) choosePriority(op *operation, request *wire.Request, isUnderLock bool) priority {
+	isLarge := workcost.IsLarge(request, op.cost, a.process.Scheduler.LargeCost) ||
 		op.isSearch && op.session.hasLargeSearches
 	switch {
 	case !isLarge && !request.IsBackground:
 		return foreground
-	case op.isValidation || request.GetRead().GetThroughSessionServer() || h.isUnderLock(request):
+	case op.isValidation || request.GetRead().GetThroughSessionServer() || isUnderLock:
 		return urgent
 	case request.IsBackground, op.bytes > maxOccasionalBytes:
 		return background
-	case op.isUpdate && op.session.detectJob(h.process.Now):
+	case op.isUpdate && op.session.detectJob(a.process.Now):
 		return background
-	case h.occasionalPaidAt-h.process.Now < occasionalShareDivisor*maxOccasionalBurst:
-		h.chargeOccasionalCost(op.cost)
+	case a.occasionalPaidAt-a.process.Now < occasionalShareDivisor*maxOccasionalBurst:
+		a.chargeOccasionalCost(op.cost)
 		return occasional
 	}
 	return background
@@ -95,31 +95,24 @@ func (s *session) detectBulkWrite(commit *wire.Commit, now time.Duration) bool {
 	return writeCount >= minBulkWriteCount && (!hasReads || s.hasRecentLargeUpdate(now))
 }
 
-func (h *Frontend) chargeOccasionalCost(cost time.Duration) {
-	h.occasionalPaidAt = max(h.occasionalPaidAt, h.process.Now) + occasionalShareDivisor*cost
+func (a *admission) chargeOccasionalCost(cost time.Duration) {
+	a.occasionalPaidAt = max(a.occasionalPaidAt, a.process.Now) + occasionalShareDivisor*cost
 }
 
 func (op *operation) isLargeUpdate() bool { return op.isUpdate && op.priority != foreground }
 
-func (h *Frontend) isUnderLock(request *wire.Request) bool {
-	if request.GetCommit().GetContendedKey() != "" { // a batch of calls, for which the next one waits
-		return true
-	}
-	return h.findRequestLock(request) != nil
-}
-
 // isUnderRepair reports whether a server of part's replica set needs repair.
-func (h *Frontend) isUnderRepair(part *wire.Part) bool {
-	shared := h.process.Scheduler
-	return slices.ContainsFunc(h.process.Layout.Shards[part.Shard].Servers, func(server uint32) bool {
-		return shared.PeerNeedsRepair(server) || server == h.process.Server && shared.NeedsRepair()
+func (a *admission) isUnderRepair(part *wire.Part) bool {
+	shared := a.process.Scheduler
+	return slices.ContainsFunc(a.process.Layout.Shards[part.Shard].Servers, func(server uint32) bool {
+		return shared.PeerNeedsRepair(server) || server == a.process.Server && shared.NeedsRepair()
 	})
 }
 
 // submitRequest starts a background request when the scheduler allows it.
 func (h *Frontend) submitRequest(op *operation, request *wire.Request) {
 	task, failure := scheduler.Task{Cost: op.cost, EndsTransaction: op.isCommit}, noSpareCapacity
-	task.DelaysRepair = slices.ContainsFunc(request.GetCommit().GetParts(), h.isUnderRepair)
+	task.DelaysRepair = slices.ContainsFunc(request.GetCommit().GetParts(), h.admission.isUnderRepair)
 	if timeoutMs := cmp.Or(request.TimeoutMs, request.GetCall().GetTimeoutMs()); timeoutMs != 0 {
 		task.Deadline = h.process.Now + time.Duration(timeoutMs)*time.Millisecond/4*3
 	}
@@ -144,8 +137,8 @@ func (h *Frontend) submitRequest(op *operation, request *wire.Request) {
 }
 
 // reportToScheduler charges the cost of a finished request, and adds the client's limit to response.
-func (h *Frontend) reportToScheduler(op *operation, response *wire.Response) {
-	shared, client, now := h.process.Scheduler, op.session.schedule, h.process.Now
+func (a *admission) reportToScheduler(op *operation, response *wire.Response) {
+	shared, client, now := a.process.Scheduler, op.session.schedule, a.process.Now
 	cost := max(op.cost, workcost.EstimateResponseCost(response))
 	if client.RecordUsage(cost, op.priority != foreground); op.isSearch {
 		op.session.hasLargeSearches = cost >= shared.LargeCost
@@ -161,7 +154,7 @@ func (h *Frontend) reportToScheduler(op *operation, response *wire.Response) {
 		shared.AddRunningCost(-op.cost)
 		client.Charge(cost - op.cost)
 	case op.priority == occasional:
-		h.chargeOccasionalCost(cost - op.cost)
+		a.chargeOccasionalCost(cost - op.cost)
 	case op.priority == urgent && op.isCommit:
 		client.Charge(cost)
 	case op.priority == urgent || op.session.isMaintenance:
@@ -180,23 +173,4 @@ func (op *operation) getBackgroundCost() time.Duration {
 		return 0
 	}
 	return op.cost
-}
-
-// startSpreadGroup is startGroup for calls that may be sent gradually, if backgroundCost is large.
-func (h *Frontend) startSpreadGroup(group *callGroup, calls []call, backgroundCost time.Duration) {
-	if !h.process.Scheduler.ShouldSpread(backgroundCost, len(calls)) {
-		h.startGroup(group, calls)
-		return
-	}
-	var fanOut *scheduler.FanOut
-	done := group.done
-	group.done = func(response *wire.Response) {
-		fanOut.Cancel()
-		done(response)
-	}
-	group.pendingCount += len(calls)
-	fanOut = h.process.Scheduler.StartFanOut(backgroundCost, len(calls), func(index int) {
-		group.pendingCount--
-		h.startGroup(group, calls[index:index+1])
-	})
 }

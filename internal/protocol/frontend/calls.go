@@ -1,16 +1,17 @@
 package frontend
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/hashtable"
-	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
 )
 
 const (
@@ -22,8 +23,14 @@ const (
 
 // callTable has the requests to shard leaders. They change nothing, so a failover repeats them.
 type callTable struct {
-	calls       hashtable.Table[uint64, *call]
-	activeCalls []uint64 // the IDs in calls, oldest first, and those of some finished calls
+	process  *nodestate.State
+	links    *link.Table
+	routes   *route.Table
+	locator  *locator
+	sessions *sessionTable
+
+	byID        hashtable.Table[uint64, *call]
+	activeCalls []uint64 // the IDs in byID, oldest first, and those of some finished calls
 }
 
 // callGroup is the calls that answer one request, or one step of it.
@@ -76,108 +83,67 @@ func appendCall(calls []call, shard uint32) []call {
 }
 
 // startCalls sends each call to its shard's leader, and calls done with the merged response.
-func (h *Frontend) startCalls(s *session, calls []call, subscribes bool, done func(*wire.Response)) {
-	h.startGroup(&callGroup{session: s, subscribes: subscribes, done: done}, calls)
+func (ct *callTable) startCalls(s *session, calls []call, subscribes bool, done func(*wire.Response)) {
+	ct.startGroup(&callGroup{session: s, subscribes: subscribes, done: done}, calls)
 }
 
-func (h *Frontend) startGroup(group *callGroup, calls []call) {
+func (ct *callTable) startGroup(group *callGroup, calls []call) {
 	group.pendingCount += len(calls)
-	isWide := min(len(calls), len(h.process.Layout.Servers)) >= wideFanOut
+	isWide := min(len(calls), len(ct.process.Layout.Servers)) >= wideFanOut
 	// A read that is bound to fail must not take advisory locks on the healthy shards.
 	for i := range calls {
-		if failure := h.routes.CheckAvailability(calls[i].request.Shard); failure != nil {
-			h.finishGroup(group, &wire.Response{Failure: failure})
+		if failure := ct.routes.CheckAvailability(calls[i].request.Shard); failure != nil {
+			ct.finishGroup(group, &wire.Response{Failure: failure})
 			return
 		}
 	}
 	for i := range calls {
 		c := &calls[i]
-		c.group, c.request.Id, c.startedAt = group, h.process.DrawID(), h.process.Now
+		c.group, c.request.Id, c.startedAt = group, ct.process.DrawID(), ct.process.Now
 		c.request.MayDeferConfirmation = isWide
-		h.calls.Set(c.request.Id, c.request.Id, c)
-		h.activeCalls = append(h.activeCalls, c.request.Id)
+		ct.byID.Set(c.request.Id, c.request.Id, c)
+		ct.activeCalls = append(ct.activeCalls, c.request.Id)
 		c.previous, group.lastCall = group.lastCall, c
-		if h.sendCall(c); group.isFinished {
+		if ct.sendCall(c); group.isFinished {
 			return
 		}
 	}
 }
 
 // finishGroup abandons the unanswered calls of group, whose memory may be reused once it has passed response to done.
-func (h *Frontend) finishGroup(group *callGroup, response *wire.Response) {
+func (ct *callTable) finishGroup(group *callGroup, response *wire.Response) {
 	group.isFinished = true
 	for c := group.lastCall; c != nil; c = c.previous {
-		h.removeCall(c)
+		ct.removeCall(c)
 	}
 	group.done(response)
 }
 
-func (h *Frontend) removeCall(c *call) {
+func (ct *callTable) removeCall(c *call) {
 	if !c.isFinished {
-		h.routes.Unpark(&c.parking)
+		ct.routes.Unpark(&c.parking)
 		c.isFinished = true
-		h.calls.Delete(c.request.Id, c.request.Id)
+		ct.byID.Delete(c.request.Id, c.request.Id)
 	}
 }
 
-func (h *Frontend) sendCall(c *call) {
+func (ct *callTable) sendCall(c *call) {
 	shard := c.request.Shard
-	c.server, c.epoch, c.checkedAt = h.routes.FindLeader(shard), h.routes.GetEpoch(shard), h.process.Now
+	c.server, c.epoch, c.checkedAt = ct.routes.FindLeader(shard), ct.routes.GetEpoch(shard), ct.process.Now
 	if c.server != 0 {
-		h.routes.Unpark(&c.parking)
-		h.links.SendShardRequest(c.server, &c.request)
+		ct.routes.Unpark(&c.parking)
+		ct.links.SendShardRequest(c.server, &c.request)
 		return
 	}
-	if failure := cmp.Or(h.routes.CheckAvailability(shard), h.routes.Park(&c.parking)); failure != nil {
-		h.finishCall(c, &wire.ShardResponse{Failure: failure})
+	if failure := cmp.Or(ct.routes.CheckAvailability(shard), ct.routes.Park(&c.parking)); failure != nil {
+		ct.finishCall(c, &wire.ShardResponse{Failure: failure})
 	}
-}
-
-// Prefetch loads the call that a ShardResponse names.
-func (h *Frontend) Prefetch(id uint64, depth prefetch.Depth) {
-	if depth == 0 {
-		h.calls.Prefetch(id)
-	} else if c := h.calls.Get(id, id); c == nil || depth == 1 {
-		prefetch.Struct(c)
-	} else {
-		prefetch.Struct(c.group)
-	}
-}
-
-// HandleShardResponse processes an encoded ShardResponse, which it borrows.
-func (h *Frontend) HandleShardResponse(from uint32, encoded []byte) (err error) {
-	var response wire.ShardResponse
-	id := wire.PeekFixed64(encoded, 1)
-	c := h.calls.Get(id, id)
-	if c != nil && c.group.itemOwner != nil {
-		err = c.group.itemOwner.decodeItems(encoded, &response)
-	} else {
-		err = response.UnmarshalVTUnsafe(bytes.Clone(encoded))
-	}
-	if err != nil {
-		return err
-	}
-	h.reconcileCatalogs(response.Failure)
-	if response.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
-		h.routes.HandleNotLeader(from, response.Shard)
-		if c != nil && c.server == from {
-			h.sendCall(c)
-		}
-	} else if c != nil {
-		h.finishCall(c, &response)
-	} else if response.Usage != nil {
-		h.placer.HandleReport(&response)
-	} else if len(response.PreparedItems) > 0 {
-		h.copies.recordVote(response.Id, response.PreparedItems)
-		h.advanceCopies()
-	}
-	return nil
 }
 
 // finishCall merges a shard's response. Stale reads are collected from every shard, so that one
 // rerun has all current copies; any other failure ends the group at once.
-func (h *Frontend) finishCall(c *call, response *wire.ShardResponse) {
-	h.removeCall(c)
+func (ct *callTable) finishCall(c *call, response *wire.ShardResponse) {
+	ct.removeCall(c)
 	group, merged := c.group, &c.group.response
 	group.pendingCount--
 	if len(response.Redirects) > 0 && c.redirectCount >= maxRedirects {
@@ -192,18 +158,17 @@ func (h *Frontend) finishCall(c *call, response *wire.ShardResponse) {
 		merged.Range, merged.Truncated = response.Range, response.Truncated
 		c.measuredBytes = response.MeasuredBytes
 		if group.subscribes {
-			h.subscribe(group.session, response.Items)
+			ct.sessions.subscribe(group.session, response.Items)
 		}
-		h.adoptCatalog(response.Catalog)
-		h.recordLocations(response.Items)
-		h.recordRedirects(response.Redirects)
+		ct.locator.recordLocations(response.Items)
+		ct.locator.recordRedirects(response.Redirects)
 		if c.probedRead != nil {
-			h.startGroup(group, h.followProbe(c, response))
+			ct.startGroup(group, ct.locator.followProbe(c, response))
 			return
 		} else if c.request.Read == nil && c.request.Validate == nil {
 			merged.Redirects = append(merged.Redirects, response.Redirects...)
 		} else if len(response.Redirects) > 0 {
-			h.startGroup(group, followRedirects(c, response.Redirects))
+			ct.startGroup(group, followRedirects(c, response.Redirects))
 			return
 		}
 	case failure.Code != wire.Code_CODE_STALE:
@@ -228,7 +193,7 @@ func (h *Frontend) finishCall(c *call, response *wire.ShardResponse) {
 		if merged.Failure != nil {
 			merged.Items = nil
 		}
-		h.finishGroup(group, merged)
+		ct.finishGroup(group, merged)
 	}
 }
 
@@ -299,23 +264,42 @@ func (g *callGroup) appendItems(merged, items []*wire.Item) []*wire.Item {
 	return append(slices.Grow(merged, len(items)+g.pendingCount), items...)
 }
 
-func (h *Frontend) advanceCalls() {
-	now, keptCount := h.process.Now, 0
-	for i := 0; i < len(h.activeCalls); i++ { // finishing a call may start others
-		id := h.activeCalls[i]
-		switch c := h.calls.Get(id, id); {
+func (ct *callTable) advanceCalls() {
+	now, keptCount := ct.process.Now, 0
+	for i := 0; i < len(ct.activeCalls); i++ { // finishing a call may start others
+		id := ct.activeCalls[i]
+		switch c := ct.byID.Get(id, id); {
 		case c == nil:
 			continue
 		case c.group.session.isClosed || now-c.startedAt > timeouts.Backstop:
-			h.finishCall(c, &wire.ShardResponse{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "shard %d did not answer within %v", c.request.Shard, timeouts.Backstop)})
-		case c.server == 0 || c.epoch != h.routes.GetEpoch(c.request.Shard):
-			h.sendCall(c)
+			ct.finishCall(c, &wire.ShardResponse{Failure: wire.NewFailure(wire.Code_CODE_RETRY, "shard %d did not answer within %v", c.request.Shard, timeouts.Backstop)})
+		case c.server == 0 || c.epoch != ct.routes.GetEpoch(c.request.Shard):
+			ct.sendCall(c)
 		case now-c.checkedAt > timeouts.Poll:
 			c.checkedAt = now
-			h.links.ExpectReply(c.server)
+			ct.links.ExpectReply(c.server)
 		}
-		h.activeCalls[keptCount] = id
+		ct.activeCalls[keptCount] = id
 		keptCount++
 	}
-	h.activeCalls = h.activeCalls[:keptCount]
+	ct.activeCalls = ct.activeCalls[:keptCount]
+}
+
+// startSpreadGroup is startGroup for calls that may be sent gradually, if backgroundCost is large.
+func (ct *callTable) startSpreadGroup(group *callGroup, calls []call, backgroundCost time.Duration) {
+	if !ct.process.Scheduler.ShouldSpread(backgroundCost, len(calls)) {
+		ct.startGroup(group, calls)
+		return
+	}
+	var fanOut *scheduler.FanOut
+	done := group.done
+	group.done = func(response *wire.Response) {
+		fanOut.Cancel()
+		done(response)
+	}
+	group.pendingCount += len(calls)
+	fanOut = ct.process.Scheduler.StartFanOut(backgroundCost, len(calls), func(index int) {
+		group.pendingCount--
+		ct.startGroup(group, calls[index:index+1])
+	})
 }

@@ -1,27 +1,43 @@
 package frontend
 
 import (
+	"time"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/query"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
 )
 
+// catalogCache has the newest catalog of indexes that a shard has reported.
+type catalogCache struct {
+	process *nodestate.State
+	routes  *route.Table
+	calls   *callTable
+
+	current     *index.Catalog
+	refreshedAt time.Duration
+}
+
 // adoptCatalog takes a shard's catalog, or nil.
-func (h *Frontend) adoptCatalog(catalog *wire.IndexCatalog) {
-	if catalog.GetVersion() > h.catalog.GetVersion() {
-		h.catalog = index.MustCompileCatalog(catalog)
+func (cc *catalogCache) adoptCatalog(catalog *wire.IndexCatalog) {
+	if catalog.GetVersion() > cc.current.GetVersion() {
+		cc.current = index.MustCompileCatalog(catalog)
 	}
 }
 
 // reconcileCatalogs updates the older one if failure, which may be nil, reports that a shard has another catalog (H9).
-func (h *Frontend) reconcileCatalogs(failure *wire.Failure) {
+func (cc *catalogCache) reconcileCatalogs(failure *wire.Failure) {
 	mismatch := failure.GetCatalogMismatch()
 	if mismatch == nil {
 		return
 	}
 	failure.CatalogMismatch = nil
-	h.adoptCatalog(mismatch.Catalog)
-	if mismatch.Catalog.GetVersion() < h.catalog.GetVersion() {
-		h.startCalls(&session{}, listInstallations(h.catalog.GetSource(), mismatch.Shard, 1), false, func(*wire.Response) {})
+	cc.adoptCatalog(mismatch.Catalog)
+	if mismatch.Catalog.GetVersion() < cc.current.GetVersion() {
+		cc.calls.startCalls(&session{}, listInstallations(cc.current.GetSource(), mismatch.Shard, 1), false, func(*wire.Response) {})
 	}
 }
 
@@ -34,36 +50,92 @@ func listInstallations(catalog *wire.IndexCatalog, firstShard uint32, shardCount
 }
 
 // installCatalog answers once every shard has logged catalog, or a later one.
-func (h *Frontend) installCatalog(op *operation, catalog *wire.IndexCatalog) {
+func (cc *catalogCache) installCatalog(op *operation, catalog *wire.IndexCatalog) {
 	if _, err := index.CompileCatalog(catalog); err != nil {
-		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)})
+		op.finish(&wire.Response{Failure: wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)})
 		return
 	}
-	h.startCalls(op.session, listInstallations(catalog, 0, len(h.process.Layout.Shards)), false, func(response *wire.Response) {
-		h.finish(op, response)
+	cc.calls.startCalls(op.session, listInstallations(catalog, 0, len(cc.process.Layout.Shards)), false, func(response *wire.Response) {
+		op.finish(response)
 	})
 }
 
-// fetchCatalog makes h.catalog at least as new as the last version that every shard has logged.
-func (h *Frontend) fetchCatalog(s *session, done func(*wire.Response)) {
-	shardCount := uint32(len(h.process.Layout.Shards))
-	shard := uint32(h.process.DrawID() % uint64(shardCount))
-	for i := uint32(0); i < shardCount && h.routes.FindLeader(shard) == 0; i++ {
+// fetchCatalog makes cc.current at least as new as the last version that every shard has logged.
+func (cc *catalogCache) fetchCatalog(s *session, done func(*wire.Response)) {
+	shardCount := uint32(len(cc.process.Layout.Shards))
+	shard := uint32(cc.process.DrawID() % uint64(shardCount))
+	for i := uint32(0); i < shardCount && cc.routes.FindLeader(shard) == 0; i++ {
 		shard = (shard + 1) % shardCount
 	}
-	h.fetchCatalogFrom(s, shard, done)
+	cc.fetchCatalogFrom(s, shard, done)
 }
 
 // refreshCatalog fetches the catalog in the background, at most once per catalogRetryInterval.
-func (h *Frontend) refreshCatalog() {
-	if h.process.Now-h.catalogRefreshedAt > catalogRetryInterval {
-		h.catalogRefreshedAt = h.process.Now
-		h.fetchCatalog(&session{}, func(*wire.Response) {})
+func (cc *catalogCache) refreshCatalog() {
+	if cc.process.Now-cc.refreshedAt > catalogRetryInterval {
+		cc.refreshedAt = cc.process.Now
+		cc.fetchCatalog(&session{}, func(*wire.Response) {})
 	}
 }
 
-func (h *Frontend) fetchCatalogFrom(s *session, shard uint32, done func(*wire.Response)) {
+func (cc *catalogCache) fetchCatalogFrom(s *session, shard uint32, done func(*wire.Response)) {
 	calls := make([]call, 1)
-	calls[0].request.Shard, calls[0].request.Catalog = shard, &wire.CatalogRequest{KnownVersion: h.catalog.GetVersion()}
-	h.startCalls(s, calls, false, done)
+	calls[0].request.Shard, calls[0].request.Catalog = shard, &wire.CatalogRequest{KnownVersion: cc.current.GetVersion()}
+	cc.calls.startCalls(s, calls, false, done)
+}
+
+// compileQuery calls done, possibly at once, with a plan or a failure. The plan's index may have been dropped since;
+// its leaders then refuse to scan it. Any other result for an index comes from a catalog that was fetched for it.
+func (cc *catalogCache) compileQuery(s *session, source *wire.Query, done func(*query.Plan, *wire.Failure)) {
+	if plan, failure := cc.compileWithCatalog(s, source); !needsCurrentCatalog(source, plan) {
+		done(plan, failure)
+	} else {
+		cc.fetchCatalog(s, func(response *wire.Response) {
+			if response.Failure != nil {
+				done(nil, response.Failure)
+			} else {
+				done(cc.compileWithCatalog(s, source))
+			}
+		})
+	}
+}
+
+func (cc *catalogCache) compileWithCatalog(s *session, source *wire.Query) (*query.Plan, *wire.Failure) {
+	return query.Compile(source, cc.current, uint32(len(cc.process.Layout.Shards)), s.canRead)
+}
+
+// needsCurrentCatalog reports whether plan, which is nil after a failure, depends on the catalog but reaches no
+// leader that would notice an outdated one.
+func needsCurrentCatalog(source *wire.Query, plan *query.Plan) bool {
+	return source.NeedsIndex() && (plan == nil || len(plan.Partitions) == 0)
+}
+
+// checkEntryRights returns a failure unless the client may read the index of each range of entries in request. Package
+// auth checks all other ranges, but has no catalog.
+func (cc *catalogCache) checkEntryRights(s *session, request *wire.Request) *wire.Failure {
+	for _, parts := range [...][]*wire.Part{request.GetCommit().GetParts(), request.GetValidate().GetParts(), request.GetLock().GetParts()} {
+		for _, part := range parts {
+			for _, scanned := range part.Ranges {
+				if failure := cc.checkEntryRange(s, scanned); failure != nil {
+					return failure
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (cc *catalogCache) checkEntryRange(s *session, scanned *wire.RangeRead) *wire.Failure {
+	if !index.IsEntryKey(scanned.Start) {
+		return nil
+	}
+	x := cc.current.FindByEntryKey(keyspace.FindCommonPrefix(scanned.Start, scanned.End))
+	if x == nil { // it has been dropped, or another server has answered the query
+		cc.refreshCatalog()
+		return wire.NewFailure(wire.Code_CODE_STALE, "a range belongs to no index that this server knows")
+	}
+	if !s.canRead(x.Definition.Prefix) {
+		return wire.NewQueryDenial(x.Definition.Prefix)
+	}
+	return nil
 }

@@ -6,11 +6,27 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/coordinator"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/subscription"
 )
 
-// coordinatorChoice is the scratch memory of chooseCoordinator.
-type coordinatorChoice struct {
+// commitService completes a commit's parts, and passes it to a coordinator.
+type commitService struct {
+	process     *nodestate.State
+	links       *link.Table
+	routes      *route.Table
+	coordinator *coordinator.Table
+	calls       *callTable
+	forwards    *forwardTable
+	locator     *locator
+	catalogs    *catalogCache
+	locks       *lockService
+	placer      *affinity.Placer
+	interest    *subscription.Queue // of the sessionTable
+
 	// replicaMarks[server] == markNumber if server is a replica of a shard that the commit touches.
 	replicaMarks []uint64
 	markNumber   uint64
@@ -32,20 +48,20 @@ type cachedWrite struct {
 	partIndex int
 }
 
-func (h *Frontend) startCommit(op *operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
-	if commit.OmitsMembers && h.process.ChangeRetention != nil {
-		h.refuseCommit(op, commit, membersMissing)
+func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan relocation.Result, indexed indexedCommit) {
+	if commit.OmitsMembers && cs.process.ChangeRetention != nil {
+		cs.refuseCommit(op, commit, membersMissing)
 		return
 	}
-	h.releaseMoveLocks(op.moveLocks, commit.Parts)
+	cs.releaseMoveLocks(op.moveLocks, commit.Parts)
 	op.commit, op.cachedWrites = pendingCommit{plan: plan, indexed: indexed}, op.cachedWrites[:0]
 	pending := &op.commit
 	if op.moves == nil {
-		pending.shardCount, pending.sample = len(commit.Parts), h.placer.DrawSample(commit.Parts, op.contention)
+		pending.shardCount, pending.sample = len(commit.Parts), cs.placer.DrawSample(commit.Parts, op.contention)
 	}
-	h.process.Counters.IndexEntryWrites += uint64(indexed.entries.AddWrites(commit))
-	if h.process.ChangeRetention != nil {
-		h.attachOrigin(op.session, commit)
+	cs.process.Counters.IndexEntryWrites += uint64(indexed.entries.AddWrites(commit))
+	if cs.process.ChangeRetention != nil {
+		cs.attachOrigin(op.session, commit)
 	}
 	commit.BackgroundCostUs = uint32(op.getBackgroundCost().Microseconds())
 	commit.SkipsCache = commit.SkipsCache || plan.IsChanged
@@ -61,89 +77,89 @@ func (h *Frontend) startCommit(op *operation, commit *wire.Commit, plan relocati
 	if (commit.ReturnsVersions || commit.IsBatch) && plan.IsChanged {
 		pending.plannedPuts = listPlannedPuts(commit.Parts)
 	}
-	pending.writer = h.trackWrites(commit, h.endCommittedLock(commit))
-	defer h.advanceCopies()
+	pending.writer = cs.locks.trackWrites(commit, cs.locks.endCommittedLock(commit))
+	defer cs.locks.advanceCopies()
 	if commit.IsDirect {
-		h.process.Counters.DirectCommits++
+		cs.process.Counters.DirectCommits++
 	}
-	server := h.chooseCoordinator(commit)
-	if server == h.process.Server {
-		h.commits.Commit(commit, server, op.finishCommit)
+	server := cs.chooseCoordinator(commit)
+	if server == cs.process.Server {
+		cs.coordinator.Commit(commit, server, op.finishCommit)
 		return
 	}
-	h.process.Counters.CommitsForwarded++
+	cs.process.Counters.CommitsForwarded++
 	commit.Members = nil // the parts have them
-	forwarded := &wire.ForwardedCommit{Id: h.startForward(server, coordinator.MaxTimeoutExtension, op.finishCommit), Commit: commit}
-	batch := h.links.SendRequest(server)
+	forwarded := &wire.ForwardedCommit{Id: cs.forwards.startForward(server, coordinator.MaxTimeoutExtension, op.finishCommit), Commit: commit}
+	batch := cs.links.SendRequest(server)
 	batch.ForwardedCommits = append(batch.ForwardedCommits, forwarded)
 	if commit.IsDirect || commit.HasAdvisoryLock {
-		forwarded.PreparedShards = h.commits.PrepareLocalParts(commit, forwarded.Id, server)
+		forwarded.PreparedShards = cs.coordinator.PrepareLocalParts(commit, forwarded.Id, server)
 	}
 }
 
 // finishCommit takes a coordinator's response, of which it keeps only the failure.
-func (h *Frontend) finishCommit(op *operation, outcome *wire.Response) {
+func (cs *commitService) finishCommit(op *operation, outcome *wire.Response) {
 	pending, response := &op.commit, &op.group.response
 	if pending.writer != nil {
-		h.copies.finishWrites(pending.writer, outcome.Failure, h.process.Now)
-		h.advanceCopies()
+		cs.locks.copies.finishWrites(pending.writer, outcome.Failure, cs.process.Now)
+		cs.locks.advanceCopies()
 	}
-	if outcome.Failure != nil && h.handleIndexRefusal(op, outcome.Failure) {
+	if outcome.Failure != nil && cs.handleIndexRefusal(op, outcome.Failure) {
 		return
 	}
 	op.versions, op.clock = append(op.versions[:0], outcome.Versions...), append(op.clock[:0], outcome.Clock...)
 	response.Failure, response.Versions, response.Clock = outcome.Failure, op.versions, op.clock
-	h.recordRedirects(response.Failure.GetRedirects())
+	cs.locator.recordRedirects(response.Failure.GetRedirects())
 	if response.Failure == nil {
 		op.moveLocks = nil
 	}
 	if response.Failure == nil && pending.plan.IsChanged {
 		response.Items = pending.plannedPuts.buildItems(response.Versions)
 		response.Versions, response.Redirects = nil, pending.plan.Redirects
-		h.recordRedirects(response.Redirects)
+		cs.locator.recordRedirects(response.Redirects)
 	}
 	if response.Failure == nil && pending.shardCount > 0 {
-		h.process.Counters.ClientCommits++
-		h.process.Counters.ClientCommitShards += uint64(pending.shardCount)
-		h.placer.SubmitSample(pending.sample)
+		cs.process.Counters.ClientCommits++
+		cs.process.Counters.ClientCommitShards += uint64(pending.shardCount)
+		cs.placer.SubmitSample(pending.sample)
 	}
 	if len(response.Versions) > 0 {
 		for _, write := range op.cachedWrites {
-			h.interest.Subscribe(op.session.client, write.keyHash, response.Versions[write.partIndex])
+			cs.interest.Subscribe(op.session.client, write.keyHash, response.Versions[write.partIndex])
 		}
 		response.Versions = pending.indexed.entries.RemoveAddedVersions(response.Versions)
 	}
 	// The target of a move checks adds against the counters that the move carries.
 	if code := response.Failure.GetCode(); code == wire.Code_CODE_BOUND || code == wire.Code_CODE_TOO_LARGE {
-		h.refuseAfterValidation(op, pending.plan.MoveReads, response.Failure)
+		cs.refuseAfterValidation(op, pending.plan.MoveReads, response.Failure)
 	} else {
-		h.finish(op, response)
+		op.finish(response)
 	}
 }
 
 // chooseCoordinator returns a live server outside every touched replica set, this one if possible,
 // so that losing a replica set does not also lose the coordinator that would revoke its attempts.
 // With a single shard there are no other shards' locks to release.
-func (h *Frontend) chooseCoordinator(commit *wire.Commit) uint32 {
-	self, servers := h.process.Server, h.process.Layout.Servers
-	if len(commit.Parts) == 1 || h.process.Layout.IsFullyReplicated() {
+func (cs *commitService) chooseCoordinator(commit *wire.Commit) uint32 {
+	self, servers := cs.process.Server, cs.process.Layout.Servers
+	if len(commit.Parts) == 1 || cs.process.Layout.IsFullyReplicated() {
 		return self
 	}
-	if missingCount := int(servers[len(servers)-1].Id) + 1 - len(h.replicaMarks); missingCount > 0 {
-		h.replicaMarks = append(h.replicaMarks, make([]uint64, missingCount)...)
+	if missingCount := int(servers[len(servers)-1].Id) + 1 - len(cs.replicaMarks); missingCount > 0 {
+		cs.replicaMarks = append(cs.replicaMarks, make([]uint64, missingCount)...)
 	}
-	h.markNumber++
+	cs.markNumber++
 	for _, part := range commit.Parts {
-		if h.routes.FindLeader(part.Shard) == 0 && h.routes.CheckAvailability(part.Shard) != nil {
+		if cs.routes.FindLeader(part.Shard) == 0 && cs.routes.CheckAvailability(part.Shard) != nil {
 			return self // refuses at once
 		}
-		for _, server := range h.routes.GetServers(part.Shard) {
-			if int(server) < len(h.replicaMarks) {
-				h.replicaMarks[server] = h.markNumber
+		for _, server := range cs.routes.GetServers(part.Shard) {
+			if int(server) < len(cs.replicaMarks) {
+				cs.replicaMarks[server] = cs.markNumber
 			}
 		}
 	}
-	if int(self) >= len(h.replicaMarks) || h.replicaMarks[self] != h.markNumber {
+	if int(self) >= len(cs.replicaMarks) || cs.replicaMarks[self] != cs.markNumber {
 		return self
 	}
 	start := int(commit.AttemptNonce % uint64(len(servers)))
@@ -153,7 +169,7 @@ func (h *Frontend) chooseCoordinator(commit *wire.Commit) uint32 {
 	}
 	for i := range servers {
 		server := servers[(start+i)%len(servers)].Id
-		if h.replicaMarks[server] != h.markNumber && h.links.IsResponsive(server) {
+		if cs.replicaMarks[server] != cs.markNumber && cs.links.IsResponsive(server) {
 			return server
 		}
 	}
@@ -174,9 +190,9 @@ func (h *Frontend) HandleForwardedCommits(from uint32, batch *wire.PeerBatch) {
 		}
 		// The session server has admitted the commit, so the number in progress is bounded.
 		if len(forwarded.PreparedShards) > 0 {
-			h.commits.CommitPrepared(forwarded, from, reply)
+			h.coordinator.CommitPrepared(forwarded, from, reply)
 		} else {
-			h.commits.Commit(forwarded.Commit, from, reply)
+			h.coordinator.Commit(forwarded.Commit, from, reply)
 		}
 	}
 }

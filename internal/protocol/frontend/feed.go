@@ -22,13 +22,13 @@ func (h *Frontend) serveFeed(s *session, request *wire.Request) {
 	id, feed := request.Id, new(wire.FeedRequest)
 	wire.MustDecode(wire.Encode(request.GetFeed()), feed) // a clone would share its strings with the whole frame
 	feed.Caller = &wire.FeedCaller{Name: s.principal, IsAdmin: s.canRead == nil, ReadablePrefixes: s.readablePrefixes}
-	h.ServeFeed(feed, func() bool { return s.isClosed }, func(response *wire.Response) { h.sendResponse(s, id, response) })
+	h.ServeFeed(feed, func() bool { return s.isClosed }, func(response *wire.Response) { h.sessions.sendResponse(s, id, response) })
 }
 
 // attachOrigin marks every part of commit as retained (H7). The first part with a change also gets the principal and the members.
 // A replica of cluster version 2 would count a part with only index entries as a change, so such a part is marked from version 3.
-func (h *Frontend) attachOrigin(s *session, commit *wire.Commit) {
-	origin := wire.ChangeOrigin{WallTimeUs: h.process.GetWallTime()}
+func (cs *commitService) attachOrigin(s *session, commit *wire.Commit) {
+	origin := wire.ChangeOrigin{WallTimeUs: cs.process.GetWallTime()}
 	timeBytes := origin.SizeVT()
 	origin.Members, origin.Principal = commit.Members, cmp.Or(commit.Principal, s.principal)
 	if origin.Principal == WorkerPrincipal {
@@ -39,7 +39,7 @@ func (h *Frontend) attachOrigin(s *session, commit *wire.Commit) {
 		switch {
 		case len(part.Writes)+len(part.Adds) == 0:
 			part.Origin = encoded[:timeBytes:timeBytes]
-		case writesOnlyIndexEntries(part) && h.process.Layout.HasVersion(wire.Version3):
+		case writesOnlyIndexEntries(part) && cs.process.Layout.HasVersion(wire.Version3):
 			part.Origin = wire.IndexOnlyOrigin
 		default:
 			part.Origin, encoded = encoded, encoded[:timeBytes:timeBytes]
@@ -54,8 +54,8 @@ func writesOnlyIndexEntries(part *wire.Part) bool {
 // SendFeedRequest sends request to server, which may be this one. reply gets CODE_IN_DOUBT if the response may be lost,
 // or takes several seconds longer than wait.
 func (h *Frontend) SendFeedRequest(server uint32, request *wire.PeerFeedRequest, wait time.Duration, reply func(*wire.Response)) {
-	request.Id = h.startForward(server, 0, reply)
-	h.forwards[request.Id].deadline += wait
+	request.Id = h.forwards.startForward(server, 0, reply)
+	h.forwards.byID[request.Id].deadline += wait
 	batch := h.links.SendRequest(server)
 	batch.FeedRequests = append(batch.FeedRequests, request)
 }

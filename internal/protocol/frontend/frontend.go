@@ -4,11 +4,10 @@
 package frontend
 
 import (
+	"bytes"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/freelist"
-	"github.com/dalmoor-freight/qgraph/internal/base/index"
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/coordinator"
@@ -16,7 +15,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
-	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/subscription"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/waits"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/watch"
@@ -35,7 +33,7 @@ type Limits struct {
 	LiveQueryBytes        int
 }
 
-// Frontend has the sessions of one server.
+// Frontend passes the requests of one server's sessions to its parts. Each part has pointers to only those above it.
 type Frontend struct {
 	// Watches serves the sessions' watches.
 	Watches *watch.Hub
@@ -44,79 +42,63 @@ type Frontend struct {
 	// ServeFeed must be set before a request of the change feed arrives.
 	ServeFeed FeedServer
 
-	process *nodestate.State
-	links   *link.Table
-	routes  *route.Table
-	commits *coordinator.Table
-	limits  Limits
+	process     *nodestate.State
+	links       *link.Table
+	routes      *route.Table
+	coordinator *coordinator.Table
+	limits      Limits
 
-	sessions           map[uint32]*session
-	unflushed          []*session
-	deferredSessions   []deferredSession   // by deadline
-	interest           *subscription.Queue // which clients cache an object
-	waits              *waits.Table
-	locations          *relocation.Cache
-	placer             *affinity.Placer
-	catalog            *index.Catalog // the newest that a shard has reported
-	catalogRefreshedAt time.Duration
+	placer    *affinity.Placer
+	waits     *waits.Table
+	admission admission
+	sessions  sessionTable
+	locator   locator
+	forwards  forwardTable
+	calls     callTable
+	catalogs  catalogCache
+	locks     lockService
+	reads     readService
+	commits   commitService
 
-	// Requests that may wait for the scheduler have a budget of their own.
-	foreground, background requestBudget
-	resolveCount           int // has a budget of its own too: it ends work instead of adding any
-	// occasionalPaidAt is when the occasional large requests' share of time will have covered their cost.
-	occasionalPaidAt time.Duration
-
-	operations  operationPool
-	freeBatches freelist.List[wire.ResponseBatch]
-
-	callTable
-	forwardTable
-	lockQueueTable
-	lockTable
-	viewTable
-	coordinatorChoice
-}
-
-type session struct {
-	client           uint32
-	principal        string
-	readablePrefixes []string
-	internal         *InternalSession // nil for a client
-	canRead          func(key string) bool
-	isMaintenance    bool
-	outgoing         *wire.ResponseBatch
-	schedule         *scheduler.Client
-	largeUpdateCount int           // large requests of updates, in progress
-	jobEndsAt        time.Duration // unless another of those arrives
-	exemptCount      int           // see exemptCommitCount
-	hasLargeSearches bool          // its last scan or traversal was large
-	requestCount     int
-	watchLoadCount   int // of those requests
-	isClosed         bool
-
-	deferredInvalidations
-	outgoingFrameBytes int // of the watches' items in outgoing
-	// confirmedEmptyRanges counts the watches of an empty range that were sent back after a fetch of the catalog.
-	confirmedEmptyRanges int
+	operations   operationPool
+	resolveCount int // has a budget of its own: it ends work instead of adding any
 }
 
 // New returns a Frontend with no session. getQueueBytes returns the flushed output that waits for a client.
 func New(
 	state *nodestate.State, links *link.Table, routes *route.Table, commits *coordinator.Table, getQueueBytes func(client uint32) int, limits Limits,
 ) *Frontend {
-	h := &Frontend{
-		process: state, links: links, routes: routes, commits: commits, limits: limits, sessions: map[uint32]*session{},
-		forwardTable: forwardTable{forwards: map[uint64]*forward{}},
+	h := &Frontend{process: state, links: links, routes: routes, coordinator: commits, limits: limits}
+	h.Watches = h.newWatchHub(getQueueBytes)
+	h.placer = affinity.NewPlacer(state, (*placementEnvironment)(h), limits.MovesPerSecond)
+	h.waits = waits.NewTable(limits.WatchBytes, h.sumRouteEpochs, h.sessions.sendWakeUp)
+	h.admission = admission{process: state, limits: &h.limits}
+	h.sessions = sessionTable{
+		process: state, hasWatch: h.Watches.HasWatch, byClient: map[uint32]*session{},
+		interest: subscription.NewQueue(limits.SubscriptionEntries, h.sessions.sendInvalidation),
+	}
+	h.locator = locator{
+		process: state, routes: routes, findWatchedShard: h.Watches.FindWatchedShard,
+		cache: relocation.NewCache(uint32(len(state.Layout.Shards)), limits.SubscriptionEntries),
+	}
+	h.forwards = forwardTable{process: state, links: links, byID: map[uint64]*forward{}}
+	h.calls = callTable{process: state, links: links, routes: routes, locator: &h.locator, sessions: &h.sessions}
+	h.catalogs = catalogCache{process: state, routes: routes, calls: &h.calls}
+	h.locks = lockService{
+		process: state, routes: routes, limits: &h.limits, calls: &h.calls, locator: &h.locator, sessions: &h.sessions,
+		byID: map[uint64]*advisoryLock{},
 		lockQueueTable: lockQueueTable{
 			lockQueues: map[lockQueueName]*lockQueue{}, lockStatistics: lockStatistics{byKey: map[string]*keyStatistics{}},
 		},
-		lockTable: lockTable{locks: map[uint64]*advisoryLock{}},
 	}
-	h.locations = relocation.NewCache(uint32(len(h.process.Layout.Shards)), limits.SubscriptionEntries)
-	h.placer = affinity.NewPlacer(state, (*placementEnvironment)(h), limits.MovesPerSecond)
-	h.waits = waits.NewTable(limits.WatchBytes, h.sumRouteEpochs, h.sendWakeUp)
-	h.interest = subscription.NewQueue(limits.SubscriptionEntries, h.sendInvalidation)
-	h.Watches = h.newWatchHub(getQueueBytes)
+	h.reads = readService{
+		process: state, links: links, limits: &h.limits, calls: &h.calls, locator: &h.locator, catalogs: &h.catalogs,
+		placer: h.placer, waits: h.waits,
+	}
+	h.commits = commitService{
+		process: state, links: links, routes: routes, coordinator: commits, calls: &h.calls, forwards: &h.forwards,
+		locator: &h.locator, catalogs: &h.catalogs, locks: &h.locks, placer: h.placer, interest: h.sessions.interest,
+	}
 	return h
 }
 
@@ -134,7 +116,7 @@ type Identity struct {
 // OpenSession adds a client.
 func (h *Frontend) OpenSession(client uint32, identity Identity) {
 	schedule := h.process.Scheduler.NewClient(identity.Principal, identity.Address)
-	h.sessions[client] = &session{
+	h.sessions.byClient[client] = &session{
 		client: client, principal: identity.Principal, canRead: identity.CanRead, readablePrefixes: identity.ReadablePrefixes,
 		isMaintenance: identity.IsMaintenance, schedule: schedule,
 	}
@@ -142,76 +124,42 @@ func (h *Frontend) OpenSession(client uint32, identity Identity) {
 
 // CloseSession removes a client. Its commits in progress run to their end.
 func (h *Frontend) CloseSession(client uint32) {
-	if s := h.sessions[client]; s != nil {
+	if s := h.sessions.byClient[client]; s != nil {
 		s.isClosed = true
 		s.schedule.Close()
-		delete(h.sessions, client)
+		delete(h.sessions.byClient, client)
 		h.Watches.CloseClient(client)
-		h.advanceLocks()
+		h.locks.advanceLocks()
 	}
 }
 
 // AddStatus adds the gauges of this component to status.
 func (h *Frontend) AddStatus(status *wire.NodeStatus) {
 	status.Gauges["queued_moves"] = uint64(h.placer.CountQueuedMoves())
-	status.Gauges["sessions"] = uint64(len(h.sessions))
+	status.Gauges["sessions"] = uint64(len(h.sessions.byClient))
 	status.Gauges["live_query_bytes"] = uint64(h.Watches.CountQueryBytes())
 	status.Gauges["watches"] = uint64(h.Watches.CountWatches())
-	status.Gauges["requests_in_progress"] = uint64(h.foreground.count + h.background.count + h.resolveCount + h.lockRequestCount)
-}
-
-func (h *Frontend) openBatch(s *session) *wire.ResponseBatch {
-	if s.outgoing == nil {
-		s.outgoing = h.freeBatches.Get()
-		h.unflushed = append(h.unflushed, s)
-		s.moveInvalidations()
-	}
-	return s.outgoing
+	status.Gauges["requests_in_progress"] = uint64(h.admission.foreground.count + h.admission.background.count + h.resolveCount + h.locks.lockRequestCount)
 }
 
 // Flush lends each client's batch to send. It follows a flush of the links, whose batches may refer to requests.
 func (h *Frontend) Flush(send func(client uint32, batch *wire.ResponseBatch)) {
-	h.interest.Flush()
+	h.sessions.interest.Flush()
 	h.Watches.Flush()
-	for _, s := range h.unflushed {
-		h.flushSession(s, send)
-	}
+	h.sessions.flushSessions(send)
 	h.operations.recycle()
-	clear(h.unflushed)
-	h.unflushed = h.unflushed[:0]
 }
 
 // FlushClient is the part of Flush that concerns one client's responses.
 func (h *Frontend) FlushClient(client uint32, send func(client uint32, batch *wire.ResponseBatch)) {
-	if s := h.sessions[client]; s != nil {
-		h.flushSession(s, send)
+	if s := h.sessions.byClient[client]; s != nil {
+		h.sessions.flushSession(s, send)
 	}
-}
-
-func (h *Frontend) flushSession(s *session, send func(client uint32, batch *wire.ResponseBatch)) {
-	batch := s.outgoing
-	if batch == nil {
-		return
-	}
-	if !s.isClosed {
-		batch.Time = h.process.GetClusterTime()
-		send(s.client, batch)
-	}
-	*batch = wire.ResponseBatch{
-		Responses: resetList(batch.Responses), InvalidatedHashes: resetList(batch.InvalidatedHashes),
-		InvalidatedVersions: resetList(batch.InvalidatedVersions),
-	}
-	h.freeBatches.Put(batch)
-	s.outgoing, s.outgoingFrameBytes = nil, 0
-}
-
-func (h *Frontend) getShard(key string) uint32 {
-	return keyspace.FindShard(key, uint32(len(h.process.Layout.Shards)))
 }
 
 // HandleBatch processes the forwarded commits and the watch messages in batch.
 func (h *Frontend) HandleBatch(from uint32, batch *wire.PeerBatch) {
-	h.handleForwardedResponses(batch)
+	h.forwards.handleForwardedResponses(batch)
 	h.handleForwardedCalls(from, batch)
 	h.Watches.HandleBatch(from, batch)
 }
@@ -220,19 +168,72 @@ func (h *Frontend) HandleBatch(from uint32, batch *wire.PeerBatch) {
 func (h *Frontend) HandleLinkChange(server uint32, isReset bool) {
 	h.Watches.HandleLinkChange(server, isReset)
 	if isReset || !h.links.IsAlive(server) {
-		h.abandonForwards(func(f *forward) bool { return f.server == server })
+		h.forwards.abandonForwards(func(f *forward) bool { return f.server == server })
 	}
 }
 
 // Advance runs the timers and reacts to changed routes.
 func (h *Frontend) Advance() {
 	h.operations.free.Trim()
-	h.freeBatches.Trim()
+	h.sessions.freeBatches.Trim()
 	h.placer.Advance()
-	h.advanceCalls()
-	h.advanceLocks()
-	h.advanceViews()
+	h.calls.advanceCalls()
+	h.locks.advanceLocks()
+	h.reads.advanceViews()
 	h.waits.Advance(h.process.Now)
-	h.sendOverdueInvalidations()
-	h.abandonForwards(func(f *forward) bool { return h.process.Now > f.deadline })
+	h.sessions.sendOverdueInvalidations()
+	h.forwards.abandonForwards(func(f *forward) bool { return h.process.Now > f.deadline })
+}
+
+// Prefetch loads the call that a ShardResponse names.
+func (h *Frontend) Prefetch(id uint64, depth prefetch.Depth) {
+	if depth == 0 {
+		h.calls.byID.Prefetch(id)
+	} else if c := h.calls.byID.Get(id, id); c == nil || depth == 1 {
+		prefetch.Struct(c)
+	} else {
+		prefetch.Struct(c.group)
+	}
+}
+
+// HandleShardResponse processes an encoded ShardResponse, which it borrows.
+func (h *Frontend) HandleShardResponse(from uint32, encoded []byte) (err error) {
+	var response wire.ShardResponse
+	id := wire.PeekFixed64(encoded, 1)
+	c := h.calls.byID.Get(id, id)
+	if c != nil && c.group.itemOwner != nil {
+		err = c.group.itemOwner.decodeItems(encoded, &response)
+	} else {
+		err = response.UnmarshalVTUnsafe(bytes.Clone(encoded))
+	}
+	if err != nil {
+		return err
+	}
+	h.catalogs.adoptCatalog(response.Catalog)
+	h.catalogs.reconcileCatalogs(response.Failure)
+	if response.Failure.GetCode() == wire.Code_CODE_NOT_LEADER {
+		h.routes.HandleNotLeader(from, response.Shard)
+		if c != nil && c.server == from {
+			h.calls.sendCall(c)
+		}
+	} else if c != nil {
+		h.calls.finishCall(c, &response)
+	} else if response.Usage != nil {
+		h.placer.HandleReport(&response)
+	} else if len(response.PreparedItems) > 0 {
+		h.locks.copies.recordVote(response.Id, response.PreparedItems)
+		h.locks.advanceCopies()
+	}
+	return nil
+}
+
+// HandleInvalidation passes an encoded Invalidation on to the clients that cache the object.
+func (h *Frontend) HandleInvalidation(encoded []byte) error {
+	var invalidation wire.Invalidation
+	err := invalidation.UnmarshalVTUnsafe(encoded)
+	h.sessions.interest.Invalidate(invalidation.KeyHash, invalidation.Version)
+	h.waits.Invalidate(invalidation.KeyHash)
+	h.locks.copies.handleInvalidation(invalidation.KeyHash, invalidation.Version, h.process.Now)
+	h.locks.advanceCopies()
+	return err
 }

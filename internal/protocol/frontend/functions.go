@@ -18,8 +18,8 @@ func (h *Frontend) callFunction(op *operation, request *wire.CallRequest) {
 	hidesLocation := request.Caller.GetIsRestricted() && op.session.canRead != nil && !op.session.canRead(request.Key)
 	request.IgnoresLocation = request.IgnoresLocation || hidesLocation
 	reply := func(response *wire.Response) {
-		h.recordRedirects(response.Failure.GetRedirects())
-		h.recordRedirects(response.Redirects)
+		h.locator.recordRedirects(response.Failure.GetRedirects())
+		h.locator.recordRedirects(response.Redirects)
 		if hidesLocation {
 			response.Redirects = nil
 		}
@@ -36,8 +36,8 @@ func (h *Frontend) callFunction(op *operation, request *wire.CallRequest) {
 		h.runFunction(request, reply)
 	default:
 		h.process.Counters.CallsForwarded++
-		batch, id := h.links.SendRequest(leader), h.startForward(leader, 0, reply)
-		h.forwards[id].deadline += request.GetTimeout()
+		batch, id := h.links.SendRequest(leader), h.forwards.startForward(leader, 0, reply)
+		h.forwards.byID[id].deadline += request.GetTimeout()
 		batch.ForwardedCalls = append(batch.ForwardedCalls, &wire.ForwardedCall{Id: id, Call: request})
 	}
 }
@@ -57,8 +57,8 @@ func (h *Frontend) routeFunctionCall(request *wire.CallRequest) (leader uint32, 
 			"attempt time %d is too far ahead of the cluster time", request.AttemptTime)
 	}
 	shard := request.Shard
-	if shard == h.getShard(request.Key) { // a client without a hint names the directory shard
-		shard = h.chooseShard(request.Key, 0, 0)
+	if shard == h.locator.getShard(request.Key) { // a client without a hint names the directory shard
+		shard = h.locator.chooseShard(request.Key, 0, 0)
 	}
 	if shard != request.Shard && !request.IgnoresLocation {
 		return 0, wire.NewCallRedirect(request.Key, shard)

@@ -32,9 +32,7 @@ func (s *InternalSession) Submit(request *wire.Request, reply func(*wire.Respons
 
 // Acknowledge tells a commit's retaining shard that its outcome is not needed any more.
 func (s *InternalSession) Acknowledge(acknowledgement *wire.Acknowledge) {
-	if leader := s.frontend.routes.FindLeader(acknowledgement.Shard); leader != 0 {
-		s.frontend.links.SendAcknowledge(leader, acknowledgement)
-	}
+	s.frontend.calls.sendAcknowledgement(acknowledgement)
 }
 
 func (s *InternalSession) deliver(response *wire.Response) {

@@ -28,30 +28,30 @@ type deferredSession struct {
 	deadline time.Duration
 }
 
-func (h *Frontend) sendInvalidation(client uint32, hash, version uint64) {
-	s := h.sessions[client]
+func (st *sessionTable) sendInvalidation(client uint32, hash, version uint64) {
+	s := st.byClient[client]
 	if s == nil {
 		return
 	}
-	h.process.Counters.Invalidations++
-	isIdle := s.outgoing == nil && h.process.Now-s.requestedAt > idleSessionTimeout
-	if isIdle && len(s.deferredHashes) < maxDeferredInvalidations && h.Watches.HasWatch(client) {
+	st.process.Counters.Invalidations++
+	isIdle := s.outgoing == nil && st.process.Now-s.requestedAt > idleSessionTimeout
+	if isIdle && len(s.deferredHashes) < maxDeferredInvalidations && st.hasWatch(client) {
 		if !s.isDeferred {
-			s.isDeferred, h.deferredSessions = true, append(h.deferredSessions, deferredSession{s, h.process.Now + invalidationDeferral})
+			s.isDeferred, st.deferredSessions = true, append(st.deferredSessions, deferredSession{s, st.process.Now + invalidationDeferral})
 		}
 		s.deferredHashes, s.deferredVersions = append(s.deferredHashes, hash), append(s.deferredVersions, version)
 		return
 	}
-	batch := h.openBatch(s)
+	batch := st.openBatch(s)
 	batch.InvalidatedHashes = append(batch.InvalidatedHashes, hash)
 	batch.InvalidatedVersions = append(batch.InvalidatedVersions, version)
 }
 
-func (h *Frontend) sendOverdueInvalidations() {
-	for ; len(h.deferredSessions) > 0 && h.deferredSessions[0].deadline <= h.process.Now; h.deferredSessions = h.deferredSessions[1:] {
-		s := h.deferredSessions[0].session
-		if s.isDeferred, h.deferredSessions[0].session = false, nil; len(s.deferredHashes) > 0 {
-			h.openBatch(s)
+func (st *sessionTable) sendOverdueInvalidations() {
+	for ; len(st.deferredSessions) > 0 && st.deferredSessions[0].deadline <= st.process.Now; st.deferredSessions = st.deferredSessions[1:] {
+		s := st.deferredSessions[0].session
+		if s.isDeferred, st.deferredSessions[0].session = false, nil; len(s.deferredHashes) > 0 {
+			st.openBatch(s)
 		}
 	}
 }
@@ -64,7 +64,7 @@ func (s *session) moveInvalidations() {
 	}
 }
 
-func (h *Frontend) subscribe(s *session, items []*wire.Item) {
+func (st *sessionTable) subscribe(s *session, items []*wire.Item) {
 	for _, item := range items {
 		if item.Counter != "" || item.SpeculativeBallot != 0 {
 			continue
@@ -73,17 +73,6 @@ func (h *Frontend) subscribe(s *session, items []*wire.Item) {
 		if item.Absent {
 			version = 0
 		}
-		h.interest.Subscribe(s.client, keyspace.HashKey(item.Key), version)
+		st.interest.Subscribe(s.client, keyspace.HashKey(item.Key), version)
 	}
-}
-
-// HandleInvalidation passes an encoded Invalidation on to the clients that cache the object.
-func (h *Frontend) HandleInvalidation(encoded []byte) error {
-	var invalidation wire.Invalidation
-	err := invalidation.UnmarshalVTUnsafe(encoded)
-	h.interest.Invalidate(invalidation.KeyHash, invalidation.Version)
-	h.waits.Invalidate(invalidation.KeyHash)
-	h.copies.handleInvalidation(invalidation.KeyHash, invalidation.Version, h.process.Now)
-	h.advanceCopies()
-	return err
 }

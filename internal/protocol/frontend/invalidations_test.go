@@ -21,23 +21,23 @@ func TestOnlyAnIdleWatchingClientGetsItsInvalidationsLate(t *testing.T) {
 			h.Watches.HandleRequest(client, &wire.WatchRequest{Id: 1, Keys: []string{"a"}})
 		}
 	}
-	h.sessions[activeWatcher].requestedAt = state.Now
+	h.sessions.byClient[activeWatcher].requestedAt = state.Now
 	var counts [4]int
 	expectCounts := func(expected [4]int) {
 		t.Helper()
-		h.sendOverdueInvalidations()
+		h.sessions.sendOverdueInvalidations()
 		h.Flush(func(client uint32, batch *wire.ResponseBatch) { counts[client] += len(batch.InvalidatedHashes) })
 		if counts != expected {
 			t.Fatalf("the clients have got %v invalidations, expected %v", counts, expected)
 		}
 	}
-	for client := range h.sessions {
-		h.sendInvalidation(client, 7, 1)
+	for client := range h.sessions.byClient {
+		h.sessions.sendInvalidation(client, 7, 1)
 	}
 	expectCounts([4]int{0, 0, 1, 1})
-	h.openBatch(h.sessions[idleWatcher]) // as a frame does
+	h.sessions.openBatch(h.sessions.byClient[idleWatcher]) // as a frame does
 	expectCounts([4]int{0, 1, 1, 1})
-	h.sendInvalidation(idleWatcher, 8, 1)
+	h.sessions.sendInvalidation(idleWatcher, 8, 1)
 	expectCounts([4]int{0, 1, 1, 1})
 	state.Now += invalidationDeferral
 	expectCounts([4]int{0, 2, 1, 1})

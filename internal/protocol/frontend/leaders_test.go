@@ -11,4 +11,4 @@ func (silentLeaders) ReserveMessage(_ uint32, _ wire.MessageKind, size int) []by
 	return make([]byte, size)
 }
 
-func (h *Frontend) getOldestCall() *call { return h.calls.Get(h.activeCalls[0], h.activeCalls[0]) }
+func (ct *callTable) getOldestCall() *call { return ct.byID.Get(ct.activeCalls[0], ct.activeCalls[0]) }

@@ -21,14 +21,14 @@ func TestBoundRefusalOfAMoveWaitsForTheValidationOfItsCounters(t *testing.T) {
 		h := New(state, links, route.NewTable(state, links), nil, nil, Limits{})
 		h.routes.HandleRoute(server, &wire.Route{Leader: server, Round: 1})
 		h.OpenSession(client, Identity{})
-		s, reads := h.sessions[client], []*wire.Part{{Reads: []*wire.Read{{Key: "a", Counter: wire.WholeObject}}}}
+		s, reads := h.sessions.byClient[client], []*wire.Part{{Reads: []*wire.Read{{Key: "a", Counter: wire.WholeObject}}}}
 		op := h.newOperation(s)
 		op.commit.plan = relocation.Result{MoveReads: reads}
-		h.finishCommit(op, &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_BOUND}})
+		h.commits.finishCommit(op, &wire.Response{Failure: &wire.Failure{Code: wire.Code_CODE_BOUND}})
 		if s.outgoing != nil {
 			t.Fatalf("the client got %v before the validation", s.outgoing)
 		}
-		h.finishCall(h.getOldestCall(), &wire.ShardResponse{Failure: validationFailure})
+		h.calls.finishCall(h.calls.getOldestCall(), &wire.ShardResponse{Failure: validationFailure})
 		if actual := s.outgoing.Responses[0].Failure.GetCode(); actual != expected {
 			t.Errorf("the client got %v, expected %v", actual, expected)
 		}

@@ -50,17 +50,17 @@ func (g *grantItems) addCopy(key string, c *remoteCopy) *wire.Item {
 }
 
 // collectItems follows the last lock step of lock.
-func (h *Frontend) collectItems(lock *advisoryLock) (result grantItems) {
+func (ls *lockService) collectItems(lock *advisoryLock) (result grantItems) {
 	known, sources := indexItems(lock.items), lock.items
 	if lock.usesCopies {
-		sources = slices.Concat(sources, h.compareCopies(lock, known, &result))
+		sources = slices.Concat(sources, ls.compareCopies(lock, known, &result))
 	}
 	if len(known) == 0 && len(lock.members) == 1 {
 		return result // an empty grant needs no rerun
 	}
-	for _, key := range h.listLateReads(lock, false) {
+	for _, key := range ls.listLateReads(lock, false) {
 		if _, isKnown := known[key]; !isKnown {
-			if known[key] = result.addCopy(key, h.copies.openCopy(key, 0, h.process.Now)); known[key] != nil {
+			if known[key] = result.addCopy(key, ls.copies.openCopy(key, 0, ls.process.Now)); known[key] != nil {
 				sources = append(sources, known[key])
 			}
 		}
@@ -68,10 +68,10 @@ func (h *Frontend) collectItems(lock *advisoryLock) (result grantItems) {
 	for _, key := range listReferents(lock.queue.session, sources, listFollowedLabels(lock.members)) {
 		switch _, isKnown := known[key]; {
 		case isKnown:
-		case !lock.usesCopies || h.leadsShard(h.chooseShard(key, 0, 0)):
+		case !lock.usesCopies || ls.leadsShard(ls.locator.chooseShard(key, 0, 0)):
 			result.unreadKeys = append(result.unreadKeys, key)
 		default:
-			result.addCopy(key, h.copies.openCopy(key, 0, h.process.Now))
+			result.addCopy(key, ls.copies.openCopy(key, 0, ls.process.Now))
 		}
 	}
 	return result
@@ -79,15 +79,15 @@ func (h *Frontend) collectItems(lock *advisoryLock) (result grantItems) {
 
 // compareCopies adds to known and to result the members' reads on other servers that are stale. It returns the current
 // items of those reads, changed or not.
-func (h *Frontend) compareCopies(lock *advisoryLock, known map[string]*wire.Item, result *grantItems) (items []*wire.Item) {
+func (ls *lockService) compareCopies(lock *advisoryLock, known map[string]*wire.Item, result *grantItems) (items []*wire.Item) {
 	for _, member := range lock.members {
 		for part, read := range member.allBodyReads {
-			c := h.copies.findCopy(read.Key)
+			c := ls.copies.findCopy(read.Key)
 			if _, isKnown := known[read.Key]; isKnown || c == nil {
 				continue
 			}
-			c.usedAt = h.process.Now
-			item, shard := c.getItem(), h.chooseShard(read.Key, 0, wire.EncodeLocation(part.Shard))
+			c.usedAt = ls.process.Now
+			item, shard := c.getItem(), ls.locator.chooseShard(read.Key, 0, wire.EncodeLocation(part.Shard))
 			isStale := c.writer != nil || c.version > read.Version || read.SpeculativeBallot != 0
 			if item != nil {
 				items = append(items, item)
@@ -103,35 +103,35 @@ func (h *Frontend) compareCopies(lock *advisoryLock, known map[string]*wire.Item
 }
 
 // awaitCopies reports whether lock should wait for the pending copies of items. If so, it calls resume afterwards.
-func (h *Frontend) awaitCopies(lock *advisoryLock, items grantItems, resume func()) bool {
+func (ls *lockService) awaitCopies(lock *advisoryLock, items grantItems, resume func()) bool {
 	isLikelyUsed := lock.queue.statistics.isLikelyUsed(len(lock.missingKeys))
 	isAwaited := func(c *remoteCopy) bool {
 		isExpected := c.isFrequentlyWritten() || c.writer == nil && isLikelyUsed
-		return c.isPending() && isExpected && h.process.Now < c.pendingSince+maxPendingTime
+		return c.isPending() && isExpected && ls.process.Now < c.pendingSince+maxPendingTime
 	}
 	isReady := func() bool { return lock.isEnded || !slices.ContainsFunc(items.pending, isAwaited) }
 	if isReady() {
 		return false
 	}
-	h.copyWaiters = append(h.copyWaiters, copyWaiter{isReady, resume})
+	ls.copyWaiters = append(ls.copyWaiters, copyWaiter{isReady, resume})
 	return true
 }
 
 // planLockedReads returns the reads of keys, which show prepared writes. It gives no nearby location: the cache soon has
 // those of a hot object's referents, and a wrong guess would cost a round trip in every grant.
-func (h *Frontend) planLockedReads(lock *advisoryLock, keys []string) []call {
+func (ls *lockService) planLockedReads(lock *advisoryLock, keys []string) []call {
 	if len(keys) == 0 {
 		return nil
 	}
-	return h.splitRead(&wire.ReadRequest{Keys: keys, IsForUpdate: true, Transaction: lock.id, SkipsCache: true})
+	return ls.locator.splitRead(&wire.ReadRequest{Keys: keys, IsForUpdate: true, Transaction: lock.id, SkipsCache: true})
 }
 
 // recordLateReads takes a read, which may be nil, under lock.
-func (h *Frontend) recordLateReads(lock *advisoryLock, read *wire.ReadRequest) {
+func (ls *lockService) recordLateReads(lock *advisoryLock, read *wire.ReadRequest) {
 	if read != nil && len(read.Keys) <= maxLateReads && len(read.Counters) == 0 {
 		for _, key := range read.Keys {
 			if !slices.Contains(lock.staleKeys, key) {
-				lock.queue.statistics.recordLateRead(key, h.process.Now)
+				lock.queue.statistics.recordLateRead(key, ls.process.Now)
 			}
 		}
 	}
@@ -139,13 +139,13 @@ func (h *Frontend) recordLateReads(lock *advisoryLock, read *wire.ReadRequest) {
 
 // listLateReads returns the keys of the recent late reads that the grant of lock should include, by whether this server
 // leads their shards.
-func (h *Frontend) listLateReads(lock *advisoryLock, isLocal bool) []string {
+func (ls *lockService) listLateReads(lock *advisoryLock, isLocal bool) []string {
 	if !lock.usesCopies {
 		return nil
 	}
 	canRead := lock.queue.session.canRead
-	return slices.DeleteFunc(lock.queue.statistics.listLateReads(h.process.Now), func(key string) bool {
-		return canRead != nil && !canRead(key) || h.leadsShard(h.chooseShard(key, 0, 0)) != isLocal
+	return slices.DeleteFunc(lock.queue.statistics.listLateReads(ls.process.Now), func(key string) bool {
+		return canRead != nil && !canRead(key) || ls.leadsShard(ls.locator.chooseShard(key, 0, 0)) != isLocal
 	})
 }
 

@@ -20,33 +20,33 @@ type incomingMoves struct {
 
 // moveBetweenBatches calls start once the granted batches on the target shard have voted. Later grants wait for
 // resumeBatches.
-func (h *Frontend) moveBetweenBatches(batch *affinity.Batch, start func()) {
-	shard := keyspace.FindGroupShard(batch.Commit.GroupChanges[0].Group, uint32(len(h.process.Layout.Shards)))
-	moves := &incomingMoves{batch, shard, h.process.Now}
-	h.incomingMoves = append(h.incomingMoves, moves)
+func (ls *lockService) moveBetweenBatches(batch *affinity.Batch, start func()) {
+	shard := keyspace.FindGroupShard(batch.Commit.GroupChanges[0].Group, uint32(len(ls.process.Layout.Shards)))
+	moves := &incomingMoves{batch, shard, ls.process.Now}
+	ls.incomingMoves = append(ls.incomingMoves, moves)
 	isRunning := func(lock *advisoryLock) bool {
 		return lock.usesCopies && (lock.members != nil || lock.lease != 0) && !lock.isEnded && lock.shards[0] == shard
 	}
 	isVoting := func(writer *copyWriter) bool {
 		return writer.queueKey != "" && writer.shard == shard && writer.lacksVote()
 	}
-	h.waitUntil(func() bool {
-		return h.process.Now > moves.startedAt+backlogWindow ||
-			!slices.ContainsFunc(h.activeLocks, isRunning) && !slices.ContainsFunc(h.copies.writers, isVoting)
+	ls.waitUntil(func() bool {
+		return ls.process.Now > moves.startedAt+backlogWindow ||
+			!slices.ContainsFunc(ls.activeLocks, isRunning) && !slices.ContainsFunc(ls.copies.writers, isVoting)
 	}, func() {
-		moves.startedAt = h.process.Now
+		moves.startedAt = ls.process.Now
 		start()
 	})
 }
 
-func (h *Frontend) resumeBatches(batch *affinity.Batch) {
-	h.incomingMoves = slices.DeleteFunc(h.incomingMoves, func(moves *incomingMoves) bool { return moves.batch == batch })
-	h.advanceCopies()
+func (ls *lockService) resumeBatches(batch *affinity.Batch) {
+	ls.incomingMoves = slices.DeleteFunc(ls.incomingMoves, func(moves *incomingMoves) bool { return moves.batch == batch })
+	ls.advanceCopies()
 }
 
 // isPausedByMoves reports whether lock, which has its first shard, has to wait for resumeBatches.
-func (h *Frontend) isPausedByMoves(lock *advisoryLock) bool {
-	return lock.usesCopies && !lock.isEnded && slices.ContainsFunc(h.incomingMoves, func(moves *incomingMoves) bool {
-		return moves.shard == lock.shards[0] && h.process.Now < moves.startedAt+maxPendingTime
+func (ls *lockService) isPausedByMoves(lock *advisoryLock) bool {
+	return lock.usesCopies && !lock.isEnded && slices.ContainsFunc(ls.incomingMoves, func(moves *incomingMoves) bool {
+		return moves.shard == lock.shards[0] && ls.process.Now < moves.startedAt+maxPendingTime
 	})
 }

@@ -17,7 +17,7 @@ const (
 
 // lockPlan merges requests into one wire.ShardLock per shard.
 type lockPlan struct {
-	frontend *Frontend
+	locks    *lockService
 	lock     *advisoryLock
 	byShard  map[uint32]*wire.ShardLock
 	shards   map[string]uint32 // by key
@@ -25,8 +25,8 @@ type lockPlan struct {
 	isLocked map[string]bool
 }
 
-func (h *Frontend) planLocks(lock *advisoryLock, requests ...*lockRequest) *lockPlan {
-	p := &lockPlan{h, lock, map[uint32]*wire.ShardLock{}, map[string]uint32{}, map[[2]string]*wire.Read{}, map[string]bool{}}
+func (ls *lockService) planLocks(lock *advisoryLock, requests ...*lockRequest) *lockPlan {
+	p := &lockPlan{ls, lock, map[uint32]*wire.ShardLock{}, map[string]uint32{}, map[[2]string]*wire.Read{}, map[string]bool{}}
 	for _, r := range requests {
 		for _, part := range r.Parts {
 			p.addPart(part, r.sharesReads())
@@ -78,7 +78,7 @@ func (p *lockPlan) requestSources() {
 			continue
 		}
 		for _, read := range r.allBodyReads {
-			if known[read.Key] == nil && !read.Absent && p.frontend.leadsShard(p.shards[read.Key]) {
+			if known[read.Key] == nil && !read.Absent && p.locks.leadsShard(p.shards[read.Key]) {
 				p.reads[[2]string{read.Key}].Version = 0
 			}
 		}
@@ -93,7 +93,7 @@ func (p *lockPlan) findShard(key string, namedShard uint32) uint32 {
 	}
 	if shard, found = p.lock.movedKeys[key]; !found {
 		// The location cache is newer than a request that has waited.
-		shard = p.frontend.chooseShard(key, 0, wire.EncodeLocation(namedShard))
+		shard = p.locks.locator.chooseShard(key, 0, wire.EncodeLocation(namedShard))
 	}
 	p.shards[key] = shard
 	return shard
@@ -107,14 +107,14 @@ func (p *lockPlan) openShard(shard uint32) *wire.ShardLock {
 }
 
 // planFirstLock returns the call for the part of oldest on the shard of the contended key.
-func (h *Frontend) planFirstLock(lock *advisoryLock, oldest *lockRequest) []call {
-	plan := h.planLocks(lock, oldest)
+func (ls *lockService) planFirstLock(lock *advisoryLock, oldest *lockRequest) []call {
+	plan := ls.planLocks(lock, oldest)
 	calls := make([]call, 1)
 	request := &calls[0].request
 	request.Shard = plan.shards[lock.queue.key]
 	request.Lock = plan.byShard[request.Shard]
-	request.Lock.TimeoutMs = oldest.getRemainingMs(h.process.Now)
-	if !h.leadsShard(request.Shard) {
+	request.Lock.TimeoutMs = oldest.getRemainingMs(ls.process.Now)
+	if !ls.leadsShard(request.Shard) {
 		request.Lock.RedirectThreshold = getRedirectThreshold([]*lockRequest{oldest}, 1)
 	}
 	// A refusal names the first key.
@@ -125,8 +125,8 @@ func (h *Frontend) planFirstLock(lock *advisoryLock, oldest *lockRequest) []call
 
 // needsAllShards reports whether the other servers' shards are worth a round trip, during which the contended object is
 // idle. Without a backlog that delays few others.
-func (h *Frontend) needsAllShards(lock *advisoryLock) bool {
-	isContested := func(key string) bool { return h.copies.findCopy(key).isContested(h.process.Now) }
+func (ls *lockService) needsAllShards(lock *advisoryLock) bool {
+	isContested := func(key string) bool { return ls.copies.findCopy(key).isContested(ls.process.Now) }
 	return !lock.usesCopies || slices.ContainsFunc(lock.members, func(r *lockRequest) bool {
 		// A batch also fails with its predecessor, so one wasted grant means little.
 		return r.GrantCount > 1 || r.sharesReads() && r.hasUnwrittenReads() || r.itemCount >= wideItemCount ||
@@ -150,14 +150,14 @@ func (r *lockRequest) hasOtherKey(firstShard uint32, matches func(key string) bo
 }
 
 // planAllLocks returns the calls for the parts of all members. It skips the shards that have no leader.
-func (h *Frontend) planAllLocks(lock *advisoryLock) (calls []call) {
-	plan, needsAllShards := h.planLocks(lock, lock.members...), h.needsAllShards(lock)
-	for _, key := range h.listLateReads(lock, true) { // a version of 0 matches no copy
-		plan.addPart(&wire.Part{Shard: h.chooseShard(key, 0, 0), Reads: []*wire.Read{{Key: key}}}, false)
+func (ls *lockService) planAllLocks(lock *advisoryLock) (calls []call) {
+	plan, needsAllShards := ls.planLocks(lock, lock.members...), ls.needsAllShards(lock)
+	for _, key := range ls.listLateReads(lock, true) { // a version of 0 matches no copy
+		plan.addPart(&wire.Part{Shard: ls.locator.chooseShard(key, 0, 0), Reads: []*wire.Read{{Key: key}}}, false)
 	}
 	plan.requestSources()
 	for _, shard := range slices.Sorted(maps.Keys(plan.byShard)) {
-		if needsAllShards && h.routes.FindLeader(shard) != 0 || h.leadsShard(shard) {
+		if needsAllShards && ls.routes.FindLeader(shard) != 0 || ls.leadsShard(shard) {
 			plan.byShard[shard].HasOtherLocks = true
 			if !slices.Contains(lock.shards, shard) {
 				threshold := max(minBacklogRequests, 2*lock.queue.statistics.waitingCount)

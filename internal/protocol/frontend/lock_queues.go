@@ -88,38 +88,38 @@ func (q *lockQueue) countNextMembers() int {
 	return len(candidates)
 }
 
-func (h *Frontend) requestLock(s *session, request *wire.Request) {
+func (ls *lockService) requestLock(s *session, request *wire.Request) {
 	r := &lockRequest{
-		LockRequest: request.GetLock(), requestID: request.Id, bytes: request.SizeVT(), arrivedAt: h.process.Now,
+		LockRequest: request.GetLock(), requestID: request.Id, bytes: request.SizeVT(), arrivedAt: ls.process.Now,
 	}
-	h.addRangeKey(r)
+	ls.addRangeKey(r)
 	for _, part := range r.Parts {
 		r.itemCount += len(part.Reads) + len(part.Writes)
 	}
-	key, statistics := h.lockStatistics.chooseQueueKey(r)
+	key, statistics := ls.lockStatistics.chooseQueueKey(r)
 	name := lockQueueName{s, key}
-	q, isShared := h.lockQueues[name], name.key != "" && r.canShareLock()
+	q, isShared := ls.lockQueues[name], name.key != "" && r.canShareLock()
 	if q == nil || !isShared {
-		q = &lockQueue{lockQueueName: name, statistics: statistics, lastGrantAt: h.process.Now}
+		q = &lockQueue{lockQueueName: name, statistics: statistics, lastGrantAt: ls.process.Now}
 	}
-	if failure := h.admitLockRequest(q, r); failure != nil {
-		h.sendResponse(s, request.Id, &wire.Response{Failure: failure})
+	if failure := ls.admitLockRequest(q, r); failure != nil {
+		ls.sessions.sendResponse(s, request.Id, &wire.Response{Failure: failure})
 		return
 	}
 	if isShared {
-		h.lockQueues[name] = q
+		ls.lockQueues[name] = q
 	}
-	q.statistics.addWaitingRequest(h.process.Now)
-	h.lockRequestCount++
-	h.lockRequestBytes += r.bytes
+	q.statistics.addWaitingRequest(ls.process.Now)
+	ls.lockRequestCount++
+	ls.lockRequestBytes += r.bytes
 	index := q.findIndex(r)
 	q.requests = slices.Insert(q.requests, index, r)
-	if shard, _ := r.findShard(key); isShared && q.statistics.hasBacklog(h.process.Now) && h.leadsShard(shard) {
-		h.prefetchReads(r, shard)
+	if shard, _ := r.findShard(key); isShared && q.statistics.hasBacklog(ls.process.Now) && ls.leadsShard(shard) {
+		ls.prefetchReads(r, shard)
 	}
 	// The members of a failed batch keep their age at the leader.
 	if q.pending == nil || index == 0 && r.GrantCount > 0 && q.pending.members == nil {
-		h.startLock(q, 0)
+		ls.startLock(q, 0)
 	}
 }
 
@@ -148,41 +148,41 @@ func (q *lockQueue) estimateWait(aheadCount int, now time.Duration) time.Duratio
 	return max(minWait, min(wait, 3*(now-q.requests[0].arrivedAt)/2))
 }
 
-func (h *Frontend) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure {
+func (ls *lockService) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure {
 	for _, part := range r.Parts { // a transaction that cannot commit must not hold a lock
-		if h.routes.FindLeader(part.Shard) == 0 {
+		if ls.routes.FindLeader(part.Shard) == 0 {
 			return wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", part.Shard)
 		}
 	}
 	// The leader estimates the time of the clients ahead, and knows nothing of their members.
-	wait := q.estimateWait(q.findIndex(r), h.process.Now)
+	wait := q.estimateWait(q.findIndex(r), ls.process.Now)
 	if r.GrantCount == 0 {
 		// The other clients' batches grow to twice their present mean size before their grants.
 		wait = max(wait, time.Duration(2*q.statistics.waitingCount-len(q.requests))*q.statistics.memberTime)
 	}
 	isTooLate := wire.ExceedsTimeout(wait, r.TimeoutMs)
-	isFull := h.lockRequestCount >= h.limits.Requests ||
-		h.lockRequestCount > 0 && h.lockRequestBytes+r.bytes > h.limits.RequestBytes
-	if isTooLate && h.process.Now < q.statistics.overloadEndsAt {
-		q.statistics.overloadEndsAt = h.process.Now + overloadWindow
+	isFull := ls.lockRequestCount >= ls.limits.Requests ||
+		ls.lockRequestCount > 0 && ls.lockRequestBytes+r.bytes > ls.limits.RequestBytes
+	if isTooLate && ls.process.Now < q.statistics.overloadEndsAt {
+		q.statistics.overloadEndsAt = ls.process.Now + overloadWindow
 	}
 	if isTooLate || isFull {
-		h.process.Counters.OverloadRefusals++
+		ls.process.Counters.OverloadRefusals++
 		return wire.NewLockQueueFailure(q.key, q.statistics.waitingCount, !isTooLate)
 	}
 	return nil
 }
 
 // answerLockRequest removes r from q.
-func (h *Frontend) answerLockRequest(q *lockQueue, r *lockRequest, response *wire.Response) {
+func (ls *lockService) answerLockRequest(q *lockQueue, r *lockRequest, response *wire.Response) {
 	q.statistics.waitingCount--
-	h.lockRequestCount--
-	h.lockRequestBytes -= r.bytes
+	ls.lockRequestCount--
+	ls.lockRequestBytes -= r.bytes
 	q.requests = fifo.RemoveAt(q.requests, slices.Index(q.requests, r))
-	if len(q.requests) == 0 && h.lockQueues[q.lockQueueName] == q {
-		delete(h.lockQueues, q.lockQueueName)
+	if len(q.requests) == 0 && ls.lockQueues[q.lockQueueName] == q {
+		delete(ls.lockQueues, q.lockQueueName)
 	}
-	h.sendResponse(q.session, r.requestID, response)
+	ls.sessions.sendResponse(q.session, r.requestID, response)
 }
 
 // isLate reports whether r has no time left to commit in a batch of memberCount members.
@@ -196,15 +196,15 @@ func (q *lockQueue) isLate(r *lockRequest, memberCount int, now time.Duration) b
 }
 
 // refuseLateRequests removes the requests of q that have no time left to commit, or no client.
-func (h *Frontend) refuseLateRequests(q *lockQueue) {
+func (ls *lockService) refuseLateRequests(q *lockQueue) {
 	memberCount := q.countNextMembers()
 	for index := 0; index < min(len(q.requests), maxBatchMembers); {
 		r := q.requests[index]
-		if q.session.isClosed || q.isLate(r, min(len(q.requests), memberCount), h.process.Now) {
+		if q.session.isClosed || q.isLate(r, min(len(q.requests), memberCount), ls.process.Now) {
 			if !q.session.isClosed {
-				q.statistics.overloadEndsAt = h.process.Now + overloadWindow
+				q.statistics.overloadEndsAt = ls.process.Now + overloadWindow
 			}
-			h.answerLockRequest(q, r, &wire.Response{Failure: wire.NewLockQueueFailure(q.key, q.statistics.waitingCount, false)})
+			ls.answerLockRequest(q, r, &wire.Response{Failure: wire.NewLockQueueFailure(q.key, q.statistics.waitingCount, false)})
 		} else {
 			index++
 		}

@@ -31,17 +31,17 @@ func (r *lockRequest) findShard(key string) (shard uint32, found bool) {
 }
 
 // redirectRequests sends the requests of q that write key to that object's leader.
-func (h *Frontend) redirectRequests(q *lockQueue, key string) {
+func (ls *lockService) redirectRequests(q *lockQueue, key string) {
 	for _, r := range slices.Clone(q.requests) {
 		if shard, found := r.findShard(key); found && r.mayRedirect() {
-			shard = h.chooseShard(key, 0, wire.EncodeLocation(shard))
-			redirect := &wire.LockGrant{Key: key, Shards: []uint32{shard}, LeaderHttpAddress: h.getLeaderAddress(shard)}
-			h.process.Counters.LockRedirects++
-			h.answerLockRequest(q, r, &wire.Response{Grant: redirect})
+			shard = ls.locator.chooseShard(key, 0, wire.EncodeLocation(shard))
+			redirect := &wire.LockGrant{Key: key, Shards: []uint32{shard}, LeaderHttpAddress: ls.getLeaderAddress(shard)}
+			ls.process.Counters.LockRedirects++
+			ls.answerLockRequest(q, r, &wire.Response{Grant: redirect})
 		}
 	}
 }
 
-func (h *Frontend) getLeaderAddress(shard uint32) string {
-	return h.process.Layout.FindServer(h.routes.FindLeader(shard)).GetHttpAddress()
+func (ls *lockService) getLeaderAddress(shard uint32) string {
+	return ls.process.Layout.FindServer(ls.routes.FindLeader(shard)).GetHttpAddress()
 }

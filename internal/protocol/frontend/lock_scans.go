@@ -27,9 +27,9 @@ func (r *lockRequest) readsContendedKey() bool {
 
 // addRangeKey makes r queue for the start of its first scan on a shard that it writes, unless it reads a hot object.
 // Its other contended keys are the entries of an earlier page, which the next run will not write.
-func (h *Frontend) addRangeKey(r *lockRequest) {
+func (ls *lockService) addRangeKey(r *lockRequest) {
 	index := slices.IndexFunc(r.Scans, func(scan *wire.ScanRequest) bool {
-		return r.countWrites(scan.Shard) > 0 && h.getShard(scan.Start) == scan.Shard
+		return r.countWrites(scan.Shard) > 0 && ls.locator.getShard(scan.Start) == scan.Shard
 	})
 	if index < 0 || r.readsContendedKey() {
 		return

@@ -30,9 +30,9 @@ func (r *lockRequest) mayYield(now time.Duration) bool {
 
 // chooseLockPriority makes a slow request younger than all that have arrived before it. A restart keeps that priority,
 // as wait-die requires.
-func (h *Frontend) chooseLockPriority(oldest *lockRequest) uint64 {
-	if oldest.isSlow() && oldest.mayYield(h.process.Now) {
-		return h.process.GetClusterTime() - uint64((h.process.Now - oldest.arrivedAt).Microseconds())
+func (ls *lockService) chooseLockPriority(oldest *lockRequest) uint64 {
+	if oldest.isSlow() && oldest.mayYield(ls.process.Now) {
+		return ls.process.GetClusterTime() - uint64((ls.process.Now - oldest.arrivedAt).Microseconds())
 	}
 	return oldest.Priority
 }

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/advisory"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
 )
 
 // The front end acquires an advisory lock in up to three steps: the oldest request's part on the contended object's
@@ -28,9 +31,17 @@ const (
 	maxImmediateRestarts = 3
 )
 
-// lockTable has the advisory locks that this server acquires or has granted.
-type lockTable struct {
-	locks       map[uint64]*advisoryLock
+// lockService has the advisory locks that this server acquires or has granted, and the requests for them.
+type lockService struct {
+	process  *nodestate.State
+	routes   *route.Table
+	limits   *Limits
+	calls    *callTable
+	locator  *locator
+	sessions *sessionTable
+
+	lockQueueTable
+	byID        map[uint64]*advisoryLock
 	activeLocks []*advisoryLock // may include ended locks
 
 	copies        copyTable
@@ -62,46 +73,46 @@ type advisoryLock struct {
 }
 
 // startLock starts to acquire a lock for the requests of q, in place of any that is being acquired.
-func (h *Frontend) startLock(q *lockQueue, restartCount int) {
-	lock := &advisoryLock{id: h.process.DrawID(), queue: q, restartCount: restartCount}
+func (ls *lockService) startLock(q *lockQueue, restartCount int) {
+	lock := &advisoryLock{id: ls.process.DrawID(), queue: q, restartCount: restartCount}
 	if q.pending != nil {
 		lock.movedKeys = q.pending.movedKeys
-		h.endLock(q.pending, nil)
+		ls.endLock(q.pending, nil)
 		q.pending = nil
 	}
-	h.refuseLateRequests(q)
+	ls.refuseLateRequests(q)
 	if len(q.requests) == 0 {
 		return
 	}
 	oldest := q.requests[0]
-	lock.priority, q.pending, h.locks[lock.id] = h.chooseLockPriority(oldest), lock, lock
-	h.activeLocks = append(h.activeLocks, lock)
+	lock.priority, q.pending, ls.byID[lock.id] = ls.chooseLockPriority(oldest), lock, lock
+	ls.activeLocks = append(ls.activeLocks, lock)
 	if q.key == "" {
 		lock.members = []*lockRequest{oldest}
-		h.lockAllParts(lock)
+		ls.lockAllParts(lock)
 		return
 	}
-	calls := h.planFirstLock(lock, oldest)
-	h.startLockStep(lock, calls, func(response *wire.Response) {
+	calls := ls.planFirstLock(lock, oldest)
+	ls.startLockStep(lock, calls, func(response *wire.Response) {
 		switch code := response.Failure.GetCode(); {
 		case len(response.Redirects) > 0 || code == wire.Code_CODE_LOCKED:
-			h.restartLock(lock, response.Failure)
+			ls.restartLock(lock, response.Failure)
 		case response.Failure != nil:
-			h.answerLockRequest(q, oldest, &wire.Response{Failure: response.Failure})
-			h.startLock(q, 0)
+			ls.answerLockRequest(q, oldest, &wire.Response{Failure: response.Failure})
+			ls.startLock(q, 0)
 		default:
 			lock.items = response.Items
-			lock.usesCopies = q.statistics.hasBacklog(h.process.Now) && h.leadsShard(lock.shards[0])
-			h.waitUntil(func() bool { return !h.isPausedByMoves(lock) }, func() { h.chooseMembers(lock, oldest) })
+			lock.usesCopies = q.statistics.hasBacklog(ls.process.Now) && ls.leadsShard(lock.shards[0])
+			ls.waitUntil(func() bool { return !ls.isPausedByMoves(lock) }, func() { ls.chooseMembers(lock, oldest) })
 		}
 	})
 }
 
 // startLockStep sends calls, and calls done with their response unless lock has ended by then.
-func (h *Frontend) startLockStep(lock *advisoryLock, calls []call, done func(*wire.Response)) {
+func (ls *lockService) startLockStep(lock *advisoryLock, calls []call, done func(*wire.Response)) {
 	for i := range calls {
 		if part := calls[i].request.Lock; part != nil {
-			lock.queue.requests[0].setYielding(part, h.process.Now)
+			lock.queue.requests[0].setYielding(part, ls.process.Now)
 		}
 		if request := &calls[i].request; request.Lock != nil && !slices.Contains(lock.shards, request.Shard) {
 			lock.shards = append(lock.shards, request.Shard)
@@ -111,7 +122,7 @@ func (h *Frontend) startLockStep(lock *advisoryLock, calls []call, done func(*wi
 		done(&wire.Response{})
 		return
 	}
-	h.startCalls(lock.queue.session, calls, false, func(response *wire.Response) {
+	ls.calls.startCalls(lock.queue.session, calls, false, func(response *wire.Response) {
 		if lock.isEnded {
 			return
 		}
@@ -126,79 +137,79 @@ func (h *Frontend) startLockStep(lock *advisoryLock, calls []call, done func(*wi
 }
 
 // restartLock follows a refusal of lock, or a redirect to another shard, for which failure is nil.
-func (h *Frontend) restartLock(lock *advisoryLock, failure *wire.Failure) {
+func (ls *lockService) restartLock(lock *advisoryLock, failure *wire.Failure) {
 	if key := failure.GetQueueKey(); key != "" {
-		h.redirectRequests(lock.queue, key)
+		ls.redirectRequests(lock.queue, key)
 	} else if failure != nil {
 		lock.queue.recordOverlap()
 	}
-	h.process.Counters.LockRestarts++
+	ls.process.Counters.LockRestarts++
 	if lock.restartCount < maxImmediateRestarts {
-		h.startLock(lock.queue, lock.restartCount+1)
+		ls.startLock(lock.queue, lock.restartCount+1)
 	} else {
-		h.endLock(lock, nil)
+		ls.endLock(lock, nil)
 		lock.needsRestart = true
 	}
 }
 
 // chooseMembers follows the grant of the part of oldest on the first shard.
-func (h *Frontend) chooseMembers(lock *advisoryLock, oldest *lockRequest) {
+func (ls *lockService) chooseMembers(lock *advisoryLock, oldest *lockRequest) {
 	if lock.isEnded {
 		return
 	}
 	q := lock.queue
-	if q.isClientSilent(h.process.Now) {
-		h.endLock(lock, nil)
+	if q.isClientSilent(ls.process.Now) {
+		ls.endLock(lock, nil)
 		lock.needsRestart = true
 		return
 	}
-	h.refuseLateRequests(q)
+	ls.refuseLateRequests(q)
 	lock.members = slices.Clone(q.requests[:q.countNextMembers()])
 	lock.isFull = len(lock.members) < len(q.requests)
 	switch isAlone := len(lock.members) == 1 && lock.members[0] == oldest; {
 	case len(lock.members) == 0:
-		h.startLock(q, 0)
-	case isAlone && len(oldest.Parts) == 1 && len(h.listLateReads(lock, true)) == 0:
-		h.fetchReferents(lock, 0)
+		ls.startLock(q, 0)
+	case isAlone && len(oldest.Parts) == 1 && len(ls.listLateReads(lock, true)) == 0:
+		ls.fetchReferents(lock, 0)
 	default:
-		h.lockAllParts(lock)
+		ls.lockAllParts(lock)
 	}
 }
 
-func (h *Frontend) lockAllParts(lock *advisoryLock) {
-	h.startLockStep(lock, h.planAllLocks(lock), func(response *wire.Response) {
+func (ls *lockService) lockAllParts(lock *advisoryLock) {
+	ls.startLockStep(lock, ls.planAllLocks(lock), func(response *wire.Response) {
 		lock.items = append(lock.items, response.Items...)
 		switch {
 		case response.Failure.GetCode() == wire.Code_CODE_LOCKED:
-			h.restartLock(lock, response.Failure)
+			ls.restartLock(lock, response.Failure)
 		case response.Failure == nil && len(response.Redirects) > 0 && lock.restartCount < maxRedirects:
 			lock.restartCount++
-			h.lockAllParts(lock)
+			ls.lockAllParts(lock)
 		default: // the commit reports any other failure
-			h.fetchReferents(lock, 0)
+			ls.fetchReferents(lock, 0)
 		}
 	})
 }
 
 // fetchReferents completes the items of lock and grants it. It has waited for pending copies waitCount times.
-func (h *Frontend) fetchReferents(lock *advisoryLock, waitCount int) {
+func (ls *lockService) fetchReferents(lock *advisoryLock, waitCount int) {
 	const maxWaitCount = 2 // for the members' reads, and for their referents
 	if lock.isEnded {
 		return
 	}
-	items := h.collectItems(lock)
-	defer h.advanceCopies()
+	items := ls.collectItems(lock)
+	defer ls.advanceCopies()
 	if waitCount == 0 {
 		lock.missingKeys = items.missingKeys
 	}
-	if waitCount < maxWaitCount && h.awaitCopies(lock, items, func() { h.fetchReferents(lock, waitCount+1) }) {
+	if waitCount < maxWaitCount && ls.awaitCopies(lock, items, func() { ls.fetchReferents(lock, waitCount+1) }) {
 		return
 	}
 	lock.items, lock.staleKeys = append(lock.items, items.copies...), items.missingKeys
-	calls := append(h.planLockedReads(lock, items.unreadKeys), planScans(lock.members)...)
-	h.startLockStep(lock, calls, func(response *wire.Response) {
+	calls := append(ls.planLockedReads(lock, items.unreadKeys), planScans(lock.members)...)
+	ls.startLockStep(lock, calls, func(response *wire.Response) {
 		lock.items, lock.pages = append(lock.items, response.Items...), response.Pages
-		h.grantLock(lock)
+		ls.grantLock(lock)
 	})
 }
 
@@ -216,38 +227,38 @@ func (l *advisoryLock) omitPreparedWrites() {
 	})
 }
 
-func (h *Frontend) grantLock(lock *advisoryLock) {
-	q, now := lock.queue, h.process.Now
+func (ls *lockService) grantLock(lock *advisoryLock) {
+	q, now := lock.queue, ls.process.Now
 	// The wait for the other keys may have used up the time of the oldest member, whose run would waste the lock.
 	if q.isLate(lock.members[0], 1, now) {
-		h.startLock(q, 0)
+		ls.startLock(q, 0)
 		return
 	}
 	lock.omitPreparedWrites()
-	h.process.Counters.LockGrants++
-	h.process.Counters.BatchMembers += uint64(len(lock.members))
+	ls.process.Counters.LockGrants++
+	ls.process.Counters.BatchMembers += uint64(len(lock.members))
 	lock.lease, lock.grantedAt, lock.memberCount = computeLease(lock.members), now, len(lock.members)
 	lock.roundTrip = time.Duration(lock.members[0].RoundTripUs) * time.Microsecond
 	lock.isShareable = lock.members[0].canShareLock()
-	h.renewLock(lock, lock.lease)
+	ls.renewLock(lock, lock.lease)
 	brief := &wire.LockGrant{Lock: lock.id, LeaseUs: uint32(lock.lease.Microseconds())}
 	grant := &wire.LockGrant{
 		Lock: lock.id, LeaseUs: brief.LeaseUs, Shards: lock.shards, Key: q.key, StaleKeys: lock.staleKeys,
 		WaitUs: uint32((now - lock.members[0].arrivedAt).Microseconds()),
 	}
 	if q.key != "" {
-		grant.LeaderHttpAddress = h.getLeaderAddress(lock.shards[0])
+		grant.LeaderHttpAddress = ls.getLeaderAddress(lock.shards[0])
 	}
 	for _, member := range lock.members {
 		grant.Members = append(grant.Members, member.Member)
 		lock.requestBytes += member.bytes
 	}
 	// The leaders keep the members' keys for as long as the client renews the lease, so the lock counts as a request.
-	h.lockRequestCount++
-	h.lockRequestBytes += lock.requestBytes
-	h.answerLockRequest(q, lock.members[0], &wire.Response{Grant: grant, Items: lock.items, Pages: lock.pages})
+	ls.lockRequestCount++
+	ls.lockRequestBytes += lock.requestBytes
+	ls.answerLockRequest(q, lock.members[0], &wire.Response{Grant: grant, Items: lock.items, Pages: lock.pages})
 	for _, member := range lock.members[1:] {
-		h.answerLockRequest(q, member, &wire.Response{Grant: brief})
+		ls.answerLockRequest(q, member, &wire.Response{Grant: brief})
 	}
 	const smoothing = 8
 	q.grantInterval += (now - q.lastGrantAt - q.grantInterval) / smoothing
@@ -258,7 +269,7 @@ func (h *Frontend) grantLock(lock *advisoryLock) {
 	q.batchCapacity += (float64(batchCapacity) - q.batchCapacity) / smoothing
 	q.lastGrantAt, q.pending, q.overlapScore = now, nil, max(q.overlapScore-1, 0)
 	lock.members, lock.items, lock.pages = nil, nil, nil
-	h.startLock(q, 0)
+	ls.startLock(q, 0)
 }
 
 // computeLease doubles the lease for each grant that a member has failed to use.
@@ -275,117 +286,121 @@ func computeLease(members []*lockRequest) time.Duration {
 }
 
 // renewLock makes lock expire after lease, unless that changes little.
-func (h *Frontend) renewLock(lock *advisoryLock, lease time.Duration) {
+func (ls *lockService) renewLock(lock *advisoryLock, lease time.Duration) {
 	const minChangedFraction = 8
-	now := h.process.Now
+	now := ls.process.Now
 	if lock.isEnded || (now+lease-lock.expiresAt).Abs() < lock.lease/minChangedFraction || now-lock.grantedAt > maxRenewalPeriod {
 		return
 	}
 	lock.expiresAt = now + lease
 	for _, shard := range lock.shards {
-		h.sendRelease(shard, lock.id, lease)
+		ls.calls.sendRelease(shard, lock.id, lease)
 	}
 }
 
 // endLock releases lock, which may be nil, except on the shards of parts: their Prepares or validations do that.
-func (h *Frontend) endLock(lock *advisoryLock, parts []*wire.Part) {
+func (ls *lockService) endLock(lock *advisoryLock, parts []*wire.Part) {
 	if lock == nil || lock.isEnded {
 		return
 	}
 	lock.isEnded = true
-	delete(h.locks, lock.id)
+	delete(ls.byID, lock.id)
 	if lock.lease != 0 {
-		h.lockRequestCount--
-		h.lockRequestBytes -= lock.requestBytes
+		ls.lockRequestCount--
+		ls.lockRequestBytes -= lock.requestBytes
 	}
 	if len(parts) > 0 {
-		if holdTime := h.process.Now - lock.grantedAt; lock.isShareable {
+		if holdTime := ls.process.Now - lock.grantedAt; lock.isShareable {
 			lock.queue.statistics.recordRunTime(holdTime, lock.roundTrip, lock.memberCount, lock.isFull)
 		}
 		lock.queue.statistics.recordMissingKeys(lock.missingKeys, parts)
 	}
 	for _, shard := range lock.shards {
 		if _, found := wire.FindPart(parts, shard); !found {
-			h.sendRelease(shard, lock.id, 0)
+			ls.calls.sendRelease(shard, lock.id, 0)
 		}
 	}
 }
 
 // findRequestLock returns the granted lock that request is made under, or nil.
-func (h *Frontend) findRequestLock(request *wire.Request) *advisoryLock {
-	if len(h.locks) == 0 {
+func (ls *lockService) findRequestLock(request *wire.Request) *advisoryLock {
+	if len(ls.byID) == 0 {
 		return nil
 	}
-	return h.findGrantedLock(cmp.Or(request.GetCommit().GetTransaction(), request.GetRead().GetTransaction(),
+	return ls.findGrantedLock(cmp.Or(request.GetCommit().GetTransaction(), request.GetRead().GetTransaction(),
 		request.GetScan().GetTransaction(), request.GetTraverse().GetTransaction(), request.GetQuery().GetTransaction(),
 		request.GetValidate().GetTransaction()))
 }
 
 // extendLock precedes a read for the owner of lock. A lease limits the client's time, and not this server's: that would
 // waste the lock of every run whose read has to wait for an undecided write.
-func (h *Frontend) extendLock(lock *advisoryLock) {
-	h.renewLock(lock, max(lock.lease, min(requestLeaseFactor*lock.lease, advisory.AcquisitionTimeout)))
+func (ls *lockService) extendLock(lock *advisoryLock) {
+	ls.renewLock(lock, max(lock.lease, min(requestLeaseFactor*lock.lease, advisory.AcquisitionTimeout)))
 }
 
 // beginLockedRequest takes a request under lock.
-func (h *Frontend) beginLockedRequest(lock *advisoryLock, request *wire.Request) {
+func (ls *lockService) beginLockedRequest(lock *advisoryLock, request *wire.Request) {
 	switch commit := request.GetCommit(); {
 	case request.GetValidate() != nil:
-		h.endLock(lock, request.GetValidate().Parts)
+		ls.endLock(lock, request.GetValidate().Parts)
 	case commit == nil || len(commit.GroupChanges) > 0: // the front end first reads the objects that move
-		h.extendLock(lock)
-		h.recordLateReads(lock, request.GetRead())
+		ls.extendLock(lock)
+		ls.recordLateReads(lock, request.GetRead())
 	}
 }
 
 // endCommittedLock ends and returns the lock that commit is made under, or returns nil.
-func (h *Frontend) endCommittedLock(commit *wire.Commit) *advisoryLock {
-	lock := h.findGrantedLock(commit.Transaction)
+func (ls *lockService) endCommittedLock(commit *wire.Commit) *advisoryLock {
+	lock := ls.findGrantedLock(commit.Transaction)
 	if commit.HasAdvisoryLock, commit.LockPriority = lock != nil, 0; lock != nil {
 		commit.LockPriority = lock.priority
 	}
 	if lock != nil || commit.ContendedKey != "" {
-		commit.Priority = wire.NewQueuePriority(h.process.GetClusterTime())
+		commit.Priority = wire.NewQueuePriority(ls.process.GetClusterTime())
 	}
-	if lock != nil && !lock.queue.statistics.hasBacklog(h.process.Now) {
+	if lock != nil && !lock.queue.statistics.hasBacklog(ls.process.Now) {
 		commit.IsDirect = false // so that this server and the coordinator keep pacing their flushes
 	}
-	h.endLock(lock, commit.Parts)
+	ls.endLock(lock, commit.Parts)
 	return lock
 }
 
 // findGrantedLock returns nil unless id names a lock that this server has granted.
-func (h *Frontend) findGrantedLock(id uint64) *advisoryLock {
-	if lock := h.locks[id]; lock != nil && lock.lease != 0 {
+func (ls *lockService) findGrantedLock(id uint64) *advisoryLock {
+	if lock := ls.byID[id]; lock != nil && lock.lease != 0 {
 		return lock
 	}
 	return nil
 }
 
-// sendRelease makes the advisory locks of transaction on shard end after lease, which may be 0.
-func (h *Frontend) sendRelease(shard uint32, transaction uint64, lease time.Duration) {
-	if leader := h.routes.FindLeader(shard); leader != 0 {
-		outgoing := h.links.Send(leader)
-		outgoing.Releases = append(outgoing.Releases, &wire.ShardRelease{
-			Shard: shard, Release: &wire.Release{Transaction: transaction}, LeaseUs: uint32(lease.Microseconds()),
-		})
-	}
-}
-
 // advanceLocks restarts the locks that wait for a tick, and ends those that have expired or lost their session.
-func (h *Frontend) advanceLocks() {
-	for _, lock := range h.activeLocks { // startLock appends locks that need no visit
+func (ls *lockService) advanceLocks() {
+	for _, lock := range ls.activeLocks { // startLock appends locks that need no visit
 		switch q := lock.queue; {
 		case q.pending == lock && (lock.needsRestart || q.session.isClosed):
-			h.startLock(q, lock.restartCount)
-		case lock.lease != 0 && (q.session.isClosed || h.process.Now > lock.expiresAt+lock.lease):
-			h.endLock(lock, nil)
+			ls.startLock(q, lock.restartCount)
+		case lock.lease != 0 && (q.session.isClosed || ls.process.Now > lock.expiresAt+lock.lease):
+			ls.endLock(lock, nil)
 		}
 	}
-	h.activeLocks = slices.DeleteFunc(h.activeLocks, func(lock *advisoryLock) bool {
+	ls.activeLocks = slices.DeleteFunc(ls.activeLocks, func(lock *advisoryLock) bool {
 		return lock.isEnded && lock.queue.pending != lock
 	})
-	h.copies.removeExpired(h.process.Now)
-	h.advanceCopies()
-	h.lockStatistics.decayCounts(h.process.Now)
+	ls.copies.removeExpired(ls.process.Now)
+	ls.advanceCopies()
+	ls.lockStatistics.decayCounts(ls.process.Now)
+}
+
+func (ls *lockService) isUnderLock(request *wire.Request) bool {
+	if request.GetCommit().GetContendedKey() != "" { // a batch of calls, for which the next one waits
+		return true
+	}
+	return ls.findRequestLock(request) != nil
+}
+
+func (ls *lockService) findContention(transaction uint64) affinity.Contention {
+	if lock := ls.findGrantedLock(transaction); lock != nil {
+		return affinity.Contention{Key: lock.queue.key, TransactionCount: lock.memberCount}
+	}
+	return affinity.Contention{}
 }

@@ -10,7 +10,7 @@ import (
 
 // needsMeasurement reports whether the stored bytes that commit rewrites could exceed their limit although
 // each leader's part is within it.
-func (h *Frontend) needsMeasurement(commit *wire.Commit) bool {
+func (cs *commitService) needsMeasurement(commit *wire.Commit) bool {
 	maxBytes := 0
 	for _, part := range commit.Parts {
 		maxBytes += len(part.Adds) * keyspace.MaxCounterSetBytes
@@ -24,13 +24,13 @@ func (h *Frontend) needsMeasurement(commit *wire.Commit) bool {
 }
 
 // measureAndCommit asks the leaders how many stored bytes commit rewrites, and refuses or starts it.
-func (h *Frontend) measureAndCommit(op *operation, commit *wire.Commit, plan relocation.Result) {
+func (cs *commitService) measureAndCommit(op *operation, commit *wire.Commit, plan relocation.Result) {
 	calls := make([]call, len(commit.Parts))
 	for i, part := range commit.Parts {
 		edits := slices.DeleteFunc(slices.Clone(part.Writes), func(write *wire.Write) bool { return len(write.RefEdits) == 0 })
 		calls[i].request.Shard, calls[i].request.Measure = part.Shard, &wire.Part{Writes: edits, Adds: part.Adds}
 	}
-	h.startCalls(op.session, calls, false, func(response *wire.Response) {
+	cs.calls.startCalls(op.session, calls, false, func(response *wire.Response) {
 		var byteCount uint64
 		for i, part := range commit.Parts {
 			part.MeasuredBytes = &calls[i].measuredBytes
@@ -38,11 +38,11 @@ func (h *Frontend) measureAndCommit(op *operation, commit *wire.Commit, plan rel
 		}
 		switch {
 		case response.Failure != nil:
-			h.finish(op, response)
+			op.finish(response)
 		case byteCount > keyspace.MaxRewrittenBytes:
-			h.finish(op, &wire.Response{Failure: wire.NewRewriteFailure(byteCount)})
+			op.finish(&wire.Response{Failure: wire.NewRewriteFailure(byteCount)})
 		default:
-			h.indexAndCommit(op, commit, plan)
+			cs.indexAndCommit(op, commit, plan)
 		}
 	})
 }

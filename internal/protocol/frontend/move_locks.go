@@ -20,14 +20,14 @@ func (l *moveLocks) addShard(shard uint32) {
 
 // releaseMoveLocks releases locks, which may be nil, except on the shards of parts: their Prepares do that.
 // The writers of an object that does not move after all would otherwise wait until they expire.
-func (h *Frontend) releaseMoveLocks(locks *moveLocks, parts []*wire.Part) {
+func (cs *commitService) releaseMoveLocks(locks *moveLocks, parts []*wire.Part) {
 	if locks == nil {
 		return
 	}
 	locks.shards = slices.DeleteFunc(locks.shards, func(shard uint32) bool {
 		_, isParticipant := wire.FindPart(parts, shard)
 		if !isParticipant {
-			h.sendRelease(shard, locks.transaction, 0)
+			cs.calls.sendRelease(shard, locks.transaction, 0)
 		}
 		return !isParticipant
 	})

@@ -23,7 +23,7 @@ type operation struct {
 	versions     []uint64      // of response
 	clock        []byte        //
 
-	// These call the methods of Frontend with the same names for this operation. They are created only once.
+	// These call the methods with the same names for this operation. They are created only once.
 	finish, finishCommit, finishValidation, sendValidation func(*wire.Response)
 }
 
@@ -120,7 +120,7 @@ func (h *Frontend) newOperation(s *session) *operation {
 
 func (h *Frontend) bindContinuations(op *operation) {
 	op.finish = func(response *wire.Response) { h.finish(op, response) }
-	op.finishCommit = func(response *wire.Response) { h.finishCommit(op, response) }
-	op.finishValidation = func(response *wire.Response) { h.finishValidation(op, response) }
-	op.sendValidation = func(response *wire.Response) { h.sendValidation(op, response) }
+	op.finishCommit = func(response *wire.Response) { h.commits.finishCommit(op, response) }
+	op.finishValidation = func(response *wire.Response) { h.reads.finishValidation(op, response) }
+	op.sendValidation = func(response *wire.Response) { h.reads.sendValidation(op, response) }
 }

@@ -26,27 +26,18 @@ func (h *placementEnvironment) HasSpareCapacity() bool { return h.process.Schedu
 func (h *placementEnvironment) StartMoves(batch *affinity.Batch) {
 	h.process.Scheduler.Placement.Spend(workcost.EstimateCommitCost(batch.Commit))
 	frontend := (*Frontend)(h)
-	frontend.moveBetweenBatches(batch, func() {
+	frontend.locks.moveBetweenBatches(batch, func() {
 		op := frontend.newOperation(&session{})
 		op.moves = batch
-		frontend.commit(op, batch.Commit)
+		frontend.commits.commit(op, batch.Commit)
 	})
 }
 
 // finishMoves acknowledges a success at once, because nobody asks for the outcome.
 func (h *Frontend) finishMoves(batch *affinity.Batch, failure *wire.Failure) {
 	if failure == nil && batch.Acknowledgement != nil {
-		if leader := h.routes.FindLeader(batch.Acknowledgement.Shard); leader != 0 {
-			h.links.SendAcknowledge(leader, batch.Acknowledgement)
-		}
+		h.calls.sendAcknowledgement(batch.Acknowledgement)
 	}
-	h.resumeBatches(batch)
+	h.locks.resumeBatches(batch)
 	batch.Finish(failure)
-}
-
-func (h *Frontend) findContention(transaction uint64) affinity.Contention {
-	if lock := h.findGrantedLock(transaction); lock != nil {
-		return affinity.Contention{Key: lock.queue.key, TransactionCount: lock.memberCount}
-	}
-	return affinity.Contention{}
 }

@@ -23,7 +23,7 @@ func (h *Frontend) forwardSnapshotRequest(op *operation, request *wire.SnapshotR
 		h.finish(op, &wire.Response{Failure: wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "server %d is unreachable", server)})
 		return
 	}
-	id := h.startForward(server, 0, func(response *wire.Response) {
+	id := h.forwards.startForward(server, 0, func(response *wire.Response) {
 		switch response.Failure.GetCode() {
 		case wire.Code_CODE_NOT_LEADER:
 			h.routes.HandleNotLeader(server, request.Shard)

@@ -15,28 +15,28 @@ type traversal struct {
 	isCopied      bool
 }
 
-func (h *Frontend) traverse(op *operation, request *wire.TraverseRequest) {
-	h.continueTraversal(&traversal{operation: op, Traversal: view.NewTraversal(request, maxResponseBytes), request: request})
+func (rs *readService) traverse(op *operation, request *wire.TraverseRequest) {
+	rs.continueTraversal(&traversal{operation: op, Traversal: view.NewTraversal(request, maxResponseBytes), request: request})
 }
 
 // continueTraversal starts the next round of t, or ends it.
-func (h *Frontend) continueTraversal(t *traversal) {
+func (rs *readService) continueTraversal(t *traversal) {
 	if failure := t.checkRights(); failure != nil {
-		h.finish(t.operation, &wire.Response{Failure: failure})
+		t.finish(&wire.Response{Failure: failure})
 		return
 	}
 	keys, search := t.PlanRound()
 	if len(keys) == 0 {
-		h.finishTraversal(t)
+		rs.finishTraversal(t)
 		return
 	}
 	read := &wire.ReadRequest{Keys: keys, SkipsCache: t.request.SkipsCache}
 	if t.responseCount == 0 && len(keys) == len(t.request.Locations) {
 		read.Locations = t.request.Locations
 	}
-	calls := h.splitRead(read)
+	calls := rs.locator.splitRead(read)
 	if t.request.PrefersAtomic && t.responseCount == 0 && len(calls) == 1 {
-		search.Id, search.Priority = h.process.DrawID(), h.process.GetClusterTime()
+		search.Id, search.Priority = rs.process.DrawID(), rs.process.GetClusterTime()
 		search.Step, search.LockUs = wire.ViewStep_VIEW_STEP_COPY, uint32(view.MinLockTimeout.Microseconds())
 	}
 	if search.Depth > 0 || search.Step == wire.ViewStep_VIEW_STEP_COPY {
@@ -46,12 +46,12 @@ func (h *Frontend) continueTraversal(t *traversal) {
 	}
 	done := func(response *wire.Response) {
 		if response.Failure != nil {
-			h.finish(t.operation, response)
+			t.finish(response)
 		} else {
-			h.continueTraversal(t)
+			rs.continueTraversal(t)
 		}
 	}
-	h.startGroup(&callGroup{session: t.session, subscribes: !read.SkipsCache, takeResponse: t.takeResponse, done: done}, calls)
+	rs.calls.startGroup(&callGroup{session: t.session, subscribes: !read.SkipsCache, takeResponse: t.takeResponse, done: done}, calls)
 }
 
 func (t *traversal) checkRights() *wire.Failure {
@@ -74,18 +74,18 @@ func (t *traversal) takeResponse(_ *wire.ShardRequest, response *wire.ShardRespo
 }
 
 // finishTraversal makes the result consistent if the client asks for that, unless one leader has copied it (V3).
-func (h *Frontend) finishTraversal(t *traversal) {
+func (rs *readService) finishTraversal(t *traversal) {
 	response := &wire.Response{Items: t.Items, Truncated: t.IsTruncated(), IsAtomic: t.isCopied}
 	if !t.request.PrefersAtomic || t.isCopied || !t.IsComplete() {
-		h.finish(t.operation, response)
+		t.finish(response)
 		return
 	}
-	request := t.BuildValidation(uint32(len(h.process.Layout.Shards)))
-	request.Refresh.RunUs = uint32((h.process.Now - t.startedAt).Microseconds())
-	h.validateReads(t.operation, request, nil, func(validation *wire.Response) {
+	request := t.BuildValidation(uint32(len(rs.process.Layout.Shards)))
+	request.Refresh.RunUs = uint32((rs.process.Now - t.startedAt).Microseconds())
+	rs.validateReads(t.operation, request, nil, func(validation *wire.Response) {
 		if validation.Failure == nil && countPageItems(validation.Items) == len(validation.Items) {
 			response.Items, response.IsAtomic = t.MergeChanges(validation.Items), true
 		}
-		h.finish(t.operation, response)
+		t.finish(response)
 	})
 }

@@ -52,41 +52,41 @@ func countPageItems(items []*wire.Item) int {
 }
 
 // takeFirstPage returns response, or as many of its changes as fit in one, and then keeps the rest.
-func (h *Frontend) takeFirstPage(s *session, response *wire.Response) *wire.Response {
+func (rs *readService) takeFirstPage(s *session, response *wire.Response) *wire.Response {
 	count := countPageItems(response.Items)
 	if count == len(response.Items) {
 		return response
 	}
-	return h.splitResponse(s, response, count)
+	return rs.splitResponse(s, response, count)
 }
 
 // DeferRefresh keeps response, a page of a refresh that is not sent yet, and returns an empty page that continues with it.
 // It returns nil if refreshes have no memory left.
 func (h *Frontend) DeferRefresh(client uint32, response *wire.Response) *wire.Response {
-	s := h.sessions[client]
-	if s == nil || h.refreshBytes+response.SizeVT() > h.limits.RequestBytes {
+	s := h.sessions.byClient[client]
+	if s == nil || h.reads.refreshBytes+response.SizeVT() > h.limits.RequestBytes {
 		return nil
 	}
-	page := h.splitResponse(s, response, 0)
+	page := h.reads.splitResponse(s, response, 0)
 	page.Id, page.HasWait, page.HighestCommitTime, page.RetainsChanges = response.Id, response.HasWait, response.HighestCommitTime, response.RetainsChanges
 	return page
 }
 
 // splitResponse returns a page with the first count items of response, and keeps the rest as its continuation.
-func (h *Frontend) splitResponse(s *session, response *wire.Response, count int) *wire.Response {
+func (rs *readService) splitResponse(s *session, response *wire.Response, count int) *wire.Response {
 	page := &wire.Response{
-		Items: slices.Clone(response.Items[:count]), Refresh: &wire.RefreshResult{Continuation: cmp.Or(h.process.DrawID(), 1)},
+		Items: slices.Clone(response.Items[:count]), Refresh: &wire.RefreshResult{Continuation: cmp.Or(rs.process.DrawID(), 1)},
 	}
 	response.Items = slices.Delete(response.Items, 0, count)
-	rest := &continuation{page.Refresh.Continuation, s, response, response.SizeVT(), h.process.Now + continuationTimeout}
-	h.continuations = append(h.continuations, rest)
-	h.refreshBytes += rest.byteCount
+	rest := &continuation{page.Refresh.Continuation, s, response, response.SizeVT(), rs.process.Now + continuationTimeout}
+	rs.continuations = append(rs.continuations, rest)
+	rs.refreshBytes += rest.byteCount
 	return page
 }
 
-func (h *Frontend) takeContinuation(s *session, id uint64) *wire.Response {
+func (rs *readService) takeContinuation(s *session, id uint64) *wire.Response {
 	response := &wire.Response{Failure: continuationMissing}
-	h.removeContinuations(func(c *continuation) bool {
+	rs.removeContinuations(func(c *continuation) bool {
 		if c.id == id && c.session == s {
 			response = c.response
 		}
@@ -96,14 +96,14 @@ func (h *Frontend) takeContinuation(s *session, id uint64) *wire.Response {
 }
 
 // advanceViews removes the continuations and leases that have expired or lost their session.
-func (h *Frontend) advanceViews() {
-	h.leases = slices.DeleteFunc(h.leases, func(lease viewLease) bool {
+func (rs *readService) advanceViews() {
+	rs.leases = slices.DeleteFunc(rs.leases, func(lease viewLease) bool {
 		if lease.session.isClosed {
-			h.forwardRelease(&wire.Release{Transaction: lease.result.Lock, Shards: slices.Clone(lease.result.LockShards)})
+			rs.calls.forwardRelease(&wire.Release{Transaction: lease.result.Lock, Shards: slices.Clone(lease.result.LockShards)})
 		}
-		return lease.session.isClosed || h.process.Now > lease.expiresAt
+		return lease.session.isClosed || rs.process.Now > lease.expiresAt
 	})
-	h.removeContinuations(func(c *continuation) bool { return c.session.isClosed || h.process.Now > c.expiresAt })
+	rs.removeContinuations(func(c *continuation) bool { return c.session.isClosed || rs.process.Now > c.expiresAt })
 }
 
 func (t *viewTable) removeContinuations(matches func(*continuation) bool) {

@@ -1,10 +1,8 @@
 package frontend
 
 import (
-	"strings"
 	"time"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/query"
@@ -32,64 +30,64 @@ type pendingValidation struct {
 	done       func(*wire.Response)
 }
 
-func (h *Frontend) validate(op *operation, request *wire.ValidateRequest) {
-	op.hasWait = h.addWait(op.session, request)
-	request.UnchangedSince = request.UnchangedSince.Truncate(len(h.process.Layout.Servers)) // every call gets a copy
+func (rs *readService) validate(op *operation, request *wire.ValidateRequest) {
+	op.hasWait = rs.addWait(op.session, request)
+	request.UnchangedSince = request.UnchangedSince.Truncate(len(rs.process.Layout.Servers)) // every call gets a copy
 	if id := request.Refresh.GetContinuation(); id != 0 {
-		h.sendValidation(op, h.takeContinuation(op.session, id))
+		rs.sendValidation(op, rs.takeContinuation(op.session, id))
 	} else {
-		h.validateReads(op, request, nil, op.sendValidation)
+		rs.validateReads(op, request, nil, op.sendValidation)
 	}
 }
 
-func (h *Frontend) sendValidation(op *operation, response *wire.Response) {
+func (rs *readService) sendValidation(op *operation, response *wire.Response) {
 	response.HasWait = op.hasWait
-	h.finish(op, h.takeFirstPage(op.session, response))
+	op.finish(rs.takeFirstPage(op.session, response))
 }
 
 // validateReads validates a read set (S8), and refreshes a stale one if the request asks for that (V1).
 // evaluators, unless it is nil, has the queries of the set. An operation calls it at most once.
-func (h *Frontend) validateReads(op *operation, request *wire.ValidateRequest, evaluators []*query.Evaluator, done func(*wire.Response)) {
+func (rs *readService) validateReads(op *operation, request *wire.ValidateRequest, evaluators []*query.Evaluator, done func(*wire.Response)) {
 	op.validation = pendingValidation{
-		request: request, evaluators: evaluators, sample: h.placer.DrawSample(request.Parts, op.contention),
-		startedAt: h.process.Now, release: h.deferRelease(request), done: done,
+		request: request, evaluators: evaluators, sample: rs.placer.DrawSample(request.Parts, op.contention),
+		startedAt: rs.process.Now, release: rs.deferRelease(request), done: done,
 	}
 	op.group, op.calls = callGroup{session: op.session, done: op.finishValidation}, appendValidationCalls(op.calls, request)
 	if request.Refresh != nil {
 		markMainShard(op.calls)
 	}
-	h.startGroup(&op.group, op.calls)
+	rs.calls.startGroup(&op.group, op.calls)
 }
 
-func (h *Frontend) finishValidation(op *operation, response *wire.Response) {
+func (rs *readService) finishValidation(op *operation, response *wire.Response) {
 	s, pending, request := op.session, &op.validation, op.validation.request
 	if pending.release != nil {
-		h.forwardRelease(pending.release)
+		rs.calls.forwardRelease(pending.release)
 	}
 	needsRefresh := request.Refresh != nil && response.Failure.GetCode() == wire.Code_CODE_STALE
 	if needsRefresh || response.Failure == nil {
-		h.placer.SubmitSample(pending.sample)
+		rs.placer.SubmitSample(pending.sample)
 	}
 	if !needsRefresh {
 		pending.done(response)
 		return
 	}
-	locateKey := func(key string) (uint32, bool) { return h.locateReferent(s, key) }
-	h.startRefresh(&refresh{session: s, refusal: response, done: pending.done}, request, pending.evaluators, func() *view.Refresh {
-		return view.NewRefresh(h.process.DrawID(), request, locateKey, op.group.staleShards, pending.startedAt, h.process.Now)
+	locateKey := func(key string) (uint32, bool) { return rs.locator.locateReferent(s, key) }
+	rs.startRefresh(&refresh{session: s, refusal: response, done: pending.done}, request, pending.evaluators, func() *view.Refresh {
+		return view.NewRefresh(rs.process.DrawID(), request, locateKey, op.group.staleShards, pending.startedAt, rs.process.Now)
 	})
 }
 
 // deferRelease takes the end of the advisory locks out of request and returns it, if a read names its directory although its
 // object has moved. That read reaches its shard only after a redirect, and so after the call that would end the locks there.
-func (h *Frontend) deferRelease(request *wire.ValidateRequest) *wire.Release {
+func (rs *readService) deferRelease(request *wire.ValidateRequest) *wire.Release {
 	if request.Transaction == 0 {
 		return nil
 	}
 	var shards []uint32
 	for _, part := range request.Parts {
 		for _, read := range part.Reads {
-			if shard, found := h.locations.FindShard(read.Key); found && shard != part.Shard && part.Shard == h.getShard(read.Key) {
+			if shard, found := rs.locator.cache.FindShard(read.Key); found && shard != part.Shard && part.Shard == rs.locator.getShard(read.Key) {
 				shards = append(shards, shard)
 			}
 		}
@@ -136,22 +134,15 @@ func markMainShard(calls []call) {
 	}
 }
 
-// locateReferent is the view.Locator of session s.
-func (h *Frontend) locateReferent(s *session, key string) (shard uint32, found bool) {
-	shard = h.chooseShard(key, 0, 0)
-	isReadable := !strings.HasPrefix(key, keyspace.SystemPrefix) && (s.canRead == nil || s.canRead(key))
-	return shard, isReadable && h.routes.FindLeader(shard) != 0
-}
-
 // continueRefresh starts the next round of r, or ends it.
-func (h *Frontend) continueRefresh(r *refresh) {
-	requests := r.PlanRound(h.process.Now, h.process.GetClusterTime())
+func (rs *readService) continueRefresh(r *refresh) {
+	requests := r.PlanRound(rs.process.Now, rs.process.GetClusterTime())
 	if len(requests) == 0 {
-		h.finishRefresh(r, r.IsComplete())
+		rs.finishRefresh(r, r.IsComplete())
 		return
 	}
 	if !r.HasConfirmation() {
-		r.marker = h.links.BuildMarker()
+		r.marker = rs.links.BuildMarker()
 	}
 	calls := make([]call, len(requests))
 	for i, request := range requests {
@@ -160,25 +151,25 @@ func (h *Frontend) continueRefresh(r *refresh) {
 	hasMemory := true
 	takeResponse := func(request *wire.ShardRequest, response *wire.ShardResponse) {
 		// A small refresh goes on regardless, as a read of that size would.
-		if hasMemory = hasMemory && (h.refreshBytes <= h.limits.RequestBytes || r.byteCount <= maxResponseBytes); hasMemory {
+		if hasMemory = hasMemory && (rs.refreshBytes <= rs.limits.RequestBytes || r.byteCount <= maxResponseBytes); hasMemory {
 			r.HandleResponse(request, response)
-			h.refreshBytes += r.GetChangedBytes() - r.byteCount
+			rs.refreshBytes += r.GetChangedBytes() - r.byteCount
 			r.byteCount = r.GetChangedBytes()
 		}
 	}
 	done := func(response *wire.Response) {
 		if response.Failure != nil || !hasMemory {
-			h.finishRefresh(r, false)
+			rs.finishRefresh(r, false)
 			return
 		}
 		r.FinishRound()
-		h.continueRefresh(r)
+		rs.continueRefresh(r)
 	}
-	h.startGroup(&callGroup{session: r.session, subscribes: true, takeResponse: takeResponse, done: done}, calls)
+	rs.calls.startGroup(&callGroup{session: r.session, subscribes: true, takeResponse: takeResponse, done: done}, calls)
 }
 
-func (h *Frontend) finishRefresh(r *refresh, isComplete bool) {
-	counters := &h.process.Counters
+func (rs *readService) finishRefresh(r *refresh, isComplete bool) {
+	counters := &rs.process.Counters
 	response, lease := r.refusal, time.Duration(0)
 	if isComplete {
 		counters.ViewRefreshes++
@@ -192,11 +183,11 @@ func (h *Frontend) finishRefresh(r *refresh, isComplete bool) {
 	}
 	if lease != 0 {
 		counters.ViewLeases++
-		h.leases = append(h.leases, viewLease{r.session, response.Refresh, h.process.Now + lease})
+		rs.leases = append(rs.leases, viewLease{r.session, response.Refresh, rs.process.Now + lease})
 	}
 	for _, shard := range r.ListShards() {
-		h.sendRelease(shard, r.ID, lease)
+		rs.calls.sendRelease(shard, r.ID, lease)
 	}
-	h.refreshBytes -= r.byteCount
+	rs.refreshBytes -= r.byteCount
 	r.done(response)
 }

@@ -20,14 +20,14 @@ func TestValidationOfAMovedObjectEndsItsHoldsAfterAllCalls(t *testing.T) {
 		h.routes.HandleRoute(server, &wire.Route{Shard: shard, Leader: server, Round: 1})
 	}
 	h.OpenSession(client, Identity{})
-	directory := h.getShard("moved")
-	h.locations.RecordShard("moved", 1-directory)
+	directory := h.locator.getShard("moved")
+	h.locator.cache.RecordShard("moved", 1-directory)
 	request := &wire.ValidateRequest{Transaction: transaction, Parts: []*wire.Part{{Shard: directory, Reads: []*wire.Read{{Key: "moved"}}}}}
-	h.validateReads(h.newOperation(h.sessions[client]), request, nil, func(*wire.Response) {})
-	if first := h.getOldestCall(); first.request.Transaction != 0 {
+	h.reads.validateReads(h.newOperation(h.sessions.byClient[client]), request, nil, func(*wire.Response) {})
+	if first := h.calls.getOldestCall(); first.request.Transaction != 0 {
 		t.Fatal("the first call ends the holds")
 	}
-	h.finishCall(h.getOldestCall(), &wire.ShardResponse{})
+	h.calls.finishCall(h.calls.getOldestCall(), &wire.ShardResponse{})
 	if releases := links.Send(server).Releases; len(releases) != 2 || releases[0].Release.Transaction != transaction {
 		t.Errorf("got the releases %v, expected one for each shard", releases)
 	}

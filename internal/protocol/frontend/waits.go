@@ -4,8 +4,8 @@ import "github.com/dalmoor-freight/qgraph/internal/base/wire"
 
 // addWait reports whether the client will be woken once the reads of request may have changed. Otherwise it clears
 // request.Wait, and the client polls.
-func (h *Frontend) addWait(s *session, request *wire.ValidateRequest) bool {
-	if request.Wait != 0 && !h.waits.Add(s.client, request.Wait, request.Parts, h.process.Now) {
+func (rs *readService) addWait(s *session, request *wire.ValidateRequest) bool {
+	if request.Wait != 0 && !rs.waits.Add(s.client, request.Wait, request.Parts, rs.process.Now) {
 		request.Wait = 0
 	}
 	return request.Wait != 0
@@ -16,11 +16,4 @@ func (h *Frontend) sumRouteEpochs() (sum uint64) {
 		sum += uint64(h.routes.GetEpoch(shard))
 	}
 	return sum
-}
-
-func (h *Frontend) sendWakeUp(client uint32, id uint64) {
-	if s := h.sessions[client]; s != nil {
-		batch := h.openBatch(s)
-		batch.WokenWaits = append(batch.WokenWaits, id)
-	}
 }

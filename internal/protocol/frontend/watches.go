@@ -18,37 +18,39 @@ func (h *Frontend) newWatchHub(getQueueBytes func(client uint32) int) *watch.Hub
 		TargetBytes: h.limits.WatchBytes, BacklogBytes: h.limits.WatchBytes, QueryBytes: h.limits.LiveQueryBytes,
 		SpareEntries: h.limits.LiveSpareEntries, StarvationTimeout: h.limits.LiveStarvationTimeout,
 		SendFrame: func(client uint32, frame *wire.WatchFrame) {
-			s := h.sessions[client]
-			batch := h.openBatch(s)
+			s := h.sessions.byClient[client]
+			batch := h.sessions.openBatch(s)
 			batch.WatchFrames = append(batch.WatchFrames, frame)
 			for _, item := range frame.Items {
 				s.outgoingFrameBytes += len(item.Key) + len(item.Content)
 			}
 		},
 		IsCongested: func(client uint32) bool {
-			return h.sessions[client].outgoingFrameBytes+getQueueBytes(client) >= maxWatchQueueBytes
+			return h.sessions.byClient[client].outgoingFrameBytes+getQueueBytes(client) >= maxWatchQueueBytes
 		},
-		IsLoading: func(client uint32) bool { return h.sessions[client] != nil && h.sessions[client].watchLoadCount > 0 },
+		IsLoading: func(client uint32) bool {
+			return h.sessions.byClient[client] != nil && h.sessions.byClient[client].watchLoadCount > 0
+		},
 		CanRead: func(client uint32, key string) bool {
-			canRead := h.sessions[client].canRead
+			canRead := h.sessions.byClient[client].canRead
 			return canRead == nil || canRead(key)
 		},
 		IsIndexReadable: func(x *index.Index) bool {
-			current := h.catalog.FindByName(x.Definition.Name)
+			current := h.catalogs.current.FindByName(x.Definition.Name)
 			return current != nil && current.ID == x.ID && current.IsReadable()
 		},
-		RefreshCatalog: h.refreshCatalog,
+		RefreshCatalog: h.catalogs.refreshCatalog,
 		Scan: func(request *wire.ScanRequest, done func(*wire.Response)) {
 			calls := make([]call, 1)
 			calls[0].request.Shard, calls[0].request.Scan = request.Shard, request
-			h.startCalls(scanner, calls, false, done)
+			h.calls.startCalls(scanner, calls, false, done)
 		},
 	})
 }
 
 // answerWatch answers request at once, within the limits of the watches. It returns false if that needs another catalog.
 func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bool) {
-	answer := func(failure *wire.Failure) { h.sendResponse(s, request.Id, &wire.Response{Failure: failure}) }
+	answer := func(failure *wire.Failure) { h.sessions.sendResponse(s, request.Id, &wire.Response{Failure: failure}) }
 	selected := request.GetWatch().Query.GetRange()
 	if selected == nil {
 		answer(h.Watches.HandleRequest(s.client, request.GetWatch()))
@@ -56,7 +58,7 @@ func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bo
 	}
 	detached := new(wire.Query) // the plan must not pin the network buffer
 	wire.MustDecode(wire.Encode(selected), detached)
-	plan, failure := h.compileWithCatalog(s, detached)
+	plan, failure := h.catalogs.compileWithCatalog(s, detached)
 	if needsCurrentCatalog(detached, plan) {
 		if plan == nil || s.confirmedEmptyRanges == 0 {
 			return false
@@ -72,7 +74,7 @@ func (h *Frontend) answerWatch(s *session, request *wire.Request) (isAnswered bo
 
 // fetchWatchedIndex opens no watch, because the client may release it before the catalog arrives.
 func (h *Frontend) fetchWatchedIndex(op *operation, selected *wire.Query) {
-	h.compileQuery(op.session, selected, func(plan *query.Plan, failure *wire.Failure) {
+	h.catalogs.compileQuery(op.session, selected, func(plan *query.Plan, failure *wire.Failure) {
 		if failure == nil {
 			if needsCurrentCatalog(selected, plan) {
 				op.session.confirmedEmptyRanges++

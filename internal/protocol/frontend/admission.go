@@ -1,0 +1,61 @@
+package frontend
+
+import (
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+)
+
+// admission bounds the requests in progress, and tells the scheduler about them.
+type admission struct {
+	process *nodestate.State
+	limits  *Limits
+
+	// Requests that may wait for the scheduler have a budget of their own.
+	foreground, background requestBudget
+	// occasionalPaidAt is when the occasional large requests' share of time will have covered their cost.
+	occasionalPaidAt time.Duration
+}
+
+// requestBudget counts requests in progress.
+type requestBudget struct{ count, bytes int }
+
+func (a *admission) getBudget(op *operation) *requestBudget {
+	if op.priority == background {
+		return &a.background
+	}
+	return &a.foreground
+}
+
+func (a *admission) admit(op *operation) *wire.Failure {
+	s, budget := op.session, a.getBudget(op)
+	startedCount := budget.count - min(a.process.Scheduler.CountQueuedRequests(), a.limits.Requests)
+	switch {
+	case s.requestCount >= a.limits.RequestsPerClient:
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the client has %d requests in progress", s.requestCount)
+	case startedCount >= a.limits.Requests || budget.count > 0 && budget.bytes+op.bytes > a.limits.RequestBytes:
+		return wire.NewFailure(wire.Code_CODE_OVERLOADED,
+			"the server has %d requests of %d bytes in progress", budget.count, budget.bytes)
+	}
+	if s.requestCount++; op.isLargeUpdate() {
+		s.largeUpdateCount++
+	}
+	if op.isWatchLoad {
+		s.watchLoadCount++
+	}
+	budget.count++
+	budget.bytes += op.bytes
+	return nil
+}
+
+// release ends the admission of op, and adds the client's limit to response.
+func (a *admission) release(op *operation, response *wire.Response) {
+	if op.session.requestCount--; op.isWatchLoad {
+		op.session.watchLoadCount--
+	}
+	budget := a.getBudget(op)
+	budget.count--
+	budget.bytes -= op.bytes
+	a.reportToScheduler(op, response)
+}
