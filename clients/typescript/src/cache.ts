@@ -22,7 +22,7 @@ function isOlder(item: Item, slot: Slot): boolean {
 /** In an invalidation, this version only says that a server has dropped the subscription. */
 const droppedVersion = 2n ** 64n - 1n;
 const slotOverheadBytes = 400;
-const noClock = new Uint8Array();
+const emptyItem = create(ItemSchema);
 
 /** Copies of objects by key hash. A copy may be stale: validation alone carries safety. */
 export class Cache {
@@ -106,12 +106,14 @@ export class Cache {
   }
 
   #store(item: Item): void {
-    if (item.counter !== "") return;
-    const hash = hashKey(item.key);
+    // The copy must not pin the network frame.
+    if (item.counter === "") this.#storeCopy(hashKey(item.key), { ...item, content: item.content.slice(), clock: emptyItem.clock });
+  }
+
+  #storeCopy(hash: bigint, item: Item): void {
     const known = this.#slots.peek(hash);
     if (known && isOlder(item, known)) return;
-    // The copy must not pin the network frame, and speculative content must not be cached.
-    const copy = item.speculativeBallot === 0n ? { ...item, content: item.content.slice(), clock: noClock } : undefined;
+    const copy = item.speculativeBallot === 0n ? item : undefined; // speculative content must not be cached
     this.#slots.set(hash, { item: copy, version: copy && !item.absent ? item.version : 0n, location: item.location, hot: item.hot });
   }
 
@@ -133,10 +135,10 @@ export class Cache {
           continue;
         }
         const hash = hashKey(key);
-        this.invalidate(hash, version);
-        if (!isDelete && refEdits.length === 0) {
-          this.#store(create(ItemSchema, { key, content, version, location: part.shard + 1, hot: this.#isHot(key) }));
-        }
+        const known = this.#slots.peek(hash);
+        const isPut = !isDelete && refEdits.length === 0;
+        if (!isPut || known?.item?.absent) this.invalidate(hash, version);
+        if (isPut) this.#storeCopy(hash, { ...emptyItem, key, content, version, location: part.shard + 1, hot: known?.hot ?? false });
       }
     }
   }

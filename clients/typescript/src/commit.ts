@@ -45,8 +45,11 @@ function buildCommit({ reads, writes, retainingShard, isBatch, overwritten }: Co
   const byteCount = writes.byteCount + 64 * reads.items.size;
   const schedulerWaitMs = requester.isBackground || isLargeCommit(parts) ? (requester.slot?.admission.backgroundLatencyMs ?? 0) : 0;
   const leadMicroseconds = Math.round((requester.timestampOffsetMs + 2 * schedulerWaitMs) * 1000) + (byteCount > 65_536 ? byteCount : 0);
+  const { attemptTime, attemptNonce, attemptSecret } = createAttemptId("commit", sessionServer.getClusterTime() + BigInt(leadMicroseconds));
   return create(wire.CommitSchema, {
-    ...createAttemptId("commit", sessionServer.getClusterTime() + BigInt(leadMicroseconds)),
+    attemptTime,
+    attemptNonce,
+    attemptSecret,
     transaction: requester.lock?.id ?? id,
     priority,
     retryCount: Math.max(requester.failoverCount, Math.min(requester.wrongEntryCount, 1)),

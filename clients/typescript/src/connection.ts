@@ -1,4 +1,5 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { runAfterReadyEvents } from "#microtasks";
 import { destroySocket, getThrottleDelayMs, openSocket, prepareTls } from "#socket";
 import { Cache } from "./cache.js";
 import { maxTimerMs } from "./deadline.js";
@@ -14,6 +15,8 @@ const livenessIntervalMs = 250;
 const busyPingMs = 50;
 const idlePingMs = 2000;
 const acknowledgementDelayMs = 5;
+/** From this many pending calls on, a batch waits for the requests that the other received responses cause. */
+const minDelayedCalls = 16;
 /** The operations that can end a transaction, and so must follow all that the client has seen. */
 const orderedOperations = new Set<wire.Request["operation"]["case"]>(["commit", "call", "validate", "traverse", "query"]);
 
@@ -159,7 +162,7 @@ export class Connection {
   #scheduleFlush(): void {
     if (this.#isFlushScheduled) return;
     this.#isFlushScheduled = true;
-    queueMicrotask(() => this.#flush());
+    (this.#pendingCalls.size < minDelayedCalls ? queueMicrotask : runAfterReadyEvents)(() => this.#flush());
   }
 
   /** Sends acknowledgement with the next batch, or after a short delay. */
@@ -203,7 +206,7 @@ export class Connection {
     this.#isFlushScheduled = false;
     const requests = this.#encodedRequests.splice(0);
     if ((!batch && requests.length === 0) || this.#socket.readyState !== this.#socket.OPEN) return;
-    for (const frame of encodeFrames(requests, batch ?? create(wire.RequestBatchSchema))) this.#socket.send(frame);
+    for (const frame of encodeFrames(requests, batch)) this.#socket.send(frame);
   }
 
   #receive(data: ArrayBuffer | string): void {

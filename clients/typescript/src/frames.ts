@@ -1,6 +1,7 @@
 import { toBinary } from "@bufbuild/protobuf";
-import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import { WireType } from "@bufbuild/protobuf/wire";
 import { type RequestBatch, RequestBatchSchema } from "./wire.js";
+import { finishWriter, takeWriter } from "./writer.js";
 
 /** Is below the frame size at which a server closes the connection. */
 export const maxRequestBytes = 64 << 20;
@@ -8,19 +9,20 @@ export const maxRequestBytes = 64 << 20;
 const maxSharedFrameBytes = 1 << 20;
 
 /** Returns RequestBatch frames with encodedRequests in order. The last one also has the fields of batch. */
-export function* encodeFrames(encodedRequests: Uint8Array[], batch: RequestBatch) {
-  let writer = new BinaryWriter();
+export function* encodeFrames(encodedRequests: Uint8Array[], batch: RequestBatch | undefined) {
+  let writer = takeWriter();
   let byteCount = 0;
   for (const request of encodedRequests) {
     if (byteCount > 0 && byteCount + request.length > maxSharedFrameBytes) {
-      yield writer.finish();
-      writer = new BinaryWriter();
+      yield finishWriter(writer);
+      writer = takeWriter();
       byteCount = 0;
     }
     writer.tag(RequestBatchSchema.field.requests.number, WireType.LengthDelimited).bytes(request);
     byteCount += request.length;
   }
-  yield writer.raw(toBinary(RequestBatchSchema, batch)).finish();
+  if (batch) writer.raw(toBinary(RequestBatchSchema, batch));
+  yield finishWriter(writer);
 }
 
 const largeResponseBytes = 256 << 10;

@@ -1,7 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { BoundError, leftBatchSignal, QGraphError, waitSignal } from "./errors.js";
 import { encodeJson, modifyJsonText } from "./json.js";
-import { checkCount, checkKey, checkName, checkPrefix, checkText, compareKeys, encodeText, findPrefixEnd, findShard, isMovable, isSystemKey, limits, quote } from "./keyspace.js";
+import { checkCount, checkKey, checkName, checkPrefix, checkText, compareKeys, findPrefixEnd, findShard, isMovable, isSystemKey, limits, quote } from "./keyspace.js";
 import { decodeItem, encodeContent, GraphObject, newNotFoundError, type Ref } from "./object.js";
 import { encodeQuery, type Page, type Query } from "./query.js";
 import type { ReadSet } from "./reads.js";
@@ -150,14 +150,13 @@ export class TransactionHandle implements Transaction {
 
   put(key: string, value: string | Uint8Array, refs: readonly Ref[] = []): void {
     this.#modify(key, (change) => {
-      if (typeof value !== "string") return withContent(key, change, value, refs);
-      checkText("value", value, Infinity);
-      return withContent(key, change, encodeText(value), refs);
+      if (typeof value === "string") checkText("value", value, Infinity);
+      return withContent(key, change, value, refs);
     });
   }
 
   putJson(key: string, value: unknown, refs: readonly Ref[] = []): void {
-    this.#modify(key, (change) => withContent(key, change, encodeText(encodeJson(value)), refs));
+    this.#modify(key, (change) => withContent(key, change, encodeJson(value), refs));
   }
 
   async modifyJson<T>(key: string, modify: (value: T) => T | void): Promise<void> {
@@ -171,7 +170,7 @@ export class TransactionHandle implements Transaction {
       const current = this.#buildObject(key); // modify may have called addRef or removeRef
       const isUnchanged = current.exists && current.text() === text;
       const update = (change: Change) => {
-        if (isUnchanged) return withContent(key, change, encodeText(encode()), current.refs);
+        if (isUnchanged) return withContent(key, change, encode(), current.refs);
         throw new QGraphError("invalid", `the function of modifyJson has written or deleted the value of its own key ${quote(key)}`);
       };
       this.#modify(key, update);

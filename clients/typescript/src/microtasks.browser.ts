@@ -9,3 +9,8 @@ export function drainMicrotasks(): Promise<void> {
     sender.postMessage(undefined);
   });
 }
+
+/** Calls run at the end of the current event, because a browser does not tell which others are ready. */
+export function runAfterReadyEvents(run: () => void): void {
+  queueMicrotask(run);
+}

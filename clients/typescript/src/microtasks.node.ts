@@ -7,3 +7,8 @@ import { nextTick } from "node:process";
 export function drainMicrotasks(): Promise<void> {
   return new Promise((resolve) => queueMicrotask(() => nextTick(resolve)));
 }
+
+/** Calls run once the sockets that are readable now have had their events. */
+export function runAfterReadyEvents(run: () => void): void {
+  setImmediate(run);
+}

@@ -10,6 +10,9 @@ interface Reads {
   readonly ranges: readonly ShardRange[];
 }
 
+/** Copying a message is several times faster than create. */
+const emptyRead = create(wire.ReadSchema);
+
 /** The parts of a commit or validation, by shard. */
 export class PartBuilder {
   readonly #parts = new Map<number, wire.Part>();
@@ -28,7 +31,7 @@ export class PartBuilder {
 
   addReads({ items, scannedKeys, ranges }: Reads): this {
     for (const [id, { key, counter, version, absent, speculativeBallot }] of items) {
-      if (!scannedKeys.has(id)) this.getPart(key).reads.push(create(wire.ReadSchema, { key, counter, version, absent, speculativeBallot }));
+      if (!scannedKeys.has(id)) this.getPart(key).reads.push({ ...emptyRead, key, counter, version, absent, speculativeBallot });
     }
     for (const { shard, range } of ranges) this.#openPart(shard).ranges.push(range);
     return this;

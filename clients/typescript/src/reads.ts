@@ -39,6 +39,8 @@ export class ReadSet {
   /** The number of the call of load that added each item. */
   readonly #loadNumbers = new Map<string, number>();
   #loadCount = 0;
+  /** The first objects of a read-write run that were not cached. */
+  readonly #fetchedKeys: string[] = [];
   readonly #lock: AdvisoryLock | undefined;
   /** Has the reads and writes of the earlier members. */
   readonly batch: Batch | undefined;
@@ -81,6 +83,18 @@ export class ReadSet {
       const followed = decodeItem(item).refs.find((ref) => (this.#loadNumbers.get(ref.key) ?? 0) > loadNumber);
       return followed ? { label: followed.label, key: item.key } : [];
     });
+  }
+
+  /** Tells the client which references of the fetched objects have led to later requests on their shards. */
+  reportFollowedRefs(): void {
+    const { referents } = this.state.requester.router;
+    if ((this.#loadCount < 2 && referents.selection.referentLabels.length === 0) || !referents.shouldSample()) return;
+    const keys = this.#fetchedKeys.filter((key) => this.items.has(key));
+    for (const referrer of keys) {
+      const isLater = (key: string) => this.#loadNumbers.get(key)! > this.#loadNumbers.get(referrer)!;
+      const isFollowed = (key: string) => keys.includes(key) && isLater(key) && this.locations.findShard(key) === this.locations.findShard(referrer);
+      referents.scoreReferences(decodeItem(this.items.get(referrer)!).refs, isFollowed);
+    }
   }
 
   /** Adds the reads of other. It returns false if they have another version of an item. */
@@ -144,10 +158,12 @@ export class ReadSet {
       const item = bypassCache && !this.#lock ? undefined : this.findLocalItem(name);
       if (item) this.#addItem(item);
       else missing.set(id, name);
-      if (name.counter === "") stats[item && !this.#prefetched.has(id) ? "cacheHits" : "cacheMisses"]++;
+      const isFetched = !item || this.#prefetched.has(id);
+      if (name.counter === "") stats[isFetched ? "cacheMisses" : "cacheHits"]++;
+      if (name.counter === "" && isFetched && !isReadOnly && this.#fetchedKeys.length < limits.followedRefs) this.#fetchedKeys.push(id);
     }
     if (missing.size === 0) return;
-    const options = isReadOnly ? undefined : { isForUpdate: true, transaction: this.#lock?.id };
+    const options = isReadOnly ? undefined : { isForUpdate: true, transaction: this.#lock?.id, onReferents: (items: wire.Item[]) => this.prefetch(items) };
     const fetched = await requester.readItems([...missing.values()], options);
     this.#checkSize(fetched); // concurrent reads may have added items
     for (const item of fetched) {

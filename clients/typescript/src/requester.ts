@@ -40,10 +40,12 @@ export function getItemId({ key, counter }: ItemName): string {
   return counter === "" ? key : `${key}\ud800${counter}`;
 }
 
-/** The fields of a ReadRequest that a read-write transaction sets. */
+/** What a read-write transaction adds to a read. */
 export interface ReadOptions {
   transaction?: bigint;
   isForUpdate?: boolean;
+  /** Takes the objects that a leader has added, which have no subscription. Without it, none is requested. */
+  onReferents?: (items: Item[]) => void;
 }
 
 /** Reports whether a server may treat request as background work. See internal/protocol/scheduler/cost.go. */
@@ -236,13 +238,17 @@ export class Requester {
   }
 
   /** Reads distinct names from their leaders. It splits large reads and asks again for omitted items. */
-  async readItems(names: ItemName[], options?: ReadOptions): Promise<Item[]> {
+  async readItems(names: ItemName[], { transaction, isForUpdate, onReferents }: ReadOptions = {}): Promise<Item[]> {
     let received: Item[] = [];
     for (let remaining = names; remaining.length > 0; ) {
       const requested = remaining.slice(0, limits.keysPerRead);
       const keys = requested.map((name) => name.key);
       const counters = requested.some((name) => name.counter !== "") ? requested.map((name) => name.counter) : [];
-      const { items } = await this.call({ case: "read", value: { keys, counters, ...this.locations?.listHints(keys), ...options } });
+      const { locations, nearbyLocation } = this.locations?.listHints(keys) ?? {};
+      const { referentLabels, referentPositions } = (onReferents && this.router.referents.selection) ?? {};
+      const value = { keys, counters, locations, nearbyLocation, referentLabels, referentPositions, transaction, isForUpdate };
+      const { items, referents } = await this.call({ case: "read", value });
+      onReferents?.(referents);
       if (items.length === 0) throw new QGraphError("protocol", "the server answered a read with none of the requested items");
       received = received.concat(items);
       const receivedIds = items.length < requested.length ? new Set(items.map(getItemId)) : undefined;

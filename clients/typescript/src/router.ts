@@ -6,6 +6,7 @@ import { DirectRoutes } from "./direct.js";
 import { hasCode, QGraphError } from "./errors.js";
 import type { ClientOptions } from "./options.js";
 import { replaces } from "./promotion.js";
+import { ReferentPredictor } from "./referents.js";
 import type { Failure, IndexedPrefixes, LockGrant } from "./wire.js";
 
 /** The least time between two voluntary changes of the session server. */
@@ -24,6 +25,7 @@ const directPingTimeoutMs = 200;
 /** Keeps one connection to a session server, and fails over to the next server when it ends. */
 export class Router {
   readonly directRoutes = new DirectRoutes((url) => this.#dialDirect(url));
+  readonly referents = new ReferentPredictor();
   /** Unset until a commit has met an index. */
   indexedPrefixes: IndexedPrefixes | undefined;
   /** When a large response was last arriving. */

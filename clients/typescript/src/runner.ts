@@ -144,6 +144,7 @@ export class Runner<T> implements TransactionState {
       // Here, PendingError would claim that this transaction may commit.
       throw error instanceof PendingError ? new QGraphError("invalid", "the function threw another transaction's PendingError", { cause: error }) : error;
     }
+    if (!this.isReadOnly && this.stats.attempts === 1) run.reads.reportFollowedRefs();
     if (run.writes.changes.size > 0) {
       await this.#commit(run);
     } else {

@@ -36,6 +36,8 @@ export interface Change {
   readonly group?: string;
 }
 
+/** Copying a message is several times faster than create. */
+const emptyWrite = create(wire.WriteSchema);
 const minInt64 = -(2n ** 63n);
 const maxInt64 = 2n ** 63n - 1n;
 
@@ -93,8 +95,8 @@ function checkNotDeleted(key: string, change: Change): void {
   if (change.isDelete) throw new QGraphError("not_found", `the transaction has deleted key ${quote(key)}`);
 }
 
-export function withContent(key: string, change: Change, value: Uint8Array, refs: readonly Ref[]): Change {
-  if (!(value instanceof Uint8Array)) throw new QGraphError("invalid", `value of ${quote(key)} is neither a string nor a Uint8Array`);
+export function withContent(key: string, change: Change, value: Uint8Array | string, refs: readonly Ref[]): Change {
+  if (typeof value !== "string" && !(value instanceof Uint8Array)) throw new QGraphError("invalid", `value of ${quote(key)} is neither a string nor a Uint8Array`);
   refs.forEach(checkRef);
   const content = encodeContent(value, refs);
   if (content.length > limits.objectBytes) {
@@ -156,15 +158,14 @@ export function listGroupChanges(changes: ReadonlyMap<string, Change>): wire.Gro
 
 export function addToPart(part: wire.Part, key: string, change: Change): void {
   if (changesBody(change)) {
-    part.writes.push(
-      create(wire.WriteSchema, {
-        key,
-        content: change.content,
-        delete: change.isDelete,
-        clearCounters: change.clearsCounters !== undefined && !change.isDelete,
-        refEdits: listEdits(change).map(({ ref, remove }) => ({ ref, remove })),
-      }),
-    );
+    part.writes.push({
+      ...emptyWrite,
+      key,
+      content: change.content ?? emptyWrite.content,
+      delete: change.isDelete === true,
+      clearCounters: change.clearsCounters !== undefined && !change.isDelete,
+      refEdits: listEdits(change).map(({ ref, remove }) => create(wire.RefEditSchema, { ref, remove })),
+    });
   }
   for (const [counter, { delta, min, max }] of change.adds ?? []) {
     part.adds.push(create(wire.AddSchema, { key, counter, delta, min: min === minInt64 ? undefined : min, max: max === maxInt64 ? undefined : max }));
