@@ -76,3 +76,10 @@ func (a *deltaAudit) commitVote(index uint64) {
 	}
 	delete(a.undecided, index)
 }
+
+// checkBasesMatched follows sumCounters. A repair would otherwise hide that a replica has had a wrong base.
+func (s *simulation) checkBasesMatched() {
+	if count, expected := s.counters["delta_base_mismatches"], s.counters["sim_outdated_bases"]; count != expected {
+		s.failf("%d bases had another version than their deltas, expected %d", count, expected)
+	}
+}

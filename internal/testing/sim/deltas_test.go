@@ -13,6 +13,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
@@ -30,9 +31,6 @@ func TestDeltasWithSmallCachesUnderRandomFaults(t *testing.T) {
 		if t.Log(name, counters[name]); counters[name] == 0 && !t.Failed() {
 			t.Errorf("counter %s is zero", name)
 		}
-	}
-	if count := counters["delta_base_mismatches"]; count > 0 {
-		t.Errorf("%d bases had another version than their deltas", count)
 	}
 }
 
@@ -65,7 +63,7 @@ func (s *simulation) expectValueAt(t *testing.T, v *server, key, expected string
 	s.mustCommit(t, func(tx *txn.Tx) error {
 		object, err := tx.Get(key)
 		if err == nil && string(object.Value) != expected {
-			return fmt.Errorf("%s has the value %q, expected %q", key, object.Value, expected)
+			return fmt.Errorf("%s has the value %.300q, expected %.300q", key, object.Value, expected)
 		}
 		return err
 	})
@@ -85,18 +83,60 @@ func (s *simulation) expectCounter(t *testing.T, name string, expected uint64) {
 	}
 }
 
+// The final checks compare the replicas, and require one mismatch.
 func TestFollowerWithAnotherVersionOfABaseIsRepaired(t *testing.T) {
 	t.Parallel()
-	s, follower := startWithUncachedObject(t, "object")
-	item, _ := follower.disk.store.items.Get(storage.Mutation{Key: append(storage.EncodePartitionPrefix(0, 0), "\x00object"...)})
-	item.Value = bytes.ReplaceAll(item.Value, []byte("every"), []byte("other"))
-	binary.LittleEndian.PutUint64(item.Value, binary.LittleEndian.Uint64(item.Value)-1) // the version
-	follower.disk.store.items.ReplaceOrInsert(item)
-	s.mustCommit(t, appendToValues("1", "object"))
-	s.runFor(2 * time.Second)
-	s.expectValueAt(t, follower, "object", initialText+"1")
-	s.expectCounter(t, "delta_base_mismatches", 1)
-	s.expectCounter(t, "replicas_repaired", 1)
+	script := func(s *simulation) {
+		appendToObject := func(suffix string) {
+			if err := s.runTransaction(nil, livenessTimeout, appendToValues(suffix, "object")); err != nil {
+				s.failf("appending %q: %w", suffix, err)
+			}
+			s.runFor(time.Second)
+		}
+		s.waitForConvergence()
+		appendToObject("")
+		store := s.listOtherServers(s.waitForLeader(0).server)[0].disk.store
+		item, _ := store.items.Get(storage.Mutation{Key: append(storage.EncodePartitionPrefix(0, 0), "\x00object"...)})
+		item.Value = bytes.ReplaceAll(item.Value, []byte("every"), []byte("other"))
+		binary.LittleEndian.PutUint64(item.Value, binary.LittleEndian.Uint64(item.Value)-1) // the version
+		store.items.ReplaceOrInsert(item)
+		s.counters["sim_outdated_bases"]++
+		appendToObject("1")
+	}
+	runSeeds(t, 1, func(seed uint64, trace io.Writer) Result {
+		s := newQuietSimulation(seed, trace, 1)
+		s.config.limits.CacheBytes, s.config.limits.CheckpointInterval, s.config.clientCount = 1, 100*time.Millisecond, 0
+		return s.runScript(func() { script(s) })
+	})
+}
+
+// The expanded entries are larger than a server may apply in one tick.
+func TestReturningFollowerAppliesManyDeltasOfALargeObject(t *testing.T) {
+	t.Parallel()
+	const writeCount = 80
+	s, text := startClusterWithCache(t, 64<<20), strings.Repeat("x", 900<<10)
+	s.mustCommit(t, appendToValues(text, "object"))
+	follower := s.listOtherServers(s.waitForLeader(0).server)[0]
+	s.killServer(follower, false, time.Hour)
+	for range writeCount {
+		if err := s.runTransaction(s.listOtherServers(follower), livenessTimeout, appendToValues("y", "object")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.expectCounter(t, "delta_votes", writeCount)
+	follower.downUntil = 0
+	s.restartServer(follower)
+	var previousCount uint64
+	for range 3 * time.Second / node.TickInterval {
+		s.runFor(node.TickInterval)
+		count := follower.processes[0].node.GetStatus().Counters["votes_applied"]
+		if count-previousCount > writeCount/2 {
+			t.Fatalf("the follower applied %d votes in one tick, expected at most %d", count-previousCount, writeCount/2)
+		}
+		previousCount = count
+	}
+	s.expectValueAt(t, follower, "object", initialText+text+strings.Repeat("y", writeCount))
+	s.expectCounter(t, "checkpoints_installed", 0)
 }
 
 func TestFollowerWithAnUnreadableBaseVotesAndIsRepaired(t *testing.T) {
@@ -143,7 +183,6 @@ func TestFollowersDoNotReadBasesIfDataExceedsTheirCaches(t *testing.T) {
 	if count := s.sumCounter("delta_base_loads"); count == 0 || count > maxLoadPercent*objectCount*roundCount/100 {
 		t.Errorf("followers have loaded %d bases for %d writes", count, objectCount*roundCount)
 	}
-	t.Log(s.sumCounter("delta_base_loads"), "loads")
 	deltaCount := s.sumCounter("delta_votes")
 	for range 20 {
 		if err := s.runTransaction(nil, livenessTimeout, appendToValues("x", keys[0])); err != nil {

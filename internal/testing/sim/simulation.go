@@ -132,6 +132,7 @@ func (s *simulation) runScript(script func()) (result Result) {
 	s.checkReplicasAgree()
 	s.checkMemoryIsReleased()
 	s.sumCounters()
+	s.checkBasesMatched()
 	return result
 }
 
