@@ -215,6 +215,8 @@ var Bugs = []Bug{
 		"case m.isCarried && b.current != m: m.isRemoved = false; case b.current == m:"},
 	{"batch_shares_failure", "client/txn/batch_member.go", "t.locking.runsAlone = true // M3", "return ErrBound"},
 	{"batch_resolves_at_first_shard", "protocol/coordinator/recovery.go", "p.shard == r.retainingShard", "p == &r.participants[0]"},
+	{"partial_list_is_sealed", "protocol/coordinator/recovery.go", "return !r.isPartial && ", "return "},
+	{"partial_record_answers_resolve", "protocol/coordinator/recovery.go", "case isCommitted && !isInconclusive:", "case isCommitted:"},
 	{"request_omits_client_time", "client/txn/client_time.go", "request.ClientTime = max(request.ClientTime, known.highest.Load())", ""},
 	{"validation_omits_client_time", "client/txn/client_time.go", "*wire.Request_Validate, ", ""},
 	{"validation_closes_no_time", "protocol/paxos/confirmation.go", "next.round, next.closedTime", "next.round, 0"},
