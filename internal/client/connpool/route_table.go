@@ -34,6 +34,9 @@ func (r *routeTable) chooseServer(request *wire.Request) (server uint32, isSplit
 		return r.Leaders[shard], false
 	}
 	if commit := request.GetCommit(); commit != nil {
+		if shard, found := findMoveSource(commit); found && r.ReplicaCount == 0 {
+			return r.Leaders[shard], false // any server may coordinate, and this one reads the object without a round trip
+		}
 		return r.chooseCoordinator(commit), false
 	}
 	switch read := request.GetRead(); {
@@ -44,6 +47,20 @@ func (r *routeTable) chooseServer(request *wire.Request) (server uint32, isSplit
 		return r.Leaders[read.FindShard(0, shardCount)], false
 	}
 	return 0, true
+}
+
+// findMoveSource returns the shard on which commit has read the object of its first group change.
+func findMoveSource(commit *wire.Commit) (shard uint32, found bool) {
+	if len(commit.GetGroupChanges()) == 0 || len(commit.Parts) > maxSplitKeys {
+		return 0, false
+	}
+	isMoving := func(read *wire.Read) bool { return read.Key == commit.GroupChanges[0].Key }
+	for _, part := range commit.Parts {
+		if slices.ContainsFunc(part.Reads, isMoving) {
+			return part.Shard, true
+		}
+	}
+	return 0, false
 }
 
 // chooseCoordinator returns a server outside the replica sets of commit, or 0. It prefers the session server.
@@ -71,6 +88,6 @@ func (r *routeTable) chooseCoordinator(commit *wire.Commit) uint32 {
 
 // isScattered reports whether request shows no sign of locality.
 func isScattered(request *wire.Request) bool {
-	read := request.GetRead()
-	return read != nil && read.IsScattered() || len(request.GetCommit().GetParts()) > 1
+	read, commit := request.GetRead(), request.GetCommit()
+	return read != nil && read.IsScattered() || len(commit.GetParts()) > 1 && len(commit.GroupChanges) == 0
 }

@@ -49,3 +49,14 @@ func TestRequestGoesToAServerThatNeedNotPassItOn(t *testing.T) {
 		}
 	}
 }
+
+func TestMoveGoesToTheLeaderOfItsSourceIfAnyServerMayCoordinate(t *testing.T) {
+	routes := newRouteTable(&wire.Routes{Addresses: []string{"a", "b", "c"}, Self: 1, Leaders: []uint32{1, 2, 3}}, 1, 3)
+	request := &wire.Request{Operation: &wire.Request_Commit{Commit: &wire.Commit{
+		Parts:        []*wire.Part{{Shard: 1, Reads: []*wire.Read{{Key: "truck"}}}, {Shard: 2, Reads: []*wire.Read{{Key: "shipment"}}}},
+		GroupChanges: []*wire.GroupChange{{Key: "shipment", Group: 1}},
+	}}}
+	if server, _ := routes.chooseServer(request); server != 3 || isScattered(request) {
+		t.Errorf("got server %d with isScattered %t, expected 3 and false", server, isScattered(request))
+	}
+}

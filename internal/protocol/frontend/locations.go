@@ -37,21 +37,45 @@ func (cs *commitService) commit(op *operation, commit *wire.Commit) {
 	}
 }
 
-func (cs *commitService) listPlanningReads(commit *wire.Commit) (reads []*wire.Read) {
-	for _, change := range commit.GroupChanges {
-		reads = append(reads, &wire.Read{Key: change.Key, Counter: wire.WholeObject})
+// planningRead is an item that the plan of a commit needs.
+type planningRead struct {
+	key, counter string
+	location     uint32 // a hint, or 0
+}
+
+// listMoveReads returns the reads of commit's group changes. The client has usually just read those objects, so its parts
+// have the best hints. A part on the directory shard is also what a client without a hint sends.
+func (lc *locator) listMoveReads(commit *wire.Commit) []planningRead {
+	if len(commit.GroupChanges) == 0 {
+		return nil
 	}
+	reads, indexes := make([]planningRead, len(commit.GroupChanges)), map[string]int{}
+	for index, change := range commit.GroupChanges {
+		reads[index], indexes[change.Key] = planningRead{key: change.Key, counter: wire.WholeObject}, index
+	}
+	for _, part := range commit.Parts {
+		for _, read := range part.Reads {
+			if index, isMoving := indexes[read.Key]; isMoving && part.Shard != lc.getShard(read.Key) {
+				reads[index].location = wire.EncodeLocation(part.Shard)
+			}
+		}
+	}
+	return reads
+}
+
+func (cs *commitService) listPlanningReads(commit *wire.Commit) []planningRead {
+	reads := cs.locator.listMoveReads(commit)
 	if len(commit.Parts) <= maxUnlocatedParts || cs.locator.cache.IsEmpty() {
 		return reads
 	}
 	isLocated := map[string]bool{}
 	for _, read := range reads {
-		isLocated[read.Key] = true
+		isLocated[read.key] = true
 	}
 	locateKey := func(key string) {
 		if !isLocated[key] && keyspace.IsMovable(key) {
 			isLocated[key] = true
-			reads = append(reads, &wire.Read{Key: key, Counter: wire.LocationOnly})
+			reads = append(reads, planningRead{key: key, counter: wire.LocationOnly})
 		}
 	}
 	for _, part := range commit.Parts {
@@ -69,21 +93,23 @@ func (cs *commitService) listPlanningReads(commit *wire.Commit) (reads []*wire.R
 }
 
 // readForPlan fills plan.Items in as many rounds as the size of responses requires, and then applies plan.
-func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads []*wire.Read, movedBytes uint64) {
+func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads []planningRead, movedBytes uint64) {
 	var calls []call
 	for _, counter := range []string{wire.WholeObject, wire.LocationOnly} {
-		request := &wire.ReadRequest{SkipsCache: true}
+		request := op.getMemory().NewRead(len(reads), true)
+		request.Keys, request.Counters, request.Locations, request.SkipsCache = request.Keys[:0], request.Counters[:0], make([]uint32, 0, len(reads)), true
 		if counter == wire.WholeObject {
 			timeout := view.MinLockTimeout + moveLockVotes*cs.coordinator.GetVoteLatency()
 			request.Mode, request.HoldMs = wire.ReadMode_READ_MODE_HOLD, uint32(timeout.Milliseconds())
 			request.Transaction, request.Priority = plan.Commit.Transaction, plan.Commit.Priority
 		}
 		for _, read := range reads {
-			if read.Counter == counter {
-				request.Keys, request.Counters = append(request.Keys, read.Key), append(request.Counters, counter)
+			if read.counter == counter {
+				request.Keys, request.Counters = append(request.Keys, read.key), append(request.Counters, counter)
+				request.Locations = append(request.Locations, read.location)
 			}
 		}
-		calls = append(calls, cs.locator.splitRead(request)...)
+		calls = cs.locator.appendReadCalls(calls, request, op.memory)
 	}
 	for i := range calls {
 		if request := &calls[i].request; request.Read.Mode == wire.ReadMode_READ_MODE_HOLD {
@@ -98,7 +124,7 @@ func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads
 			plan.Items[item.Key] = item
 			movedBytes += uint64(len(item.Content))
 		}
-		reads = slices.DeleteFunc(reads, func(read *wire.Read) bool { return plan.Items[read.Key] != nil })
+		reads = slices.DeleteFunc(reads, func(read planningRead) bool { return plan.Items[read.key] != nil })
 		switch {
 		case response.Failure != nil:
 			op.finish(response)

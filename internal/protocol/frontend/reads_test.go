@@ -8,6 +8,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/coordinator"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
@@ -101,5 +102,18 @@ func TestReadWithoutHintsFindsAGroupWithOneRedirect(t *testing.T) {
 		if callCount := leaders.readUnlocatedKeys(t, c.keys...); callCount != c.expectedCallCount {
 			t.Errorf("a read with %s made %d calls, expected %d", c.name, callCount, c.expectedCallCount)
 		}
+	}
+}
+
+func TestMoveReadsItsObjectWhereTheClientHasReadIt(t *testing.T) {
+	const source = 7
+	leaders := startReadLeaders(map[string]uint32{"a": source})
+	h := leaders.frontend
+	h.commits.coordinator = new(coordinator.Table)
+	h.commits.commit(h.newOperation(h.sessions.byClient[1]), &wire.Commit{
+		Parts: []*wire.Part{{Shard: source, Reads: []*wire.Read{{Key: "a"}}}}, GroupChanges: []*wire.GroupChange{{Key: "a", Group: 1}},
+	})
+	if len(leaders.queued) != 1 || leaders.queued[0].Shard != source {
+		t.Errorf("the leaders got %v, expected one read on shard %d", leaders.queued, source)
 	}
 }

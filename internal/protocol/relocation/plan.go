@@ -2,7 +2,6 @@ package relocation
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -24,7 +23,7 @@ type Plan struct {
 	// any number of other items, which only tell their keys' shards.
 	Items map[string]*wire.Item
 
-	parts     map[uint32]*wire.Part
+	parts     []*wire.Part // ascending by shard
 	redirects []*wire.Redirect
 }
 
@@ -85,7 +84,7 @@ func (p *Plan) Apply() (Result, *wire.Failure) {
 	if failure := checkDistinctKeys(commit.Parts); failure != nil {
 		return Result{}, failure
 	}
-	p.parts = make(map[uint32]*wire.Part, len(commit.Parts))
+	p.parts = make([]*wire.Part, 0, len(commit.Parts)+2) // a move adds at most its target and its directory
 	moves := p.listMoves()
 	targets := make(map[string]uint32, len(moves))
 	var moveReads []*wire.Part
@@ -104,7 +103,7 @@ func (p *Plan) Apply() (Result, *wire.Failure) {
 		p.routePart(named, targets)
 	}
 	commit.RetainingShard, commit.GroupChanges = cmp.Or(commit.RetainingShard, new(commit.Parts[0].Shard)), nil
-	commit.Parts = slices.SortedFunc(maps.Values(p.parts), func(a, b *wire.Part) int { return cmp.Compare(a.Shard, b.Shard) })
+	commit.Parts = p.parts
 	return Result{IsChanged: true, Redirects: p.redirects, MoveReads: moveReads}, nil
 }
 
@@ -128,11 +127,21 @@ func checkDistinctKeys(parts []*wire.Part) (failure *wire.Failure) {
 	return failure
 }
 
+// partMemory is a part and the usual capacity of its lists, in one allocation.
+type partMemory struct {
+	part   wire.Part
+	reads  [5]*wire.Read
+	writes [4]*wire.Write
+}
+
 func (p *Plan) openPart(shard uint32) *wire.Part {
-	if p.parts[shard] == nil {
-		p.parts[shard] = &wire.Part{Shard: shard}
+	index, found := wire.FindPart(p.parts, shard)
+	if !found {
+		m := new(partMemory)
+		m.part.Shard, m.part.Reads, m.part.Writes = shard, m.reads[:0], m.writes[:0]
+		p.parts = slices.Insert(p.parts, index, &m.part)
 	}
-	return p.parts[shard]
+	return p.parts[index]
 }
 
 func (p *Plan) addWrite(shard uint32, write *wire.Write) {
