@@ -42,9 +42,9 @@ type Cache struct {
 
 // NewCache returns an empty cache of about limitBytes.
 func NewCache(store Store, limitBytes int, runAsync RunAsync) *Cache {
-	// The unused ends of the newest segments of 1,024 partitions then take about 3% of limitBytes.
-	segmentLimitBytes := min(max(1<<bits.Len(uint(limitBytes>>15)), minSegmentBytes), maxSegmentBytes)
-	return &Cache{store: store, runAsync: runAsync, limitBytes: int64(limitBytes), segmentLimitBytes: segmentLimitBytes, epoch: 1}
+	c := &Cache{store: store, runAsync: runAsync, epoch: 1}
+	c.SetLimitBytes(limitBytes)
+	return c
 }
 
 // OpenPartition returns the partition of a shard's generation.
@@ -62,7 +62,11 @@ func (c *Cache) recordSegment(owner *Partition, segmentBytes int) {
 }
 
 // SetLimitBytes changes the limit. Evict then brings the cache under it.
-func (c *Cache) SetLimitBytes(limitBytes int) { c.limitBytes = int64(limitBytes) }
+func (c *Cache) SetLimitBytes(limitBytes int) {
+	c.limitBytes = int64(limitBytes)
+	// The unused ends of the newest segments of 1,024 partitions then take about 3% of limitBytes.
+	c.segmentLimitBytes = min(max(1<<bits.Len(uint(limitBytes>>15)), minSegmentBytes), maxSegmentBytes)
+}
 
 // GetLimitBytes returns the current limit.
 func (c *Cache) GetLimitBytes() int { return int(c.limitBytes) }

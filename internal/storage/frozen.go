@@ -4,7 +4,12 @@ import (
 	"bytes"
 	"slices"
 	"sync/atomic"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 )
+
+// prefetchDistance is how many items a checkpoint prefetches ahead of the one that it reads.
+const prefetchDistance = 8
 
 // FrozenChanges is the items that a checkpoint writes. Its methods may run on any goroutine.
 type FrozenChanges struct {
@@ -59,8 +64,10 @@ func (f *FrozenChanges) All(yield func(Mutation) bool) {
 	f.listedCount.Store(0)
 	for _, p := range f.partitions {
 		items = p.appendFrozenItems(items[:0])
-		for _, entry := range sorter.sortItems(items) {
+		entries := sorter.sortItems(items)
+		for position, entry := range entries {
 			it := items[entry.index]
+			prefetch.Head(items[entries[min(position+prefetchDistance, len(entries)-1)].index])
 			if it.isDisposable() {
 				f.disposable = append(f.disposable, disposableItem{p, it.computeHash()})
 			}
@@ -100,6 +107,7 @@ type sortEntry struct {
 func (s *itemSorter) sortItems(items []item) []sortEntry {
 	s.keys, s.entries = s.keys[:0], s.entries[:0]
 	for index, it := range items {
+		prefetch.Struct(&items[min(index+prefetchDistance, len(items)-1)][itemHeaderBytes-1])
 		start := len(s.keys)
 		s.keys = append(append(s.keys, byte(it.getColumnFamily())), it.getKey()...)
 		s.entries = append(s.entries, sortEntry{index, start, len(s.keys)})
