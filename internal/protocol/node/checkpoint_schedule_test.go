@@ -1,0 +1,46 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/dalmoor-freight/qgraph/internal/storage"
+)
+
+func TestLogBetweenCheckpointsGrowsWithTheChangesUpToALimit(t *testing.T) {
+	s := newTestServer(t)
+	s.node.Bootstrap()
+	s.completeWrites()
+	n := s.node
+	logLimitBytes := n.limits.CheckpointLogBytes
+	n.cache.SetLimitBytes(100 * logLimitBytes)
+	for _, c := range []struct {
+		valueBytes, loggedBytes int
+		isDue                   bool
+	}{
+		{1, logLimitBytes / 2, false}, {1, logLimitBytes + 1, true},
+		{logLimitBytes / 4, logLimitBytes + 1, false}, {logLimitBytes / 4, 3 * logLimitBytes, true},
+		{logLimitBytes, 3 * logLimitBytes, false}, {logLimitBytes, 4*logLimitBytes + 1, true},
+	} {
+		n.replicas[0].shard.GetPartition().Put(storage.Bodies, "key", make([]byte, c.valueBytes))
+		n.checkpointedBytes = n.paxos.GetLoggedBytes() - c.loggedBytes
+		if fraction := n.computeDueFraction(); fraction > 1 != c.isDue {
+			t.Errorf("the due fraction is %.2f for %+v", fraction, c)
+		}
+	}
+}
+
+func TestRequestEndsThePausesOfTheCheckpointInProgress(t *testing.T) {
+	s := newTestServer(t)
+	s.node.Bootstrap()
+	s.completeWrites()
+	s.defersWork, s.now = true, s.now+s.node.limits.CheckpointInterval
+	s.completeWrites()
+	s.completeWrites()
+	if permille := s.node.scheduledPermille.Load(); !s.node.isCheckpointing || permille > 100 {
+		t.Fatalf("isCheckpointing is %t with %d permille scheduled, expected a checkpoint that has just begun", s.node.isCheckpointing, permille)
+	}
+	s.node.RequestCheckpoint(func() {})
+	if s.completeWrites(); s.node.scheduledPermille.Load() <= 1000 {
+		t.Errorf("%d permille are scheduled, expected all", s.node.scheduledPermille.Load())
+	}
+}
