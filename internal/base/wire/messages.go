@@ -125,6 +125,9 @@ func PeekDependencies(encodedVote []byte) (indexes []uint64) {
 	}
 }
 
+// PeekBytes returns the first length-delimited field with the given number, which is below 16, or nil.
+func PeekBytes(encoded []byte, number protowire.Number) []byte { return findField(encoded, number) }
+
 // PeekFixed64 returns the fixed64 field with the given number, or 0.
 func PeekFixed64(encoded []byte, number protowire.Number) uint64 {
 	value, _ := protowire.ConsumeFixed64(findField(encoded, number))

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
@@ -24,9 +25,8 @@ const (
 // deltaMemory is an executor's reused memory.
 type deltaMemory struct {
 	compressor    delta.Compressor
-	entry         []byte
+	entry, vote   []byte
 	expander      delta.Expander
-	keyHashes     []uint64
 	expandedBytes int // in this tick
 }
 
@@ -38,6 +38,37 @@ type baseLoads struct {
 	// hasLostBase is set if one is unreadable or has another version. Only a repair ends that.
 	hasLostBase bool
 }
+
+// encodeVote returns the entry that logs v, and, if that is a delta entry, the data that the leader executes instead.
+func (l *leader) encodeVote(v *vote) (logged, executed []byte) {
+	const maxScratchBytes = 64 << 10
+	kind, memory := byte(voteEntry), &l.executor.deltas
+	if v.Decided {
+		kind = decidedVoteEntry
+	}
+	size := 1 + v.SizeVT()
+	// The leader needs only the kind of a vote that is its own decision, so its encoding need not last.
+	isTransient := v.Decided && size <= maxScratchBytes
+	if isTransient {
+		memory.vote = slices.Grow(memory.vote[:0], size)[:size]
+		executed = memory.vote
+	} else {
+		executed = l.replica.ReserveEntry(size)
+	}
+	executed[0] = kind
+	wire.MustEncode(v.MarshalToSizedBufferVT(executed[1:]))
+	switch logged = l.compressVote(executed, v); {
+	case logged != nil && isTransient:
+		return logged, decidedVoteKind
+	case logged != nil:
+		return logged, executed
+	case isTransient:
+		return append(l.replica.ReserveEntry(size)[:0], executed...), nil
+	}
+	return executed, nil
+}
+
+var decidedVoteKind = []byte{decidedVoteEntry}
 
 // compressVote returns the delta entry for entry, which is the encoding of v, or nil if it would have no delta.
 func (l *leader) compressVote(entry []byte, v *vote) []byte {
@@ -79,7 +110,6 @@ func (s *Shard) applyDeltaEntry(index uint64, compressed []byte) (isApplied bool
 	if s.baseLoads.pendingCount > 0 || s.baseLoads.hasLostBase || !s.mayExpand() {
 		return false
 	}
-	s.FinishBatch()
 	defer memory.expander.Reset()
 	if !s.collectBases(index, compressed) {
 		return false
@@ -91,7 +121,6 @@ func (s *Shard) applyDeltaEntry(index uint64, compressed []byte) (isApplied bool
 	}
 	if entry[0] == decidedVoteEntry {
 		s.execute(index, entry, nil)
-		s.FinishBatch()
 	} else {
 		s.execute(index, s.replica.CloneEntry(index, entry), nil)
 	}
@@ -107,19 +136,14 @@ func (s *Shard) mayExpand() bool {
 
 // collectBases prepares the expander for the entry at index. Otherwise it starts loads, or records a mismatch.
 func (s *Shard) collectBases(index uint64, compressed []byte) (isComplete bool) {
-	memory := &s.executor.deltas
-	parts := memory.parseEntry(compressed)
-	memory.keyHashes = memory.keyHashes[:0]
-	for i := range parts {
-		memory.keyHashes = append(memory.keyHashes, keyspace.HashKey(wire.ViewString(parts[i].Key)))
-		s.partition.Prefetch(storage.Bodies, memory.keyHashes[i])
+	parts := s.executor.deltas.parseEntry(compressed)
+	for i := maxPrefetchedKeys; i < len(parts); i++ {
+		s.prefetchSlot(storage.Bodies, wire.ViewString(parts[i].Key))
 	}
-	for _, keyHash := range memory.keyHashes {
-		s.partition.PrefetchItem(storage.Bodies, keyHash)
-	}
+	s.executor.prefetchItems()
 	for i := range parts {
 		base := &parts[i]
-		stored, isKnown := s.findBase(base.Key, memory.keyHashes[i])
+		stored, isKnown := s.findBase(base.Key)
 		if !isKnown {
 			s.loadBases(index)
 			return false
@@ -142,8 +166,8 @@ func (m *deltaMemory) parseEntry(compressed []byte) []delta.Part {
 	return m.expander.Parts
 }
 
-func (s *Shard) findBase(key []byte, keyHash uint64) (stored []byte, isKnown bool) {
-	if stored, isKnown = s.partition.GetHashed(storage.Bodies, wire.ViewString(key), keyHash); !isKnown {
+func (s *Shard) findBase(key []byte) (stored []byte, isKnown bool) {
+	if stored, isKnown = s.partition.Get(storage.Bodies, wire.ViewString(key)); !isKnown {
 		stored, isKnown = s.baseLoads.loadedBodies[string(key)]
 	}
 	return stored, isKnown
@@ -165,7 +189,7 @@ func (s *Shard) loadEntryBases(index uint64, isAwaited bool) {
 		return
 	}
 	for _, base := range memory.parseEntry(data[1:]) {
-		if _, isKnown := s.findBase(base.Key, keyspace.HashKey(wire.ViewString(base.Key))); !isKnown {
+		if _, isKnown := s.findBase(base.Key); !isKnown {
 			s.loadBase(string(base.Key), base.Version, isAwaited)
 		}
 	}

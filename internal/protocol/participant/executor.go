@@ -22,14 +22,14 @@ type Executor struct {
 	*executor.Executor
 	host *Host
 
-	watermarks    []uint64            // a copy of Config.Watermarks; each tick merges them
-	interest      *subscription.Queue // which servers cache an object
-	merger        vclock.Merger
-	usage         *affinity.UsageTable
-	intents       intent.Table
-	leaderCount   int
-	catalog       *index.Catalog // the last that a shard has compiled
-	pendingWrites []pendingWrite // of the shard that is applying entries
+	watermarks     []uint64            // a copy of Config.Watermarks; each tick merges them
+	interest       *subscription.Queue // which servers cache an object
+	merger         vclock.Merger
+	usage          *affinity.UsageTable
+	intents        intent.Table
+	leaderCount    int
+	catalog        *index.Catalog  // the last that a shard has compiled
+	prefetchedKeys []prefetchedKey // whose slots are being loaded
 
 	deltas        deltaMemory
 	budget        workBudget

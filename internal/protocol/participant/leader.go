@@ -176,17 +176,11 @@ func (l *leader) recoverAtOnce(v *vote) {
 	l.scheduleTicks()
 }
 
-// appendEntry logs message. v is the vote that the entry is, decides or seals, or nil.
+// appendEntry logs message. v is the vote that the entry decides or seals, or nil.
 func (l *leader) appendEntry(kind byte, message wire.Marshaler, v *vote) uint64 {
-	entry, data := ownEntry{vote: v}, l.replica.EncodeEntry(kind, message)
-	if kind == voteEntry || kind == decidedVoteEntry {
-		if compressed := l.compressVote(data, v); compressed != nil {
-			entry.expanded, data = data, compressed
-		}
-	}
-	entry.index = l.replica.AppendDeferred(data)
-	l.unchosen = append(l.unchosen, entry)
-	return entry.index
+	index := l.replica.AppendDeferred(l.replica.EncodeEntry(kind, message))
+	l.unchosen = append(l.unchosen, ownEntry{index: index, vote: v})
+	return index
 }
 
 // applyOwnEntry executes the next entry, which is chosen, and tells those who wait for that (S4).
@@ -200,7 +194,6 @@ func (l *leader) applyOwnEntry(index uint64, data []byte) {
 		data = entry.expanded
 	}
 	l.execute(index, data, entry.vote)
-	l.FinishBatch()
 	switch kind, v := data[0], entry.vote; {
 	case kind == voteEntry:
 		if l.addChosenVote(v); v.undecidedDependencyCount == 0 {

@@ -32,6 +32,9 @@ func (h *Host) PrefetchPrepare(prepare *wire.Prepare, depth prefetch.Depth) {
 		l.prefetchVote(prepare.AttemptNonce, depth)
 		return
 	}
+	if depth == 2 {
+		l.partition.PrefetchTables()
+	}
 	for i, read := range part.Reads[:min(len(part.Reads), maxPrefetchedKeys)] {
 		if i >= len(part.Writes) || part.Writes[i].Key != read.Key {
 			l.prefetchItem(storage.Bodies, keyspace.HashKey(read.Key), depth)
@@ -60,6 +63,9 @@ func (h *Host) PrefetchShardRequest(message *wire.ShardRequest, depth prefetch.D
 	if depth == 1 {
 		prefetch.Struct(l.partition)
 		return
+	}
+	if depth == 2 {
+		l.partition.PrefetchTables()
 	}
 	keys, reads := message.Read.GetKeys(), message.Validate.GetReads()
 	for _, key := range keys[:min(len(keys), maxPrefetchedKeys)] {
@@ -114,59 +120,5 @@ func (l *leader) prefetchFurtherBodies(objects []*object) {
 		for _, o := range objects[maxPrefetchedKeys:min(len(objects), maxObjectCount)] {
 			l.prefetchItem(storage.Bodies, o.KeyHash, depth)
 		}
-	}
-}
-
-// PrefetchApply implements paxos.StateMachine.
-func (s *Shard) PrefetchApply(chosenIndex uint64, depth prefetch.Depth) {
-	switch depth {
-	case 0:
-		prefetch.Struct(s)
-		return
-	case 1:
-		prefetch.Struct(s.partition)
-		prefetch.Struct(s.leader)
-		prefetch.Head(s.undecided)
-		s.records.Prefetch()
-		return
-	}
-	if s.leader != nil {
-		s.leader.prefetchOwnEntries(chosenIndex, depth)
-	} else if depth == 2 {
-		for _, v := range s.undecided[:min(len(s.undecided), prefetch.Window)] {
-			prefetch.Head(v.encoded)
-		}
-	}
-}
-
-func (l *leader) prefetchOwnEntries(chosenIndex uint64, depth prefetch.Depth) {
-	if depth == 2 {
-		prefetch.Head(l.unchosen)
-		prefetch.Head(l.votes)
-		return
-	}
-	for i := 0; i < min(len(l.unchosen), prefetch.Window) && l.unchosen[i].index <= chosenIndex; i++ {
-		switch v := l.unchosen[i].vote; {
-		case depth == 3 || v == nil:
-			prefetch.Struct(v)
-		case !v.isDecideLogged || v.lastIndex != l.unchosen[i].index:
-		case depth == 4:
-			l.openVotes.Prefetch(v.AttemptNonce)
-			l.garbageCollector.unacknowledged.Prefetch(v.AttemptNonce)
-			l.prefetchChangedItems(v, 2)
-		default:
-			l.prefetchChangedItems(v, 3)
-		}
-	}
-}
-
-// prefetchChangedItems loads the slots, or else the items, that the commit of v writes.
-func (l *leader) prefetchChangedItems(v *vote, depth prefetch.Depth) {
-	_, writes, adds := v.lockOwner.SplitEntries(v.Part)
-	for _, o := range writes[:min(len(writes), maxPrefetchedKeys)] {
-		l.prefetchItem(storage.Bodies, o.KeyHash, depth)
-	}
-	for _, o := range adds[:min(len(adds), maxPrefetchedKeys)] {
-		l.prefetchItem(storage.Counters, o.KeyHash, depth)
 	}
 }

@@ -178,16 +178,14 @@ func (l *leader) appendVote(r *request) {
 	for _, dependency := range dependencies {
 		v.Dependencies = append(v.Dependencies, dependency.index)
 	}
-	kind := byte(voteEntry)
 	if v.Decided {
-		kind = decidedVoteEntry
 		l.executor.Process.Counters.SingleEntryCommits++
 		v.CounterSets = appendCounterSets(nil, h, part, committime.ToVersion(v.Time, v.index))
 		l.executor.merger.Add(vclock.Entry{Shard: l.number, Index: v.index}, 0)
 		v.Clock = l.executor.finishClock()
 	}
-	l.appendEntry(kind, &v.Vote, v)
-	l.replica.Expedite()
+	logged, expanded := l.encodeVote(v)
+	l.unchosen = append(l.unchosen, ownEntry{index: l.replica.Append(logged), vote: v, expanded: expanded})
 	l.dequeue(r)
 	l.openVote(v, h, time.Duration(prepare.TimeoutExtensionMs)*time.Millisecond)
 	v.isUnreported = true

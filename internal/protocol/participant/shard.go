@@ -9,7 +9,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/prefetch"
 	"github.com/dalmoor-freight/qgraph/internal/base/vclock"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/outcome"
@@ -199,7 +199,6 @@ func (s *Shard) execute(index uint64, data []byte, own *vote) {
 	case digestEntry:
 		request := &wire.DigestRequest{}
 		wire.MustDecode(encoded, request)
-		s.FinishBatch()
 		s.computeDigest(index, request)
 	default:
 		panic(fmt.Sprintf("chosen entry %d of shard %d has the unknown kind %d", index, s.number, kind))
@@ -250,19 +249,18 @@ func (s *Shard) commit(index uint64, v *wire.Vote, version uint64, decision *wir
 		s.recordCommit(v.Part, decision.CommitTime)
 	}
 	s.logChange(v, decision.CommitTime, version)
-	for _, write := range v.Part.Writes {
-		s.hasRelocated = s.hasRelocated || write.Relocation != nil
-		s.queueWrite(pendingWrite{family: storage.Bodies, key: write.Key, body: s.buildBody(write, version, decision.Clock)})
-		s.mayHaveCounters = s.mayHaveCounters || len(write.Relocation.GetCounters()) > 0
-		if s.mayHaveCounters && (write.Delete || write.ClearCounters) {
-			installed := wire.Encode(&wire.CounterSet{Counters: write.Relocation.GetCounters()})
-			s.queueWrite(pendingWrite{family: storage.Counters, key: write.Key, counters: installed})
+	for writes := range slices.Chunk(v.Part.Writes, prefetch.Window) {
+		if len(v.Part.Writes) > maxPrefetchedKeys {
+			s.prefetchWrites(writes)
+		}
+		for _, write := range writes {
+			s.storeWrite(write, version, decision.Clock)
 		}
 	}
 	for _, set := range decision.CounterSets {
 		s.mayHaveCounters = true
 		key, stored := splitCounterSet(set)
-		s.queueWrite(pendingWrite{family: storage.Counters, key: key, counters: stored})
+		s.partition.Put(storage.Counters, key, stored)
 	}
 	s.records.Add(outcome.Record{
 		ID: wire.AttemptID{Time: v.AttemptTime, Nonce: v.AttemptNonce}, Run: v.Run, IsCommitted: true, IsRetaining: v.FindRetainingShard() == s.number, OwnClock: decision.OwnClock,
@@ -271,37 +269,18 @@ func (s *Shard) commit(index uint64, v *wire.Vote, version uint64, decision *wir
 	s.addCallRecords(v.Part)
 }
 
-// pendingWrite is a committed write whose slot in the cache is being prefetched. It deletes the item if
-// it has neither body nor counters.
-type pendingWrite struct {
-	family   storage.ColumnFamily
-	key      string
-	keyHash  uint64
-	body     Body
-	counters []byte
-}
-
-func (s *Shard) queueWrite(write pendingWrite) {
-	write.keyHash = keyspace.HashKey(write.key)
-	s.partition.Prefetch(write.family, write.keyHash)
-	s.executor.pendingWrites = append(s.executor.pendingWrites, write)
-}
-
-// FinishBatch implements paxos.StateMachine. It stores the writes of the commits applied so far.
-func (s *Shard) FinishBatch() {
-	pending := s.executor.pendingWrites
-	for i := range min(len(pending), 64) {
-		s.partition.PrefetchItem(pending[i].family, pending[i].keyHash)
+func (s *Shard) storeWrite(write *wire.Write, version uint64, clock vclock.Clock) {
+	if body := s.buildBody(write, version, clock); body.isEmpty() {
+		s.partition.Put(storage.Bodies, write.Key, nil)
+	} else {
+		s.partition.Write(storage.Bodies, write.Key, body.countBytes(), func(destination []byte) { body.appendTo(destination[:0]) })
 	}
-	for i := range pending {
-		if p := &pending[i]; p.body.isEmpty() {
-			s.partition.Put(p.family, p.key, p.counters)
-		} else {
-			s.partition.WriteHashed(p.family, p.key, p.keyHash, p.body.countBytes(), func(destination []byte) { p.body.appendTo(destination[:0]) })
-		}
+	if write.Relocation != nil {
+		s.hasRelocated, s.mayHaveCounters = true, s.mayHaveCounters || len(write.Relocation.Counters) > 0
 	}
-	clear(pending)
-	s.executor.pendingWrites = pending[:0]
+	if s.mayHaveCounters && (write.Delete || write.ClearCounters) {
+		s.partition.Put(storage.Counters, write.Key, wire.Encode(&wire.CounterSet{Counters: write.Relocation.GetCounters()}))
+	}
 }
 
 // DetachEntries implements paxos.StateMachine.

@@ -29,7 +29,7 @@ func (l *Executor) ApplyBacklogs() {
 		for _, due := range window {
 			prefetch.Struct(due.replica)
 		}
-		for depth := range followerDepthCount {
+		for depth := range applyDepthCount {
 			for _, due := range window {
 				due.replica.prefetchApply(due.replica.chosenIndex, depth)
 			}
@@ -49,7 +49,7 @@ func (l *Executor) ApplyBacklogs() {
 // RunContinuations and HandleAccepted before any other input. Their memory is prefetched together.
 func (l *Executor) ApplyChosen() {
 	for window := range slices.Chunk(l.advanced, applyWindow) {
-		for depth := range leaderDepthCount {
+		for depth := range applyDepthCount {
 			for _, r := range window {
 				if r.isLeader() {
 					r.prefetchApply(r.proposer.chosenIndex, depth)
@@ -83,6 +83,11 @@ func (r *Replica) applyBacklog() {
 func (r *Replica) applyChosen(chosenIndex uint64) {
 	r.isApplyBlocked = false
 	for r.appliedIndex < chosenIndex {
+		if r.appliedIndex >= r.prefetchedIndex {
+			for depth := range applyDepthCount {
+				r.prefetchApply(chosenIndex, depth)
+			}
+		}
 		r.appliedIndex++
 		data := r.log.getEntry(r.appliedIndex).data
 		if data[0] == configurationEntry {
@@ -97,7 +102,6 @@ func (r *Replica) applyChosen(chosenIndex uint64) {
 			break
 		}
 	}
-	r.machine.FinishBatch()
 }
 
 func (r *Replica) applyConfiguration() {

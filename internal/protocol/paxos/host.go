@@ -24,8 +24,6 @@ type StateMachine interface {
 	// Apply executes a chosen entry. Every index is passed, the log's own entries with nil data. If it returns
 	// false, it has had no effect, and gets the same entry again after Replica.ResumeApplying or in the next tick.
 	Apply(index uint64, data []byte) (isApplied bool)
-	// FinishBatch follows each series of calls of Apply, which may leave work until then.
-	FinishBatch()
 	// PrefetchApply loads what applying the entries up to chosenIndex is about to need.
 	PrefetchApply(chosenIndex uint64, depth prefetch.Depth)
 	// DetachEntries copies whatever the machine keeps of the data of the entries in (after, through], whose memory

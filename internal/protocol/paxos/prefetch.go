@@ -9,7 +9,7 @@ const (
 	// applyWindow is how many replicas have the memory for applying their entries in flight together.
 	applyWindow = 12
 	// Applying reads memory that is this many pointers from a replica.
-	followerDepthCount, leaderDepthCount prefetch.Depth = 3, 6
+	applyDepthCount prefetch.Depth = 6
 )
 
 // Prefetch loads what a message for shard is about to need.
@@ -48,22 +48,23 @@ func (l *Executor) prefetchContinuations(continuations []continuation) {
 	}
 }
 
-// prefetchApply loads what applying the entries up to chosenIndex is about to need.
+// prefetchApply loads what applying the next entries up to chosenIndex is about to need.
 func (r *Replica) prefetchApply(chosenIndex uint64, depth prefetch.Depth) {
 	if chosenIndex <= r.appliedIndex {
 		return
 	}
-	r.machine.PrefetchApply(chosenIndex, depth)
-	entries := r.log.entries[r.appliedIndex-r.log.baseIndex : chosenIndex-r.log.baseIndex]
+	r.prefetchedIndex = min(chosenIndex, r.appliedIndex+prefetch.Window)
+	r.machine.PrefetchApply(r.prefetchedIndex, depth)
+	entries := r.log.entries[r.appliedIndex-r.log.baseIndex : r.prefetchedIndex-r.log.baseIndex]
 	switch depth {
 	case 0:
 		prefetch.All(entries)
 	case 1:
-		for i := range min(len(entries), prefetch.Window) {
+		for i := range entries {
 			if r.proposer == nil {
 				prefetch.All(entries[i].data)
-			} else { // a leader reads the rest of a vote much later
-				prefetch.Head(entries[i].data)
+			} else { // a leader has its votes in memory, and other entries are short
+				prefetch.Struct(&entries[i].data[0])
 			}
 		}
 	}

@@ -15,10 +15,11 @@ type Replica struct {
 	machine  StateMachine
 	shard    uint32
 
-	promise      Ballot
-	promiseOwner uint32 // the server that owns promise, if this process has heard from it
-	log          shardLog
-	appliedIndex uint64
+	promise         Ballot
+	promiseOwner    uint32 // the server that owns promise, if this process has heard from it
+	log             shardLog
+	appliedIndex    uint64
+	prefetchedIndex uint64 // of the last entry that prefetchApply has covered
 	// A follower applies chosen entries in batches. The rest of the package treats those after
 	// appliedIndex as it would if the leader's notice were still on its way.
 	chosenIndex, replicatedIndex uint64

@@ -62,7 +62,6 @@ var Bugs = []Bug{
 	{"repair_skips_entries", "protocol/paxos/damage.go", "r.appliedIndex, index), index", "r.appliedIndex, index), max(r.appliedIndex, index)"},
 	{"delta_ignores_unchosen_commit", "protocol/participant/deltas.go", "writer != nil && writer.Data.vote.Decided", "writer != nil && false"},
 	{"delta_omits_version_check", "protocol/participant/deltas.go", "body.Version != base.Version", "false"},
-	{"delta_base_precedes_pending_writes", "protocol/participant/deltas.go", "s.FinishBatch()\n\tdefer", "defer"},
 	{"blocked_entry_is_skipped", "protocol/paxos/apply.go", "r.appliedIndex--", ""},
 	{"unreadable_item_is_absent", "storage/damage.go", "done(readErr)", "done(nil)"},
 	{"transfer_ignores_damage", "protocol/node/transfer.go", "if err != nil || !t.data", "if isExhausted = isExhausted || err != nil; !t.data"},

@@ -45,10 +45,9 @@ var quickerTests = map[string]string{
 	"refilled_learner_is_intact":   "TestRefilledLearnerAndTwoEmptyDisksElectNoLeader",
 	"former_set_excuses_forgotten": "TestForgottenServerIsNotExcusedInAFormerSet",
 
-	"delta_ignores_unchosen_commit":      "TestDeltasWithSmallCachesUnderRandomFaults",
-	"delta_base_precedes_pending_writes": "TestDeltasWithSmallCachesUnderRandomFaults",
-	"blocked_entry_is_skipped":           "TestDeltasWithSmallCachesUnderRandomFaults",
-	"delta_omits_version_check":          "TestFollowerWithAnotherVersionOfABaseIsRepaired",
+	"delta_ignores_unchosen_commit": "TestDeltasWithSmallCachesUnderRandomFaults",
+	"blocked_entry_is_skipped":      "TestDeltasWithSmallCachesUnderRandomFaults",
+	"delta_omits_version_check":     "TestFollowerWithAnotherVersionOfABaseIsRepaired",
 
 	"forget_without_agreement": "TestConcurrentForgetsLeaveAQuorum",
 

@@ -60,7 +60,10 @@ func (l *List) GetRecord(offset int) (r Record, end int) {
 }
 
 // Prefetch loads the memory that Add needs.
-func (l *List) Prefetch() { prefetch.Head(l.encoded[len(l.encoded):cap(l.encoded)]) }
+func (l *List) Prefetch() {
+	const typicalBatchBytes = 128
+	prefetch.All(l.encoded[len(l.encoded):min(len(l.encoded)+typicalBatchBytes, cap(l.encoded))])
+}
 
 // Add appends r.
 func (l *List) Add(r Record) {
