@@ -62,6 +62,7 @@ The two data sets ran at the same time, on separate cores and one disk. The inva
 | | deltas | 10,361 (9,063-11,444) | 565 (516-569) | 636 (600-713) | 14,467 (14,200-15,618) |
 
 Deltas save 69% of the disk bytes and 3% of the CPU. Throughput is unchanged, and the p99 with cached data was higher in these runs. Data that exceeds the caches is not slower.
+Three later pairs at 256 in flight, on a shared machine, had p99s of 28.8, 24.7 and 22.1 ms without deltas and 30.9, 23.8 and 22.9 ms with them; the CPU was 226, 187 and 176 us against 238, 179 and 168.
 The disk bytes include checkpoints, compactions and the padding of each sync. The log alone, in `internal/testing/commitcost`, fell from 9,670 to 2,053 bytes per commit, and the sent bytes from 9,723 to 3,639.
 
 In one profile at 171 us, computing the deltas took the leader 4.4 us per commit. Finding the bases and expanding took the four followers 7.3 us, including cache misses that they used to have when they wrote the items.

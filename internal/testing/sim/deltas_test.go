@@ -169,6 +169,29 @@ func TestDamagedReplicaThatIsNotBlockedLeads(t *testing.T) {
 	s.mustCommit(t, appendToValues("2", "object"))
 }
 
+// The other replicas are damaged too, so none repairs the blocked one.
+func TestBlockedFollowerBoundsItsUnappliedEntries(t *testing.T) {
+	t.Parallel()
+	const valueBytes, writeCount = 900 << 10, 110
+	s, follower := startWithUncachedObject(t, "object")
+	s.mustCommit(t, appendToValues("", "unreadable"))
+	follower.damageBody("object")
+	for _, other := range s.listOtherServers(follower) {
+		other.damageBody("unreadable")
+	}
+	s.mustCommit(t, appendToValues("1", "object"))
+	for range writeCount {
+		if err := s.runTransaction(nil, livenessTimeout, s.putValue(strings.Repeat("x", valueBytes), 0)); err != nil {
+			t.Fatal(err)
+		}
+		s.runFor(20 * time.Millisecond)
+	}
+	replica := follower.processes[0].getStatus().Replicas[0]
+	if lastIndex := s.waitForLeader(0).getStatus().Replicas[0].LastIndex; replica.AppliedIndex+10 > replica.LastIndex || replica.LastIndex+10 > lastIndex {
+		t.Errorf("the follower has applied %d and accepted %d of %d entries, expected a bounded backlog", replica.AppliedIndex, replica.LastIndex, lastIndex)
+	}
+}
+
 func TestFollowersDoNotReadBasesIfDataExceedsTheirCaches(t *testing.T) {
 	t.Parallel()
 	const objectCount, roundCount, maxLoadPercent = 200, 3, 25
