@@ -82,6 +82,9 @@ func (d *Decoder) ReadLength() int {
 // ReadInt64 consumes an integer.
 func (d *Decoder) ReadInt64() int64 { return int64(binary.LittleEndian.Uint64(d.consume(8))) }
 
+// ReadSeed consumes SeedWordCount integers.
+func (d *Decoder) ReadSeed() Seed { return Seed(d.consume(len(Seed{}))) }
+
 // ReadBool consumes a boolean.
 func (d *Decoder) ReadBool() bool { return d.consume(1)[0] != 0 }
 

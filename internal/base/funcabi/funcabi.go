@@ -63,6 +63,9 @@ type ObjectMemory struct{ Objects, Refs, Bytes Array }
 // SeedWordCount is the number of 64-bit words in the random seed of a call.
 const SeedWordCount = 4
 
+// Seed is those words.
+type Seed [8 * SeedWordCount]byte
+
 // CheckName returns an error unless name is a valid name of a function.
 func CheckName(name string) error {
 	const characters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_.-"

@@ -109,7 +109,7 @@ func receiveResponse(length uint32) (funcabi.Decoder, error) {
 		isRequestOpen = false
 		return funcabi.Decoder{}, nil
 	}
-	buffer := runPool.allocateBytes(int(length))
+	buffer := runPool.allocateBytes(length)
 	hostReceive(unsafe.Pointer(&buffer[0]))
 	isRequestOpen = false
 	response := funcabi.NewDecoder(buffer)

@@ -119,7 +119,7 @@ func growStack(index int) byte {
 // randomGenerator has the layout of the runtime's internal/chacha8rand.State, the source of package math/rand.
 type randomGenerator struct {
 	values                     [32]uint64
-	seed                       [funcabi.SeedWordCount]uint64
+	seed                       funcabi.Seed
 	index, count, blockCounter uint32
 }
 
@@ -140,8 +140,6 @@ func findGenerator() *randomGenerator {
 
 // reseed takes the seed from call. Without it, all calls would draw the same numbers from the image.
 func (g *randomGenerator) reseed(call *funcabi.Decoder) {
-	for i := range g.seed {
-		g.seed[i] = uint64(call.ReadInt64())
-	}
+	g.seed = call.ReadSeed()
 	g.index, g.count, g.blockCounter = 0, 0, 0
 }

@@ -15,41 +15,60 @@ var _ [funcabi.ObjectBytes]byte = [unsafe.Sizeof(Object{})]byte{}
 //go:noescape
 func hostReceiveObjects(memory unsafe.Pointer) bool
 
-// objectPool is zeroed memory for the results of reads.
+// objectPool is zeroed memory for the results of reads. It is used from the start, through unused.
 type objectPool struct {
+	unused funcabi.ObjectMemory
+	// These keep the memory from the garbage collector.
 	objects []Object
 	refs    []Ref
 	bytes   []byte
 }
 
 // runPool spares a run's first reads the allocator, which is slow in a module. Every run starts with all of it.
-var runPool = objectPool{make([]Object, 128), make([]Ref, 1024), make([]byte, 64<<10)}
+var runPool objectPool
 
 // overflowPool is a variable so that the garbage collector sees its assignments. The host's writes have no barrier.
 var overflowPool objectPool
 
-func describeArray[T any](unused []T) funcabi.Array {
-	return funcabi.Array{Address: uint32(uintptr(unsafe.Pointer(unsafe.SliceData(unused)))), Capacity: uint32(len(unused))}
+func init() { runPool.allocate(128, 1024, 64<<10) }
+
+func (p *objectPool) allocate(objectCount, refCount, byteCount uint32) {
+	p.objects, p.refs, p.bytes = make([]Object, objectCount), make([]Ref, refCount), make([]byte, byteCount)
+	p.unused = funcabi.ObjectMemory{Objects: describeArray(p.objects), Refs: describeArray(p.refs), Bytes: describeArray(p.bytes)}
+}
+
+func describeArray[T any](array []T) funcabi.Array {
+	return funcabi.Array{Address: uint32(uintptr(unsafe.Pointer(unsafe.SliceData(array)))), Capacity: uint32(len(array))}
+}
+
+// skipElements removes the first array.Count elements.
+func skipElements(array *funcabi.Array, elementBytes uintptr) {
+	array.Address += array.Count * uint32(elementBytes)
+	array.Capacity -= array.Count
 }
 
 // allocateBytes uses the allocator only if p has too few.
-func (p *objectPool) allocateBytes(length int) (allocated []byte) {
-	if length > len(p.bytes) {
+func (p *objectPool) allocateBytes(length uint32) []byte {
+	unused := &p.unused.Bytes
+	if length > unused.Capacity {
 		return make([]byte, length)
 	}
-	allocated, p.bytes = p.bytes[:length:length], p.bytes[length:]
+	allocated := p.bytes[uint32(len(p.bytes))-unused.Capacity:][:length:length]
+	unused.Count = length
+	skipElements(unused, 1)
 	return allocated
 }
 
-// takeObjects returns the result of the last read, if it fits into p. memory gets the counts that it needs.
-func (p *objectPool) takeObjects(memory *funcabi.ObjectMemory) (objects []Object, fits bool) {
-	memory.Objects, memory.Refs, memory.Bytes = describeArray(p.objects), describeArray(p.refs), describeArray(p.bytes)
-	if !hostReceiveObjects(unsafe.Pointer(memory)) {
+// takeObjects returns the result of the last read, if it fits into p. p.unused gets the counts that it needs.
+func (p *objectPool) takeObjects() (objects []Object, fits bool) {
+	unused := &p.unused
+	if !hostReceiveObjects(unsafe.Pointer(unused)) {
 		return nil, false
 	}
-	count := memory.Objects.Count
-	objects = p.objects[:count:count]
-	p.objects, p.refs, p.bytes = p.objects[count:], p.refs[memory.Refs.Count:], p.bytes[memory.Bytes.Count:]
+	objects = p.objects[uint32(len(p.objects))-unused.Objects.Capacity:][:unused.Objects.Count:unused.Objects.Count]
+	skipElements(&unused.Objects, unsafe.Sizeof(Object{}))
+	skipElements(&unused.Refs, unsafe.Sizeof(Ref{}))
+	skipElements(&unused.Bytes, 1)
 	return objects, true
 }
 
@@ -58,12 +77,10 @@ func receiveObjects(length uint32) ([]Object, error) {
 	if length != emptyResponseBytes {
 		return nil, receiveError(length)
 	}
-	var memory funcabi.ObjectMemory
-	objects, fits := runPool.takeObjects(&memory)
-	if !fits {
-		overflowPool.objects, overflowPool.refs = make([]Object, memory.Objects.Count), make([]Ref, memory.Refs.Count)
-		overflowPool.bytes = make([]byte, memory.Bytes.Count)
-		objects, _ = overflowPool.takeObjects(&memory)
+	objects, fits := runPool.takeObjects()
+	if needed := &runPool.unused; !fits {
+		overflowPool.allocate(needed.Objects.Count, needed.Refs.Count, needed.Bytes.Count)
+		objects, _ = overflowPool.takeObjects()
 		overflowPool = objectPool{}
 	}
 	isRequestOpen = false

@@ -50,7 +50,7 @@ func (f *Function) Run(ctx context.Context, tx *txn.Tx, caller string, argument 
 		return nil, fmt.Errorf("%w: the argument has %d bytes; the limit is %d",
 			txn.ErrTooLarge, len(argument), funcabi.MaxArgumentBytes)
 	}
-	queuedAt, slots := time.Now(), f.runSlots
+	queuedAt, slots := time.Since(processStart), f.runSlots
 	if !slots.TryAcquire(1) {
 		if txn.HoldsLock(tx) {
 			slots = f.reservedSlots
@@ -65,7 +65,7 @@ func (f *Function) Run(ctx context.Context, tx *txn.Tx, caller string, argument 
 	if err != nil {
 		return nil, err
 	}
-	txn.ExcludeFromRunTime(tx, time.Since(queuedAt))
+	txn.ExcludeFromRunTime(tx, time.Since(processStart)-queuedAt)
 	running.run = run{
 		meter: meter{
 			ctx: ctx, tx: tx, timeLimit: runTimeLimit, byteLimit: int(f.module.engine.maxRunBytes / 4),

@@ -46,18 +46,17 @@ type meter struct {
 	heavySlotCount int
 	slowRunCount   *atomic.Int32 // of the Function, or nil during initialization
 
-	quantumStart           time.Time
-	computeTime, sleepTime time.Duration
-	isSlow                 bool
+	quantumStart, computeTime, sleepTime time.Duration
+	isSlow                               bool
 }
 
-func (m *meter) start() { m.quantumStart = time.Now() }
+func (m *meter) start() { m.quantumStart = time.Since(processStart) }
 
 // chargeQuantum is called after each quantum of fuel. An error stops the run.
 func (m *meter) chargeQuantum() error {
 	defer m.start()
 	previous := m.computeTime
-	m.computeTime += min(time.Since(m.quantumStart), maxQuantumTime)
+	m.computeTime += min(time.Since(processStart)-m.quantumStart, maxQuantumTime)
 	if m.computeTime+m.sleepTime > txn.MaxSequencedRunTime {
 		m.markSlow()
 	}

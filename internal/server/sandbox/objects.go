@@ -29,10 +29,10 @@ const (
 	clockOffset   = 80
 )
 
-// Field numbers of wire.Content. Those of wire.Ref are the positions of a guest's Ref's strings, from 1.
+// Field numbers of wire.Content.
 const (
-	contentValueField = 1
-	contentRefField   = 2
+	contentValueField = protowire.Number(wire.ContentValueTag >> 3)
+	contentRefField   = protowire.Number(wire.ContentRefTag >> 3)
 )
 
 // requestScratch is the memory for the arguments and the results of a small read or write.
@@ -92,18 +92,31 @@ func handleGet(ctx context.Context, stack []uint64) {
 	stack[0] = i.finishResponse(byteCount, err)
 }
 
-// measureObjects returns the references and the bytes that objects need in a guest. Each Value is an encoded content.
-func measureObjects(objects []txn.Object) (refCount, byteCount int) {
+// contentRange is a part of an encoded content.
+type contentRange struct{ start, length int }
+
+// measureObjects returns the references and the bytes that objects need in a guest, and appends the range of each value.
+// Each Value is an encoded content.
+func measureObjects(objects []txn.Object, values []contentRange) (_ []contentRange, refCount, byteCount int) {
 	for index := range objects {
-		object := &objects[index]
+		object, value := &objects[index], contentRange{}
 		byteCount += len(object.Key) + len(object.Value) + len(txn.GetEncodedClock(object))
-		wire.VisitFields(object.Value, func(field protowire.Number, _ []byte) {
-			if field == contentRefField {
+		wire.VisitFields(object.Value, func(field protowire.Number, data []byte) {
+			switch field {
+			case contentRefField:
 				refCount++
+			case contentValueField:
+				value = contentRange{findOffset(object.Value, unsafe.SliceData(data)), len(data)}
 			}
 		})
+		values = append(values, value)
 	}
-	return refCount, byteCount
+	return values, refCount, byteCount
+}
+
+// findOffset returns the index of element in memory.
+func findOffset(memory []byte, element *byte) int {
+	return int(uintptr(unsafe.Pointer(element)) - uintptr(unsafe.Pointer(unsafe.SliceData(memory))))
 }
 
 // handleReceiveObjects takes the address of a funcabi.ObjectMemory, and sets the counts that the last read needs. If
@@ -111,7 +124,7 @@ func measureObjects(objects []txn.Object) (refCount, byteCount int) {
 func handleReceiveObjects(ctx context.Context, stack []uint64) {
 	i := getInstance(ctx)
 	header := i.modifyRange(stack[0], uint64(unsafe.Sizeof(funcabi.ObjectMemory{})))
-	refCount, byteCount := measureObjects(i.run.objects)
+	values, refCount, byteCount := measureObjects(i.run.objects, make([]contentRange, 0, len(i.scratch.objects)))
 	var arrays [3][]byte
 	elementBytes := [3]int{funcabi.ObjectBytes, guestRefBytes, 1}
 	stack[0] = 1
@@ -129,7 +142,7 @@ func handleReceiveObjects(ctx context.Context, stack []uint64) {
 	}
 	w := objectWriter{memory: i.memory.data, refs: arrays[1], bytes: arrays[2]}
 	for index := range i.run.objects {
-		w.writeObject(arrays[0][index*funcabi.ObjectBytes:], &i.run.objects[index])
+		w.writeObject(arrays[0][index*funcabi.ObjectBytes:], &i.run.objects[index], values[index])
 	}
 	if i.run.objects = nil; byteCount > quantumTransferBytes {
 		i.run.stopOnError(i.run.meter.chargeQuantum())
@@ -139,19 +152,18 @@ func handleReceiveObjects(ctx context.Context, stack []uint64) {
 // objectWriter fills zeroed parts of a guest's memory. refs and bytes are those that are still unused.
 type objectWriter struct{ memory, refs, bytes []byte }
 
-// writeString makes header point to length elements at data, which is a part of w.memory. An empty string stays nil,
+// writeString makes header point to length elements at first, which is in w.memory. An empty string stays nil,
 // because its address could be past the end of its allocation.
-func (w *objectWriter) writeString(header, data []byte, length int) {
+func (w *objectWriter) writeString(header []byte, first *byte, length int) {
 	if length > 0 {
-		address := uintptr(unsafe.Pointer(&data[0])) - uintptr(unsafe.Pointer(&w.memory[0]))
-		binary.LittleEndian.PutUint64(header, uint64(address))
 		binary.LittleEndian.PutUint64(header[8:], uint64(length))
+		binary.LittleEndian.PutUint64(header, uint64(findOffset(w.memory, first)))
 	}
 }
 
 // writeSlice is writeString for a slice without spare capacity.
 func (w *objectWriter) writeSlice(header, data []byte, length int) {
-	w.writeString(header, data, length)
+	w.writeString(header, unsafe.SliceData(data), length)
 	binary.LittleEndian.PutUint64(header[guestStringBytes:], uint64(length))
 }
 
@@ -161,31 +173,20 @@ func (w *objectWriter) takeBytes(length int) (taken []byte) {
 	return taken
 }
 
-func (w *objectWriter) writeObject(target []byte, object *txn.Object) {
+func (w *objectWriter) writeObject(target []byte, object *txn.Object, value contentRange) {
 	key := w.takeBytes(copy(w.bytes, object.Key))
 	clock := w.takeBytes(copy(w.bytes, txn.GetEncodedClock(object)))
-	w.writeString(target, key, len(key))
+	w.writeString(target, unsafe.SliceData(key), len(key))
 	w.writeSlice(target[clockOffset:], clock, len(clock))
 	if binary.LittleEndian.PutUint64(target[versionOffset:], object.Version()); object.Exists {
 		target[existsOffset] = 1
 	}
-	refs := w.refs
-	wire.VisitFields(w.takeBytes(copy(w.bytes, object.Value)), func(field protowire.Number, data []byte) {
-		switch field {
-		case contentValueField:
-			w.writeSlice(target[valueOffset:], data, len(data))
-		case contentRefField:
-			w.writeRef(data)
-		}
-	})
+	content, refs := w.takeBytes(copy(w.bytes, object.Value)), w.refs
+	w.writeSlice(target[valueOffset:], content[value.start:], value.length)
+	for label, key := range wire.AllRefs(content) {
+		w.writeString(w.refs, unsafe.StringData(label), len(label))
+		w.writeString(w.refs[guestStringBytes:], unsafe.StringData(key), len(key))
+		w.refs = w.refs[guestRefBytes:]
+	}
 	w.writeSlice(target[refsOffset:], refs, (len(refs)-len(w.refs))/guestRefBytes)
-}
-
-func (w *objectWriter) writeRef(message []byte) {
-	wire.VisitFields(message, func(field protowire.Number, data []byte) {
-		if offset := int(field-1) * guestStringBytes; offset < guestRefBytes {
-			w.writeString(w.refs[offset:], data, len(data))
-		}
-	})
-	w.refs = w.refs[guestRefBytes:]
 }
