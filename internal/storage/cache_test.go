@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
@@ -172,7 +173,7 @@ func TestCheckpointsCursorsAndCopiesRunBesideTheWriter(t *testing.T) {
 		var readers sync.WaitGroup
 		readers.Go(func() { frozen.All(func(m Mutation) bool { return checkValue(m.Value) }) })
 		readers.Go(func() { _, _ = cursor.Read(func(_ ColumnFamily, _, value []byte) bool { return checkValue(value) }) })
-		readers.Go(func() { p.AppendConcurrently(nil, Bodies, "1", keyspace.HashKey("1")) })
+		readers.Go(func() { p.CopyConcurrently(new(buffer.Arena), Bodies, "1", keyspace.HashKey("1")) })
 		writeAll(2*round + 1)
 		readers.Wait()
 		_ = cursor.Close()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 )
 
@@ -109,21 +110,14 @@ func (p *Partition) GetHashed(family ColumnFamily, key string, keyHash uint64) (
 	return it.getValue(), true
 }
 
-// AppendConcurrently appends the cached value of key to buffer, and reports whether there is one. Any goroutine may
-// call it at any time.
-func (p *Partition) AppendConcurrently(buffer []byte, family ColumnFamily, key string, keyHash uint64) (result []byte, found bool) {
+// CopyConcurrently copies the cached value of key into memory, or returns nil. Any goroutine may call it at any time.
+func (p *Partition) CopyConcurrently(memory *buffer.Arena, family ColumnFamily, key string, keyHash uint64) []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if it, _ := p.items.find(family, key, keyHash); it != nil && it.getValue() != nil {
-		return append(buffer, it.getValue()...), true
+		return memory.Clone(it.getValue())
 	}
-	return buffer, false
-}
-
-// CopyConcurrently is AppendConcurrently without a buffer.
-func (p *Partition) CopyConcurrently(family ColumnFamily, key string, keyHash uint64) []byte {
-	value, _ := p.AppendConcurrently(nil, family, key, keyHash)
-	return value
+	return nil
 }
 
 // Prefetch loads the slot of the key with the given keyspace.HashKey.

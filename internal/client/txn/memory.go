@@ -12,9 +12,10 @@ import (
 // Runtime all get or make copies.
 type txMemory struct {
 	ResponseBuffer
-	entries   [inlineCount]entry
-	referents [inlineCount]referent
-	isShared  bool // other members of a batch may still point into it, so it is not reused
+	entries       [inlineCount]entry
+	referents     [inlineCount]referent
+	sequencedItem wire.Item // the last result of Sequence.FindBody
+	isShared      bool      // other members of a batch may still point into it, so it is not reused
 
 	// One request is in progress at a time.
 	request         wire.Request

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/rwset"
@@ -35,8 +36,9 @@ var errReadDeferred = errors.New("qgraph: the transaction will be rerun after a 
 // It may show a write that has not committed yet, with a version from funcabi.MinProvisionalVersion on. No leader
 // accepts such a version, so the Engine can neither commit nor validate a run that has read one.
 type Sequence interface {
-	// FindBody sets item if it has a copy of key. isStale is set if the key is known to have a later write.
-	FindBody(key string, keyHash uint64, item *wire.Item) (found, isStale bool)
+	// FindBody sets item if it has a copy of key. isStale is set if the key is known to have a later write. Its bytes
+	// never change, or are in memory.
+	FindBody(key string, keyHash uint64, memory *buffer.Arena, item *wire.Item) (found, isStale bool)
 	// Yield reports that the run is about to wait. Any goroutine may call it, any number of times.
 	Yield()
 	// DefersReads reports whether a read that needs a request should end the run.
@@ -55,8 +57,7 @@ type Access = rwset.Access
 
 // sequenceState is a transaction's use of Options.Sequence.
 type sequenceState struct {
-	item            *wire.Item // reused for each read
-	hasReads        bool       // these have no subscriptions
+	hasReads        bool // these have no subscriptions
 	hasRequests     bool
 	isExcluded      bool
 	usesVersions    bool
@@ -97,15 +98,12 @@ func (t *Tx) recordRequest() {
 
 // findSequencedBody returns the copy of key that the run should use. local and origin are those of its other sources.
 func (t *Tx) findSequencedBody(key string, hash uint64, local body, origin source) (body, source) {
-	state := &t.sequence
-	if state.item == nil {
-		state.item = new(wire.Item)
-	}
-	found, isStale := t.options.Sequence.FindBody(key, hash, state.item)
+	item := &t.memory.sequencedItem
+	found, isStale := t.options.Sequence.FindBody(key, hash, &t.memory.arena, item)
 	switch {
 	case found && !isStale:
-		state.item.Hot, state.hasReads = local.hot, true
-		return convertItem(state.item), sourceServer
+		item.Hot, t.sequence.hasReads = local.hot, true
+		return convertItem(item), sourceServer
 	case isStale && origin == sourceCache:
 		return body{hot: local.hot, location: local.location}, sourceNone
 	}

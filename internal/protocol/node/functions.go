@@ -1,6 +1,9 @@
 package node
 
-import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+import (
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
 
 // FunctionCatalog is the server's list of deployed functions in a cluster below version 3. Every batch carries its
 // generation, so a server that has missed a deployment learns that before it can lead a shard again.
@@ -25,8 +28,8 @@ func (n *Node) readCatalogGeneration(from uint32, batch *wire.PeerBatch) {
 }
 
 // ReadConcurrently implements callworker.Replicas. Unlike most methods, it may be called from any goroutine.
-func (n *Node) ReadConcurrently(shard uint32, key string, keyHash uint64, item *wire.Item) (found bool) {
-	return n.shards.ReadConcurrently(shard, key, keyHash, item)
+func (n *Node) ReadConcurrently(shard uint32, key string, keyHash, minVersion uint64, memory *buffer.Arena, item *wire.Item) (found bool) {
+	return n.shards.ReadConcurrently(shard, key, keyHash, minVersion, memory, item)
 }
 
 // FindVotedVersion implements callworker.Replicas. It too may be called from any goroutine.

@@ -3,6 +3,7 @@ package participant
 import (
 	"sync/atomic"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
@@ -75,19 +76,23 @@ func (h *Host) FindVotedVersion(shard uint32, keyHash uint64) uint64 {
 	return 0
 }
 
-// ReadConcurrently sets item to a committed body of key, if this server leads shard and has the body in memory.
-// Any goroutine may call it. The copy gets no subscription, and like a cached one it must be validated.
-func (h *Host) ReadConcurrently(shard uint32, key string, keyHash uint64, item *wire.Item) (found bool) {
+// ReadConcurrently sets item to a committed body of key, with its bytes in memory. It leaves item unchanged unless this
+// server leads shard, and caches a body of at least minVersion. Any goroutine may call it. The copy gets no subscription,
+// and like a cached one it must be validated.
+func (h *Host) ReadConcurrently(shard uint32, key string, keyHash, minVersion uint64, memory *buffer.Arena, item *wire.Item) (found bool) {
 	partition := h.leaderViews[shard].partition.Load()
 	if partition == nil {
 		return false
 	}
-	body := mustDecodeBody(partition.CopyConcurrently(storage.Bodies, key, keyHash))
+	body := mustDecodeBody(partition.CopyConcurrently(memory, storage.Bodies, key, keyHash))
+	if body.isAbsent() || body.Version < minVersion {
+		return false
+	}
 	*item = wire.Item{Key: key, Version: body.Version, Content: body.Content, Clock: body.Clock}
 	if len(body.Placement) > 0 {
 		item.Location = wire.EncodeLocation(shard)
 	}
-	return !body.isAbsent()
+	return true
 }
 
 // recentAborts is a direct-mapped table of the nonces that this server's leaders have aborted without a vote.

@@ -74,13 +74,17 @@ func (w *Worker) finishCall(c *call, err error) {
 }
 
 func (c *call) buildResponse(err error) *wire.Response {
-	result := &wire.CallResult{RunCount: uint32(c.runCount), IsReplayed: c.stats.Replayed}
+	answer := new(struct {
+		response wire.Response
+		result   wire.CallResult
+	})
+	response, result := &answer.response, &answer.result
+	response.Call, result.RunCount, result.IsReplayed = result, uint32(c.runCount), c.stats.Replayed
 	if err == nil {
 		result.Value, result.IsCommitted = c.result, c.isInAttempt.Load() && !c.stats.Replayed
 	} else if result.Error = convertFunctionError(err); result.Error == nil {
 		return &wire.Response{Failure: c.convertError(err)}
 	}
-	response := &wire.Response{Call: result}
 	if c.isLocated && c.keyShard != c.request.Shard {
 		response.Redirects = wire.NewCallRedirect(c.request.Key, c.keyShard).Redirects
 	}

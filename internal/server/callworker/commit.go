@@ -4,41 +4,63 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/sequencer"
 )
 
+// attempt is the commit or the validation of a batch. It has the memory for that of one call on one or two shards.
+type attempt struct {
+	queue  *queue
+	batch  *sequencer.Batch
+	shards []uint32 // of the parts, which the node may change
+	// acknowledgement is zero for a validation.
+	acknowledgement wire.Acknowledge
+
+	request      wire.Request
+	operation    wire.Request_Commit
+	commit       wire.Commit
+	inlineShards [2]uint32
+}
+
 // StartAttempt implements sequencer.Environment.
 func (q *queue) StartAttempt(b *sequencer.Batch) {
-	b.MoveObjects(q.shard, func(key string, keyHash uint64) bool {
-		return q.worker.replicas.ReadConcurrently(q.shard, key, keyHash, new(wire.Item))
-	})
+	b.MoveObjects(q.shard, q.hasObject)
 	indexing := wire.IndexingBuilder{Prefixes: q.worker.engine.GetIndexedPrefixes()}
 	parts, groupChanges := b.BuildParts(&indexing)
-	var acknowledgement *wire.Acknowledge
-	request := new(wire.Request)
-	if b.HasWrites() {
-		commit := q.buildCommit(b, parts, groupChanges)
+	a := &attempt{queue: q, batch: b}
+	if commit := &a.commit; b.HasWrites() {
+		q.buildCommit(commit, b, parts, groupChanges)
 		commit.CatalogVersion = indexing.Prefixes.GetCatalogVersion()
-		request.Operation, parts = &wire.Request_Commit{Commit: commit}, commit.Parts
-		acknowledgement = &wire.Acknowledge{AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Shard: q.shard}
+		a.request.Operation, a.operation.Commit, parts = &a.operation, commit, commit.Parts
+		a.acknowledgement = wire.Acknowledge{AttemptTime: commit.AttemptTime, AttemptNonce: commit.AttemptNonce, Shard: q.shard}
 	} else {
-		request.Operation = &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: parts, Transaction: b.Lock.GetLock()}}
+		a.request.Operation = &wire.Request_Validate{Validate: &wire.ValidateRequest{Parts: parts, Transaction: b.Lock.GetLock()}}
 	}
-	shards := make([]uint32, len(parts))
-	for i, part := range parts {
-		shards[i] = part.Shard
+	a.shards = a.inlineShards[:0]
+	for _, part := range parts {
+		a.shards = append(a.shards, part.Shard)
 	}
-	q.worker.submitRequest(request, func(response *wire.Response) {
-		if response.Failure != nil {
-			q.recordRefusal(b, response.Failure)
-		} else if acknowledgement != nil {
-			q.worker.runtime.PostAcknowledgement(acknowledgement)
-		}
-		now := q.lock()
-		defer q.unlock()
-		q.sequencer.FinishAttempt(b, shards, response, now)
-	})
+	q.worker.submitRequest(&a.request, a.handleResponse)
+}
+
+// hasObject reports whether the replica of q caches a body of key.
+func (q *queue) hasObject(key string, keyHash uint64) bool {
+	memory := new(buffer.Arena)
+	defer memory.Reset()
+	return q.worker.replicas.ReadConcurrently(q.shard, key, keyHash, 0, memory, new(wire.Item))
+}
+
+func (a *attempt) handleResponse(response *wire.Response) {
+	q := a.queue
+	if response.Failure != nil {
+		q.recordRefusal(a.batch, response.Failure)
+	} else if a.acknowledgement.AttemptTime != 0 {
+		q.worker.runtime.PostAcknowledgement(&a.acknowledgement)
+	}
+	now := q.lock()
+	defer q.unlock()
+	q.sequencer.FinishAttempt(a.batch, a.shards, response, now)
 }
 
 // recordRefusal makes the next runs of the members of b avoid what failure names.
@@ -54,10 +76,10 @@ func (q *queue) recordRefusal(b *sequencer.Batch, failure *wire.Failure) {
 }
 
 // buildCommit lists each member that writes, with its result, in the part for the queue's shard (C1).
-func (q *queue) buildCommit(b *sequencer.Batch, parts []*wire.Part, groupChanges []*wire.GroupChange) *wire.Commit {
+func (q *queue) buildCommit(commit *wire.Commit, b *sequencer.Batch, parts []*wire.Part, groupChanges []*wire.GroupChange) {
 	runtime := q.worker.runtime
 	now, secret := runtime.GetClusterTime(), runtime.DrawRandom()
-	commit := &wire.Commit{
+	*commit = wire.Commit{
 		Transaction: cmp.Or(b.Lock.GetLock(), runtime.DrawRandom()|1), Priority: now, ContendedKey: b.FindContendedKey(),
 		Parts: parts, GroupChanges: groupChanges, RetainingShard: new(q.shard), SkipsCache: true, ReturnsVersions: true,
 		IsBatch: len(b.Members) > 1, RetryCount: uint32(min(b.AttemptCount-1, 1)),
@@ -71,7 +93,6 @@ func (q *queue) buildCommit(b *sequencer.Batch, parts []*wire.Part, groupChanges
 		}
 	}
 	describeMembers(b, commit, len(part.Calls), q.worker.retainsChanges.Load())
-	return commit
 }
 
 // describeMembers tells the change feed what each of the writerCount calls with writes has changed (H7).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/sequencer"
@@ -55,7 +56,7 @@ func (r *run) finishRead(ctx context.Context) {
 }
 
 // FindBody implements txn.Sequence. It takes the newer of the overlay's body and the replica's.
-func (r *run) FindBody(key string, keyHash uint64, item *wire.Item) (found, isStale bool) {
+func (r *run) FindBody(key string, keyHash uint64, memory *buffer.Arena, item *wire.Item) (found, isStale bool) {
 	q, replicas := r.queue, r.queue.worker.replicas
 	q.mutex.Lock()
 	origin := q.sequencer.FindBody(&r.call.sequenced, key, keyHash, item)
@@ -64,14 +65,15 @@ func (r *run) FindBody(key string, keyHash uint64, item *wire.Item) (found, isSt
 	case sequencer.UncommittedWrite:
 		return true, false
 	case sequencer.NotFound:
-		if !replicas.ReadConcurrently(q.shard, key, keyHash, item) {
+		if !replicas.ReadConcurrently(q.shard, key, keyHash, 0, memory, item) {
 			return false, false
 		}
 	case sequencer.RecentRead, sequencer.OtherCopy:
-		stored := new(wire.Item)
-		if replicas.ReadConcurrently(q.shard, key, keyHash, stored) && (item.Absent || stored.Version >= item.Version) {
-			*item = wire.Item{Key: key, Version: stored.Version, Content: stored.Content, Clock: stored.Clock, Location: stored.Location}
+		minVersion := item.Version
+		if item.Absent { // the versions of bodies and absences have no order
+			minVersion = 0
 		}
+		replicas.ReadConcurrently(q.shard, key, keyHash, minVersion, memory, item)
 	}
 	// A read has waited for the votes before it, so the one that the replica still lists has probably aborted.
 	return true, origin != sequencer.RecentRead && item.Version < replicas.FindVotedVersion(wire.DecodeLocation(item.Location, q.shard), keyHash)

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/net/auth"
@@ -26,8 +27,9 @@ type Function interface {
 
 // Replicas is the part of the server's node that any goroutine may use. All its results are hints.
 type Replicas interface {
-	// ReadConcurrently sets item to a committed body of key, if the server leads shard and has that in memory.
-	ReadConcurrently(shard uint32, key string, keyHash uint64, item *wire.Item) (found bool)
+	// ReadConcurrently sets item to a committed body of key, with its bytes in memory. It leaves item unchanged unless the
+	// server leads shard, and caches a body of at least minVersion.
+	ReadConcurrently(shard uint32, key string, keyHash, minVersion uint64, memory *buffer.Arena, item *wire.Item) (found bool)
 	// FindVotedVersion returns the version of a write of a key that ReadConcurrently does not show yet, or 0.
 	FindVotedVersion(shard uint32, keyHash uint64) uint64
 	// InspectCall reports whether the server leads shard, and whether that is known to refuse the call id.
