@@ -146,17 +146,17 @@ func (t *Table) sendPrepares(r *row) {
 		t.spreadPrepares(r)
 		return
 	}
-	prepare := t.buildPrepare(commit, r.run, r.sessionServer, r.timeoutExtension)
+	t.prepare = t.buildPrepare(commit, r.run, r.sessionServer, r.timeoutExtension)
 	for i := range r.participants {
 		if p := &r.participants[i]; p.isPending { // see CommitPrepared
 			t.links.ExpectReply(r.sessionServer)
 		} else {
-			prepare.Part = commit.Parts[i]
-			t.sendPrepare(r, p, &prepare)
+			t.prepare.Part = commit.Parts[i]
+			t.sendPrepare(r, p, &t.prepare)
 		}
 	}
 	t.setTimer(r, voteTimeout)
-	r.commit = nil
+	r.commit, t.prepare.Part = nil, nil
 }
 
 func (t *Table) routeParticipants(r *row) (failure *wire.Failure, isRoutable bool) {

@@ -5,6 +5,7 @@ package coordinator
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
@@ -99,8 +100,8 @@ type participantState struct {
 }
 
 func (r *row) findParticipant(shard uint32) *participantState {
-	index, found := slices.BinarySearchFunc(r.participants, shard, func(p participantState, shard uint32) int { return int(p.shard) - int(shard) })
-	if !found {
+	index := sort.Search(len(r.participants), func(index int) bool { return r.participants[index].shard >= shard })
+	if index == len(r.participants) || r.participants[index].shard != shard {
 		return nil
 	}
 	return &r.participants[index]
@@ -126,6 +127,7 @@ type Table struct {
 	removedRows []*row
 	freeRows    freelist.List[row]
 	outcome     wire.Response // lent to each reply of a commit
+	prepare     wire.Prepare  // that sendPrepares is sending
 	// voteLatency is the smoothed time from Prepare to the last vote.
 	voteLatency time.Duration
 

@@ -44,10 +44,10 @@ func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
 // dispatch queues the frequent parts of batch, and handles the others.
 func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
 	if len(batch.ForwardedCommits) > 0 {
-		n.queueForFrontend(input{from: from, batch: &wire.PeerBatch{ForwardedCommits: batch.ForwardedCommits}})
+		n.queueForFrontend(from, 0).batch = &wire.PeerBatch{ForwardedCommits: batch.ForwardedCommits}
 	}
 	if len(batch.ForwardedCalls) > 0 {
-		n.queueForFrontend(input{from: from, batch: &wire.PeerBatch{ForwardedCalls: batch.ForwardedCalls}})
+		n.queueForFrontend(from, 0).batch = &wire.PeerBatch{ForwardedCalls: batch.ForwardedCalls}
 	}
 	for rest := batch.Messages; len(rest) > 0; {
 		kind, encoded, next, err := wire.CutMessage(rest)
@@ -58,10 +58,11 @@ func (n *Node) dispatch(from uint32, batch *wire.PeerBatch) {
 		n.queueMessage(from, kind, encoded)
 	}
 	for _, release := range batch.Releases {
-		n.queueForExecutor(input{from: from, shard: release.Shard, release: release})
+		in, _ := n.queueForExecutor(from, release.Shard, 0)
+		in.release = release
 	}
 	if len(batch.ForwardedResponses)+len(batch.WatchPushes) > 0 {
-		n.queueForFrontend(input{from: from, batch: &wire.PeerBatch{ForwardedResponses: batch.ForwardedResponses, WatchPushes: batch.WatchPushes}})
+		n.queueForFrontend(from, 0).batch = &wire.PeerBatch{ForwardedResponses: batch.ForwardedResponses, WatchPushes: batch.WatchPushes}
 	}
 	if hasOrderedFields(batch) {
 		n.drainInboxes()

@@ -32,13 +32,12 @@ type inputList struct {
 	requestBytes buffer.Slab // of the requests for leaders, which keep keys and contents
 }
 
-func (l *inputList) add(in input) {
-	if in.kind == wire.KindPrepare || in.kind == wire.KindShardRequest {
-		in.encoded = l.requestBytes.Clone(in.encoded)
-	} else if in.encoded != nil {
-		in.encoded = l.memory.Clone(in.encoded)
-	}
-	l.inputs = append(l.inputs, in)
+// addInput appends an input, which the caller completes.
+func (l *inputList) addInput(from, shard uint32, kind wire.MessageKind) *input {
+	l.inputs = append(l.inputs, input{})
+	in := &l.inputs[len(l.inputs)-1]
+	in.from, in.shard, in.kind = from, shard, kind
+	return in
 }
 
 func (l *inputList) reset() {
@@ -64,26 +63,32 @@ type input struct {
 
 func (n *Node) queueMessage(from uint32, kind wire.MessageKind, encoded []byte) {
 	shard, isForReplica := wire.PeekShard(kind, encoded)
-	in := input{from: from, shard: shard, kind: kind, encoded: encoded}
 	if !isForReplica {
-		n.queueForFrontend(in)
+		n.queueForFrontend(from, kind).encoded = n.frontendInbox.memory.Clone(encoded)
 		return
 	}
 	if kind == wire.KindAccept && n.replicas[shard] == nil {
 		n.joinExecutors()
 		n.paxos.OpenReplica(shard)
 	}
-	n.queueForExecutor(in)
+	if in, list := n.queueForExecutor(from, shard, kind); kind == wire.KindPrepare || kind == wire.KindShardRequest {
+		in.encoded = list.requestBytes.Clone(encoded)
+	} else {
+		in.encoded = list.memory.Clone(encoded)
+	}
 }
 
-func (n *Node) queueForFrontend(in input) {
+// queueForFrontend returns a new input, which the caller completes. kind is 0 unless that is a message.
+func (n *Node) queueForFrontend(from uint32, kind wire.MessageKind) *input {
 	n.idle.inputCount++
-	n.frontendInbox.add(in)
+	return n.frontendInbox.addInput(from, 0, kind)
 }
 
-func (n *Node) queueForExecutor(in input) {
+// queueForExecutor is queueForFrontend for the executor of shard. It also returns the list that has the input.
+func (n *Node) queueForExecutor(from, shard uint32, kind wire.MessageKind) (*input, *inputList) {
 	n.idle.inputCount++
-	n.executorInboxes[n.executors.GetIndex(in.shard)].queued.add(in)
+	list := &n.executorInboxes[n.executors.GetIndex(shard)].queued
+	return list.addInput(from, shard, kind), list
 }
 
 // drainInboxes joins the executors, and handles the queued inputs and the steps that have waited for a sync.

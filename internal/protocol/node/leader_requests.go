@@ -13,27 +13,19 @@ import (
 type localLeaders Node
 
 func (n *localLeaders) QueuePrepare(prepare *wire.Prepare) {
-	in, list := (*Node)(n).addLocalInput(prepare.Part.Shard, wire.KindPrepare)
+	in, list := (*Node)(n).queueForExecutor(n.process.Server, prepare.Part.Shard, wire.KindPrepare)
 	in.prepare = list.messages.CopyPrepare(prepare)
 }
 
 func (n *localLeaders) QueueShardRequest(request *wire.ShardRequest) {
-	in, list := (*Node)(n).addLocalInput(request.Shard, wire.KindShardRequest)
+	in, list := (*Node)(n).queueForExecutor(n.process.Server, request.Shard, wire.KindShardRequest)
 	in.request = list.messages.CopyShardRequest(request)
 }
 
 func (n *localLeaders) ReserveMessage(shard uint32, kind wire.MessageKind, size int) []byte {
-	in, list := (*Node)(n).addLocalInput(shard, kind)
+	in, list := (*Node)(n).queueForExecutor(n.process.Server, shard, kind)
 	in.encoded = list.memory.Allocate(size)
 	return in.encoded
-}
-
-// addLocalInput returns a new input from this server for the executor of shard, and the list that has it.
-func (n *Node) addLocalInput(shard uint32, kind wire.MessageKind) (*input, *inputList) {
-	n.idle.inputCount++
-	list := &n.executorInboxes[n.executors.GetIndex(shard)].queued
-	list.inputs = append(list.inputs, input{from: n.process.Server, shard: shard, kind: kind})
-	return &list.inputs[len(list.inputs)-1], list
 }
 
 // hasExecutorInputs reports whether an input waits for an executor that could handle it now.

@@ -186,7 +186,7 @@ func (n *Node) OpenSession(client uint32, identity frontend.Identity) {
 // HandleRequestFrame takes over a client's frame, whose requests have passed wire.CheckRequest.
 func (n *Node) HandleRequestFrame(client uint32, frame *wire.RequestFrame) {
 	n.process.Scheduler.CountInput()
-	n.queueForFrontend(input{from: client, requests: frame})
+	n.queueForFrontend(client, 0).requests = frame
 }
 
 // HandleRequests is HandleRequestFrame for a batch on the heap. Its strings and bytes must never change.
