@@ -47,22 +47,28 @@ type validateOperation struct {
 	validate  ValidateRequest
 }
 
-// Reset erases every message of a, so that a later use of one fails, and makes the memory available again.
-func (a *Arena) Reset() {
-	a.parts.reset()
-	a.reads.reset()
-	a.writes.reset()
-	a.adds.reset()
-	a.items.reset()
-	a.strings.reset()
-	a.numbers.reset()
-	a.requests.reset()
-	a.acknowledgements.reset()
-	a.commits.reset()
-	a.readRequests.reset()
-	a.validations.reset()
-	a.prepares.reset()
-	a.shardRequests.reset()
+// Reset erases every message of a, so that a later use of one fails, and makes the memory available again. It is for
+// an Arena of one request, and keeps only the memory that a usual one needs.
+func (a *Arena) Reset() { a.reset(maxMessageSlabBytes) }
+
+// ResetQueue is Reset for an Arena that holds thousands of requests.
+func (a *Arena) ResetQueue() { a.reset(maxQueueSlabBytes) }
+
+func (a *Arena) reset(maxKeptBytes int) {
+	a.parts.reset(maxKeptBytes)
+	a.reads.reset(maxKeptBytes)
+	a.writes.reset(maxKeptBytes)
+	a.adds.reset(maxKeptBytes)
+	a.items.reset(maxKeptBytes)
+	a.strings.reset(maxKeptBytes)
+	a.numbers.reset(maxKeptBytes)
+	a.requests.reset(maxKeptBytes)
+	a.acknowledgements.reset(maxKeptBytes)
+	a.commits.reset(maxKeptBytes)
+	a.readRequests.reset(maxKeptBytes)
+	a.validations.reset(maxKeptBytes)
+	a.prepares.reset(maxKeptBytes)
+	a.shardRequests.reset(maxKeptBytes)
 }
 
 // NewRead returns a ReadRequest with keyCount empty keys and, if hasCounters, as many empty counters.

@@ -185,3 +185,13 @@ func TestRequestWhoseMemoryIsTakenOutlivesItsFrame(t *testing.T) {
 		t.Errorf("took %v of %d bytes and released %v, expected %v and an erased request", taken, sizeBytes, released, expected)
 	}
 }
+
+func TestResetKeepsOnlyTheMemoryOfAUsualRequest(t *testing.T) {
+	for readCount, isKept := range map[int]bool{10: true, 1000: false} {
+		var arena Arena
+		arena.CopyPart(&Part{Reads: slices.Repeat([]*Read{{}}, readCount)})
+		if arena.Reset(); (cap(arena.reads.messages.used) > 0) != isKept {
+			t.Errorf("after %d reads, the arena has room for %d", readCount, cap(arena.reads.messages.used))
+		}
+	}
+}

@@ -141,11 +141,11 @@ func (f *RequestFrame) Release() {
 		memory.arena.Release()
 	}
 	clear(f.memory)
-	if f.memory = f.memory[:0]; cap(f.memory) > countKeptElements[requestMemory]() {
+	if f.memory = f.memory[:0]; cap(f.memory) > countElements[requestMemory](maxMessageSlabBytes) {
 		f.memory = nil
 	}
 	f.RequestBatch, f.decoded = nil, RequestBatch{}
-	f.lists.requests.reset()
-	f.lists.acknowledgements.reset()
+	f.lists.requests.reset(maxMessageSlabBytes)
+	f.lists.acknowledgements.reset(maxMessageSlabBytes)
 	requestFrames.Put(f)
 }

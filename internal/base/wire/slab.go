@@ -2,12 +2,16 @@ package wire
 
 import "unsafe"
 
-// maxKeptBytes is the capacity above which a slab gives its memory to the garbage collector at a reset.
-const maxKeptBytes = 512 << 10
+// A slab gives its memory to the garbage collector at a reset if that exceeds a limit. Otherwise a few large messages
+// would, over time, enlarge every arena of a pool.
+const (
+	maxMessageSlabBytes = 8 << 10
+	maxQueueSlabBytes   = 512 << 10
+)
 
-func countKeptElements[T any]() int {
+func countElements[T any](byteCount int) int {
 	var element T
-	return maxKeptBytes / int(unsafe.Sizeof(element))
+	return byteCount / int(unsafe.Sizeof(element))
 }
 
 // slab hands out consecutive zero values. If it has to grow, the earlier ones stay where they are.
@@ -19,7 +23,7 @@ func (s *slab[T]) take(count int) []T {
 		return nil
 	}
 	if count > cap(s.used)-len(s.used) {
-		s.used = make([]T, 0, max(count, min(2*cap(s.used)+count, countKeptElements[T]())))
+		s.used = make([]T, 0, max(count, min(2*cap(s.used)+count, countElements[T](maxQueueSlabBytes))))
 	}
 	start, end := len(s.used), len(s.used)+count
 	s.used = s.used[:end]
@@ -40,12 +44,12 @@ func (s *slab[T]) copyAll(originals []T) []T {
 	return copies
 }
 
-func (s *slab[T]) reset() {
+func (s *slab[T]) reset(maxKeptBytes int) {
 	if len(s.used) == 0 {
 		return
 	}
 	clear(s.used)
-	if s.used = s.used[:0]; cap(s.used) > countKeptElements[T]() {
+	if s.used = s.used[:0]; cap(s.used) > countElements[T](maxKeptBytes) {
 		s.used = nil
 	}
 }
@@ -72,7 +76,7 @@ func (s *messageSlab[T]) copyAll(originals []*T) []*T {
 	return list
 }
 
-func (s *messageSlab[T]) reset() {
-	s.messages.reset()
-	s.pointers.reset()
+func (s *messageSlab[T]) reset(maxKeptBytes int) {
+	s.messages.reset(maxKeptBytes)
+	s.pointers.reset(maxKeptBytes)
 }

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/freelist"
@@ -83,8 +84,9 @@ func (op *operation) reset() {
 
 // resetList erases list, and returns an empty one that reuses its memory unless that is large.
 func resetList[T any](list []T) []T {
-	const maxKeptLength = 256
-	if clear(list); cap(list) > maxKeptLength {
+	const maxKeptBytes = 4 << 10
+	var element T
+	if clear(list); cap(list)*int(unsafe.Sizeof(element)) > maxKeptBytes {
 		return nil
 	}
 	return list[:0]

@@ -44,7 +44,7 @@ func (l *inputList) reset() {
 	clear(l.inputs)
 	l.inputs = l.inputs[:0]
 	l.memory.Reset()
-	l.messages.Reset()
+	l.messages.ResetQueue()
 }
 
 // input is a message of some kind, or else one of release, requests and batch.
