@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
 
@@ -42,5 +43,16 @@ func TestRequestEndsThePausesOfTheCheckpointInProgress(t *testing.T) {
 	s.node.RequestCheckpoint(func() {})
 	if s.completeWrites(); s.node.scheduledPermille.Load() <= 1000 {
 		t.Errorf("%d permille are scheduled, expected all", s.node.scheduledPermille.Load())
+	}
+}
+
+func TestReplayCleansTheCache(t *testing.T) {
+	n := newTestServer(t).node
+	partition := n.cache.OpenPartition(0, 1)
+	for index := range 1000 {
+		partition.Put(storage.Bodies, "key", make([]byte, index%2*10_000))
+		if err := n.Replay(&wire.LogBatch{Sequence: n.GetLogSequence() + 1}); err != nil || n.GetCacheBytes() > 100_000 {
+			t.Fatalf("the cache has %d bytes for one item; error %v", n.GetCacheBytes(), err)
+		}
 	}
 }

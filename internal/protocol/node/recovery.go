@@ -83,6 +83,7 @@ func (n *Node) Replay(batch *wire.LogBatch) error {
 	if batch.Sequence%256 == 0 {
 		n.paxos.TrimLogs()
 	}
+	n.cache.Evict()
 	return nil
 }
 
