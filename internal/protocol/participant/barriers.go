@@ -16,12 +16,12 @@ func (h *Host) FindLeaderIndex(shard uint32) uint64 {
 // ResumeVotes implements barrier.Leaders. It evaluates every waiting Prepare again.
 func (h *Host) ResumeVotes() {
 	for l := range h.allLeaders {
-		for _, r := range l.waiting {
+		for _, r := range l.requests.waiting {
 			if r.prepare != nil {
-				l.wake(r)
+				l.requests.wake(r)
 			}
 		}
-		l.runRequests()
+		l.requests.runRequests()
 	}
 }
 
@@ -49,7 +49,7 @@ func (h *Host) resolveCut(shard uint32, cut committime.Time, reply snapshotReply
 		switch {
 		case closed == 0 || h.findLeader(shard) != l:
 			reply(nil, notLeader)
-		case l.findResolvedTime(closed) < cut:
+		case l.log.findResolvedTime(closed) < cut:
 			l.replica.Expedite() // a decision may be waiting for the next entry
 			reply(nil, wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has an undecided vote, or has not closed the time %d", shard, cut))
 		default:
@@ -59,9 +59,9 @@ func (h *Host) resolveCut(shard uint32, cut committime.Time, reply snapshotReply
 }
 
 // findResolvedTime returns the highest time up to closed that is below every vote without a chosen decision.
-func (l *leader) findResolvedTime(closed committime.Time) committime.Time {
+func (vl *voteLog) findResolvedTime(closed committime.Time) committime.Time {
 	resolved := closed
-	for v := range l.allOpenVotes {
+	for v := range vl.allOpenVotes {
 		resolved = min(resolved, max(v.Time, 1)-1)
 	}
 	return resolved

@@ -13,18 +13,18 @@ import (
 const maxUnneededBytes = 1 << 20
 
 // loadHeader makes the header of o's body known, now or before r runs again.
-func (l *leader) loadHeader(r *request, o *object) {
+func (ol *objectLoader) loadHeader(r *request, o *object) {
 	if !o.Data.isBodyKnown && !o.Data.isHeaderKnown {
-		l.loadValue(r, o, storage.Bodies, true)
+		ol.loadValue(r, o, storage.Bodies, true)
 	}
 }
 
 // loadVersion is loadItem for an item whose version and location are about to be checked.
-func (l *leader) loadVersion(r *request, o *object, counter string) {
+func (ol *objectLoader) loadVersion(r *request, o *object, counter string) {
 	if counter == "" {
-		l.loadHeader(r, o)
+		ol.loadHeader(r, o)
 	} else {
-		l.loadItem(r, o, counter)
+		ol.loadItem(r, o, counter)
 	}
 }
 

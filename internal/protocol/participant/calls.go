@@ -32,42 +32,42 @@ func (n *Executor) addResultBytes(byteCount int) (recentBytes int) {
 }
 
 // hasRoomForResults always accepts results that are about as small as their records.
-func (l *leader) hasRoomForResults(calls []*wire.CallRecord) bool {
+func (p *preparer) hasRoomForResults(calls []*wire.CallRecord) bool {
 	const smallResultBytes = 128
 	return !slices.ContainsFunc(calls, func(call *wire.CallRecord) bool { return len(call.Result) > smallResultBytes }) ||
-		l.records.CountBytes() <= maxRecordBytesForCalls && l.executor.addResultBytes(0) <= l.host.CallResultBytes/len(l.host.Executors)
+		p.records.CountBytes() <= maxRecordBytesForCalls && p.executor.addResultBytes(0) <= p.host.CallResultBytes/len(p.host.Executors)
 }
 
 // checkCalls refuses r, or makes it wait, unless each of its calls is above the low watermark and has no other outcome.
-func (l *leader) checkCalls(r *request) bool {
+func (p *preparer) checkCalls(r *request) bool {
 	calls := r.prepare.Part.Calls
 	if len(calls) == 0 {
 		return true
 	}
-	if !l.hasRoomForResults(calls) {
+	if !p.hasRoomForResults(calls) {
 		failure := wire.NewFailure(wire.Code_CODE_OVERLOADED,
-			"the results of recent calls fill their share of the memory of server %d", l.executor.Process.Server)
+			"the results of recent calls fill their share of the memory of server %d", p.executor.Process.Server)
 		failure.ConcernsOnlyResults = true
-		l.refuse(r, failure)
+		p.requests.refuse(r, failure)
 		return false
 	}
 	var refusedNonces []uint64
 	isListed := make(map[wire.AttemptID]bool, len(calls))
 	for _, call := range calls {
 		id := call.GetAttemptID()
-		if earlier := l.callVotes.get(id); earlier != nil && !earlier.isDecideLogged {
-			l.waitFor(r, earlier.lockOwner) // its abort is on the way
+		if earlier := p.log.callVotes.get(id); earlier != nil && !earlier.isDecideLogged {
+			p.requests.waitFor(r, earlier.lockOwner) // its abort is on the way
 			return false
 		}
 		isRepeated := id == getPrepareID(r.prepare) || isListed[id]
 		isListed[id] = true
-		if isRepeated || id.Time <= l.garbageCollector.loggedLowWatermark || l.hasRecord(id) || l.findCallVote(id) != nil {
+		if isRepeated || id.Time <= p.log.garbageCollector.loggedLowWatermark || p.log.hasRecord(id) || p.log.findCallVote(id) != nil {
 			refusedNonces = append(refusedNonces, id.Nonce)
 		}
 	}
 	if len(refusedNonces) > 0 {
-		l.executor.Process.Counters.CallsRefused += uint64(len(refusedNonces))
-		l.refuse(r, &wire.Failure{
+		p.executor.Process.Counters.CallsRefused += uint64(len(refusedNonces))
+		p.requests.refuse(r, &wire.Failure{
 			Code: wire.Code_CODE_RETRY, Message: "a call is too old or has an outcome", RefusedCallNonces: refusedNonces,
 		})
 	}
@@ -75,25 +75,25 @@ func (l *leader) checkCalls(r *request) bool {
 }
 
 // findCallVote returns the open vote that lists the call id and may commit, or nil.
-func (l *leader) findCallVote(id wire.AttemptID) *vote {
-	if v := l.callVotes.get(id); v != nil && !v.lockOwner.IsAborting {
+func (vl *voteLog) findCallVote(id wire.AttemptID) *vote {
+	if v := vl.callVotes.get(id); v != nil && !v.lockOwner.IsAborting {
 		return v
 	}
 	return nil
 }
 
-func (l *leader) openCalls(v *vote) {
+func (vl *voteLog) openCalls(v *vote) {
 	for _, call := range v.Part.Calls {
-		l.callVotes.set(call.GetAttemptID(), v)
-		l.garbageCollector.awaitAcknowledgement(call.GetAttemptID())
+		vl.callVotes.set(call.GetAttemptID(), v)
+		vl.garbageCollector.awaitAcknowledgement(call.GetAttemptID())
 	}
 }
 
-func (l *leader) closeCalls(v *vote) {
+func (vl *voteLog) closeCalls(v *vote) {
 	for _, call := range v.Part.Calls {
-		if id := call.GetAttemptID(); l.callVotes.get(id) == v {
-			if l.callVotes.delete(id); v.lockOwner.IsAborting {
-				l.garbageCollector.acknowledge(id)
+		if id := call.GetAttemptID(); vl.callVotes.get(id) == v {
+			if vl.callVotes.delete(id); v.lockOwner.IsAborting {
+				vl.garbageCollector.acknowledge(id)
 			}
 		}
 	}

@@ -58,26 +58,26 @@ func (h *Host) ResolveChanges(shard uint32, proposed committime.Time, done func(
 		if closed == 0 || h.findLeader(shard) != l {
 			done(0, notLeader)
 		} else {
-			done(l.resolveChanges(closed))
+			done(l.log.resolveChanges(closed))
 		}
 	})
 }
 
 // resolveChanges fails while a vote from before the retention is undecided. Its commit would expire every new cursor.
-func (l *leader) resolveChanges(closed committime.Time) (committime.Time, *wire.Failure) {
-	l.logRetention()
-	if !l.hasChosenRetention() {
-		return 0, wire.NewFailure(wire.Code_CODE_RETRY, "shard %d does not retain changes yet", l.number)
+func (vl *voteLog) resolveChanges(closed committime.Time) (committime.Time, *wire.Failure) {
+	vl.logRetention()
+	if !vl.hasChosenRetention() {
+		return 0, wire.NewFailure(wire.Code_CODE_RETRY, "shard %d does not retain changes yet", vl.number)
 	}
-	for v := range l.allOpenVotes {
+	for v := range vl.allOpenVotes {
 		if len(v.Part.Origin) == 0 {
 			return 0, originMissing
 		}
 	}
-	resolved := l.findResolvedTime(closed)
-	if resolved < l.closedTime {
-		l.replica.Expedite() // a decision may have been waiting for the next entry since the last call
+	resolved := vl.findResolvedTime(closed)
+	if resolved < vl.closedTime {
+		vl.replica.Expedite() // a decision may have been waiting for the next entry since the last call
 	}
-	l.closedTime = closed
+	vl.closedTime = closed
 	return resolved, nil
 }

@@ -29,12 +29,12 @@ func (t *votedVersions) findSlot(shard uint32, keyHash, version uint64) (slot *a
 	return &t.slots[index], version<<versionTagBits | keyHash>>32%(1<<versionTagBits)
 }
 
-func (l *leader) addVotedVersions(v *vote) {
-	if table := l.host.votedVersions; table.isUsed.Load() {
+func (vl *voteLog) addVotedVersions(v *vote) {
+	if table := vl.host.votedVersions; table.isUsed.Load() {
 		_, writes, _ := v.lockOwner.SplitEntries(v.Part)
 		for i, o := range writes {
 			if write := v.Part.Writes[i]; write.Delete || write.Relocation.GetVersion() == 0 { // a move keeps the version
-				slot, value := table.findSlot(l.number, o.KeyHash, v.lockOwner.Version)
+				slot, value := table.findSlot(vl.number, o.KeyHash, v.lockOwner.Version)
 				slot.Store(value)
 			}
 		}
@@ -42,23 +42,23 @@ func (l *leader) addVotedVersions(v *vote) {
 }
 
 // removeVotedVersions follows the chosen decision of v, or the end of the leadership.
-func (l *leader) removeVotedVersions(v *vote) {
-	if table := l.host.votedVersions; table.isUsed.Load() {
+func (vl *voteLog) removeVotedVersions(v *vote) {
+	if table := vl.host.votedVersions; table.isUsed.Load() {
 		_, writes, _ := v.lockOwner.SplitEntries(v.Part)
 		for _, o := range writes {
-			slot, value := table.findSlot(l.number, o.KeyHash, v.lockOwner.Version)
+			slot, value := table.findSlot(vl.number, o.KeyHash, v.lockOwner.Version)
 			slot.CompareAndSwap(value, 0)
 		}
 	}
 }
 
-func (l *leader) removeAllVotedVersions() {
-	for _, v := range l.votes {
-		l.removeVotedVersions(v)
+func (vl *voteLog) removeAllVotedVersions() {
+	for _, v := range vl.votes {
+		vl.removeVotedVersions(v)
 	}
-	for _, entry := range l.unchosen {
+	for _, entry := range vl.unchosen {
 		if entry.vote != nil && entry.vote.index == entry.index {
-			l.removeVotedVersions(entry.vote)
+			vl.removeVotedVersions(entry.vote)
 		}
 	}
 }

@@ -17,7 +17,7 @@ func findCounter(counters []*wire.Counter, name string) int {
 }
 
 // checkAdds reports whether r's adds may be voted for. Otherwise r waits or is refused.
-func (l *leader) checkAdds(r *request) bool {
+func (p *preparer) checkAdds(r *request) bool {
 	part := r.prepare.Part
 	if len(part.Adds) == 0 {
 		return true
@@ -29,18 +29,18 @@ func (l *leader) checkAdds(r *request) bool {
 	for o, adds := range allAddGroups(r.lockOwner, part) {
 		write := ownWrites[o.Key]
 		if write.GetDelete() || o.Data.body.isAbsent() && (write == nil || len(write.RefEdits) > 0) {
-			l.refuseAfterRead(r, wire.NewFailure(wire.Code_CODE_NOT_FOUND, "cannot add to counter %q of %q, which does not exist", adds[0].Counter, o.Key))
+			p.requests.refuseAfterRead(r, wire.NewFailure(wire.Code_CODE_NOT_FOUND, "cannot add to counter %q of %q, which does not exist", adds[0].Counter, o.Key))
 			return false
 		}
 		counters := o.Data.counters
 		if write.GetClearCounters() {
 			counters = write.Relocation.GetCounters()
 		}
-		if !l.checkNewCounters(r, o, counters, adds) {
+		if !p.checkNewCounters(r, o, counters, adds) {
 			return false
 		}
 		for _, add := range adds {
-			if !l.checkAdd(r, o, counters, add) {
+			if !p.checkAdd(r, o, counters, add) {
 				return false
 			}
 		}
@@ -48,7 +48,7 @@ func (l *leader) checkAdds(r *request) bool {
 	return true
 }
 
-func (l *leader) checkAdd(r *request, o *object, counters []*wire.Counter, add *wire.Add) bool {
+func (p *preparer) checkAdd(r *request, o *object, counters []*wire.Counter, add *wire.Add) bool {
 	var value int64
 	if index := findCounter(counters, add.Counter); index >= 0 {
 		value = counters[index].Value
@@ -75,11 +75,11 @@ func (l *leader) checkAdd(r *request, o *object, counters []*wire.Counter, add *
 		failure := wire.NewFailure(wire.Code_CODE_BOUND, "adding %d to counter %q of %q, which is %d, leaves the range [%d, %d]",
 			add.Delta, add.Counter, add.Key, value, minimum, maximum)
 		failure.Key, failure.Counter = strings.Clone(add.Key), strings.Clone(add.Counter)
-		l.refuseAfterRead(r, failure)
+		p.requests.refuseAfterRead(r, failure)
 		return false
 	case verdict == escrow.Uncertain || isBehindQueue:
 		r.lockOwner.Data.isNearBound = r.lockOwner.Data.isNearBound || verdict == escrow.Uncertain
-		l.waitOrDie(r, &found)
+		p.waitOrDie(r, &found)
 		return false
 	default:
 		return true
@@ -88,7 +88,7 @@ func (l *leader) checkAdd(r *request, o *object, counters []*wire.Counter, add *
 
 // checkNewCounters reports whether the counters that r and the undecided votes create on o stay within
 // the limits of o and of each commit entry. Otherwise r waits or is refused.
-func (l *leader) checkNewCounters(r *request, o *object, counters []*wire.Counter, adds []*wire.Add) bool {
+func (p *preparer) checkNewCounters(r *request, o *object, counters []*wire.Counter, adds []*wire.Add) bool {
 	isNew := func(add *wire.Add) bool { return findCounter(counters, add.Counter) < 0 }
 	createsCounter, isOwnPartWide := slices.ContainsFunc(adds, isNew), isWide(r.prepare.Part)
 	if !createsCounter && !isOwnPartWide {
@@ -114,9 +114,9 @@ func (l *leader) checkNewCounters(r *request, o *object, counters []*wire.Counte
 	}
 	switch {
 	case len(counters)+ownNewCount > keyspace.MaxCountersPerKey:
-		l.refuseAfterRead(r, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "%q would exceed the limit of %d counters", o.Key, keyspace.MaxCountersPerKey))
+		p.requests.refuseAfterRead(r, wire.NewFailure(wire.Code_CODE_TOO_LARGE, "%q would exceed the limit of %d counters", o.Key, keyspace.MaxCountersPerKey))
 	case mustWait || len(counters)+len(newNames) > keyspace.MaxCountersPerKey:
-		l.waitOrDie(r, &found)
+		p.waitOrDie(r, &found)
 	default:
 		return true
 	}

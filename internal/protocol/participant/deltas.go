@@ -40,9 +40,9 @@ type baseLoads struct {
 }
 
 // encodeVote returns the entry that logs v, and, if that is a delta entry, the data that the leader executes instead.
-func (l *leader) encodeVote(v *vote) (logged, executed []byte) {
+func (vl *voteLog) encodeVote(v *vote) (logged, executed []byte) {
 	const maxScratchBytes = 64 << 10
-	kind, memory := byte(voteEntry), &l.executor.deltas
+	kind, memory := byte(voteEntry), &vl.executor.deltas
 	if v.Decided {
 		kind = decidedVoteEntry
 	}
@@ -53,17 +53,17 @@ func (l *leader) encodeVote(v *vote) (logged, executed []byte) {
 		memory.vote = slices.Grow(memory.vote[:0], size)[:size]
 		executed = memory.vote
 	} else {
-		executed = l.replica.ReserveEntry(size)
+		executed = vl.replica.ReserveEntry(size)
 	}
 	executed[0] = kind
 	wire.MustEncode(v.MarshalToSizedBufferVT(executed[1:]))
-	switch logged = l.compressVote(executed, v); {
+	switch logged = vl.compressVote(executed, v); {
 	case logged != nil && isTransient:
 		return logged, decidedVoteKind
 	case logged != nil:
 		return logged, executed
 	case isTransient:
-		return append(l.replica.ReserveEntry(size)[:0], executed...), nil
+		return append(vl.replica.ReserveEntry(size)[:0], executed...), nil
 	}
 	return executed, nil
 }
@@ -71,12 +71,12 @@ func (l *leader) encodeVote(v *vote) (logged, executed []byte) {
 var decidedVoteKind = []byte{decidedVoteEntry}
 
 // compressVote returns the delta entry for entry, which is the encoding of v, or nil if it would have no delta.
-func (l *leader) compressVote(entry []byte, v *vote) []byte {
+func (vl *voteLog) compressVote(entry []byte, v *vote) []byte {
 	// Without an intact replica to repair it, a replica that has lost a base could never apply its later entries.
-	if layout := l.executor.Process.Layout; !layout.HasVersion(wire.Version3) || layout.FaultTolerance == 0 || l.replica.HasDamagedMember() {
+	if layout := vl.executor.Process.Layout; !layout.HasVersion(wire.Version3) || layout.FaultTolerance == 0 || vl.replica.HasDamagedMember() {
 		return nil
 	}
-	memory, horizon := &l.executor.deltas, l.host.deltaHorizon.version
+	memory, horizon := &vl.executor.deltas, vl.host.deltaHorizon.version
 	memory.compressor.Start(append(memory.entry, deltaEntry), entry)
 	_, objects, _ := v.request.lockOwner.SplitEntries(v.Part)
 	for i, write := range v.Part.Writes {
@@ -87,8 +87,8 @@ func (l *leader) compressVote(entry []byte, v *vote) []byte {
 	compressed, hasDelta := memory.compressor.Finish()
 	var result []byte
 	if hasDelta {
-		l.executor.Process.Counters.DeltaVotes++
-		result = append(l.replica.ReserveEntry(len(compressed))[:0], compressed...)
+		vl.executor.Process.Counters.DeltaVotes++
+		result = append(vl.replica.ReserveEntry(len(compressed))[:0], compressed...)
 	}
 	memory.entry = buffer.Reset(compressed)
 	return result

@@ -36,19 +36,19 @@ type dependencyState struct {
 // collectDependencies returns the votes whose commit the vote of h has to wait for. A vote that
 // is its own decision needs no mention, because it commits before any later entry is chosen; the
 // merger inherits its clock here.
-func (l *leader) collectDependencies(h *lockOwner, reads []*object) (dependencies []*vote) {
+func (p *preparer) collectDependencies(h *lockOwner, reads []*object) (dependencies []*vote) {
 	for _, o := range reads {
 		switch dependency := o.FindDependency(h); {
 		case dependency == nil, slices.Contains(dependencies, dependency.Data.vote):
 		case dependency.Data.vote.Decided:
-			l.executor.merger.Inherit(dependency.Data.vote.Clock, l.executor.watermarks)
+			p.executor.merger.Inherit(dependency.Data.vote.Clock, p.executor.watermarks)
 		default:
 			dependencies = append(dependencies, dependency.Data.vote)
 		}
 	}
 	if len(dependencies) > 0 {
-		l.executor.Process.Counters.DependentVotes++
-		l.scheduleTicks()
+		p.executor.Process.Counters.DependentVotes++
+		p.scheduleTicks()
 	}
 	return dependencies
 }
@@ -68,48 +68,48 @@ func (v *vote) linkDependencies(undecided []*vote) {
 }
 
 // releaseDependents follows the commit entry of v.
-func (l *leader) releaseDependents(v *vote, clock []byte, commitTime committime.Time) {
+func (d *decider) releaseDependents(v *vote, clock []byte, commitTime committime.Time) {
 	for _, dependent := range v.dependents {
 		if dependent.isDecideLogged {
 			continue
 		}
 		dependent.Time = max(dependent.Time, committime.IncrementDepth(commitTime)) // H2
-		l.executor.merger.Inherit(dependent.inheritedClock, l.executor.watermarks)
-		l.executor.merger.Inherit(clock, l.executor.watermarks)
-		dependent.inheritedClock = l.executor.merger.Finish()
+		d.executor.merger.Inherit(dependent.inheritedClock, d.executor.watermarks)
+		d.executor.merger.Inherit(clock, d.executor.watermarks)
+		dependent.inheritedClock = d.executor.merger.Finish()
 		if dependent.undecidedDependencyCount--; dependent.undecidedDependencyCount > 0 {
 			continue
 		}
-		if dependent.isUnreported && dependent.index <= l.replica.GetAppliedIndex() {
-			l.sendVote(dependent)
+		if dependent.isUnreported && dependent.index <= d.replica.GetAppliedIndex() {
+			d.log.sendVote(dependent)
 		}
-		l.handleDeferredDecisionRequests(dependent)
+		d.handleDeferredDecisionRequests(dependent)
 	}
 	v.dependents = nil
 }
 
 // logAbort aborts v, which is undecided, after the votes that depend on it. A Decide is a fact, so
 // it releases the locks at once. Any other abort keeps them until it is chosen (S4).
-func (l *leader) logAbort(v *vote, isDecide bool) {
+func (d *decider) logAbort(v *vote, isDecide bool) {
 	for _, dependent := range v.dependents {
 		if !dependent.isDecideLogged {
-			l.executor.Process.Counters.DependentAborts++
+			d.executor.Process.Counters.DependentAborts++
 			dependent.abortReason = dependencyAborted
-			l.logAbort(dependent, isDecide)
-			l.replica.Expedite()
+			d.logAbort(dependent, isDecide)
+			d.replica.Expedite()
 		}
 	}
 	v.dependents = nil
 	v.lockOwner.IsAborting = true
-	l.logDecision(v, abortEntry, &wire.Decision{})
+	d.log.logDecision(v, abortEntry, &wire.Decision{})
 	if isDecide {
-		l.releaseLocks(v)
+		d.log.releaseLocks(v)
 	}
-	l.handleDeferredDecisionRequests(v)
+	d.handleDeferredDecisionRequests(v)
 }
 
 // deferDecisionRequest reports whether a decision request about v has to wait for v's dependencies.
-func (l *leader) deferDecisionRequest(from uint32, decisionRequest *wire.DecisionRequest, v *vote) bool {
+func (d *decider) deferDecisionRequest(from uint32, decisionRequest *wire.DecisionRequest, v *vote) bool {
 	if v.undecidedDependencyCount == 0 || v.isDecideLogged {
 		return false
 	}
@@ -119,9 +119,9 @@ func (l *leader) deferDecisionRequest(from uint32, decisionRequest *wire.Decisio
 		return false
 	case decisionRequest.Kind == wire.DecisionRequestKind_DECISION_REQUEST_KIND_PROBE && v.isUnreported:
 		// As for a Prepare that waits: a pending dependency must not keep v's other shards locked.
-		l.executor.Process.Counters.ProbeAborts++
+		d.executor.Process.Counters.ProbeAborts++
 		v.abortReason = alreadyDecided
-		l.logAbort(v, false)
+		d.logAbort(v, false)
 		return false
 	case len(v.deferredDecisionRequests) < maxDeferredDecisionRequests:
 		v.deferredDecisionRequests = append(v.deferredDecisionRequests, pendingDecisionRequest{from, decisionRequest.CloneVT()})
@@ -129,10 +129,10 @@ func (l *leader) deferDecisionRequest(from uint32, decisionRequest *wire.Decisio
 	return true
 }
 
-func (l *leader) handleDeferredDecisionRequests(v *vote) {
+func (d *decider) handleDeferredDecisionRequests(v *vote) {
 	decisionRequests := v.deferredDecisionRequests
 	v.deferredDecisionRequests = nil
 	for _, deferred := range decisionRequests {
-		l.handleDecisionRequest(deferred.from, deferred.decisionRequest)
+		d.handleDecisionRequest(deferred.from, deferred.decisionRequest)
 	}
 }

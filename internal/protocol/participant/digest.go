@@ -22,7 +22,7 @@ const (
 func (h *Host) StartDigest(request *wire.DigestRequest) bool {
 	l := h.findLeader(request.Shard)
 	if l != nil {
-		l.appendEntry(digestEntry, request, nil)
+		l.log.appendEntry(digestEntry, request, nil)
 		l.replica.Expedite()
 	}
 	return l != nil

@@ -83,8 +83,8 @@ func (n *Executor) HandleDecisionRequest(from uint32, encoded []byte) error {
 		return err
 	}
 	if l := n.host.findLeader(decisionRequest.Shard); l != nil {
-		l.handleDecisionRequest(from, decisionRequest)
-		l.runRequests()
+		l.decider.handleDecisionRequest(from, decisionRequest)
+		l.requests.runRequests()
 	} else {
 		n.sendAnswer(from, decisionRequest, &wire.Answer{State: wire.AttemptState_ATTEMPT_STATE_NOT_LEADER})
 	}
@@ -96,8 +96,8 @@ func (n *Executor) HandlePrepare(from uint32, prepare *wire.Prepare) {
 	n.Process.Counters.PreparesHandled++
 	from = cmp.Or(prepare.Coordinator, from)
 	if l := n.host.findLeader(prepare.Part.Shard); l != nil {
-		l.handlePrepare(from, prepare)
-		l.runRequests()
+		l.preparer.handlePrepare(from, prepare)
+		l.requests.runRequests()
 	} else {
 		n.Links.SendVoteReply(from, &wire.VoteReply{Run: prepare.Run, Shard: prepare.Part.Shard, Failure: notLeader})
 	}
@@ -107,18 +107,18 @@ func (n *Executor) HandlePrepare(from uint32, prepare *wire.Prepare) {
 func (n *Executor) HandleShardRequest(from uint32, message *wire.ShardRequest) {
 	l := n.host.findLeader(message.Shard)
 	if l != nil && message.Validate != nil {
-		l.recordUsage(message.Validate, message.IsOnlyPart)
+		l.objects.recordUsage(message.Validate, message.IsOnlyPart)
 	} else if l != nil {
-		l.countAccesses(len(message.Read.GetKeys()))
+		l.objects.countAccesses(len(message.Read.GetKeys()))
 	}
 	switch {
 	case l == nil:
 		n.sendResponse(from, message, &wire.ShardResponse{Failure: notLeader})
 	case message.Usage != nil:
-		l.handleUsageRequest(from, message)
+		l.objects.handleUsageRequest(from, message)
 	default:
 		l.handleShardRequest(from, message)
-		l.runRequests()
+		l.requests.runRequests()
 	}
 }
 
@@ -127,7 +127,7 @@ func (n *Executor) HandleAcknowledge(encoded []byte) error {
 	var message wire.Acknowledge
 	err := message.UnmarshalVTUnsafe(encoded)
 	if s := n.host.shards[message.Shard]; err == nil && s != nil && s.leader != nil {
-		s.leader.handleAcknowledgement(wire.AttemptID{Time: message.AttemptTime, Nonce: message.AttemptNonce})
+		s.leader.log.handleAcknowledgement(wire.AttemptID{Time: message.AttemptTime, Nonce: message.AttemptNonce})
 	}
 	return err
 }

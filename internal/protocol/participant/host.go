@@ -139,21 +139,21 @@ func (h *Host) HandleLinkChange(server uint32) {
 		return
 	}
 	for l := range h.allLeaders {
-		for _, v := range l.votes {
+		for _, v := range l.log.votes {
 			if v.Coordinator == server {
-				l.recoverAtOnce(v)
+				l.log.recoverAtOnce(v)
 			}
 		}
-		l.releaseLocksOfServer(server)
+		l.locker.releaseLocksOfServer(server)
 	}
 }
 
 const slowTickPeriod = 8
 
 // scheduleTicks follows contention, whose timers are short.
-func (l *leader) scheduleTicks() {
+func (s *Shard) scheduleTicks() {
 	const duration = 100 * time.Millisecond
-	l.host.tickUntil[l.number] = l.executor.Process.Now + duration
+	s.host.tickUntil[s.number] = s.executor.Process.Now + duration
 }
 
 // Tick runs the leaders' timers.
@@ -166,14 +166,14 @@ func (h *Host) Tick() {
 			continue
 		}
 		if l := h.findLeader(uint32(shard)); l != nil {
-			l.tickVotes()
-			l.tickRequests()
-			l.hotKeys.RemoveExpired(h.process.Now)
-			l.trackers.RemoveExpired(h.process.Now)
-			l.advisoryLocks.RemoveBlockedWriters(h.process.GetClusterTime())
-			l.garbageCollector.tick()
-			l.logRetention()
-			l.runRequests()
+			l.decider.tickVotes()
+			l.requests.tickRequests()
+			l.objects.hotKeys.RemoveExpired(h.process.Now)
+			l.publisher.trackers.RemoveExpired(h.process.Now)
+			l.locker.advisoryLocks.RemoveBlockedWriters(h.process.GetClusterTime())
+			l.log.garbageCollector.tick()
+			l.log.logRetention()
+			l.requests.runRequests()
 		}
 	}
 	for _, n := range h.Executors {
@@ -201,8 +201,8 @@ func (h *Host) CountLeaders() (count int) {
 func (h *Host) AddStatus(status *wire.NodeStatus) {
 	const pendingAge, maxSampleCount = time.Second, 100
 	for l := range h.allLeaders {
-		status.Gauges["waiting_requests"] += uint64(l.waitingCount)
-		for _, v := range l.votes {
+		status.Gauges["waiting_requests"] += uint64(l.requests.waitingCount)
+		for _, v := range l.log.votes {
 			age := h.process.Now - v.votedAt
 			if age < pendingAge {
 				continue
@@ -211,12 +211,12 @@ func (h *Host) AddStatus(status *wire.NodeStatus) {
 			status.PendingLockedObjectCount += uint64(len(v.lockOwner.Entries))
 			if len(status.PendingAttempts) < maxSampleCount {
 				status.PendingAttempts = append(status.PendingAttempts, &wire.PendingAttempt{
-					AttemptTime: v.AttemptTime, AttemptNonce: l.discloseAttemptID(v).Nonce, Shard: l.number, Participants: v.Participants,
+					AttemptTime: v.AttemptTime, AttemptNonce: l.requests.discloseAttemptID(v).Nonce, Shard: l.number, Participants: v.Participants,
 					AgeMs: uint64(age.Milliseconds()), LockedObjectCount: uint32(len(v.lockOwner.Entries)),
 				})
 			}
 		}
-		status.HotKeys = append(status.HotKeys, l.hotKeys.ListKeys(h.process.Now)...)
+		status.HotKeys = append(status.HotKeys, l.objects.hotKeys.ListKeys(h.process.Now)...)
 	}
 	slices.Sort(status.HotKeys)
 	status.Gauges["snapshots"] = uint64(len(h.snapshots))

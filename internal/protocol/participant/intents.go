@@ -27,63 +27,63 @@ func usesIntents(read *wire.ReadRequest) bool {
 	return read.IsForUpdate && read.Transaction == 0 && len(read.Counters) == 0 && len(read.Keys) <= maxIntentKeys
 }
 
-func (l *leader) hasIntent(keyHash uint64) bool {
-	return l.executor.intents.GetExpiry(keyHash) > l.executor.Process.Now
+func (q *requestQueue) hasIntent(keyHash uint64) bool {
+	return q.executor.intents.GetExpiry(keyHash) > q.executor.Process.Now
 }
 
 // waitForIntent reports whether the read r waits for another transaction's Prepare. A run that reads a hot object
 // does not, because its advisory lock will order it.
-func (l *leader) waitForIntent(r *request, objects []*object) bool {
-	index := slices.IndexFunc(objects, func(o *object) bool { return l.hasIntent(o.KeyHash) })
-	if index < 0 || r.intentWait.hasExpired || slices.ContainsFunc(objects, func(o *object) bool { return l.isHot(o.Key) }) {
+func (q *requestQueue) waitForIntent(r *request, objects []*object) bool {
+	index := slices.IndexFunc(objects, func(o *object) bool { return q.hasIntent(o.KeyHash) })
+	if index < 0 || r.intentWait.hasExpired || slices.ContainsFunc(objects, func(o *object) bool { return q.objects.isHot(o.Key) }) {
 		return false
 	}
 	keyHash, waiterCount := objects[index].KeyHash, 0
-	for _, waiter := range l.intentWaiters {
+	for _, waiter := range q.intentWaiters {
 		if waiter.intentWait.keyHash == keyHash {
 			waiterCount++
 		}
 	}
 	if max(waiterCount, r.intentWait.count) >= maxIntentWaits {
-		l.recordConflict(objects[index].Key)
+		q.objects.recordConflict(objects[index].Key)
 		return false
 	}
-	r.intentWait = intentWait{keyHash: keyHash, expiresAt: l.executor.intents.GetExpiry(keyHash), count: r.intentWait.count + 1}
-	l.intentWaiters = append(l.intentWaiters, r)
-	l.executor.Process.Counters.IntentWaits++
-	l.scheduleTicks()
+	r.intentWait = intentWait{keyHash: keyHash, expiresAt: q.executor.intents.GetExpiry(keyHash), count: r.intentWait.count + 1}
+	q.intentWaiters = append(q.intentWaiters, r)
+	q.executor.Process.Counters.IntentWaits++
+	q.scheduleTicks()
 	return true
 }
 
 // endIntents follows a Prepare, validation or lock request, whose transaction has finished reading its objects.
-func (l *leader) endIntents(r *request) {
+func (q *requestQueue) endIntents(r *request) {
 	objects := r.lockOwner.Entries
 	if r.keepsIntents || len(objects) > 2*maxIntentKeys { // a read and a write of each
 		return
 	}
-	if r.message.GetValidate() != nil && !slices.ContainsFunc(objects, func(o *object) bool { return l.hasIntent(o.KeyHash) }) {
+	if r.message.GetValidate() != nil && !slices.ContainsFunc(objects, func(o *object) bool { return q.hasIntent(o.KeyHash) }) {
 		return // it may belong to a read-only transaction, which says nothing about the next update
 	}
 	for _, o := range objects {
 		if r.prepare != nil && o.IsWrittenBy(r.lockOwner) {
-			l.executor.intents.RecordWrite(o.KeyHash, l.executor.Process.Now)
+			q.executor.intents.RecordWrite(o.KeyHash, q.executor.Process.Now)
 		} else {
-			l.executor.intents.Remove(o.KeyHash)
+			q.executor.intents.Remove(o.KeyHash)
 		}
 	}
-	l.wakeIntentWaiters()
+	q.wakeIntentWaiters()
 }
 
 // wakeIntentWaiters runs the reads whose intents have ended. They then wait for the decisions of the votes so far.
-func (l *leader) wakeIntentWaiters() {
-	l.intentWaiters = slices.DeleteFunc(l.intentWaiters, func(r *request) bool {
+func (q *requestQueue) wakeIntentWaiters() {
+	q.intentWaiters = slices.DeleteFunc(q.intentWaiters, func(r *request) bool {
 		wait := &r.intentWait
-		wait.hasExpired = l.executor.Process.Now >= wait.expiresAt
-		if !r.isFinished && !wait.hasExpired && l.hasIntent(wait.keyHash) {
+		wait.hasExpired = q.executor.Process.Now >= wait.expiresAt
+		if !r.isFinished && !wait.hasExpired && q.hasIntent(wait.keyHash) {
 			return false
 		}
-		r.barrier = l.replica.GetLastIndex()
-		l.wake(r)
+		r.barrier = q.replica.GetLastIndex()
+		q.wake(r)
 		return true
 	})
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // mayHaveMoved reports whether o's body could be on another shard. Otherwise a blind write needs no storage read.
-func (l *leader) mayHaveMoved(o *object) bool {
-	return l.hasPlacedObjects && keyspace.IsMovable(o.Key) || !l.isDirectory(o.Key)
+func (t *objectTable) mayHaveMoved(o *object) bool {
+	return t.hasPlacedObjects && keyspace.IsMovable(o.Key) || !t.isDirectory(o.Key)
 }
 
 func (s *Shard) getDirectory(key string) uint32 {
@@ -20,67 +20,67 @@ func (s *Shard) getDirectory(key string) uint32 {
 func (s *Shard) isDirectory(key string) bool { return s.getDirectory(key) == s.number }
 
 // loadItem is load for an item that is about to be read, which also needs its object's location.
-func (l *leader) loadItem(r *request, o *object, counter string) {
+func (ol *objectLoader) loadItem(r *request, o *object, counter string) {
 	if counter != "" && counter != wire.LocationOnly {
-		l.load(r, o, storage.Counters)
+		ol.load(r, o, storage.Counters)
 	}
 	if counter == "" || counter == wire.WholeObject {
-		l.load(r, o, storage.Bodies)
-	} else if l.mayHaveMoved(o) {
-		l.loadHeader(r, o)
+		ol.load(r, o, storage.Bodies)
+	} else if ol.objects.mayHaveMoved(o) {
+		ol.loadHeader(r, o)
 	}
 }
 
 // findOtherShard returns the shard to ask for key, whose stored body is given, unless this one may answer:
 // it has the body, or is the directory and has no forwarding record (P2).
-func (l *leader) findOtherShard(key string, body Body) (shard uint32, found bool) {
+func (t *objectTable) findOtherShard(key string, body Body) (shard uint32, found bool) {
 	if !body.isAbsent() {
 		return 0, false
 	}
-	shard = wire.DecodeLocation(body.ForwardedTo, l.getDirectory(key))
-	return shard, shard != l.number
+	shard = wire.DecodeLocation(body.ForwardedTo, t.getDirectory(key))
+	return shard, shard != t.number
 }
 
 // appendRedirect appends a redirect of read, whose object is o, unless this shard may answer it.
-func (l *leader) appendRedirect(redirects []*wire.Redirect, o *object, read *wire.Read) []*wire.Redirect {
-	shard, found := l.findOtherShard(o.Key, o.Data.body)
+func (t *objectTable) appendRedirect(redirects []*wire.Redirect, o *object, read *wire.Read) []*wire.Redirect {
+	shard, found := t.findOtherShard(o.Key, o.Data.body)
 	if !found {
 		return redirects
 	}
-	l.executor.Process.Counters.Redirects++
+	t.executor.Process.Counters.Redirects++
 	if read == nil {
 		read = &wire.Read{Key: o.Key}
 	}
 	return append(redirects, &wire.Redirect{Read: read, Shard: shard})
 }
 
-func (l *leader) isElsewhere(o *object) bool {
-	_, found := l.findOtherShard(o.Key, o.Data.body)
+func (t *objectTable) isElsewhere(o *object) bool {
+	_, found := t.findOtherShard(o.Key, o.Data.body)
 	return found
 }
 
 // checkLocations refuses the Prepare r, which has its locks, if one of its objects is on another shard (P3).
 // A relocation is exempt: its attempt is checked on the shard that has the body.
-func (l *leader) checkLocations(r *request) bool {
+func (p *preparer) checkLocations(r *request) bool {
 	part := r.prepare.Part
 	var redirects []*wire.Redirect
 	for i, o := range r.lockOwner.Entries {
 		if i < len(part.Reads) || !o.IsRelocatedBy(r.lockOwner) {
-			redirects = l.appendRedirect(redirects, o, nil)
+			redirects = p.objects.appendRedirect(redirects, o, nil)
 		}
 	}
 	if len(redirects) > 0 {
-		l.refuse(r, &wire.Failure{Code: wire.Code_CODE_STALE, Message: "an object has moved to another shard", Redirects: redirects})
+		p.requests.refuse(r, &wire.Failure{Code: wire.Code_CODE_STALE, Message: "an object has moved to another shard", Redirects: redirects})
 	}
 	return len(redirects) == 0
 }
 
 // keepPlacements copies each overwritten body's placement into its write, so that followers apply it without a read.
-func (l *leader) keepPlacements(h *lockOwner, part *wire.Part) {
+func (t *objectTable) keepPlacements(h *lockOwner, part *wire.Part) {
 	_, objects, _ := h.SplitEntries(part)
 	for i, write := range part.Writes {
 		if write.Relocation == nil && !write.Delete {
-			write.Placement = l.executor.keptBytes.Clone(objects[i].Data.body.Placement)
+			write.Placement = t.executor.keptBytes.Clone(objects[i].Data.body.Placement)
 		}
 	}
 }
@@ -100,6 +100,6 @@ func encodeWholeObject(o *object) []byte {
 // countsAsDeletion reports whether write, which deletes or clears counters, changes the version of absent items (S7).
 // A relocation does if a body leaves, which its vote has read, or if the directory answers for the key again (P2).
 // Otherwise the creations in groups would invalidate each other's reads of absent keys.
-func (l *leader) countsAsDeletion(write *wire.Write, hadBody bool) bool {
-	return write.Relocation == nil || hadBody || l.isDirectory(write.Key) && write.Relocation.Target == nil
+func (t *objectTable) countsAsDeletion(write *wire.Write, hadBody bool) bool {
+	return write.Relocation == nil || hadBody || t.isDirectory(write.Key) && write.Relocation.Target == nil
 }

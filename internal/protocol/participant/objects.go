@@ -5,9 +5,26 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/advisory"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/locktable"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/versions"
 	"github.com/dalmoor-freight/qgraph/internal/storage"
 )
+
+// objectTable answers from the objects that requests and votes have open: their locks, versions, locations and usage.
+type objectTable struct {
+	term
+	locks   locktable.Table[lockOwnerState, objectState]
+	absence versions.Absence
+	// ballotTag tells this leader's unchosen indexes from those of any other.
+	ballotTag uint64
+	// hasPlacedObjects is Shard.hasRelocated, or a relocation has been voted for.
+	hasPlacedObjects bool
+	hotKeys          advisory.HotKeys
+	accesses         affinity.Meter
+	accessCount      uint64
+}
 
 // object is a key that a request or vote is using, and lock owner is that request or vote.
 type (
@@ -37,60 +54,6 @@ type lockOwnerState struct {
 	isNearBound bool
 }
 
-// load makes o's body or counters known, now or before r runs again.
-func (l *leader) load(r *request, o *object, family storage.ColumnFamily) {
-	if family == storage.Bodies && o.Data.isBodyKnown || family == storage.Counters && o.Data.areCountersKnown {
-		return
-	}
-	l.loadValue(r, o, family, false)
-}
-
-func (r *request) takeValue(o *object, family storage.ColumnFamily, value []byte, needsOnlyHeader bool) {
-	if needsOnlyHeader {
-		o.Data.setLoadedHeader(r, value)
-	} else {
-		o.Data.setLoaded(family, value)
-	}
-}
-
-func (l *leader) loadValue(r *request, o *object, family storage.ColumnFamily, needsOnlyHeader bool) {
-	if value, isCached := l.partition.GetHashed(family, o.Key, o.KeyHash); isCached || family == storage.Counters && !l.mayHaveCounters {
-		r.takeValue(o, family, value, needsOnlyHeader)
-		return
-	}
-	l.readStorage(r, family, o.Key, func(value []byte) { r.takeValue(o, family, value, needsOnlyHeader) })
-}
-
-// readStorage passes a value that is not cached to take before r runs again, or refuses r.
-func (l *leader) readStorage(r *request, family storage.ColumnFamily, key string, take func(value []byte)) {
-	l.executor.Process.Counters.StorageReads++
-	r.loadCount++
-	r.isReferenced = true
-	l.partition.Load(family, key, func(value []byte, err error) {
-		if !l.isCurrent() || r.isFinished {
-			return
-		}
-		if err == nil {
-			take(value)
-		} else {
-			l.refuse(r, l.buildDamageFailure())
-		}
-		l.finishLoad(r)
-	})
-}
-
-// finishLoad evaluates r again once it waits for no more work of the storage.
-func (l *leader) finishLoad(r *request) {
-	r.loadCount--
-	if !l.isCurrent() {
-		return
-	}
-	if r.loadCount == 0 {
-		l.wake(r)
-	}
-	l.runRequests()
-}
-
 // storedItem names the body of an object if counter is "". Otherwise all its counters are loaded with it.
 type storedItem struct {
 	object  *object
@@ -107,28 +70,6 @@ func (i storedItem) countBytes() (byteCount int) {
 		}
 	}
 	return byteCount
-}
-
-// maxParallelLoads bounds the memory that a request uses beyond the size of its response.
-const maxParallelLoads = 128
-
-// loadItems loads r's itemCount items in order until they exceed maxBytes, and counts them in
-// r.loadedCount and r.loadedBytes. It returns false if r has to wait for storage.
-func (l *leader) loadItems(r *request, itemCount, maxBytes int, getItem func(index int) storedItem) bool {
-	for r.loadedCount < itemCount && r.loadedBytes <= maxBytes {
-		end := min(r.loadedCount+maxParallelLoads, itemCount)
-		for index := r.loadedCount; index < end; index++ {
-			item := getItem(index)
-			l.loadItem(r, item.object, item.counter)
-		}
-		if r.loadCount > 0 {
-			return false
-		}
-		for ; r.loadedCount < end && r.loadedBytes <= maxBytes; r.loadedCount++ {
-			r.loadedBytes += getItem(r.loadedCount).countBytes()
-		}
-	}
-	return true
 }
 
 func (s *objectState) setLoaded(family storage.ColumnFamily, value []byte) {

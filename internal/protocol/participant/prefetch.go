@@ -29,7 +29,7 @@ func (h *Host) PrefetchPrepare(prepare *wire.Prepare, depth prefetch.Depth) {
 	}
 	if depth == 1 {
 		prefetch.Struct(l.partition)
-		l.prefetchVote(prepare.AttemptNonce, depth)
+		l.log.prefetchVote(prepare.AttemptNonce, depth)
 		return
 	}
 	if depth == 2 {
@@ -84,17 +84,17 @@ func (h *Host) PrefetchAttempt(shard uint32, kind wire.MessageKind, encoded []by
 	switch l := h.prefetchLeader(shard, depth); {
 	case l == nil:
 	case kind == wire.KindDecisionRequest:
-		l.prefetchVote(wire.PeekAttemptNonce(kind, encoded), depth)
+		l.log.prefetchVote(wire.PeekAttemptNonce(kind, encoded), depth)
 	case kind == wire.KindAcknowledge && depth == 1:
-		l.garbageCollector.unacknowledged.Prefetch(wire.PeekAttemptNonce(kind, encoded))
+		l.log.garbageCollector.unacknowledged.Prefetch(wire.PeekAttemptNonce(kind, encoded))
 	}
 }
 
-func (l *leader) prefetchVote(nonce uint64, depth prefetch.Depth) {
+func (vl *voteLog) prefetchVote(nonce uint64, depth prefetch.Depth) {
 	if depth == 1 {
-		l.openVotes.Prefetch(nonce)
-		prefetch.Tail(l.unchosen)
-	} else if v := l.openVotes.Peek(nonce); depth == 2 {
+		vl.openVotes.Prefetch(nonce)
+		prefetch.Tail(vl.unchosen)
+	} else if v := vl.openVotes.Peek(nonce); depth == 2 {
 		prefetch.Struct(v)
 	} else if v != nil {
 		prefetch.Struct(v.lockOwner.GetFirstEntry())

@@ -30,7 +30,7 @@ func (s *Shard) PrefetchApply(lastIndex uint64, depth prefetch.Depth) {
 	case depth == 5:
 		s.executor.prefetchItems()
 	case s.leader != nil:
-		s.leader.prefetchOwnEntries(lastIndex, depth)
+		s.leader.log.prefetchOwnEntries(lastIndex, depth)
 	case depth == 2:
 		s.partition.PrefetchTables()
 		for _, v := range s.undecided[:min(len(s.undecided), prefetch.Window)] {
@@ -105,26 +105,26 @@ func (s *Shard) prefetchEncodedVote(encoded []byte) {
 	})
 }
 
-func (l *leader) prefetchOwnEntries(lastIndex uint64, depth prefetch.Depth) {
+func (vl *voteLog) prefetchOwnEntries(lastIndex uint64, depth prefetch.Depth) {
 	if depth == 2 {
-		prefetch.Head(l.unchosen)
-		prefetch.Head(l.votes)
-		l.partition.PrefetchTables()
+		prefetch.Head(vl.unchosen)
+		prefetch.Head(vl.votes)
+		vl.partition.PrefetchTables()
 		return
 	}
-	for i := 0; i < len(l.unchosen) && l.unchosen[i].index <= lastIndex; i++ {
-		switch v := l.unchosen[i].vote; {
+	for i := 0; i < len(vl.unchosen) && vl.unchosen[i].index <= lastIndex; i++ {
+		switch v := vl.unchosen[i].vote; {
 		case depth == 3 || v == nil:
 			prefetch.Struct(v)
-		case v.isDecideLogged && v.lastIndex == l.unchosen[i].index:
-			l.openVotes.Prefetch(v.AttemptNonce)
-			l.garbageCollector.unacknowledged.Prefetch(v.AttemptNonce)
+		case v.isDecideLogged && v.lastIndex == vl.unchosen[i].index:
+			vl.openVotes.Prefetch(v.AttemptNonce)
+			vl.garbageCollector.unacknowledged.Prefetch(v.AttemptNonce)
 			_, writes, adds := v.lockOwner.SplitEntries(v.Part)
 			for _, o := range writes[:min(len(writes), maxPrefetchedKeys)] {
-				l.prefetchHashedSlot(storage.Bodies, o.KeyHash)
+				vl.prefetchHashedSlot(storage.Bodies, o.KeyHash)
 			}
 			for _, o := range adds[:min(len(adds), maxPrefetchedKeys)] {
-				l.prefetchHashedSlot(storage.Counters, o.KeyHash)
+				vl.prefetchHashedSlot(storage.Counters, o.KeyHash)
 			}
 		}
 	}

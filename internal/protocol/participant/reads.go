@@ -9,6 +9,17 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/readset"
 )
 
+// itemReader evaluates reads, validations and scans (S7, S8).
+type itemReader struct {
+	term
+	objects   *objectTable
+	requests  *requestQueue
+	loader    *objectLoader
+	indexes   *indexChecker
+	publisher *changePublisher
+	locker    *advisoryLocker
+}
+
 // maxResponseBytes bounds the objects of one response, apart from the last.
 const maxResponseBytes = 1 << 20
 
@@ -19,65 +30,19 @@ func getCounterName(read *wire.ReadRequest, index int) string {
 	return read.Counters[index]
 }
 
-func (l *leader) handleShardRequest(from uint32, message *wire.ShardRequest) {
-	priority, transaction := message.Read.GetPriority(), message.Read.GetTransaction()
-	if message.Lock != nil {
-		if l.isLockRequestWaiting(from, message) {
-			return
-		}
-		priority, transaction = message.Lock.Priority, message.Lock.Transaction
-	}
-	if message.View != nil {
-		priority, transaction = message.View.Priority, message.View.Id
-	}
-	r := l.executor.pool.takeRequest(message)
-	if len(message.Read.GetKeys()) == 0 {
-		r.message.Read = nil
-	}
-	r.from, r.lockOwner = from, l.locks.InitializeOwner(&r.ownLockOwner, priority, transaction)
-	l.startRequest(r)
-	l.executor.pool.releaseRequest(r)
-}
-
-// openObjects opens the objects of r's ShardRequest.
-func (l *leader) openObjects(r *request) {
-	message, read := r.message, r.message.Read
-	for _, write := range message.Measure.GetWrites() {
-		l.locks.Open(r.lockOwner, write.Key)
-	}
-	for _, add := range message.Measure.GetAdds() {
-		l.locks.Open(r.lockOwner, add.Key)
-	}
-	for _, key := range read.GetKeys() {
-		l.locks.Open(r.lockOwner, key)
-	}
-	for _, validated := range message.Validate.GetReads() {
-		l.locks.Open(r.lockOwner, validated.Key)
-	}
-	for _, compared := range message.Lock.GetPart().GetReads() {
-		l.locks.Open(r.lockOwner, compared.Key)
-	}
-	for _, added := range message.View.GetAdded().GetReads() {
-		l.locks.Open(r.lockOwner, added.Key)
-	}
-	for _, key := range message.Lock.GetKeys() {
-		l.locks.Open(r.lockOwner, key)
-	}
-}
-
 // holdItems reports whether the read r has a shared lock on its items, which no Prepare is about to change.
 // Otherwise r waits or is refused.
-func (l *leader) holdItems(r *request) bool {
+func (ir *itemReader) holdItems(r *request) bool {
 	read, set := r.message.Read, new(readset.Set)
 	for i := 0; r.lock == nil && i < len(read.Keys); i++ {
 		set.AddItem(readset.Name{Key: read.Keys[i], Counter: getCounterName(read, i)})
 	}
-	if !l.acquireSharedLock(r, set, time.Duration(read.HoldMs)*time.Millisecond) {
+	if !ir.locker.acquireSharedLock(r, set, time.Duration(read.HoldMs)*time.Millisecond) {
 		return false
 	}
 	for i, o := range r.lockOwner.Entries {
 		if blocker := o.FindQueuedWriter(getCounterName(read, i)); blocker != nil {
-			l.waitFor(r, blocker)
+			ir.requests.waitFor(r, blocker)
 			return false
 		}
 	}
@@ -85,41 +50,41 @@ func (l *leader) holdItems(r *request) bool {
 }
 
 // evaluateRead needs no ballot confirmation: whatever it returns is validated later.
-func (l *leader) evaluateRead(r *request) {
+func (ir *itemReader) evaluateRead(r *request) {
 	read, objects := r.message.Read, r.lockOwner.Entries
-	if read.Mode == wire.ReadMode_READ_MODE_HOLD && read.Transaction != 0 && !l.holdItems(r) {
+	if read.Mode == wire.ReadMode_READ_MODE_HOLD && read.Transaction != 0 && !ir.holdItems(r) {
 		return
 	}
 	getItem := func(index int) storedItem { return storedItem{objects[index], getCounterName(read, index)} }
-	if !l.loadItems(r, len(objects), maxResponseBytes, getItem) {
+	if !ir.loader.loadItems(r, len(objects), maxResponseBytes, getItem) {
 		return
 	}
 	objects = objects[:r.loadedCount] // the client asks again for the rest
 	barrier := r.barrier
 	if read.Mode == wire.ReadMode_READ_MODE_HOLD {
-		barrier = l.replica.GetLastIndex() // the hold keeps most new votes away, so this ends
+		barrier = ir.replica.GetLastIndex() // the hold keeps most new votes away, so this ends
 	}
 	for i, o := range objects {
 		counter := getCounterName(read, i)
-		if counter == "" && read.IsForUpdate && hasPreparedWrite(o) && (read.Transaction != 0 || l.isHot(o.Key)) {
+		if counter == "" && read.IsForUpdate && hasPreparedWrite(o) && (read.Transaction != 0 || ir.objects.isHot(o.Key)) {
 			continue // the run has an advisory lock, or will request one
 		}
 		if blocker := o.FindUndecidedWrite(counter, barrier); blocker != nil {
-			l.waitFor(r, blocker)
+			ir.requests.waitFor(r, blocker)
 			return
 		}
 	}
-	if usesIntents(read) && l.waitForIntent(r, objects) {
+	if usesIntents(read) && ir.requests.waitForIntent(r, objects) {
 		return
 	}
-	if r.loadedBytes < largeReadBytes || l.chargeResponse(r, r.loadedBytes, r.loadedBytes) {
+	if r.loadedBytes < largeReadBytes || ir.requests.chargeResponse(r, r.loadedBytes, r.loadedBytes) {
 		if usesIntents(read) {
 			for _, o := range objects {
-				l.executor.intents.RecordRead(o.KeyHash, l.executor.Process.Now)
+				ir.executor.intents.RecordRead(o.KeyHash, ir.executor.Process.Now)
 			}
 		}
-		l.sendItems(r)
-		l.finish(r)
+		ir.sendItems(r)
+		ir.requests.finish(r)
 	}
 }
 
@@ -132,18 +97,18 @@ func getSubscriber(read *wire.ReadRequest, from uint32) uint32 {
 }
 
 // sendItems answers the read r with the items that it has loaded.
-func (l *leader) sendItems(r *request) {
+func (ir *itemReader) sendItems(r *request) {
 	var redirects []*wire.Redirect
-	built, responseBytes := &l.executor.builtItems, 0
+	built, responseBytes := &ir.executor.builtItems, 0
 	for i, o := range r.lockOwner.Entries[:r.loadedCount] {
 		counter := getCounterName(r.message.Read, i)
-		if l.isElsewhere(o) {
-			redirects = l.appendRedirect(redirects, o, &wire.Read{Key: o.Key, Counter: counter})
+		if ir.objects.isElsewhere(o) {
+			redirects = ir.objects.appendRedirect(redirects, o, &wire.Read{Key: o.Key, Counter: counter})
 			continue
 		}
-		item := l.fillItem(built.addItem(), o, counter, getSubscriber(r.message.Read, r.from))
+		item := ir.objects.fillItem(built.addItem(), o, counter, getSubscriber(r.message.Read, r.from))
 		if counter == "" && r.message.Read.IsForUpdate && (r.lockOwner.Transaction != 0 || item.Hot) {
-			l.showPreparedWrite(o, item)
+			ir.objects.showPreparedWrite(o, item)
 		}
 		if r.message.Read.OmitsContent {
 			item.Content = nil
@@ -153,44 +118,44 @@ func (l *leader) sendItems(r *request) {
 		}
 	}
 	itemCount := len(built.items)
-	l.addReferents(built, r.message.Read)
-	l.executor.sendResponse(r.from, r.message, &wire.ShardResponse{Items: built.items[:itemCount], Referents: built.items[itemCount:], Redirects: redirects})
+	ir.objects.addReferents(built, r.message.Read)
+	ir.executor.sendResponse(r.from, r.message, &wire.ShardResponse{Items: built.items[:itemCount], Referents: built.items[itemCount:], Redirects: redirects})
 	built.reset()
 }
 
 // evaluateValidation checks a read-only transaction's reads, then confirms the ballot (S8).
-func (l *leader) evaluateValidation(r *request) {
+func (ir *itemReader) evaluateValidation(r *request) {
 	part := r.message.Validate
 	for i, o := range r.lockOwner.Entries {
-		l.loadVersion(r, o, part.Reads[i].Counter)
+		ir.loader.loadVersion(r, o, part.Reads[i].Counter)
 	}
 	if r.loadCount > 0 {
 		return
 	}
-	failure := cmp.Or(l.validateReads(r, part), l.checkMarker(r))
+	failure := cmp.Or(ir.validateReads(r, part), ir.publisher.checkMarker(r))
 	if failure == nil {
-		if blocker := l.findValidationBlocker(r); blocker != nil {
-			l.waitFor(r, blocker)
+		if blocker := ir.findValidationBlocker(r); blocker != nil {
+			ir.requests.waitFor(r, blocker)
 			return
 		}
 	}
 	response := &wire.ShardResponse{}
 	for i, o := range r.lockOwner.Entries {
-		response.Redirects = l.appendRedirect(response.Redirects, o, part.Reads[i])
+		response.Redirects = ir.objects.appendRedirect(response.Redirects, o, part.Reads[i])
 	}
-	l.finish(r)
-	l.releaseAdvisoryLocks(r.message.Transaction)
+	ir.requests.finish(r)
+	ir.locker.releaseAdvisoryLocks(r.message.Transaction)
 	if failure != nil {
-		l.sendFailure(r, failure)
+		ir.requests.sendFailure(r, failure)
 		return
 	}
 	if r.message.HasWait {
-		l.subscribeToReads(r)
+		ir.publisher.subscribeToReads(r)
 	}
-	l.sendOnceConfirmed(r.from, r.message, response)
+	ir.requests.sendOnceConfirmed(r.from, r.message, response)
 }
 
-func (l *leader) findValidationBlocker(r *request) *lockOwner {
+func (ir *itemReader) findValidationBlocker(r *request) *lockOwner {
 	part := r.message.Validate
 	for i, o := range r.lockOwner.Entries {
 		read := part.Reads[i]
@@ -201,24 +166,24 @@ func (l *leader) findValidationBlocker(r *request) *lockOwner {
 			return writer // see isReadCurrent
 		}
 	}
-	return l.locks.FindUndecidedRangeWrite(locktable.CollectRanges(part), r.barrier)
+	return ir.objects.locks.FindUndecidedRangeWrite(locktable.CollectRanges(part), r.barrier)
 }
 
 // sendOnceConfirmed sends response after a ballot confirmation (S8). It keeps neither argument.
-func (l *leader) sendOnceConfirmed(from uint32, message *wire.ShardRequest, response *wire.ShardResponse) {
+func (q *requestQueue) sendOnceConfirmed(from uint32, message *wire.ShardRequest, response *wire.ShardResponse) {
 	id := message.Id
-	response.Id, response.Shard = id, l.number
+	response.Id, response.Shard = id, q.number
 	encoded := make([]byte, response.SizeVT())
 	wire.MustEncode(response.MarshalToSizedBufferVT(encoded))
-	confirm := l.replica.ConfirmBallot
+	confirm := q.replica.ConfirmBallot
 	if message.MayDeferConfirmation {
-		confirm = l.replica.ConfirmBallotDeferred
+		confirm = q.replica.ConfirmBallotDeferred
 	}
 	confirm(func(isConfirmed bool) {
 		if isConfirmed {
-			l.executor.Links.SendEncodedShardResponse(from, encoded)
+			q.executor.Links.SendEncodedShardResponse(from, encoded)
 		} else {
-			l.executor.Links.SendShardResponse(from, &wire.ShardResponse{Id: id, Shard: l.number, Failure: notLeader})
+			q.executor.Links.SendShardResponse(from, &wire.ShardResponse{Id: id, Shard: q.number, Failure: notLeader})
 		}
 	})
 }

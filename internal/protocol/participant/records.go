@@ -29,6 +29,6 @@ func (s *Shard) storeRecord(r outcome.Record) {
 	}
 	s.executor.Process.Counters.RecordsRetained++
 	if s.leader != nil {
-		s.leader.garbageCollector.acknowledge(r.ID)
+		s.leader.log.garbageCollector.acknowledge(r.ID)
 	}
 }

@@ -23,17 +23,17 @@ type referent struct {
 }
 
 // findUnlockedBody returns the body of next if it is in memory, and no lock on it may precede a change.
-func (l *leader) findUnlockedBody(next referent) (body Body, found bool) {
-	if o := l.locks.FindHashed(next.key, next.keyHash); o != nil {
+func (t *objectTable) findUnlockedBody(next referent) (body Body, found bool) {
+	if o := t.locks.FindHashed(next.key, next.keyHash); o != nil {
 		return o.Data.body, o.Data.isBodyKnown && len(o.Locks) == 0
 	}
-	stored, isCached := l.partition.GetHashed(storage.Bodies, next.key, next.keyHash)
+	stored, isCached := t.partition.GetHashed(storage.Bodies, next.key, next.keyHash)
 	return mustDecodeBody(stored), isCached
 }
 
 // addReferents appends the objects on this shard that the items of built lead to through the references that read selects,
 // as far as they can be read at once. They save the client the round trip of a dependent read.
-func (l *leader) addReferents(built *itemBuffer, read *wire.ReadRequest) {
+func (t *objectTable) addReferents(built *itemBuffer, read *wire.ReadRequest) {
 	if len(read.ReferentLabels) == 0 || len(built.items) > maxReferents {
 		return
 	}
@@ -42,18 +42,18 @@ func (l *leader) addReferents(built *itemBuffer, read *wire.ReadRequest) {
 		examinedCount := len(examined)
 		examined = appendReferents(examined, built.items, start, read)
 		for _, next := range examined[examinedCount:] {
-			l.partition.Prefetch(storage.Bodies, next.keyHash)
+			t.partition.Prefetch(storage.Bodies, next.keyHash)
 		}
 		for _, next := range examined[examinedCount:] {
-			l.partition.PrefetchItem(storage.Bodies, next.keyHash)
+			t.partition.PrefetchItem(storage.Bodies, next.keyHash)
 		}
 		for _, next := range examined[examinedCount:] {
-			body, found := l.findUnlockedBody(next)
+			body, found := t.findUnlockedBody(next)
 			if byteCount += len(body.Content); byteCount > maxReferentBytes || len(built.items) == maxItemCount {
 				return
 			}
 			if found && !body.isAbsent() {
-				l.fillBodyItem(built.addItem(), next.key, next.keyHash, &body, 0)
+				t.fillBodyItem(built.addItem(), next.key, next.keyHash, &body, 0)
 			}
 		}
 	}

@@ -25,28 +25,28 @@ func (b *workBudget) getWindow(server uint32) *responseWindow {
 	return b.windows[server]
 }
 
-func (l *leader) isWindowFull(w *responseWindow) bool {
+func (q *requestQueue) isWindowFull(w *responseWindow) bool {
 	runningBytes := w.runningScanCount * max(w.lastPageBytes, minPageEstimateBytes)
-	return l.executor.Links.IsWindowFull(&w.Window, l.executor.budget.windowLimitBytes-runningBytes)
+	return q.executor.Links.IsWindowFull(&w.Window, q.executor.budget.windowLimitBytes-runningBytes)
 }
 
 // chargeResponse is workBudget.charge for a request whose response has responseBytes, or 0 if that is not known yet.
-func (l *leader) chargeResponse(r *request, cost, responseBytes int) bool {
-	budget := &l.executor.budget
+func (q *requestQueue) chargeResponse(r *request, cost, responseBytes int) bool {
+	budget := &q.executor.budget
 	w := budget.getWindow(r.from)
-	if r.from != l.executor.Process.Server && (l.isWindowFull(w) || w.waitingCount > 0 && !budget.isResuming) {
-		budget.deferRequest(deferredRequest{l, r, w})
+	if r.from != q.executor.Process.Server && (q.isWindowFull(w) || w.waitingCount > 0 && !budget.isResuming) {
+		budget.deferRequest(deferredRequest{q, r, w})
 		return false
 	}
-	isCharged := budget.charge(l, r, cost)
+	isCharged := budget.charge(q, r, cost)
 	if isCharged {
-		l.recordResponse(w, responseBytes)
+		q.recordResponse(w, responseBytes)
 	}
 	return isCharged
 }
 
-func (l *leader) recordResponse(w *responseWindow, byteCount int) {
+func (q *requestQueue) recordResponse(w *responseWindow, byteCount int) {
 	if byteCount >= largeReadBytes {
-		l.executor.Links.RecordSent(&w.Window, byteCount)
+		q.executor.Links.RecordSent(&w.Window, byteCount)
 	}
 }

@@ -12,24 +12,24 @@ func (s *Shard) applyRetention(encoded []byte) {
 }
 
 // retainsChanges reports whether a vote needs an origin.
-func (l *leader) retainsChanges() bool {
-	if process := l.executor.Process; process.MetadataVersion >= l.loggedRetention.GetMetadataVersion() {
+func (vl *voteLog) retainsChanges() bool {
+	if process := vl.executor.Process; process.MetadataVersion >= vl.loggedRetention.GetMetadataVersion() {
 		return process.ChangeRetention != nil
 	}
-	return l.loggedRetention.RetentionId != 0
+	return vl.loggedRetention.RetentionId != 0
 }
 
 // logRetention appends the server's retention if that is newer than the log's.
-func (l *leader) logRetention() {
-	process, logged := l.executor.Process, l.loggedRetention
+func (vl *voteLog) logRetention() {
+	process, logged := vl.executor.Process, vl.loggedRetention
 	if process.MetadataVersion > logged.GetMetadataVersion() && process.ChangeRetention.GetId() != logged.GetRetentionId() {
-		l.loggedRetention = &wire.RetentionEntry{MetadataVersion: process.MetadataVersion, RetentionId: process.ChangeRetention.GetId()}
-		l.appendEntry(retentionEntry, l.loggedRetention, nil)
-		l.replica.Expedite()
+		vl.loggedRetention = &wire.RetentionEntry{MetadataVersion: process.MetadataVersion, RetentionId: process.ChangeRetention.GetId()}
+		vl.appendEntry(retentionEntry, vl.loggedRetention, nil)
+		vl.replica.Expedite()
 	}
 }
 
 // hasChosenRetention reports whether every later leader will retain changes, until a later request ends that.
-func (l *leader) hasChosenRetention() bool {
-	return l.retainsChanges() && l.retention.GetMetadataVersion() == l.loggedRetention.GetMetadataVersion()
+func (vl *voteLog) hasChosenRetention() bool {
+	return vl.retainsChanges() && vl.retention.GetMetadataVersion() == vl.loggedRetention.GetMetadataVersion()
 }

@@ -50,9 +50,9 @@ func appendRewrittenItems(items []storedItem, h *lockOwner, part *wire.Part) []s
 
 // measurePart returns the rewritten bytes of part, or a lower bound that is above the limit. If isKnown
 // is false, r waits for storage.
-func (l *leader) measurePart(r *request, part *wire.Part) (byteCount int, isKnown bool) {
+func (ol *objectLoader) measurePart(r *request, part *wire.Part) (byteCount int, isKnown bool) {
 	items := appendRewrittenItems(make([]storedItem, 0, 4), r.lockOwner, part)
-	for l.loadItems(r, len(items), keyspace.MaxRewrittenBytes, func(index int) storedItem { return items[index] }) {
+	for ol.loadItems(r, len(items), keyspace.MaxRewrittenBytes, func(index int) storedItem { return items[index] }) {
 		r.loadedBytes = 0
 		for _, item := range items[:r.loadedCount] { // they may have changed since they were loaded
 			r.loadedBytes += item.countBytes()
@@ -65,8 +65,8 @@ func (l *leader) measurePart(r *request, part *wire.Part) (byteCount int, isKnow
 }
 
 // evaluateMeasurement is a read (S7, S8), because the front end may refuse a commit for its result.
-func (l *leader) evaluateMeasurement(r *request) {
-	byteCount, isKnown := l.measurePart(r, r.message.Measure)
+func (ir *itemReader) evaluateMeasurement(r *request) {
+	byteCount, isKnown := ir.loader.measurePart(r, r.message.Measure)
 	if !isKnown {
 		return
 	}
@@ -76,26 +76,26 @@ func (l *leader) evaluateMeasurement(r *request) {
 			counter = ""
 		}
 		if blocker := o.FindUndecidedWrite(counter, r.barrier); blocker != nil {
-			l.waitFor(r, blocker)
+			ir.requests.waitFor(r, blocker)
 			return
 		}
 	}
-	l.finish(r)
-	l.sendOnceConfirmed(r.from, r.message, &wire.ShardResponse{MeasuredBytes: uint64(byteCount)})
+	ir.requests.finish(r)
+	ir.requests.sendOnceConfirmed(r.from, r.message, &wire.ShardResponse{MeasuredBytes: uint64(byteCount)})
 }
 
 // checkRewrittenBytes reports whether the Prepare r is within the limit. Otherwise r waits or is refused.
-func (l *leader) checkRewrittenBytes(r *request) bool {
+func (p *preparer) checkRewrittenBytes(r *request) bool {
 	part := r.prepare.Part
 	maxGrowthBytes := keyspace.MaxRewrittenBytes / countParticipants(r.prepare)
-	switch byteCount, isKnown := l.measurePart(r, part); {
+	switch byteCount, isKnown := p.loader.measurePart(r, part); {
 	case !isKnown:
 	case byteCount > keyspace.MaxRewrittenBytes:
-		if l.acquireLocks(r) { // an acknowledged commit may have shrunk the objects, and be undecided here (S7)
-			l.refuseAfterRead(r, wire.NewRewriteFailure(uint64(byteCount)))
+		if p.acquireLocks(r) { // an acknowledged commit may have shrunk the objects, and be undecided here (S7)
+			p.requests.refuseAfterRead(r, wire.NewRewriteFailure(uint64(byteCount)))
 		}
 	case part.MeasuredBytes != nil && byteCount > int(*part.MeasuredBytes)+maxGrowthBytes:
-		l.refuse(r, wire.NewFailure(wire.Code_CODE_STALE, "the objects on shard %d have grown since they were measured", l.number))
+		p.requests.refuse(r, wire.NewFailure(wire.Code_CODE_STALE, "the objects on shard %d have grown since they were measured", p.number))
 	default:
 		return true
 	}

@@ -13,29 +13,29 @@ import (
 )
 
 // evaluateScan reads one page of a range as it is now, off the event loop.
-func (l *leader) evaluateScan(r *request) {
-	scan, budget := r.message.Scan, &l.executor.budget
+func (ir *itemReader) evaluateScan(r *request) {
+	scan, budget := r.message.Scan, &ir.executor.budget
 	r.isReferenced = true
-	if !l.partition.PreparePage(storage.Bodies, func() { l.finishLoad(r) }) {
+	if !ir.partition.PreparePage(storage.Bodies, func() { ir.loader.finishLoad(r) }) {
 		r.loadCount++
 		return
 	}
-	if !l.chargeResponse(r, itemCost+lockEntryCost*l.locks.Len(), 0) {
+	if !ir.requests.chargeResponse(r, itemCost+lockEntryCost*ir.objects.locks.Len(), 0) {
 		return
 	}
 	scanned := rangeset.New().Add(scan.Start, scan.End)
-	if blocker := l.locks.FindUndecidedRangeWrite(scanned, r.barrier); blocker != nil {
-		l.waitFor(r, blocker)
+	if blocker := ir.objects.locks.FindUndecidedRangeWrite(scanned, r.barrier); blocker != nil {
+		ir.requests.waitFor(r, blocker)
 		return
 	}
-	l.finish(r)
-	if l.scannedRanges == nil {
-		l.scannedRanges = versions.NewRanges(&l.executor.changeBudget, l.firstIndex)
+	ir.requests.finish(r)
+	if ir.publisher.scannedRanges == nil {
+		ir.publisher.scannedRanges = versions.NewRanges(&ir.executor.changeBudget, ir.firstIndex)
 	}
-	page := l.buildPage(scan, scanned)
+	page := ir.buildPage(scan, scanned)
 	start, end := page.Start, page.End
-	cursor := l.partition.OpenPage(&page)
-	response := &wire.ShardResponse{Range: l.scannedRanges.RecordScan(scan)}
+	cursor := ir.partition.OpenPage(&page)
+	response := &wire.ShardResponse{Range: ir.publisher.scannedRanges.RecordScan(scan)}
 	if page.Start != start {
 		response.Range.Start, response.Truncated = page.Start, true
 	}
@@ -43,39 +43,39 @@ func (l *leader) evaluateScan(r *request) {
 		response.Range.End, response.Truncated = page.End, true
 	}
 	reader := scanReader{
-		scan: scan, response: response, limit: uint32(page.MaxItems), readIndex: l.replica.GetAppliedIndex(),
-		shard: l.number, shardCount: uint32(len(l.executor.Process.Layout.Shards)),
+		scan: scan, response: response, limit: uint32(page.MaxItems), readIndex: ir.replica.GetAppliedIndex(),
+		shard: ir.number, shardCount: uint32(len(ir.executor.Process.Layout.Shards)),
 	}
 	window := budget.getWindow(r.from)
 	budget.runningScanCount++
 	window.runningScanCount++
-	l.host.RunAsync.Read(func() error {
+	ir.host.RunAsync.Read(func() error {
 		return errors.Join(reader.readPage(cursor), cursor.Close())
 	}, func(err error) {
 		if err != nil {
-			response = &wire.ShardResponse{Failure: l.buildDamageFailure()}
+			response = &wire.ShardResponse{Failure: ir.buildDamageFailure()}
 		} else {
-			l.scannedRanges.RecordPage(response.Range, reader.firstKey, scan.IsReverse)
+			ir.publisher.scannedRanges.RecordPage(response.Range, reader.firstKey, scan.IsReverse)
 		}
-		l.executor.sendResponse(r.from, r.message, response)
+		ir.executor.sendResponse(r.from, r.message, response)
 		budget.runningScanCount--
 		window.runningScanCount--
 		window.lastPageBytes = response.SizeVT()
-		l.recordResponse(window, window.lastPageBytes)
+		ir.requests.recordResponse(window, window.lastPageBytes)
 		budget.spentCost += max(window.lastPageBytes, countedItemCost*int(response.ItemCount))
 		budget.resumeRequests()
 	})
 }
 
 // buildPage includes the commits that the leader shows before they are applied to the partition.
-func (l *leader) buildPage(scan *wire.ScanRequest, scanned *rangeset.Set) storage.Page {
+func (ir *itemReader) buildPage(scan *wire.ScanRequest, scanned *rangeset.Set) storage.Page {
 	page := storage.Page{
 		ColumnFamily: storage.Bodies, IsReverse: scan.IsReverse, MaxBytes: maxResponseBytes,
 		MaxItems:    int(min(cmp.Or(scan.Limit, keyspace.MaxKeysPerRead), keyspace.MaxKeysPerRead)),
-		GetOwnValue: func(key string) []byte { return l.locks.Find(key).Data.body.encode() },
+		GetOwnValue: func(key string) []byte { return ir.objects.locks.Find(key).Data.body.encode() },
 	}
-	page.Start, page.End = l.scannedRanges.SkipEmptyKeys(scan)
-	for key, o := range l.locks.All {
+	page.Start, page.End = ir.publisher.scannedRanges.SkipEmptyKeys(scan)
+	for key, o := range ir.objects.locks.All {
 		if o.Data.isBodyKnown && scanned.Contains(key) {
 			page.OwnKeys = append(page.OwnKeys, key)
 		}

@@ -125,7 +125,7 @@ func (s *Shard) Apply(index uint64, data []byte) (isApplied bool) {
 	switch {
 	case data == nil:
 	case s.leader != nil:
-		s.leader.applyOwnEntry(index, data)
+		s.leader.decider.applyOwnEntry(index, data)
 	case data[0] != deltaEntry:
 		s.execute(index, data, nil)
 	case !s.applyDeltaEntry(index, data[1:]):
@@ -293,8 +293,8 @@ func (s *Shard) DetachEntries(after, through uint64) {
 	if s.leader == nil {
 		return
 	}
-	for i := range s.leader.unchosen {
-		if entry := &s.leader.unchosen[i]; entry.index > after && entry.index <= through {
+	for i := range s.leader.log.unchosen {
+		if entry := &s.leader.log.unchosen[i]; entry.index > after && entry.index <= through {
 			entry.expanded = bytes.Clone(entry.expanded)
 		}
 	}

@@ -52,13 +52,13 @@ func (t *loggedTimes) findRaisedTime(index uint64) committime.Time {
 }
 
 // allOpenVotes iterates over the votes without a chosen decision, chosen or not, in log order.
-func (l *leader) allOpenVotes(yield func(*vote) bool) {
-	for _, v := range l.votes {
+func (vl *voteLog) allOpenVotes(yield func(*vote) bool) {
+	for _, v := range vl.votes {
 		if !yield(v) {
 			return
 		}
 	}
-	for _, entry := range l.unchosen {
+	for _, entry := range vl.unchosen {
 		if entry.vote != nil && entry.vote.index == entry.index && !yield(entry.vote) {
 			return
 		}

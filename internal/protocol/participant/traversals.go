@@ -25,42 +25,42 @@ type localWalk struct {
 
 // evaluateTraversal answers a read whose wire.ShardView follows references inside the shard. It walks again after
 // each wait. A complete walk of the step COPY needs no validation (V3).
-func (l *leader) evaluateTraversal(r *request) {
-	walk := l.walkShard(r)
+func (vr *viewReader) evaluateTraversal(r *request) {
+	walk := vr.walkShard(r)
 	if r.loadCount > 0 {
 		return
 	}
 	isReady, isAtomic := true, walk.isComplete && r.message.View.Step == wire.ViewStep_VIEW_STEP_COPY
 	if walk.hasWriters {
 		if hasGrown := r.addViewItems(walk.items); isAtomic {
-			isReady, isAtomic = l.awaitCopy(r, hasGrown)
+			isReady, isAtomic = vr.awaitCopy(r, hasGrown)
 		} else {
 			r.view.isSettled = false
-			l.unlockViewSet(r)
-			isReady = l.awaitEarlierWrites(r)
+			vr.unlockViewSet(r)
+			isReady = vr.awaitEarlierWrites(r)
 		}
 	}
 	cost := walk.byteCount
 	if len(walk.items) >= largeItemCount {
 		cost += itemCost * len(walk.items)
 	}
-	if !isReady || cost >= largeReadBytes && !l.chargeResponse(r, cost, walk.byteCount) {
+	if !isReady || cost >= largeReadBytes && !vr.requests.chargeResponse(r, cost, walk.byteCount) {
 		return
 	}
 	response := &wire.ShardResponse{Items: walk.items, Redirects: walk.redirects}
 	if isAtomic {
 		response.View = &wire.ShardViewResult{IsConfirmed: true}
-		l.recordCopyUsage(walk.items)
+		vr.objects.recordCopyUsage(walk.items)
 	}
-	l.executor.Process.Counters.Redirects += uint64(len(walk.redirects))
-	l.sendViewResponse(r, response)
+	vr.executor.Process.Counters.Redirects += uint64(len(walk.redirects))
+	vr.sendViewResponse(r, response)
 }
 
 // recordCopyUsage is recordUsage for a view that is not validated.
-func (l *leader) recordCopyUsage(items []*wire.Item) {
-	l.accesses.AddEvents(len(items))
+func (t *objectTable) recordCopyUsage(items []*wire.Item) {
+	t.accesses.AddEvents(len(items))
 	for _, item := range items {
-		l.executor.usage.RecordAccess(item.Key, true)
+		t.executor.usage.RecordAccess(item.Key, true)
 	}
 }
 
@@ -76,7 +76,7 @@ func (r *request) addViewItems(items []*wire.Item) (hasGrown bool) {
 }
 
 // walkShard starts the loads of the bodies that it lacks. Its result is valid only if there is none.
-func (l *leader) walkShard(r *request) (result localWalk) {
+func (vr *viewReader) walkShard(r *request) (result localWalk) {
 	roots, search := r.message.Read.Keys, r.message.View
 	limit := max(min(int(search.Limit), view.SliceItems), len(roots))
 	walk := view.NewWalk(roots, search.Labels, search.Depth, limit)
@@ -87,20 +87,20 @@ func (l *leader) walkShard(r *request) (result localWalk) {
 		}
 		node, isRoot := walk.Nodes[index], index < len(roots)
 		// The objects that a group's members refer to are likely to be in that group.
-		body, found := l.findBody(r, node.Key, isRoot || hasGroup && keyspace.IsMovable(node.Key))
+		body, found := vr.loader.findBody(r, node.Key, isRoot || hasGroup && keyspace.IsMovable(node.Key))
 		if !found {
 			continue
 		}
-		if shard, isElsewhere := l.findOtherShard(node.Key, body); isElsewhere {
+		if shard, isElsewhere := vr.objects.findOtherShard(node.Key, body); isElsewhere {
 			if isRoot {
 				result.redirects = append(result.redirects, &wire.Redirect{Read: &wire.Read{Key: node.Key}, Shard: shard})
 			}
 			continue
 		}
-		if o := l.locks.Find(node.Key); o != nil && o.FindUndecidedWrite("", math.MaxUint64) != nil {
+		if o := vr.objects.locks.Find(node.Key); o != nil && o.FindUndecidedWrite("", math.MaxUint64) != nil {
 			result.hasWriters = true
 		}
-		result.items = append(result.items, l.fillBodyItem(new(wire.Item), node.Key, keyspace.HashKey(node.Key), &body, getSubscriber(r.message.Read, r.from)))
+		result.items = append(result.items, vr.objects.fillBodyItem(new(wire.Item), node.Key, keyspace.HashKey(node.Key), &body, getSubscriber(r.message.Read, r.from)))
 		result.byteCount += len(body.Content)
 		hasGroup = hasGroup || len(body.Placement) > 0
 		walk.ExpandNode(node, body.Content)
@@ -111,13 +111,13 @@ func (l *leader) walkShard(r *request) (result localWalk) {
 
 // findBody returns the stored body of key if it is in memory. Otherwise it loads it for r's next evaluation,
 // if isExpected is set or this shard is its directory.
-func (l *leader) findBody(r *request, key string, isExpected bool) (body Body, found bool) {
-	if o := l.locks.Find(key); o != nil && o.Data.isBodyKnown {
+func (ol *objectLoader) findBody(r *request, key string, isExpected bool) (body Body, found bool) {
+	if o := ol.objects.locks.Find(key); o != nil && o.Data.isBodyKnown {
 		return o.Data.body, true
 	}
-	stored, isCached := l.partition.Get(storage.Bodies, key)
-	if !isCached && (isExpected || l.isDirectory(key)) {
-		l.load(r, l.locks.Open(r.lockOwner, strings.Clone(key)), storage.Bodies)
+	stored, isCached := ol.partition.Get(storage.Bodies, key)
+	if !isCached && (isExpected || ol.isDirectory(key)) {
+		ol.load(r, ol.objects.locks.Open(r.lockOwner, strings.Clone(key)), storage.Bodies)
 	}
 	return mustDecodeBody(stored), isCached
 }

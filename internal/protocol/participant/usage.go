@@ -6,17 +6,17 @@ import (
 )
 
 // recordUsage counts the accesses of part, for automatic placement, balancing and the detection of hot objects.
-func (l *leader) recordUsage(part *wire.Part, isLocal bool) {
-	l.countAccesses(part.CountOperations())
-	l.executor.usage.RecordPart(part, isLocal)
+func (t *objectTable) recordUsage(part *wire.Part, isLocal bool) {
+	t.countAccesses(part.CountOperations())
+	t.executor.usage.RecordPart(part, isLocal)
 	for _, write := range part.Writes {
-		l.hotKeys.RecordWrite(write.Key)
+		t.hotKeys.RecordWrite(write.Key)
 	}
 }
 
-func (l *leader) countAccesses(count int) {
-	l.accesses.AddEvents(count)
-	l.accessCount += uint64(count)
+func (t *objectTable) countAccesses(count int) {
+	t.accesses.AddEvents(count)
+	t.accessCount += uint64(count)
 }
 
 // GetAccessCount returns the objects read or written since this replica became the leader, or 0 if it is none.
@@ -24,19 +24,19 @@ func (s *Shard) GetAccessCount() uint64 {
 	if s.leader == nil {
 		return 0
 	}
-	return s.leader.accessCount
+	return s.leader.objects.accessCount
 }
 
 // handleUsageRequest never waits and reads no storage: a transaction has just used the objects.
-func (l *leader) handleUsageRequest(from uint32, message *wire.ShardRequest) {
+func (t *objectTable) handleUsageRequest(from uint32, message *wire.ShardRequest) {
 	if len(message.Usage.Candidates) > 0 {
-		l.executor.usage.StoreCandidates(message.Usage)
+		t.executor.usage.StoreCandidates(message.Usage)
 		return
 	}
-	now := l.executor.Process.Now
-	report := &wire.UsageReport{ShardRate: l.accesses.EstimateRate(now)}
+	now := t.executor.Process.Now
+	report := &wire.UsageReport{ShardRate: t.accesses.EstimateRate(now)}
 	for index, key := range message.Usage.Keys {
-		stored, _ := l.partition.Get(storage.Bodies, key)
+		stored, _ := t.partition.Get(storage.Bodies, key)
 		body := mustDecodeBody(stored)
 		if body.isAbsent() {
 			continue
@@ -45,10 +45,10 @@ func (l *leader) handleUsageRequest(from uint32, message *wire.ShardRequest) {
 		wire.MustDecode(body.Placement, &placement)
 		usage := &wire.Usage{
 			KeyIndex: uint32(index), Group: placement.Group, IsDeclared: placement.IsDeclared,
-			ReversalCount: placement.ReversalCount, ContentBytes: uint32(len(body.Content)), IsContended: l.isHot(key),
+			ReversalCount: placement.ReversalCount, ContentBytes: uint32(len(body.Content)), IsContended: t.isHot(key),
 		}
-		l.executor.usage.FillUsage(usage, key, now)
+		t.executor.usage.FillUsage(usage, key, now)
 		report.Usages = append(report.Usages, usage)
 	}
-	l.executor.sendResponse(from, message, &wire.ShardResponse{Usage: report})
+	t.executor.sendResponse(from, message, &wire.ShardResponse{Usage: report})
 }

@@ -13,12 +13,12 @@ import (
 const maxRefusalBytes = 64 << 10
 
 // getVersion returns the committed version of o's body or counter, which is loaded.
-func (l *leader) getVersion(o *object, counter string) (version uint64, isAbsent bool) {
+func (t *objectTable) getVersion(o *object, counter string) (version uint64, isAbsent bool) {
 	switch index := findCounter(o.Data.counters, counter); {
 	case counter == "" && !o.Data.body.isAbsent():
 		return o.Data.body.Version, false
 	case counter == "":
-		return l.absence.GetVersion(o.KeyHash), true
+		return t.absence.GetVersion(o.KeyHash), true
 	case counter == wire.WholeObject && !o.Data.body.isAbsent():
 		return xxhash.Sum64(encodeWholeObject(o)), false
 	case index >= 0:
@@ -26,29 +26,29 @@ func (l *leader) getVersion(o *object, counter string) (version uint64, isAbsent
 	}
 	// An absent counter may be read on one shard and validated on another, whose log indexes are unrelated.
 	const indexBits = 44
-	return l.absence.GetVersion(o.KeyHash) ^ uint64(l.number)<<indexBits, true
+	return t.absence.GetVersion(o.KeyHash) ^ uint64(t.number)<<indexBits, true
 }
 
 // getLocation returns the wire.Item.Location of an object on this shard.
-func (l *leader) getLocation(body Body) uint32 {
+func (t *objectTable) getLocation(body Body) uint32 {
 	if len(body.Placement) == 0 {
 		return 0
 	}
-	return wire.EncodeLocation(l.number)
+	return wire.EncodeLocation(t.number)
 }
 
 // buildItem returns the committed state of o's body or counter, and subscribes server to a body.
-func (l *leader) buildItem(o *object, counter string, server uint32) *wire.Item {
-	return l.fillItem(new(wire.Item), o, counter, server)
+func (t *objectTable) buildItem(o *object, counter string, server uint32) *wire.Item {
+	return t.fillItem(new(wire.Item), o, counter, server)
 }
 
 // fillItem is buildItem in the caller's memory.
-func (l *leader) fillItem(item *wire.Item, o *object, counter string, server uint32) *wire.Item {
+func (t *objectTable) fillItem(item *wire.Item, o *object, counter string, server uint32) *wire.Item {
 	if counter == "" {
-		return l.fillBodyItem(item, o.Key, o.KeyHash, &o.Data.body, server)
+		return t.fillBodyItem(item, o.Key, o.KeyHash, &o.Data.body, server)
 	}
-	*item = wire.Item{Key: o.Key, Counter: counter, ReadIndex: l.replica.GetAppliedIndex(), Location: l.getLocation(o.Data.body)}
-	item.Version, item.Absent = l.getVersion(o, counter)
+	*item = wire.Item{Key: o.Key, Counter: counter, ReadIndex: t.replica.GetAppliedIndex(), Location: t.getLocation(o.Data.body)}
+	item.Version, item.Absent = t.getVersion(o, counter)
 	switch {
 	case item.Absent:
 	case counter == wire.WholeObject:
@@ -59,32 +59,32 @@ func (l *leader) fillItem(item *wire.Item, o *object, counter string, server uin
 	return item
 }
 
-func (l *leader) fillBodyItem(item *wire.Item, key string, keyHash uint64, body *Body, server uint32) *wire.Item {
-	*item = wire.Item{Key: key, ReadIndex: l.replica.GetAppliedIndex(), Hot: l.isHot(key), Location: l.getLocation(*body)}
+func (t *objectTable) fillBodyItem(item *wire.Item, key string, keyHash uint64, body *Body, server uint32) *wire.Item {
+	*item = wire.Item{Key: key, ReadIndex: t.replica.GetAppliedIndex(), Hot: t.isHot(key), Location: t.getLocation(*body)}
 	if body.isAbsent() {
-		item.Version, item.Absent = l.absence.GetVersion(keyHash), true
-		l.executor.interest.Subscribe(server, keyHash, 0)
+		item.Version, item.Absent = t.absence.GetVersion(keyHash), true
+		t.executor.interest.Subscribe(server, keyHash, 0)
 		return item
 	}
 	item.Version, item.Content, item.Clock = body.Version, body.Content, body.Clock
-	l.executor.interest.Subscribe(server, keyHash, body.Version)
+	t.executor.interest.Subscribe(server, keyHash, body.Version)
 	return item
 }
 
 // isReadCurrent is the version check of one read. A read of an undecided vote's write passes for
 // now: the request then depends on that vote, or waits for it and is validated again.
-func (l *leader) isReadCurrent(o *object, read *wire.Read) bool {
-	if read.SpeculativeBallot != 0 && read.SpeculativeBallot != l.ballotTag {
+func (t *objectTable) isReadCurrent(o *object, read *wire.Read) bool {
+	if read.SpeculativeBallot != 0 && read.SpeculativeBallot != t.ballotTag {
 		return false
 	}
-	if version, isAbsent := l.getVersion(o, read.Counter); version == read.Version && isAbsent == read.Absent {
+	if version, isAbsent := t.getVersion(o, read.Counter); version == read.Version && isAbsent == read.Absent {
 		return true
 	}
 	return o.FindWriterOf(read.Version) != nil && read.Counter == "" && !read.Absent
 }
 
 // validateReads returns a failure with the current copies if any read of part is stale.
-func (l *leader) validateReads(r *request, part *wire.Part) *wire.Failure {
+func (ir *itemReader) validateReads(r *request, part *wire.Part) *wire.Failure {
 	var failure *wire.Failure
 	budget, sessionServer := maxRefusalBytes, r.from
 	if r.prepare != nil {
@@ -92,7 +92,7 @@ func (l *leader) validateReads(r *request, part *wire.Part) *wire.Failure {
 	}
 	for i, read := range part.Reads {
 		o := r.lockOwner.Entries[i]
-		if l.isElsewhere(o) || l.isReadCurrent(o, read) { // the caller redirects the former
+		if ir.objects.isElsewhere(o) || ir.objects.isReadCurrent(o, read) { // the caller redirects the former
 			continue
 		}
 		if failure == nil {
@@ -103,21 +103,21 @@ func (l *leader) validateReads(r *request, part *wire.Part) *wire.Failure {
 			continue // counters are not cached
 		}
 		if r.prepare != nil && o.IsWrittenBy(r.lockOwner) {
-			l.recordConflict(o.Key)
+			ir.objects.recordConflict(o.Key)
 		}
 		// A copy that is about to be overwritten would only doom the rerun.
-		isAboutToChange := o.FindFirstWriter() != nil || r.prepare != nil && l.hasIntent(o.KeyHash)
-		if budget -= o.Data.body.countBytes(); budget >= 0 && o.Data.isBodyKnown && (!isAboutToChange || l.isHot(o.Key)) {
-			failure.Items = append(failure.Items, l.buildItem(o, "", sessionServer))
+		isAboutToChange := o.FindFirstWriter() != nil || r.prepare != nil && ir.requests.hasIntent(o.KeyHash)
+		if budget -= o.Data.body.countBytes(); budget >= 0 && o.Data.isBodyKnown && (!isAboutToChange || ir.objects.isHot(o.Key)) {
+			failure.Items = append(failure.Items, ir.objects.buildItem(o, "", sessionServer))
 			if r.prepare != nil { // the copy replaces the rerun's read
-				l.executor.intents.RecordRead(o.KeyHash, l.executor.Process.Now)
+				ir.executor.intents.RecordRead(o.KeyHash, ir.executor.Process.Now)
 			}
 		} else {
 			failure.StaleKeys = append(failure.StaleKeys, o.Key)
 		}
 	}
-	if failure == nil && !l.scannedRanges.AreCurrent(part.Ranges) {
+	if failure == nil && !ir.publisher.scannedRanges.AreCurrent(part.Ranges) {
 		failure = &wire.Failure{Code: wire.Code_CODE_STALE, Message: "a scanned range has changed"}
 	}
-	return cmp.Or(l.checkEntryRanges(part.Ranges), failure)
+	return cmp.Or(ir.indexes.checkEntryRanges(part.Ranges), failure)
 }

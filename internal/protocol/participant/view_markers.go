@@ -18,22 +18,22 @@ func (n *Executor) recordEpoch(epoch *uint64) {
 }
 
 // recordChangeEpoch follows a change of o that readers can see.
-func (l *leader) recordChangeEpoch(o *object) {
-	l.executor.recordEpoch(l.executor.epochs.GetEpoch(o.KeyHash))
+func (p *changePublisher) recordChangeEpoch(o *object) {
+	p.executor.recordEpoch(p.executor.epochs.GetEpoch(o.KeyHash))
 }
 
 // checkMarker returns a failure if the validation r has a marker, unless this leader has served since then, and none
 // of r's objects has changed (V4).
-func (l *leader) checkMarker(r *request) *wire.Failure {
+func (p *changePublisher) checkMarker(r *request) *wire.Failure {
 	marker := r.message.UnchangedSince
 	if marker == nil {
 		return nil
 	}
-	epoch := marker.FindEpoch(l.executor.Process.Incarnation)
-	hasChanged := func(o *object) bool { return *l.executor.epochs.GetEpoch(o.KeyHash) >= epoch }
-	if l.startEpoch >= epoch || slices.ContainsFunc(r.lockOwner.Entries, hasChanged) {
+	epoch := marker.FindEpoch(p.executor.Process.Incarnation)
+	hasChanged := func(o *object) bool { return *p.executor.epochs.GetEpoch(o.KeyHash) >= epoch }
+	if p.startEpoch >= epoch || slices.ContainsFunc(r.lockOwner.Entries, hasChanged) {
 		return changedAfterMarker
 	}
-	l.executor.Process.Counters.ViewExtensions++
+	p.executor.Process.Counters.ViewExtensions++
 	return nil
 }

@@ -7,6 +7,18 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/readset"
 )
 
+// viewReader evaluates the steps of views (V1, V3).
+type viewReader struct {
+	term
+	objects   *objectTable
+	requests  *requestQueue
+	loader    *objectLoader
+	indexes   *indexChecker
+	publisher *changePublisher
+	log       *voteLog
+	locker    *advisoryLocker
+}
+
 // After this many restarts, a copy keeps its shared lock until it is made.
 const maxUnlockedRestarts = 2
 
@@ -25,8 +37,8 @@ type viewState struct {
 }
 
 // findLastWriter returns the last undecided vote that changes set and matches, or nil.
-func (l *leader) findLastWriter(set *readset.Set, matches func(*vote) bool) (last *lockOwner) {
-	for v := range l.allOpenVotes {
+func (vl *voteLog) findLastWriter(set *readset.Set, matches func(*vote) bool) (last *lockOwner) {
+	for v := range vl.allOpenVotes {
 		if !v.areLocksReleased && matches(v) && set.IsChangedBy(v.Part) {
 			last = v.lockOwner
 		}
@@ -35,26 +47,26 @@ func (l *leader) findLastWriter(set *readset.Set, matches func(*vote) bool) (las
 }
 
 // awaitWriter reports whether writer is nil. Otherwise r waits for it, or is refused.
-func (l *leader) awaitWriter(r *request, writer *lockOwner) bool {
+func (q *requestQueue) awaitWriter(r *request, writer *lockOwner) bool {
 	if writer != nil {
-		l.waitFor(r, writer)
+		q.waitFor(r, writer)
 	}
 	return writer == nil
 }
 
 // awaitEarlierWrites reports whether the writes of r's set up to its barrier are decided (S7). Otherwise r waits.
-func (l *leader) awaitEarlierWrites(r *request) bool {
-	return l.awaitWriter(r, l.findLastWriter(r.view.set, func(v *vote) bool { return v.index <= r.barrier }))
+func (vr *viewReader) awaitEarlierWrites(r *request) bool {
+	return vr.requests.awaitWriter(r, vr.log.findLastWriter(r.view.set, func(v *vote) bool { return v.index <= r.barrier }))
 }
 
-func (l *leader) lockViewSet(r *request) bool {
-	return l.acquireSharedLock(r, r.view.set, time.Duration(r.message.View.LockUs)*time.Microsecond)
+func (vr *viewReader) lockViewSet(r *request) bool {
+	return vr.locker.acquireSharedLock(r, r.view.set, time.Duration(r.message.View.LockUs)*time.Microsecond)
 }
 
 // unlockViewSet ends the lock of r, if it has one.
-func (l *leader) unlockViewSet(r *request) {
+func (vr *viewReader) unlockViewSet(r *request) {
 	if r.lock != nil {
-		l.advisoryLocks.Remove(r.lock, l.executor.Process.Now)
+		vr.locker.advisoryLocks.Remove(r.lock, vr.executor.Process.Now)
 		r.lock = nil
 	}
 }
@@ -62,8 +74,8 @@ func (l *leader) unlockViewSet(r *request) {
 // awaitLockedSet reports whether r has locked its set and no Prepare can change it any more, or that lock has
 // expired. Otherwise r waits or is refused. It does not wait for a younger attempt that may itself be waiting for the
 // view on another shard. The view's validation ends those locks, and then fails.
-func (l *leader) awaitLockedSet(r *request) bool {
-	if !l.lockViewSet(r) {
+func (vr *viewReader) awaitLockedSet(r *request) bool {
+	if !vr.lockViewSet(r) {
 		return false
 	}
 	if r.lock.IsRemoved() {
@@ -72,13 +84,13 @@ func (l *leader) awaitLockedSet(r *request) bool {
 	mayWaitForView := func(attemptTime uint64, participants []uint32) bool {
 		return len(participants) > 1 && attemptTime >= r.lock.RequestedAt
 	}
-	for _, queued := range l.waiting {
+	for _, queued := range vr.requests.waiting {
 		if queued.prepare != nil && queued.isOpen && !queued.isFinished && r.view.set.IsChangedBy(queued.prepare.Part) &&
 			!mayWaitForView(queued.prepare.AttemptTime, queued.prepare.Participants) {
-			return l.awaitWriter(r, queued.lockOwner)
+			return vr.requests.awaitWriter(r, queued.lockOwner)
 		}
 	}
-	return l.awaitWriter(r, l.findLastWriter(r.view.set, func(v *vote) bool { return !mayWaitForView(v.AttemptTime, v.Participants) }))
+	return vr.requests.awaitWriter(r, vr.log.findLastWriter(r.view.set, func(v *vote) bool { return !mayWaitForView(v.AttemptTime, v.Participants) }))
 }
 
 // awaitCopy enforces V3. If isReady, the caller copies the committed items of r's set at once, and they need no
@@ -86,42 +98,42 @@ func (l *leader) awaitLockedSet(r *request) bool {
 //
 // r's barrier becomes the end of the log once the set is settled. The remaining writes commit in log order, and the
 // last one wakes r before the next entry is applied. The committed items are then those at the barrier.
-func (l *leader) awaitCopy(r *request, hasGrown bool) (isReady, isAtomic bool) {
+func (vr *viewReader) awaitCopy(r *request, hasGrown bool) (isReady, isAtomic bool) {
 	state := r.view
-	if state.isSettled && (hasGrown || l.replica.GetAppliedIndex() > r.barrier) {
+	if state.isSettled && (hasGrown || vr.replica.GetAppliedIndex() > r.barrier) {
 		state.isSettled = false
 		state.restartCount++
 	}
 	if !state.isSettled {
-		unsettled := l.findLastWriter(state.set, func(v *vote) bool { return !v.Decided })
+		unsettled := vr.log.findLastWriter(state.set, func(v *vote) bool { return !v.Decided })
 		keepsLock := state.restartCount >= maxUnlockedRestarts
 		if unsettled != nil && r.lock != nil && r.lock.IsRemoved() {
-			l.executor.Process.Counters.ViewCopiesExpired++
-			return l.awaitEarlierWrites(r), false
+			vr.executor.Process.Counters.ViewCopiesExpired++
+			return vr.awaitEarlierWrites(r), false
 		}
-		if (unsettled != nil || keepsLock) && !l.lockViewSet(r) || !l.awaitWriter(r, unsettled) {
+		if (unsettled != nil || keepsLock) && !vr.lockViewSet(r) || !vr.requests.awaitWriter(r, unsettled) {
 			return false, false
 		}
-		state.isSettled, r.barrier = true, l.replica.GetLastIndex()
+		state.isSettled, r.barrier = true, vr.replica.GetLastIndex()
 		if !keepsLock {
-			l.unlockViewSet(r)
+			vr.unlockViewSet(r)
 		}
 	}
-	return l.awaitEarlierWrites(r), true
+	return vr.awaitEarlierWrites(r), true
 }
 
 // sendViewResponse answers and ends r.
-func (l *leader) sendViewResponse(r *request, response *wire.ShardResponse) {
+func (vr *viewReader) sendViewResponse(r *request, response *wire.ShardResponse) {
 	if response.View.GetIsConfirmed() {
-		l.sendOnceConfirmed(r.from, r.message, response)
+		vr.requests.sendOnceConfirmed(r.from, r.message, response)
 	} else {
-		l.executor.sendResponse(r.from, r.message, response)
+		vr.executor.sendResponse(r.from, r.message, response)
 	}
 	if r.message.View.Step == wire.ViewStep_VIEW_STEP_COPY {
-		l.unlockViewSet(r)
+		vr.unlockViewSet(r)
 		if response.View.GetIsConfirmed() {
-			l.executor.Process.Counters.ViewCopies++
+			vr.executor.Process.Counters.ViewCopies++
 		}
 	}
-	l.finish(r)
+	vr.requests.finish(r)
 }

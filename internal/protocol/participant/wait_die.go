@@ -12,9 +12,9 @@ func (r *request) newConflict() conflict {
 }
 
 // acquireLocks reports whether nothing blocks the Prepare r. Otherwise r waits or is refused.
-func (l *leader) acquireLocks(r *request) bool {
+func (p *preparer) acquireLocks(r *request) bool {
 	found, part := r.newConflict(), r.prepare.Part
-	l.locks.FindConflicts(&found, part)
+	p.objects.locks.FindConflicts(&found, part)
 	_, _, adds := r.lockOwner.SplitEntries(part)
 	for _, o := range adds {
 		if o.Data.body.isAbsent() { // whether the object exists may be undecided
@@ -22,37 +22,37 @@ func (l *leader) acquireLocks(r *request) bool {
 		}
 	}
 	if found.Blocker != nil {
-		l.waitOrDie(r, &found)
+		p.waitOrDie(r, &found)
 	}
 	return found.Blocker == nil
 }
 
-func (l *leader) waitOrDie(r *request, found *conflict) {
+func (p *preparer) waitOrDie(r *request, found *conflict) {
 	if !r.isWaiting && len(r.prepare.Part.Reads) > 0 {
 		for _, key := range found.Keys {
-			if l.locks.Find(key).IsWrittenBy(r.lockOwner) {
-				l.recordConflict(key)
+			if p.objects.locks.Find(key).IsWrittenBy(r.lockOwner) {
+				p.objects.recordConflict(key)
 			}
 		}
 	}
 	if !found.MustDie {
-		l.waitFor(r, found.Blocker)
+		p.requests.waitFor(r, found.Blocker)
 		return
 	}
 	found.Blocker.Data.isContended = true
-	l.scheduleTicks()
-	failure := l.checkPending(found.Blocker)
+	p.scheduleTicks()
+	failure := p.requests.checkPending(found.Blocker)
 	if failure == nil {
-		l.executor.Process.Counters.LockRefusals++
+		p.executor.Process.Counters.LockRefusals++
 		// Without its cached copies the rerun reads, and so waits for the lock without holding any.
 		failure = &wire.Failure{Code: wire.Code_CODE_LOCKED, Message: "an older transaction holds a lock", StaleKeys: found.Keys}
-		failure.NeedsLock = slices.ContainsFunc(found.Keys, l.isHot)
+		failure.NeedsLock = slices.ContainsFunc(found.Keys, p.objects.isHot)
 	}
-	l.refuse(r, failure)
+	p.requests.refuse(r, failure)
 }
 
 // releaseLockRequests drops h's locks, and wakes those who wait for them.
-func (l *leader) releaseLockRequests(h *lockOwner) {
-	l.locks.Release(h)
-	l.wakeWaiters(h)
+func (q *requestQueue) releaseLockRequests(h *lockOwner) {
+	q.objects.locks.Release(h)
+	q.wakeWaiters(h)
 }

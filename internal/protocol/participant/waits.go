@@ -7,14 +7,14 @@ import (
 )
 
 // subscribeToReads makes the next change of the reads of the validation r send an invalidation to its server.
-func (l *leader) subscribeToReads(r *request) {
-	l.waitedPrefixes.AddPart(r.message.Validate)
+func (p *changePublisher) subscribeToReads(r *request) {
+	p.waitedPrefixes.AddPart(r.message.Validate)
 	waits.VisitSubscriptions(r.message.Validate, func(hash, version uint64) {
-		l.executor.interest.Subscribe(r.from, hash, version)
+		p.executor.interest.Subscribe(r.from, hash, version)
 	})
 }
 
 // invalidatePrefixes follows a change of the body or a counter of key.
-func (l *leader) invalidatePrefixes(key string) {
-	l.waitedPrefixes.VisitHashes(key, func(hash uint64) { l.executor.interest.Invalidate(hash, math.MaxUint64) })
+func (p *changePublisher) invalidatePrefixes(key string) {
+	p.waitedPrefixes.VisitHashes(key, func(hash uint64) { p.executor.interest.Invalidate(hash, math.MaxUint64) })
 }

@@ -17,13 +17,13 @@ func (h *Host) IsServing(shard uint32) bool { return h.findLeader(shard) != nil 
 // VisitLockedKeys implements watch.Leaders. Of several votes that write a key, the first has the lowest time.
 func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64, isAdd bool)) {
 	l := h.findLeader(shard)
-	for v := range l.allOpenVotes {
+	for v := range l.log.allOpenVotes {
 		if v.areLocksReleased {
 			continue
 		}
 		earliestTime := committime.ToMicroseconds(v.Time)
 		for _, write := range v.Part.Writes {
-			if l.locks.Find(write.Key).FindFirstWriter() == v.lockOwner {
+			if l.objects.locks.Find(write.Key).FindFirstWriter() == v.lockOwner {
 				visit(write.Key, earliestTime, false)
 			}
 		}
@@ -34,15 +34,15 @@ func (h *Host) VisitLockedKeys(shard uint32, visit func(key string, time uint64,
 }
 
 // publishCommit tells watchers of v's writes and adds.
-func (l *leader) publishCommit(v *vote, clock []byte, commitTime committime.Time) {
-	l.recordChangeTimes(v, commitTime)
-	if !l.host.Watches.IsWatched(l.number) {
+func (p *changePublisher) publishCommit(v *vote, clock []byte, commitTime committime.Time) {
+	p.recordChangeTimes(v, commitTime)
+	if !p.host.Watches.IsWatched(p.number) {
 		return
 	}
 	changeTime := committime.ToMicroseconds(commitTime)
 	changes := make([]*wire.WatchChange, len(v.Part.Writes))
 	for i, write := range v.Part.Writes { // v may be reused before they are published
-		change := l.buildWatchChange(write.Key, l.buildBody(write, v.lockOwner.Version, clock))
+		change := p.objects.buildWatchChange(write.Key, p.buildBody(write, v.lockOwner.Version, clock))
 		change.Time = changeTime
 		if change.NextShard != nil {
 			change.Item.Version = write.Relocation.GetVersion()
@@ -54,91 +54,91 @@ func (l *leader) publishCommit(v *vote, clock []byte, commitTime committime.Time
 		}
 		change.Item.ReadIndex, changes[i] = v.index, change
 	}
-	if l.host.Watches.AreCountersWatched(l.number) {
+	if p.host.Watches.AreCountersWatched(p.number) {
 		for _, add := range v.Part.Adds {
 			item := &wire.Item{Key: add.Key, Counter: add.Counter, CounterValue: add.Delta}
 			changes = append(changes, &wire.WatchChange{Item: item, Time: changeTime})
 		}
 	}
-	l.executor.RunExclusively(func() {
+	p.executor.RunExclusively(func() {
 		for _, change := range changes {
-			l.host.Watches.PublishChange(l.number, change)
+			p.host.Watches.PublishChange(p.number, change)
 		}
 	})
 }
 
 // buildWatchChange describes the stored body of key as a read would (P2), so a move is never a deletion (P5).
-func (l *leader) buildWatchChange(key string, body Body) *wire.WatchChange {
-	if shard, isElsewhere := l.findOtherShard(key, body); isElsewhere {
+func (t *objectTable) buildWatchChange(key string, body Body) *wire.WatchChange {
+	if shard, isElsewhere := t.findOtherShard(key, body); isElsewhere {
 		return &wire.WatchChange{Item: &wire.Item{Key: key}, NextShard: new(shard)}
 	}
 	return &wire.WatchChange{Item: &wire.Item{
 		Key: key, Version: body.Version, Absent: body.isAbsent(), Content: body.Content, Clock: body.Clock,
-		Location: l.getLocation(body),
+		Location: t.getLocation(body),
 	}}
 }
 
-func (l *leader) recordChangeTimes(v *vote, commitTime committime.Time) {
-	if l.executor.changeTimes == nil {
+func (p *changePublisher) recordChangeTimes(v *vote, commitTime committime.Time) {
+	if p.executor.changeTimes == nil {
 		return
 	}
 	_, writes, adds := v.lockOwner.SplitEntries(v.Part)
 	for _, objects := range [...][]*object{writes, adds} {
 		for _, o := range objects {
-			l.executor.changeTimes.RecordChange(o.KeyHash, committime.ToMicroseconds(commitTime))
+			p.executor.changeTimes.RecordChange(o.KeyHash, committime.ToMicroseconds(commitTime))
 		}
 	}
 }
 
 // findChangeTime returns an upper bound, in microseconds, of the commit times of the visible changes of key.
-func (l *leader) findChangeTime(key string) uint64 {
-	if l.executor.changeTimes == nil {
-		l.executor.changeTimes = watch.NewChangeTimes(committime.ToMicroseconds(l.host.process.CommitClock.GetHighestTime()))
+func (p *changePublisher) findChangeTime(key string) uint64 {
+	if p.executor.changeTimes == nil {
+		p.executor.changeTimes = watch.NewChangeTimes(committime.ToMicroseconds(p.host.process.CommitClock.GetHighestTime()))
 	}
-	return max(committime.ToMicroseconds(l.inheritedCommitTime), l.executor.changeTimes.FindTime(keyspace.HashKey(key)))
+	return max(committime.ToMicroseconds(p.inheritedCommitTime), p.executor.changeTimes.FindTime(keyspace.HashKey(key)))
 }
 
 // GetInheritedTime implements watch.Leaders.
 func (h *Host) GetInheritedTime(shard uint32) uint64 {
-	return committime.ToMicroseconds(h.findLeader(shard).inheritedCommitTime)
+	return committime.ToMicroseconds(h.findLeader(shard).publisher.inheritedCommitTime)
 }
 
 // ReadWatchedKey implements watch.Leaders.
 func (h *Host) ReadWatchedKey(shard uint32, key string, detail watch.Detail, loaded func(error)) (*wire.WatchChange, bool) {
 	l := h.findLeader(shard)
-	if detail == watch.LocationOnly && !l.hasPlacedObjects && l.isDirectory(key) {
+	if detail == watch.LocationOnly && !l.objects.hasPlacedObjects && l.isDirectory(key) {
 		return &wire.WatchChange{Item: &wire.Item{Key: key}}, false
 	}
-	if o := l.locks.Find(key); o != nil && hasUndecidedDeparture(o) {
+	if o := l.objects.locks.Find(key); o != nil && hasUndecidedDeparture(o) {
 		return nil, false
 	}
-	reader := l.locks.NewOwner(0, 0)
-	l.locks.Open(reader, key)
-	if l.loadWatchedObject(reader, detail, loaded) {
+	reader := l.objects.locks.NewOwner(0, 0)
+	l.objects.locks.Open(reader, key)
+	if l.objects.loadWatchedObject(reader, detail, loaded) {
 		return nil, true
 	}
-	defer l.locks.Close(reader)
-	return l.buildWatchAnswer(key, reader.Entries[0], detail), false
+	defer l.objects.locks.Close(reader)
+	return l.publisher.buildWatchAnswer(key, reader.Entries[0], detail), false
 }
 
 // loadWatchedObject reports whether it has started storage reads for reader's only object. It then calls loaded,
 // and closes reader afterwards, so that the cache cannot evict the body while the counters are read.
-func (l *leader) loadWatchedObject(reader *lockOwner, detail watch.Detail, loaded func(error)) (isLoading bool) {
+func (t *objectTable) loadWatchedObject(reader *lockOwner, detail watch.Detail, loaded func(error)) (isLoading bool) {
 	o, pendingCount := reader.Entries[0], 0
 	var firstErr error
 	load := func(family storage.ColumnFamily) {
-		if value, isCached := l.partition.Get(family, o.Key); isCached || family == storage.Counters && !l.mayHaveCounters {
+		if value, isCached := t.partition.Get(family, o.Key); isCached || family == storage.Counters && !t.mayHaveCounters {
 			o.Data.setLoaded(family, value)
 			return
 		}
 		pendingCount++
-		l.partition.Load(family, o.Key, func(value []byte, err error) {
-			if firstErr = cmp.Or(firstErr, err); err == nil && l.isCurrent() {
+		t.partition.Load(family, o.Key, func(value []byte, err error) {
+			if firstErr = cmp.Or(firstErr, err); err == nil && t.isCurrent() {
 				o.Data.setLoaded(family, value)
 			}
-			if pendingCount--; pendingCount == 0 && l.isCurrent() {
+			if pendingCount--; pendingCount == 0 && t.isCurrent() {
 				loaded(firstErr)
-				l.locks.Close(reader)
+				t.locks.Close(reader)
 			}
 		})
 	}
@@ -151,20 +151,20 @@ func (l *leader) loadWatchedObject(reader *lockOwner, detail watch.Detail, loade
 	return pendingCount > 0
 }
 
-func (l *leader) buildWatchAnswer(key string, o *object, detail watch.Detail) *wire.WatchChange {
-	answer := l.buildWatchChange(key, o.Data.body)
+func (p *changePublisher) buildWatchAnswer(key string, o *object, detail watch.Detail) *wire.WatchChange {
+	answer := p.objects.buildWatchChange(key, o.Data.body)
 	if detail == watch.LocationOnly {
 		answer.Item = &wire.Item{Key: key}
 		return answer
 	}
 	item := answer.Item
 	item.Content, item.Clock = bytes.Clone(item.Content), bytes.Clone(item.Clock) // storage overwrites its items in place
-	item.ReadIndex = l.replica.GetAppliedIndex()
+	item.ReadIndex = p.replica.GetAppliedIndex()
 	if detail == watch.MovedBody {
-		answer.LatestTime = committime.ToMicroseconds(l.host.process.CommitClock.GetHighestTime())
+		answer.LatestTime = committime.ToMicroseconds(p.host.process.CommitClock.GetHighestTime())
 		return answer
 	}
-	answer.Page, answer.LatestTime = &wire.WatchPage{}, l.findChangeTime(key)
+	answer.Page, answer.LatestTime = &wire.WatchPage{}, p.findChangeTime(key)
 	if detail == watch.PageWithCounters {
 		answer.Page.HasCounters, answer.ReplacesCounters, answer.Counters = true, true, o.Data.counters
 	}

@@ -36,7 +36,7 @@ type workBudget struct {
 }
 
 type deferredRequest struct {
-	leader  *leader
+	queue   *requestQueue
 	request *request
 	window  *responseWindow // that the request waits for, or nil
 }
@@ -46,12 +46,12 @@ func (b *workBudget) isExhausted() bool {
 }
 
 // charge reports whether the expensive request r may be evaluated now. Otherwise r waits.
-func (b *workBudget) charge(l *leader, r *request, cost int) bool {
+func (b *workBudget) charge(q *requestQueue, r *request, cost int) bool {
 	if !b.isExhausted() {
 		b.spentCost += cost
 		return true
 	}
-	b.deferRequest(deferredRequest{leader: l, request: r})
+	b.deferRequest(deferredRequest{queue: q, request: r})
 	return false
 }
 
@@ -71,17 +71,17 @@ func (b *workBudget) resumeRequests() {
 	for b.isResuming = true; visitedCount < len(b.deferred) && !b.isExhausted(); visitedCount++ {
 		next := b.deferred[visitedCount]
 		if next.window != nil {
-			if !next.request.isFinished && next.leader.isWindowFull(next.window) {
+			if !next.request.isFinished && next.queue.isWindowFull(next.window) {
 				b.deferred[keptCount] = next
 				keptCount++
 				continue
 			}
 			next.window.waitingCount--
 		}
-		if next.leader.isCurrent() {
+		if next.queue.isCurrent() {
 			next.request.isDeferred = false
-			next.leader.wake(next.request)
-			next.leader.runRequests()
+			next.queue.wake(next.request)
+			next.queue.runRequests()
 		}
 	}
 	b.deferred, b.isResuming = slices.Delete(b.deferred, keptCount, visitedCount), false
@@ -100,14 +100,14 @@ func countItems(part *wire.Part) int {
 }
 
 // chargeItems reports whether r may open its objects now. Otherwise it waits.
-func (l *leader) chargeItems(r *request) bool {
+func (q *requestQueue) chargeItems(r *request) bool {
 	part := cmp.Or(r.message.GetValidate(), r.message.GetView().GetAdded())
 	if r.prepare != nil {
 		part = r.prepare.Part
 	}
 	cost := itemCost * (countItems(part) + len(r.message.GetRead().GetKeys()))
 	if len(part.GetRanges()) > 0 {
-		cost += lockEntryCost * l.locks.Len()
+		cost += lockEntryCost * q.objects.locks.Len()
 	}
-	return cost < itemCost*largeItemCount || l.executor.budget.charge(l, r, cost)
+	return cost < itemCost*largeItemCount || q.executor.budget.charge(q, r, cost)
 }
