@@ -19,6 +19,8 @@ type Access struct {
 
 	IsRead, IsAbsent                bool
 	IsPut, IsDelete, ClearsCounters bool
+	// IsHot is set if the leader of the object has reported that its writers often conflict.
+	IsHot bool
 }
 
 // HasChange reports whether a does more than read.

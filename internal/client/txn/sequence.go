@@ -102,7 +102,7 @@ func (t *Tx) findSequencedBody(key string, hash uint64, local body, origin sourc
 	found, isStale := t.options.Sequence.FindBody(key, hash, &t.memory.arena, item)
 	switch {
 	case found && !isStale:
-		item.Hot, t.sequence.hasReads = local.hot, true
+		item.Hot, t.sequence.hasReads = item.Hot || local.hot, true
 		return convertItem(item), sourceServer
 	case isStale && origin == sourceCache:
 		return body{hot: local.hot, location: local.location}, sourceNone
@@ -172,7 +172,7 @@ func (t *Tx) exportAccesses(withWrites bool) []Access {
 		e := &t.entries[i]
 		access := Access{
 			Key: e.key, KeyHash: e.hash, Shard: e.getShard(), Location: e.location,
-			IsRead: e.needsRead(), Version: e.body.version, IsAbsent: e.body.absent,
+			IsRead: e.needsRead(), Version: e.body.version, IsAbsent: e.body.absent, IsHot: e.body.hot,
 		}
 		if access.IsRead && t.engine.GetIndexedPrefixes().CoversKey(e.key) {
 			access.Previous = &wire.Body{Content: bytes.Clone(e.body.content), Exists: !e.body.absent}

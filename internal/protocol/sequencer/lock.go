@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/rwset"
@@ -60,20 +61,29 @@ func (s *Sequencer) advanceLock(q *queue) {
 }
 
 // requestLock lists the keys of as many waiting transactions as one batch takes.
+//
+// It detaches one that would add another shard's hot object. The locks of all queues on such objects would overlap, and
+// only one could run at a time.
 func (s *Sequencer) requestLock(q *queue) {
 	lock, keys := q.lock, lockedKeys{}
 	// RunsAlone locks all shards, and ConflictCount the reads too.
 	request := &wire.LockRequest{RunsAlone: true, ConflictCount: 2, RoundTripUs: uint32(s.commitTime.Microseconds())}
-	for _, t := range q.waiting {
-		if len(lock.members) >= maxBatchMembers || len(keys) >= maxBatchKeys {
-			break
-		}
-		if len(t.Accesses) > 0 {
+	addsHotKey := func(access *rwset.Access) bool {
+		return access.IsHot && access.HasChange() && access.Shard != s.shard && keys[access.Key] == nil
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(t *Transaction) (isDetached bool) {
+		switch {
+		case len(t.Accesses) == 0 || len(lock.members) >= maxBatchMembers || len(keys) >= maxBatchKeys:
+		case len(lock.members) > 0 && t.hasAccess(addsHotKey):
+			s.finish(t, Detached)
+			return true
+		default:
 			t.lock, lock.members = lock, append(lock.members, t)
 			request.RunUs += uint32(t.RunTime.Microseconds())
 			keys.addAccesses(request, t.Accesses)
 		}
-	}
+		return false
+	})
 	if len(lock.members) == 0 {
 		q.lock = nil
 		return

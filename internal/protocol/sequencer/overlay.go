@@ -173,7 +173,7 @@ func (s *Sequencer) addCopies(q *queue, items []*wire.Item) {
 			continue
 		}
 		o := &object{committedVersion: item.Version, clock: item.Clock}
-		o.Access = rwset.Access{Key: item.Key, KeyHash: keyHash, IsPut: !item.Absent, Content: item.Content, Location: item.Location}
+		o.Access = rwset.Access{Key: item.Key, KeyHash: keyHash, IsPut: !item.Absent, Content: item.Content, Location: item.Location, IsHot: item.Hot}
 		s.overlay.bodies.Set(keyHash, item.Key, o)
 		s.keepCopy(q, o)
 	}

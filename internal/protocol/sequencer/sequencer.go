@@ -108,14 +108,14 @@ func (s *Sequencer) FindBody(t *Transaction, key string, keyHash uint64, item *w
 		t.blocker = o.batch
 		return NotFound
 	case o.isUnfinished():
-		*item = wire.Item{Key: key, Version: o.provisionalVersion, Content: o.Content, Location: o.Location}
+		*item = wire.Item{Key: key, Version: o.provisionalVersion, Content: o.Content, Location: o.Location, Hot: o.IsHot}
 		return UncommittedWrite
 	}
 	isRecent := s.now-o.copiedAt <= recentCommitTimes*s.commitTime
 	if !isRecent && t.deferralCount == 0 && t.lock == nil {
 		return NotFound
 	}
-	*item = wire.Item{Key: key, Version: o.committedVersion, Absent: !o.IsPut, Content: o.Content, Location: o.Location, Clock: o.clock}
+	*item = wire.Item{Key: key, Version: o.committedVersion, Absent: !o.IsPut, Content: o.Content, Location: o.Location, Clock: o.clock, Hot: o.IsHot}
 	if isRecent && o.batch == nil {
 		return RecentRead
 	}

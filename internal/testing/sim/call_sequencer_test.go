@@ -126,15 +126,15 @@ func TestCallsWithStaleRemoteReadsDoNotCollapse(t *testing.T) {
 	}
 }
 
-// Each scenario makes calls on the object "{hot}" for a second.
 func TestCallsOfManyShapesKeepTheirQueue(t *testing.T) {
 	t.Parallel()
 	type drawCall func(c *depotCluster) (key string, function func(*txn.Tx) error)
-	drawTwoOfFive := func(format string) drawCall {
+	drawPair := func(objectCount int, format string, runTime time.Duration) drawCall {
 		return func(c *depotCluster) (string, func(*txn.Tx) error) {
-			order := c.random.Perm(5)
+			order := c.random.Perm(objectCount)
 			first := fmt.Sprintf(format, order[0])
-			return first, rewriteObjects([]string{first}, []string{fmt.Sprintf(format, order[1])})
+			rewrite := rewriteObjects([]string{first}, []string{fmt.Sprintf(format, order[1])})
+			return first, func(tx *txn.Tx) error { return errors.Join(rewrite(tx), c.runningTask.sleep(runTime)) }
 		}
 	}
 	for _, test := range []struct {
@@ -144,8 +144,9 @@ func TestCallsOfManyShapesKeepTheirQueue(t *testing.T) {
 		maxRunsPerCall float64
 		draw           drawCall
 	}{
-		{"several hot objects of one shard", 4000, 15 * time.Millisecond, 1.1, drawTwoOfFive("{hot}/%d")},
-		{"hot objects of several shards", 2000, 150 * time.Millisecond, 3.5, drawTwoOfFive("{hot%d}")},
+		{"several hot objects of one shard", 4000, 15 * time.Millisecond, 1.1, drawPair(5, "{hot}/%d", 0)},
+		{"hot objects of several shards", 2000, 150 * time.Millisecond, 3.5, drawPair(5, "{hot%d}", 0)},
+		{"many hot objects of several shards", 3000, 200 * time.Millisecond, 3.5, drawPair(32, "{hot%d}", 100*time.Microsecond)},
 		{"a key that is not the hot object", 4000, 15 * time.Millisecond, 2.1, func(c *depotCluster) (string, func(*txn.Tx) error) {
 			key := fmt.Sprint("{hot}/", c.random.Uint64())
 			return key, rewriteObjects([]string{key, "{hot}"})
