@@ -63,10 +63,11 @@ function releaseGrant(connection: Connection, grant: wire.LockGrant): void {
 }
 
 /**
- * Ends the lock that an abandoned call gets, which would block its objects for a whole lease. Only the response that
- * lists the members can start a batch, so no other member uses that lock.
+ * Withdraws the request of an abandoned call, and ends the lock that it may get all the same, which would block its objects
+ * for a whole lease. Only the response that lists the members can start a batch, so no other member uses that lock.
  */
-async function releaseAbandonedGrant(connection: Connection, call: Promise<wire.Response>): Promise<void> {
+async function releaseAbandonedGrant(connection: Connection, member: bigint, call: Promise<wire.Response>): Promise<void> {
+  connection.post((batch) => batch.releases.push(create(wire.ReleaseSchema, { transaction: member })));
   const response = await call.catch(() => undefined); // the server ends the locks of a lost connection
   if (response?.grant?.members.length) releaseGrant(connection, response.grant);
 }
@@ -199,7 +200,7 @@ export class Locker {
       const call = (direct ?? sessionServer).call(create(wire.RequestSchema, { operation: { case: "lock", value } }));
       const response = await deadline.race(call).catch((error: unknown) => {
         if (error === connectionLostSignal) return;
-        void releaseAbandonedGrant(direct ?? sessionServer, call);
+        void releaseAbandonedGrant(direct ?? sessionServer, request.member, call);
         throw error;
       });
       if (response?.grant?.lock !== 0n) return { response, direct, sentAtMs };

@@ -3,14 +3,7 @@ package wire
 import (
 	"cmp"
 	"slices"
-	"time"
 )
-
-// ExceedsTimeout reports whether an estimated wait for an advisory lock leaves too little of timeoutMs, which is 0
-// for no timeout. The margin covers the error of the estimate, and the commit.
-func ExceedsTimeout(wait time.Duration, timeoutMs uint32) bool {
-	return timeoutMs != 0 && wait+wait/3 > time.Duration(timeoutMs)*time.Millisecond
-}
 
 // NewLockQueueFailure refuses a request for the advisory lock on key, which has aheadCount others ahead of it.
 func NewLockQueueFailure(key string, aheadCount int, isQueueFull bool) *Failure {

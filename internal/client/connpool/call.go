@@ -17,7 +17,7 @@ type call struct {
 	handleResponse func(*wire.Response)
 	buffer         *txn.ResponseBuffer
 	size           int
-	isLockRequest  bool
+	lockMember     uint64 // of a wire.LockRequest, or 0
 	response       []byte // encoded; nil if the connection closed or the call was abandoned
 
 	connection *Connection
@@ -54,7 +54,7 @@ func (c *Connection) startCall(request *wire.Request, buffer *txn.ResponseBuffer
 		return nil, fmt.Errorf("%w: the request has %d bytes of keys and values; the limit is %d", txn.ErrTooLarge, size, maxRequestBytes)
 	}
 	started := callPool.Get().(*call)
-	*started = call{done: started.done, buffer: buffer, size: size, isLockRequest: request.GetLock() != nil, connection: c}
+	*started = call{done: started.done, buffer: buffer, size: size, lockMember: request.GetLock().GetMember(), connection: c}
 	err := c.enqueue(started, request)
 	c.pool.startTicks()
 	return started, err
@@ -80,6 +80,9 @@ func (c *call) wait(ctx context.Context) (*wire.Response, error) {
 func (c *call) waitOrAbandon(ctx context.Context) {
 	if c.connection.pool.environment.Wait(ctx, c.done) != nil {
 		c.connection.abandonCall(c)
+		if c.lockMember != 0 { // the request would count for the length of its queue
+			c.connection.postRelease(&wire.Release{Transaction: c.lockMember})
+		}
 		<-c.done // blocks only while a concurrent HandleBatch copies the response
 	}
 }
@@ -97,7 +100,7 @@ func (c *Connection) abandonCall(abandoned *call) {
 	defer c.mutex.Unlock()
 	if c.pending[abandoned.id] == abandoned {
 		substitute := &call{size: abandoned.size}
-		if abandoned.isLockRequest {
+		if abandoned.lockMember != 0 {
 			substitute.handleResponse = c.releaseAbandonedGrant
 		}
 		c.pending[abandoned.id] = substitute

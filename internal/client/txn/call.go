@@ -32,7 +32,7 @@ type functionCall struct {
 func (e *Engine) Call(ctx context.Context, options Options, name, key string, argument []byte) ([]byte, error) {
 	c := functionCall{requester: requester{engine: e, ctx: ctx, trace: e.startTrace(&options, phaseCommit)}, isBackground: options.IsBackground}
 	defer func() { c.trace.writeStats(options.Stats, c.stats) }()
-	request := &wire.CallRequest{Name: name, Key: key, Argument: argument}
+	request := &wire.CallRequest{Name: name, Key: key, Argument: argument, MaxQueueDelayMs: options.getMaxQueueDelayMs()}
 	if options.HasIdempotencyKey {
 		request.IdempotencyKey = &options.IdempotencyKey
 	}

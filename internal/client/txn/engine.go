@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
@@ -19,6 +20,8 @@ type Options struct {
 	MaxFetchedBytes int
 	// MinQueueLength is the number of transactions that must be waiting before this one is refused on arrival.
 	MinQueueLength int
+	// MaxQueueDelay, unless it is 0, bounds each wait in the queue of a hot object. A longer one fails with ErrOverloaded.
+	MaxQueueDelay time.Duration
 	// Caller is the result of GetCaller. It grants no right.
 	Caller string
 	// Principal is the author of the writes in the change feed. Only a server's call worker may set it.
@@ -51,6 +54,11 @@ type Options struct {
 	IsTraced bool
 	// Name identifies the transaction to the client's observers.
 	Name string
+}
+
+// getMaxQueueDelayMs rounds up, because 0 stands for the default.
+func (o *Options) getMaxQueueDelayMs() uint32 {
+	return uint32((min(max(o.MaxQueueDelay, 0), time.Hour) + time.Millisecond - 1).Milliseconds())
 }
 
 // Option changes the Options of a transaction.

@@ -170,7 +170,7 @@ func (t *Tx) buildLockRequest(member uint64) *wire.Request {
 		RunUs:         uint32(min(state.runTime, time.Hour).Microseconds()),
 		RoundTripUs:   uint32(cmp.Or(time.Duration(t.engine.roundTrip.Load()), t.lastCallTime).Microseconds()),
 		ConflictCount: uint32(t.retries.conflictCount), GrantCount: uint32(state.grantCount), RunsAlone: state.runsAlone,
-		Scans: state.scans,
+		Scans: state.scans, MaxQueueDelayMs: t.options.getMaxQueueDelayMs(),
 	}
 	for i := range state.entries {
 		e := &state.entries[i]

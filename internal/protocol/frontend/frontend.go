@@ -88,7 +88,8 @@ func New(
 		process: state, routes: routes, limits: &h.limits, calls: &h.calls, locator: &h.locator, sessions: &h.sessions,
 		byID: map[uint64]*advisoryLock{},
 		lockQueueTable: lockQueueTable{
-			lockQueues: map[lockQueueName]*lockQueue{}, lockStatistics: lockStatistics{byKey: map[string]*keyStatistics{}},
+			lockQueues: map[lockQueueName]*lockQueue{}, waitersByName: map[waiterName]*lockRequest{},
+			lockStatistics: lockStatistics{byKey: map[string]*keyStatistics{}},
 		},
 	}
 	h.reads = readService{

@@ -113,7 +113,6 @@ func (ls *lockService) planFirstLock(lock *advisoryLock, oldest *lockRequest) []
 	request := &calls[0].request
 	request.Shard = plan.shards[lock.queue.key]
 	request.Lock = plan.byShard[request.Shard]
-	request.Lock.TimeoutMs = oldest.getRemainingMs(ls.process.Now)
 	if !ls.leadsShard(request.Shard) {
 		request.Lock.RedirectThreshold = getRedirectThreshold([]*lockRequest{oldest}, 1)
 	}
@@ -160,7 +159,7 @@ func (ls *lockService) planAllLocks(lock *advisoryLock) (calls []call) {
 		if needsAllShards && ls.routes.FindLeader(shard) != 0 || ls.leadsShard(shard) {
 			plan.byShard[shard].HasOtherLocks = true
 			if !slices.Contains(lock.shards, shard) {
-				threshold := max(minBacklogRequests, 2*lock.queue.statistics.waitingCount)
+				threshold := max(minBacklogRequests, 2*len(lock.queue.statistics.waiters))
 				plan.byShard[shard].RedirectThreshold = getRedirectThreshold(lock.members, threshold)
 			}
 			calls = append(calls, call{request: wire.ShardRequest{Shard: shard, Lock: plan.byShard[shard]}})

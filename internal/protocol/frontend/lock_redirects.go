@@ -37,7 +37,7 @@ func (ls *lockService) redirectRequests(q *lockQueue, key string) {
 			shard = ls.locator.chooseShard(key, 0, wire.EncodeLocation(shard))
 			redirect := &wire.LockGrant{Key: key, Shards: []uint32{shard}, LeaderHttpAddress: ls.getLeaderAddress(shard)}
 			ls.process.Counters.LockRedirects++
-			ls.answerLockRequest(q, r, &wire.Response{Grant: redirect})
+			ls.answerLockRequest(r, &wire.Response{Grant: redirect})
 		}
 	}
 }

@@ -16,12 +16,6 @@ const (
 	maxLateReads         = 64
 	maxTrackedKeys       = 4096
 	requestCountHalfLife = time.Second
-	// A smaller batch's time is mostly the round trip, which says nothing about what a larger one would need, unless
-	// its functions are so long that it cannot grow.
-	minMeasuredMembers = 8
-	// An object's first small batches are not measured until they add up to minMeasuredMembers or to warmUpRunTime.
-	// memberTime starts at its first sample, so one stall of a client would otherwise refuse a whole queue.
-	warmUpRunTime = 500 * time.Millisecond
 )
 
 // An object has a backlog for backlogWindow after minBacklogRequests have waited for it at once. Only then does each
@@ -31,22 +25,11 @@ const (
 	backlogWindow      = time.Second
 )
 
-// An object is overloaded once a request has run out of time in its queue, until none has been refused for overloadWindow.
-const overloadWindow = time.Second
-
 // keyStatistics describes the recent advisory locks on one contended object, from all sessions.
 type keyStatistics struct {
-	requestCount   int // decays
-	waitingCount   int
-	backlogEndsAt  time.Duration
-	overloadEndsAt time.Duration
-	// memberTime is the mean time for which each of the last maxBatchMembers or so has prolonged its lock.
-	memberTime time.Duration
-	// measuresSmallBatches is set from a small, full batch until a large one, so that memberTime also falls again.
-	measuresSmallBatches bool
-	// These are the totals of the small, full batches before the first sample.
-	unmeasuredMemberCount int
-	unmeasuredRunTime     time.Duration
+	waitList
+	requestCount  int // decays
+	backlogEndsAt time.Duration
 	// missingCount is the decaying sum of the locks' missingKeys, of which their commits have read usedMissingCount.
 	missingCount, usedMissingCount int
 	lateReads                      []lateRead // oldest first
@@ -115,37 +98,19 @@ func (s *lockStatistics) decayCounts(now time.Duration) {
 	s.decayAt = now + requestCountHalfLife
 	maps.DeleteFunc(s.byKey, func(_ string, statistics *keyStatistics) bool {
 		statistics.requestCount /= 2
-		return statistics.requestCount == 0 && statistics.waitingCount == 0
+		return statistics.requestCount == 0 && len(statistics.waiters) == 0
 	})
 }
 
-func (s *keyStatistics) addWaitingRequest(now time.Duration) {
-	if s.waitingCount++; s.waitingCount >= minBacklogRequests {
+func (s *keyStatistics) addWaitingRequest(r *lockRequest, now time.Duration) {
+	s.addWaiter(r)
+	if len(s.waiters) >= minBacklogRequests {
 		s.backlogEndsAt = now + backlogWindow
 	}
 }
 
 func (s *keyStatistics) hasBacklog(now time.Duration) bool {
-	return s.waitingCount >= minBacklogRequests || now < s.backlogEndsAt
-}
-
-// recordRunTime takes holdTime, from a grant to its commit. It includes roundTrip, which a larger batch needs only once too.
-func (s *keyStatistics) recordRunTime(holdTime, roundTrip time.Duration, memberCount int, isFull bool) {
-	runTime := holdTime - roundTrip
-	s.measuresSmallBatches = memberCount < minMeasuredMembers && (isFull || s.measuresSmallBatches)
-	if s.memberTime == 0 && s.measuresSmallBatches {
-		s.unmeasuredMemberCount += memberCount
-		if s.unmeasuredRunTime += runTime; s.unmeasuredMemberCount < minMeasuredMembers && s.unmeasuredRunTime < warmUpRunTime {
-			return
-		}
-	}
-	// Any batch gives an upper bound. The refusals that follow an outlier can prevent the batches that are measured.
-	sample := min(max(holdTime/time.Duration(memberCount), time.Microsecond), s.memberTime)
-	if memberCount >= minMeasuredMembers || s.measuresSmallBatches {
-		sample = max(runTime/time.Duration(memberCount), time.Microsecond)
-		s.memberTime = cmp.Or(s.memberTime, sample)
-	}
-	s.memberTime += (sample - s.memberTime) * time.Duration(max(memberCount, minMeasuredMembers)) / maxBatchMembers
+	return len(s.waiters) >= minBacklogRequests || now < s.backlogEndsAt
 }
 
 func (s *keyStatistics) recordLateRead(key string, now time.Duration) {

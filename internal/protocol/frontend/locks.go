@@ -53,6 +53,7 @@ type lockService struct {
 type advisoryLock struct {
 	id, priority uint64
 	queue        *lockQueue
+	oldest       *lockRequest   // whose part on the first shard is locked first
 	members      []*lockRequest // nil until the first shard has granted its part
 	shards       []uint32       // that have been asked
 	items        []*wire.Item
@@ -64,10 +65,8 @@ type advisoryLock struct {
 	memberCount  int
 	requestBytes int // of the members, from the grant
 
-	lease, roundTrip, grantedAt, expiresAt time.Duration // 0 until the grant
-	isEnded, needsRestart                  bool
-	isFull                                 bool // requests had to wait for the next batch
-	isShareable                            bool // see canShareLock; otherwise its duration does not predict that of a batch
+	lease, grantedAt, expiresAt time.Duration // 0 until the grant
+	isEnded, needsRestart       bool
 	// usesCopies is set if the contended object has a backlog, and this front end leads it and so sees its commits.
 	usesCopies bool
 }
@@ -80,13 +79,18 @@ func (ls *lockService) startLock(q *lockQueue, restartCount int) {
 		ls.endLock(q.pending, nil)
 		q.pending = nil
 	}
-	ls.refuseLateRequests(q)
+	ls.removeExpiredRequests(q)
 	if len(q.requests) == 0 {
 		return
 	}
 	oldest := q.requests[0]
+	lock.oldest = oldest
 	lock.priority, q.pending, ls.byID[lock.id] = ls.chooseLockPriority(oldest), lock, lock
 	ls.activeLocks = append(ls.activeLocks, lock)
+	if q.session.grants.isSuspended(ls.process.Now) {
+		lock.needsRestart = true
+		return
+	}
 	if q.key == "" {
 		lock.members = []*lockRequest{oldest}
 		ls.lockAllParts(lock)
@@ -98,12 +102,12 @@ func (ls *lockService) startLock(q *lockQueue, restartCount int) {
 		case len(response.Redirects) > 0 || code == wire.Code_CODE_LOCKED:
 			ls.restartLock(lock, response.Failure)
 		case response.Failure != nil:
-			ls.answerLockRequest(q, oldest, &wire.Response{Failure: response.Failure})
+			ls.answerLockRequest(oldest, &wire.Response{Failure: response.Failure})
 			ls.startLock(q, 0)
 		default:
 			lock.items = response.Items
 			lock.usesCopies = q.statistics.hasBacklog(ls.process.Now) && ls.leadsShard(lock.shards[0])
-			ls.waitUntil(func() bool { return !ls.isPausedByMoves(lock) }, func() { ls.chooseMembers(lock, oldest) })
+			ls.waitUntil(func() bool { return !ls.isPausedByMoves(lock) }, func() { ls.chooseMembers(lock) })
 		}
 	})
 }
@@ -152,20 +156,19 @@ func (ls *lockService) restartLock(lock *advisoryLock, failure *wire.Failure) {
 	}
 }
 
-// chooseMembers follows the grant of the part of oldest on the first shard.
-func (ls *lockService) chooseMembers(lock *advisoryLock, oldest *lockRequest) {
+// chooseMembers follows the grant of the part of lock.oldest on the first shard.
+func (ls *lockService) chooseMembers(lock *advisoryLock) {
 	if lock.isEnded {
 		return
 	}
-	q := lock.queue
-	if q.isClientSilent(ls.process.Now) {
+	q, oldest := lock.queue, lock.oldest
+	if q.session.grants.isSuspended(ls.process.Now) {
 		ls.endLock(lock, nil)
 		lock.needsRestart = true
 		return
 	}
-	ls.refuseLateRequests(q)
+	ls.removeExpiredRequests(q)
 	lock.members = slices.Clone(q.requests[:q.countNextMembers()])
-	lock.isFull = len(lock.members) < len(q.requests)
 	switch isAlone := len(lock.members) == 1 && lock.members[0] == oldest; {
 	case len(lock.members) == 0:
 		ls.startLock(q, 0)
@@ -230,7 +233,7 @@ func (l *advisoryLock) omitPreparedWrites() {
 func (ls *lockService) grantLock(lock *advisoryLock) {
 	q, now := lock.queue, ls.process.Now
 	// The wait for the other keys may have used up the time of the oldest member, whose run would waste the lock.
-	if q.isLate(lock.members[0], 1, now) {
+	if lock.members[0].isExpired(now) {
 		ls.startLock(q, 0)
 		return
 	}
@@ -238,8 +241,6 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 	ls.process.Counters.LockGrants++
 	ls.process.Counters.BatchMembers += uint64(len(lock.members))
 	lock.lease, lock.grantedAt, lock.memberCount = computeLease(lock.members), now, len(lock.members)
-	lock.roundTrip = time.Duration(lock.members[0].RoundTripUs) * time.Microsecond
-	lock.isShareable = lock.members[0].canShareLock()
 	ls.renewLock(lock, lock.lease)
 	brief := &wire.LockGrant{Lock: lock.id, LeaseUs: uint32(lock.lease.Microseconds())}
 	grant := &wire.LockGrant{
@@ -256,18 +257,13 @@ func (ls *lockService) grantLock(lock *advisoryLock) {
 	// The leaders keep the members' keys for as long as the client renews the lease, so the lock counts as a request.
 	ls.lockRequestCount++
 	ls.lockRequestBytes += lock.requestBytes
-	ls.answerLockRequest(q, lock.members[0], &wire.Response{Grant: grant, Items: lock.items, Pages: lock.pages})
+	ls.answerLockRequest(lock.members[0], &wire.Response{Grant: grant, Items: lock.items, Pages: lock.pages})
 	for _, member := range lock.members[1:] {
-		ls.answerLockRequest(q, member, &wire.Response{Grant: brief})
+		ls.answerLockRequest(member, &wire.Response{Grant: brief})
 	}
-	const smoothing = 8
-	q.grantInterval += (now - q.lastGrantAt - q.grantInterval) / smoothing
-	batchCapacity := maxBatchMembers
-	if lock.isFull {
-		batchCapacity = lock.memberCount
-	}
-	q.batchCapacity += (float64(batchCapacity) - q.batchCapacity) / smoothing
-	q.lastGrantAt, q.pending, q.overlapScore = now, nil, max(q.overlapScore-1, 0)
+	q.statistics.grantCount += lock.memberCount
+	q.session.grants.recordGrant(now, lock.lease)
+	q.pending, q.overlapScore = nil, max(q.overlapScore-1, 0)
 	lock.members, lock.items, lock.pages = nil, nil, nil
 	ls.startLock(q, 0)
 }
@@ -310,9 +306,6 @@ func (ls *lockService) endLock(lock *advisoryLock, parts []*wire.Part) {
 		ls.lockRequestBytes -= lock.requestBytes
 	}
 	if len(parts) > 0 {
-		if holdTime := ls.process.Now - lock.grantedAt; lock.isShareable {
-			lock.queue.statistics.recordRunTime(holdTime, lock.roundTrip, lock.memberCount, lock.isFull)
-		}
 		lock.queue.statistics.recordMissingKeys(lock.missingKeys, parts)
 	}
 	for _, shard := range lock.shards {
@@ -376,6 +369,9 @@ func (ls *lockService) findGrantedLock(id uint64) *advisoryLock {
 // advanceLocks restarts the locks that wait for a tick, and ends those that have expired or lost their session.
 func (ls *lockService) advanceLocks() {
 	for _, lock := range ls.activeLocks { // startLock appends locks that need no visit
+		if lock.queue.pending == lock {
+			ls.refuseLateRequests(&lock.queue.statistics.waitList)
+		}
 		switch q := lock.queue; {
 		case q.pending == lock && (lock.needsRestart || q.session.isClosed):
 			ls.startLock(q, lock.restartCount)

@@ -13,6 +13,7 @@ func (h *Frontend) HandleRequests(client uint32, batch *wire.RequestFrame) {
 		return
 	}
 	if batch.Ping {
+		s.grants = grantHistory{}
 		h.sessions.openBatch(s)
 	}
 	for _, acknowledgement := range batch.Acknowledgements {
@@ -25,6 +26,7 @@ func (h *Frontend) HandleRequests(client uint32, batch *wire.RequestFrame) {
 		h.calls.forwardRelease(release)
 		if release.Transaction != 0 {
 			s.recordActivity(h.process.Now)
+			h.locks.cancelLockRequest(s, release.Transaction)
 		}
 	}
 	for index, request := range batch.Requests {

@@ -38,6 +38,7 @@ type session struct {
 	requestCount     int
 	watchLoadCount   int // of those requests
 	isClosed         bool
+	grants           grantHistory
 
 	deferredInvalidations
 	outgoingFrameBytes int // of the watches' items in outgoing
@@ -46,7 +47,7 @@ type session struct {
 }
 
 // recordActivity follows a request or a release, which shows that the client is running.
-func (s *session) recordActivity(now time.Duration) { s.requestedAt = now }
+func (s *session) recordActivity(now time.Duration) { s.requestedAt, s.grants = now, grantHistory{} }
 
 func (st *sessionTable) openBatch(s *session) *wire.ResponseBatch {
 	if s.outgoing == nil {

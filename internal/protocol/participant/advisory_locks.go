@@ -106,8 +106,7 @@ func (al *advisoryLocker) evaluateLock(r *request) {
 	al.requests.finish(r)
 }
 
-// enqueueLock refuses r and returns false if its grant would come after its timeout. An overloaded queue would
-// otherwise serve only transactions that are about to time out.
+// enqueueLock refuses r and returns false if it belongs in another queue, or if its own is full.
 func (al *advisoryLocker) enqueueLock(r *request) bool {
 	message := r.message.Lock
 	if threshold := int(message.RedirectThreshold); threshold > 0 {
@@ -125,13 +124,12 @@ func (al *advisoryLocker) enqueueLock(r *request) bool {
 		r.lock.RequestedAt = al.executor.Process.GetClusterTime()
 	}
 	al.advisoryLocks.Add(r.lock)
-	aheadCount, wait := al.advisoryLocks.EstimateWait(r.lock)
-	isTooLate := wire.ExceedsTimeout(wait, message.TimeoutMs)
-	if aheadCount < maxQueueLength && !isTooLate {
+	aheadCount := al.advisoryLocks.CountAhead(r.lock)
+	if aheadCount < maxQueueLength {
 		return true
 	}
 	al.executor.Process.Counters.OverloadRefusals++
-	al.requests.refuse(r, wire.NewLockQueueFailure(message.Keys[0], aheadCount, !isTooLate))
+	al.requests.refuse(r, wire.NewLockQueueFailure(message.Keys[0], aheadCount, true))
 	return false
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // startUpdateBurst starts updateCount updates of key on owner, whose functions take runTime, with a timeout of a minute.
@@ -75,5 +74,5 @@ func TestPausedClientHoldsALockForOneLease(t *testing.T) {
 	c.streamTimeout = 30 * time.Second
 	updates := c.startRewrites("busy", 20, time.Second)
 	c.advance(20 * time.Second)
-	knownbug.ExpectFailure(t, c.checkCommits(updates, time.Second))
+	c.expectCommits(updates, time.Second)
 }

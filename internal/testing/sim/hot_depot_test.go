@@ -10,7 +10,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 const (
@@ -307,30 +306,33 @@ func TestOverloadedHotObjectKeepsItsGoodputAndSparesColdTransactions(t *testing.
 	t.Parallel()
 	const duration = 3 * time.Second
 	c := startDepotCluster(t)
-	hot := c.startStream("hot", 3000, duration, func() func(*txn.Tx) error {
+	drawUpdate := func() func(*txn.Tx) error {
 		return func(tx *txn.Tx) error {
 			return rewriteObjects([]string{"hot"}, []string{fmt.Sprint("row/", c.random.Uint64())})(tx)
 		}
-	})
+	}
+	const onsetDuration = hotTimeout / 3 // until the queue's delay is measured
+	onset := c.startStream("onset", 3000, onsetDuration, drawUpdate)
 	cold := c.startStream("cold", 300, duration, func() func(*txn.Tx) error {
 		return rewriteObjects([]string{fmt.Sprint("cold/", c.random.Uint64())})
 	})
-	c.advance(duration)
-	goodput := float64(len(hot.latencies)) / duration.Seconds()
+	c.advance(onsetDuration)
+	hot := c.startStream("hot", 3000, duration-onsetDuration, drawUpdate)
+	c.advance(duration - onsetDuration)
+	goodput := float64(len(onset.latencies)+len(hot.latencies)) / duration.Seconds()
 	c.advance(hotTimeout)
 	c.expectCommits(cold, 10*hotRoundTrip)
-	t.Logf("hot: %.0f commits a second; %d errors after a median of %v, p99 %v: %v", goodput, len(hot.errorLatencies),
-		findPercentile(hot.errorLatencies, 50), findPercentile(hot.errorLatencies, 99), hot.lastError)
-	if refusalTime := findPercentile(hot.errorLatencies, 95); goodput < 295 || refusalTime > 10*time.Millisecond {
-		t.Errorf("%.0f commits a second and refusals within %v, expected at least 295 and at most 10ms", goodput, refusalTime)
+	commitCount := len(onset.latencies) + len(hot.latencies)
+	onsetRefusalTime, refusalTime := findPercentile(onset.errorLatencies, 75), findPercentile(hot.errorLatencies, 95)
+	t.Logf("%.0f commits a second and %d in all; %d errors at the onset with a p75 of %v, and %d later with a p95 of %v", goodput,
+		commitCount, len(onset.errorLatencies), onsetRefusalTime, len(hot.errorLatencies), refusalTime)
+	if goodput < 295 || refusalTime > 10*time.Millisecond || onsetRefusalTime > hotTimeout/3 {
+		t.Errorf("%.0f commits a second, and refusals within %v at the onset and %v later, expected at least 295, and at most %v and 10ms",
+			goodput, onsetRefusalTime, refusalTime, hotTimeout/3)
 	}
-	t.Run("total", func(t *testing.T) {
-		var violation error
-		if len(hot.latencies) < 1500 {
-			violation = fmt.Errorf("%d commits in all, expected at least 1500", len(hot.latencies))
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
+	if commitCount < 1500 {
+		t.Errorf("%d commits in all, expected at least 1500", commitCount)
+	}
 }
 
 // A batch that has not read the hot object gets no dependent vote, so only larger batches can raise the throughput.

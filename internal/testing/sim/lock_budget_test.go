@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func TestBacklogOfOneObjectLeavesLockRequestsForOthers(t *testing.T) {
@@ -21,9 +19,7 @@ func TestBacklogOfOneObjectLeavesLockRequestsForOthers(t *testing.T) {
 	c.streamTimeout = duration
 	workers := c.startWorkers(20, duration, func() func(*txn.Tx) error { return rewriteObjects([]string{"{depot}other"}) })
 	c.advance(2*duration + time.Millisecond)
-	err := workers.lastError
-	if latency := findPercentile(workers.latencies, 100); err == nil && latency > maxLatency {
-		err = fmt.Errorf("an update of another object took %v, expected at most %v", latency, maxLatency)
+	if latency := findPercentile(workers.latencies, 100); workers.lastError != nil || latency > maxLatency {
+		t.Errorf("the updates of another object got the error %v and took up to %v, expected none and at most %v", workers.lastError, latency, maxLatency)
 	}
-	knownbug.ExpectFailure(t, err)
 }

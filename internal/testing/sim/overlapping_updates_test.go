@@ -41,27 +41,31 @@ func TestOverloadedUpdatesOfTwoObjectsKeepCommitting(t *testing.T) {
 // A worker's turn comes after about 100 runs of 2 ms, far before its timeout.
 func TestWorkersOnTwoOfFourObjectsAreNotRefused(t *testing.T) {
 	t.Parallel()
-	if err := runWorkersOnTwoOfFourObjects(t, 100); err != nil {
+	if err := runWorkersOnTwoOfFourObjects(t, 100, 1); err != nil {
 		t.Error(err)
 	}
 }
 
-// A worker's turn comes after about 200 runs of 2 ms, and for some after half of their timeout.
+// A worker's turn comes after about 200 runs of 2 ms, and for some after half of their timeout. About every
+// second round has a refusal, and the first such round ends the test.
 func TestWorkersThatWaitHalfTheirTimeoutAreNotRefused(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, runWorkersOnTwoOfFourObjects(t, 200))
+	knownbug.ExpectFailure(t, runWorkersOnTwoOfFourObjects(t, 200, 12))
 }
 
-// runWorkersOnTwoOfFourObjects returns the last error of an update.
-func runWorkersOnTwoOfFourObjects(t *testing.T, workerCount int) error {
+// runWorkersOnTwoOfFourObjects returns the last error of an update, after the first of roundCount rounds that has one.
+func runWorkersOnTwoOfFourObjects(t *testing.T, workerCount, roundCount int) (err error) {
 	t.Helper()
 	const objectCount, runTime, duration = 4, 2 * time.Millisecond, 10 * time.Second
 	c := startDepotClusterWith(t, hotRoundTrip/4, 5, 8)
 	c.streamTimeout = time.Second
-	workers := c.startWorkers(workerCount, duration, c.newPairUpdates(objectCount, runTime))
-	c.advance(duration + c.streamTimeout)
-	t.Logf("%d commits with a p99 of %v, and %d errors", len(workers.latencies), findPercentile(workers.latencies, 99), len(workers.errorLatencies))
-	return workers.lastError
+	for round := 0; round < roundCount && err == nil; round++ {
+		workers := c.startWorkers(workerCount, duration, c.newPairUpdates(objectCount, runTime))
+		c.advance(duration + c.streamTimeout)
+		t.Logf("%d commits with a p99 of %v, and %d errors", len(workers.latencies), findPercentile(workers.latencies, 99), len(workers.errorLatencies))
+		err = workers.lastError
+	}
+	return err
 }
 
 // 1,500 updates a second are offered, about three times as many as can commit.

@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func TestOverloadOfANewHotObjectIsRefusedEarly(t *testing.T) {
@@ -27,9 +24,7 @@ func TestOverloadOfANewHotObjectIsRefusedEarly(t *testing.T) {
 		}
 	}
 	t.Logf("%d commits, %d late errors", len(updates.latencies), lateCount)
-	var err error
 	if lateCount > maxLateCount {
-		err = fmt.Errorf("%d updates failed after over %v, expected at most %d", lateCount, timeout/2, maxLateCount)
+		t.Errorf("%d updates failed after over %v, expected at most %d", lateCount, timeout/2, maxLateCount)
 	}
-	knownbug.ExpectFailure(t, err)
 }

@@ -22,10 +22,6 @@ const (
 	AcquisitionTimeout = 250 * time.Millisecond
 	// MaxLease bounds the time for which one renewal extends a lock.
 	MaxLease = 4 * time.Second
-	// lockTimeSmoothing is the number of locks over which a queue averages their duration. One lock counts for at
-	// most maxLockTimeRatio times that average, so that a single slow transaction causes no refusals.
-	lockTimeSmoothing = 16
-	maxLockTimeRatio  = 4
 )
 
 // Status is the state of a request.
@@ -40,8 +36,7 @@ const (
 
 // queue has the exclusive locks on one key, in the order of Lock.isAheadOf. Only the first can be granted.
 type queue[W any] struct {
-	locks        []*Lock[W]
-	meanLockTime time.Duration
+	locks []*Lock[W]
 }
 
 // Table has the granted and the waiting locks.
@@ -116,14 +111,13 @@ func (t *Table[W]) wakeFront(locks []*Lock[W]) {
 	}
 }
 
-// EstimateWait returns the highest number of locks that are ahead of lock on one key, and the time that they need.
-func (t *Table[W]) EstimateWait(lock *Lock[W]) (aheadCount int, wait time.Duration) {
+// CountAhead returns the highest number of locks that are ahead of lock on one key.
+func (t *Table[W]) CountAhead(lock *Lock[W]) (aheadCount int) {
 	for _, key := range lock.queuedKeys {
 		q := t.queues[key]
-		index := sort.Search(len(q.locks), func(i int) bool { return !q.locks[i].isAheadOf(lock) })
-		aheadCount, wait = max(aheadCount, index), max(wait, time.Duration(index)*q.meanLockTime)
+		aheadCount = max(aheadCount, sort.Search(len(q.locks), func(i int) bool { return !q.locks[i].isAheadOf(lock) }))
 	}
-	return aheadCount, wait
+	return aheadCount
 }
 
 // TryGrant grants lock if no conflicting lock is ahead of it, and no older writer waits to change its shared items.
@@ -142,7 +136,7 @@ func (t *Table[W]) TryGrant(lock *Lock[W], now time.Duration) Status {
 	if status := t.checkReadConflicts(lock); status != Granted {
 		return status
 	}
-	lock.isGranted, lock.grantedAt = true, now
+	lock.isGranted = true
 	t.granted = append(t.granted, lock)
 	t.setExpiry(lock, now+min(cmp.Or(lock.Timeout, AcquisitionTimeout), MaxLease))
 	return Granted
@@ -215,10 +209,6 @@ func (t *Table[W]) Remove(lock *Lock[W], now time.Duration) {
 		if len(q.locks) == 0 {
 			delete(t.queues, key)
 			continue
-		}
-		if lock.isGranted {
-			lockTime := min(now-lock.grantedAt, maxLockTimeRatio*max(q.meanLockTime, time.Millisecond))
-			q.meanLockTime += (lockTime - q.meanLockTime) / lockTimeSmoothing
 		}
 		t.wakeFront(q.locks)
 	}

@@ -1,0 +1,192 @@
+package frontend
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// A request waits until it could no longer commit in time, or for its MaxQueueDelayMs. Nothing is refused earlier unless
+// the object's oldest request has waited for a third of that limit, and the queue is clearly longer than what it serves
+// within the limit, at the rate that it has had during that wait. The object is then overloaded: its queue is cut to that
+// length, and refuses the arrivals that would exceed it (journal/lock-admission.md).
+const (
+	// measuredDelayDivisor gives the shortest wait that is a measurement of the queue, and not of one stall or burst.
+	measuredDelayDivisor = 3
+	// marginDivisor gives the part of a timeout that is left for the batch's runs, and of a limit for a varying rate.
+	marginDivisor = 8
+	// An object may use this multiple of what is left of the budget, so that its backlog does not starve the others.
+	maxShareOfRest = 4
+)
+
+// waitList has the lock requests of all sessions for one contended object.
+type waitList struct {
+	waiters      []*lockRequest // in the order of arrival
+	waitingBytes int
+	// arrivalCount and grantCount count all requests so far.
+	arrivalCount, grantCount int
+
+	// These are from the last measureDelay, and zero while no request waits.
+	measuredAt     time.Duration
+	delay          time.Duration // of the oldest request of a running client
+	servedCount    int           // the requests that were granted during that delay
+	isOverloaded   bool
+	suspendedCount int // the requests of the other clients
+}
+
+func (w *waitList) addWaiter(r *lockRequest) {
+	w.arrivalCount++
+	r.arrivalNumber, r.earlierGrantCount = w.arrivalCount, w.grantCount
+	w.waiters, w.waitingBytes = append(w.waiters, r), w.waitingBytes+r.bytes
+}
+
+func (w *waitList) removeWaiter(r *lockRequest) {
+	index, _ := slices.BinarySearchFunc(w.waiters, r, func(a, b *lockRequest) int { return cmp.Compare(a.arrivalNumber, b.arrivalNumber) })
+	w.waiters, w.waitingBytes = fifo.RemoveAt(w.waiters, index), w.waitingBytes-r.bytes
+	if len(w.waiters) == 0 {
+		w.delay, w.servedCount, w.suspendedCount, w.isOverloaded = 0, 0, 0, false
+	}
+}
+
+// computeMaxWait returns how long r may wait for its grant.
+func (r *lockRequest) computeMaxWait() time.Duration {
+	const roundTripsPerCommit = 4
+	maxWait := cmp.Or(time.Duration(r.MaxQueueDelayMs)*time.Millisecond, math.MaxInt64)
+	if timeout := time.Duration(r.TimeoutMs) * time.Millisecond; timeout != 0 {
+		commitTime := r.getRunTime() + roundTripsPerCommit*time.Duration(r.RoundTripUs)*time.Microsecond
+		// One slow run or round trip must not refuse the transaction on an idle object.
+		maxWait = min(maxWait, timeout-timeout/marginDivisor-min(commitTime, timeout/2))
+	}
+	return maxWait
+}
+
+func (r *lockRequest) isExpired(now time.Duration) bool { return now-r.arrivedAt > r.maxWait }
+
+// exceedsWait reports whether r, with aheadCount requests before it, would wait for longer than r.maxWait plus marginCount
+// margins. It is false without a measurement, and for a request that has had a grant or has waited for long: others pass it.
+func (w *waitList) exceedsWait(r *lockRequest, aheadCount int, marginCount, now time.Duration) bool {
+	age, measuredDelay := now-r.arrivedAt, r.maxWait/measuredDelayDivisor
+	if r.GrantCount > 0 || w.delay <= measuredDelay || age > measuredDelay || w.servedCount == 0 {
+		return false
+	}
+	return age+w.delay/time.Duration(w.servedCount)*time.Duration(aheadCount)-marginCount*(r.maxWait/marginDivisor) > r.maxWait
+}
+
+// measureDelay returns the requests of the clients that are not suspended.
+func (w *waitList) measureDelay(now time.Duration) (active []*lockRequest) {
+	active = w.waiters
+	if isSuspended := func(r *lockRequest) bool { return r.queue.session.grants.isSuspended(now) }; slices.ContainsFunc(active, isSuspended) {
+		active = slices.DeleteFunc(slices.Clone(active), isSuspended)
+	}
+	w.measuredAt, w.suspendedCount = now, len(w.waiters)-len(active)
+	if len(active) > 0 {
+		w.delay, w.servedCount = now-active[0].arrivedAt, w.grantCount-active[0].earlierGrantCount
+	}
+	w.isOverloaded = w.isOverloaded && len(active) > 0 && w.delay > active[len(active)-1].maxWait/measuredDelayDivisor
+	return active
+}
+
+// listLateRequests returns the requests that have expired, or that w is too long for.
+func (w *waitList) listLateRequests(now time.Duration) (late []*lockRequest) {
+	active, marginCount := w.measureDelay(now), time.Duration(1)
+	for index := 0; index < len(active) && !w.isOverloaded; index++ {
+		if w.exceedsWait(active[index], index, marginCount, now) {
+			w.isOverloaded, marginCount = true, -1
+		}
+	}
+	for index, r := range active {
+		if w.isOverloaded && w.exceedsWait(r, index-len(late), marginCount, now) {
+			late = append(late, r)
+		}
+	}
+	for _, r := range w.waiters {
+		if r.isExpired(now) {
+			late = append(late, r)
+		}
+	}
+	return late
+}
+
+// admitLockRequest returns nil if r may wait in q.
+func (ls *lockService) admitLockRequest(q *lockQueue, r *lockRequest) *wire.Failure {
+	for _, part := range r.Parts { // a transaction that cannot commit must not hold a lock
+		if ls.routes.FindLeader(part.Shard) == 0 {
+			return wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has no leader", part.Shard)
+		}
+	}
+	w := &q.statistics.waitList
+	isTooLong := w.isOverloaded && w.exceedsWait(r, len(w.waiters)-w.suspendedCount, -1, ls.process.Now)
+	isFull := len(w.waiters) >= maxShareOfRest*(ls.limits.Requests-ls.lockRequestCount) ||
+		ls.lockRequestCount > 0 && w.waitingBytes > maxShareOfRest*(ls.limits.RequestBytes-ls.lockRequestBytes-r.bytes)
+	if !isTooLong && !isFull {
+		return nil
+	}
+	ls.process.Counters.OverloadRefusals++
+	return wire.NewLockQueueFailure(q.key, len(w.waiters), !isTooLong)
+}
+
+// refuseLateRequests runs once per tick for each w.
+func (ls *lockService) refuseLateRequests(w *waitList) {
+	if w.measuredAt != ls.process.Now {
+		for _, r := range slices.Backward(w.listLateRequests(ls.process.Now)) {
+			ls.withdrawRequest(r)
+		}
+	}
+}
+
+// cancelLockRequest takes a wire.Release that may name a waiting request of s.
+func (ls *lockService) cancelLockRequest(s *session, member uint64) {
+	if r := ls.waitersByName[waiterName{s, member}]; r != nil {
+		ls.withdrawRequest(r)
+	}
+}
+
+// withdrawRequest refuses r, unless it is a member of a lock that is being acquired.
+func (ls *lockService) withdrawRequest(r *lockRequest) {
+	lock := r.queue.pending
+	if !lock.isEnded && slices.Contains(lock.members, r) {
+		return
+	}
+	if r == lock.oldest { // the leader has its keys and its age
+		ls.endLock(lock, nil)
+		lock.needsRestart = true
+	}
+	ls.refuseLockRequest(r)
+}
+
+// removeExpiredRequests precedes a step of the lock of q. It refuses the next members that have expired, or have no client.
+func (ls *lockService) removeExpiredRequests(q *lockQueue) {
+	for index := 0; index < min(len(q.requests), maxBatchMembers); {
+		if r := q.requests[index]; q.session.isClosed || r.isExpired(ls.process.Now) {
+			ls.refuseLockRequest(r)
+		} else {
+			index++
+		}
+	}
+}
+
+func (ls *lockService) refuseLockRequest(r *lockRequest) {
+	ls.answerLockRequest(r, &wire.Response{Failure: wire.NewLockQueueFailure(r.queue.key, len(r.queue.statistics.waiters), false)})
+}
+
+// grantHistory keeps a client that has stopped from holding a lock for each of its waiting requests. It is a part of a session.
+type grantHistory struct {
+	// These describe the grants that the client has not answered. They are 0 if there is none.
+	firstGrantedAt, lastLeaseEndsAt time.Duration
+}
+
+// recordGrant follows a grant to the session.
+func (g *grantHistory) recordGrant(now, lease time.Duration) {
+	g.firstGrantedAt, g.lastLeaseEndsAt = cmp.Or(g.firstGrantedAt, now), now+lease
+}
+
+// isSuspended reports whether the client has let a lease expire in silence. It gets no grant until it sends anything, or
+// for twice as long as it has been silent. So it blocks the others for a falling share of the time.
+func (g *grantHistory) isSuspended(now time.Duration) bool {
+	return g.firstGrantedAt != 0 && now >= g.lastLeaseEndsAt &&
+		now < g.lastLeaseEndsAt+max(2*(g.lastLeaseEndsAt-g.firstGrantedAt), maxPendingTime)
+}
