@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 )
 
 func TestLazyTimeoutEndsLikeAnOrdinaryOne(t *testing.T) {
@@ -19,7 +21,7 @@ func TestLazyTimeoutEndsLikeAnOrdinaryOne(t *testing.T) {
 	}
 	for name, test := range tests {
 		for _, hasChild := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				parent, cancelParent := context.WithCancel(t.Context())
 				defer cancelParent()
 				ctx, cancel := withLazyTimeout(parent, time.Second)

@@ -55,13 +55,13 @@ func (t *baseTracker) apply(previous []instruction, current instruction) {
 	switch current.opcode {
 	case opLocalSet, opLocalTee:
 		t.recordAssignment(previous, current.immediate)
-	case opBlock, opLoop, opIf:
-		t.frames = append(t.frames, controlFrame{opcode: current.opcode})
-		if current.opcode == opIf {
-			t.recordBranch(0)
-		} else if current.opcode == opLoop {
-			t.copies = baseCopies{}
-		}
+	case opBlock:
+		t.frames = append(t.frames, controlFrame{opcode: opBlock})
+	case opLoop:
+		t.frames, t.copies = append(t.frames, controlFrame{opcode: opLoop}), baseCopies{}
+	case opIf:
+		t.frames = append(t.frames, controlFrame{opcode: opIf})
+		t.recordBranch(0)
 	case opElse:
 		t.recordBranch(0)
 		frame := &t.frames[len(t.frames)-1]
