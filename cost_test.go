@@ -104,7 +104,7 @@ func TestAllocationsPerTransaction(t *testing.T) {
 		// The caller owns nine of the allocations: the result of GetMany, and the bytes and the Refs of each object.
 		{"fetched", -1, 40, func(f *fixture) func(*qgraph.Tx) error { return f.createDepot().reassignShipment }, 12, 3000},
 		{"cached", 0, 40, func(f *fixture) func(*qgraph.Tx) error { return f.createDepot().reassignShipment }, 12, 3000},
-		{"wide", -1, 2, func(f *fixture) func(*qgraph.Tx) error { return rewriteAll(f.listKeys(1000)) }, 2400, 2_500_000},
+		{"wide", -1, 2, func(f *fixture) func(*qgraph.Tx) error { return rewriteAll(f.listKeys(1000)) }, 2200, 1_800_000},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := connectFixture(t, qgraph.Config{Addresses: addresses, CacheBytes: test.cacheBytes, DisableDiscovery: true})

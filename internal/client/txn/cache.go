@@ -119,6 +119,14 @@ func (c *Cache) evictAndUnlock(s *stripe) {
 	s.mutex.Unlock()
 }
 
+func (c *Cache) prefetchSlots(hashes []uint64) {
+	for _, hash := range hashes {
+		s := c.lockStripe(hash)
+		s.indexes.Prefetch(hash)
+		s.mutex.Unlock()
+	}
+}
+
 // lookUp returns a body whose slices are valid as long as memory, which may be nil.
 func (c *Cache) lookUp(key string, hash uint64, memory *ResponseBuffer) (body, bool) {
 	s := c.lockStripe(hash)

@@ -58,6 +58,17 @@ func (h *hintTable) findHint(keyHash uint64, shardCount uint32) locationHint {
 	return hint
 }
 
+func (h *hintTable) prefetchHints(keyHashes []uint64) {
+	if !h.isUsed.Load() {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, keyHash := range keyHashes {
+		h.byHash.Prefetch(keyHash)
+	}
+}
+
 // storeHint adds or replaces an observed hint.
 func (h *hintTable) storeHint(keyHash uint64, hint locationHint) {
 	h.mutex.Lock()

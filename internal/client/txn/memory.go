@@ -43,6 +43,7 @@ func (e *Engine) newTx(ctx context.Context, options *Options) *Tx {
 
 // releaseMemory ends every use of t.transaction.
 func (t *Tx) releaseMemory() {
+	t.memory.releaseMessage()
 	if !t.memory.isShared {
 		t.memory.arena.Reset()
 		t.transactionState = transactionState{}

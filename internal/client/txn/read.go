@@ -89,6 +89,9 @@ func (t *Tx) loadBodies(indexes []int) error {
 		}
 		return err
 	}
+	if len(indexes) > 1 {
+		t.prefetchLookups(indexes)
+	}
 	missing := indexes[:0]
 	for _, index := range indexes {
 		if e := &t.entries[index]; !t.loadLocalBody(e) {
@@ -96,6 +99,16 @@ func (t *Tx) loadBodies(indexes []int) error {
 		}
 	}
 	return t.fetchBodies(missing)
+}
+
+// prefetchLookups lets the processor's cache misses overlap for the first of the entries with the given indexes.
+func (t *Tx) prefetchLookups(indexes []int) {
+	hashes := make([]uint64, 0, maxLinearEntries)
+	for _, index := range indexes[:min(len(indexes), maxLinearEntries)] {
+		hashes = append(hashes, t.entries[index].hash)
+	}
+	t.sessionServer.Cache.prefetchSlots(hashes)
+	t.engine.hints.prefetchHints(hashes)
 }
 
 // findLocalBody looks in the prefetched items and the cache. A stale copy would waste an advisory lock, so a
@@ -220,6 +233,7 @@ func (t *Tx) buildRead(names []itemName, options readOptions) (request *wire.Req
 // fetchItems calls visit with the item of each of the distinct names. It splits large reads, and
 // asks again for the items that a response omits.
 func (t *Tx) fetchItems(names []itemName, options readOptions, visit func(*wire.Item)) error {
+	defer t.memory.releaseMessage()
 	for fetchedBytes := 0; len(names) > 0; {
 		if limit := t.options.MaxFetchedBytes; limit > 0 && fetchedBytes > limit {
 			return ErrFetchLimit

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -11,16 +12,16 @@ import (
 const inlineCount = 4
 
 // ResponseBuffer is reusable memory for the response to a successful read or commit. The message is
-// valid until the next Decode, and its strings and bytes until the transaction ends. A nil
+// valid until the next Decode or releaseMessage, and its strings and bytes until the transaction ends. A nil
 // *ResponseBuffer allocates memory that is never reused.
 type ResponseBuffer struct {
 	arena    buffer.Arena
-	response wire.Response
-	versions [inlineCount]uint64
-	// The first half of both is for Response.Items, and the second for Response.Referents.
-	pointers [2 * inlineCount]*wire.Item
-	items    [2 * inlineCount]wire.Item
+	response *wire.Response // from responsePool, or nil
 }
+
+// responsePool has empty responses whose lists keep their elements. A transaction has one only while it is running, so
+// there are few, and they stay in the processor's cache.
+var responsePool = sync.Pool{New: func() any { return new(wire.Response) }}
 
 // maxArenaBytes bounds the memory that a transaction keeps until its end, however often it is rerun or writes a key.
 const maxArenaBytes = 2 << 20
@@ -41,25 +42,31 @@ func (b *ResponseBuffer) Copy(encoded []byte) []byte {
 // Decode decodes the result of Copy.
 func (b *ResponseBuffer) Decode(encoded []byte) (*wire.Response, error) {
 	if b != nil {
-		if b.decodeInPlace(encoded) {
-			return &b.response, nil
+		b.releaseMessage()
+		b.response = responsePool.Get().(*wire.Response)
+		// A failure or a grant may outlive the transaction.
+		if b.response.UnmarshalVTUnsafe(encoded) == nil && b.response.Failure == nil && b.response.Grant == nil {
+			return b.response, nil
 		}
+		b.releaseMessage()
 		encoded = bytes.Clone(encoded)
 	}
 	response := new(wire.Response)
 	return response, response.UnmarshalVTUnsafe(encoded)
 }
 
-// decodeInPlace reuses the buffer's messages. It returns false for a malformed response, and for a failure
-// or a grant, which may outlive the transaction.
-func (b *ResponseBuffer) decodeInPlace(encoded []byte) bool {
-	clear(b.items[:min(len(b.response.Items), inlineCount)])
-	clear(b.items[inlineCount:][:min(len(b.response.Referents), inlineCount)])
-	for i := range b.pointers {
-		b.pointers[i] = &b.items[i]
+// releaseMessage erases the last result of Decode, if that was reusable.
+func (b *ResponseBuffer) releaseMessage() {
+	response := b.response
+	if response == nil {
+		return
 	}
-	b.response = wire.Response{
-		Items: b.pointers[:0:inlineCount], Referents: b.pointers[inlineCount:][:0], Versions: b.versions[:0],
+	for _, items := range [...][]*wire.Item{response.Items, response.Referents} {
+		for _, item := range items {
+			*item = wire.Item{}
+		}
 	}
-	return b.response.UnmarshalVTUnsafe(encoded) == nil && b.response.Failure == nil && b.response.Grant == nil
+	*response = wire.Response{Items: response.Items[:0], Referents: response.Referents[:0], Versions: response.Versions[:0]}
+	responsePool.Put(response)
+	b.response = nil
 }
