@@ -4,16 +4,16 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dalmoor-freight/qgraph/internal/storage"
+	"github.com/dalmoor-freight/qgraph/internal/testing/bubble"
 )
 
 func TestWriterPausesOnlyWhileItIsAheadAndTheStoreIsRunning(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var store Store
 		file, err := vfs.NewMem().Create("table", vfs.WriteCategoryUnspecified)
 		requireSuccess(t, err)
