@@ -2,11 +2,11 @@
 
 **Problem.** `Call` should cost a server 45 µs more than a plain commit, and one run on a hot object should take under 50 µs. The sandbox and the worker took 108 µs at saturation.
 Each call woke a goroutine of its own, started a timer, and parked until its commit's response had been encoded for it. It then woke the event loop twice more, to acknowledge and to answer.
-The [machine code](function-machine-code.md) and the sequencer have entries of their own.
+The [machine code](function-machine-code.md) has an entry of its own.
 
 ## Does the worker need a transaction type of its own?
 
-The plan was to run functions without the client's engine. The profile did not support that. Of the worker's 29 µs, `Engine.Run` had 9, and most of those were the first cache misses on the call's key and the
+The plan was to run functions without the client's engine. The profile did not support that. Of the worker's 35 µs, `Engine.Run` had 10, and most of those were the first cache misses on the call's key and the
 copy of its writes, which any design has. Reads, writes, rights, nesting, limits, scans, queries, counters and idempotency keys would have been written twice, to save perhaps 3 µs.
 So a run is still a `txn.Tx`, which the client's rewrite has made reusable. What went is everything around it:
 
