@@ -22,12 +22,12 @@ type Executor struct {
 	*executor.Executor
 	host *Host
 
-	watermarks     []uint64            // a copy of Config.Watermarks; each tick merges them
+	watermarks     []uint64            // a copy of Config.Watermarks; see shareWatermarks
 	interest       *subscription.Queue // which servers cache an object
 	merger         vclock.Merger
 	usage          *affinity.UsageTable
 	intents        intent.Table
-	leaderCount    int
+	ledShards      []ledShard      // by ascending number
 	catalog        *index.Catalog  // the last that a shard has compiled
 	prefetchedKeys []prefetchedKey // whose slots are being loaded
 

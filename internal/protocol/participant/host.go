@@ -67,10 +67,7 @@ type Host struct {
 	leaderViews   []leaderView
 	recentAborts  *recentAborts
 	votedVersions *votedVersions
-	// tickUntil has, by shard, how long its leader needs every tick. Otherwise it gets one in
-	// slowTickPeriod, which spares the cache misses of visiting it.
-	tickUntil []time.Duration
-	tickCount int
+	tickCount     int
 
 	deltaHorizon      deltaHorizon
 	loadedBaseVersion uint64 // the highest since the last tick
@@ -82,6 +79,7 @@ type Host struct {
 
 	gossip              watermarkGossip
 	neededWatermarks    []bool
+	watermarksSharedIn  uint64 // a period
 	watermarksQueriedAt time.Duration
 	isTicking           bool // set by the first Tick
 }
@@ -94,7 +92,7 @@ func NewHost(config Config) *Host {
 		recentAborts:     new(recentAborts),
 		votedVersions:    new(votedVersions),
 		leaderViews:      make([]leaderView, shardCount),
-		neededWatermarks: make([]bool, shardCount), tickUntil: make([]time.Duration, shardCount),
+		neededWatermarks: make([]bool, shardCount),
 	}
 	h.Watches = watch.NewPublisher(h.process, h.links, h)
 	h.barrierCoordinator = barrier.NewCoordinator(h.process, h.links, config.Routes, config.BarrierInterval)
@@ -148,51 +146,10 @@ func (h *Host) HandleLinkChange(server uint32) {
 	}
 }
 
-const slowTickPeriod = 8
-
-// scheduleTicks follows contention, whose timers are short.
-func (s *Shard) scheduleTicks() {
-	const duration = 100 * time.Millisecond
-	s.host.tickUntil[s.number] = s.executor.Process.Now + duration
-}
-
-// Tick runs the leaders' timers.
-func (h *Host) Tick() {
-	h.isTicking = true
-	h.shareWatermarks()
-	h.tickCount++
-	for shard, until := range h.tickUntil {
-		if (shard+h.tickCount)%slowTickPeriod != 0 && h.process.Now > until {
-			continue
-		}
-		if l := h.findLeader(uint32(shard)); l != nil {
-			l.decider.tickVotes()
-			l.requests.tickRequests()
-			l.objects.hotKeys.RemoveExpired(h.process.Now)
-			l.publisher.trackers.RemoveExpired(h.process.Now)
-			l.locker.advisoryLocks.RemoveBlockedWriters(h.process.GetClusterTime())
-			l.log.garbageCollector.tick()
-			l.log.logRetention()
-			l.requests.runRequests()
-		}
-	}
-	for _, n := range h.Executors {
-		n.pool.trim()
-		n.lockEntries.Trim()
-	}
-	h.gossipWatermarks()
-	h.queryWatermarks()
-	h.Watches.Tick()
-	h.expireSnapshots()
-	h.tickDeltas()
-	h.barrierParticipant.Tick()
-	h.barrierCoordinator.Tick()
-}
-
 // CountLeaders returns the number of shards that this server leads.
 func (h *Host) CountLeaders() (count int) {
 	for _, l := range h.Executors {
-		count += l.leaderCount
+		count += len(l.ledShards)
 	}
 	return count
 }

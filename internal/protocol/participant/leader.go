@@ -64,6 +64,7 @@ func (s *Shard) newLeader() *leader {
 // StartLeading implements paxos.StateMachine. It rebuilds the locks of the undecided votes (S2).
 func (s *Shard) StartLeading() {
 	l := s.newLeader()
+	s.executor.addLedShard(s.number)
 	for _, logged := range s.undecided {
 		v := &vote{index: logged.index, isSealed: logged.isSealed}
 		wire.MustDecode(slices.Clone(logged.encoded), &v.Vote)
@@ -78,7 +79,6 @@ func (s *Shard) StartLeading() {
 	s.leader = l
 	s.host.leaders[s.number] = l
 	s.host.leaderViews[s.number].partition.Store(s.partition)
-	s.executor.leaderCount++
 }
 
 // StopLeading implements paxos.StateMachine. It refuses only requests for which it has appended no
@@ -89,7 +89,7 @@ func (s *Shard) StopLeading() {
 	s.executor.RunExclusively(func() { s.host.Watches.HandleStepDown(s.number) })
 	s.host.leaders[s.number] = nil
 	s.host.leaderViews[s.number].partition.Store(nil)
-	s.executor.leaderCount--
+	s.executor.removeLedShard(s.number)
 	l.publisher.trackers.RemoveAll()
 	l.log.removeAllVotedVersions()
 	for _, r := range l.requests.waiting {

@@ -2,12 +2,14 @@ package participant
 
 import "github.com/dalmoor-freight/qgraph/internal/base/wire"
 
-// shareWatermarks merges the executors' copies of the watermarks. A copy that lags only delays forgetting
+// shareWatermarks merges the executors' copies of the watermarks, once per round of gossip. A copy that lags only delays forgetting
 // and the pruning of clocks.
 func (h *Host) shareWatermarks() {
-	if len(h.Executors) == 1 {
+	period := h.process.GetPeriodNumber()
+	if len(h.Executors) == 1 || period == h.watermarksSharedIn {
 		return
 	}
+	h.watermarksSharedIn = period
 	for shard, highest := range h.Watermarks {
 		h.Watermarks[shard] = max(highest, h.Executors[h.ExecutorSet.GetIndex(uint32(shard))].watermarks[shard])
 	}
