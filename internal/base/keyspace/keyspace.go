@@ -96,10 +96,15 @@ func FindGroupShard(group uint64, shardCount uint32) uint32 {
 
 // FindShard returns the directory shard of key. A {tag} hashes alone.
 func FindShard(key string, shardCount uint32) uint32 {
+	return FindGroupShard(GetImplicitGroup(key), shardCount)
+}
+
+// GetImplicitGroup returns the group that others take to join an object without one. It lies on key's directory shard.
+func GetImplicitGroup(key string) uint64 {
 	if tag, found := FindTag(key); found {
 		key = tag
 	}
-	return uint32(HashKey(key) % uint64(shardCount))
+	return HashKey(key)
 }
 
 // FindCommonPrefix returns the longest prefix of both first and second, which every key between them has too.

@@ -954,6 +954,7 @@ type GroupChange struct {
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Group         uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`                            // 0: the object stays, and returns to automatic placement
 	IsDeclared    bool                   `protobuf:"varint,3,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"` // otherwise the change does not apply to an object with a declared group
+	IsInitial     bool                   `protobuf:"varint,4,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`    // the change applies only to an object that exists or is created, and has no group
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1006,13 @@ func (x *GroupChange) GetGroup() uint64 {
 func (x *GroupChange) GetIsDeclared() bool {
 	if x != nil {
 		return x.IsDeclared
+	}
+	return false
+}
+
+func (x *GroupChange) GetIsInitial() bool {
+	if x != nil {
+		return x.IsInitial
 	}
 	return false
 }
@@ -2036,12 +2044,14 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\vis_declared\x18\x02 \x01(\bR\n" +
 	"isDeclared\x12%\n" +
 	"\x0eprevious_group\x18\x03 \x01(\aR\rpreviousGroup\x12%\n" +
-	"\x0ereversal_count\x18\x04 \x01(\rR\rreversalCount\"V\n" +
+	"\x0ereversal_count\x18\x04 \x01(\rR\rreversalCount\"u\n" +
 	"\vGroupChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1f\n" +
 	"\vis_declared\x18\x03 \x01(\bR\n" +
-	"isDeclared\"\xb0\x01\n" +
+	"isDeclared\x12\x1d\n" +
+	"\n" +
+	"is_initial\x18\x04 \x01(\bR\tisInitial\"\xb0\x01\n" +
 	"\fStoredObject\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x123\n" +

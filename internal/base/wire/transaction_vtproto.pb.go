@@ -286,6 +286,7 @@ func (m *GroupChange) CloneVT() *GroupChange {
 	r.Key = m.Key
 	r.Group = m.Group
 	r.IsDeclared = m.IsDeclared
+	r.IsInitial = m.IsInitial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1425,6 +1426,16 @@ func (m *GroupChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsInitial {
+		i--
+		if m.IsInitial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsDeclared {
 		i--
@@ -2817,6 +2828,9 @@ func (m *GroupChange) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsDeclared {
+		n += 2
+	}
+	if m.IsInitial {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5168,6 +5182,26 @@ func (m *GroupChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDeclared = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInitial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInitial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,8 +16,8 @@ type move struct {
 	source, target uint32
 }
 
-// listMoves omits the group changes that have no effect: those of deleted objects, and automatic ones of
-// objects whose group is declared.
+// listMoves omits the group changes that have no effect: those of deleted objects, automatic ones of
+// objects whose group is declared, and initial ones of objects that are absent or have a group.
 func (p *Plan) listMoves() (moves []move) {
 	writes := map[string]*wire.Write{}
 	for _, part := range p.Commit.Parts {
@@ -41,6 +41,10 @@ func (p *Plan) listMoves() (moves []move) {
 			countReversal(m.placement, m.stored.Placement)
 		}
 		isOverruled := change.Group != 0 && !change.IsDeclared && m.stored.Placement.GetIsDeclared()
+		isAbsent := m.item.Absent && (m.write == nil || len(m.write.RefEdits) > 0)
+		if change.IsInitial && (isAbsent || m.stored.Placement.GetGroup() != 0) {
+			isOverruled = true
+		}
 		if !m.write.GetDelete() && !isOverruled {
 			moves = append(moves, m)
 		}
