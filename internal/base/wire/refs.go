@@ -135,7 +135,6 @@ func cutAnyRef(content []byte) (label, key string, rest []byte, found bool) {
 	return "", "", content, false
 }
 
-
 // AllRefs iterates over the labels and keys of the references in an encoded Content, without an allocation.
 // It stops at malformed data. The strings share the memory of content.
 func AllRefs(content []byte) iter.Seq2[string, string] {
