@@ -37,7 +37,7 @@ keys. They then have the same noise. Only the figures within one row are compara
 | All changes, 5 rewrites of 1,000 objects a second (ms of CPU in 4 s) | 436 | 340 |
 
 - **The driver's share** is 6 to 12 us, or a fifth to three fifths of the gain with 4 clients. It fetched the trucks and the depot a second time within the transaction, which copied 2.7 KB.
-  PostgreSQL's transaction reads each row once. A deployed function runs the same code. The timeout and the statistics of each transaction stay, and cost about 5 us.
+  PostgreSQL's transaction reads each row once. A deployed function runs the same code. The timeout and the statistics of each transaction stay, and cost about 4 us in the profile.
 - **Writes back to back.** A connection with one call wrote at once, and another started a goroutine per flush. Now, while 32 calls of the process are waiting, a flush joins one queue, and
   one goroutine runs up to 16 after a yield. In one pair of runs, the servers received 4.9 frames per commit instead of 5.5; I attribute the rest of the gain to warm kernel code, without having measured that.
 - **Shared responses** gained nothing measurable. They stay because they are less code, and serve reads of any size.
