@@ -534,6 +534,7 @@ type ScanRequest struct {
 	IsReverse            bool   `protobuf:"varint,20,opt,name=is_reverse,json=isReverse,proto3" json:"is_reverse,omitempty"`                                   // the page has the last keys, in descending order, and the next one ends at its start
 	ListsDirectory       bool   `protobuf:"varint,21,opt,name=lists_directory,json=listsDirectory,proto3" json:"lists_directory,omitempty"`                    // the items are the keys whose directory this shard is (P1), with the location of a moved object
 	CountsOnly           bool   `protobuf:"varint,22,opt,name=counts_only,json=countsOnly,proto3" json:"counts_only,omitempty"`                                // between servers: asks for ShardResponse.item_count instead of items
+	VersionsOnly         bool   `protobuf:"varint,23,opt,name=versions_only,json=versionsOnly,proto3" json:"versions_only,omitempty"`                          // between servers: the items need only their keys and versions
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -641,6 +642,13 @@ func (x *ScanRequest) GetListsDirectory() bool {
 func (x *ScanRequest) GetCountsOnly() bool {
 	if x != nil {
 		return x.CountsOnly
+	}
+	return false
+}
+
+func (x *ScanRequest) GetVersionsOnly() bool {
+	if x != nil {
+		return x.VersionsOnly
 	}
 	return false
 }
@@ -2001,7 +2009,7 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12!\n" +
 	"\fleader_index\x18\x03 \x01(\x04R\vleaderIndex\x12!\n" +
 	"\fchange_count\x18\x04 \x01(\x04R\vchangeCount\x12\x19\n" +
-	"\bis_query\x18\x14 \x01(\bR\aisQuery\"\xea\x02\n" +
+	"\bis_query\x18\x14 \x01(\bR\aisQuery\"\x8f\x03\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\tR\x05start\x12\x10\n" +
@@ -2016,7 +2024,8 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"is_reverse\x18\x14 \x01(\bR\tisReverse\x12'\n" +
 	"\x0flists_directory\x18\x15 \x01(\bR\x0elistsDirectory\x12\x1f\n" +
 	"\vcounts_only\x18\x16 \x01(\bR\n" +
-	"countsOnly\"\xbd\x02\n" +
+	"countsOnly\x12#\n" +
+	"\rversions_only\x18\x17 \x01(\bR\fversionsOnly\"\xbd\x02\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x16\n" +

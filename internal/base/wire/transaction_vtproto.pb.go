@@ -161,6 +161,7 @@ func (m *ScanRequest) CloneVT() *ScanRequest {
 	r.IsReverse = m.IsReverse
 	r.ListsDirectory = m.ListsDirectory
 	r.CountsOnly = m.CountsOnly
+	r.VersionsOnly = m.VersionsOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1029,6 +1030,18 @@ func (m *ScanRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.VersionsOnly {
+		i--
+		if m.VersionsOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.CountsOnly {
 		i--
@@ -2696,6 +2709,9 @@ func (m *ScanRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.CountsOnly {
+		n += 3
+	}
+	if m.VersionsOnly {
 		n += 3
 	}
 	if m.CatalogVersion != 0 {
@@ -4370,6 +4386,26 @@ func (m *ScanRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CountsOnly = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionsOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VersionsOnly = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CatalogVersion", wireType)

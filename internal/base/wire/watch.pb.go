@@ -33,6 +33,7 @@ type WatchRequest struct {
 	Position       uint64                 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`                                   // of the last frame that the client has consumed
 	LoadedPosition uint64                 `protobuf:"varint,6,opt,name=loaded_position,json=loadedPosition,proto3" json:"loaded_position,omitempty"` // of the last frame whose reload_shards the client has read
 	Query          *LiveQuery             `protobuf:"bytes,7,opt,name=query,proto3" json:"query,omitempty"`                                          // instead of keys and prefixes
+	Held           *HeldObjects           `protobuf:"bytes,8,opt,name=held,proto3" json:"held,omitempty"`                                            // set if the watch continues one that has delivered a frame
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -116,6 +117,66 @@ func (x *WatchRequest) GetQuery() *LiveQuery {
 	return nil
 }
 
+func (x *WatchRequest) GetHeld() *HeldObjects {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// HeldObjects lists all existing objects of which a client has a copy. They need not be transferred again (H11).
+type HeldObjects struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Versions      []uint64               `protobuf:"fixed64,2,rep,packed,name=versions,proto3" json:"versions,omitempty"` // parallel to keys
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldObjects) Reset() {
+	*x = HeldObjects{}
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldObjects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldObjects) ProtoMessage() {}
+
+func (x *HeldObjects) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldObjects.ProtoReflect.Descriptor instead.
+func (*HeldObjects) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HeldObjects) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *HeldObjects) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 // LiveQuery is a watch whose objects the session server selects and loads. Its members are the keys of the
 // traversal in breadth-first order, and then the objects under each prefix; or else those of the range. Each key is listed once.
 type LiveQuery struct {
@@ -133,7 +194,7 @@ type LiveQuery struct {
 
 func (x *LiveQuery) Reset() {
 	*x = LiveQuery{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +206,7 @@ func (x *LiveQuery) String() string {
 func (*LiveQuery) ProtoMessage() {}
 
 func (x *LiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +219,7 @@ func (x *LiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiveQuery.ProtoReflect.Descriptor instead.
 func (*LiveQuery) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{1}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LiveQuery) GetRoots() []string {
@@ -219,19 +280,21 @@ type WatchFrame struct {
 	// With this frame applied, the client's copies are a serializable snapshot.
 	Consistent bool `protobuf:"varint,4,opt,name=consistent,proto3" json:"consistent,omitempty"`
 	// Changes of the keys with these directory shards were missed. The client discards the items that it has
-	// for those keys and reads them again. The first frame of a watch names all its shards.
+	// for those keys and reads them again. Without WatchRequest.held, the first frame names all shards.
 	ReloadShards []uint32 `protobuf:"varint,5,rep,packed,name=reload_shards,json=reloadShards,proto3" json:"reload_shards,omitempty"`
+	// Of a reload shard that is the directory of any of these keys, only these keys need to be discarded and read.
+	ReloadKeys        []string `protobuf:"bytes,9,rep,name=reload_keys,json=reloadKeys,proto3" json:"reload_keys,omitempty"`
+	HighestCommitTime uint64   `protobuf:"varint,8,opt,name=highest_commit_time,json=highestCommitTime,proto3" json:"highest_commit_time,omitempty"` // in a consistent frame; like Response.highest_commit_time (H3)
 	// Only for a live query:
-	Members           *MemberEdit `protobuf:"bytes,6,opt,name=members,proto3" json:"members,omitempty"`                                                 // set in the first consistent frame, and in each one whose members differ from the last
-	Failure           *Failure    `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`                                                 // the watch has ended
-	HighestCommitTime uint64      `protobuf:"varint,8,opt,name=highest_commit_time,json=highestCommitTime,proto3" json:"highest_commit_time,omitempty"` // in a consistent frame; like Response.highest_commit_time (H3)
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Members       *MemberEdit `protobuf:"bytes,6,opt,name=members,proto3" json:"members,omitempty"` // set in the first consistent frame, and in each one whose members differ from the last
+	Failure       *Failure    `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // the watch has ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchFrame) Reset() {
 	*x = WatchFrame{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +306,7 @@ func (x *WatchFrame) String() string {
 func (*WatchFrame) ProtoMessage() {}
 
 func (x *WatchFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +319,7 @@ func (x *WatchFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFrame.ProtoReflect.Descriptor instead.
 func (*WatchFrame) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{2}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WatchFrame) GetId() uint64 {
@@ -294,6 +357,20 @@ func (x *WatchFrame) GetReloadShards() []uint32 {
 	return nil
 }
 
+func (x *WatchFrame) GetReloadKeys() []string {
+	if x != nil {
+		return x.ReloadKeys
+	}
+	return nil
+}
+
+func (x *WatchFrame) GetHighestCommitTime() uint64 {
+	if x != nil {
+		return x.HighestCommitTime
+	}
+	return 0
+}
+
 func (x *WatchFrame) GetMembers() *MemberEdit {
 	if x != nil {
 		return x.Members
@@ -308,13 +385,6 @@ func (x *WatchFrame) GetFailure() *Failure {
 	return nil
 }
 
-func (x *WatchFrame) GetHighestCommitTime() uint64 {
-	if x != nil {
-		return x.HighestCommitTime
-	}
-	return 0
-}
-
 // MemberEdit builds a live query's list of members from the previous list.
 type MemberEdit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -325,7 +395,7 @@ type MemberEdit struct {
 
 func (x *MemberEdit) Reset() {
 	*x = MemberEdit{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +407,7 @@ func (x *MemberEdit) String() string {
 func (*MemberEdit) ProtoMessage() {}
 
 func (x *MemberEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +420,7 @@ func (x *MemberEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberEdit.ProtoReflect.Descriptor instead.
 func (*MemberEdit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{3}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MemberEdit) GetRuns() []*MemberRun {
@@ -372,7 +442,7 @@ type MemberRun struct {
 
 func (x *MemberRun) Reset() {
 	*x = MemberRun{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +454,7 @@ func (x *MemberRun) String() string {
 func (*MemberRun) ProtoMessage() {}
 
 func (x *MemberRun) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +467,7 @@ func (x *MemberRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRun.ProtoReflect.Descriptor instead.
 func (*MemberRun) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberRun) GetKeptStart() uint32 {
@@ -423,28 +493,31 @@ func (x *MemberRun) GetAddedKeys() []string {
 
 // WatchSubscription changes what a leader pushes to a session server.
 type WatchSubscription struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"` // one per pair of servers; a link reset ends it
-	OpensStream   bool                   `protobuf:"varint,2,opt,name=opens_stream,json=opensStream,proto3" json:"opens_stream,omitempty"`
-	ClosesStream  bool                   `protobuf:"varint,3,opt,name=closes_stream,json=closesStream,proto3" json:"closes_stream,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Shard         uint32                 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	Keys          []string               `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
-	Prefixes      []string               `protobuf:"bytes,7,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	Remove        bool                   `protobuf:"varint,8,opt,name=remove,proto3" json:"remove,omitempty"`                                    // with no keys and no prefixes: remove all of the shard
-	AsksLocations bool                   `protobuf:"varint,9,opt,name=asks_locations,json=asksLocations,proto3" json:"asks_locations,omitempty"` // the leader answers each movable key with a WatchChange that has answered_sequence (P5)
-	MovedKeys     []string               `protobuf:"bytes,10,rep,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"`             // more keys, whose answers also have their bodies
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Stream       uint64                 `protobuf:"fixed64,1,opt,name=stream,proto3" json:"stream,omitempty"` // one per pair of servers; a link reset ends it
+	OpensStream  bool                   `protobuf:"varint,2,opt,name=opens_stream,json=opensStream,proto3" json:"opens_stream,omitempty"`
+	ClosesStream bool                   `protobuf:"varint,3,opt,name=closes_stream,json=closesStream,proto3" json:"closes_stream,omitempty"`
+	Sequence     uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Shard        uint32                 `protobuf:"varint,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	Keys         []string               `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	Prefixes     []string               `protobuf:"bytes,7,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Remove       bool                   `protobuf:"varint,8,opt,name=remove,proto3" json:"remove,omitempty"` // with no keys and no prefixes: remove all of the shard
+	// The leader answers each key with a WatchChange that has answered_sequence, and the body's version or next_shard (P5).
+	// Before cluster version 3 it may answer only movable keys, and without versions.
+	AsksLocations bool     `protobuf:"varint,9,opt,name=asks_locations,json=asksLocations,proto3" json:"asks_locations,omitempty"`
+	MovedKeys     []string `protobuf:"bytes,10,rep,name=moved_keys,json=movedKeys,proto3" json:"moved_keys,omitempty"` // more keys, whose answers also have their bodies
 	// If set, the message only asks for a WatchPage of this key, which is already subscribed.
 	PageKey       string `protobuf:"bytes,11,opt,name=page_key,json=pageKey,proto3" json:"page_key,omitempty"`
 	HasCounters   bool   `protobuf:"varint,12,opt,name=has_counters,json=hasCounters,proto3" json:"has_counters,omitempty"` // the page has counters, and the leader pushes adds while page_key stays subscribed
 	PageCut       uint64 `protobuf:"varint,13,opt,name=page_cut,json=pageCut,proto3" json:"page_cut,omitempty"`             // if set, the page should have only the changes below this microsecond
+	PageVersion   uint64 `protobuf:"varint,14,opt,name=page_version,json=pageVersion,proto3" json:"page_version,omitempty"` // if the body has this version, the page omits its content
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchSubscription) Reset() {
 	*x = WatchSubscription{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +529,7 @@ func (x *WatchSubscription) String() string {
 func (*WatchSubscription) ProtoMessage() {}
 
 func (x *WatchSubscription) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +542,7 @@ func (x *WatchSubscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchSubscription.ProtoReflect.Descriptor instead.
 func (*WatchSubscription) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchSubscription) GetStream() uint64 {
@@ -563,6 +636,13 @@ func (x *WatchSubscription) GetPageCut() uint64 {
 	return 0
 }
 
+func (x *WatchSubscription) GetPageVersion() uint64 {
+	if x != nil {
+		return x.PageVersion
+	}
+	return 0
+}
+
 // WatchPush is what a leader sends a session server periodically. Its fields apply in order.
 type WatchPush struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -582,7 +662,7 @@ type WatchPush struct {
 
 func (x *WatchPush) Reset() {
 	*x = WatchPush{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +674,7 @@ func (x *WatchPush) String() string {
 func (*WatchPush) ProtoMessage() {}
 
 func (x *WatchPush) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +687,7 @@ func (x *WatchPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPush.ProtoReflect.Descriptor instead.
 func (*WatchPush) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchPush) GetStream() uint64 {
@@ -683,7 +763,7 @@ type WatchChange struct {
 
 func (x *WatchChange) Reset() {
 	*x = WatchChange{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +775,7 @@ func (x *WatchChange) String() string {
 func (*WatchChange) ProtoMessage() {}
 
 func (x *WatchChange) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +788,7 @@ func (x *WatchChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchChange.ProtoReflect.Descriptor instead.
 func (*WatchChange) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchChange) GetItem() *Item {
@@ -772,14 +852,15 @@ func (x *WatchChange) GetPage() *WatchPage {
 type WatchPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HasCounters   bool                   `protobuf:"varint,1,opt,name=has_counters,json=hasCounters,proto3" json:"has_counters,omitempty"`
-	LaterChanges  []*WatchChange         `protobuf:"bytes,2,rep,name=later_changes,json=laterChanges,proto3" json:"later_changes,omitempty"` // with page_cut: they follow the state, and lead to that position
+	LaterChanges  []*WatchChange         `protobuf:"bytes,2,rep,name=later_changes,json=laterChanges,proto3" json:"later_changes,omitempty"`  // with page_cut: they follow the state, and lead to that position
+	OmitsContent  bool                   `protobuf:"varint,3,opt,name=omits_content,json=omitsContent,proto3" json:"omits_content,omitempty"` // see page_version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchPage) Reset() {
 	*x = WatchPage{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +872,7 @@ func (x *WatchPage) String() string {
 func (*WatchPage) ProtoMessage() {}
 
 func (x *WatchPage) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +885,7 @@ func (x *WatchPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPage.ProtoReflect.Descriptor instead.
 func (*WatchPage) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchPage) GetHasCounters() bool {
@@ -821,6 +902,13 @@ func (x *WatchPage) GetLaterChanges() []*WatchChange {
 	return nil
 }
 
+func (x *WatchPage) GetOmitsContent() bool {
+	if x != nil {
+		return x.OmitsContent
+	}
+	return false
+}
+
 // WatchLock is an undecided write, whose commit time will be at least time.
 type WatchLock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -833,7 +921,7 @@ type WatchLock struct {
 
 func (x *WatchLock) Reset() {
 	*x = WatchLock{}
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +933,7 @@ func (x *WatchLock) String() string {
 func (*WatchLock) ProtoMessage() {}
 
 func (x *WatchLock) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_watch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +946,7 @@ func (x *WatchLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLock.ProtoReflect.Descriptor instead.
 func (*WatchLock) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_watch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchLock) GetKey() string {
@@ -886,7 +974,7 @@ var File_qgraph_wire_v1_watch_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/watch.proto\x12\x0eqgraph.wire.v1\x1a\x1aqgraph/wire/v1/query.proto\x1a qgraph/wire/v1/transaction.proto\"\xe5\x01\n" +
+	"\x1aqgraph/wire/v1/watch.proto\x12\x0eqgraph.wire.v1\x1a\x1aqgraph/wire/v1/query.proto\x1a qgraph/wire/v1/transaction.proto\"\x96\x02\n" +
 	"\fWatchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12\x1a\n" +
@@ -895,7 +983,11 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"intervalMs\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12'\n" +
 	"\x0floaded_position\x18\x06 \x01(\x04R\x0eloadedPosition\x12/\n" +
-	"\x05query\x18\a \x01(\v2\x19.qgraph.wire.v1.LiveQueryR\x05query\"\xca\x01\n" +
+	"\x05query\x18\a \x01(\v2\x19.qgraph.wire.v1.LiveQueryR\x05query\x12/\n" +
+	"\x04held\x18\b \x01(\v2\x1b.qgraph.wire.v1.HeldObjectsR\x04held\"=\n" +
+	"\vHeldObjects\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1a\n" +
+	"\bversions\x18\x02 \x03(\x06R\bversions\"\xca\x01\n" +
 	"\tLiveQuery\x12\x14\n" +
 	"\x05roots\x18\x01 \x03(\tR\x05roots\x12\x16\n" +
 	"\x06labels\x18\x02 \x03(\tR\x06labels\x12\x14\n" +
@@ -903,7 +995,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1a\n" +
 	"\bprefixes\x18\x05 \x03(\tR\bprefixes\x12\x1a\n" +
 	"\bcounters\x18\x06 \x03(\tR\bcounters\x12+\n" +
-	"\x05range\x18\a \x01(\v2\x15.qgraph.wire.v1.QueryR\x05range\"\xc2\x02\n" +
+	"\x05range\x18\a \x01(\v2\x15.qgraph.wire.v1.QueryR\x05range\"\xe3\x02\n" +
 	"\n" +
 	"WatchFrame\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
@@ -912,10 +1004,12 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"consistent\x18\x04 \x01(\bR\n" +
 	"consistent\x12#\n" +
-	"\rreload_shards\x18\x05 \x03(\rR\freloadShards\x124\n" +
+	"\rreload_shards\x18\x05 \x03(\rR\freloadShards\x12\x1f\n" +
+	"\vreload_keys\x18\t \x03(\tR\n" +
+	"reloadKeys\x12.\n" +
+	"\x13highest_commit_time\x18\b \x01(\x04R\x11highestCommitTime\x124\n" +
 	"\amembers\x18\x06 \x01(\v2\x1a.qgraph.wire.v1.MemberEditR\amembers\x121\n" +
-	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12.\n" +
-	"\x13highest_commit_time\x18\b \x01(\x04R\x11highestCommitTime\";\n" +
+	"\afailure\x18\a \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\";\n" +
 	"\n" +
 	"MemberEdit\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.qgraph.wire.v1.MemberRunR\x04runs\"h\n" +
@@ -925,7 +1019,7 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"kept_count\x18\x02 \x01(\rR\tkeptCount\x12\x1d\n" +
 	"\n" +
-	"added_keys\x18\x03 \x03(\tR\taddedKeys\"\x8c\x03\n" +
+	"added_keys\x18\x03 \x03(\tR\taddedKeys\"\xaf\x03\n" +
 	"\x11WatchSubscription\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12!\n" +
 	"\fopens_stream\x18\x02 \x01(\bR\vopensStream\x12#\n" +
@@ -941,7 +1035,8 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	" \x03(\tR\tmovedKeys\x12\x19\n" +
 	"\bpage_key\x18\v \x01(\tR\apageKey\x12!\n" +
 	"\fhas_counters\x18\f \x01(\bR\vhasCounters\x12\x19\n" +
-	"\bpage_cut\x18\r \x01(\x04R\apageCut\"\xae\x02\n" +
+	"\bpage_cut\x18\r \x01(\x04R\apageCut\x12!\n" +
+	"\fpage_version\x18\x0e \x01(\x04R\vpageVersion\"\xae\x02\n" +
 	"\tWatchPush\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x125\n" +
 	"\achanges\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.WatchChangeR\achanges\x12!\n" +
@@ -962,10 +1057,11 @@ const file_qgraph_wire_v1_watch_proto_rawDesc = "" +
 	"\x11replaces_counters\x18\x06 \x01(\bR\x10replacesCounters\x123\n" +
 	"\bcounters\x18\b \x03(\v2\x17.qgraph.wire.v1.CounterR\bcounters\x12-\n" +
 	"\x04page\x18\a \x01(\v2\x19.qgraph.wire.v1.WatchPageR\x04pageB\r\n" +
-	"\v_next_shard\"p\n" +
+	"\v_next_shard\"\x95\x01\n" +
 	"\tWatchPage\x12!\n" +
 	"\fhas_counters\x18\x01 \x01(\bR\vhasCounters\x12@\n" +
-	"\rlater_changes\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.WatchChangeR\flaterChanges\"H\n" +
+	"\rlater_changes\x18\x02 \x03(\v2\x1b.qgraph.wire.v1.WatchChangeR\flaterChanges\x12#\n" +
+	"\romits_content\x18\x03 \x01(\bR\fomitsContent\"H\n" +
 	"\tWatchLock\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x15\n" +
@@ -983,41 +1079,43 @@ func file_qgraph_wire_v1_watch_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_watch_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_qgraph_wire_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_qgraph_wire_v1_watch_proto_goTypes = []any{
 	(*WatchRequest)(nil),      // 0: qgraph.wire.v1.WatchRequest
-	(*LiveQuery)(nil),         // 1: qgraph.wire.v1.LiveQuery
-	(*WatchFrame)(nil),        // 2: qgraph.wire.v1.WatchFrame
-	(*MemberEdit)(nil),        // 3: qgraph.wire.v1.MemberEdit
-	(*MemberRun)(nil),         // 4: qgraph.wire.v1.MemberRun
-	(*WatchSubscription)(nil), // 5: qgraph.wire.v1.WatchSubscription
-	(*WatchPush)(nil),         // 6: qgraph.wire.v1.WatchPush
-	(*WatchChange)(nil),       // 7: qgraph.wire.v1.WatchChange
-	(*WatchPage)(nil),         // 8: qgraph.wire.v1.WatchPage
-	(*WatchLock)(nil),         // 9: qgraph.wire.v1.WatchLock
-	(*Query)(nil),             // 10: qgraph.wire.v1.Query
-	(*Item)(nil),              // 11: qgraph.wire.v1.Item
-	(*Failure)(nil),           // 12: qgraph.wire.v1.Failure
-	(*Counter)(nil),           // 13: qgraph.wire.v1.Counter
+	(*HeldObjects)(nil),       // 1: qgraph.wire.v1.HeldObjects
+	(*LiveQuery)(nil),         // 2: qgraph.wire.v1.LiveQuery
+	(*WatchFrame)(nil),        // 3: qgraph.wire.v1.WatchFrame
+	(*MemberEdit)(nil),        // 4: qgraph.wire.v1.MemberEdit
+	(*MemberRun)(nil),         // 5: qgraph.wire.v1.MemberRun
+	(*WatchSubscription)(nil), // 6: qgraph.wire.v1.WatchSubscription
+	(*WatchPush)(nil),         // 7: qgraph.wire.v1.WatchPush
+	(*WatchChange)(nil),       // 8: qgraph.wire.v1.WatchChange
+	(*WatchPage)(nil),         // 9: qgraph.wire.v1.WatchPage
+	(*WatchLock)(nil),         // 10: qgraph.wire.v1.WatchLock
+	(*Query)(nil),             // 11: qgraph.wire.v1.Query
+	(*Item)(nil),              // 12: qgraph.wire.v1.Item
+	(*Failure)(nil),           // 13: qgraph.wire.v1.Failure
+	(*Counter)(nil),           // 14: qgraph.wire.v1.Counter
 }
 var file_qgraph_wire_v1_watch_proto_depIdxs = []int32{
-	1,  // 0: qgraph.wire.v1.WatchRequest.query:type_name -> qgraph.wire.v1.LiveQuery
-	10, // 1: qgraph.wire.v1.LiveQuery.range:type_name -> qgraph.wire.v1.Query
-	11, // 2: qgraph.wire.v1.WatchFrame.items:type_name -> qgraph.wire.v1.Item
-	3,  // 3: qgraph.wire.v1.WatchFrame.members:type_name -> qgraph.wire.v1.MemberEdit
-	12, // 4: qgraph.wire.v1.WatchFrame.failure:type_name -> qgraph.wire.v1.Failure
-	4,  // 5: qgraph.wire.v1.MemberEdit.runs:type_name -> qgraph.wire.v1.MemberRun
-	7,  // 6: qgraph.wire.v1.WatchPush.changes:type_name -> qgraph.wire.v1.WatchChange
-	9,  // 7: qgraph.wire.v1.WatchPush.locks:type_name -> qgraph.wire.v1.WatchLock
-	11, // 8: qgraph.wire.v1.WatchChange.item:type_name -> qgraph.wire.v1.Item
-	13, // 9: qgraph.wire.v1.WatchChange.counters:type_name -> qgraph.wire.v1.Counter
-	8,  // 10: qgraph.wire.v1.WatchChange.page:type_name -> qgraph.wire.v1.WatchPage
-	7,  // 11: qgraph.wire.v1.WatchPage.later_changes:type_name -> qgraph.wire.v1.WatchChange
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 0: qgraph.wire.v1.WatchRequest.query:type_name -> qgraph.wire.v1.LiveQuery
+	1,  // 1: qgraph.wire.v1.WatchRequest.held:type_name -> qgraph.wire.v1.HeldObjects
+	11, // 2: qgraph.wire.v1.LiveQuery.range:type_name -> qgraph.wire.v1.Query
+	12, // 3: qgraph.wire.v1.WatchFrame.items:type_name -> qgraph.wire.v1.Item
+	4,  // 4: qgraph.wire.v1.WatchFrame.members:type_name -> qgraph.wire.v1.MemberEdit
+	13, // 5: qgraph.wire.v1.WatchFrame.failure:type_name -> qgraph.wire.v1.Failure
+	5,  // 6: qgraph.wire.v1.MemberEdit.runs:type_name -> qgraph.wire.v1.MemberRun
+	8,  // 7: qgraph.wire.v1.WatchPush.changes:type_name -> qgraph.wire.v1.WatchChange
+	10, // 8: qgraph.wire.v1.WatchPush.locks:type_name -> qgraph.wire.v1.WatchLock
+	12, // 9: qgraph.wire.v1.WatchChange.item:type_name -> qgraph.wire.v1.Item
+	14, // 10: qgraph.wire.v1.WatchChange.counters:type_name -> qgraph.wire.v1.Counter
+	9,  // 11: qgraph.wire.v1.WatchChange.page:type_name -> qgraph.wire.v1.WatchPage
+	8,  // 12: qgraph.wire.v1.WatchPage.later_changes:type_name -> qgraph.wire.v1.WatchChange
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_watch_proto_init() }
@@ -1027,14 +1125,14 @@ func file_qgraph_wire_v1_watch_proto_init() {
 	}
 	file_qgraph_wire_v1_query_proto_init()
 	file_qgraph_wire_v1_transaction_proto_init()
-	file_qgraph_wire_v1_watch_proto_msgTypes[7].OneofWrappers = []any{}
+	file_qgraph_wire_v1_watch_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_watch_proto_rawDesc), len(file_qgraph_wire_v1_watch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

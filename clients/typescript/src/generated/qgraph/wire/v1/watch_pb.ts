@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/watch.proto.
  */
 export const file_qgraph_wire_v1_watch: GenFile = /*@__PURE__*/
-  fileDesc("ChpxZ3JhcGgvd2lyZS92MS93YXRjaC5wcm90bxIOcWdyYXBoLndpcmUudjEipAEKDFdhdGNoUmVxdWVzdBIKCgJpZBgBIAEoBhIMCgRrZXlzGAIgAygJEhAKCHByZWZpeGVzGAMgAygJEhMKC2ludGVydmFsX21zGAQgASgNEhAKCHBvc2l0aW9uGAUgASgEEhcKD2xvYWRlZF9wb3NpdGlvbhgGIAEoBBIoCgVxdWVyeRgHIAEoCzIZLnFncmFwaC53aXJlLnYxLkxpdmVRdWVyeSKSAQoJTGl2ZVF1ZXJ5Eg0KBXJvb3RzGAEgAygJEg4KBmxhYmVscxgCIAMoCRINCgVkZXB0aBgDIAEoDRINCgVsaW1pdBgEIAEoDRIQCghwcmVmaXhlcxgFIAMoCRIQCghjb3VudGVycxgGIAMoCRIkCgVyYW5nZRgHIAEoCzIVLnFncmFwaC53aXJlLnYxLlF1ZXJ5Iu4BCgpXYXRjaEZyYW1lEgoKAmlkGAEgASgGEhAKCHBvc2l0aW9uGAIgASgEEiMKBWl0ZW1zGAMgAygLMhQucWdyYXBoLndpcmUudjEuSXRlbRISCgpjb25zaXN0ZW50GAQgASgIEhUKDXJlbG9hZF9zaGFyZHMYBSADKA0SKwoHbWVtYmVycxgGIAEoCzIaLnFncmFwaC53aXJlLnYxLk1lbWJlckVkaXQSKAoHZmFpbHVyZRgHIAEoCzIXLnFncmFwaC53aXJlLnYxLkZhaWx1cmUSGwoTaGlnaGVzdF9jb21taXRfdGltZRgIIAEoBCI1CgpNZW1iZXJFZGl0EicKBHJ1bnMYASADKAsyGS5xZ3JhcGgud2lyZS52MS5NZW1iZXJSdW4iRwoJTWVtYmVyUnVuEhIKCmtlcHRfc3RhcnQYASABKA0SEgoKa2VwdF9jb3VudBgCIAEoDRISCgphZGRlZF9rZXlzGAMgAygJIocCChFXYXRjaFN1YnNjcmlwdGlvbhIOCgZzdHJlYW0YASABKAYSFAoMb3BlbnNfc3RyZWFtGAIgASgIEhUKDWNsb3Nlc19zdHJlYW0YAyABKAgSEAoIc2VxdWVuY2UYBCABKAQSDQoFc2hhcmQYBSABKA0SDAoEa2V5cxgGIAMoCRIQCghwcmVmaXhlcxgHIAMoCRIOCgZyZW1vdmUYCCABKAgSFgoOYXNrc19sb2NhdGlvbnMYCSABKAgSEgoKbW92ZWRfa2V5cxgKIAMoCRIQCghwYWdlX2tleRgLIAEoCRIUCgxoYXNfY291bnRlcnMYDCABKAgSEAoIcGFnZV9jdXQYDSABKAQi2gEKCVdhdGNoUHVzaBIOCgZzdHJlYW0YASABKAYSLAoHY2hhbmdlcxgCIAMoCzIbLnFncmFwaC53aXJlLnYxLldhdGNoQ2hhbmdlEhQKDGVuZGVkX3NoYXJkcxgDIAMoDRIQCghzZXF1ZW5jZRgEIAEoBBIOCgZzaGFyZHMYBSADKA0SFgoOcmVzb2x2ZWRfdGltZXMYBiADKAQSKAoFbG9ja3MYByADKAsyGS5xZ3JhcGgud2lyZS52MS5XYXRjaExvY2sSFQoNY2xvc2VzX3N0cmVhbRgIIAEoCCKGAgoLV2F0Y2hDaGFuZ2USIgoEaXRlbRgBIAEoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0SDAoEdGltZRgCIAEoBBITCgtsYXRlc3RfdGltZRgDIAEoBBIZChFhbnN3ZXJlZF9zZXF1ZW5jZRgEIAEoBBIXCgpuZXh0X3NoYXJkGAUgASgNSACIAQESGQoRcmVwbGFjZXNfY291bnRlcnMYBiABKAgSKQoIY291bnRlcnMYCCADKAsyFy5xZ3JhcGgud2lyZS52MS5Db3VudGVyEicKBHBhZ2UYByABKAsyGS5xZ3JhcGgud2lyZS52MS5XYXRjaFBhZ2VCDQoLX25leHRfc2hhcmQiVQoJV2F0Y2hQYWdlEhQKDGhhc19jb3VudGVycxgBIAEoCBIyCg1sYXRlcl9jaGFuZ2VzGAIgAygLMhsucWdyYXBoLndpcmUudjEuV2F0Y2hDaGFuZ2UiNgoJV2F0Y2hMb2NrEgsKA2tleRgBIAEoCRIMCgR0aW1lGAIgASgEEg4KBmlzX2FkZBgDIAEoCEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_query, file_qgraph_wire_v1_transaction]);
+  fileDesc("ChpxZ3JhcGgvd2lyZS92MS93YXRjaC5wcm90bxIOcWdyYXBoLndpcmUudjEizwEKDFdhdGNoUmVxdWVzdBIKCgJpZBgBIAEoBhIMCgRrZXlzGAIgAygJEhAKCHByZWZpeGVzGAMgAygJEhMKC2ludGVydmFsX21zGAQgASgNEhAKCHBvc2l0aW9uGAUgASgEEhcKD2xvYWRlZF9wb3NpdGlvbhgGIAEoBBIoCgVxdWVyeRgHIAEoCzIZLnFncmFwaC53aXJlLnYxLkxpdmVRdWVyeRIpCgRoZWxkGAggASgLMhsucWdyYXBoLndpcmUudjEuSGVsZE9iamVjdHMiLQoLSGVsZE9iamVjdHMSDAoEa2V5cxgBIAMoCRIQCgh2ZXJzaW9ucxgCIAMoBiKSAQoJTGl2ZVF1ZXJ5Eg0KBXJvb3RzGAEgAygJEg4KBmxhYmVscxgCIAMoCRINCgVkZXB0aBgDIAEoDRINCgVsaW1pdBgEIAEoDRIQCghwcmVmaXhlcxgFIAMoCRIQCghjb3VudGVycxgGIAMoCRIkCgVyYW5nZRgHIAEoCzIVLnFncmFwaC53aXJlLnYxLlF1ZXJ5IoMCCgpXYXRjaEZyYW1lEgoKAmlkGAEgASgGEhAKCHBvc2l0aW9uGAIgASgEEiMKBWl0ZW1zGAMgAygLMhQucWdyYXBoLndpcmUudjEuSXRlbRISCgpjb25zaXN0ZW50GAQgASgIEhUKDXJlbG9hZF9zaGFyZHMYBSADKA0SEwoLcmVsb2FkX2tleXMYCSADKAkSGwoTaGlnaGVzdF9jb21taXRfdGltZRgIIAEoBBIrCgdtZW1iZXJzGAYgASgLMhoucWdyYXBoLndpcmUudjEuTWVtYmVyRWRpdBIoCgdmYWlsdXJlGAcgASgLMhcucWdyYXBoLndpcmUudjEuRmFpbHVyZSI1CgpNZW1iZXJFZGl0EicKBHJ1bnMYASADKAsyGS5xZ3JhcGgud2lyZS52MS5NZW1iZXJSdW4iRwoJTWVtYmVyUnVuEhIKCmtlcHRfc3RhcnQYASABKA0SEgoKa2VwdF9jb3VudBgCIAEoDRISCgphZGRlZF9rZXlzGAMgAygJIp0CChFXYXRjaFN1YnNjcmlwdGlvbhIOCgZzdHJlYW0YASABKAYSFAoMb3BlbnNfc3RyZWFtGAIgASgIEhUKDWNsb3Nlc19zdHJlYW0YAyABKAgSEAoIc2VxdWVuY2UYBCABKAQSDQoFc2hhcmQYBSABKA0SDAoEa2V5cxgGIAMoCRIQCghwcmVmaXhlcxgHIAMoCRIOCgZyZW1vdmUYCCABKAgSFgoOYXNrc19sb2NhdGlvbnMYCSABKAgSEgoKbW92ZWRfa2V5cxgKIAMoCRIQCghwYWdlX2tleRgLIAEoCRIUCgxoYXNfY291bnRlcnMYDCABKAgSEAoIcGFnZV9jdXQYDSABKAQSFAoMcGFnZV92ZXJzaW9uGA4gASgEItoBCglXYXRjaFB1c2gSDgoGc3RyZWFtGAEgASgGEiwKB2NoYW5nZXMYAiADKAsyGy5xZ3JhcGgud2lyZS52MS5XYXRjaENoYW5nZRIUCgxlbmRlZF9zaGFyZHMYAyADKA0SEAoIc2VxdWVuY2UYBCABKAQSDgoGc2hhcmRzGAUgAygNEhYKDnJlc29sdmVkX3RpbWVzGAYgAygEEigKBWxvY2tzGAcgAygLMhkucWdyYXBoLndpcmUudjEuV2F0Y2hMb2NrEhUKDWNsb3Nlc19zdHJlYW0YCCABKAgihgIKC1dhdGNoQ2hhbmdlEiIKBGl0ZW0YASABKAsyFC5xZ3JhcGgud2lyZS52MS5JdGVtEgwKBHRpbWUYAiABKAQSEwoLbGF0ZXN0X3RpbWUYAyABKAQSGQoRYW5zd2VyZWRfc2VxdWVuY2UYBCABKAQSFwoKbmV4dF9zaGFyZBgFIAEoDUgAiAEBEhkKEXJlcGxhY2VzX2NvdW50ZXJzGAYgASgIEikKCGNvdW50ZXJzGAggAygLMhcucWdyYXBoLndpcmUudjEuQ291bnRlchInCgRwYWdlGAcgASgLMhkucWdyYXBoLndpcmUudjEuV2F0Y2hQYWdlQg0KC19uZXh0X3NoYXJkImwKCVdhdGNoUGFnZRIUCgxoYXNfY291bnRlcnMYASABKAgSMgoNbGF0ZXJfY2hhbmdlcxgCIAMoCzIbLnFncmFwaC53aXJlLnYxLldhdGNoQ2hhbmdlEhUKDW9taXRzX2NvbnRlbnQYAyABKAgiNgoJV2F0Y2hMb2NrEgsKA2tleRgBIAEoCRIMCgR0aW1lGAIgASgEEg4KBmlzX2FkZBgDIAEoCEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_query, file_qgraph_wire_v1_transaction]);
 
 /**
  * WatchRequest opens a watch if it has keys, prefixes or a query. Otherwise it reports the progress of an
@@ -68,6 +68,13 @@ export type WatchRequest = Message<"qgraph.wire.v1.WatchRequest"> & {
    * @generated from field: qgraph.wire.v1.LiveQuery query = 7;
    */
   query?: LiveQuery | undefined;
+
+  /**
+   * set if the watch continues one that has delivered a frame
+   *
+   * @generated from field: qgraph.wire.v1.HeldObjects held = 8;
+   */
+  held?: HeldObjects | undefined;
 };
 
 /**
@@ -76,6 +83,32 @@ export type WatchRequest = Message<"qgraph.wire.v1.WatchRequest"> & {
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_watch, 0);
+
+/**
+ * HeldObjects lists all existing objects of which a client has a copy. They need not be transferred again (H11).
+ *
+ * @generated from message qgraph.wire.v1.HeldObjects
+ */
+export type HeldObjects = Message<"qgraph.wire.v1.HeldObjects"> & {
+  /**
+   * @generated from field: repeated string keys = 1;
+   */
+  keys: string[];
+
+  /**
+   * parallel to keys
+   *
+   * @generated from field: repeated fixed64 versions = 2;
+   */
+  versions: bigint[];
+};
+
+/**
+ * Describes the message qgraph.wire.v1.HeldObjects.
+ * Use `create(HeldObjectsSchema)` to create a new message.
+ */
+export const HeldObjectsSchema: GenMessage<HeldObjects> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_watch, 1);
 
 /**
  * LiveQuery is a watch whose objects the session server selects and loads. Its members are the keys of the
@@ -135,7 +168,7 @@ export type LiveQuery = Message<"qgraph.wire.v1.LiveQuery"> & {
  * Use `create(LiveQuerySchema)` to create a new message.
  */
 export const LiveQuerySchema: GenMessage<LiveQuery> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 1);
+  messageDesc(file_qgraph_wire_v1_watch, 2);
 
 /**
  * WatchFrame has the latest changes of watched keys. They override what the client has read.
@@ -169,11 +202,25 @@ export type WatchFrame = Message<"qgraph.wire.v1.WatchFrame"> & {
 
   /**
    * Changes of the keys with these directory shards were missed. The client discards the items that it has
-   * for those keys and reads them again. The first frame of a watch names all its shards.
+   * for those keys and reads them again. Without WatchRequest.held, the first frame names all shards.
    *
    * @generated from field: repeated uint32 reload_shards = 5;
    */
   reloadShards: number[];
+
+  /**
+   * Of a reload shard that is the directory of any of these keys, only these keys need to be discarded and read.
+   *
+   * @generated from field: repeated string reload_keys = 9;
+   */
+  reloadKeys: string[];
+
+  /**
+   * in a consistent frame; like Response.highest_commit_time (H3)
+   *
+   * @generated from field: uint64 highest_commit_time = 8;
+   */
+  highestCommitTime: bigint;
 
   /**
    * Only for a live query:
@@ -190,13 +237,6 @@ export type WatchFrame = Message<"qgraph.wire.v1.WatchFrame"> & {
    * @generated from field: qgraph.wire.v1.Failure failure = 7;
    */
   failure?: Failure | undefined;
-
-  /**
-   * in a consistent frame; like Response.highest_commit_time (H3)
-   *
-   * @generated from field: uint64 highest_commit_time = 8;
-   */
-  highestCommitTime: bigint;
 };
 
 /**
@@ -204,7 +244,7 @@ export type WatchFrame = Message<"qgraph.wire.v1.WatchFrame"> & {
  * Use `create(WatchFrameSchema)` to create a new message.
  */
 export const WatchFrameSchema: GenMessage<WatchFrame> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 2);
+  messageDesc(file_qgraph_wire_v1_watch, 3);
 
 /**
  * MemberEdit builds a live query's list of members from the previous list.
@@ -223,7 +263,7 @@ export type MemberEdit = Message<"qgraph.wire.v1.MemberEdit"> & {
  * Use `create(MemberEditSchema)` to create a new message.
  */
 export const MemberEditSchema: GenMessage<MemberEdit> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 3);
+  messageDesc(file_qgraph_wire_v1_watch, 4);
 
 /**
  * MemberRun appends kept_count members from the index kept_start of the previous list, and then added_keys.
@@ -252,7 +292,7 @@ export type MemberRun = Message<"qgraph.wire.v1.MemberRun"> & {
  * Use `create(MemberRunSchema)` to create a new message.
  */
 export const MemberRunSchema: GenMessage<MemberRun> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 4);
+  messageDesc(file_qgraph_wire_v1_watch, 5);
 
 /**
  * WatchSubscription changes what a leader pushes to a session server.
@@ -305,7 +345,8 @@ export type WatchSubscription = Message<"qgraph.wire.v1.WatchSubscription"> & {
   remove: boolean;
 
   /**
-   * the leader answers each movable key with a WatchChange that has answered_sequence (P5)
+   * The leader answers each key with a WatchChange that has answered_sequence, and the body's version or next_shard (P5).
+   * Before cluster version 3 it may answer only movable keys, and without versions.
    *
    * @generated from field: bool asks_locations = 9;
    */
@@ -338,6 +379,13 @@ export type WatchSubscription = Message<"qgraph.wire.v1.WatchSubscription"> & {
    * @generated from field: uint64 page_cut = 13;
    */
   pageCut: bigint;
+
+  /**
+   * if the body has this version, the page omits its content
+   *
+   * @generated from field: uint64 page_version = 14;
+   */
+  pageVersion: bigint;
 };
 
 /**
@@ -345,7 +393,7 @@ export type WatchSubscription = Message<"qgraph.wire.v1.WatchSubscription"> & {
  * Use `create(WatchSubscriptionSchema)` to create a new message.
  */
 export const WatchSubscriptionSchema: GenMessage<WatchSubscription> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 5);
+  messageDesc(file_qgraph_wire_v1_watch, 6);
 
 /**
  * WatchPush is what a leader sends a session server periodically. Its fields apply in order.
@@ -406,7 +454,7 @@ export type WatchPush = Message<"qgraph.wire.v1.WatchPush"> & {
  * Use `create(WatchPushSchema)` to create a new message.
  */
 export const WatchPushSchema: GenMessage<WatchPush> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 6);
+  messageDesc(file_qgraph_wire_v1_watch, 7);
 
 /**
  * @generated from message qgraph.wire.v1.WatchChange
@@ -472,7 +520,7 @@ export type WatchChange = Message<"qgraph.wire.v1.WatchChange"> & {
  * Use `create(WatchChangeSchema)` to create a new message.
  */
 export const WatchChangeSchema: GenMessage<WatchChange> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 7);
+  messageDesc(file_qgraph_wire_v1_watch, 8);
 
 /**
  * WatchPage marks a key's state at its position among the stream's changes. WatchChange.latest_time is at least
@@ -492,6 +540,13 @@ export type WatchPage = Message<"qgraph.wire.v1.WatchPage"> & {
    * @generated from field: repeated qgraph.wire.v1.WatchChange later_changes = 2;
    */
   laterChanges: WatchChange[];
+
+  /**
+   * see page_version
+   *
+   * @generated from field: bool omits_content = 3;
+   */
+  omitsContent: boolean;
 };
 
 /**
@@ -499,7 +554,7 @@ export type WatchPage = Message<"qgraph.wire.v1.WatchPage"> & {
  * Use `create(WatchPageSchema)` to create a new message.
  */
 export const WatchPageSchema: GenMessage<WatchPage> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 8);
+  messageDesc(file_qgraph_wire_v1_watch, 9);
 
 /**
  * WatchLock is an undecided write, whose commit time will be at least time.
@@ -530,5 +585,5 @@ export type WatchLock = Message<"qgraph.wire.v1.WatchLock"> & {
  * Use `create(WatchLockSchema)` to create a new message.
  */
 export const WatchLockSchema: GenMessage<WatchLock> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_watch, 9);
+  messageDesc(file_qgraph_wire_v1_watch, 10);
 
