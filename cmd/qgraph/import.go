@@ -41,6 +41,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringArrayVar(&options.Types, "type", nil, "`FIELD=TYPE` converts a field to string, integer, number, decimal-comma, boolean, objectid or json; repeat it for several")
 	flags.StringArrayVar(&options.NullTexts, "null", nil, "the `TEXT` of an unquoted cell that is a missing value, such as NA; repeat it for several")
 	flags.StringVar(&options.Duplicates, "duplicates", importer.DuplicatesRefuse, "for different rows with one key: refuse, last (the last row wins) or merge (join their references)")
+	skipsPlacement := flags.Bool("no-placement", false, "write each row at once, without a temporary file; objects that references link then start on different shards")
 	command.MarkFlagsMutuallyExclusive("key-field", "key-template")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		for _, name := range []string{"key-field", "key-template", "delete-field", "group-field"} {
@@ -60,30 +61,36 @@ func newImportCommand() *cobra.Command {
 			defer file.Close()
 			input = file
 		}
-		return importObjects(ctx, connected, newInterruptibleReader(ctx, input), options, progress)
+		return importObjects(ctx, connected, newInterruptibleReader(ctx, input), options, *skipsPlacement, progress)
 	})
 	return command
 }
 
-func importObjects(ctx context.Context, connected *session.Session, input io.Reader, options importer.Options, progress *progressPrinter) (string, error) {
+func importObjects(ctx context.Context, connected *session.Session, input io.Reader, options importer.Options, skipsPlacement bool, progress *progressPrinter) (string, error) {
 	progress.Start("importing objects", -1)
 	loader, err := bulk.NewLoader(ctx, connected, txn.Options{}, progress.Advance)
 	if err != nil {
 		return "", err
 	}
 	defer loader.Close()
+	placer := bulk.NewPlacingLoader(loader)
+	defer placer.Close()
+	queueObject := placer.Add
+	if skipsPlacement {
+		queueObject = loader.Add
+	}
 	badRowCount, deletionCount := 0, int64(0)
 	addObject := func(object bulk.Object) error {
 		if object.IsDeleted {
 			deletionCount++
 		}
-		return loader.Add(object)
+		return queueObject(object)
 	}
 	err = importer.Read(input, options, importer.Handler{HandleObject: addObject, HandleNotice: progress.Report, HandleBadRow: func(err error) {
 		badRowCount++
 		progress.Report(err.Error())
 	}})
-	err = cmp.Or(err, loader.Flush()) // the rows before a fatal one are written too
+	err = cmp.Or(err, placer.Finish()) // the rows before a fatal one are written too
 	count := progress.finish()
 	summary := fmt.Sprintf("imported %d objects", count-deletionCount)
 	if options.Duplicates == importer.DuplicatesLast {

@@ -100,7 +100,7 @@ func (l *Loader) writeInOrder(objects []queuedObject) error {
 func (l *Loader) writeFirstRows(objects []queuedObject) (unwritten []queuedObject, _ error) {
 	var firstRows []queuedObject
 	for _, rows := range groupByKey(objects) {
-		firstCount := 1 + slices.IndexFunc(rows, func(row queuedObject) bool { return !row.isDeleted })
+		firstCount := 1 + slices.IndexFunc(rows, func(row queuedObject) bool { return row.kind != rowDelete })
 		if firstCount < len(rows) {
 			firstRows, rows = append(firstRows, rows[:firstCount]...), rows[firstCount:]
 		}

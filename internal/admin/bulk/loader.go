@@ -39,13 +39,41 @@ type Object struct {
 	IsDeleted bool
 }
 
+func (o Object) encode() *wire.SnapshotObject {
+	encoded := &wire.SnapshotObject{Key: o.Key, Content: txn.EncodeContent(o.Value, o.Refs), Counters: o.Counters}
+	if o.Group != "" {
+		encoded.Placement = &wire.Placement{Group: keyspace.HashGroup(o.Group), IsDeclared: true}
+	}
+	return encoded
+}
+
+// rowKind is what happens to the object of a row.
+type rowKind byte
+
+const (
+	rowPut rowKind = iota
+	rowPutWithCounters
+	rowDelete
+	rowGroupOnly // the object gets a group, if it exists and has none
+	rowLinksOnly // another loader writes it
+)
+
+func (o Object) getKind() rowKind {
+	switch {
+	case o.IsDeleted:
+		return rowDelete
+	case o.ReplacesCounters:
+		return rowPutWithCounters
+	}
+	return rowPut
+}
+
 // queuedObject has one buffer for an object, so that it keeps none of its input alive.
 type queuedObject struct {
-	encoded          []byte // a wire.SnapshotObject
-	rowNumber        uint64 // ascends in the order of the input
-	sizeBytes        int32  // with the overheads
-	replacesCounters bool
-	isDeleted        bool
+	encoded   []byte // a wire.SnapshotObject
+	rowNumber uint64 // ascends in the order of the input
+	sizeBytes int32  // with the overheads
+	kind      rowKind
 }
 
 func sumObjectSizes(objects []queuedObject) (sizeBytes int) {
@@ -59,21 +87,26 @@ func sumObjectSizes(objects []queuedObject) (sizeBytes int) {
 func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChange) error {
 	var object wire.SnapshotObject
 	err := object.UnmarshalVTUnsafe(o.encoded)
-	if o.isDeleted {
+	if o.kind == rowDelete {
 		if keyspace.IsMovable(object.Key) { // a later Put of tx would keep the stored group
 			groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, IsDeclared: true}
 		}
 		return cmp.Or(err, tx.Delete(object.Key))
 	}
-	if o.replacesCounters {
+	if o.kind == rowPutWithCounters {
 		err = cmp.Or(err, tx.Delete(object.Key))
 	}
-	err = cmp.Or(err, tx.PutEncoded(object.Key, object.Content))
+	if o.kind != rowGroupOnly {
+		err = cmp.Or(err, tx.PutEncoded(object.Key, object.Content))
+	}
 	for _, counter := range object.Counters {
 		err = cmp.Or(err, tx.Add(object.Key, counter.Name, counter.Value))
 	}
-	if placement := object.Placement; placement.GetGroup() != 0 {
-		groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared}
+	// An automatic group replaces none that the object has, or that an earlier row has set or removed.
+	if placement := object.Placement; placement.GetGroup() != 0 && (placement.IsDeclared || groupChanges[object.Key] == nil) {
+		groupChanges[object.Key] = &wire.GroupChange{
+			Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared, IsInitial: !placement.IsDeclared,
+		}
 	}
 	if change := groupChanges[object.Key]; change != nil { // tx.Delete discards an earlier call
 		err = cmp.Or(err, tx.ChangeGroup(change))
@@ -91,6 +124,7 @@ type Loader struct {
 	ctx            context.Context
 	fail           context.CancelCauseFunc
 	engine         *txn.Engine
+	shardCount     uint32
 	options        txn.Options
 	reportProgress func(objectCount int)
 	batcher        *Batcher[queuedObject]
@@ -109,12 +143,21 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 		return nil, err
 	}
 	options.IsBackground = true
-	l := &Loader{engine: connected.Engine, options: options, reportProgress: reportProgress}
+	return newLoader(ctx, connected.Engine, sessionServer.ShardCount, options, reportProgress), nil
+}
+
+// newSibling returns a Loader whose objects are not reported, and whose failure does not end l.
+func (l *Loader) newSibling() *Loader {
+	return newLoader(l.ctx, l.engine, l.shardCount, l.options, func(int) {})
+}
+
+func newLoader(ctx context.Context, engine *txn.Engine, shardCount uint32, options txn.Options, reportProgress func(objectCount int)) *Loader {
+	l := &Loader{engine: engine, shardCount: shardCount, options: options, reportProgress: reportProgress}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	l.unfinished.SetLimit(maxUnfinishedBatches)
 	window := newCongestionWindow()
 	var lastEmitted [BlockCount]*sync.WaitGroup // the batches that each block has emitted last
-	l.batcher = NewBatcher(sessionServer.ShardCount, func(blockIndex int, batches [][]queuedObject) bool {
+	l.batcher = NewBatcher(shardCount, func(blockIndex int, batches [][]queuedObject) bool {
 		previous, emitted := lastEmitted[blockIndex], new(sync.WaitGroup)
 		lastEmitted[blockIndex] = emitted
 		emitted.Add(len(batches))
@@ -143,7 +186,7 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 		}
 		return l.ctx.Err() == nil
 	})
-	return l, nil
+	return l
 }
 
 // writeBatch returns the last objects, which are not known to be committed, with an error.
@@ -182,25 +225,19 @@ func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _
 }
 
 // Add queues a copy of object. It returns the error of any earlier batch.
-func (l *Loader) Add(object Object) error {
-	encoded := &wire.SnapshotObject{Key: object.Key, Content: txn.EncodeContent(object.Value, object.Refs), Counters: object.Counters}
-	if object.Group != "" {
-		encoded.Placement = &wire.Placement{Group: keyspace.HashGroup(object.Group), IsDeclared: true}
-	}
-	return l.queueObject(encoded, object.ReplacesCounters, object.IsDeleted)
-}
+func (l *Loader) Add(object Object) error { return l.queueObject(object.encode(), object.getKind()) }
 
 // AddEncoded is Add for an object with encoded content.
 func (l *Loader) AddEncoded(object *wire.SnapshotObject, replacesCounters bool) error {
-	return l.queueObject(object, replacesCounters, false)
+	return l.queueObject(object, Object{ReplacesCounters: replacesCounters}.getKind())
 }
 
-func (l *Loader) queueObject(object *wire.SnapshotObject, replacesCounters, isDeleted bool) error {
+func (l *Loader) queueObject(object *wire.SnapshotObject, kind rowKind) error {
 	encoded := wire.Encode(object)
 	// A transaction's size counts the key once per counter.
 	size := objectOverheadBytes + len(encoded) + len(object.Counters)*len(object.Key) + max(len(object.Counters)-1, 0)*counterOverheadBytes
 	l.rowCount++
-	l.batcher.Add(object.Key, object.Placement.GetGroup(), queuedObject{encoded, l.rowCount, int32(size), replacesCounters, isDeleted}, size)
+	l.batcher.Add(object.Key, object.Placement.GetGroup(), queuedObject{encoded, l.rowCount, int32(size), kind}, size)
 	if l.deferred.isFull() {
 		return l.Flush()
 	}

@@ -15,6 +15,8 @@ import (
 	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/dispatch"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/fleet"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
@@ -98,34 +100,46 @@ func (d *driver) prepareData(ctx context.Context) (*LoadResult, error) {
 	return result, d.bulkClients.get(0).Update(ctx, func(tx *qgraph.Tx) error { return qgraph.PutJSON(tx, descriptionKey, d.DataSet) })
 }
 
+// loadFleet writes this part of the data set as "qgraph import" does.
 func (d *driver) loadFleet(ctx context.Context, clearCounters bool) (*LoadResult, error) {
 	start, end := d.Part.getRange(d.DataSet.CountObjects())
 	bar, startTime := d.newProgressBar("loading", end-start), time.Now()
-	err := processInBulk(ctx, d, d.batchByShard(start, end), func(ctx context.Context, client *qgraph.Client, batch []fleet.Object) error {
-		err := client.Update(ctx, func(tx *qgraph.Tx) error {
-			for _, object := range batch {
-				key := d.formatKey(object)
-				if clearCounters && object.Kind != fleet.Shipment {
-					if err := tx.Delete(key); err != nil {
-						return err
-					}
-				}
-				if err := tx.Put(key, fleet.NewValue(object.Kind, d.DataSet.GetInitialField(object)), d.listInitialRefs(object)...); err != nil {
-					return err
-				}
-				if err := d.getSchema().DeclareGroup(tx, key, d.formatInitialDepotKey(object)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err == nil {
-			_ = bar.Add(len(batch)) // progress is optional
+	connected, err := session.Connect(ctx, session.Config{Addresses: d.Client.Addresses, TLS: d.Client.TLS, Token: d.Client.Token, TokenSource: d.Client.TokenSource})
+	if err != nil {
+		return nil, err
+	}
+	defer connected.Close()
+	loader, err := bulk.NewLoader(ctx, connected, txn.Options{}, func(count int) { _ = bar.Add(count) }) // progress is optional
+	if err != nil {
+		return nil, err
+	}
+	defer loader.Close()
+	placer := bulk.NewPlacingLoader(loader)
+	defer placer.Close()
+	for id := int64(0); id < d.DataSet.CountObjects() && err == nil; id++ {
+		object := d.DataSet.GetObject(id)
+		if id >= start && id < end {
+			err = placer.Add(d.buildInitialObject(object, clearCounters))
+		} else if refs := d.listInitialRefs(object); len(refs) > 0 && !d.DataSet.HasGroups {
+			err = placer.AddLinks(d.formatKey(object), refs)
 		}
-		return err
-	})
+	}
+	if err == nil {
+		err = placer.Finish()
+	}
 	seconds := time.Since(startTime).Seconds()
 	return &LoadResult{ObjectCount: end - start, Seconds: seconds, PerSecond: generator.Divide(float64(end-start), seconds)}, err
+}
+
+func (d *driver) buildInitialObject(object fleet.Object, clearCounters bool) bulk.Object {
+	built := bulk.Object{
+		Key: d.formatKey(object), Value: fleet.NewValue(object.Kind, d.DataSet.GetInitialField(object)), Refs: d.listInitialRefs(object),
+		ReplacesCounters: clearCounters && object.Kind != fleet.Shipment,
+	}
+	if d.DataSet.HasGroups {
+		built.Group = d.formatInitialDepotKey(object)
+	}
+	return built
 }
 
 // checkData tallies this part of the data set. Nothing may write to it meanwhile.

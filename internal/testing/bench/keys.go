@@ -3,8 +3,8 @@ package bench
 import (
 	"fmt"
 
-	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/dispatch"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/fleet"
 )
@@ -37,13 +37,13 @@ func (d *driver) formatInitialDepotKey(object fleet.Object) string {
 }
 
 // newRef returns a reference to object, labelled with its kind.
-func (d *driver) newRef(object fleet.Object) qgraph.Ref {
-	return qgraph.Ref{Label: object.Kind.String(), Key: d.formatKey(object)}
+func (d *driver) newRef(object fleet.Object) txn.Ref {
+	return txn.Ref{Label: object.Kind.String(), Key: d.formatKey(object)}
 }
 
 func (d *driver) isLinked(shipment int64) bool { return d.getSchema().IsLinked(shipment) }
 
-func (d *driver) listInitialRefs(object fleet.Object) (refs []qgraph.Ref) {
+func (d *driver) listInitialRefs(object fleet.Object) (refs []txn.Ref) {
 	switch {
 	case !d.DataSet.HasReferences:
 	case object.Kind == fleet.Depot:
