@@ -54,7 +54,7 @@ func TestImportPlacesLinkedObjectsTogether(t *testing.T) {
 	if !maps.Equal(readGroups(t, target), groups) {
 		t.Error("the groups differ after a restore")
 	}
-	if count := getStatusReport(t, target.GetAddresses()[0]).Servers[0].Counters["objects_moved"]; count > uint64(len(groups)) {
-		t.Errorf("the restore has moved %d objects, expected at most one creation for each of %d", count, len(groups))
+	if count := getStatusReport(t, target.GetAddresses()[0]).Servers[0].Counters["objects_moved"]; count > 0 {
+		t.Errorf("the restore has moved %d objects, expected it to create each in its group", count)
 	}
 }
