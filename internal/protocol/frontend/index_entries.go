@@ -16,8 +16,6 @@ type indexedCommit struct {
 	repeatable *wire.Commit
 }
 
-var wrongGuess = &wire.Failure{Code: wire.Code_CODE_RETRY, HasWrongEntries: true, Message: "a blind write may release a unique value"}
-
 var outdatedCatalog = &wire.Failure{Code: wire.Code_CODE_RETRY, HasWrongEntries: true, Message: "an index is being created or dropped"}
 
 // indexAndCommit adds the index entries that commit changes (H10), and starts it.
@@ -31,11 +29,8 @@ func (cs *commitService) indexAndCommit(op *operation, commit *wire.Commit, plan
 		cs.startCommit(op, commit, plan, indexed)
 		return
 	}
-	// A wrong guess would end the advisory lock, and the next run would meet its next holder.
-	if lock := cs.locks.findGrantedLock(commit.Transaction); lock != nil {
-		if indexed.entries.StopGuessing(); indexed.entries.BuildRead() != nil {
-			cs.locks.extendLock(lock)
-		}
+	if lock := cs.locks.findGrantedLock(commit.Transaction); lock != nil && indexed.entries.BuildRead() != nil {
+		cs.locks.extendLock(lock)
 	}
 	cs.readReplacedBodies(op, commit, plan, indexed)
 }
@@ -118,7 +113,6 @@ func (cs *commitService) handleIndexRefusal(op *operation, failure *wire.Failure
 	case failure.HasWrongEntries && commit != nil:
 		entries = cs.planEntries(op, commit)
 		if entries != nil {
-			entries.StopGuessing()
 			entries.AddBodies(failure.Items)
 		}
 		cs.readReplacedBodies(op, commit, pending.plan, indexedCommit{entries: entries})
@@ -133,10 +127,8 @@ func (cs *commitService) handleIndexRefusal(op *operation, failure *wire.Failure
 
 // reportViolation refuses a commit because of a unique index, if the bodies that led to that are current (S8).
 func (cs *commitService) reportViolation(op *operation, plan relocation.Result, entries *indexing.Plan, failure *wire.Failure) {
-	reads, isGuessed := entries.AppendViolationReads(plan.MoveReads, failure.UniqueViolation)
-	if isGuessed {
-		reads, failure = nil, wrongGuess
-	} else if op.session.canRead != nil {
+	reads := entries.AppendViolationReads(plan.MoveReads, failure.UniqueViolation)
+	if op.session.canRead != nil {
 		failure = failure.HideExistingKey(op.session.canRead)
 	}
 	cs.refuseAfterValidation(op, reads, failure)

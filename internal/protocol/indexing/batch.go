@@ -32,7 +32,7 @@ type batchCheck struct {
 func (c *batchCheck) mayHideViolation(write *wire.Write, hint *wire.WriteIndexing) bool {
 	isConstraint := func(x *index.Index) bool { return x.IsConstraint() && x.CoversKey(write.Key) }
 	switch {
-	case !slices.ContainsFunc(c.catalog.ListIndexes(), isConstraint), len(write.RefEdits) > 0 && !dependsOnEdits(c.catalog, write, true):
+	case !slices.ContainsFunc(c.catalog.ListIndexes(), isConstraint), len(write.RefEdits) > 0 && !dependsOnEdits(c.catalog, write):
 		return false
 	case !c.isDescribed || hint.GetOmitsOverwritten():
 		return true

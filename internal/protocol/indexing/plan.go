@@ -1,7 +1,7 @@
 // Package indexing adds the writes of index entries to a commit (H10, P7).
 //
-// The entries of a write follow from the body that it replaces. The front end takes that from the client's hint or
-// reads it, or else guesses that no entry changes. The object's leader checks the result in each case.
+// The entries of a write follow from the body that it replaces. The front end takes that from the client's hint, or
+// else reads it. The object's leader checks the result in each case.
 package indexing
 
 import (
@@ -14,12 +14,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-const (
-	// maxGuessCount is the most writes of one commit that are guessed. A bulk load changes entries nearly always.
-	maxGuessCount = 16
-	// maxEntryBytes bounds the entries that one commit changes.
-	maxEntryBytes = index.MaxChangedEntryBytes
-)
+// maxEntryBytes bounds the entries that one commit changes.
+const maxEntryBytes = index.MaxChangedEntryBytes
 
 // Plan has the entry writes of one commit. A nil Plan has none, and needs no read.
 type Plan struct {
@@ -28,7 +24,7 @@ type Plan struct {
 	// failure is the first reason to refuse the commit.
 	failure *wire.Failure
 
-	// unknownWrites replace bodies that are not known. They are guesses, unless the bodies are read.
+	// unknownWrites replace bodies that have to be read.
 	unknownWrites []unknownWrite
 	// bodyReads has the reads from which entries were derived.
 	bodyReads []*wire.Part
@@ -44,8 +40,7 @@ type Plan struct {
 
 type unknownWrite struct {
 	*wire.Write
-	shard     uint32
-	needsRead bool
+	shard uint32
 }
 
 // NewPlan derives the entries that need no read, and replaces the hints in commit. knownVersion is that of the
@@ -73,31 +68,20 @@ func NewPlan(catalog *index.Catalog, commit *wire.Commit, knownVersion uint64, s
 			if previous := hint.GetPrevious(); previous != nil {
 				p.deriveEntries(write, previous.BuildBody(write.Content))
 			} else {
-				needsRead := commit.RetryCount > 0 || write.Delete || dependsOnEdits(catalog, write, false)
-				p.unknownWrites = append(p.unknownWrites, unknownWrite{write, part.Shard, needsRead})
+				p.unknownWrites = append(p.unknownWrites, unknownWrite{write, part.Shard})
 			}
 		}
-	}
-	if p != nil && len(p.unknownWrites) > maxGuessCount {
-		p.StopGuessing()
 	}
 	return p
 }
 
-// dependsOnEdits reports whether the reference edits of write can change its entries, or only those in constraints.
-func dependsOnEdits(catalog *index.Catalog, write *wire.Write, isConstraintsOnly bool) bool {
+// dependsOnEdits reports whether the reference edits of write can change its entries in constraints.
+func dependsOnEdits(catalog *index.Catalog, write *wire.Write) bool {
 	return slices.ContainsFunc(write.RefEdits, func(edit *wire.RefEdit) bool {
 		return slices.ContainsFunc(catalog.ListIndexes(), func(x *index.Index) bool {
-			return (!isConstraintsOnly || x.IsConstraint()) && x.CoversKey(write.Key) && x.DependsOnLabel(edit.Ref.Label)
+			return x.IsConstraint() && x.CoversKey(write.Key) && x.DependsOnLabel(edit.Ref.Label)
 		})
 	})
-}
-
-// StopGuessing makes BuildRead include every body that is not known.
-func (p *Plan) StopGuessing() {
-	for i := range p.unknownWrites {
-		p.unknownWrites[i].needsRead = true
-	}
 }
 
 // BuildRead returns the request for the bodies that AddBodies still needs, or nil.
@@ -106,12 +90,10 @@ func (p *Plan) BuildRead() (request *wire.ReadRequest) {
 		return nil
 	}
 	for _, write := range p.unknownWrites {
-		if write.needsRead {
-			if request == nil {
-				request = &wire.ReadRequest{SkipsCache: true}
-			}
-			request.Keys, request.Locations = append(request.Keys, write.Key), append(request.Locations, wire.EncodeLocation(write.shard))
+		if request == nil {
+			request = &wire.ReadRequest{SkipsCache: true}
 		}
+		request.Keys, request.Locations = append(request.Keys, write.Key), append(request.Locations, wire.EncodeLocation(write.shard))
 	}
 	return request
 }
@@ -255,11 +237,10 @@ func (p *Plan) RemoveAddedVersions(versions []uint64) []uint64 {
 	return versions
 }
 
-// AppendViolationReads appends the reads that must be current for violation to be real. isGuessed is set if it
-// may be due to a guess: the commit may release the entry after all.
-func (p *Plan) AppendViolationReads(parts []*wire.Part, violation *wire.UniqueViolation) (_ []*wire.Part, isGuessed bool) {
+// AppendViolationReads appends the reads that must be current for violation to be real.
+func (p *Plan) AppendViolationReads(parts []*wire.Part, violation *wire.UniqueViolation) []*wire.Part {
 	if p == nil {
-		return parts, false
+		return parts
 	}
 	for _, read := range p.bodyReads {
 		for _, body := range read.Reads {
@@ -269,5 +250,5 @@ func (p *Plan) AppendViolationReads(parts []*wire.Part, violation *wire.UniqueVi
 			}
 		}
 	}
-	return parts, slices.ContainsFunc(p.unknownWrites, func(write unknownWrite) bool { return write.Key == violation.ExistingKey })
+	return parts
 }

@@ -103,7 +103,6 @@ var Bugs = []Bug{
 	{"batch_overwrites_violation", "protocol/indexing/plan.go", "commit.IsBatch && batch.", "false && batch."},
 	{"batch_merges_builders_entries", "protocol/indexing/plan.go", "commit.IsBatch && index.IsEntryKey", "false && index.IsEntryKey"},
 	{"batch_transfers_unique_value", "protocol/indexing/plan.go", "commit.IsBatch && slices.", "false && slices."},
-	{"violation_follows_guess", "protocol/frontend/index_entries.go", "if isGuessed {", "if isGuessed && false {"},
 	{"backfill_lists_bodies", "server/indexbuilder/round.go", "ListsDirectory: true", "ListsDirectory: false"},
 	{"backfill_is_not_validated", "server/indexbuilder/round.go", "entries, err := r.readEntries(tx, objects, maxEntryCount)", `var entries []entry
 		err := r.runTransaction(ctx, txn.Options{ReadOnly: true}, func(view *txn.Tx) (err error) {

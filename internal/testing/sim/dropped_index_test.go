@@ -18,7 +18,6 @@ func TestDroppedIndexRefusesNoCommit(t *testing.T) {
 	for _, target := range listNumberedKeys("target/", 20000) {
 		refs = append(refs, txn.Ref{Label: "to", Key: target})
 	}
-	// With fewer blind writes, the front end would guess that no entry changes, and send a Prepare.
 	putPadding := applyToKeys(listNumberedKeys("padding/", 32), func(tx *txn.Tx, key string) error { return tx.Put(key, nil) })
 	for _, test := range []struct {
 		definition  *wire.IndexDefinition

@@ -114,7 +114,7 @@ func TestDeletionOfLargeObjectsKeepsBoundedContent(t *testing.T) {
 	}
 }
 
-// A blind write is first guessed to change no entry. The leader must refuse that guess also for a body that it has not kept.
+// The leader checks a blind write's entries also against a body that it has not kept.
 func TestBlindWritesOfLargeObjectsChangeTheirEntries(t *testing.T) {
 	t.Parallel()
 	s, keys := startClusterWithCache(t, 1<<20), listNumberedKeys("indexed/", 6)

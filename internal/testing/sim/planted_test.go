@@ -53,7 +53,6 @@ var quickerTests = map[string]string{
 
 	"expiry_trusts_its_scan":              "TestExpiryKeepsRenewedObjects",
 	"batch_merges_builders_entries":       "TestUniqueBuildFailsIfItsTransactionsShareABatch",
-	"violation_follows_guess":             "TestBlindWriteReleasesAUniqueValue",
 	"dropped_index_passes_validation":     "TestDropFailsTheValidationOfAnIndexRead",
 	"catalog_is_published_early":          "TestIndexesUnderRandomFaults",
 	"unique_entry_is_deleted_for_any_key": "TestIndexesUnderRandomFaults",
