@@ -60,8 +60,11 @@ func (s *Sequencer) Add(t *Transaction, now time.Duration) {
 	s.lastNumber++
 	t.number = s.lastNumber
 	q := s.queuesByKey[t.Key]
+	if t.Connection != 0 {
+		q = s.openQueue(t.Key)
+	}
 	switch {
-	case q == nil || !q.isContended:
+	case t.Connection == 0 && (q == nil || !q.isContended):
 		s.startRun(t)
 	case !q.admits(t, now):
 		s.finish(t, Overloaded)
@@ -212,7 +215,7 @@ func (s *Sequencer) Advance(now time.Duration) {
 	for _, q := range slices.Clone(s.queues) {
 		s.expireWaiters(q)
 		s.abandonStalledBatches(q)
-		if q.turn != nil && now-q.turnStartedAt > s.getStallTimeout() {
+		if q.turn != nil && now-q.turnStartedAt > s.getStallTimeout()+q.turn.Lease {
 			q.turn = nil
 		}
 		s.advanceQueue(q)
