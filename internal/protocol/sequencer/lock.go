@@ -79,7 +79,7 @@ func (s *Sequencer) requestLock(q *queue) {
 			return true
 		default:
 			t.lock, lock.members = lock, append(lock.members, t)
-			request.RunUs += uint32((t.RunTime + t.Lease).Microseconds())
+			request.RunUs += uint32(t.RunTime.Microseconds())
 			keys.addAccesses(request, t.Accesses)
 		}
 		return false
@@ -144,7 +144,7 @@ func (s *Sequencer) FinishLockRequest(lock *Lock, grant *wire.LockGrant, items [
 	} else {
 		// The other half of the lease is for the last run and the commit.
 		lock.state, lock.grant = lockGranted, grant
-		lock.closesAt = now + min(time.Duration(grant.LeaseUs)*time.Microsecond/2, s.getStallTimeout()+time.Duration(lock.Request.RunUs)*time.Microsecond)
+		lock.closesAt = now + min(time.Duration(grant.LeaseUs)*time.Microsecond/2, s.getStallTimeout())
 		s.addCopies(q, items)
 		for _, t := range q.waiting {
 			t.deferralCount = 0

@@ -31,10 +31,6 @@ type queue struct {
 	turn          *Transaction
 	turnStartedAt time.Duration
 
-	// The current grant covers up to grantRoom further transactions of grantConnection, up to grantNumber.
-	grantConnection, grantNumber uint64
-	grantRoom                    int
-
 	batches []*Batch // unfinished
 	open    *Batch   // the element of batches that takes further members, or nil
 	copies  copySet
@@ -176,17 +172,7 @@ func (s *Sequencer) advanceQueue(q *queue) {
 		if index < 0 {
 			break
 		}
-		isGranted := func(t *Transaction) bool {
-			return t.Connection != 0 && t.Connection == q.grantConnection && t.number <= q.grantNumber && q.grantRoom > 0
-		}
-		if granted := slices.IndexFunc(q.waiting, isGranted); granted >= 0 && (q.lock == nil || q.waiting[granted].lock == q.waiting[index].lock) {
-			index = granted
-		}
 		t := q.waiting[index]
-		if t.StartsGrant = t.Connection != 0 && !isGranted(t) && t.deferralCount == 0; t.StartsGrant {
-			q.grantConnection, q.grantNumber, q.grantRoom = t.Connection, s.lastNumber, 64
-		}
-		q.grantRoom--
 		q.waiting = fifo.RemoveAt(q.waiting, index)
 		if t.isExpired(s.now) {
 			s.finish(t, Overloaded)

@@ -60,11 +60,8 @@ func (s *Sequencer) Add(t *Transaction, now time.Duration) {
 	s.lastNumber++
 	t.number = s.lastNumber
 	q := s.queuesByKey[t.Key]
-	if t.Connection != 0 {
-		q = s.openQueue(t.Key)
-	}
 	switch {
-	case t.Connection == 0 && (q == nil || !q.isContended):
+	case q == nil || !q.isContended:
 		s.startRun(t)
 	case !q.admits(t, now):
 		s.finish(t, Overloaded)
@@ -215,7 +212,7 @@ func (s *Sequencer) Advance(now time.Duration) {
 	for _, q := range slices.Clone(s.queues) {
 		s.expireWaiters(q)
 		s.abandonStalledBatches(q)
-		if q.turn != nil && now-q.turnStartedAt > s.getStallTimeout()+q.turn.Lease {
+		if q.turn != nil && now-q.turnStartedAt > s.getStallTimeout() {
 			q.turn = nil
 		}
 		s.advanceQueue(q)

@@ -57,11 +57,6 @@ type Transaction struct {
 	MaxQueueDelay time.Duration
 	// LatestStart is the time after which no run starts.
 	LatestStart time.Duration
-	// Connection is 0 unless the function runs in a client. Lease then extends the timeout of its turn.
-	Connection uint64
-	Lease      time.Duration
-	// StartsGrant is set if the run has to wait for a round trip to that client.
-	StartsGrant bool
 	// Owner is for the Environment.
 	Owner any
 
@@ -162,7 +157,7 @@ func (s *Sequencer) resume(t *Transaction) {
 	if t.retryCount++; t.retryCount >= maxRetries {
 		s.finish(t, Detached)
 	} else if q.turn == t && !t.isExpired(s.now) {
-		q.turnStartedAt, t.StartsGrant = s.now, false
+		q.turnStartedAt = s.now
 		s.startRun(t)
 	} else {
 		s.enqueue(t)

@@ -3,7 +3,6 @@ package callworker
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"sync"
 	"time"
@@ -62,11 +61,6 @@ func (q *queue) addCall(c *call) {
 	c.sequenced = sequencer.Transaction{
 		Owner: c, Key: c.request.Key, Priority: cmp.Or(c.request.Priority, c.request.AttemptTime),
 		MaxQueueDelay: c.request.GetMaxQueueDelay(), LatestStart: c.deadline - timeout/commitTimeDivisor,
-	}
-	if c.request.Name == "remote" {
-		c.sequenced.Connection = binary.LittleEndian.Uint64(c.request.Argument)
-		c.sequenced.Lease = time.Duration(binary.LittleEndian.Uint64(c.request.Argument[16:]))
-		c.sequenced.MaxQueueDelay = timeout
 	}
 	now := q.lock()
 	defer q.unlock()

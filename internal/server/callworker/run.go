@@ -2,9 +2,7 @@ package callworker
 
 import (
 	"context"
-	"encoding/binary"
 	"sync/atomic"
-	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/buffer"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -27,9 +25,6 @@ type run struct {
 // execute runs the call, and passes the result to the sequencer. It returns the run that this goroutine does next, or nil.
 func (r *run) execute(ctx context.Context) (next *run) {
 	q, t := r.queue, &r.call.sequenced
-	if t.StartsGrant {
-		_ = q.worker.runtime.Sleep(ctx, time.Duration(binary.LittleEndian.Uint64(r.call.request.Argument[8:])), nil)
-	}
 	isTaken := q.worker.runTransaction(ctx, r.call, r)
 	r.hasTurn.Store(false)
 	now := q.lock()

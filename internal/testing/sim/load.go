@@ -54,9 +54,6 @@ func (c *caller) Run(options txn.Options, function func(*txn.Tx) error) error {
 	options.ReadOnly = options.ReadOnly && c.client.simulation.random.drawBool(0.6)
 	options.Tag = c.task
 	defer c.advanceClockFrom(c.client.simulation.now)
-	if sequencesUpdates && !options.ReadOnly {
-		return c.runSequenced(options, function)
-	}
 	return c.client.engine.Run(c.task, options, function)
 }
 

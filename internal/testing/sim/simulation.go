@@ -45,7 +45,6 @@ func Run(seed uint64, trace io.Writer) Result {
 }
 
 type simulation struct {
-	writeRates map[string]*writeRate
 	scheduler
 	random     random
 	config     config
