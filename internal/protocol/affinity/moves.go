@@ -3,6 +3,7 @@ package affinity
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -42,7 +43,6 @@ type move struct {
 	rate           float32
 	contentBytes   int
 	isUrgent       bool // its target has a contended object
-	awaitsBatch    bool // a sequencer's batch on the target's shard has not used the object, but a later one may
 	attemptCount   int
 	queuedAt       time.Duration // for its next attempt
 	priority       uint64        // the cluster time of the decision
@@ -56,6 +56,7 @@ type moveQueue struct {
 	movesPerSecond float64
 
 	urgent, ordinary []move
+	sequenced        []move          // see attachMoves
 	isQueued         map[string]bool // includes the running moves
 	runningCount     int             // batches
 	latency          time.Duration   // of recent batches
@@ -93,6 +94,10 @@ func (q *moveQueue) advance(elapsed time.Duration) {
 	earned := tokensPerExtraShard*float64(q.extraShardCount) + minTokensPerSecond*elapsed.Seconds()
 	earned, q.extraShardCount = min(earned, q.movesPerSecond*elapsed.Seconds()), 0
 	q.tokens = min(q.tokens+earned, maxTokens)
+	for len(q.sequenced) > 0 && q.process.Now-q.sequenced[0].queuedAt > moveLifetime {
+		delete(q.isQueued, q.sequenced[0].key)
+		q.sequenced = q.sequenced[1:]
+	}
 	q.startUrgentBatches()
 	q.startOrdinaryBatches()
 }
@@ -104,7 +109,7 @@ func (q *moveQueue) startUrgentBatches() {
 		q.tokens > -maxTokens && q.runningCount < 2*maxRunningBatches {
 		var companions, others []move
 		for _, m := range q.urgent {
-			if m.target == q.urgent[0].target && (!m.awaitsBatch || q.process.Now-m.queuedAt >= urgentBatchDelay) {
+			if m.target == q.urgent[0].target {
 				companions = append(companions, m)
 			} else {
 				others = append(others, m)
@@ -116,10 +121,19 @@ func (q *moveQueue) startUrgentBatches() {
 	}
 }
 
-// attachMoves adds to commit, a sequencer's batch, the urgent moves of its own objects to its retaining shard. An attempt of
-// their own would conflict with the batches, which use those objects all the time.
+// attachMoves adds to commit, a sequencer's batch, the urgent moves of its own objects to its retaining shard. The other
+// moves to that shard wait for a later batch. An attempt of their own could deadlock with one until its locks expire.
 func (q *moveQueue) attachMoves(commit *wire.Commit) {
-	if len(q.urgent) == 0 || q.tokens <= -maxTokens {
+	isTarget := func(m move) bool {
+		return keyspace.FindGroupShard(m.target, uint32(len(q.process.Layout.Shards))) == commit.GetRetainingShard()
+	}
+	q.urgent = slices.DeleteFunc(q.urgent, func(m move) bool {
+		if isTarget(m) {
+			q.sequenced = append(q.sequenced, m)
+		}
+		return isTarget(m)
+	})
+	if q.tokens <= -maxTokens || !slices.ContainsFunc(q.sequenced, isTarget) {
 		return
 	}
 	exists := map[string]bool{}
@@ -134,19 +148,15 @@ func (q *moveQueue) attachMoves(commit *wire.Commit) {
 	for _, change := range commit.GroupChanges {
 		delete(exists, change.Key)
 	}
-	remaining := q.urgent[:0]
-	for _, m := range q.urgent {
-		isTarget := keyspace.FindGroupShard(m.target, uint32(len(q.process.Layout.Shards))) == commit.GetRetainingShard()
-		if isTarget && exists[m.key] {
+	q.sequenced = slices.DeleteFunc(q.sequenced, func(m move) bool {
+		isAttached := exists[m.key] && isTarget(m)
+		if isAttached {
 			commit.GroupChanges = append(commit.GroupChanges, &wire.GroupChange{Key: m.key, Group: m.target})
 			q.tokens--
 			delete(q.isQueued, m.key)
-		} else {
-			m.awaitsBatch = m.awaitsBatch || isTarget
-			remaining = append(remaining, m)
 		}
-	}
-	q.urgent = remaining
+		return isAttached
+	})
 }
 
 func (q *moveQueue) startOrdinaryBatches() {

@@ -112,7 +112,8 @@ type policy struct {
 func (p *policy) evaluateSample(sample *Sample) (hasLocality bool) {
 	groups := p.collectGroups(sample)
 	for m := range sample.allMembers {
-		if m.isMovable() {
+		// A batch counts as one access, so other samples would take the objects of a queue for idle ones.
+		if m.isMovable() && (!m.usage.IsContended || sample.contention.Key != "") {
 			hasLocality = m.chooseTarget(groups, sample.weight) || hasLocality
 		}
 	}
@@ -138,10 +139,8 @@ func (p *policy) collectGroups(sample *Sample) (groups []*group) {
 		m.group.isFixed = m.group.isFixed || !m.isMovable()
 		m.group.isContended = m.group.isContended || m.usage.IsContended
 		m.group.rate, m.group.mode = max(m.group.rate, m.usage.Rate), max(m.group.mode, m.mode)
-		if m.key == sample.contention.Key {
+		if m.isQueueKey {
 			m.group.rate = max(m.group.rate, m.usage.Rate*float32(sample.contention.TransactionCount))
-			// The batches of a sequencer have no conflicts, so the leader does not find their object hot.
-			m.group.isContended = m.group.isContended || sample.contention.TransactionCount > 1
 			contended = m.group
 		}
 	}

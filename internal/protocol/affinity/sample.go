@@ -77,9 +77,10 @@ type samplePart struct {
 
 // member is an object of a Sample.
 type member struct {
-	key       string
-	mode      accessMode
-	container *member // that the transaction has made it an element of, or nil
+	key        string
+	mode       accessMode
+	isQueueKey bool    // it is the Key of the sample's Contention
+	container  *member // that the transaction has made it an element of, or nil
 
 	// From its leader's report:
 	usage     *wire.Usage // nil if the report omits it
@@ -96,7 +97,7 @@ func newSample(parts []*wire.Part, weight float64, contention Contention) *Sampl
 	for _, part := range parts {
 		var members []member
 		for key, mode := range allAccesses(part) {
-			members = append(members, member{key: strings.Clone(key), mode: mode})
+			members = append(members, member{key: strings.Clone(key), mode: mode, isQueueKey: key == contention.Key})
 		}
 		if len(members) > 0 {
 			sample.parts = append(sample.parts, samplePart{part.Shard, members})

@@ -42,7 +42,8 @@ func (m *Meter) EstimateRate(now time.Duration) float32 {
 type usage struct {
 	meter                   Meter
 	candidates              candidateSet
-	accessCount, localCount uint32 // since the last report
+	queuedUntil             time.Duration // see RecordBatch
+	accessCount, localCount uint32        // since the last report
 }
 
 type usageGeneration = hashtable.Table[uint64, usage]
@@ -67,6 +68,14 @@ func (t *UsageTable) RecordPart(part *wire.Part, isLocal bool) {
 	}
 	for key := range allAccesses(part) {
 		t.RecordAccess(key, isLocal)
+	}
+}
+
+// RecordBatch takes the part of an attempt from the queue of a contended object. The objects that it writes count as
+// contended for a second, although the queue prevents their conflicts.
+func (t *UsageTable) RecordBatch(part *wire.Part, now time.Duration) {
+	for _, write := range part.Writes[:min(len(part.Writes), maxSampleOperations)] {
+		t.openEntry(keyspace.HashKey(write.Key), now).queuedUntil = now + time.Second
 	}
 }
 
@@ -107,6 +116,7 @@ func (t *UsageTable) openEntry(hash uint64, now time.Duration) *usage {
 func (t *UsageTable) FillUsage(report *wire.Usage, key string, now time.Duration) {
 	entry := t.openEntry(keyspace.HashKey(key), now)
 	report.Rate, report.Candidates = entry.meter.EstimateRate(now), uint64(entry.candidates)
+	report.IsContended = report.IsContended || now < entry.queuedUntil
 	report.AccessCount, report.LocalCount = entry.accessCount, entry.localCount
 	entry.accessCount, entry.localCount = 0, 0
 }

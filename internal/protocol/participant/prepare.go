@@ -162,6 +162,9 @@ func (p *preparer) appendVote(r *request) {
 	prepare, h := r.prepare, r.lockOwner
 	part := prepare.Part
 	p.objects.recordUsage(part, len(prepare.Participants) == 1)
+	if wire.IsQueuePriority(prepare.Priority) {
+		p.executor.usage.RecordBatch(part, p.executor.Process.Now)
+	}
 	reads, _, _ := h.SplitEntries(part)
 	// A version that is not in memory is too old to have entries above the watermarks.
 	for i, o := range h.Entries {

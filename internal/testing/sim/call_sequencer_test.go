@@ -81,9 +81,11 @@ func TestCallsOnAHotDepotWithoutDeclaredGroups(t *testing.T) {
 		isScattered         bool
 		rate, viewRate      float64
 		roundTrip, p99Limit time.Duration
+		maxRunsPerCall      float64
 	}{
-		{"peak with many views", false, 444, 20, 2 * hotRoundTrip, 100 * time.Millisecond},
-		{"saturated", false, 8000, 0.3, 2 * hotRoundTrip, 200 * time.Millisecond},
+		{"peak with many views", false, 444, 20, 2 * hotRoundTrip, 100 * time.Millisecond, 2},
+		{"peak on loaded machines", true, 444, 2, loadedRoundTrip, 1200 * time.Millisecond, 2.6},
+		{"saturated", false, 8000, 0.3, 2 * hotRoundTrip, 200 * time.Millisecond, 2},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -93,10 +95,11 @@ func TestCallsOnAHotDepotWithoutDeclaredGroups(t *testing.T) {
 			hot := c.startCalls("hot", test.rate, duration, func() (string, func(*txn.Tx) error) {
 				return depot, c.drawRegionalReassignment(depot)
 			})
+			hot.options.MaxQueueDelay = 2 * time.Second
 			views := c.startStream("views", test.viewRate, duration, func() func(*txn.Tx) error { return viewDepot(depot) })
 			views.options.ReadOnly = true
 			c.advance(duration + hotTimeout)
-			c.expectCalls(hot, test.p99Limit, 2)
+			c.expectCalls(hot, test.p99Limit, test.maxRunsPerCall)
 			c.expectCalls(cold, 100*test.roundTrip, 2)
 			c.expectCommits(views, hotTimeout)
 		})
