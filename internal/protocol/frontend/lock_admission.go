@@ -10,15 +10,18 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// A request waits until it could no longer commit in time, or for its MaxQueueDelayMs. Nothing is refused earlier unless
-// the object's oldest request has waited for a third of that limit, and the queue is clearly longer than what it serves
-// within the limit, at the rate that it has had during that wait. The object is then overloaded: its queue is cut to that
-// length, and refuses the arrivals that would exceed it (journal/lock-admission.md).
+// A request waits until it could no longer commit in time, or for its MaxQueueDelayMs. Nothing is refused earlier until the
+// object is overloaded: its oldest request has waited for a third of that limit, and the queue is clearly longer than what
+// it serves within the limit, at the rate that it has had during that wait. The queue is then cut to a little less than it
+// serves, and refuses the arrivals that would exceed that (journal/lock-admission.md).
 const (
-	// measuredDelayDivisor gives the shortest wait that is a measurement of the queue, and not of one stall or burst.
+	// A shorter wait, or one with fewer grants, measures a burst or a stall, and not the queue.
 	measuredDelayDivisor = 3
+	minServedCount       = 16
 	// marginDivisor gives the part of a timeout that is left for the batch's runs, and of a limit for a varying rate.
 	marginDivisor = 8
+	// A stall of a few round trips can make the rate look this many margins too low.
+	overloadMargins = 3
 	// An object may use this multiple of what is left of the budget, so that its backlog does not starve the others.
 	maxShareOfRest = 4
 )
@@ -70,7 +73,7 @@ func (r *lockRequest) isExpired(now time.Duration) bool { return now-r.arrivedAt
 // margins. It is false without a measurement, and for a request that has had a grant or has waited for long: others pass it.
 func (w *waitList) exceedsWait(r *lockRequest, aheadCount int, marginCount, now time.Duration) bool {
 	age, measuredDelay := now-r.arrivedAt, r.maxWait/measuredDelayDivisor
-	if r.GrantCount > 0 || w.delay <= measuredDelay || age > measuredDelay || w.servedCount == 0 {
+	if r.GrantCount > 0 || w.delay <= measuredDelay || age > measuredDelay || w.servedCount < minServedCount {
 		return false
 	}
 	return age+w.delay/time.Duration(w.servedCount)*time.Duration(aheadCount)-marginCount*(r.maxWait/marginDivisor) > r.maxWait
@@ -93,8 +96,12 @@ func (w *waitList) measureDelay(now time.Duration) (active []*lockRequest) {
 // listLateRequests returns the requests that have expired, or that w is too long for.
 func (w *waitList) listLateRequests(now time.Duration) (late []*lockRequest) {
 	active, marginCount := w.measureDelay(now), time.Duration(1)
+	threshold := time.Duration(overloadMargins)
+	if len(active) > 0 && active[0].isExpired(now+active[0].maxWait/marginDivisor) { // expiries would cap the queue's length
+		threshold = 0
+	}
 	for index := 0; index < len(active) && !w.isOverloaded; index++ {
-		if w.exceedsWait(active[index], index, marginCount, now) {
+		if w.exceedsWait(active[index], index, threshold, now) {
 			w.isOverloaded, marginCount = true, -1
 		}
 	}
