@@ -43,8 +43,8 @@ type Lock[W any] struct {
 
 	isGranted, isRemoved bool
 	// hasLease is set by Table.Renew. Until then the transaction may be waiting for its other locks.
-	hasLease  bool
-	expiresAt time.Duration
+	hasLease             bool
+	grantedAt, expiresAt time.Duration
 }
 
 // IsGranted reports whether the lock has been granted. It may have ended since.

@@ -6,10 +6,8 @@ import (
 )
 
 // A function that is slow in every run must block the writers of its objects, or starve. These rules keep any other
-// transaction from waiting for two such runs in a row (journal/performance-cliffs.md).
-
-// slowLockGap separates two slow locks of one shard. It covers the restart of the requests that the first has refused.
-const slowLockGap = 30 * time.Millisecond
+// transaction from waiting for two such runs in a row. They are fair queueing by grant duration between two classes: after
+// a slow lock, the others get as much time as it has taken (journal/lock-admission.md).
 
 // A slow request yields only within fastLockPeriod after a request of an update that is not slow. Otherwise no
 // transaction gains from it: the keys stay idle, and the restarts lose the order of age.

@@ -136,7 +136,7 @@ func (t *Table[W]) TryGrant(lock *Lock[W], now time.Duration) Status {
 	if status := t.checkReadConflicts(lock); status != Granted {
 		return status
 	}
-	lock.isGranted = true
+	lock.isGranted, lock.grantedAt = true, now
 	t.granted = append(t.granted, lock)
 	t.setExpiry(lock, now+min(cmp.Or(lock.Timeout, AcquisitionTimeout), MaxLease))
 	return Granted
@@ -196,7 +196,7 @@ func (t *Table[W]) Remove(lock *Lock[W], now time.Duration) {
 		t.granted = removeElement(t.granted, lock)
 	}
 	if lock.IsSlow && lock.hasLease {
-		t.nextSlowLockAt = now + slowLockGap
+		t.nextSlowLockAt = max(t.nextSlowLockAt, now+(now-lock.grantedAt))
 	}
 	if lock.Reads != nil {
 		t.readers = removeElement(t.readers, lock)
