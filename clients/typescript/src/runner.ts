@@ -14,6 +14,9 @@ import type { Transaction } from "./transaction.js";
 import { View } from "./view.js";
 import { applyChange } from "./writes.js";
 
+/** An update fails after this many runs that were too slow for their lock, because it would otherwise run until its timeout. */
+const maxUnlockedRuns = 2;
+
 const waitBackoff = { firstMs: 20, limitMs: 1000 };
 /** The value of an idempotency record that the servers have yet to date. A longer one marks a cancelled key. */
 const undatedRecord = new Uint8Array([0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff]);
@@ -32,6 +35,7 @@ export class Runner<T> implements TransactionState {
   locker: Locker;
   member: Member | undefined;
   #secondLastRun: Run | undefined;
+  #unlockedRunCount = 0;
 
   constructor(
     public requester: Requester,
@@ -123,7 +127,13 @@ export class Runner<T> implements TransactionState {
     const { lock } = requester;
     const { lastRun } = this.locker;
     const lastRuns = [lastRun, this.#secondLastRun ?? lastRun];
-    if (lock && lastRuns.every((earlier) => earlier!.outlastsLease(lock.grant.leaseUs / 1000))) lock.release(); // the run goes on as after an expiry
+    if (lock && lastRuns.every((earlier) => earlier!.outlastsLease(lock.grant.leaseUs / 1000))) {
+      if (this.#unlockedRunCount++ === maxUnlockedRuns) {
+        const duration = `${Math.round(lastRun!.runMs)} ms, which is too long for a lock of ${lock.grant.leaseUs / 1000} ms`;
+        throw new QGraphError("too_large", `the function takes ${duration}, and other transactions keep changing its objects`);
+      }
+      lock.release(); // the run goes on as after an expiry
+    }
     this.#secondLastRun = lastRun;
     this.locker.lastRun = run;
     return run;

@@ -89,6 +89,17 @@ describe("the lock of a slow update", { concurrency: true }, () => {
     assert.equal((await observeLockedRun("total", 5, 0.625 * maxLeaseMs)).isReleased, true);
   });
 
+  test("is not requested for ever", async () => {
+    await fastClient.update((tx) => tx.putJson("starving", 0));
+    const runSlowly = async (tx: Transaction) => {
+      tx.putJson("starving", (await tx.getJson<number>("starving")) + 1);
+      const fastUpdate = fastClient.update((other) => other.putJson("starving", 0));
+      await sleep(1.125 * maxLeaseMs);
+      await fastUpdate;
+    };
+    await assert.rejects(slowClient.update(runSlowly), { code: "too_large" });
+  });
+
   test("is kept if only one of the last two runs was slow", async () => {
     assert.deepEqual(await observeLockedRun("alternating", 1, 1.125 * maxLeaseMs, true), { isReleased: false, hasCommitted: false });
   });

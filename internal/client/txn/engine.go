@@ -190,7 +190,7 @@ func (t *Tx) runOnce(function func(*Tx) error) (err error) {
 		t.engine.referents.recordTransaction(t.id, t.entries)
 	}
 	t.recordCallGap(t.engine.runtime.GetMonotonicTime())
-	t.locking.runTime, t.locking.longestCallGap = t.lastCallRunTime, t.longestCallGap
+	t.locking.previousRun, t.locking.runDuration = t.locking.runDuration, runDuration{t.lastCallRunTime, t.longestCallGap}
 	switch result { //nolint:errorlint // Run compares these by identity
 	case nil:
 		result = cmp.Or(t.writeError, t.storeResult())
@@ -277,7 +277,7 @@ func (t *Tx) beginRun() error {
 		t.beginMemberRun()
 	}
 	if t.lock != nil {
-		t.beginLockedRun()
+		return t.beginLockedRun()
 	}
 	return nil
 }

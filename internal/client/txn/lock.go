@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,20 +24,26 @@ var errGranted = errors.New("qgraph: the transaction has an advisory lock and wi
 // lockState is what a transaction keeps between its runs to request advisory locks.
 type lockState struct {
 	// The entries and ranges of the last complete run. An entry with sourceRequested was read, and is stale.
-	entries        []entry
-	ranges         []shardRange
-	scans          []*wire.ScanRequest
-	followedRefs   []*wire.Ref
-	runTime        time.Duration
-	longestCallGap time.Duration
+	entries      []entry
+	ranges       []shardRange
+	scans        []*wire.ScanRequest
+	followedRefs []*wire.Ref
+	// The last run is embedded. previousRun is zero until there have been two.
+	runDuration
+	previousRun runDuration
 
 	// refusals has the keys that the last refusal named, and whether each is contended.
 	refusals   map[string]bool
 	grantCount int
 	leaveCount int // of the runs that have ended with errLeftBatch
-	runsAlone  bool
-	wasDenied  bool // the last request got no lock
+	// unlockedRunCount counts the runs that were too slow for their lock.
+	unlockedRunCount int
+	runsAlone        bool
+	wasDenied        bool // the last request got no lock
 }
+
+// runDuration is the time of a run without its requests: in all, and the longest between two of them.
+type runDuration struct{ runTime, longestCallGap time.Duration }
 
 // heldLock is a granted advisory lock. All members of a batch share it, and its fields never change.
 type heldLock struct {
@@ -282,24 +289,39 @@ func (t *Tx) recordCallGap(now time.Duration) {
 	t.lastCallRunTime, t.longestCallGap = runTime, max(t.longestCallGap, runTime-t.lastCallRunTime)
 }
 
-// outlastsLease reports whether a lock with lease would expire during a run like the last one, and so only delay the
+// outlastsLease reports whether a lock with lease would expire during a run like s, and so only delay the
 // other writers. That requires the server's longest lease, because any other is at least three run times.
-func (s *lockState) outlastsLease(lease time.Duration) bool {
+func (s runDuration) outlastsLease(lease time.Duration) bool {
 	const maxRenewedLeaseCount = 3 // the server renews the longest lease only within twice its duration
 	return s.longestCallGap > lease || s.runTime > maxRenewedLeaseCount*lease
 }
 
-// beginLockedRun gives the run the copies of its grant, and those of the last run that the grant has not replaced.
-func (t *Tx) beginLockedRun() {
-	t.prefetched, t.lockLocation = t.lock.items, t.lock.location
-	if t.member == nil && t.locking.outlastsLease(t.lock.getLease()) { // the run goes on as after an expiry
-		t.engine.postRelease(t.lock)
+// releaseUselessLock lets the run go on as after an expiry if the last two would have outlasted the lease. It fails a
+// transaction for which that has not helped, because it would otherwise run until its timeout.
+func (t *Tx) releaseUselessLock() error {
+	const maxUnlockedRuns = 2
+	state, lease := &t.locking, t.lock.getLease()
+	if t.member != nil || !state.outlastsLease(lease) || !cmp.Or(state.previousRun, state.runDuration).outlastsLease(lease) {
+		return nil
 	}
+	if state.unlockedRunCount == maxUnlockedRuns {
+		return fmt.Errorf("%w: the function takes %v, which is too long for a lock of %v, and other transactions keep changing its objects",
+			ErrTooLarge, state.runTime.Round(time.Millisecond), lease)
+	}
+	state.unlockedRunCount++
+	t.engine.postRelease(t.lock)
+	return nil
+}
+
+// beginLockedRun gives the run the copies of its grant, and those of the last run that the grant has not replaced.
+func (t *Tx) beginLockedRun() error {
+	t.prefetched, t.lockLocation = t.lock.items, t.lock.location
 	for i := range t.locking.entries {
 		if e := &t.locking.entries[i]; e.needsRead() && t.prefetched[itemName{key: e.key}] == nil && !t.lock.isStale(e.key) {
 			t.prefetched[itemName{key: e.key}] = e.buildItem()
 		}
 	}
+	return t.releaseUselessLock()
 }
 
 // releaseLock ends an advisory lock that no commit or validation has ended. A member cancels its batch.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/participant/advisory"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // runLongUpdate runs an update of an object that gets five fast updates a second. Its function has stepCount steps
@@ -37,7 +36,9 @@ func TestUpdateThatOutlastsItsLeaseDoesNotStallOthers(t *testing.T) {
 			t.Parallel()
 			c, long, fast := runLongUpdate(t, stepCount, stepTime)
 			c.expectCommits(fast, 100*time.Millisecond)
-			t.Run("commits", func(t *testing.T) { knownbug.ExpectFailure(t, long.lastError) })
+			if !errors.Is(long.lastError, txn.ErrTooLarge) {
+				t.Errorf("the long update has returned %v, expected ErrTooLarge", long.lastError)
+			}
 		})
 	}
 }
@@ -46,4 +47,18 @@ func TestUpdateThatRenewsItsLeaseCommits(t *testing.T) {
 	t.Parallel()
 	c, long, _ := runLongUpdate(t, 2, advisory.MaxLease*3/4)
 	c.expectCommits(long, c.streamTimeout)
+}
+
+func TestUpdateWithOneFastRunInTwoCommits(t *testing.T) {
+	t.Parallel()
+	c, rewrite, runCount := startDepotClusterWith(t, hotRoundTrip, 5, 1), rewriteObjects([]string{"busy"}), 0
+	c.streamTimeout = 6 * advisory.MaxLease
+	c.startStream("fast", 20, c.streamTimeout, func() func(*txn.Tx) error { return rewrite })
+	alternating := c.startOnce("alternating", func(tx *txn.Tx) error {
+		runCount++
+		runTime := []time.Duration{advisory.MaxLease * 9 / 8, 300 * time.Millisecond}[runCount%2]
+		return errors.Join(rewrite(tx), c.runningTask.sleep(runTime))
+	})
+	c.advance(c.streamTimeout + time.Second)
+	c.expectCommits(alternating, c.streamTimeout)
 }
