@@ -113,7 +113,7 @@ func (p *policy) evaluateSample(sample *Sample) (hasLocality bool) {
 	groups := p.collectGroups(sample)
 	for m := range sample.allMembers {
 		// A batch counts as one access, so other samples would take the objects of a queue for idle ones.
-		if m.isMovable() && (!m.usage.IsContended || sample.contention.Key != "") {
+		if m.isMovable() && (!m.usage.IsContended || m.isQueueKey) {
 			hasLocality = m.chooseTarget(groups, sample.weight) || hasLocality
 		}
 	}
@@ -134,6 +134,9 @@ func (p *policy) collectGroups(sample *Sample) (groups []*group) {
 		if m.group = groupsByHash[hash]; m.group == nil {
 			m.group = &group{hash: hash, shardRate: m.shardRate, isCommon: p.recentGroups.recordGroup(hash)}
 			groupsByHash[hash], groups = m.group, append(groups, m.group)
+		}
+		if sample.contention.Key != "" { // a batch makes all its objects look contended
+			m.usage.IsContended = m.isQueueKey
 		}
 		m.group.memberCount++
 		m.group.isFixed = m.group.isFixed || !m.isMovable()
