@@ -104,10 +104,8 @@ func (ls *lockService) compareCopies(lock *advisoryLock, known map[string]*wire.
 
 // awaitCopies reports whether lock should wait for the pending copies of items. If so, it calls resume afterwards.
 func (ls *lockService) awaitCopies(lock *advisoryLock, items grantItems, resume func()) bool {
-	isLikelyUsed := lock.queue.statistics.isLikelyUsed(len(lock.missingKeys))
 	isAwaited := func(c *remoteCopy) bool {
-		isExpected := c.isFrequentlyWritten() || c.writer == nil && isLikelyUsed
-		return c.isPending() && isExpected && ls.process.Now < c.pendingSince+maxPendingTime
+		return c.isPending() && c.isFrequentlyWritten() && ls.process.Now < c.pendingSince+maxPendingTime
 	}
 	isReady := func() bool { return lock.isEnded || !slices.ContainsFunc(items.pending, isAwaited) }
 	if isReady() {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
 // The constants come from journal/advisory-locks.md.
@@ -30,9 +28,7 @@ type keyStatistics struct {
 	waitList
 	requestCount  int // decays
 	backlogEndsAt time.Duration
-	// missingCount is the decaying sum of the locks' missingKeys, of which their commits have read usedMissingCount.
-	missingCount, usedMissingCount int
-	lateReads                      []lateRead // oldest first
+	lateReads     []lateRead // oldest first
 }
 
 // lateRead is an object that a run has had to read under its lock. The next grants
@@ -126,25 +122,4 @@ func (s *keyStatistics) listLateReads(now time.Duration) (keys []string) {
 		}
 	}
 	return keys
-}
-
-// isLikelyUsed reports whether a batch is likely to need one of missingCount objects. Each that the client asks for
-// costs two round trips, and a wait for all of them about one.
-func (s *keyStatistics) isLikelyUsed(missingCount int) bool {
-	return 2*missingCount*(s.usedMissingCount+1) > s.missingCount+1
-}
-
-// recordMissingKeys counts missingKeys, and those of them that the commit with parts has read.
-func (s *keyStatistics) recordMissingKeys(missingKeys []string, parts []*wire.Part) {
-	s.missingCount += len(missingKeys)
-	for _, part := range parts {
-		for _, read := range part.Reads {
-			if slices.Contains(missingKeys, read.Key) {
-				s.usedMissingCount++
-			}
-		}
-	}
-	if s.missingCount > maxReferents {
-		s.missingCount, s.usedMissingCount = s.missingCount/2, s.usedMissingCount/2
-	}
 }

@@ -58,7 +58,6 @@ type advisoryLock struct {
 	shards       []uint32       // that have been asked
 	items        []*wire.Item
 	pages        []*wire.ScannedPage
-	missingKeys  []string          // of the first grantItems
 	staleKeys    []string          // see wire.LockGrant
 	movedKeys    map[string]uint32 // the shards that redirects have named
 	restartCount int
@@ -202,9 +201,6 @@ func (ls *lockService) fetchReferents(lock *advisoryLock, waitCount int) {
 	}
 	items := ls.collectItems(lock)
 	defer ls.advanceCopies()
-	if waitCount == 0 {
-		lock.missingKeys = items.missingKeys
-	}
 	if waitCount < maxWaitCount && ls.awaitCopies(lock, items, func() { ls.fetchReferents(lock, waitCount+1) }) {
 		return
 	}
@@ -304,9 +300,6 @@ func (ls *lockService) endLock(lock *advisoryLock, parts []*wire.Part) {
 	if lock.lease != 0 {
 		ls.lockRequestCount--
 		ls.lockRequestBytes -= lock.requestBytes
-	}
-	if len(parts) > 0 {
-		lock.queue.statistics.recordMissingKeys(lock.missingKeys, parts)
 	}
 	for _, shard := range lock.shards {
 		if _, found := wire.FindPart(parts, shard); !found {
