@@ -210,6 +210,9 @@ func (t *Table) GetRetransmissionTimeout(server uint32) time.Duration {
 	return t.get(server).retransmissionTimeout
 }
 
+// GetSyncLatency returns the time that a sync of server's log takes, as of its last ping.
+func (t *Table) GetSyncLatency(server uint32) time.Duration { return t.get(server).syncLatency }
+
 // SetDegraded sets what this server tells the others about itself.
 func (t *Table) SetDegraded(isDegraded bool) {
 	if isDegraded != t.isDegraded {

@@ -103,7 +103,7 @@ func (r *Replica) rebuildQuorum() {
 
 // loseLeader schedules a campaign after delay plus this replica's turn.
 func (r *Replica) loseLeader(delay time.Duration) {
-	r.leader, r.isYieldingPriority = 0, delay == 0
+	r.leader, r.promisedAt, r.isYieldingPriority = 0, 0, delay == 0
 	if !r.hasData() {
 		return
 	}
@@ -168,6 +168,22 @@ func (r *Replica) isWaitingForSlowSync() bool {
 	return r.logSequence > r.host.syncedSequence && r.host.GetSyncDelay() > minElectionTimeout
 }
 
+// isWaitingForSlowPromise reports whether the phase 1 that this replica has joined may only lack the sync of a slow
+// acceptor. The latency that the acceptor reports grows for as long as that sync runs.
+func (r *Replica) isWaitingForSlowPromise() bool {
+	state := r.executor.Process
+	if r.promisedAt == 0 || r.promiseOwner != state.Server && !r.executor.Links.IsAlive(r.promiseOwner) {
+		return false
+	}
+	return state.Now-r.promisedAt < 2*r.estimatePromiseLatency(r.promiseOwner)
+}
+
+// awaitOtherPromises follows the sync of this replica's promise.
+func (r *Replica) awaitOtherPromises() {
+	r.promisedAt = r.executor.Process.Now
+	r.postponeCampaign(1)
+}
+
 func (r *Replica) postponeCampaign(timeoutCount time.Duration) {
 	r.isYieldingPriority = false
 	r.campaignAt = max(r.campaignAt, r.executor.Process.Now+timeoutCount*r.getElectionTimeout())
@@ -201,6 +217,7 @@ func (r *Replica) requestVotes(kind wire.ElectionKind) {
 func (r *Replica) startPreVote() {
 	p := r.openProposer(phasePreVote)
 	r.postponeCampaign(1)
+	r.promisedAt = 0
 	r.failedCampaignCount++
 	if leader := r.host.owner.FindLeader(r.shard); leader != 0 {
 		if m, _ := p.findMember(leader); m == nil { // the shard has moved on without this replica
@@ -224,7 +241,7 @@ func (r *Replica) startCampaign(round uint64) {
 	r.postponeCampaign(3)
 	r.executor.continueAfterSync(continuation{replica: r, run: func() {
 		if r.proposer == p {
-			r.postponeCampaign(1)
+			r.awaitOtherPromises()
 			r.requestVotes(wire.ElectionKind_ELECTION_KIND_PREPARE)
 		}
 	}})
@@ -303,7 +320,7 @@ func (r *Replica) handlePrepare(from uint32, request *wire.Election) {
 	r.raisePromise(ballot, from)
 	r.postponeCampaign(3)
 	r.executor.continueAfterSync(continuation{replica: r, run: func() {
-		r.postponeCampaign(1)
+		r.awaitOtherPromises()
 		r.sendElection(from, reply)
 	}})
 }

@@ -8,7 +8,7 @@ import (
 const maxLeadershipTransfersPerTick = 1
 
 // considerLeadershipTransfer starts a leadership transfer if a better leader is ready, and reports whether one exists. Leadership
-// returns to a preferred server once both have been stable for timeouts.Settling.
+// returns to a preferred server once both have been stable for timeouts.Settling, unless the election would wait for a slow disk.
 func (r *Replica) considerLeadershipTransfer() (hasBetterLeader bool) {
 	p := r.proposer
 	voters := r.log.getLastConfiguration().Voters
@@ -31,7 +31,8 @@ func (r *Replica) considerLeadershipTransfer() (hasBetterLeader bool) {
 		hasBetterLeader = true
 		isStable := min(r.executor.Links.GetStableDuration(server), r.executor.Process.Now-p.electedAt) >= timeouts.Settling &&
 			!r.executor.Links.IsCatchingUp(server)
-		if r.isCaughtUp(m) && (isUrgent || isStable && r.executor.leadershipTransferBudget > 0) {
+		isDue := isUrgent || isStable && r.executor.leadershipTransferBudget > 0 && r.estimatePromiseLatency(server) < timeouts.Stall
+		if r.isCaughtUp(m) && isDue {
 			r.executor.leadershipTransferBudget--
 			r.executor.Process.Counters.LeadershipTransfers++
 			p.phase, p.successor = phaseTransferringLeadership, server

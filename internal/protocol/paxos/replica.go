@@ -38,6 +38,7 @@ type Replica struct {
 
 	// While there is no leader:
 	campaignAt          time.Duration
+	promisedAt          time.Duration // when the promise for a running phase 1 was synced, or 0
 	failedCampaignCount int
 	isYieldingPriority  bool // campaignAt only lets the preferred servers go first
 
@@ -91,10 +92,13 @@ func (r *Replica) tick() bool {
 		return false
 	}
 	if r.executor.Process.Now >= r.campaignAt && !r.isInstalling && !r.isWaitingForSlowSync() {
-		if r.leader == 0 {
-			r.startPreVote()
-		} else {
+		switch {
+		case r.leader != 0:
 			r.requestRetirement()
+		case r.isWaitingForSlowPromise():
+			r.campaignAt = r.executor.Process.Now + r.getTimeout(electionTimeout)
+		default:
+			r.startPreVote()
 		}
 	}
 	return true

@@ -307,7 +307,7 @@ func (r *Replica) isReplyLate(m *member) bool {
 	if m.hasDeferredReply && !m.isProbing {
 		waitTime -= maxReplyDeferral
 	}
-	return waitTime > r.getTimeout(replyTimeout)
+	return waitTime > r.getTimeout(replyTimeout)+2*r.executor.Links.GetSyncLatency(m.server)
 }
 
 func (r *Replica) handleMemberChange(server uint32, isReset bool) {

@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/protocol/link"
@@ -29,4 +31,34 @@ func (r *Replica) getTimeout(count exchangeCount) time.Duration {
 	}
 	syncTime := time.Duration(min(count, electionTimeout)) * r.host.EstimateSyncLatency()
 	return time.Duration(count)*link.TickInterval + networkTime + syncTime
+}
+
+// estimatePromiseLatency returns the sync latency of the slowest other acceptor that candidate needs for a quorum. It
+// returns 0 if the live acceptors are none.
+func (r *Replica) estimatePromiseLatency(candidate uint32) time.Duration {
+	links, configuration := r.executor.Links, r.log.getLastConfiguration().Configuration
+	getLatency := func(m *member) time.Duration {
+		if m.server == candidate { // its promise precedes phase 1a
+			return 0
+		}
+		return links.GetSyncLatency(m.server)
+	}
+	var members []*member
+	for _, server := range listServers(configuration) {
+		m := r.newMember(server)
+		m.incarnationSetIncarnation, m.isForgotten = m.incarnation, r.isExcused(server)
+		m.inherited = r.host.inheritance.ListInherited(server, m.incarnation)
+		members = append(members, m)
+	}
+	slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(getLatency(a), getLatency(b)) })
+	quorum, promised := buildQuorum(configuration, members), memberSet(0)
+	for index, m := range members {
+		if m.server == r.executor.Process.Server || links.IsAlive(m.server) {
+			promised |= 1 << index
+		}
+		if promised != 0 && quorum.isMet(promised) {
+			return getLatency(m)
+		}
+	}
+	return 0
 }
