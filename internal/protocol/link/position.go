@@ -42,6 +42,11 @@ func (t *Table) GetHealthScores(syncDelay time.Duration) (score time.Duration, p
 	return health.ComputeScore(t.nearestRoundTrip, syncDelay, t.getLocalDelay()), t.peerScores
 }
 
+// GetScoreParts returns the parts of this server's health score that are not due to its log.
+func (t *Table) GetScoreParts() (nearestRoundTrip, tickLag, storageDelay time.Duration) {
+	return t.nearestRoundTrip, t.tickLag, t.storageDelay
+}
+
 // SetStorageDelay sets the result of health.ComputeStorageDelay.
 func (t *Table) SetStorageDelay(delay time.Duration) { t.storageDelay = delay }
 

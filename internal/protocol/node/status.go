@@ -49,6 +49,16 @@ func (n *Node) CountDegradedPredecessors() (count int) {
 	return count
 }
 
+// HealthDelays are the parts of a server's health score.
+type HealthDelays struct{ NearestRoundTrip, TickLag, Storage, Sync time.Duration }
+
+// GetHealthDelays tells why the server is slow, if it is.
+func (n *Node) GetHealthDelays() HealthDelays {
+	delays := HealthDelays{Sync: n.paxos.GetSyncDelay()}
+	delays.NearestRoundTrip, delays.TickLag, delays.Storage = n.links.GetScoreParts()
+	return delays
+}
+
 // IsSlow reports whether this server is much slower than most of its replication peers.
 func (n *Node) IsSlow() bool { return n.health.IsSlow() }
 
