@@ -160,6 +160,8 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 	if err != nil {
 		return err
 	}
+	// The replay has to hold all changes that the last process had, so the cache gets its full size before PaceGarbageCollector runs.
+	i.node.ResizeCache(computeCacheLimit(config.MemoryBytes, 0, 2*limits.LogBytes))
 	i.replayer = &replayer{node: i.node}
 	i.logWriter.log, err = wal.Open(i.server.getLogOptions(), i.node.GetLogSequence(), i.replayer.replayBatch)
 	if err != nil {
@@ -169,6 +171,7 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 		return err
 	}
 	i.replayer = nil
+	i.node.ResizeCache(max(limits.CacheBytes, i.node.GetCacheBytes()))
 	if count := i.logWriter.log.CountRestoredSectors(); count > 0 {
 		i.server.logger.Warn("restored damaged or torn sectors of the log from parity", "sector_count", count)
 		i.server.metrics.restoredLogSectors.Add(uint64(count))

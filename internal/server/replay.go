@@ -1,6 +1,8 @@
 package server
 
 import (
+	"sync/atomic"
+
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -40,9 +42,14 @@ func (r *replayer) finishReads() error {
 		started := r.reads
 		r.reads = nil
 		var group errgroup.Group
-		group.SetLimit(workerCount)
-		for _, read := range started {
-			group.Go(read.work)
+		var nextIndex atomic.Int64
+		for range min(workerCount, len(started)) { // a goroutine per read would spend a third of its time growing its stack
+			group.Go(func() (err error) {
+				for index := nextIndex.Add(1) - 1; err == nil && index < int64(len(started)); index = nextIndex.Add(1) - 1 {
+					err = started[index].work()
+				}
+				return err
+			})
 		}
 		if err := group.Wait(); err != nil {
 			return err

@@ -31,6 +31,9 @@ type Cache struct {
 	frozen              *FrozenChanges // nil between checkpoints
 	disposable          []disposableItem
 
+	readsAhead     bool
+	readAheadCount int // chunks in progress
+
 	_ cpu.CacheLinePad
 	// usedBytes is all memory. Of it, garbageBytes are removed items that no checkpoint needs, dirtyBytes are the
 	// changes of the current epoch, and cursorBytes are the cursors' copies.
@@ -79,6 +82,11 @@ func (c *Cache) HasChanges() bool { return c.dirtyBytes.Load() > 0 }
 
 // GetDirtyBytes returns the size of the changes that no checkpoint has frozen.
 func (c *Cache) GetDirtyBytes() int { return int(c.dirtyBytes.Load()) }
+
+// GetFilledFraction returns the part of the room beside the frozen changes that later changes take. It exceeds 1 if IsFull.
+func (c *Cache) GetFilledFraction() float64 {
+	return float64(c.dirtyBytes.Load()+1) / max(float64(c.limitBytes-c.frozenBytes+1), 0.5)
+}
 
 // IsFull reports whether the changes that the Store lacks exceed the cache's limit.
 func (c *Cache) IsFull() bool { return c.dirtyBytes.Load()+c.frozenBytes > c.limitBytes }

@@ -36,6 +36,7 @@ type Partition struct {
 	// sharingCursors refer to items of the arena. While there is one, no item is overwritten in place.
 	sharingCursors []*Cursor
 	loads          map[loadKey]*load
+	readAhead      readAhead
 	prefix         []byte
 	pageIndexes    [spaceCount]*pageIndex
 	// garbageBytes is the partition's part of Cache.garbageBytes. supersededBytes, of the frozen items that have
@@ -86,6 +87,7 @@ func (p *Partition) Close() {
 		remaining.arena = p.items.arena
 	}
 	p.items, p.dirty, p.loads, p.supersededBytes = remaining, nil, nil, 0
+	p.readAhead.isEnd = true
 }
 
 func (p *Partition) appendStoreKey(buffer []byte, family ColumnFamily, key string) []byte {
@@ -157,22 +159,33 @@ func (p *Partition) Load(family ColumnFamily, key string, done func(value []byte
 		}
 		delete(p.loads, id)
 		keyHash := keyspace.HashKey(id.key)
-		it, _ := p.items.find(family, id.key, keyHash)
-		if it == nil && err == nil {
-			p.mutex.Lock()
-			it, _ = p.insertItem(family, id.key, keyHash, len(stored))
-			copy(it.resizeValue(len(stored)), stored)
-			p.mutex.Unlock()
+		if err == nil {
+			p.cacheStoredValue(family, id.key, keyHash, stored)
 		}
 		for _, callback := range pending.callbacks {
 			// A callback may write the key.
-			if it, _ = p.items.find(family, id.key, keyHash); it == nil {
+			if it, _ := p.items.find(family, id.key, keyHash); it == nil {
 				callback(nil, err)
 			} else {
 				callback(it.getValue(), nil)
 			}
 		}
 	})
+	if p.cache.readsAhead {
+		p.readAhead.creditBytes += readAheadBytesPerLoad
+		p.advanceReadAhead()
+	}
+}
+
+// cacheStoredValue adds what the Store has for key, unless key has an item, which is then at least as new.
+func (p *Partition) cacheStoredValue(family ColumnFamily, key string, keyHash uint64, stored []byte) {
+	if it, _ := p.items.find(family, key, keyHash); it != nil {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	it, _ := p.insertItem(family, key, keyHash, len(stored))
+	copy(it.resizeValue(len(stored)), stored)
 }
 
 // Put sets the value of key to a copy of value, or deletes it if value is empty.

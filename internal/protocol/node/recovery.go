@@ -77,6 +77,7 @@ func (n *Node) Replay(batch *wire.LogBatch) error {
 		return fmt.Errorf("%w: the write-ahead log has batch %d where %d is expected", storage.ErrCorrupt, batch.Sequence, expected)
 	}
 	n.process.ObserveClusterTime(batch.Time)
+	n.cache.SetReadAhead(true) // for the bases of deltas
 	if err := n.paxos.Replay(batch); err != nil {
 		return fmt.Errorf("%w: batch %d of the write-ahead log: %w", storage.ErrCorrupt, batch.Sequence, err)
 	}
@@ -90,6 +91,7 @@ func (n *Node) Replay(batch *wire.LogBatch) error {
 // FinishReplay follows the last Replay. It fails if the write-ahead log has lost a batch that the
 // Store relies on: a later batch would reuse its sequence, and the next replay would skip it.
 func (n *Node) FinishReplay() error {
+	n.cache.SetReadAhead(false)
 	if sequence := n.GetLogSequence(); sequence < n.minLogSequence {
 		return fmt.Errorf("%w: the write-ahead log ends at batch %d, but had reached batch %d", storage.ErrCorrupt, sequence, n.minLogSequence)
 	}
