@@ -104,16 +104,22 @@ func (p *heapPacer) adjustLimits(ctx context.Context) {
 	}) {
 		return
 	}
-	if collectionCount != p.collectionCount {
-		p.otherBytes = max(int(liveBytes)-min(cacheBytes, p.cacheBytes), 0)
-	}
-	p.cacheBytes, p.collectionCount = cacheBytes, collectionCount
+	p.recordSample(int(liveBytes), cacheBytes, collectionCount)
 	limitBytes := computeCacheLimit(memoryBytes, p.functionBytes, p.otherBytes)
 	current.call(ctx, func() { current.node.ResizeCache(limitBytes) })
 	if next := computeGCPercent(liveBytes, uint64(retainedLogBytes)); next != p.percent && os.Getenv("GOGC") == "" {
 		p.percent = next
 		debug.SetGCPercent(next)
 	}
+}
+
+// recordSample takes the bytes that were live at the last collection. The cache's size at that time is unknown, so
+// it assumes the lower of the sizes before and after. The first sample has no earlier size, and follows a replay.
+func (p *heapPacer) recordSample(liveBytes, cacheBytes int, collectionCount uint64) {
+	if collectionCount != p.collectionCount {
+		p.otherBytes = max(liveBytes-min(cacheBytes, cmp.Or(p.cacheBytes, cacheBytes)), 0)
+	}
+	p.cacheBytes, p.collectionCount = cacheBytes, collectionCount
 }
 
 // computeGCPercent rounds up to a coarse step, because each change stops the world.

@@ -16,3 +16,10 @@ func TestCacheGetsMostOfTheMemoryAndYieldsItToTheRestOfTheHeap(t *testing.T) {
 		}
 	}
 }
+
+func TestCacheThatAReplayHasFilledIsNotTakenForOtherMemory(t *testing.T) {
+	var pacer heapPacer
+	if pacer.recordSample(1100<<20, 1000<<20, 7); pacer.otherBytes != 100<<20 {
+		t.Errorf("otherBytes is %d MiB, expected 100", pacer.otherBytes>>20)
+	}
+}

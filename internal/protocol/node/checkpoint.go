@@ -95,8 +95,8 @@ func (n *Node) considerCheckpoint() {
 		if n.next.isAwaited() {
 			dueFraction = 1
 		}
-		// A checkpoint ends halfway to the next, so that its work is spread over time.
-		n.scheduledPermille.Store(int64(2000 * dueFraction))
+		// A checkpoint's work is spread over time. It ends halfway to the next, or to a full cache, which refuses writes.
+		n.scheduledPermille.Store(int64(2000 * max(dueFraction, n.cache.GetFilledFraction())))
 		return
 	}
 	isDue := dueFraction > 1 || len(n.next.deletedRanges) > 0 && elapsed > deletionInterval ||

@@ -56,3 +56,21 @@ func TestReplayCleansTheCache(t *testing.T) {
 		}
 	}
 }
+
+// A full cache refuses writes, so neither the log nor the changes grow to make the next checkpoint due.
+func TestCheckpointDoesNotPauseWhileItsChangesFillTheCache(t *testing.T) {
+	const valueBytes = 1 << 20
+	for limitBytes, isFull := range map[int]bool{valueBytes / 2: true, 2 * valueBytes: false} {
+		s := newTestServer(t)
+		s.node.Bootstrap()
+		s.completeWrites()
+		s.node.replicas[0].shard.GetPartition().Put(storage.Bodies, "key", make([]byte, valueBytes))
+		s.defersWork, s.now = true, s.now+s.node.limits.CheckpointInterval
+		s.completeWrites()
+		s.node.ResizeCache(limitBytes)
+		s.completeWrites()
+		if permille := s.node.scheduledPermille.Load(); (*replicaOwner)(s.node).IsStorageFull() != isFull || permille > 1000 != isFull {
+			t.Errorf("%d permille are scheduled with a limit of %d bytes; expected a full cache: %t", permille, limitBytes, isFull)
+		}
+	}
+}
