@@ -32,6 +32,7 @@ type process struct {
 
 	pausedUntil        time.Duration
 	busyUntil          time.Duration // see cpuModel
+	storeStalledUntil  time.Duration // the write-ahead log keeps working
 	pausedInputs       []input
 	isFlushPending     bool
 	isFetchingMetadata bool
@@ -269,6 +270,10 @@ func (p *process) TruncateLog(sequence uint64) {
 
 // RunAsync implements node.Environment. Calls overtake each other, both to work and to done.
 func (p *process) RunAsync(work func() error, done func()) {
+	if p.storeStalledUntil > p.simulation.now {
+		p.simulation.runAt(p.storeStalledUntil, func() { p.RunAsync(work, done) })
+		return
+	}
 	p.runOnDisk(func() {
 		p.stopOnError(work())
 		p.runOnDisk(func() { p.handleInput(localSource, done) })
