@@ -34,7 +34,7 @@ func (a *admission) admit(op *operation) *wire.Failure {
 	switch {
 	case s.requestCount >= a.limits.RequestsPerClient:
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the client has %d requests in progress", s.requestCount)
-	case startedCount >= a.limits.Requests || budget.count > 0 && budget.bytes+op.bytes > a.limits.RequestBytes:
+	case startedCount >= a.limits.Requests || budget.bytes >= a.limits.RequestBytes: // op may exceed it, so that a large one does not starve
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED,
 			"the server has %d requests of %d bytes in progress", budget.count, budget.bytes)
 	}

@@ -81,7 +81,7 @@ type Limits struct {
 	UsageEntries          int // objects of which the leaders keep statistics for automatic placement
 	MovesPerSecond        int // objects that automatic placement moves; 0 turns it off
 	Requests              int // client requests in progress
-	RequestBytes          int
+	RequestBytes          int // each of: requests in progress of one priority, waiting lock requests, and the refreshes of views
 	RequestsPerClient     int
 	MaxListedParticipants int           // an attempt with more is wide (S18)
 	MinParallelInputs     int           // fewer are not worth waking other threads for
@@ -95,7 +95,7 @@ func DefaultLimits(memoryBytes int) Limits {
 	return Limits{
 		CacheBytes:            memoryBytes / 4,
 		LogBytes:              memoryBytes / 16,
-		UnsyncedLogBytes:      64 << 20,
+		UnsyncedLogBytes:      min(max(memoryBytes/16, 8<<20), 64<<20),
 		CheckpointLogBytes:    min(memoryBytes/4, 1<<30),
 		CheckpointInterval:    time.Minute,
 		LargeRequestCost:      workcost.LargeCost,
@@ -114,7 +114,7 @@ func DefaultLimits(memoryBytes int) Limits {
 		UsageEntries:          memoryBytes >> 12,
 		MovesPerSecond:        10_000,
 		Requests:              8192,
-		RequestBytes:          64 << 20,
+		RequestBytes:          min(max(memoryBytes/32, 16<<20), 64<<20),
 		RequestsPerClient:     4096,
 		MaxListedParticipants: coordinator.DefaultMaxListedParticipants,
 		MinParallelInputs:     16,

@@ -52,7 +52,7 @@ func (l *Executor) decodeAccept(encoded []byte) (*wire.Accept, error) {
 
 // HandleAccept processes an encoded phase 2a message for an open replica.
 func (l *Executor) HandleAccept(from uint32, encoded []byte) error {
-	encoded = l.memory[0].Clone(encoded) // for both the log and the write-ahead log
+	encoded = append(l.allocateLogMemory(len(encoded))[:0], encoded...) // for both the log and the write-ahead log
 	accept, err := l.decodeAccept(encoded)
 	if err == nil {
 		l.host.replicas[accept.Shard].handleAccept(from, accept, encoded)

@@ -23,7 +23,19 @@ type generation struct {
 	logSequence uint64 // the last write-ahead log batch that refers to the Arena
 }
 
-func (m *logMemory) allocate(size int) []byte { return m[0].Allocate(size) }
+// allocate uses the heap once the current generation has limitBytes. A generation stays allocated for a fixed time, so
+// it would otherwise grow with the rate of writes.
+func (m *logMemory) allocate(size, limitBytes int) []byte {
+	if m[0].CountBytes()+size > limitBytes {
+		return make([]byte, size)
+	}
+	return m[0].Allocate(size)
+}
+
+func (l *Executor) allocateLogMemory(size int) []byte {
+	const minGenerationBytes = 1 << 20
+	return l.memory.allocate(size, max(l.host.limits.LogBytes/4, minGenerationBytes)/len(l.host.Executors))
+}
 
 // rotate ends a sweep. The garbage collector gets a generation that a stalled write-ahead log still has to write.
 func (m *logMemory) rotate(syncedSequence uint64) {
@@ -39,7 +51,7 @@ func (m *logMemory) rotate(syncedSequence uint64) {
 
 // ReserveEntry returns memory for an entry that the caller fills in and appends at once. It is valid until
 // StateMachine.DetachEntries names the entry's index.
-func (r *Replica) ReserveEntry(size int) []byte { return r.executor.memory.allocate(size) }
+func (r *Replica) ReserveEntry(size int) []byte { return r.executor.allocateLogMemory(size) }
 
 // EncodeEntry returns a log entry of the given kind, in memory from ReserveEntry.
 func (r *Replica) EncodeEntry(kind byte, message wire.Marshaler) []byte {

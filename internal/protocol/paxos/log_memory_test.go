@@ -18,3 +18,16 @@ func TestGenerationIsReusedOnlyAfterItsRecordsAreSynced(t *testing.T) {
 		}
 	}
 }
+
+func TestGenerationDoesNotGrowWithTheRateOfWrites(t *testing.T) {
+	const limitBytes, entryBytes = 100_000, 3000
+	var memory logMemory
+	for range 1000 {
+		if data := memory.allocate(entryBytes, limitBytes); len(data) != entryBytes {
+			t.Fatalf("the entry has %d bytes, expected %d", len(data), entryBytes)
+		}
+	}
+	if byteCount := memory[0].CountBytes(); byteCount > limitBytes || byteCount < limitBytes-entryBytes {
+		t.Errorf("the generation has %d bytes, expected just under %d", byteCount, limitBytes)
+	}
+}
