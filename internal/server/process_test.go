@@ -19,8 +19,8 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
-// checkpointedValueBytes makes a dataset exceed the cache's share of changes, forcing a checkpoint.
-const checkpointedValueBytes = 256 << 10
+// checkpointedValueBytes makes a dataset exceed half of the largest cache of 64 MiB of memory, forcing a checkpoint.
+const checkpointedValueBytes = 320 << 10
 
 // startProcesses returns three servers that each hold every shard. It makes the test parallel.
 func startProcesses(t *testing.T, handleExit func(devcluster.Server, error)) *devcluster.Cluster {
@@ -216,7 +216,7 @@ func TestFlippedBitIsRepairedFromPeers(t *testing.T) {
 			faultTarget := servers.GetServers()[1]
 			if test.valueBytes == checkpointedValueBytes {
 				data.writeSeparately(t, servers.GetAddresses())
-				waitForPage(t, faultTarget.HTTPAddress, "/metrics", "qgraph_checkpoints_total 1")
+				waitForCounter(t, faultTarget, "checkpoints")
 			} else {
 				data.waitForWrite(t, servers.GetAddresses())
 				waitForValue(t, faultTarget, "data/wal/*.wal", data.buildValue(0))

@@ -264,7 +264,7 @@ func TestDamagedManifestDeletesNoTable(t *testing.T) {
 	only.stop() // the restart begins a segment, so that the checkpoint releases the first
 	only.start(t)
 	// The data exceeds the cache's share of changes once, but not twice. The log could replay a second checkpoint.
-	data := dataset{valueBytes: checkpointedValueBytes * 9 / 8}
+	data := dataset{valueBytes: checkpointedValueBytes}
 	data.writeSeparately(t, addresses)
 	waitForPage(t, only.config.HTTPAddress, "/metrics", "qgraph_checkpoints_total 1")
 	only.stop()
