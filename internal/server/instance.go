@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ type instance struct {
 	logWriter *logWriter
 	workers   *workerPool
 	handoffs  handoffMonitor
-	executors *executorPool
+	helpers   *helperPool
 	calls     *callRunner
 	announcer announcer
 	mesh      *transport.Mesh
@@ -86,8 +87,8 @@ func newInstance(ctx context.Context, server *Server) (*instance, error) {
 		}
 	})
 	i.workers = &workerPool{tasks: &i.tasks, handoffs: &i.handoffs, limit: workerCount}
-	i.executors = newExecutorPool(&i.handoffs)
-	i.parallelism = parallelismMonitor{readCoreUsage: readCoreUsage, takeOffloadedTime: i.executors.takeBusyTime}
+	i.helpers = newHelperPool(poller, runtime.GOMAXPROCS(0))
+	i.parallelism = parallelismMonitor{readCoreUsage: readCoreUsage, takeOffloadedTime: i.helpers.takeBusyTime}
 	i.logWriter = newLogWriter(server.metrics, &i.handoffs, poller.Wake)
 	return i, nil
 }
@@ -129,8 +130,8 @@ func (i *instance) start() error {
 	}
 	i.clusterTime.Store(i.node.GetClusterTime())
 	i.startTask(i.runEventLoop)
-	for _, wakeup := range i.executors.wakeups {
-		i.tasks.Go(func() { i.executors.serve(i.ctx, wakeup) })
+	for index := range i.helpers.helpers {
+		i.tasks.Go(func() { i.helpers.serve(i.ctx, index) })
 	}
 	i.startTask(func() error { return i.logWriter.runJobs(i.ctx) })
 	i.startTask(func() error { return i.logWriter.maintainSpares(i.ctx) })
@@ -155,7 +156,7 @@ func (i *instance) recoverNode(identity *identity, incarnation uint64) (err erro
 	}
 	i.node, err = node.New(node.Config{
 		Server: identity.server, Incarnation: incarnation, Layout: identity.layout,
-		Store: pooledStore{i.store, i.workers}, Limits: limits, ExecutorCount: i.executors.countExecutors(),
+		Store: pooledStore{i.store, i.workers}, Limits: limits, ExecutorCount: i.helpers.countExecutors(),
 	}, i)
 	if err != nil {
 		return err

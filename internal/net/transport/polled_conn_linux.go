@@ -40,7 +40,7 @@ type polledConn struct {
 	dueEnd      int     // the prefix of output that may be written
 	delays      []frameDelay
 	isRequested bool // the poller will call writeOutput
-	isOffloaded bool // the poller's writeOffloader will call writeOffloaded
+	isQueued    bool // in the poller's writeQueue
 	isWriting   bool // a goroutine is in writeOutputLocked, and will see further output
 	isClosing   bool
 }
@@ -58,10 +58,20 @@ type frameDelay struct {
 	due        time.Duration
 }
 
-// send encodes message, and writes it if it is due: from the calling goroutine, unless the writeOffloader takes it.
+// send encodes message, and writes it if it is due: from the calling goroutine, unless the poller queues writes.
 func (p *polledConn) send(message Message) error {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	wasQueued := p.isQueued
+	err := p.sendLocked(message)
+	mustQueue := p.isQueued && !wasQueued
+	p.mutex.Unlock()
+	if mustQueue {
+		p.poller.writes.add(p) // a thread takes it at once, and must not find the mutex locked
+	}
+	return err
+}
+
+func (p *polledConn) sendLocked(message Message) error {
 	c := p.conn
 	if p.isClosing || c.isClosed.Load() {
 		return c.getError()
@@ -84,21 +94,18 @@ func (p *polledConn) send(message Message) error {
 	} else {
 		p.delays = append(p.delays, frameDelay{frameHeaderBytes + size, c.outgoing.drawDueTime(size)})
 	}
-	switch {
-	case p.isOffloaded:
-	case len(p.delays) == 0 && p.poller.offloader.shouldTake():
-		p.isOffloaded = true
-		p.poller.offloader.add(p)
-	default:
+	if len(p.delays) == 0 && p.poller.writes.isEnabled.Load() {
+		p.isQueued = true
+	} else {
 		p.startWritingLocked()
 	}
 	return nil
 }
 
-func (p *polledConn) writeOffloaded() {
+func (p *polledConn) writeQueuedOutput() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isOffloaded = false
+	p.isQueued = false
 	p.startWritingLocked()
 }
 

@@ -29,8 +29,7 @@ type Poller struct {
 	isWoken       atomic.Bool // Wake has been called since the last Wait
 	hasRequests   atomic.Bool
 	isSleeping    atomic.Bool // Wake has to write to wakeup
-	offloader     writeOffloader
-	done          chan struct{}
+	writes        writeQueue
 
 	// Only the loop uses these.
 	parker        *parker
@@ -66,13 +65,10 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(epoll), unix.Close(wakeup))
 	}
-	p := &Poller{
-		epoll: epoll, wakeup: wakeup, parker: parker, done: make(chan struct{}),
+	return &Poller{
+		epoll: epoll, wakeup: wakeup, parker: parker,
 		readBuffer: make([]byte, maxReadBufferBytes), conns: map[int32]*polledConn{},
-	}
-	p.offloader.wakeup = make(chan struct{}, 1)
-	go p.offloader.run(p.done)
-	return p, nil
+	}, nil
 }
 
 // Attach moves a connection from Dial or Accept, on which nothing has been sent since, to poller. Send
@@ -203,6 +199,7 @@ func (p *Poller) writePending() (outputTime, inputTime time.Duration) {
 // Wait returns when Deliver has work, after Wake, or after timeout. During the first pause of that time
 // it ignores input and Wake, so that they accumulate without waking the thread.
 func (p *Poller) Wait(pause, timeout time.Duration) {
+	p.writeOverdue()
 	now := getMonotonicTime()
 	pauseEnd, deadline := now+min(pause, timeout), now+timeout
 	if p.hasBacklog {
@@ -211,20 +208,17 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 	for {
 		outputTime, inputTime := p.writePending()
 		now = getMonotonicTime()
-		hasWrites, isWriterLate := p.offloader.getState(now)
-		if isWriterLate || hasWrites && now+timerSlack < pauseEnd {
-			p.offloader.writeNext()
-			continue
-		}
 		if now+timerSlack < pauseEnd {
-			sleepOn(nil, min(pauseEnd, outputTime)-now)
+			if !p.WriteQueued() {
+				sleepOn(nil, min(pauseEnd, outputTime)-now)
+			}
 			continue
 		}
 		end := min(deadline, inputTime)
 		if p.isWoken.Swap(false) || now+timerSlack >= end {
 			return
 		}
-		if hasWrites { // helps instead of sleeping
+		if !p.writes.isEmpty() { // helps instead of sleeping
 			end = now
 		}
 		p.isSleeping.Store(true)
@@ -235,15 +229,12 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 			p.takeRequests()
 			return
 		}
-		p.offloader.writeNext()
+		p.WriteQueued()
 	}
 }
 
 // SetIdle chooses a way to wait that uses less CPU if events are rare, and more if they are frequent.
 func (p *Poller) SetIdle(isIdle bool) { p.isIdle = isIdle }
-
-// SetOffloading lets another thread write the frames of an iteration that sends many.
-func (p *Poller) SetOffloading(isOffloading bool) { p.offloader.isEnabled.Store(isOffloading) }
 
 // SetBusyPolling makes Wait poll for events instead of sleeping, unless the Poller is idle.
 func (p *Poller) SetBusyPolling(isBusyPolling bool) { p.isBusyPolling = isBusyPolling }
@@ -280,7 +271,6 @@ func sleepOn(descriptors []unix.PollFd, timeout time.Duration) bool {
 // Deliver reads the connections that have input, and calls their handlers. A connection whose Receive
 // began after the last Wait is left for the next call.
 func (p *Poller) Deliver() {
-	p.offloader.writeCount.Store(0)
 	events := takeEvents(p.epoll, p.events[:])
 	p.hasBacklog = len(events) == len(p.events)
 	for _, conn := range p.pending {
@@ -329,7 +319,6 @@ func (p *Poller) closeIfEmpty() []*polledConn {
 	defer p.mutex.Unlock()
 	if len(p.conns) == 0 && p.conns != nil {
 		p.conns, p.requests = nil, nil
-		close(p.done)
 		_, _, _ = p.parker.close(), unix.Close(p.epoll), unix.Close(p.wakeup)
 	}
 	return slices.Collect(maps.Values(p.conns))

@@ -42,8 +42,14 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 // SetIdle does nothing.
 func (*Poller) SetIdle(bool) {}
 
-// SetOffloading does nothing.
-func (*Poller) SetOffloading(bool) {}
+// SetWriteHandler does nothing.
+func (*Poller) SetWriteHandler(func()) {}
+
+// SetWriteQueueing does nothing.
+func (*Poller) SetWriteQueueing(bool) {}
+
+// WriteQueued returns false.
+func (*Poller) WriteQueued() bool { return false }
 
 // SetBusyPolling does nothing.
 func (*Poller) SetBusyPolling(bool) {}

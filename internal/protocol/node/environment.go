@@ -34,11 +34,9 @@ type Environment interface {
 	// ShouldRunInParallel reports whether one thread delays the inputs, and other cores are idle.
 	ShouldRunInParallel() bool
 	// StartParallelWork calls task with each index below taskCount, in any order, concurrently with the
-	// Node and with each other. A task may call RunAsync. After the last, the environment calls Node.Flush.
+	// Node and with each other. A task may call RunAsync.
 	StartParallelWork(taskCount int, task func(index int))
-	// IsParallelWorkDone reports whether all those calls have returned.
-	IsParallelWorkDone() bool
-	// WaitForParallelWork returns when they have.
+	// WaitForParallelWork returns when all those calls have returned.
 	WaitForParallelWork()
 	// SaveLayout reports a new layout, which a restart passes in Config.
 	SaveLayout(layout *wire.Layout)

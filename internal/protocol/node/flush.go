@@ -1,7 +1,7 @@
 package node
 
 // Flush handles the queued inputs and emits what all inputs since the last call have produced. It may
-// leave the executors running, and then emits their results in a later call. It reports whether another
+// leave the followers applying on other threads. It reports whether another
 // flush is due even if no input arrives.
 func (n *Node) Flush() (hasMoreWork bool) {
 	n.EmitOutput()
@@ -20,12 +20,8 @@ func (n *Node) EmitOutput() {
 
 // FinishFlush is the rest of Flush.
 func (n *Node) FinishFlush() (hasMoreWork bool) {
-	if !n.executors.IsForked() {
-		for _, l := range n.paxos.Executors {
-			l.ApplyBacklogs()
-		}
-		n.maintainCache()
-	}
+	n.maintainCache()
+	n.applyBacklogs()
 	n.updateIdleness()
 	return n.hasLocalWork() || n.process.Scheduler.CountQueuedRequests() > 0
 }
@@ -33,14 +29,8 @@ func (n *Node) FinishFlush() (hasMoreWork bool) {
 // handleQueuedInputs repeats until this server has no message for itself.
 func (n *Node) handleQueuedInputs() {
 	for {
-		if n.executors.IsForked() && n.env.IsParallelWorkDone() {
-			n.joinExecutors()
-		}
 		if batch := n.links.TakeLocalBatch(); batch != nil {
 			n.dispatch(n.process.Server, batch)
-		}
-		if !n.executors.IsForked() && n.isWorthForking() {
-			n.forkExecutors()
 		}
 		n.drainFrontendInbox()
 		n.feed.RunContinuations()
@@ -48,9 +38,7 @@ func (n *Node) handleQueuedInputs() {
 			n.commits.Advance(true)
 			n.frontend.Advance()
 		}
-		if !n.executors.IsForked() {
-			n.runExecutorsSerially()
-		}
+		n.runExecutors()
 		if !n.hasLocalWork() {
 			return
 		}
@@ -61,9 +49,10 @@ func (n *Node) hasLocalWork() bool {
 	return n.links.HasLocalBatch() || n.hasExecutorInputs() || n.routes.HasChanged() || n.feed.HasContinuations()
 }
 
-// runExecutorsSerially flushes only after the last local message, so that a shard sends one Accept.
-func (n *Node) runExecutorsSerially() {
-	n.drainExecutorInboxes()
+// runExecutors flushes after the last local message, so that a shard sends one Accept. Executors that run in parallel
+// also flush at once, which takes that work off this thread.
+func (n *Node) runExecutors() {
+	n.runExecutorInboxes(n.flushExecutorTask)
 	if n.hasLocalWork() {
 		return
 	}
@@ -74,9 +63,6 @@ func (n *Node) runExecutorsSerially() {
 }
 
 func (n *Node) appendLog() {
-	if n.executors.IsForked() {
-		return
-	}
 	if batch := n.paxos.TakeLogBatch(); batch != nil {
 		n.env.AppendLog(batch)
 	}

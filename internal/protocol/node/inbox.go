@@ -95,14 +95,7 @@ func (n *Node) queueForExecutor(from, shard uint32, kind wire.MessageKind) (*inp
 func (n *Node) drainInboxes() {
 	n.joinExecutors()
 	n.drainFrontendInbox()
-	n.drainExecutorInboxes()
-}
-
-func (n *Node) drainExecutorInboxes() {
-	for index := range n.executorInboxes {
-		n.executorInboxes[index].takeQueued()
-		n.handleTakenInputs(index)
-	}
+	n.runExecutorInboxes(n.drainExecutorTask)
 }
 
 func (n *Node) drainFrontendInbox() {

@@ -49,6 +49,7 @@ type Node struct {
 	metadata  MetadataCache // nil in the simulator
 
 	inboxes
+	executorTasks
 	checkpointer
 	transferTable
 	layoutGossip
@@ -79,6 +80,7 @@ func New(config Config, env Environment) (*Node, error) {
 	n.links.LocalLeaders = (*localLeaders)(n)
 	n.executors = executor.NewSet(state, n.links, max(1, config.ExecutorCount))
 	n.executorInboxes = make([]executorInbox, len(n.executors.Executors))
+	n.bindExecutorTasks()
 	n.env = &joiningEnvironment{env, n.executors}
 	n.cache = storage.NewCache(config.Store, limits.CacheBytes, n.env.RunAsync)
 	if err := n.openChangeLog(); err != nil {
@@ -127,13 +129,7 @@ func (n *Node) SetTime(now time.Duration) { n.process.SetTime(now - n.startTime)
 
 // Tick runs the timers.
 func (n *Node) Tick() {
-	if !n.executors.IsForked() {
-		n.drainInboxes()
-	}
-	n.executors.RunExclusively(n.runTimers)
-}
-
-func (n *Node) runTimers() {
+	n.drainInboxes()
 	n.links.Tick()
 	n.checkHealth()
 	n.paxos.Tick()

@@ -2,37 +2,69 @@ package node
 
 import "github.com/dalmoor-freight/qgraph/internal/protocol/executor"
 
-// While the executors are forked, the Node goes on with all that needs no replica: it receives routine
-// batches, serves clients, coordinates and sends. Anything else joins the executors first, or is deferred
-// until they are joined. See journal/lanes.md.
+// The executors are forked twice in a busy flush (journal/helper-threads.md). They handle their inboxes while the Node waits, so a
+// request takes no more flushes than on one thread. Then the followers apply while the Node goes on with all that needs no
+// replica: it receives routine batches, serves clients and coordinates. Anything else joins the executors first, or is
+// deferred until they are joined.
 
-func (n *Node) isWorthForking() bool {
-	if !n.env.ShouldRunInParallel() {
-		return false
-	}
-	const inputsPerBacklog = 8
-	workCount := 0
-	for index, l := range n.paxos.Executors {
-		workCount += len(n.executorInboxes[index].queued.inputs) + l.CountWork() + inputsPerBacklog*l.CountDueBacklogs()
-	}
-	return workCount >= n.limits.MinParallelInputs
+// executorTasks has the tasks as values, which would otherwise be allocated in each flush.
+type executorTasks struct {
+	drainExecutorTask, flushExecutorTask, applyTask func(index int)
 }
 
-func (n *Node) forkExecutors() {
-	n.appendLog()
-	n.maintainCache()
+func (n *Node) bindExecutorTasks() {
+	n.drainExecutorTask = n.handleTakenInputs
+	n.flushExecutorTask = func(index int) {
+		n.handleTakenInputs(index)
+		n.paxos.Executors[index].Flush()
+	}
+	n.applyTask = func(index int) { n.paxos.Executors[index].ApplyBacklogs() }
+}
+
+// runExecutorInboxes empties the executors' inboxes: with parallelTask if they have enough work, and else on this thread.
+func (n *Node) runExecutorInboxes(parallelTask func(index int)) {
+	n.joinExecutors()
+	workCount := 0
+	for index, l := range n.paxos.Executors {
+		workCount += len(n.executorInboxes[index].queued.inputs) + l.CountWork()
+	}
+	if !n.isWorthForking(workCount) {
+		for index := range n.executorInboxes {
+			n.executorInboxes[index].takeQueued()
+			n.handleTakenInputs(index)
+		}
+		return
+	}
 	for index := range n.executorInboxes {
 		n.executorInboxes[index].takeQueued()
 	}
 	n.process.Counters.ParallelFlushes++
-	n.executors.Fork()
-	n.env.StartParallelWork(len(n.executorInboxes), n.runExecutor)
+	n.forkExecutors(parallelTask)
+	n.joinExecutors()
 }
 
-func (n *Node) runExecutor(index int) {
-	n.handleTakenInputs(index)
-	n.paxos.Executors[index].Flush()
-	n.paxos.Executors[index].ApplyBacklogs()
+func (n *Node) applyBacklogs() {
+	const inputsPerBacklog = 8
+	workCount := 0
+	for _, l := range n.paxos.Executors {
+		workCount += inputsPerBacklog * l.CountDueBacklogs()
+	}
+	if n.isWorthForking(workCount) {
+		n.forkExecutors(n.applyTask)
+		return
+	}
+	for _, l := range n.paxos.Executors {
+		l.ApplyBacklogs()
+	}
+}
+
+func (n *Node) isWorthForking(workCount int) bool {
+	return workCount >= n.limits.MinParallelInputs && n.env.ShouldRunInParallel()
+}
+
+func (n *Node) forkExecutors(task func(index int)) {
+	n.executors.Fork()
+	n.env.StartParallelWork(len(n.executorInboxes), task)
 }
 
 func (n *Node) joinExecutors() {

@@ -20,12 +20,15 @@ type unappliedReplica struct {
 	applyAt time.Duration
 }
 
-// ApplyBacklogs lets the followers whose turn it is apply their chosen entries. Nobody waits for
-// that, so it belongs after a flush. Many become due at once, so it takes only applyWindow of them unless more are overdue.
+// ApplyBacklogs lets the followers whose turn it is apply their chosen entries. Nobody waits for that, so it belongs after a
+// flush. Many become due at once, so it takes only a share that grows with the time since the last call, unless more are overdue.
 func (l *Executor) ApplyBacklogs() {
-	for dueCount := l.CountDueBacklogs(); dueCount > 0; dueCount -= applyWindow {
-		window := l.unapplied[:min(dueCount, applyWindow)]
-		l.unapplied = l.unapplied[len(window):]
+	elapsed := min(l.Process.Now-l.appliedAt, applyDelay)
+	l.appliedAt = l.Process.Now
+	quota := 1 + int(time.Duration(len(l.unapplied))*elapsed*3/2/applyDelay)
+	for dueCount := l.CountDueBacklogs(); dueCount > 0; {
+		window := l.unapplied[:min(dueCount, applyWindow, max(quota, 1))]
+		l.unapplied, dueCount, quota = l.unapplied[len(window):], dueCount-len(window), quota-len(window)
 		for _, due := range window {
 			prefetch.Struct(due.replica)
 		}
@@ -39,7 +42,7 @@ func (l *Executor) ApplyBacklogs() {
 				due.replica.applyBacklog()
 			}
 		}
-		if len(l.unapplied) > 0 && l.Process.Now < l.unapplied[0].applyAt+applyDelay {
+		if quota <= 0 && dueCount > 0 && l.Process.Now < l.unapplied[0].applyAt+applyDelay {
 			return
 		}
 	}

@@ -34,6 +34,8 @@ type Executor struct {
 	deferrableAt       time.Duration
 	deferrableInterval time.Duration
 
+	appliedAt time.Duration // the last call of ApplyBacklogs
+
 	logRecords
 	memory logMemory
 	fanOut fanOut
