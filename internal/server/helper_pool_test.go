@@ -3,20 +3,25 @@ package server
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
-func TestExecutorPoolRunsEachTaskOnceBeforeWaitReturns(t *testing.T) {
+func TestHelperPoolRunsEachTaskOnceBeforeWaitReturns(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer cancel()
-	pool := newExecutorPool(new(handoffMonitor))
-	var reportCount atomic.Int32
-	for _, wakeup := range pool.wakeups {
-		goroutines.Go(func() { pool.serve(ctx, wakeup) })
+	poller, err := transport.NewPoller()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer poller.Close()
+	pool := newHelperPool(poller, 5)
+	for index := range pool.helpers {
+		goroutines.Go(func() { pool.serve(ctx, index) })
 	}
 	for round := range 2000 {
 		if round == 1900 {
@@ -28,7 +33,7 @@ func TestExecutorPoolRunsEachTaskOnceBeforeWaitReturns(t *testing.T) {
 				time.Sleep(200 * time.Microsecond)
 			}
 			runCounts[index]++
-		}, func() { reportCount.Add(1) })
+		})
 		pool.wait()
 		for index, count := range runCounts {
 			if count != 1 {
@@ -36,7 +41,30 @@ func TestExecutorPoolRunsEachTaskOnceBeforeWaitReturns(t *testing.T) {
 			}
 		}
 	}
-	if goroutines.Wait(); reportCount.Load() != 2000 {
-		t.Errorf("%d rounds were reported, expected 2000", reportCount.Load())
+}
+
+// Each task waits for the other, so the round ends only if the helper wakes, also while it is about to park.
+func TestHelperPoolLosesNoWakeup(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer cancel()
+	poller, err := transport.NewPoller()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer poller.Close()
+	pool := newHelperPool(poller, reservedThreadCount+1)
+	goroutines.Go(func() { pool.serve(ctx, 0) })
+	for round := range 500 {
+		for start := time.Now(); time.Since(start) < helperSpinTimeout*time.Duration(75+round%50)/100; {
+		}
+		var started sync.WaitGroup
+		started.Add(2)
+		pool.start(2, func(int) {
+			started.Done()
+			started.Wait()
+		})
+		pool.wait()
 	}
 }

@@ -1,17 +1,19 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// Each request gets many frames in one iteration, so the event loop, the offloader and the session's goroutine all write.
-func TestOffloadedFramesArriveInOrderBeforeTheClose(t *testing.T) {
-	const connCount, requestCount, framesPerRequest = 8, 20, 5 * directWriteCount
+// Each request gets many frames in one iteration, so the event loop, two helpers and the session's goroutine all write.
+func TestQueuedFramesArriveInOrderBeforeTheClose(t *testing.T) {
+	const connCount, requestCount, framesPerRequest = 8, 20, 40
 	buildFrame := func(number uint32) *wire.Hello {
 		return &wire.Hello{ProtocolVersion: number, Token: strings.Repeat("x", 1<<(number%15))}
 	}
@@ -19,7 +21,24 @@ func TestOffloadedFramesArriveInOrderBeforeTheClose(t *testing.T) {
 	for name, options := range map[string]struct{ server, client Options }{"plain": {}, "TLS": {Options{TLS: serverTLS}, Options{TLS: clientTLS}}} {
 		t.Run(name, func(t *testing.T) {
 			poller := startPoller(t)
-			poller.SetOffloading(true)
+			var helpers sync.WaitGroup
+			defer helpers.Wait()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			wakeup := make(chan struct{}, 1)
+			for range 2 {
+				helpers.Go(func() {
+					for ctx.Err() == nil {
+						select {
+						case <-wakeup:
+							poller.WriteQueued()
+						case <-ctx.Done():
+						}
+					}
+				})
+			}
+			poller.SetWriteHandler(func() { signal(wakeup) })
+			poller.SetWriteQueueing(true)
 			listener, _ := startListener(t, options.server, func(conn *Conn, _ *wire.Hello) {
 				var sentCount uint32
 				conn.Attach(poller, func(payload []byte) bool {
@@ -56,15 +75,13 @@ func TestOffloadedFramesArriveInOrderBeforeTheClose(t *testing.T) {
 	}
 }
 
-func TestEventLoopWritesWhatTheOffloaderHasNotStarted(t *testing.T) {
+func TestEventLoopWritesWhatNoHelperTakes(t *testing.T) {
 	poller := startPoller(t)
-	poller.SetOffloading(true)
-	poller.offloader.mutex.Lock()
-	poller.offloader.wokenAt = getMonotonicTime() // so nothing wakes its goroutine
-	poller.offloader.mutex.Unlock()
+	poller.SetWriteHandler(func() {})
+	poller.SetWriteQueueing(true)
 	listener, _ := startListener(t, Options{}, func(conn *Conn, _ *wire.Hello) {
 		conn.Attach(poller, func([]byte) bool {
-			for number := range uint32(2 * directWriteCount) {
+			for number := range uint32(3) {
 				_ = conn.Send(&wire.Hello{ProtocolVersion: number}) // the client misses a frame that fails
 			}
 			return true
@@ -77,7 +94,7 @@ func TestEventLoopWritesWhatTheOffloaderHasNotStarted(t *testing.T) {
 	requireNoError(t, err)
 	defer conn.Close()
 	requireNoError(t, conn.Send(new(wire.Hello)))
-	for number := range uint32(2 * directWriteCount) {
+	for number := range uint32(3) {
 		expectEcho(t, conn, &wire.Hello{ProtocolVersion: number})
 	}
 }

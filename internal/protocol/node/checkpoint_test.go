@@ -52,7 +52,6 @@ func (s *testServer) RunAsync(work func() error, done func()) {
 
 func (s *testServer) StartParallelWork(int, func(int)) { s.t.Fatal("a node with one executor forked") }
 func (s *testServer) ShouldRunInParallel() bool        { return false }
-func (s *testServer) IsParallelWorkDone() bool         { return true }
 func (s *testServer) WaitForParallelWork()             {}
 
 func (s *testServer) requireSuccess(err error) {

@@ -221,7 +221,6 @@ func (*server) GetClientQueueBytes(uint32) int { return 0 }
 func (*server) TruncateLog(uint64)             {}
 func (*server) SaveLayout(*wire.Layout)        {}
 func (*server) ShouldRunInParallel() bool      { return false }
-func (*server) IsParallelWorkDone() bool       { return true }
 func (*server) WaitForParallelWork()           {}
 func (*server) StartParallelWork(int, func(int)) {
 	panic("a server without idle cores has started parallel work")

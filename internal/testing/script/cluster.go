@@ -197,5 +197,4 @@ func (*server) ShouldRunInParallel() bool { return false }
 func (*server) StartParallelWork(int, func(int)) {
 	panic("a server without idle cores has started parallel work")
 }
-func (*server) IsParallelWorkDone() bool { return true }
-func (*server) WaitForParallelWork()     {}
+func (*server) WaitForParallelWork() {}

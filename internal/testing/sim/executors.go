@@ -28,12 +28,9 @@ func (p *process) runParallelTask() {
 	}
 }
 
-// IsParallelWorkDone implements node.Environment.
-func (p *process) IsParallelWorkDone() bool { return len(p.parallelTasks) == 0 }
-
 // WaitForParallelWork implements node.Environment.
 func (p *process) WaitForParallelWork() {
-	for !p.IsParallelWorkDone() {
+	for len(p.parallelTasks) > 0 {
 		p.runParallelTask()
 	}
 }
