@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readCoreUsage returns the mean busy time of the cores that this thread may use, or 0 if it is unknown.
-func readCoreUsage() time.Duration {
+// readIdleTime returns the total idle time of the cores that this thread may use, or 0 if it is unknown.
+func readIdleTime() time.Duration {
 	var allowed unix.CPUSet
 	files, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
@@ -18,8 +18,8 @@ func readCoreUsage() time.Duration {
 	seconds := 0.0
 	for number, core := range statistics.CPU {
 		if allowed.IsSet(int(number)) {
-			seconds += core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ + core.Steal
+			seconds += core.Idle + core.Iowait
 		}
 	}
-	return time.Duration(seconds / float64(allowed.Count()) * float64(time.Second))
+	return time.Duration(seconds * float64(time.Second))
 }

@@ -4,5 +4,5 @@ package server
 
 import "time"
 
-// readCoreUsage returns 0, because the busy time of the cores is unknown.
-func readCoreUsage() time.Duration { return 0 }
+// readIdleTime returns 0, because the idle time of the cores is unknown.
+func readIdleTime() time.Duration { return 0 }

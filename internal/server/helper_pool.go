@@ -6,33 +6,39 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/dalmoor-freight/qgraph/internal/net/transport"
 )
 
 // journal/helper-threads.md has the measurements behind these constants.
 const (
-	// The event loop and the background work have one thread each, and helpers the others.
-	reservedThreadCount, maxHelperCount = 2, 6
-	executorsPerThread                  = 2 // more than one evens out the work
-	// helperSpinTimeout covers the gaps within an iteration. Waking a thread takes about as long as its task.
-	helperSpinTimeout = 200 * time.Microsecond
-	// joinSpinTimeout is when the event loop offers its processor to a helper that has been preempted in a task.
-	joinSpinTimeout = 200 * time.Microsecond
+	// The event loop and the background work have one thread each, and helpers the others. More would gain little, because
+	// most of an iteration is then left to the loop.
+	reservedThreadCount, maxHelperCount = 2, 3
+	// helperSpinTimeout covers the gaps between jobs. Waking a thread takes about as long as its job.
+	helperSpinTimeout = 2 * time.Millisecond
+	// helperYieldInterval bounds the time for which a spinning helper keeps a goroutine from its processor.
+	helperYieldInterval = 400 * time.Microsecond
+	// minPreemptionTime is far more than one round of spinning takes.
+	minPreemptionTime = 100 * time.Microsecond
 )
 
-// helperPool runs the executors' tasks and the socket writes on goroutines beside the event loop. Each takes the next one that is
+// helperPool runs the executors' tasks and the poller's jobs on goroutines beside the event loop. Each takes the next one that is
 // left, and so does the loop. A helper that is slow to wake therefore delays nothing.
 type helperPool struct {
 	poller     *transport.Poller
 	helpers    []helper
 	current    atomic.Pointer[taskGroup]
 	awakeCount atomic.Int32
-	busyTime   atomic.Int64 // of the helpers, without their spinning
 }
 
 type helper struct {
-	needsWakeup atomic.Bool
-	wakeup      chan struct{}
+	needsWakeup                              atomic.Bool
+	wakeup                                   chan struct{}
+	_                                        cpu.CacheLinePad // the event loop reads needsWakeup for each job
+	workingTime, spinningTime, preemptedTime atomic.Int64
+	_                                        cpu.CacheLinePad
 }
 
 type taskGroup struct {
@@ -48,16 +54,12 @@ func newHelperPool(poller *transport.Poller, threadCount int) *helperPool {
 		p.helpers[index].wakeup = make(chan struct{}, 1)
 	}
 	p.current.Store(new(taskGroup))
-	poller.SetWriteHandler(p.wakeHelpers)
+	poller.SetJobHandler(p.wakeHelpers)
 	return p
 }
 
-func (p *helperPool) countExecutors() int {
-	if len(p.helpers) == 0 {
-		return 1
-	}
-	return executorsPerThread * (1 + len(p.helpers))
-}
+// countExecutors gives one to the event loop and one to each helper.
+func (p *helperPool) countExecutors() int { return 1 + len(p.helpers) }
 
 func (p *helperPool) start(taskCount int, task func(index int)) {
 	group := &taskGroup{task: task, taskCount: taskCount}
@@ -74,23 +76,27 @@ func (p *helperPool) wakeHelpers() {
 	}
 }
 
-func (p *helperPool) takeBusyTime() time.Duration { return time.Duration(p.busyTime.Swap(0)) }
+func (p *helperPool) takeTimes() (times helperTimes) {
+	for index := range p.helpers {
+		h := &p.helpers[index]
+		times.working += time.Duration(h.workingTime.Swap(0))
+		times.spinning += time.Duration(h.spinningTime.Swap(0))
+		times.preempted += time.Duration(h.preemptedTime.Swap(0))
+	}
+	return times
+}
 
 // wait runs the tasks that are left, so it needs no helper.
 func (p *helperPool) wait() {
 	group := p.current.Load()
 	for group.runTask(0) {
 	}
-	for start := time.Now(); group.unfinishedCount.Load() > 0; {
-		if !p.poller.WriteQueued() && time.Since(start) > joinSpinTimeout {
-			runtime.Gosched()
-		}
-	}
+	p.poller.RunJobsUntil(func() bool { return group.unfinishedCount.Load() == 0 })
 }
 
 // writeUntilHelperWakes runs on the event loop.
 func (p *helperPool) writeUntilHelperWakes() {
-	for p.awakeCount.Load() == 0 && p.poller.WriteQueued() {
+	for p.awakeCount.Load() == 0 && p.poller.RunJob() {
 	}
 }
 
@@ -107,9 +113,9 @@ func (g *taskGroup) runTask(first int) bool {
 	return false
 }
 
-// runJob does a write, which is older than any task, or else a task. It reports whether there was one.
+// runJob does a job of the poller, which is older than any task, or else a task. It reports whether there was one.
 func (p *helperPool) runJob(helperIndex int) bool {
-	return p.poller.WriteQueued() || p.current.Load().runTask(executorsPerThread*(1+helperIndex))
+	return p.poller.RunJob() || p.current.Load().runTask(1+helperIndex)
 }
 
 func (p *helperPool) serve(ctx context.Context, helperIndex int) {
@@ -128,22 +134,43 @@ func (p *helperPool) serve(ctx context.Context, helperIndex int) {
 	}
 }
 
+// runJobsUntilIdle yields between jobs, so the runtime never has to preempt it within one.
 func (p *helperPool) runJobsUntilIdle(helperIndex int) {
-	p.awakeCount.Add(1)
-	defer p.awakeCount.Add(-1)
-	origin := time.Now()
-	for now, workedAt := time.Duration(0), time.Duration(0); now-workedAt < helperSpinTimeout; {
-		start, hasWorked := now, p.runJob(helperIndex)
-		now = time.Since(origin)
-		if hasWorked {
-			workedAt = now
-			p.busyTime.Add(int64(now - start))
+	for workedAt := time.Now(); time.Since(workedAt) < helperSpinTimeout; runtime.Gosched() {
+		p.awakeCount.Add(1)
+		if p.runJobsFor(helperYieldInterval, helperIndex) {
+			workedAt = time.Now()
 		}
+		p.awakeCount.Add(-1)
 	}
 }
 
+// runJobsFor reports whether there was a job. After interval it returns as soon as there is none.
+func (p *helperPool) runJobsFor(interval time.Duration, helperIndex int) bool {
+	var times helperTimes
+	origin, hasWorked := time.Now(), false
+	for now := time.Duration(0); now < interval || hasWorked && now < 10*interval; {
+		start := now
+		hasWorked = p.runJob(helperIndex)
+		now = time.Since(origin)
+		switch {
+		case hasWorked:
+			times.working += now - start
+		case now-start >= minPreemptionTime:
+			times.preempted += now - start
+		default:
+			times.spinning += now - start
+		}
+	}
+	h := &p.helpers[helperIndex]
+	h.workingTime.Add(int64(times.working))
+	h.spinningTime.Add(int64(times.spinning))
+	h.preemptedTime.Add(int64(times.preempted))
+	return times.working > 0
+}
+
 // ShouldRunInParallel implements node.Environment.
-func (i *instance) ShouldRunInParallel() bool { return i.parallelism.isParallel }
+func (i *instance) ShouldRunInParallel() bool { return i.parallelism.shouldUseHelpers() }
 
 // StartParallelWork implements node.Environment.
 func (i *instance) StartParallelWork(taskCount int, task func(index int)) {

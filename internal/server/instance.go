@@ -88,7 +88,7 @@ func newInstance(ctx context.Context, server *Server) (*instance, error) {
 	})
 	i.workers = &workerPool{tasks: &i.tasks, handoffs: &i.handoffs, limit: workerCount}
 	i.helpers = newHelperPool(poller, runtime.GOMAXPROCS(0))
-	i.parallelism = parallelismMonitor{readCoreUsage: readCoreUsage, takeOffloadedTime: i.helpers.takeBusyTime}
+	i.parallelism = parallelismMonitor{helperCount: len(i.helpers.helpers), readIdleTime: readIdleTime, takeHelperTimes: i.helpers.takeTimes}
 	i.logWriter = newLogWriter(server.metrics, &i.handoffs, poller.Wake)
 	return i, nil
 }

@@ -64,7 +64,7 @@ func (i *instance) runEventLoop() error {
 		deadline := min(nextTick, max(i.handoffs.yieldIfOverdue(now), start+i.pacer.interval))
 		i.poller.SetIdle(i.node.IsIdle())
 		i.poller.SetBusyPolling(i.server.config.BusyPoll && i.pacer.interval == 0)
-		i.poller.SetWriteQueueing(i.parallelism.isParallel)
+		i.poller.SetQueueing(i.parallelism.shouldUseHelpers())
 		i.poller.Wait(start+i.pacer.interval-now, deadline-now)
 		if i.ctx.Err() != nil {
 			return nil
@@ -83,7 +83,7 @@ func (i *instance) runEventLoop() error {
 		if i.node.FinishFlush() {
 			i.poller.Wake()
 		}
-		if len(i.helpers.helpers) > 0 {
+		if i.parallelism.helperCount > 0 {
 			i.parallelism.recordIteration(start, i.getMonotonicTime())
 		}
 		i.clusterTime.Store(i.node.GetClusterTime())

@@ -2,31 +2,42 @@ package server
 
 import "time"
 
-// journal/lanes.md has the measurements behind these constants.
+// journal/helper-threads.md has the measurements behind these constants.
 const (
-	// Other threads cost half as much CPU again, so they start only when an input waits for saturatedIterationTime.
-	saturatedIterationTime = 800 * time.Microsecond
+	// Each helper takes a whole core. They start only when an input waits for saturatedIterationTime, and that many cores are idle.
+	saturatedIterationTime = 500 * time.Microsecond
 	// They shorten the iterations, and go on while they do more than the event loop could absorb.
 	minOffloadedCores = 0.6
-	// They start if minIdleFraction of the machine's cores are idle, and go on down to a quarter of that.
-	minIdleFraction = 0.35
-	// parallelismWindow is the time over which all three are measured.
+	// A helper without a core of its own delays the event loop. They stop for preemptionBackoff once they have been preempted
+	// for over maxPreemptedFraction of their spinning in maxPreemptedWindowCount consecutive windows.
+	maxPreemptedFraction    = 0.3
+	maxPreemptedWindowCount = 2
+	preemptionBackoff       = 3 * time.Second
+	// parallelismWindow is the time over which all of these are measured.
 	parallelismWindow = 200 * time.Millisecond
 )
 
-// parallelismMonitor decides whether the event loop passes work to other threads. It measures time, not inputs,
+// parallelismMonitor decides whether the event loop passes work to the helpers. It measures time, not inputs,
 // because their cost differs severalfold among workloads and machines.
 type parallelismMonitor struct {
-	// readCoreUsage returns the time for which a core has been busy since boot, on average.
-	readCoreUsage func() time.Duration
-	// takeOffloadedTime returns the time for which the other threads have worked since the last call.
-	takeOffloadedTime func() time.Duration
-	isParallel        bool
+	helperCount int
+	// readIdleTime returns the time for which the cores have been idle since boot, in total.
+	readIdleTime func() time.Duration
+	// takeHelperTimes returns the helpers' times since the last call.
+	takeHelperTimes func() helperTimes
+	isParallel      bool
 
-	windowStart         time.Duration
-	squaredIterationSum float64
-	coreBusyTime        time.Duration // at windowStart; 0 if it was not read
+	windowStart          time.Duration
+	squaredIterationSum  float64
+	idleTime             time.Duration // at windowStart; 0 if it was not read
+	preemptedWindowCount int
+	backoffEnd           time.Duration
 }
+
+// helperTimes divides the time for which helpers have been awake.
+type helperTimes struct{ working, spinning, preempted time.Duration }
+
+func (m *parallelismMonitor) shouldUseHelpers() bool { return m.isParallel }
 
 func (m *parallelismMonitor) recordIteration(start, end time.Duration) {
 	duration := end - start
@@ -35,16 +46,25 @@ func (m *parallelismMonitor) recordIteration(start, end time.Duration) {
 	if elapsed < float64(parallelismWindow) {
 		return
 	}
-	// The first quotient is the duration of the iteration that is in progress at a random time.
+	// The quotient is the duration of the iteration that is in progress at a random time.
 	isSaturated := m.squaredIterationSum/elapsed >= float64(saturatedIterationTime)
-	isSaturated = float64(m.takeOffloadedTime())/elapsed >= minOffloadedCores || isSaturated
-	previousBusyTime, requiredIdleFraction := m.coreBusyTime, minIdleFraction
-	if m.isParallel {
-		requiredIdleFraction /= 4
+	times, previousIdleTime := m.takeHelperTimes(), m.idleTime
+	m.windowStart, m.squaredIterationSum, m.idleTime = end, 0, 0
+	switch {
+	case m.isParallel:
+		m.recordPreemption(times, end)
+		m.isParallel = end >= m.backoffEnd && (isSaturated || float64(times.working)/elapsed >= minOffloadedCores)
+	case isSaturated && end >= m.backoffEnd:
+		m.idleTime = m.readIdleTime()
+		m.isParallel = previousIdleTime != 0 && float64(m.idleTime-previousIdleTime)/elapsed >= float64(m.helperCount)
 	}
-	m.windowStart, m.squaredIterationSum, m.coreBusyTime, m.isParallel = end, 0, 0, false
-	if isSaturated {
-		m.coreBusyTime = m.readCoreUsage()
-		m.isParallel = previousBusyTime != 0 && 1-float64(m.coreBusyTime-previousBusyTime)/elapsed > requiredIdleFraction
+}
+
+func (m *parallelismMonitor) recordPreemption(times helperTimes, now time.Duration) {
+	m.preemptedWindowCount++
+	if float64(times.preempted) <= maxPreemptedFraction*float64(times.preempted+times.spinning) {
+		m.preemptedWindowCount = 0
+	} else if m.preemptedWindowCount == maxPreemptedWindowCount {
+		m.preemptedWindowCount, m.backoffEnd = 0, now+preemptionBackoff
 	}
 }

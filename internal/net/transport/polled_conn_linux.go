@@ -23,16 +23,18 @@ type polledConn struct {
 	// isReceiving is true while Receive waits, and the poller therefore delivers frames.
 	isReceiving atomic.Bool
 
-	// Only the poller uses these.
-	splitter    frameSplitter
-	frameTimer  *time.Timer
-	inbox       []receivedFrame // read and not yet delivered
-	inboxBytes  int
-	isAtEnd     bool // the inbox ends with an error
-	isStarted   bool
-	hasProgress bool // a part of a frame has arrived since the last deliverInput
-	mayDeliver  bool // isReceiving as of the last Poller.Wait
-	isPending   bool // in poller.pending
+	// Only the poller uses these, or a job that it waits for.
+	isBoundToLoop bool // handle and handleProgress must run on the event loop
+	hasBacklog    bool // the socket had more input than the last read took
+	splitter      frameSplitter
+	frameTimer    *time.Timer
+	inbox         []receivedFrame // read and not yet delivered
+	inboxBytes    int
+	isAtEnd       bool // the inbox ends with an error
+	isStarted     bool
+	hasProgress   bool // a part of a frame has arrived since the last deliverInput
+	mayDeliver    bool // isReceiving as of the last Poller.Wait
+	isPending     bool // in poller.pending
 
 	mutex       sync.Mutex
 	output      *[]byte // encoded frames, or nil
@@ -40,7 +42,7 @@ type polledConn struct {
 	dueEnd      int     // the prefix of output that may be written
 	delays      []frameDelay
 	isRequested bool // the poller will call writeOutput
-	isQueued    bool // in the poller's writeQueue
+	isQueued    bool // in the poller's queue of writes
 	isWriting   bool // a goroutine is in writeOutputLocked, and will see further output
 	isClosing   bool
 }
@@ -66,7 +68,8 @@ func (p *polledConn) send(message Message) error {
 	mustQueue := p.isQueued && !wasQueued
 	p.mutex.Unlock()
 	if mustQueue {
-		p.poller.writes.add(p) // a thread takes it at once, and must not find the mutex locked
+		p.poller.jobs.writes.add(p) // a thread takes it at once, and must not find the mutex locked
+		p.poller.jobs.handleJob()
 	}
 	return err
 }
@@ -94,7 +97,7 @@ func (p *polledConn) sendLocked(message Message) error {
 	} else {
 		p.delays = append(p.delays, frameDelay{frameHeaderBytes + size, c.outgoing.drawDueTime(size)})
 	}
-	if len(p.delays) == 0 && p.poller.writes.isEnabled.Load() {
+	if len(p.delays) == 0 && p.poller.jobs.isQueueing.Load() {
 		p.isQueued = true
 	} else {
 		p.startWritingLocked()
@@ -233,6 +236,14 @@ func (p *polledConn) receiveDeclined() ([]byte, error) {
 
 // setProgressHandler must precede the first Receive.
 func (p *polledConn) setProgressHandler(handle func()) { p.handleProgress = handle }
+
+func (p *polledConn) receiveInput(scratch []byte) {
+	p.hasBacklog = !p.readInput(scratch, true)
+	p.deliverInput()
+}
+
+// bindToLoop must precede the first Receive.
+func (p *polledConn) bindToLoop() { p.isBoundToLoop = true }
 
 // readInput reads the socket into scratch. It delivers the frames that are due if isDelivering, and copies the others to the
 // inbox. It returns false if the socket has more.

@@ -29,7 +29,7 @@ type Poller struct {
 	isWoken       atomic.Bool // Wake has been called since the last Wait
 	hasRequests   atomic.Bool
 	isSleeping    atomic.Bool // Wake has to write to wakeup
-	writes        writeQueue
+	jobs          jobs
 
 	// Only the loop uses these.
 	parker        *parker
@@ -39,6 +39,7 @@ type Poller struct {
 	readBuffer    []byte
 	pending       []*polledConn // have delayed output or undelivered input
 	taken         []*polledConn
+	readable      []*polledConn
 	hasBacklog    bool // a socket had more input than one iteration takes
 
 	mutex    sync.Mutex
@@ -73,7 +74,7 @@ func NewPoller() (*Poller, error) {
 
 // Attach moves a connection from Dial or Accept, on which nothing has been sent since, to poller. Send
 // then encodes its message at once. While Receive waits, Poller.Deliver calls handle with each
-// frame's payload, which it borrows. Receive returns only the frames for which handle returns
+// frame's payload, which it borrows, on any goroutine. Receive returns only the frames for which handle returns
 // false, and the next frame waits for the next Receive. An error closes the connection. An in-process
 // connection has no socket to poll, so its Receive keeps returning every frame.
 func (c *Conn) Attach(poller *Poller, handle func(payload []byte) (isHandled bool)) {
@@ -199,7 +200,7 @@ func (p *Poller) writePending() (outputTime, inputTime time.Duration) {
 // Wait returns when Deliver has work, after Wake, or after timeout. During the first pause of that time
 // it ignores input and Wake, so that they accumulate without waking the thread.
 func (p *Poller) Wait(pause, timeout time.Duration) {
-	p.writeOverdue()
+	p.runOverdueWrites()
 	now := getMonotonicTime()
 	pauseEnd, deadline := now+min(pause, timeout), now+timeout
 	if p.hasBacklog {
@@ -209,7 +210,7 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 		outputTime, inputTime := p.writePending()
 		now = getMonotonicTime()
 		if now+timerSlack < pauseEnd {
-			if !p.WriteQueued() {
+			if !p.runWrite() {
 				sleepOn(nil, min(pauseEnd, outputTime)-now)
 			}
 			continue
@@ -218,7 +219,7 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 		if p.isWoken.Swap(false) || now+timerSlack >= end {
 			return
 		}
-		if !p.writes.isEmpty() { // helps instead of sleeping
+		if !p.jobs.writes.isEmpty() { // helps instead of sleeping
 			end = now
 		}
 		p.isSleeping.Store(true)
@@ -229,7 +230,7 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 			p.takeRequests()
 			return
 		}
-		p.WriteQueued()
+		p.runWrite()
 	}
 }
 
@@ -276,21 +277,47 @@ func (p *Poller) Deliver() {
 	for _, conn := range p.pending {
 		conn.deliverInput()
 	}
+	readable := p.findReadable(events)
+	isQueueing := p.jobs.isQueueing.Load()
+	for _, conn := range readable {
+		if isQueueing && !conn.isBoundToLoop {
+			p.jobs.reads.add(conn)
+			p.jobs.handleJob()
+		}
+	}
+	for _, conn := range readable {
+		if !isQueueing || conn.isBoundToLoop {
+			conn.receiveInput(p.readBuffer)
+		}
+	}
+	p.finishReads()
+	for _, conn := range readable {
+		p.hasBacklog = p.hasBacklog || conn.hasBacklog
+		if len(conn.inbox) > 0 {
+			p.addPending(conn)
+		}
+	}
+	clear(readable)
+}
+
+// findReadable returns the connections that events ask to read. It makes those pending that need more than a read.
+func (p *Poller) findReadable(events []unix.EpollEvent) []*polledConn {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.readable = p.readable[:0]
 	for _, event := range events {
-		p.mutex.Lock()
 		conn := p.conns[event.Fd]
-		p.mutex.Unlock()
 		if conn == nil {
 			continue
 		}
 		if conn.isStarted && event.Events != unix.EPOLLOUT && conn.inboxBytes < maxDelayedBytes {
-			p.hasBacklog = !conn.readInput(p.readBuffer, true) || p.hasBacklog
-			conn.deliverInput()
+			p.readable = append(p.readable, conn)
 		}
 		if len(conn.inbox) > 0 || event.Events != unix.EPOLLIN {
 			p.addPending(conn)
 		}
 	}
+	return p.readable
 }
 
 // Close writes the queued frames, waiting at most a second, and closes all connections.

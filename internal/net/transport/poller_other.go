@@ -2,7 +2,10 @@
 
 package transport
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // Poller is only the event loop's timer on this platform: each connection keeps its own goroutines.
 type Poller struct{ wakeup chan struct{} }
@@ -14,6 +17,7 @@ func (*polledConn) send(Message) error               { return nil }
 func (*polledConn) receiveDeclined() ([]byte, error) { return nil, nil }
 func (*polledConn) closeAfterOutput()                {}
 func (*polledConn) getQueuedBytes() int              { return 0 }
+func (*polledConn) bindToLoop()                      {}
 func (*polledConn) forget()                          {}
 func (*polledConn) setProgressHandler(func())        {}
 
@@ -42,14 +46,21 @@ func (p *Poller) Wait(pause, timeout time.Duration) {
 // SetIdle does nothing.
 func (*Poller) SetIdle(bool) {}
 
-// SetWriteHandler does nothing.
-func (*Poller) SetWriteHandler(func()) {}
+// SetJobHandler does nothing.
+func (*Poller) SetJobHandler(func()) {}
 
-// SetWriteQueueing does nothing.
-func (*Poller) SetWriteQueueing(bool) {}
+// SetQueueing does nothing.
+func (*Poller) SetQueueing(bool) {}
 
-// WriteQueued returns false.
-func (*Poller) WriteQueued() bool { return false }
+// RunJob returns false.
+func (*Poller) RunJob() bool { return false }
+
+// RunJobsUntil waits until isDone reports true.
+func (*Poller) RunJobsUntil(isDone func() bool) {
+	for !isDone() {
+		runtime.Gosched()
+	}
+}
 
 // SetBusyPolling does nothing.
 func (*Poller) SetBusyPolling(bool) {}

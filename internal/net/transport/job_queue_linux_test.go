@@ -31,14 +31,14 @@ func TestQueuedFramesArriveInOrderBeforeTheClose(t *testing.T) {
 					for ctx.Err() == nil {
 						select {
 						case <-wakeup:
-							poller.WriteQueued()
+							poller.RunJob()
 						case <-ctx.Done():
 						}
 					}
 				})
 			}
-			poller.SetWriteHandler(func() { signal(wakeup) })
-			poller.SetWriteQueueing(true)
+			poller.SetJobHandler(func() { signal(wakeup) })
+			poller.SetQueueing(true)
 			listener, _ := startListener(t, options.server, func(conn *Conn, _ *wire.Hello) {
 				var sentCount uint32
 				conn.Attach(poller, func(payload []byte) bool {
@@ -77,8 +77,8 @@ func TestQueuedFramesArriveInOrderBeforeTheClose(t *testing.T) {
 
 func TestEventLoopWritesWhatNoHelperTakes(t *testing.T) {
 	poller := startPoller(t)
-	poller.SetWriteHandler(func() {})
-	poller.SetWriteQueueing(true)
+	poller.SetJobHandler(func() {})
+	poller.SetQueueing(true)
 	listener, _ := startListener(t, Options{}, func(conn *Conn, _ *wire.Hello) {
 		conn.Attach(poller, func([]byte) bool {
 			for number := range uint32(3) {
