@@ -6,6 +6,7 @@ import "time"
 const (
 	// Each helper takes a whole core. They start only when an input waits for saturatedIterationTime, and that many cores are idle.
 	saturatedIterationTime = 500 * time.Microsecond
+	spareCores             = 0.5 // beyond those
 	// They shorten the iterations, and go on while they do more than the event loop could absorb.
 	minOffloadedCores = 0.6
 	// A helper without a core of its own delays the event loop. They stop for preemptionBackoff once they have been preempted
@@ -56,7 +57,7 @@ func (m *parallelismMonitor) recordIteration(start, end time.Duration) {
 		m.isParallel = end >= m.backoffEnd && (isSaturated || float64(times.working)/elapsed >= minOffloadedCores)
 	case isSaturated && end >= m.backoffEnd:
 		m.idleTime = m.readIdleTime()
-		m.isParallel = previousIdleTime != 0 && float64(m.idleTime-previousIdleTime)/elapsed >= float64(m.helperCount)
+		m.isParallel = previousIdleTime != 0 && float64(m.idleTime-previousIdleTime)/elapsed >= float64(m.helperCount)+spareCores
 	}
 }
 

@@ -26,14 +26,14 @@ func TestParallelismNeedsSaturatedLoopAndIdleCores(t *testing.T) {
 	}{
 		{"short iterations", short, 0, 8, 0, 0, 4, false},
 		{"rare long iterations", long, 10 * long, 8, 0, 0, 4, false},
-		{"fewer idle cores than helpers", long, 0, 1.5, 0, 0, 4, false},
-		{"saturation", long, 0, 2.5, 0, 0, 4, true},
+		{"too few idle cores", long, 0, 2.2, 0, 0, 4, false},
+		{"saturation", long, 0, 3, 0, 0, 4, true},
 		{"the effect of the helpers", short, 0, 0, 1, 0.1, 4, true},
 		{"a brief shortage of cores", long, 0, 0, 1, 0.6, 1, true},
 		{"its end", short, 0, 0, 1, 0, 4, true},
 		{"a lasting shortage", long, 0, 0, 1, 0.6, 4, false},
-		{"saturation during the backoff", long, 0, 2.5, 0, 0, 4, false},
-		{"saturation after it", long, 0, 2.5, 0, 0, 15, true},
+		{"saturation during the backoff", long, 0, 3, 0, 0, 4, false},
+		{"saturation after it", long, 0, 3, 0, 0, 15, true},
 		{"a load that one thread can serve", short, 0, 8, 0.4, 0, 4, false},
 	} {
 		period := step.iterationTime + step.pause
