@@ -14,3 +14,30 @@ by calculation over 150 MB for each replica, and about 5 MB with the default of 
 Refusing such commits would break those that large clusters can complete.
 
 **Test.** `TestBytesOfACommitGrowLinearlyWithItsShards`, expected to fail.
+
+## Fixed at cluster version 3
+
+The same cause made batches slow. A commit of 1,000 objects touches about 640 of 1,024 shards. It sent 12 MB and logged as much, and every replica kept 2.6 KB per shard in its outcome records.
+
+**Options.** Sending the lists once per server would change the log, whose replicas move one by one. Letting a participant fetch the lists when it recovers would still make its record wait for every watermark.
+The choice was to keep both lists only on the retaining shard, for attempts on over 32 shards (S18). It is decided once per attempt: a vote with the full list could take *expired* from a participant that had waited only for the retaining shard.
+
+**Cost.** After the loss of the coordinator, the retaining shard needs an answer from every participant, and the others need the retaining shard. Before, any participant that knew the outcome was enough. The model showed one more case: a shard that recovery has sealed can stay locked
+if another shard then dies, although its coordinator lives. The model's property now exempts that. With the limit lowered to 2, a simulated kill of two servers stalled a transaction for just over its bound of 100 ms, so small attempts keep their lists.
+The simulator uses that limit in half of its random configurations.
+
+**Result.** The commit now sends and logs 1.7 MB. Four workers wrote batches of 1,000 positions to five servers on 8 cores, in alternating runs of 4 s on a busy machine:
+
+| | objects per second |
+|---|--:|
+| 0fde991 | 54,267, 47,184, 41,699 |
+| before this change | 52,444, 31,498, 33,636 |
+| with it | 215,998, 174,498, 184,659 |
+| 0fde991, later | 34,740, 33,622, 38,778 |
+| with it and the other changes of that hour | 174,108, 155,004, 181,958 |
+
+That is 3.7 to 5.0 times as fast, so the target of five is not reliably met. Single updates from 256 workers reached 117,000 a second in one run. A batch takes 20 ms, of which 5 are in the client.
+Two further changes gained nothing measurable, and were dropped: not caching the writes of a large commit, and prefetching a vote's writes before its decision.
+
+With 8,192 shards and 1 GiB per server, an update of 10,000 objects now takes 115 ms. In a new cluster the first one still took 7 to 22 s, in up to 136 attempts. The servers were
+handing over thousands of leaderships, and each attempt probably met one. That is open.
