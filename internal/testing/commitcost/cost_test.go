@@ -28,9 +28,9 @@ type workload struct {
 }
 
 var workloads = []workload{
-	{"OneShard", true, 256, (*fleet).chooseReassignment, 500 * time.Microsecond, cost{4.3, 5500, 6.9, 1, 4100, 2300}},
-	{"FourShards", false, 256, (*fleet).chooseReassignment, time.Millisecond, cost{9.3, 18_000, 53, 3, 10_000, 4500}},
-	{"PositionBatch", false, 1, (*fleet).choosePositionBatch, node.TickInterval, cost{4500, 3_600_000, 7700, 56, 1_900_000, 1_900_000}},
+	{"OneShard", true, 256, (*fleet).chooseReassignment, 500 * time.Microsecond, cost{3.1, 5000, 6.9, 1, 3800, 1900}},
+	{"FourShards", false, 256, (*fleet).chooseReassignment, time.Millisecond, cost{8.1, 17_000, 53, 3, 9900, 4100}},
+	{"PositionBatch", false, 1, (*fleet).choosePositionBatch, node.TickInterval, cost{4600, 4_000_000, 7700, 56, 1_900_000, 1_900_000}},
 }
 
 func TestMain(m *testing.M) {
