@@ -17,6 +17,8 @@ committed ([1](stalled-first-batch.md), [2](false-refusals-of-overlapping-update
 An object may use four times what is left of the budget. A client that lets a lease expire in silence is suspended on all its queues, for twice as long as it has been silent, or until it sends anything, a ping included.
 A cancelled update withdraws its request, which would otherwise count for the queue's length. After a slow lock, fast updates get as much time as it has taken, instead of 30 ms.
 
+An update whose function outlasts the longest lease must starve or stall the others. It now fails with an explicit error after two runs without its lock, [instead of running until its timeout](updates-that-outlast-their-lease.md).
+
 ## Results
 
 The simulator, seed 1 unless stated.

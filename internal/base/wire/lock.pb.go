@@ -24,12 +24,13 @@ const (
 // LockRequest describes the last run of a transaction, and asks for an advisory lock for its next run. The front
 // end answers several requests of one connection with one lock.
 type LockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`                                  // random; identifies the request in LockGrant.members
-	Parts         []*Part                `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`                                      // the reads, ranges and written keys, without contents or adds
-	ContendedKeys []string               `protobuf:"bytes,3,rep,name=contended_keys,json=contendedKeys,proto3" json:"contended_keys,omitempty"` // the written keys that are hot, or have caused a refusal
-	FollowedRefs  []*Ref                 `protobuf:"bytes,4,rep,name=followed_refs,json=followedRefs,proto3" json:"followed_refs,omitempty"`    // the label and the source key of each reference that led to a later read
-	Priority      uint64                 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`                               // see Commit
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random. It identifies the request in LockGrant.members. A Release with it as the transaction withdraws the request.
+	Member        uint64   `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
+	Parts         []*Part  `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`                                      // the reads, ranges and written keys, without contents or adds
+	ContendedKeys []string `protobuf:"bytes,3,rep,name=contended_keys,json=contendedKeys,proto3" json:"contended_keys,omitempty"` // the written keys that are hot, or have caused a refusal
+	FollowedRefs  []*Ref   `protobuf:"bytes,4,rep,name=followed_refs,json=followedRefs,proto3" json:"followed_refs,omitempty"`    // the label and the source key of each reference that led to a later read
+	Priority      uint64   `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`                               // see Commit
 	// The time left until the transaction's deadline; 0: none. If the grant would come too late, the
 	// request is refused with CODE_OVERLOADED.
 	TimeoutMs       uint32         `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -40,7 +41,7 @@ type LockRequest struct {
 	RunsAlone       bool           `protobuf:"varint,11,opt,name=runs_alone,json=runsAlone,proto3" json:"runs_alone,omitempty"`                       // the transaction must not share its lock (M3)
 	FollowsRedirect bool           `protobuf:"varint,12,opt,name=follows_redirect,json=followsRedirect,proto3" json:"follows_redirect,omitempty"`     // the response may be a redirect; see LockGrant
 	QueueKey        string         `protobuf:"bytes,13,opt,name=queue_key,json=queueKey,proto3" json:"queue_key,omitempty"`                           // the key of the last redirect
-	MaxQueueDelayMs uint32         `protobuf:"varint,14,opt,name=max_queue_delay_ms,json=maxQueueDelayMs,proto3" json:"max_queue_delay_ms,omitempty"` // see CallRequest
+	MaxQueueDelayMs uint32         `protobuf:"varint,14,opt,name=max_queue_delay_ms,json=maxQueueDelayMs,proto3" json:"max_queue_delay_ms,omitempty"` // the longest wait for the grant; 0: as long as timeout_ms allows
 	Scans           []*ScanRequest `protobuf:"bytes,20,rep,name=scans,proto3" json:"scans,omitempty"`                                                 // the first page of each scan; the grant has them in Response.pages
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -356,7 +357,6 @@ type ShardLock struct {
 	Part          *Part                  `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`                                           // reads and ranges
 	SharesReads   bool                   `protobuf:"varint,5,opt,name=shares_reads,json=sharesReads,proto3" json:"shares_reads,omitempty"`         // the lock covers part too
 	HasOtherLocks bool                   `protobuf:"varint,6,opt,name=has_other_locks,json=hasOtherLocks,proto3" json:"has_other_locks,omitempty"` // the request is refused with CODE_LOCKED if waiting could deadlock
-	TimeoutMs     uint32                 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`               // see LockRequest
 	// Unless it is 0, the request is refused with Failure.queue_key if this many locks have or wait for one of keys.
 	RedirectThreshold uint32 `protobuf:"varint,8,opt,name=redirect_threshold,json=redirectThreshold,proto3" json:"redirect_threshold,omitempty"`
 	IsSlow            bool   `protobuf:"varint,20,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`       // the transaction's function takes long
@@ -437,13 +437,6 @@ func (x *ShardLock) GetHasOtherLocks() bool {
 	return false
 }
 
-func (x *ShardLock) GetTimeoutMs() uint32 {
-	if x != nil {
-		return x.TimeoutMs
-	}
-	return 0
-}
-
 func (x *ShardLock) GetRedirectThreshold() uint32 {
 	if x != nil {
 		return x.RedirectThreshold
@@ -503,19 +496,17 @@ const file_qgraph_wire_v1_lock_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12.\n" +
 	"\x13leader_http_address\x18\b \x01(\tR\x11leaderHttpAddress\x12\x1d\n" +
 	"\n" +
-	"stale_keys\x18\t \x03(\tR\tstaleKeys\"\xd6\x02\n" +
+	"stale_keys\x18\t \x03(\tR\tstaleKeys\"\xbd\x02\n" +
 	"\tShardLock\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x04R\bpriority\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\tR\x04keys\x12(\n" +
 	"\x04part\x18\x04 \x01(\v2\x14.qgraph.wire.v1.PartR\x04part\x12!\n" +
 	"\fshares_reads\x18\x05 \x01(\bR\vsharesReads\x12&\n" +
-	"\x0fhas_other_locks\x18\x06 \x01(\bR\rhasOtherLocks\x12\x1d\n" +
-	"\n" +
-	"timeout_ms\x18\a \x01(\rR\ttimeoutMs\x12-\n" +
+	"\x0fhas_other_locks\x18\x06 \x01(\bR\rhasOtherLocks\x12-\n" +
 	"\x12redirect_threshold\x18\b \x01(\rR\x11redirectThreshold\x12\x17\n" +
 	"\ais_slow\x18\x14 \x01(\bR\x06isSlow\x12\x1b\n" +
-	"\tmay_yield\x18\x15 \x01(\bR\bmayYieldB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
+	"\tmay_yield\x18\x15 \x01(\bR\bmayYieldJ\x04\b\a\x10\bB6Z4github.com/dalmoor-freight/qgraph/internal/base/wireb\x06proto3"
 
 var (
 	file_qgraph_wire_v1_lock_proto_rawDescOnce sync.Once

@@ -145,7 +145,6 @@ func (m *ShardLock) CloneVT() *ShardLock {
 	r.Part = m.Part.CloneVT()
 	r.SharesReads = m.SharesReads
 	r.HasOtherLocks = m.HasOtherLocks
-	r.TimeoutMs = m.TimeoutMs
 	r.RedirectThreshold = m.RedirectThreshold
 	r.IsSlow = m.IsSlow
 	r.MayYield = m.MayYield
@@ -533,11 +532,6 @@ func (m *ShardLock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.TimeoutMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.HasOtherLocks {
 		i--
 		if m.HasOtherLocks {
@@ -752,9 +746,6 @@ func (m *ShardLock) SizeVT() (n int) {
 	}
 	if m.HasOtherLocks {
 		n += 2
-	}
-	if m.TimeoutMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
 	if m.RedirectThreshold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RedirectThreshold))
@@ -1822,25 +1813,6 @@ func (m *ShardLock) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasOtherLocks = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
-			}
-			m.TimeoutMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TimeoutMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RedirectThreshold", wireType)

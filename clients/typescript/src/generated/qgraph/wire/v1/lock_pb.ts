@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/lock.proto.
  */
 export const file_qgraph_wire_v1_lock: GenFile = /*@__PURE__*/
-  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9sb2NrLnByb3RvEg5xZ3JhcGgud2lyZS52MSKJAwoLTG9ja1JlcXVlc3QSDgoGbWVtYmVyGAEgASgGEiMKBXBhcnRzGAIgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBIWCg5jb250ZW5kZWRfa2V5cxgDIAMoCRIqCg1mb2xsb3dlZF9yZWZzGAQgAygLMhMucWdyYXBoLndpcmUudjEuUmVmEhAKCHByaW9yaXR5GAUgASgEEhIKCnRpbWVvdXRfbXMYBiABKA0SDgoGcnVuX3VzGAcgASgNEhUKDXJvdW5kX3RyaXBfdXMYCCABKA0SFgoOY29uZmxpY3RfY291bnQYCSABKA0SEwoLZ3JhbnRfY291bnQYCiABKA0SEgoKcnVuc19hbG9uZRgLIAEoCBIYChBmb2xsb3dzX3JlZGlyZWN0GAwgASgIEhEKCXF1ZXVlX2tleRgNIAEoCRIaChJtYXhfcXVldWVfZGVsYXlfbXMYDiABKA0SKgoFc2NhbnMYFCADKAsyGy5xZ3JhcGgud2lyZS52MS5TY2FuUmVxdWVzdCJrCgtTY2FubmVkUGFnZRINCgVzaGFyZBgBIAEoDRIoCgVyYW5nZRgCIAEoCzIZLnFncmFwaC53aXJlLnYxLlJhbmdlUmVhZBIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0imwEKCUxvY2tHcmFudBIMCgRsb2NrGAEgASgGEhAKCGxlYXNlX3VzGAIgASgNEg8KB21lbWJlcnMYAyADKAYSDgoGc2hhcmRzGAQgAygNEg8KB3dhaXRfdXMYBSABKA0SCwoDa2V5GAYgASgJEhsKE2xlYWRlcl9odHRwX2FkZHJlc3MYCCABKAkSEgoKc3RhbGVfa2V5cxgJIAMoCSLnAQoJU2hhcmRMb2NrEhMKC3RyYW5zYWN0aW9uGAEgASgGEhAKCHByaW9yaXR5GAIgASgEEgwKBGtleXMYAyADKAkSIgoEcGFydBgEIAEoCzIULnFncmFwaC53aXJlLnYxLlBhcnQSFAoMc2hhcmVzX3JlYWRzGAUgASgIEhcKD2hhc19vdGhlcl9sb2NrcxgGIAEoCBISCgp0aW1lb3V0X21zGAcgASgNEhoKEnJlZGlyZWN0X3RocmVzaG9sZBgIIAEoDRIPCgdpc19zbG93GBQgASgIEhEKCW1heV95aWVsZBgVIAEoCEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_transaction]);
+  fileDesc("ChlxZ3JhcGgvd2lyZS92MS9sb2NrLnByb3RvEg5xZ3JhcGgud2lyZS52MSKJAwoLTG9ja1JlcXVlc3QSDgoGbWVtYmVyGAEgASgGEiMKBXBhcnRzGAIgAygLMhQucWdyYXBoLndpcmUudjEuUGFydBIWCg5jb250ZW5kZWRfa2V5cxgDIAMoCRIqCg1mb2xsb3dlZF9yZWZzGAQgAygLMhMucWdyYXBoLndpcmUudjEuUmVmEhAKCHByaW9yaXR5GAUgASgEEhIKCnRpbWVvdXRfbXMYBiABKA0SDgoGcnVuX3VzGAcgASgNEhUKDXJvdW5kX3RyaXBfdXMYCCABKA0SFgoOY29uZmxpY3RfY291bnQYCSABKA0SEwoLZ3JhbnRfY291bnQYCiABKA0SEgoKcnVuc19hbG9uZRgLIAEoCBIYChBmb2xsb3dzX3JlZGlyZWN0GAwgASgIEhEKCXF1ZXVlX2tleRgNIAEoCRIaChJtYXhfcXVldWVfZGVsYXlfbXMYDiABKA0SKgoFc2NhbnMYFCADKAsyGy5xZ3JhcGgud2lyZS52MS5TY2FuUmVxdWVzdCJrCgtTY2FubmVkUGFnZRINCgVzaGFyZBgBIAEoDRIoCgVyYW5nZRgCIAEoCzIZLnFncmFwaC53aXJlLnYxLlJhbmdlUmVhZBIjCgVpdGVtcxgDIAMoCzIULnFncmFwaC53aXJlLnYxLkl0ZW0imwEKCUxvY2tHcmFudBIMCgRsb2NrGAEgASgGEhAKCGxlYXNlX3VzGAIgASgNEg8KB21lbWJlcnMYAyADKAYSDgoGc2hhcmRzGAQgAygNEg8KB3dhaXRfdXMYBSABKA0SCwoDa2V5GAYgASgJEhsKE2xlYWRlcl9odHRwX2FkZHJlc3MYCCABKAkSEgoKc3RhbGVfa2V5cxgJIAMoCSLZAQoJU2hhcmRMb2NrEhMKC3RyYW5zYWN0aW9uGAEgASgGEhAKCHByaW9yaXR5GAIgASgEEgwKBGtleXMYAyADKAkSIgoEcGFydBgEIAEoCzIULnFncmFwaC53aXJlLnYxLlBhcnQSFAoMc2hhcmVzX3JlYWRzGAUgASgIEhcKD2hhc19vdGhlcl9sb2NrcxgGIAEoCBIaChJyZWRpcmVjdF90aHJlc2hvbGQYCCABKA0SDwoHaXNfc2xvdxgUIAEoCBIRCgltYXlfeWllbGQYFSABKAhKBAgHEAhCNlo0Z2l0aHViLmNvbS9kYWxtb29yLWZyZWlnaHQvcWdyYXBoL2ludGVybmFsL2Jhc2Uvd2lyZWIGcHJvdG8z", [file_qgraph_wire_v1_transaction]);
 
 /**
  * LockRequest describes the last run of a transaction, and asks for an advisory lock for its next run. The front
@@ -22,7 +22,7 @@ export const file_qgraph_wire_v1_lock: GenFile = /*@__PURE__*/
  */
 export type LockRequest = Message<"qgraph.wire.v1.LockRequest"> & {
   /**
-   * random; identifies the request in LockGrant.members
+   * Random. It identifies the request in LockGrant.members. A Release with it as the transaction withdraws the request.
    *
    * @generated from field: fixed64 member = 1;
    */
@@ -114,7 +114,7 @@ export type LockRequest = Message<"qgraph.wire.v1.LockRequest"> & {
   queueKey: string;
 
   /**
-   * see CallRequest
+   * the longest wait for the grant; 0: as long as timeout_ms allows
    *
    * @generated from field: uint32 max_queue_delay_ms = 14;
    */
@@ -280,13 +280,6 @@ export type ShardLock = Message<"qgraph.wire.v1.ShardLock"> & {
    * @generated from field: bool has_other_locks = 6;
    */
   hasOtherLocks: boolean;
-
-  /**
-   * see LockRequest
-   *
-   * @generated from field: uint32 timeout_ms = 7;
-   */
-  timeoutMs: number;
 
   /**
    * Unless it is 0, the request is refused with Failure.queue_key if this many locks have or wait for one of keys.
