@@ -21,8 +21,11 @@ const maxKeptBytes = 1 << 20
 
 var poisonBlock = bytes.Repeat([]byte{poisonByte}, 1024)
 
-// IsPoisoning enables Poison. It is set in test binaries. A benchmark clears it before it starts any goroutine.
-var IsPoisoning = testing.Testing()
+// poisoning is empty unless the linker has set it, as it does for the servers that tests start.
+var poisoning string
+
+// IsPoisoning enables Poison. It is set in test binaries and their servers. A benchmark clears it before it starts any goroutine.
+var IsPoisoning = testing.Testing() || poisoning != ""
 
 // Poison overwrites data, which nobody may read any more, if IsPoisoning is set.
 func Poison(data []byte) {

@@ -33,6 +33,12 @@ func GetSharedDirectory() string { return os.Getenv(directoryVariable) }
 
 func getSharedPath(name string) string { return filepath.Join(GetSharedDirectory(), name) }
 
+const (
+	module = "github.com/dalmoor-freight/qgraph"
+	// poisoningVariable enables buffer.Poison, as in a test binary.
+	poisoningVariable = module + "/internal/base/buffer.poisoning"
+)
+
 // EnsureBinary returns the path of the qgraph executable. The first test process that needs it builds it.
 var EnsureBinary = sync.OnceValues(func() (string, error) {
 	directory, err := os.Open(GetSharedDirectory())
@@ -47,8 +53,7 @@ var EnsureBinary = sync.OnceValues(func() (string, error) {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return path, err
 	}
-	const module = "github.com/dalmoor-freight/qgraph"
-	linkerFlags := fmt.Sprintf("-ldflags=-w -X '%s/internal/server/sandbox.sharedCodeDirectory=%s'", module, directory.Name())
+	linkerFlags := fmt.Sprintf("-ldflags=-w -X %s=on -X '%s/internal/server/sandbox.sharedCodeDirectory=%s'", poisoningVariable, module, directory.Name())
 	if output, err := exec.Command("go", "build", linkerFlags, "-o", path, module+"/cmd/qgraph").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}

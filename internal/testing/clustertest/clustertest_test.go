@@ -16,6 +16,14 @@ func TestBinaryRuns(t *testing.T) {
 	}
 }
 
+// The linker ignores -X for an unknown variable. For a known one it adds a symbol with the value.
+func TestBinaryPoisonsReleasedBuffers(t *testing.T) {
+	symbols, err := exec.CommandContext(t.Context(), "go", "tool", "nm", BuildBinary(t)).Output()
+	if expected := poisoningVariable + ".str"; err != nil || !strings.Contains(string(symbols), expected) {
+		t.Errorf("the binary lacks the symbol %s; the error of go tool nm is %v", expected, err)
+	}
+}
+
 const faultVariable = "CLUSTERTEST_SAMPLE_FAULT"
 
 func TestSampleWithAFault(t *testing.T) {
