@@ -140,8 +140,8 @@ export class Connection {
     if (this.isClosed) return Promise.reject(connectionLostSignal);
     request.id = ++this.#lastId;
     const { highest } = this.clientTime;
-    const startsLiveQuery = request.operation.case === "watch" && request.operation.value.query !== undefined;
-    if ((startsLiveQuery || orderedOperations.has(request.operation.case)) && request.clientTime < highest) request.clientTime = highest;
+    const isOrderedWatch = request.operation.case === "watch" && (request.operation.value.query ?? request.operation.value.held) !== undefined;
+    if ((isOrderedWatch || orderedOperations.has(request.operation.case)) && request.clientTime < highest) request.clientTime = highest;
     const encoded = toBinary(wire.RequestSchema, request);
     if (encoded.length > maxRequestBytes) {
       const message = `the request has ${encoded.length} bytes of keys and values; the limit is ${maxRequestBytes}`;

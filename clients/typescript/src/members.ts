@@ -1,15 +1,15 @@
 import { QGraphError } from "./errors.js";
 import { compareKeys } from "./keyspace.js";
 import { decodeItem } from "./object.js";
-import { createFrame, type Frame } from "./watched.js";
-import type { Item, MemberEdit, WatchFrame } from "./wire.js";
+import { createFrame, type Frame, listHeldObjects } from "./watched.js";
+import type { HeldObjects, Item, MemberEdit, WatchFrame } from "./wire.js";
 
 /** Maps a counter's name, or "" for the body, to what is known of it. */
 type ByCounter<T> = Map<string, T>;
 
 /**
  * Merges the frames of a live query, and computes what the application has not seen. After a
- * reconnection the server sends the whole result again.
+ * reconnection the server sends all members and counters again, and the bodies that have changed.
  */
 export class WatchedMembers {
   /** As of the last frame. */
@@ -18,6 +18,12 @@ export class WatchedMembers {
   /** The version of each member's body, and the values of its counters. */
   #delivered = new Map<string, ByCounter<bigint>>();
   readonly #staged = new Map<string, ByCounter<Item>>();
+
+  /** Like that of WatchedCopies. */
+  revertToDelivered(): HeldObjects | undefined {
+    this.#staged.clear();
+    return this.#deliveredKeys && listHeldObjects(this.#deliveredKeys.map((key) => [key, this.#delivered.get(key)?.get("") ?? 0n]));
+  }
 
   applyFrame(frame: WatchFrame): void {
     for (const item of frame.items) this.#staged.set(item.key, (this.#staged.get(item.key) ?? new Map()).set(item.counter, item));

@@ -7,7 +7,7 @@ import { WatchedMembers } from "./members.js";
 import { drawRandom } from "./random.js";
 import { Requester, type RetryBudget } from "./requester.js";
 import { newClusterChangedError, type Router } from "./router.js";
-import { type Frame, omitEmptyFrame, WatchedCopies } from "./watched.js";
+import { type Frame, omitEmptyFrame, type SelectedObjects, WatchedCopies } from "./watched.js";
 import { encodeWatchRequest, type WatchOptions } from "./watchoptions.js";
 import * as wire from "./wire.js";
 
@@ -30,7 +30,7 @@ class Subscription {
   loadedPosition = 0n;
   /** Of the last frame that had arrived when a stall was reported; 0 after the stall. */
   stalledPosition = 0n;
-  /** What has been read of the missing shards, by key. */
+  /** What has been read of the missing objects, by key. */
   readonly loadedItems = new Map<string, wire.Item>();
   /** The start of the next page, or the prefix's end, for each prefix whose scan has begun. */
   readonly scanStarts = new Map<string, string>();
@@ -63,11 +63,10 @@ class Subscription {
     return this.reloadPosition > this.loadedPosition || this.isReportDue() || performance.now() - this.contactAtMs >= keepaliveMs;
   }
 
-  /** Forgets the reads of shards, which must be read again. */
-  discardReads(shards: readonly number[]): void {
-    const reloaded = new Set(shards);
+  /** Forgets the reads of objects that must be read again. */
+  discardReads(reloaded: SelectedObjects): void {
     for (const reads of [this.loadedItems, this.scanStarts]) {
-      for (const key of reads.keys()) if (reloaded.has(findShard(key, this.sessionServer.welcome.shardCount))) reads.delete(key);
+      for (const key of reads.keys()) if (reloaded.has(key)) reads.delete(key);
     }
   }
 
@@ -177,14 +176,13 @@ export class Watcher implements AsyncIterable<Frame> {
 
   async #subscribe(sessionServer: Connection): Promise<Subscription> {
     this.#unsubscribe();
-    if (this.#copies instanceof WatchedCopies) this.#copies.missingShards.clear();
     const handleDisconnect = () => {
       this.#setCurrent(false);
       this.#wake();
     };
     const subscription = new Subscription(sessionServer, () => this.#wake(), handleDisconnect);
     try {
-      const watch = { ...this.#request, id: subscription.id };
+      const watch = { ...this.#request, id: subscription.id, held: this.#copies?.revertToDelivered() };
       const request = create(wire.RequestSchema, { operation: { case: "watch", value: watch } });
       const { failure } = await this.#lifetime.race(sessionServer.call(request));
       if (!failure) return (this.#subscription = subscription);
@@ -196,12 +194,12 @@ export class Watcher implements AsyncIterable<Frame> {
     }
   }
 
-  /** Reads the missing shards until a report is due, or reports progress. */
+  /** Reads the missing objects until a report is due, or reports progress. */
   async #contactSessionServer(subscription: Subscription): Promise<void> {
     const copies = this.#copies;
-    const isLoading = () => copies instanceof WatchedCopies && copies.missingShards.size > 0;
+    const isLoading = () => copies instanceof WatchedCopies && !copies.missing.isEmpty;
     if (copies instanceof WatchedCopies && isLoading() && !subscription.isReportDue()) {
-      if (!(await this.#loadMissingShards(subscription, copies))) return;
+      if (!(await this.#loadMissingObjects(subscription, copies))) return;
       const items = [...subscription.loadedItems.values()];
       subscription.loadedItems.clear();
       subscription.scanStarts.clear();
@@ -226,7 +224,7 @@ export class Watcher implements AsyncIterable<Frame> {
    * Needs no validation: the server marks a frame consistent only once it covers what these reads can have seen.
    * Returns false if frames must be consumed first, since the server would drop its backlog and request the load again.
    */
-  async #loadMissingShards(subscription: Subscription, copies: WatchedCopies): Promise<boolean> {
+  async #loadMissingObjects(subscription: Subscription, copies: WatchedCopies): Promise<boolean> {
     const requester = this.#createRequester();
     const { loadedItems, scanStarts } = subscription;
     const addPage = (items: wire.Item[]) => {
@@ -234,13 +232,14 @@ export class Watcher implements AsyncIterable<Frame> {
       if (loadedItems.size > limits.readObjects) throw new QGraphError("too_large", `the watch covers more than ${limits.readObjects} objects`);
       return !subscription.isReportDue(subscription.receivedPosition);
     };
+    const missingKeys = new Set([...this.#request.keys.filter((key) => copies.missing.has(key)), ...copies.missing.keys]);
     const listUnread = (keys: string[]) => keys.filter((key) => !loadedItems.has(key));
-    for (let keys = listUnread(this.#request.keys).filter((key) => copies.isMissing(key)); keys.length > 0; keys = listUnread(keys)) {
+    for (let keys = listUnread([...missingKeys]); keys.length > 0; keys = listUnread(keys)) {
       const { items } = await requester.call({ case: "read", value: { keys: keys.slice(0, limits.keysPerRead) } });
       if (items.length === 0) throw new QGraphError("protocol", "the server answered a read with none of the requested items");
       if (!addPage(items)) return false;
     }
-    for (const prefix of this.#request.prefixes.filter((prefix) => copies.isMissing(prefix))) {
+    for (const prefix of this.#request.prefixes.filter((prefix) => copies.missing.hasShardOf(prefix))) {
       for (let start = scanStarts.get(prefix) ?? prefix, end = findPrefixEnd(prefix); start !== end; ) {
         const page = await requester.scan(findShard(prefix, copies.shardCount), start, end, Infinity);
         scanStarts.set(prefix, (start = page.range.end));
@@ -261,9 +260,9 @@ export class Watcher implements AsyncIterable<Frame> {
       }
       subscription.position = frame.position;
       subscription.isConsistent = frame.consistent;
-      if (frame.reloadShards.length > 0) {
+      if (frame.reloadShards.length > 0 && copies instanceof WatchedCopies) {
         subscription.reloadPosition = frame.position;
-        subscription.discardReads(frame.reloadShards);
+        subscription.discardReads(copies.addMissing(frame));
       }
       copies.applyFrame(frame);
       subscription.sessionServer.cache.storeWatched(frame.items);

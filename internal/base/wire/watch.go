@@ -23,6 +23,13 @@ const (
 func (c *checker) checkWatch(watch *WatchRequest) {
 	c.require(watch.Id != 0, "watch has no ID")
 	c.checkWatchTargets(watch.Keys, watch.Prefixes)
+	if held := watch.Held; held != nil {
+		c.require(len(held.Keys) == len(held.Versions), "watch has unequal counts of held keys and versions")
+		c.checkLimit("count of a watch's held objects", len(held.Keys), keyspace.MaxReadObjects)
+		for _, key := range held.Keys {
+			c.checkKey(key)
+		}
+	}
 	if watch.Query != nil {
 		c.require(len(watch.Keys)+len(watch.Prefixes) == 0, "watch has both a query and keys or prefixes")
 		c.checkLiveQuery(watch.Query)

@@ -31,7 +31,7 @@ func (r *clientTimeRuntime) Call(
 	case *wire.Request_Commit, *wire.Request_Call, *wire.Request_Validate, *wire.Request_Traverse, *wire.Request_Query:
 		request.ClientTime = max(request.ClientTime, known.highest.Load())
 	case *wire.Request_Watch:
-		if request.GetWatch().Query != nil {
+		if request.GetWatch().Query != nil || request.GetWatch().Held != nil {
 			request.ClientTime = known.highest.Load()
 		}
 	}
@@ -41,7 +41,7 @@ func (r *clientTimeRuntime) Call(
 	return response, sent, err
 }
 
-// observeFrame keeps a live query that is opened later from starting before frame.
+// observeFrame keeps a live query that is opened later, or a watch that continues, from starting before frame.
 func (r *clientTimeRuntime) observeFrame(clusterID uint64, frame *wire.WatchFrame) {
 	if current := r.current.Load(); current != nil && current.clusterID == clusterID {
 		current.observeTime(frame.HighestCommitTime)

@@ -15,7 +15,7 @@ import (
 // would otherwise drop the backlog, and request the same load again.
 var errLoadPaused = errors.New("qgraph: the watch must report its position before its load continues")
 
-// watchLoad is what a watcher has read of its missing shards so far. It outlives a pause and an error.
+// watchLoad is what a watcher has read of its missing objects so far. It outlives a pause and an error.
 type watchLoad struct {
 	items []*wire.Item // with distinct keys
 	// scanStarts has the start of the next page, or the prefix's end, for each prefix whose scan has begun.
@@ -28,14 +28,14 @@ func (l *watchLoad) discardReads(isReloaded func(key string) bool) {
 	maps.DeleteFunc(l.scanStarts, func(prefix, _ string) bool { return isReloaded(prefix) })
 }
 
-// loadMissingShards needs no validation: the session server marks a frame consistent only once its
+// loadMissingObjects needs no validation: the session server marks a frame consistent only once its
 // changes cover everything that these reads can have seen.
-func (w *Watcher) loadMissingShards(reader *Tx) error {
+func (w *Watcher) loadMissingObjects(reader *Tx) error {
 	if err := w.loadKeys(reader); err != nil {
 		return err
 	}
 	for _, prefix := range w.options.Prefixes {
-		if w.copies.isOnShards(prefix, w.copies.missingShards) {
+		if w.copies.missing.containsShardOf(prefix) {
 			if err := w.scanPrefix(reader, prefix); err != nil {
 				return err
 			}
@@ -57,18 +57,18 @@ func (w *Watcher) pauseIfReportIsDue() error {
 	return nil
 }
 
-// loadKeys reads the watched keys of the missing shards that w.load lacks.
+// loadKeys reads the missing keys, and the watched keys of the missing shards, that w.load lacks.
 func (w *Watcher) loadKeys(reader *Tx) error {
-	if len(w.options.Keys) == 0 {
-		return nil
-	}
 	var loaded itemSet
 	loaded.addAll(w.load.items)
 	var names []itemName
-	for _, key := range w.options.Keys {
-		if name := (itemName{key: key}); loaded[name] == nil && w.copies.isOnShards(key, w.copies.missingShards) {
+	for _, key := range unite(w.options.Keys, w.copies.missing.keys) {
+		if name := (itemName{key: key}); loaded[name] == nil && w.copies.missing.contains(key) {
 			names = append(names, name)
 		}
+	}
+	if len(names) == 0 {
+		return nil
 	}
 	return reader.fetchItems(names, readOptions{throughSessionServer: true, afterResponse: w.pauseIfReportIsDue}, func(item *wire.Item) {
 		w.load.items = append(w.load.items, item)

@@ -12,7 +12,7 @@ import (
 var errBadMemberEdit = errors.New("qgraph: the server has sent members that do not match the watch's earlier frames")
 
 // watchedMembers merges the frames of a live query, and computes what the application has not seen. After a
-// reconnection the server sends the whole result again.
+// reconnection the server sends all members and counters again, and the bodies that have changed.
 type watchedMembers struct {
 	keys          []string // as of the last frame
 	areKeysEdited bool
@@ -29,6 +29,14 @@ type deliveredMember struct {
 	counters []int64
 	// addedIn is the delivery in which it has become a member, and listedIn the last one that has changed the members.
 	addedIn, listedIn uint64
+}
+
+// revertToDelivered is like that of watchedCopies.
+func (m *watchedMembers) revertToDelivered() *wire.HeldObjects {
+	if m.staged = nil; m.deliveredKeys == nil {
+		return nil
+	}
+	return listHeldObjects(m.deliveredKeys, func(_ int, key string) uint64 { return m.delivered[key].version })
 }
 
 func (m *watchedMembers) applyFrame(frame *wire.WatchFrame) error {

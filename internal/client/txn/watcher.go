@@ -19,7 +19,7 @@ const (
 	reportedPositions = wire.WatchWindow / 2
 )
 
-// Opening a watch reads all its keys, so watchers that keep losing their watches in an overload would
+// Opening a watch subscribes to all its keys, so watchers that keep losing their watches in an overload would
 // prolong it. Each opening within stableWatchDuration of the last waits longer, and so does each
 // change of the session server while a watch stays stalled.
 var (
@@ -203,11 +203,13 @@ func (w *Watcher) open(ctx context.Context, sessionServer *SessionServer) error 
 	w.replaceID(id)
 	w.isCurrent.Store(false)
 	w.sessionServer, w.position, w.reportedPosition, w.reloadPosition, w.isReloadReported = nil, 0, 0, 0, true
-	w.copies.missingShards, w.load = nil, watchLoad{}
+	w.load = watchLoad{}
 	w.isConsistent, w.stalledPosition = false, 0
 	request := &wire.WatchRequest{Id: id, Query: w.query, IntervalMs: uint32(w.options.Interval.Milliseconds())}
 	if w.query == nil {
-		request.Keys, request.Prefixes = w.options.Keys, w.options.Prefixes
+		request.Keys, request.Prefixes, request.Held = w.options.Keys, w.options.Prefixes, w.copies.revertToDelivered()
+	} else {
+		request.Held = w.members.revertToDelivered()
 	}
 	reader := w.newReader(ctx, sessionServer)
 	defer reader.releaseMemory()
@@ -314,11 +316,11 @@ func (w *Watcher) getReceivedPosition() uint64 {
 	return max(w.position, w.inbox[len(w.inbox)-1].Position) // a frame with a failure has no position
 }
 
-// contactSessionServer reads missing shards until a report is due, or reports progress.
+// contactSessionServer reads missing objects until a report is due, or reports progress.
 func (w *Watcher) contactSessionServer(ctx context.Context, sessionServer *SessionServer) error {
-	if len(w.copies.missingShards) > 0 && !w.isReportDue() {
+	if !w.copies.missing.isEmpty() && !w.isReportDue() {
 		reader := w.newReader(ctx, sessionServer)
-		err := w.loadMissingShards(reader)
+		err := w.loadMissingObjects(reader)
 		if reader.releaseMemory(); errors.Is(err, errLoadPaused) {
 			return nil
 		} else if err != nil {
@@ -329,7 +331,7 @@ func (w *Watcher) contactSessionServer(ctx context.Context, sessionServer *Sessi
 	w.engine.watches.mutex.Lock()
 	request := &wire.WatchRequest{Id: w.id, Position: w.position}
 	w.engine.watches.mutex.Unlock()
-	isLoaded := len(w.copies.missingShards) == 0
+	isLoaded := w.copies.missing.isEmpty()
 	if isLoaded {
 		request.LoadedPosition = w.reloadPosition
 	}
@@ -397,12 +399,11 @@ func (w *Watcher) applyFrame(frame *wire.WatchFrame) error {
 	w.position, w.isConsistent = frame.Position, frame.Consistent
 	if len(frame.ReloadShards) > 0 {
 		w.reloadPosition, w.isReloadReported = frame.Position, false
-		reloaded := uniteShards(frame.ReloadShards, nil)
-		w.load.discardReads(func(key string) bool { return w.copies.isOnShards(key, reloaded) })
+		w.load.discardReads(w.copies.addMissing(frame).contains)
 	}
 	w.cacheItems(frame.Items)
+	w.engine.clientTimes.observeFrame(w.clusterID, frame)
 	if w.query != nil {
-		w.engine.clientTimes.observeFrame(w.clusterID, frame)
 		return w.members.applyFrame(frame)
 	}
 	w.copies.applyFrame(frame)

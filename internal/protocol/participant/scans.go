@@ -122,6 +122,9 @@ func (p *scanReader) addItem(_ storage.ColumnFamily, key, value []byte) bool {
 	}
 	switch p.lastKey = append(p.lastKey[:0], key...); {
 	case scan.CountsOnly:
+	case scan.VersionsOnly:
+		p.byteCount += len(key) + len(value) // a page takes as long to read as one with contents
+		response.Items = append(response.Items, &wire.Item{Key: string(key), Version: mustDecodeBody(value).Version})
 	case scan.ListsDirectory:
 		p.byteCount += len(key)
 		response.Items = append(response.Items, &wire.Item{Key: string(key), Location: mustDecodeBody(value).ForwardedTo})

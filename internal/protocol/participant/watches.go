@@ -106,10 +106,8 @@ func (h *Host) GetInheritedTime(shard uint32) uint64 {
 // ReadWatchedKey implements watch.Leaders.
 func (h *Host) ReadWatchedKey(shard uint32, key string, detail watch.Detail, loaded func(error)) (*wire.WatchChange, bool) {
 	l := h.findLeader(shard)
-	if detail == watch.LocationOnly && !l.objects.hasPlacedObjects && l.isDirectory(key) {
-		return &wire.WatchChange{Item: &wire.Item{Key: key}}, false
-	}
-	if o := l.objects.locks.Find(key); o != nil && hasUndecidedDeparture(o) {
+	mayBeElsewhere := keyspace.IsMovable(key) && (l.objects.hasPlacedObjects || !l.isDirectory(key))
+	if o := l.objects.locks.Find(key); (detail != watch.VersionOnly || mayBeElsewhere) && o != nil && hasUndecidedDeparture(o) {
 		return nil, false
 	}
 	reader := l.objects.locks.NewOwner(0, 0)
@@ -153,8 +151,8 @@ func (t *objectTable) loadWatchedObject(reader *lockOwner, detail watch.Detail, 
 
 func (p *changePublisher) buildWatchAnswer(key string, o *object, detail watch.Detail) *wire.WatchChange {
 	answer := p.objects.buildWatchChange(key, o.Data.body)
-	if detail == watch.LocationOnly {
-		answer.Item = &wire.Item{Key: key}
+	if detail == watch.VersionOnly {
+		answer.Item = &wire.Item{Key: key, Version: answer.Item.Version, Absent: answer.Item.Absent}
 		return answer
 	}
 	item := answer.Item

@@ -67,7 +67,10 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	failure, canSend := q.failure, func() bool { return !w.isBlocked() && !h.IsCongested(w.client) }
 	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && q.result.revision > c.revision && !c.skipOutdatedResult(h) {
 		c.sending, c.sentCount = q.result.findUpdate(c.revision, c.list, q.definition.Counters), 0
-		c.sentAt, c.skippedCut = h.Process.Now, 0
+		if c.sentAt, c.skippedCut = h.Process.Now, 0; w.held != nil {
+			c.sending = new(*c.sending) // other watchers share it
+			c.sending.items = w.held.omitHeldBodies(c.sending.items)
+		}
 		failure = h.checkRights(w.client, c.sending.edit)
 	}
 	if failure != nil {
@@ -124,9 +127,9 @@ func (h *Hub) continueUpdate(w *watcher) {
 	frame := &wire.WatchFrame{Items: u.items[start:c.sentCount]}
 	if c.sentAt = h.Process.Now; c.sentCount == len(u.items) {
 		frame.Members, frame.Consistent = u.edit, true
-		frame.HighestCommitTime = h.Process.CommitClock.GetHighestCommitTime()
 		size += u.edit.SizeVT()
 		c.revision, c.list, c.sending = u.revision, u.list, nil
+		h.dropHeldObjects(w)
 		w.dueAt, w.stalledSince = h.Process.Now+w.interval, 0
 	}
 	h.sendFrame(w, frame, size)

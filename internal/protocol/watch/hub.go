@@ -28,7 +28,8 @@ type HubConfig struct {
 	SendFrame func(client uint32, frame *wire.WatchFrame)
 	// IsCongested reports whether so much output waits for a client that its watches must wait.
 	IsCongested func(client uint32) bool
-	// TargetBytes bounds the keys and prefixes of all watches, and BacklogBytes their unsent changes.
+	// TargetBytes bounds the keys and prefixes of all watches, and separately the versions of listings and held objects.
+	// BacklogBytes bounds their unsent changes.
 	TargetBytes, BacklogBytes int
 	// QueryBytes bounds the objects and changes that all live queries hold.
 	QueryBytes int
@@ -49,7 +50,8 @@ type HubConfig struct {
 }
 
 // Hub serves the watches of a session server's clients. It subscribes once to each watched key, however
-// many clients watch it. It stores objects only for live queries: other clients load theirs with ordinary reads.
+// many clients watch it. It stores objects only for live queries. Of the others it stores the versions, and clients load
+// them with ordinary reads.
 type Hub struct {
 	HubConfig
 	clients      map[uint32]map[uint64]*watcher
@@ -60,14 +62,18 @@ type Hub struct {
 	servedCount  int        // of due
 	tickedAt     time.Duration
 	targetBytes  int
+	versionBytes int
 	backlogBytes int
 	dueChanges   []*change // reused by takeChanges
 
 	shards       []subscribedShard
-	movableKeys  map[string]*movableKey
+	keys         map[string]*watchedKey
 	upstreams    []*upstream
 	lastSequence uint64
 	pushCount    uint64
+
+	listings        map[string]*listing // by prefix
+	pendingListings []*listing          // includes all those with isPending
 
 	loadTable
 	queries queryTable
@@ -76,7 +82,7 @@ type Hub struct {
 // NewHub returns a Hub with no watches.
 func NewHub(config HubConfig) *Hub {
 	return &Hub{
-		HubConfig: config, clients: map[uint32]map[uint64]*watcher{}, movableKeys: map[string]*movableKey{},
+		HubConfig: config, clients: map[uint32]map[uint64]*watcher{}, keys: map[string]*watchedKey{}, listings: map[string]*listing{},
 		shards:  make([]subscribedShard, len(config.Process.Layout.Shards)),
 		queries: queryTable{byName: map[queryName]*liveQuery{}},
 	}
@@ -135,6 +141,7 @@ func (h *Hub) OpenWatch(client uint32, request *wire.WatchRequest, plan *query.P
 			return failure
 		}
 	}
+	w.held = h.copyHeldObjects(request.Held)
 	targetsByShard := map[uint32][]target{}
 	isListed := map[target]bool{}
 	for _, t := range listTargets(request.Keys, request.Prefixes) {
@@ -146,6 +153,11 @@ func (h *Hub) OpenWatch(client uint32, request *wire.WatchRequest, plan *query.P
 	for _, shard := range slices.Sorted(maps.Keys(targetsByShard)) {
 		targets := targetsByShard[shard]
 		w.parts = append(w.parts, part{shard: shard, targets: targets, sequence: h.addTargets(shard, targets, w)})
+		for _, t := range targets {
+			if t.isPrefix {
+				h.openListing(t)
+			}
+		}
 	}
 	if h.clients[client] == nil {
 		h.clients[client] = map[uint64]*watcher{}
@@ -166,8 +178,14 @@ func (h *Hub) CloseWatch(client uint32, id uint64) {
 		delete(h.clients, client)
 	}
 	for _, p := range w.parts {
+		for _, t := range p.targets {
+			if t.isPrefix {
+				h.closeListing(t)
+			}
+		}
 		h.removeTargets(p.shard, p.targets, w)
 	}
+	h.dropHeldObjects(w)
 	h.closeCursor(w)
 	h.dropBacklog(w)
 	h.endLoad(w)
@@ -198,6 +216,7 @@ func (h *Hub) Tick() {
 	}
 	h.followLeaders()
 	h.tickUpstreams()
+	h.startListings()
 	h.limitBacklogs()
 	h.scheduled = slices.DeleteFunc(h.scheduled, func(w *watcher) bool {
 		isDue := h.Process.Now >= w.dueAt || w.isClosed

@@ -49,13 +49,13 @@ func (s *keySource) requestPage(h *Hub) {
 	batch := h.Links.Send(u.server)
 	batch.WatchSubscriptions = append(batch.WatchSubscriptions, &wire.WatchSubscription{
 		Stream: u.id, Sequence: s.pageSequence, Shard: s.shard, PageKey: s.target.text, HasCounters: s.query.hasCounters(),
-		PageCut: s.query.choosePageCut(h),
+		PageCut: s.query.choosePageCut(h), PageVersion: getVersion(s.item),
 	})
 }
 
 // distributePage gives an answer to the sources that had asked before it, also if it answers another's request.
 func (h *Hub) distributePage(number uint32, answer *wire.WatchChange) {
-	k := h.movableKeys[answer.Item.Key]
+	k := h.keys[answer.Item.Key]
 	// applyChange drops the changes of a key that awaits its location.
 	isUsable := answer.NextShard == nil && (k == nil || !k.awaitsAnswer())
 	page := &change{WatchChange: answer, size: measureChange(answer)}
@@ -64,10 +64,24 @@ func (h *Hub) distributePage(number uint32, answer *wire.WatchChange) {
 		if !isSource || s.pageSequence == 0 || s.pageSequence > answer.AnsweredSequence || s.query.hasCounters() && !answer.Page.HasCounters {
 			continue
 		}
-		if s.pageSequence = 0; isUsable && s.query.failure == nil {
-			s.takePage(h, page)
+		hasContent := !answer.Page.OmitsContent || getVersion(s.item) == answer.Item.Version
+		if !hasContent && s.pageSequence < answer.AnsweredSequence {
+			continue // its own answer may follow
+		}
+		if s.pageSequence = 0; isUsable && hasContent && s.query.failure == nil {
+			s.takePage(h, s.restoreContent(page))
 		}
 	}
+}
+
+// restoreContent needs a copy with the version of page, if that omits the content.
+func (s *keySource) restoreContent(page *change) *change {
+	if !page.Page.OmitsContent {
+		return page
+	}
+	restored := page.CloneVT()
+	restored.Item.Content = s.item.Content
+	return &change{WatchChange: restored, size: measureChange(restored)}
 }
 
 func (s *keySource) takePage(h *Hub, page *change) {
@@ -100,7 +114,7 @@ func (s *keySource) missChanges(h *Hub, _ target) {
 }
 
 // followKey keeps the changes before the move, and waits for a page from the new shard (P5).
-func (s *keySource) followKey(h *Hub, k *movableKey, _ uint32) {
+func (s *keySource) followKey(h *Hub, k *watchedKey, _ uint32) {
 	if s.hasPage {
 		s.hasPage, s.gapTime = false, k.departureTime
 	}

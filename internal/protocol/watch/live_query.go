@@ -15,6 +15,8 @@ import (
 const (
 	// maxPagesPerTick keeps the loads of a hub's live queries from delaying other work, as maxLoadingTargets does.
 	maxPagesPerTick = 1024
+	// A scan counts as scanCost pages of one key.
+	scanCost = 16
 	// A cut that is incomplete for holdTimeout is given up, because a later one may not need the missing member.
 	// The timeout grows while none is published, since each cut may need that long. It grows up to maxHoldTimeout, plus
 	// the time for which the cut has waited for requested pages, up to maxLoadTime.

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
-	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// After a failover most watchers must read keys again, and those of a dead session server all of theirs.
-// At once, these reads would delay everything else for seconds, so a hub hands out slots
-// (journal/watch-load.md).
+// Many watchers can need a load at once: when they start, and after a long gap. Their reads would delay
+// everything else for seconds, so a hub hands out slots (journal/watch-load.md).
 const (
 	// No watcher is told to load while maxLoadingTargets keys and prefixes are being loaded.
 	maxLoadingTargets = 1024
@@ -31,15 +29,15 @@ type loadTable struct {
 // loadSlot is a part of a watcher.
 type loadSlot struct {
 	isWaitingToLoad bool
-	loadTargetCount int           // 0 unless it has a slot
-	loadChangedAt   time.Duration // when the wait or the slot began
+	loadTargetCount int // 0 unless it has a slot
+	loadStartedAt   time.Duration
 }
 
 func (t *loadTable) hasFreeSlot() bool { return t.loadingTargetCount < maxLoadingTargets }
 
 func (h *Hub) startLoad(w *watcher, targetCount int) {
 	h.endLoad(w)
-	w.loadSlot = loadSlot{loadTargetCount: targetCount, loadChangedAt: h.Process.Now}
+	w.loadSlot = loadSlot{loadTargetCount: targetCount, loadStartedAt: h.Process.Now}
 	h.loading, h.loadingTargetCount = append(h.loading, w), h.loadingTargetCount+targetCount
 }
 
@@ -48,19 +46,14 @@ func (t *loadTable) endLoad(w *watcher) {
 	w.loadTargetCount = 0
 }
 
-// waitToLoad tells a client that has waited long that its copies are no longer current.
 func (h *Hub) waitToLoad(w *watcher) {
-	if !w.isWaitingToLoad {
-		h.endLoad(w)
-		w.isWaitingToLoad, w.loadChangedAt = true, h.Process.Now
-	} else if w.isConsistent && h.Process.Now-w.loadChangedAt > maxFrontierLag {
-		h.sendFrame(w, &wire.WatchFrame{}, 0)
-	}
+	h.endLoad(w)
+	w.isWaitingToLoad = true
 }
 
 func (h *Hub) expireLoads() {
 	h.loading = slices.DeleteFunc(h.loading, func(w *watcher) bool {
-		if elapsed := h.Process.Now - w.loadChangedAt; elapsed > maxLoadDuration || elapsed > loadTimeout && !h.IsLoading(w.client) {
+		if elapsed := h.Process.Now - w.loadStartedAt; elapsed > maxLoadDuration || elapsed > loadTimeout && !h.IsLoading(w.client) {
 			h.endLoad(w)
 		}
 		return w.loadTargetCount == 0

@@ -11,13 +11,13 @@ import (
 // A hub subscribes to a movable key on the one shard that answers for it, and follows it from there (P5).
 // Clients take no part: they know only directory shards, and get the body on the new shard as a change.
 
-// keyState tells how complete the changes of a movableKey are.
+// keyState tells how complete the changes of a watchedKey are.
 type keyState uint8
 
 const (
 	// keyLocated: the shard has answered for the key, and pushes its changes.
 	keyLocated keyState = iota
-	// keyUnlocated: the shard has not answered. The key's watchers load it afterwards.
+	// keyUnlocated: the shard has not answered. The key's watchers load it afterwards, unless they have that version.
 	keyUnlocated
 	// keyDeparted: the object has left its previous shard, and this one has not sent the body.
 	keyDeparted
@@ -25,8 +25,8 @@ const (
 	keyArrived
 )
 
-// movableKey is a watched key whose object may be off its directory shard.
-type movableKey struct {
+// watchedKey is a subscribed key for which leaders send answers.
+type watchedKey struct {
 	target
 	shard    uint32
 	state    keyState
@@ -34,15 +34,33 @@ type movableKey struct {
 	// departureTime is the commit time of the last move or deletion that changed shard, and keptVersion the
 	// version that it left unchanged, or 0.
 	departureTime, keptVersion uint64
+	// version is that of the last answer or change, if isVersionKnown (H11).
+	version        uint64
+	isVersionKnown bool
 }
 
-func (k *movableKey) awaitsAnswer() bool { return k.state == keyUnlocated || k.state == keyDeparted }
+func (k *watchedKey) hasVersion(version uint64) bool { return k.isVersionKnown && k.version == version }
 
-// FindWatchedShard returns the shard that has answered for a watched, movable key. Reads must ask that shard
+// recordVersion takes an answer of cluster version 2, which has no version, as unknown.
+func (k *watchedKey) recordVersion(item *wire.Item) {
+	k.version, k.isVersionKnown = getVersion(item), item.Absent || item.Version != 0
+}
+
+// findKey returns nil for a prefix, and for a key without answers.
+func (h *Hub) findKey(t target) *watchedKey {
+	if t.isPrefix {
+		return nil
+	}
+	return h.keys[t.text]
+}
+
+func (k *watchedKey) awaitsAnswer() bool { return k.state == keyUnlocated || k.state == keyDeparted }
+
+// FindWatchedShard returns the shard that has answered for a watched key. Reads must ask that shard
 // first: a watcher's load is not validated, and another hint could lead to a deposed leader's old copy.
 // A load before the answer does not matter, because another load or the answer's body replaces it.
 func (h *Hub) FindWatchedShard(key string) (shard uint32, found bool) {
-	if k := h.movableKeys[key]; k != nil && !k.awaitsAnswer() {
+	if k := h.keys[key]; k != nil && !k.awaitsAnswer() {
 		return k.shard, true
 	}
 	return 0, false
@@ -52,13 +70,13 @@ func (h *Hub) findDirectory(key string) uint32 { return keyspace.FindShard(key, 
 
 // findShard returns the shard whose index has, or would have, a key or prefix.
 func (h *Hub) findShard(text string) uint32 {
-	if k := h.movableKeys[text]; k != nil {
+	if k := h.keys[text]; k != nil {
 		return k.shard
 	}
 	return h.findDirectory(text)
 }
 
-func (h *Hub) setState(k *movableKey, state keyState) {
+func (h *Hub) setState(k *watchedKey, state keyState) {
 	if k.state != keyLocated {
 		h.shards[k.shard].unsettledCount--
 	}
@@ -68,35 +86,38 @@ func (h *Hub) setState(k *movableKey, state keyState) {
 }
 
 // awaitLocation makes the watchers of k wait for an answer.
-func (h *Hub) awaitLocation(k *movableKey) {
+func (h *Hub) awaitLocation(k *watchedKey) {
 	k.sequence = 0
 	h.setState(k, keyUnlocated)
 }
 
 func (h *Hub) trackKey(number uint32, t target) {
-	if keyspace.IsMovable(t.text) { // a prefix has a tag
-		h.movableKeys[t.text] = &movableKey{target: t, shard: number}
-		h.awaitLocation(h.movableKeys[t.text])
+	if !t.isPrefix && (keyspace.IsMovable(t.text) || h.Process.Layout.HasVersion(wire.Version3)) {
+		h.keys[t.text] = &watchedKey{target: t, shard: number}
+		h.awaitLocation(h.keys[t.text])
 	}
 }
 
 func (h *Hub) untrackKey(t target) {
-	if k := h.movableKeys[t.text]; k != nil {
+	if k := h.findKey(t); k != nil {
 		h.setState(k, keyLocated)
-		delete(h.movableKeys, t.text)
+		delete(h.keys, t.text)
 	}
 }
 
 // applyChange handles a commit or an answer from the leader of the shard on which its key is subscribed.
 func (h *Hub) applyChange(number uint32, pushed *wire.WatchChange) {
-	k := h.movableKeys[pushed.Item.Key]
+	k := h.keys[pushed.Item.Key]
 	switch {
-	case k != nil && k.awaitsAnswer(): // the answer includes the changes before it
-		if pushed.AnsweredSequence != 0 && pushed.AnsweredSequence == k.sequence {
+	case pushed.AnsweredSequence != 0:
+		if k != nil && k.awaitsAnswer() && pushed.AnsweredSequence == k.sequence {
 			h.applyAnswer(k, pushed)
 		}
-	case pushed.AnsweredSequence != 0:
+	case k != nil && k.awaitsAnswer() && keyspace.IsMovable(k.text): // the answer includes it; a prefix may need any other
 	case pushed.NextShard == nil:
+		if k != nil && pushed.Item.Counter == "" {
+			k.recordVersion(pushed.Item)
+		}
 		h.distributeChange(number, pushed)
 	case k != nil:
 		k.departureTime, k.keptVersion = pushed.Time, pushed.Item.Version
@@ -104,12 +125,18 @@ func (h *Hub) applyChange(number uint32, pushed *wire.WatchChange) {
 	}
 }
 
-func (h *Hub) applyAnswer(k *movableKey, answer *wire.WatchChange) {
+func (h *Hub) applyAnswer(k *watchedKey, answer *wire.WatchChange) {
 	switch {
 	case answer.NextShard != nil:
 		h.moveKey(k, *answer.NextShard, k.state)
 	case k.state == keyUnlocated:
+		previous := *k
+		var changedKeys []string
+		if k.recordVersion(answer.Item); !k.isVersionKnown || !previous.hasVersion(k.version) {
+			changedKeys = []string{k.text}
+		}
 		h.setState(k, keyLocated)
+		h.endGap(k.shard, k.target, changedKeys)
 	default:
 		// The body stands for all writes from the departure to the answer, so no cut between them is consistent.
 		// Versions grow (P4), so the kept version proves that there was no write.
@@ -117,6 +144,7 @@ func (h *Hub) applyAnswer(k *movableKey, answer *wire.WatchChange) {
 		if !answer.Item.Absent && answer.Item.Version == k.keptVersion {
 			body.LatestTime = 0
 		}
+		k.recordVersion(answer.Item)
 		h.setState(k, keyArrived)
 		h.shards[k.shard].arrivedKeys = append(h.shards[k.shard].arrivedKeys, k)
 		h.distributeChange(k.shard, body)
@@ -126,7 +154,7 @@ func (h *Hub) applyAnswer(k *movableKey, answer *wire.WatchChange) {
 // settleArrivedKeys follows a new resolved time of the shard with number.
 func (h *Hub) settleArrivedKeys(number uint32) {
 	shard := &h.shards[number]
-	shard.arrivedKeys = slices.DeleteFunc(shard.arrivedKeys, func(k *movableKey) bool {
+	shard.arrivedKeys = slices.DeleteFunc(shard.arrivedKeys, func(k *watchedKey) bool {
 		if k.state == keyArrived && k.shard == number && shard.resolvedTime >= k.departureTime {
 			h.setState(k, keyLocated)
 		}
@@ -135,7 +163,7 @@ func (h *Hub) settleArrivedKeys(number uint32) {
 }
 
 // moveKey takes the subscription of k, and its watchers, to the shard with number.
-func (h *Hub) moveKey(k *movableKey, number uint32, state keyState) {
+func (h *Hub) moveKey(k *watchedKey, number uint32, state keyState) {
 	source, targets := k.shard, []target{k.target}
 	h.setState(k, keyLocated)
 	subscribers := h.shards[source].takeKey(k.text)
@@ -149,7 +177,7 @@ func (h *Hub) moveKey(k *movableKey, number uint32, state keyState) {
 	h.subscribe(number, targets)
 }
 
-func (w *watcher) followKey(h *Hub, k *movableKey, previousShard uint32) {
+func (w *watcher) followKey(h *Hub, k *watchedKey, previousShard uint32) {
 	w.moveTarget(k.target, previousShard, k.shard)
 	h.schedule(w)
 }
@@ -171,19 +199,15 @@ func (w *watcher) moveTarget(t target, source, destination uint32) {
 
 // inspectMoves returns the number of p's keys that are between two shards, and their earliest departure, at which
 // the frontier waits.
-func (h *Hub) inspectMoves(p *part) (movingCount int, earliestDeparture uint64, hasUnlocatedKey bool) {
+func (h *Hub) inspectMoves(p *part) (movingCount int, earliestDeparture uint64) {
 	earliestDeparture = math.MaxUint64
 	if h.shards[p.shard].unsettledCount == 0 {
-		return 0, earliestDeparture, false
+		return 0, earliestDeparture
 	}
 	for _, t := range p.targets {
-		switch k := h.movableKeys[t.text]; {
-		case k == nil || k.state == keyLocated:
-		case k.state == keyUnlocated:
-			return 0, 0, true
-		default:
+		if k := h.findKey(t); k != nil && (k.state == keyDeparted || k.state == keyArrived) {
 			movingCount, earliestDeparture = movingCount+1, min(earliestDeparture, k.departureTime)
 		}
 	}
-	return movingCount, earliestDeparture, false
+	return movingCount, earliestDeparture
 }

@@ -24,7 +24,7 @@ func (h *harness) ReadWatchedKey(shard uint32, key string, detail Detail, _ func
 		h.pageCount++
 		return &wire.WatchChange{Item: &wire.Item{Key: key, Version: 1, Content: []byte(h.pageValue)}, Page: &wire.WatchPage{}}, false
 	}
-	state := &wire.WatchChange{Item: &wire.Item{Key: key}}
+	state := &wire.WatchChange{Item: &wire.Item{Key: key, Version: h.versions[key], Absent: h.versions[key] == 0}}
 	switch object, directory := h.movedObjects[key], h.findDirectory(key); {
 	case object == nil:
 	case object.isUndecided:
@@ -73,8 +73,8 @@ func TestWatchOfOneGroupSubscribesToOneShard(t *testing.T) {
 	}
 	h.CloseClient(1)
 	h.expectFrames(t, "")
-	if h.expectSubscribedShardCount(t, 0); len(h.movableKeys) != 0 {
-		t.Fatalf("keys remain: %v", h.movableKeys)
+	if h.expectSubscribedShardCount(t, 0); len(h.keys) != 0 {
+		t.Fatalf("keys remain: %v", h.keys)
 	}
 }
 
@@ -112,7 +112,7 @@ func TestNewLeaderRedirectsTheWatchOfAMovedObject(t *testing.T) {
 	h := startWatches(t)
 	h.movedObjects["a"] = &movedObject{shard: groupShard, item: &wire.Item{Key: "a"}} // the departure was never pushed
 	h.Routes.HandleRoute(testServer, &wire.Route{Shard: h.findShard("a"), Leader: testServer, Round: 2})
-	h.expectFrames(t, "1:reload(1) 1:consistent")
+	h.expectFrames(t, "1:reload[a] 1:consistent")
 	if shard := h.findShard("a"); shard != groupShard {
 		t.Fatalf("the key is subscribed on shard %d, expected %d", shard, groupShard)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -13,7 +12,7 @@ type Detail uint8
 
 // The details. Each answer says whether the shard has the object (P5).
 const (
-	LocationOnly Detail = iota
+	VersionOnly Detail = iota
 	MovedBody
 	Page
 	PageWithCounters
@@ -29,19 +28,20 @@ const (
 
 // question is a request for the state of a subscribed key.
 type question struct {
-	stream    *stream
-	key       string
-	sequence  uint64
-	detail    Detail
-	cut       uint64 // see wire.WatchSubscription.PageCut
-	isLoading bool
-	isDone    bool
+	stream      *stream
+	key         string
+	sequence    uint64
+	detail      Detail
+	cut         uint64 // see wire.WatchSubscription.PageCut
+	heldVersion uint64 // see wire.WatchSubscription.PageVersion
+	isLoading   bool
+	isDone      bool
 }
 
 // addLocationQuestions takes the targets of subscription, which start with its MovedKeys.
 func (p *Publisher) addLocationQuestions(s *stream, subscription *wire.WatchSubscription, targets []target) {
 	for i, t := range targets {
-		if !t.isPrefix && keyspace.IsMovable(t.text) {
+		if !t.isPrefix {
 			q := &question{stream: s, key: t.text, sequence: s.sequence}
 			if i < len(subscription.MovedKeys) {
 				q.detail = MovedBody
@@ -58,7 +58,7 @@ func (p *Publisher) addPageQuestion(s *stream, subscription *wire.WatchSubscript
 	if shard == nil || !slices.Contains(shard.subscribers[t], s) {
 		return
 	}
-	q := &question{stream: s, key: t.text, sequence: s.sequence, detail: Page, cut: subscription.PageCut}
+	q := &question{stream: s, key: t.text, sequence: s.sequence, detail: Page, cut: subscription.PageCut, heldVersion: subscription.PageVersion}
 	if q.cut != 0 {
 		p.keepHistory()
 	}
@@ -124,6 +124,10 @@ func (p *Publisher) answerQuestion(number uint32, shard *publishedShard, q *ques
 	}
 	if q.cut != 0 && p.history != nil {
 		answer = p.history.rewindPage(number, answer, q.cut, p.leaders.GetInheritedTime(number))
+	}
+	if q.heldVersion != absentVersion && answer.NextShard == nil && getVersion(answer.Item) == q.heldVersion {
+		answer.Item = answer.Item.CloneVT() // the history may share it
+		answer.Item.Content, answer.Page.OmitsContent = nil, true
 	}
 	answer.AnsweredSequence = q.sequence
 	answerBytes := measureChange(answer)

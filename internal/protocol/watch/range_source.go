@@ -130,12 +130,7 @@ func (s *rangeSource) growPage(h *Hub) {
 
 // requestPage does nothing unless a page is needed and the leader has the subscription.
 func (s *rangeSource) requestPage(h *Hub) {
-	shard := &h.shards[s.shard]
-	if s.hasPage || s.load != nil || !shard.isSubscribed() || shard.upstream.acknowledgedSequence < max(s.sequence, shard.generation) {
-		return
-	}
-	const scanCost = 16 // in pages of one key
-	if h.queries.tryRequest(scanCost) {
+	if !s.hasPage && s.load == nil && h.shards[s.shard].isAcknowledged(s.sequence) && h.queries.tryRequest(scanCost) {
 		s.load = &rangeLoad{remaining: s.keyRange}
 		s.scanRemainder(h, s.load)
 	}
@@ -204,7 +199,7 @@ func (s *rangeSource) missChanges(h *Hub, _ target) {
 }
 
 // followKey is never called, because a key with a tag does not move.
-func (s *rangeSource) followKey(*Hub, *movableKey, uint32) {}
+func (s *rangeSource) followKey(*Hub, *watchedKey, uint32) {}
 
 // findFrontier returns the time below which s has every change.
 func (s *rangeSource) findFrontier(h *Hub) uint64 {

@@ -7,8 +7,8 @@
 // with a resolved time below which no further write can follow. A session server's Hub sends a watcher
 // the changes below the lowest resolved time of its shards.
 //
-// A client loads its keys with ordinary reads, at the start and after any gap. A frame is marked
-// consistent only above the commit times of all that those reads can have seen (H8).
+// A client loads its keys with ordinary reads: all at the start, and after a gap those that have changed (resumption.go).
+// A frame is marked consistent only above the commit times of all that those reads can have seen (H8).
 //
 // A live query's objects depend on the data, so the Hub itself keeps copies of them, and evaluates the query
 // at each cut (live_query.go).

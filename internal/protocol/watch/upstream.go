@@ -26,14 +26,14 @@ type upstream struct {
 	isOpened, isClosed   bool
 }
 
-// subscriber is a watcher of keys and prefixes, or a source of a live query. Its methods change no subscription.
+// subscriber is a watcher of keys and prefixes, a listing, or a source of a live query. Its methods change no subscription.
 type subscriber interface {
 	// takeChange passes a change that matches one of its targets.
 	takeChange(h *Hub, c *change)
 	// missChanges reports that changes of t may have been lost.
 	missChanges(h *Hub, t target)
 	// followKey reports that k is no longer subscribed on previousShard.
-	followKey(h *Hub, k *movableKey, previousShard uint32)
+	followKey(h *Hub, k *watchedKey, previousShard uint32)
 }
 
 // subscribedShard is what a session server knows of a shard with watched keys.
@@ -51,11 +51,16 @@ type subscribedShard struct {
 	locksByKey   map[string][]*wire.WatchLock // nil until findKeyLocks needs it
 	resolvedPush uint64                       // the Hub.pushCount of the push that had resolvedTime
 
-	unsettledCount int           // of its movable keys whose state is not keyLocated
-	arrivedKeys    []*movableKey // includes all those with keyArrived
+	unsettledCount int           // of its keys whose state is not keyLocated, and its pending listings
+	arrivedKeys    []*watchedKey // includes all those with keyArrived
 }
 
 func (s *subscribedShard) isSubscribed() bool { return s.upstream != nil && !s.upstream.isClosed }
+
+// isAcknowledged reports whether the current leader has the subscription with sequence.
+func (s *subscribedShard) isAcknowledged(sequence uint64) bool {
+	return s.isSubscribed() && s.upstream.acknowledgedSequence >= max(sequence, s.generation)
+}
 
 // findKeyLocks spares a wide live query a search of a wide transaction's locks for each member.
 func (s *subscribedShard) findKeyLocks(key string) []*wire.WatchLock {
@@ -120,7 +125,7 @@ func (h *Hub) sendSubscription(number uint32, targets []target, remove bool) (se
 	subscription := &wire.WatchSubscription{Stream: u.id, OpensStream: !u.isOpened, Sequence: h.lastSequence, Shard: number, Remove: remove}
 	subscription.AsksLocations = !remove
 	for _, t := range targets {
-		k := h.movableKeys[t.text]
+		k := h.findKey(t)
 		if k != nil {
 			k.sequence = h.lastSequence
 		}
@@ -194,13 +199,13 @@ func (h *Hub) followLeader(number uint32) {
 	h.startGeneration(number)
 }
 
-// startGeneration subscribes to all targets of a shard, and makes their watchers load them. A departed key needs
-// no load, because the leader sends its body.
+// startGeneration subscribes to all targets of a shard, and reports the gap to their subscribers. A departed key
+// has no gap, because the leader sends its body.
 func (h *Hub) startGeneration(number uint32) {
 	shard := &h.shards[number]
 	targets := shard.listTargets()
 	for _, t := range targets {
-		if k := h.movableKeys[t.text]; k != nil && k.state == keyDeparted {
+		if k := h.findKey(t); k != nil && k.state == keyDeparted {
 			continue
 		} else if k != nil {
 			h.awaitLocation(k)

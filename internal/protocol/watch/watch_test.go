@@ -29,7 +29,9 @@ type harness struct {
 	frames        []*wire.WatchFrame
 	isSlowClient  bool
 	sentItemCount int
-	pageValue     string // of every key
+	versions      map[string]uint64 // of the stored objects, other than those of movedObjects
+	pageValue     string            // of every key
+	lastRound     uint64
 	pageCount     int
 	linkDelay     time.Duration // each way between the hub and the leaders
 	sentBatches   []sentBatch
@@ -92,7 +94,7 @@ func newHarness(limitBytes int) *harness {
 	for shard := range layout.Shards {
 		layout.Shards[shard] = &wire.ReplicaSet{}
 	}
-	h, state := &harness{movedObjects: map[string]*movedObject{}}, nodestate.NewState(testServer, 1, layout)
+	h, state := &harness{movedObjects: map[string]*movedObject{}, versions: map[string]uint64{}}, nodestate.NewState(testServer, 1, layout)
 	links := link.NewTable(state, h)
 	h.publisher = NewPublisher(state, links, h)
 	h.Hub = NewHub(HubConfig{
@@ -100,6 +102,7 @@ func newHarness(limitBytes int) *harness {
 		QueryBytes: limitBytes, CanRead: func(uint32, string) bool { return true },
 		SendFrame: func(_ uint32, frame *wire.WatchFrame) { h.frames = append(h.frames, frame) },
 		IsLoading: func(uint32) bool { return false }, IsCongested: func(uint32) bool { return false },
+		Scan: h.scanVersions,
 	})
 	for shard := range layout.Shards {
 		h.Routes.HandleRoute(testServer, &wire.Route{Shard: uint32(shard), Leader: testServer, Round: 1})
@@ -107,8 +110,25 @@ func newHarness(limitBytes int) *harness {
 	return h
 }
 
+func (h *harness) scanVersions(request *wire.ScanRequest, done func(*wire.Response)) {
+	response := &wire.Response{Range: &wire.RangeRead{Start: request.Start, End: request.End}}
+	for key, version := range h.versions {
+		if request.Start <= key && key < request.End {
+			response.Items = append(response.Items, &wire.Item{Key: key, Version: version})
+		}
+	}
+	done(response)
+}
+
+// changeLeader starts a gap on the shard of key.
+func (h *harness) changeLeader(key string) {
+	h.lastRound++
+	h.Routes.HandleRoute(testServer, &wire.Route{Shard: h.findShard(key), Leader: testServer, Round: 1 + h.lastRound})
+}
+
 func (h *harness) publish(key, value string, time, latestTime uint64) {
-	item := &wire.Item{Key: key, Content: []byte(value), Version: 1}
+	h.versions[key]++
+	item := &wire.Item{Key: key, Content: []byte(value), Version: h.versions[key]}
 	h.publisher.PublishChange(h.findShard(key), &wire.WatchChange{Item: item, Time: time, LatestTime: latestTime})
 }
 
@@ -143,7 +163,9 @@ func (h *harness) expectFrames(t *testing.T, expected string) {
 		for _, item := range frame.Items {
 			words = append(words, fmt.Sprintf("%d:%s=%.8s", frame.Id, item.Key, item.Content))
 		}
-		if len(frame.ReloadShards) > 0 {
+		if len(frame.ReloadKeys) > 0 {
+			words = append(words, fmt.Sprintf("%d:reload%v", frame.Id, frame.ReloadKeys))
+		} else if len(frame.ReloadShards) > 0 {
 			words = append(words, fmt.Sprintf("%d:reload(%d)", frame.Id, len(frame.ReloadShards)))
 		}
 		if frame.Consistent {
@@ -208,13 +230,6 @@ func TestUnconfirmedLeaderStallsTheWatch(t *testing.T) {
 	if failure.GetCode() != wire.Code_CODE_UNAVAILABLE {
 		t.Fatalf("got %v, expected CODE_UNAVAILABLE", failure)
 	}
-}
-
-func TestNewLeaderReloadsOnlyItsShard(t *testing.T) {
-	h := startWatches(t)
-	h.publishNow("a", "old")
-	h.Routes.HandleRoute(testServer, &wire.Route{Shard: h.findShard("a"), Leader: testServer, Round: 2})
-	h.expectFrames(t, "1:reload(1) 1:consistent")
 }
 
 func TestBacklogsStayWithinTheirLimit(t *testing.T) {

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -53,10 +55,19 @@ type watcher struct {
 	lowWatermark uint64
 	// missedDirectories has, ascending, the directory shards of the keys that the client must load.
 	missedDirectories []uint32
+	// missedKeys are further keys that it must load.
+	missedKeys     map[string]bool
+	missedKeyBytes int
+	// loadingDirectories has, ascending, those of the loads since the last consistent frame. Until then the client may
+	// have other versions than the hub.
+	loadingDirectories []uint32
+	// held is what the client had when it opened the watch, until the hub has compared it.
+	held *heldObjects
 
 	position, reportedPosition, reloadPosition uint64
 
 	dueAt        time.Duration
+	delayedSince time.Duration // 0 unless it waits for versions or for a load slot
 	stalledSince time.Duration // 0 unless the frontier lagged when last checked
 
 	needsFullReload bool
@@ -70,10 +81,24 @@ type watcher struct {
 
 func (w *watcher) isBlocked() bool { return w.position-w.reportedPosition >= wire.WatchWindow }
 
+func (w *watcher) needsReload() bool {
+	return w.needsFullReload || len(w.missedDirectories)+len(w.missedKeys) > 0
+}
+
 func (w *watcher) addMissedDirectory(shard uint32) {
-	if index, found := slices.BinarySearch(w.missedDirectories, shard); !found {
-		w.missedDirectories = slices.Insert(w.missedDirectories, index, shard)
+	w.missedDirectories = insertShard(w.missedDirectories, shard)
+}
+
+func insertShard(sortedShards []uint32, shard uint32) []uint32 {
+	if index, found := slices.BinarySearch(sortedShards, shard); !found {
+		return slices.Insert(sortedShards, index, shard)
 	}
+	return sortedShards
+}
+
+func containsShard(sortedShards []uint32, shard uint32) bool {
+	_, found := slices.BinarySearch(sortedShards, shard)
+	return found
 }
 
 func (h *Hub) distributeChange(number uint32, pushed *wire.WatchChange) {
@@ -96,7 +121,9 @@ func (w *watcher) takeChange(h *Hub, c *change) {
 }
 
 func (w *watcher) missChanges(h *Hub, t target) {
-	w.addMissedDirectory(h.findDirectory(t.text))
+	if directory := h.findDirectory(t.text); !h.tracksVersions(t) || containsShard(w.loadingDirectories, directory) {
+		w.addMissedDirectory(directory)
+	}
 	h.schedule(w)
 }
 
@@ -116,7 +143,7 @@ func (h *Hub) removeChanges(w *watcher, isRemoved func(*change) bool) {
 
 func (h *Hub) dropBacklog(w *watcher) {
 	h.removeChanges(w, func(*change) bool { return true })
-	w.backlog, w.needsFullReload = nil, true
+	w.backlog, w.missedKeys, w.missedKeyBytes, w.needsFullReload = nil, nil, 0, true
 }
 
 // limitBacklogs drops the backlogs of at least average size until all fit in BacklogBytes.
@@ -135,16 +162,13 @@ func (h *Hub) limitBacklogs() {
 	}
 }
 
-// findFrontier returns the time below which w's backlog has every change, or 0 if one of its shards
-// is not subscribed. It also returns the shard that limits the frontier.
-func (h *Hub) findFrontier(w *watcher) (frontier uint64, limitingShard uint32, needsReload bool) {
-	frontier, needsReload = math.MaxUint64, w.needsFullReload || len(w.missedDirectories) > 0
+// findFrontier returns the time below which w's backlog has every change, unless it awaits versions, and the shard
+// that limits it. The frontier is 0 if one of its shards is not subscribed.
+func (h *Hub) findFrontier(w *watcher) (frontier uint64, limitingShard uint32, isSubscribed bool) {
+	frontier = math.MaxUint64
 	for i := range w.parts {
 		p := &w.parts[i]
-		movingCount, earliestDeparture, hasUnlocatedKey := h.inspectMoves(p)
-		if hasUnlocatedKey {
-			return 0, p.shard, false
-		}
+		movingCount, earliestDeparture := h.inspectMoves(p)
 		if earliestDeparture < frontier { // P5
 			frontier, limitingShard = earliestDeparture, p.shard
 		}
@@ -152,7 +176,7 @@ func (h *Hub) findFrontier(w *watcher) (frontier uint64, limitingShard uint32, n
 			continue
 		}
 		shard := &h.shards[p.shard]
-		if !shard.isSubscribed() || shard.upstream.acknowledgedSequence < max(p.sequence, shard.generation) {
+		if !shard.isAcknowledged(p.sequence) {
 			return 0, p.shard, false
 		}
 		// The route has changed since the last tick, so the client may have loaded from another leader.
@@ -169,7 +193,7 @@ func (h *Hub) findFrontier(w *watcher) (frontier uint64, limitingShard uint32, n
 			frontier, limitingShard = resolvedTime, p.shard
 		}
 	}
-	return frontier, limitingShard, needsReload
+	return frontier, limitingShard, true
 }
 
 func (p *part) covers(key string) bool {
@@ -208,11 +232,22 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 	if w.dueAt = h.getRecheckTime(); h.IsCongested(w.client) {
 		return true
 	}
-	frontier, needsReload := uint64(0), true
-	if !w.isWaitingToLoad || h.hasFreeSlot() {
-		frontier, _, needsReload = h.findFrontier(w)
+	if w.isWaitingToLoad && !h.hasFreeSlot() {
+		h.reportDelay(w)
+		return true
 	}
-	if needsReload {
+	frontier, _, isSubscribed := h.findFrontier(w)
+	if !isSubscribed {
+		return true
+	}
+	if h.awaitsVersions(w) {
+		h.reportDelay(w)
+		return true
+	}
+	if w.held != nil {
+		h.resumeWatcher(w)
+	}
+	if w.needsReload() {
 		if h.hasFreeSlot() {
 			h.requestReload(w)
 		} else {
@@ -220,18 +255,26 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 		}
 		return true
 	}
+	w.delayedSince = 0
 	items, size := h.takeChanges(w, frontier)
 	isConsistent := w.isLoaded && frontier > w.lowWatermark
 	if len(items) > 0 || (isConsistent && !w.isConsistent) {
 		h.sendFrame(w, &wire.WatchFrame{Items: items, Consistent: isConsistent}, size)
 		if isConsistent {
-			w.dueAt, w.stalledSince = h.Process.Now+w.interval, 0
+			w.dueAt, w.stalledSince, w.loadingDirectories = h.Process.Now+w.interval, 0, nil
 		}
 	}
 	return frontier == 0 || len(w.backlog) > 0 || (w.isLoaded && !w.isConsistent)
 }
 
-// requestReload tells the client to read the shards with missed changes. Their backlog goes, because
+// reportDelay tells a client that has waited long that its copies are no longer current.
+func (h *Hub) reportDelay(w *watcher) {
+	if w.delayedSince = cmp.Or(w.delayedSince, h.Process.Now); w.isConsistent && h.Process.Now-w.delayedSince > maxFrontierLag {
+		h.sendFrame(w, &wire.WatchFrame{}, 0)
+	}
+}
+
+// requestReload tells the client to read the shards and keys with missed changes. Their backlog goes, because
 // it may be older than what the client will read.
 func (h *Hub) requestReload(w *watcher) {
 	targetCount := 0
@@ -241,22 +284,29 @@ func (h *Hub) requestReload(w *watcher) {
 			if w.needsFullReload {
 				w.addMissedDirectory(directory)
 			}
-			if _, isMissed := slices.BinarySearch(w.missedDirectories, directory); isMissed && t.isPrefix {
+			if isMissed := containsShard(w.missedDirectories, directory); isMissed && t.isPrefix {
 				targetCount += prefixTargetCount
 			} else if isMissed {
 				targetCount++
 			}
 		}
 	}
-	frame := &wire.WatchFrame{ReloadShards: w.missedDirectories}
-	w.missedDirectories = nil
 	h.removeChanges(w, func(c *change) bool {
-		_, found := slices.BinarySearch(frame.ReloadShards, c.directory)
-		return found
+		return containsShard(w.missedDirectories, c.directory) || w.missedKeys[c.Item.Key]
 	})
+	frame := &wire.WatchFrame{ReloadShards: slices.Clone(w.missedDirectories)}
+	for _, key := range slices.Sorted(maps.Keys(w.missedKeys)) {
+		if directory := h.findDirectory(key); !containsShard(w.missedDirectories, directory) {
+			frame.ReloadShards, frame.ReloadKeys = insertShard(frame.ReloadShards, directory), append(frame.ReloadKeys, key)
+		}
+	}
+	for _, directory := range frame.ReloadShards {
+		w.loadingDirectories = insertShard(w.loadingDirectories, directory)
+	}
 	h.Process.Counters.WatchReloads++
-	h.startLoad(w, targetCount)
-	h.sendFrame(w, frame, 0)
+	h.startLoad(w, targetCount+len(frame.ReloadKeys))
+	h.sendFrame(w, frame, w.missedKeyBytes)
+	w.missedDirectories, w.missedKeys, w.missedKeyBytes = nil, nil, 0
 	w.reloadPosition, w.isLoaded, w.needsFullReload = w.position, false, false
 }
 
@@ -285,6 +335,9 @@ func (h *Hub) takeChanges(w *watcher, frontier uint64) (items []*wire.Item, size
 func (h *Hub) sendFrame(w *watcher, frame *wire.WatchFrame, size int) {
 	w.position += uint64(1 + size/wire.WatchPositionBytes)
 	frame.Id, frame.Position, w.isConsistent = w.id, w.position, frame.Consistent
+	if frame.Consistent {
+		frame.HighestCommitTime = h.Process.CommitClock.GetHighestCommitTime()
+	}
 	h.Process.Counters.WatchFrames++
 	h.SendFrame(w.client, frame)
 }

@@ -142,6 +142,9 @@ func (c *connection) Send(frame *transport.Frame) {
 func (c *connection) sendResponses(sent *wire.ResponseBatch) {
 	s := c.client.simulation
 	s.traceMessage(c, "<-", sent)
+	if s.observeResponses != nil {
+		s.observeResponses(sent)
+	}
 	c.acknowledgements.ObserveResponses(sent)
 	isCommitted := func(response *wire.Response) bool {
 		return len(response.Versions) > 0 || response.Call.GetIsCommitted()

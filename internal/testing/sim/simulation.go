@@ -56,6 +56,8 @@ type simulation struct {
 	workloadSeed uint64
 	// editPeerBatch, unless nil, changes each batch from sender when it arrives.
 	editPeerBatch func(sender *server, batch *wire.PeerBatch)
+	// observeResponses, unless nil, sees each batch that is sent to a client.
+	observeResponses func(*wire.ResponseBatch)
 
 	layout        *wire.Layout // the newest
 	servers       []*server
