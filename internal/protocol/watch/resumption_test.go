@@ -29,7 +29,7 @@ func TestNewLeaderReloadsOnlyChangedKeys(t *testing.T) {
 	for _, key := range []string{"a", "b", "{t}"} {
 		h.changeLeader(key)
 	}
-	h.expectFrames(t, "1:reload[a] 2:reload[{t}/created {t}/deleted {t}/edited] 1:consistent 2:consistent")
+	h.expectFrames(t, "2:reload[{t}/created {t}/deleted {t}/edited] 1:reload[a] 2:consistent 1:consistent")
 }
 
 // Key a is absent before and after the gap, but may have existed at the time of b's change.
@@ -39,7 +39,7 @@ func TestNoSnapshotWithinAGap(t *testing.T) {
 	h.changeLeader("a")
 	h.publish("b", "1", changeTime, 0)
 	h.locks = map[string]uint64{"a": changeTime + 1}
-	h.expectFrames(t, "2:b=1 2:consistent 1:b=1")
+	h.expectFrames(t, "1:b=1 2:b=1 2:consistent")
 	h.locks = nil
 	h.expectFrames(t, "1:consistent")
 }
