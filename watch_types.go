@@ -18,7 +18,7 @@ type WatchOptions struct {
 	Query *Query
 	// Counters names up to 16 counters to watch on every selected object.
 	Counters []string
-	// Interval is the least time between frames. Zero means 100 ms.
+	// Interval is the least time between frames. Zero means 25 ms.
 	Interval time.Duration
 }
 

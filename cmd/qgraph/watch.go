@@ -30,7 +30,7 @@ func addWatchFlags(flags *pflag.FlagSet) *watchFlags {
 	flags.IntVar(&w.traversal.Depth, "depth", 0, "also watch the objects that are up to this many references from a KEY")
 	flags.StringArrayVar(&w.traversal.Labels, "label", nil, "with --depth, follow only the references with this `LABEL`; repeat it for several")
 	flags.StringArrayVar(&w.options.Counters, "counter", nil, "also watch the counter `NAME` of every object; repeat it for several")
-	flags.DurationVar(&w.options.Interval, "interval", 100*time.Millisecond, "the least time between frames")
+	flags.DurationVar(&w.options.Interval, "interval", 25*time.Millisecond, "the least time between frames")
 	return w
 }
 

@@ -17,7 +17,7 @@ export interface WatchOptions {
   query?: Omit<Query, "keysOnly">;
   /** The names of the counters to watch on every selected object. */
   counters?: readonly string[];
-  /** The least time between frames. Default: 100. */
+  /** The least time between frames. Default: 25. */
   intervalMs?: number;
   /** Called whenever `isCurrent` changes. */
   onCurrentChange?: (isCurrent: boolean) => void;
@@ -40,7 +40,7 @@ function listOutermost(prefixes: readonly string[]): string[] {
 }
 
 /** Checks options, and returns the request that opens their watch, without its ID. */
-export function encodeWatchRequest({ keys = [], prefixes = [], traversal, query, counters = [], intervalMs = 100 }: WatchOptions): wire.WatchRequest {
+export function encodeWatchRequest({ keys = [], prefixes = [], traversal, query, counters = [], intervalMs = 25 }: WatchOptions): wire.WatchRequest {
   checkCount("intervalMs", intervalMs);
   for (const name of counters) checkName("counter name", name, limits.counterNameBytes);
   const hasTargets = keys.length + prefixes.length > 0;

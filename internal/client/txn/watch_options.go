@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	defaultWatchInterval = 100 * time.Millisecond
+	defaultWatchInterval = 25 * time.Millisecond
 	maxWatchInterval     = time.Hour
 )
 
@@ -29,7 +29,7 @@ type WatchOptions struct {
 	Query *Query
 	// Counters names the counters to watch on every selected object.
 	Counters []string
-	// Interval is the least time between frames. Zero means 100 ms.
+	// Interval is the least time between frames. Zero means 25 ms.
 	Interval time.Duration
 }
 

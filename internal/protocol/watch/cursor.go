@@ -130,7 +130,7 @@ func (h *Hub) continueUpdate(w *watcher) {
 		size += u.edit.SizeVT()
 		c.revision, c.list, c.sending = u.revision, u.list, nil
 		h.dropHeldObjects(w)
-		w.dueAt, w.stalledSince = h.Process.Now+w.interval, 0
+		h.startInterval(w)
 	}
 	h.sendFrame(w, frame, size)
 }

@@ -66,11 +66,12 @@ type Hub struct {
 	backlogBytes int
 	dueChanges   []*change // reused by takeChanges
 
-	shards       []subscribedShard
-	keys         map[string]*watchedKey
-	upstreams    []*upstream
-	lastSequence uint64
-	pushCount    uint64
+	shards          []subscribedShard
+	keys            map[string]*watchedKey
+	upstreams       []*upstream
+	lastSequence    uint64
+	pushCount       uint64
+	tickedPushCount uint64 // as of the last tick
 
 	listings        map[string]*listing // by prefix
 	pendingListings []*listing          // includes all those with isPending
@@ -218,8 +219,10 @@ func (h *Hub) Tick() {
 	h.tickUpstreams()
 	h.startListings()
 	h.limitBacklogs()
+	hasNewPush := h.pushCount != h.tickedPushCount
+	h.tickedPushCount = h.pushCount
 	h.scheduled = slices.DeleteFunc(h.scheduled, func(w *watcher) bool {
-		isDue := h.Process.Now >= w.dueAt || w.isClosed
+		isDue := h.Process.Now >= w.dueAt || hasNewPush && h.Process.Now >= w.nextFrameAt || w.isClosed
 		if isDue {
 			h.due = append(h.due, w)
 		}

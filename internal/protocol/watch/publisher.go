@@ -13,6 +13,8 @@ import (
 const (
 	// pushInterval is the time between the resolved times of a leader.
 	pushInterval = 50 * time.Millisecond
+	// closeTimeout is how long a slow shard delays the resolved times of the others.
+	closeTimeout = pushInterval / 2
 	// A stream's changes are pushed early once they reach pushBytes.
 	pushBytes = 256 << 10
 	// streamPingInterval makes the failure detector notice a paused session server.
@@ -64,11 +66,14 @@ type Publisher struct {
 	links   *link.Table
 	leaders Leaders
 
-	shards    []*publishedShard // nil without subscriptions
-	streams   []*stream
-	confirmAt time.Duration
-	isPushDue bool
-	pingAt    time.Duration
+	shards  []*publishedShard // nil without subscriptions
+	streams []*stream
+	// period numbers the pushInterval of cluster time in which times were last closed.
+	period uint64
+	// Those times are pushed once closingCount shards have closed them, or at pushDeadline, which is 0 afterwards.
+	closingCount int
+	pushDeadline time.Duration
+	pingAt       time.Duration
 	// answerCost is what the answers since the last tick have cost; see maxAnswerCost.
 	answerCost int
 	// nextAnswerShard is where the next tick continues to answer.
@@ -269,7 +274,8 @@ func (p *Publisher) flushStream(s *stream) {
 	s.push, s.pushBytes, s.isUrgent, s.lastMatch = nil, 0, false, nil
 }
 
-// Tick starts closing a time once per pushInterval, and pushes it on the next tick.
+// Tick starts closing a time at each multiple of pushInterval in cluster time, and pushes it on a later tick. All leaders
+// thus advance together, and a watcher of many needs only one frame per interval.
 func (p *Publisher) Tick() {
 	if p.process.Now > p.historyEndsAt {
 		p.history = nil
@@ -278,8 +284,10 @@ func (p *Publisher) Tick() {
 		return
 	}
 	p.answerQuestions()
-	now, isPushDue := p.process.Now, p.isPushDue
+	now, period := p.process.Now, p.process.GetClusterTime()/uint64(pushInterval.Microseconds())
+	isPushDue := p.pushDeadline != 0 && (p.closingCount == 0 || now >= p.pushDeadline)
 	if isPushDue {
+		p.pushDeadline = 0
 		p.addResolvedTimes()
 	}
 	for _, s := range p.streams {
@@ -293,22 +301,25 @@ func (p *Publisher) Tick() {
 	if isPushDue && now >= p.pingAt {
 		p.pingAt = now + streamPingInterval
 	}
-	if p.isPushDue = now >= p.confirmAt; p.isPushDue {
-		p.confirmAt = max(p.confirmAt+pushInterval, now+pushInterval/2)
+	if period != p.period && p.pushDeadline == 0 {
+		p.period, p.pushDeadline, p.closingCount = period, now+closeTimeout, 0
 		p.closeTimes()
 	}
 }
 
 // closeTimes closes the current time on every watched shard (H4).
 func (p *Publisher) closeTimes() {
-	proposed := p.process.AdvanceCommitClock()
+	proposed, period := p.process.AdvanceCommitClock(), p.period
 	for number, shard := range p.shards {
 		if shard == nil || shard.isClosing || !p.leaders.IsServing(uint32(number)) {
 			continue
 		}
 		shard.isClosing = true
+		p.closingCount++
 		p.leaders.CloseTime(uint32(number), proposed, true, func(closed committime.Time) {
-			shard.isClosing = false
+			if shard.isClosing = false; period == p.period {
+				p.closingCount--
+			}
 			shard.resolvedTime = max(shard.resolvedTime, committime.ToMicroseconds(closed))
 		})
 	}

@@ -16,7 +16,7 @@ const (
 	// maxBlockedBacklogBytes while the client is not consuming frames.
 	maxBacklogBytes        = 16 << 20
 	maxBlockedBacklogBytes = 1 << 20
-	// recheckInterval is how often a watcher is served while it waits for a leader or a resolved time.
+	// recheckInterval is how often a waiting watcher is served while no push arrives.
 	recheckInterval = 20 * time.Millisecond
 	// A watch is stalled once its frontier has been over maxFrontierLag behind for stallTimeout.
 	maxFrontierLag = time.Second
@@ -66,9 +66,10 @@ type watcher struct {
 
 	position, reportedPosition, reloadPosition uint64
 
-	dueAt        time.Duration
-	delayedSince time.Duration // 0 unless it waits for versions or for a load slot
-	stalledSince time.Duration // 0 unless the frontier lagged when last checked
+	// It is served again at dueAt or, after nextFrameAt, once a push has arrived.
+	dueAt, nextFrameAt time.Duration
+	delayedSince       time.Duration // 0 unless it waits for versions or for a load slot
+	stalledSince       time.Duration // 0 unless the frontier lagged when last checked
 
 	needsFullReload bool
 	isLoaded        bool // the client has read the shards of the frame at reloadPosition
@@ -217,6 +218,12 @@ func (h *Hub) checkProgress(w *watcher) *wire.Failure {
 	return nil
 }
 
+// startInterval follows a consistent frame.
+func (h *Hub) startInterval(w *watcher) {
+	w.nextFrameAt = h.Process.Now + w.interval
+	w.dueAt, w.stalledSince = w.nextFrameAt, 0
+}
+
 func (h *Hub) getRecheckTime() time.Duration {
 	return h.tickedAt + recheckInterval - servingPeriod/2 // ticks are not exactly periodic
 }
@@ -261,7 +268,8 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 	if len(items) > 0 || (isConsistent && !w.isConsistent) {
 		h.sendFrame(w, &wire.WatchFrame{Items: items, Consistent: isConsistent}, size)
 		if isConsistent {
-			w.dueAt, w.stalledSince, w.loadingDirectories = h.Process.Now+w.interval, 0, nil
+			w.loadingDirectories = nil
+			h.startInterval(w)
 		}
 	}
 	return frontier == 0 || len(w.backlog) > 0 || (w.isLoaded && !w.isConsistent)
