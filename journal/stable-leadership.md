@@ -23,3 +23,24 @@ with a round trip of 11 ms and a tick lag of 17. The log now has those parts of 
 
 Which part of the score makes a server slow at the peak, and is it the server's own load? Do the first minute, skewed depots and 30,000 writers still miss on the rewritten commit path?
 Both need 120 servers with their own cores and a real network: on one machine, 20 servers saturate it at a fifth of the peak.
+
+## The answer
+
+One run of 39c44fda on 120 virtual machines of 3 cores, with 32 drivers of 4 cores, the large fleet, Zipf's skew, 6,000 views a second and 30,000 watchers. The idle round trip was 2 ms. A tenth of the
+machines lost 22 to 47% of their CPU time to their hosts, and the tunnels used twice the servers' own CPU. The final check of all objects held.
+
+| 40,000 a second | p50 ms | p99 ms | misses | hot misses | frames per commit | elections |
+|---|--:|--:|--:|--:|--:|--:|
+| plain code, the first 50 s after the load | 30 | 1,450 | 0.47% | 9.3% | 20.5 | 328 |
+| `Call` from 30,000 dispatchers, 30 s | 162 | 1,425 | 0.66% | 8.2% | 27.5 | 91 |
+| plain code, 50 s in which two servers are paused, and two others killed | 23 | 541 | 0.03% | 0.6% | 21.0 | 175 |
+
+b69ded6 missed 18% in its first minute and 15% with dispatchers, on other machines. The run with faults was the best of the three, so the hosts' noise outweighs two failures.
+
+- **The slow servers were really slow.** Their score was mostly the round trip to their nearest peer, 25 to 65 ms, and seven machines had most of the reports without a fault. Each was slow again seconds after it had
+  taken its shards back. So the detector is right, and the return is too eager: it waits 3 s at first, and only 1 s after a stall that the peers took for a failure.
+  Next: count such a stall like slowness, and return later to a server that has been replaced twice.
+- **Nearly all misses of plain code are on hot depots,** as refusals. With 64 writers and a round trip R, the hottest depot delays each by 64 (R - 2.25 ms), and R was several times its idle value.
+- **Packets are the cause of that.** 15.6 of the 20.5 frames are between servers, of which replication needs about 5.5. By arithmetic, the leaders' periodic pushes of times to 119 session servers are about 5 more, and pings 1 to 5.
+  Next: count frames by cause, and let a watcher use the server that leads its objects.
+- **The dispatchers' run had a wrong workload, as b69ded6's had.** Every driver watched the same first 937 depots, so those got the whole peak, with 32 watchers each. The parts now watch different depots, and share only the hot ones.

@@ -14,7 +14,7 @@ func (d *driver) reassignInRegion(ctx context.Context, request generator.Request
 	choice := d.DataSet.ChooseReassignment(request.Random, d.getDistribution(), request.Elapsed)
 	client, depot := d.chooseClient(request), choice.Depot
 	if d.Dispatchers {
-		client, depot = d.watchers.chooseDispatcher(request.Random, depot)
+		client, depot = d.watchers.chooseDispatcher(request.Random, depot, choice.Hot)
 	}
 	input := &dispatch.Request{Schema: *d.getSchema(), Kind: dispatch.MoveBetweenTrucks, DepotPair: [2]int64{depot, depot}}
 	if request.Random.Float64() < d.TransferFraction {

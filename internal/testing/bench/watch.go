@@ -78,7 +78,7 @@ func (d *driver) startWatchers(ctx context.Context) (_ *watcherSet, err error) {
 			watcher := &boardWatcher{isAuditor: hasAuditor && index == 0, copies: map[fleet.Object]watchedCopy{}}
 			watcher.depot = rand.Int64N(d.DataSet.Depots)
 			if d.Dispatchers {
-				watcher.depot = int64(index) % d.DataSet.Depots
+				watcher.depot = (d.getFirstWatchedDepot() + int64(index)) % d.DataSet.Depots
 			}
 			if err := set.openWatch(ctx, set.clients.get(index), watcher); err != nil {
 				return fmt.Errorf("starting a watcher: %w", err)
@@ -95,12 +95,19 @@ func (d *driver) startWatchers(ctx context.Context) (_ *watcherSet, err error) {
 	return set, nil
 }
 
+// getFirstWatchedDepot gives the dispatchers of each part the depots after those of the previous part.
+func (d *driver) getFirstWatchedDepot() int64 { return int64(d.Part.Number-1) * int64(d.WatcherCount) }
+
 // chooseDispatcher draws a client that watches depot. With fewer watchers than depots it substitutes a watched depot.
-func (s *watcherSet) chooseDispatcher(random *rand.Rand, depot int64) (client *qgraph.Client, watchedDepot int64) {
+// Several parts must agree on the hot depots, so they substitute none of those, and draw any client.
+func (s *watcherSet) chooseDispatcher(random *rand.Rand, depot int64, isHot bool) (client *qgraph.Client, chosenDepot int64) {
 	watcherCount, depotCount := int64(len(s.watchers)), s.driver.DataSet.Depots
-	watchedDepot = depot % watcherCount
-	index := watchedDepot + depotCount*random.Int64N((watcherCount-1-watchedDepot)/depotCount+1)
-	return s.clients.get(int(index)), watchedDepot
+	if isHot && s.driver.Part.Count > 1 {
+		return s.clients.get(random.IntN(len(s.watchers))), depot
+	}
+	offset := depot % watcherCount
+	index := offset + depotCount*random.Int64N((watcherCount-1-offset)/depotCount+1)
+	return s.clients.get(int(index)), (s.driver.getFirstWatchedDepot() + offset) % depotCount
 }
 
 func (s *watcherSet) openWatch(ctx context.Context, client *qgraph.Client, w *boardWatcher) (err error) {
