@@ -258,3 +258,20 @@ func TestCallsOnAHotDepotRecoverFromEachFault(t *testing.T) {
 	c.advance(hotTimeout)
 	c.expectCalls(calls, time.Second, 2.5)
 }
+
+// One call in ten also writes one of 20 objects on a shard that loses its majority. The others need only a healthy shard.
+func TestCallsOnAHotObjectGoOnWhileAnotherShardIsDown(t *testing.T) {
+	t.Parallel()
+	const duration = 4 * time.Second
+	c := startClusterWithSeparateShards(t)
+	c.addLoadClients(20)
+	hot := c.findKeyWithPrefix("hot", 0)
+	healthy := c.startCalls("healthy", 900, duration, func() (string, func(*txn.Tx) error) { return hot, rewriteObjects([]string{hot}) })
+	c.startCalls("lost", 100, duration, func() (string, func(*txn.Tx) error) {
+		return hot, rewriteObjects([]string{hot, c.findKeyWithPrefix(fmt.Sprint("remote", c.random.IntN(20)), 1)})
+	})
+	c.advance(500 * time.Millisecond)
+	c.pauseMajority(time.Hour)
+	c.advance(duration + hotTimeout)
+	c.expectCalls(healthy, 400*time.Millisecond, 1.5)
+}
