@@ -77,6 +77,8 @@ The steps are cumulative. "Real" is `bench regional --single-depot --clients 50 
 - **A read of a key that an unfinished batch deletes** fetched the old body again and again. The random schedules of the package's test found that.
 - **A lock on the union of all waiting calls' keys** made 32 queues on pairs of hot objects run one at a time, and each wait widened the next lock.
 - **Moves that no batch had carried** got an attempt of their own, which deadlocked with a batch until its shared locks expired: commits of 40 to 80 ms. They now wait for a batch.
+- **The first rerun after a refusal was sent alone.** When the clients of 56 calls had resolved them during a pause, each attempt found one, and cancelled all behind it: 1,224 reruns.
+  A batch now waits for the runs that are ready, for at most half a commit time.
 - Wrong guess: that the moves were slow only because a sequenced object is not hot for its leader. Marking it changed little. Views moved the depot itself away, because a batch counts as one access.
 - A lower score for moves to a contended group, and four deferrals before a pause, changed less than the seeds do.
 

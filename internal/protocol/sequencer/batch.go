@@ -42,12 +42,12 @@ type Batch struct {
 	// AttemptCount includes the attempt in progress.
 	AttemptCount int
 
-	state        batchState
-	queue        *queue // nil unless a transaction has followed another
-	objects      []*object
-	objectsByKey hashtable.Table[string, *object] // empty in a sole batch
-	byteCount    int
-	sentAt       time.Duration
+	state            batchState
+	queue            *queue // nil unless a transaction has followed another
+	objects          []*object
+	objectsByKey     hashtable.Table[string, *object] // empty in a sole batch
+	byteCount        int
+	openedAt, sentAt time.Duration
 
 	predecessors, successors []*Batch // unfinished
 	blocked                  []*Transaction
@@ -145,7 +145,7 @@ func (s *Sequencer) mergeRun(q *queue, t *Transaction, found *overlap) {
 		s.closeBatch(q)
 	}
 	if q.open == nil {
-		q.open = &Batch{state: batchOpen, queue: q}
+		q.open = &Batch{state: batchOpen, queue: q, openedAt: s.now}
 		q.batches = append(q.batches, q.open)
 	}
 	for _, predecessor := range found.batches {

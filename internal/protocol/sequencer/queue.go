@@ -164,7 +164,7 @@ func (s *Sequencer) advanceQueue(q *queue) {
 	if q.lock != nil {
 		s.advanceLock(q)
 	}
-	if q.lock == nil && q.open != nil && len(q.open.predecessors) == 0 {
+	if q.lock == nil && q.open != nil && len(q.open.predecessors) == 0 && !s.expectsMembers(q) {
 		s.closeBatch(q)
 	}
 	for q.turn == nil && !q.open.isFull() {
@@ -181,9 +181,19 @@ func (s *Sequencer) advanceQueue(q *queue) {
 		q.turn, q.turnStartedAt = t, s.now
 		s.startRun(t)
 	}
+	if q.lock == nil && q.open != nil && len(q.open.predecessors) == 0 && q.turn == nil { // the waiters have expired
+		s.closeBatch(q)
+	}
 	if q.transactionCount == 0 && len(q.batches) == 0 && q.lock == nil {
 		s.removeQueue(q)
 	}
+}
+
+// expectsMembers reports whether the open batch of q should wait for runs that are ready, as after a refusal. Each attempt
+// would otherwise carry only the first of them, and find only its failure.
+func (s *Sequencer) expectsMembers(q *queue) bool {
+	isReady := q.turn == nil && len(q.waiting) > 0 || q.turn != nil && q.turn.state == stateRunning
+	return isReady && !q.open.isFull() && s.now-q.open.openedAt < s.commitTime/2
 }
 
 // findNextWaiter returns the index of the waiter that may take the turn, or -1.
