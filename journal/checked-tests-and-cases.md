@@ -55,3 +55,15 @@ A second model compared both copies with their originals. This one keeps the eig
 It also read the second table of [wall-clock-assertions.md](wall-clock-assertions.md), but not its tests.
 
 **Repeated IDs** (`function_repeats_identifiers.py`). The adapted copy is as strict, by reading. It keeps the 20 calls, and gives each generator its own package. The two ordinary generators must be accepted. For the others it accepts only a refusal that names the package and the cause, as the bug's entry allows.
+
+## Tests that the cache, the checkpoints and the log's spares changed
+
+| test | verdict |
+|---|---|
+| pebblestore's `isolation_test.go` | As strict, by reading. The values and the unreadable sector grew with the blocks, so a table has about as many, and every assertion is unchanged. |
+| `sim/memory.go` | As strict, by reading. Each listed segment counts towards `cache_bytes`, which the same check bounds, and `checkAccounting` compares the lists' lengths. |
+| The deleted test of `SortMutations` | Its merge of a sorted prefix is deleted. Without the library's sort that replaced it, at least seven tests of pebblestore fail. |
+| `Maintain` in the log's crash tests | Weaker in one respect, and restored. The bounds are the same, and power cuts run with and without prepared files. But `Truncate` no longer deletes files, and no test named the goroutine that does. `TestServerMaintainsTheSparesOfItsLog` fails without it. No crash test runs `Maintain` during a write. |
+
+`TestDamagedManifestDeletesNoTable`, `TestEmptyDirectoryRejoinsIdleCluster` and `TestFlippedBitIsRepairedFromPeers` had begun to fail at random in their set-up. Their data no longer always forced a checkpoint, which now starts at half
+of the cache instead of a third. Their values grew to 320 KiB, and the last one waits for any checkpoint instead of exactly one. Nobody else has checked that change.
