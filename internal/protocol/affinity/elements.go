@@ -22,20 +22,20 @@ func (s *Sample) findContainers(parts []*wire.Part) {
 		}
 	}
 	for key, m := range members { // each iteration is independent of the others
-		referent := findOnlyReferent(writes[key].GetContent(), members)
+		referent := findOnlyReferent(writes[key].GetContent(), func(key string) *member { return members[key] })
 		if referent != nil && addsElement(writes[referent.key], key) {
 			m.container = referent
 		}
 	}
 }
 
-// findOnlyReferent returns the one of members that content refers to. It returns nil if there are none or several,
+// findOnlyReferent returns the one object that content refers to and findObject knows. It returns nil if there are none or several,
 // or if content is that of a container.
-func findOnlyReferent(content []byte, members map[string]*member) (found *member) {
+func findOnlyReferent[Object any](content []byte, findObject func(key string) *Object) (found *Object) {
 	refCount := 0
 	for _, key := range wire.AllRefs(content) {
 		refCount++
-		referent := members[key]
+		referent := findObject(key)
 		if refCount >= minContainerReferences || referent != nil && found != nil {
 			return nil
 		}
@@ -46,15 +46,23 @@ func findOnlyReferent(content []byte, members map[string]*member) (found *member
 	return found
 }
 
-// addsElement reports whether write, which may be nil, leaves a container with a reference to key.
-func addsElement(write *wire.Write, key string) bool {
-	refCount, hasRef := 0, false
+// addsReference reports whether write, which may be nil, leaves a reference to key.
+func addsReference(write *wire.Write, key string) bool {
 	for _, referent := range wire.AllRefs(write.GetContent()) {
-		refCount++
-		hasRef = hasRef || referent == key
+		if referent == key {
+			return true
+		}
 	}
-	isAddition := func(edit *wire.RefEdit) bool { return !edit.Remove && edit.Ref.GetKey() == key }
-	return hasRef && refCount >= minContainerReferences || slices.ContainsFunc(write.GetRefEdits(), isAddition)
+	return slices.ContainsFunc(write.GetRefEdits(), func(edit *wire.RefEdit) bool { return !edit.Remove && edit.Ref.GetKey() == key })
+}
+
+// addsElement is addsReference for a write that leaves a container.
+func addsElement(write *wire.Write, key string) bool {
+	refCount := 0
+	for range wire.AllRefs(write.GetContent()) {
+		refCount++
+	}
+	return (refCount >= minContainerReferences || len(write.GetRefEdits()) > 0) && addsReference(write, key)
 }
 
 // followsContainer reports whether m should join its new container at once, before a transaction finds it on

@@ -2,7 +2,8 @@
 //
 // A front end samples its transactions on several shards, and asks their leaders for each object's group, rate
 // and candidates (Placer). It decides which objects move (policy), stores the new candidates at the leaders
-// (UsageTable), and commits the moves in batches (moveQueue). All of that state is statistics in memory. Losing
+// (UsageTable), and commits the moves in batches (moveQueue). An object that a commit links to a placed one
+// moves in that commit (Join). All of that state is statistics in memory. Losing
 // any of it only delays a move, and a move is an ordinary attempt, so no safety rule depends on this package.
 package affinity
 
@@ -36,6 +37,7 @@ type Placer struct {
 	environment Environment
 	policy      policy
 	moves       moveQueue
+	joins       joinFinder
 
 	ordinarySampler, contendedSampler sampler
 	pendingSamples                    map[uint64]*Sample
@@ -53,10 +55,18 @@ func NewPlacer(state *nodestate.State, environment Environment, movesPerSecond i
 	}
 }
 
+// IsEnabled reports whether objects are placed automatically now.
+func (p *Placer) IsEnabled() bool {
+	return p.moves.movesPerSecond != 0 && !p.process.Layout.IsRestoring()
+}
+
 // DrawSample returns the sample of a transaction with the given parts, or nil. It keeps no memory of parts.
 func (p *Placer) DrawSample(parts []*wire.Part, contention Contention) *Sample {
-	layout := p.process.Layout
-	if len(parts) < 2 || p.moves.movesPerSecond == 0 || layout.IsRestoring() {
+	if len(parts) < 2 {
+		p.ordinarySampler.addCredits(localCommitCredits)
+		return nil
+	}
+	if !p.IsEnabled() {
 		return nil
 	}
 	operationCount := 0

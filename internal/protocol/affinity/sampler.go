@@ -12,7 +12,9 @@ const (
 	ordinaryCreditsPerSecond  = 2
 	contendedCreditsPerSecond = 32
 	localityCredits           = 32
-	maxCredits                = 256
+	// Where most transactions are on one shard, the others are likely to have a misplaced object.
+	localCommitCredits = 1.0 / 32
+	maxCredits         = 256
 )
 
 // sampler chooses the samples among one class of transactions.

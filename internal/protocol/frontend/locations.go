@@ -5,6 +5,7 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/view"
 )
@@ -27,20 +28,25 @@ func (cs *commitService) commit(op *operation, commit *wire.Commit) {
 		op.contention = findCallContention(commit)
 		cs.placer.AttachMoves(commit)
 	}
-	if len(commit.GroupChanges) > 0 {
-		op.moveLocks = &moveLocks{transaction: commit.Transaction}
+	if !cs.placer.IsEnabled() && !commit.IsMaintenance {
+		commit.GroupChanges = slices.DeleteFunc(commit.GroupChanges, (*wire.GroupChange).GetIsInitial)
 	}
-	if reads := cs.listPlanningReads(commit); len(reads) > 0 {
-		cs.readForPlan(op, &relocation.Plan{Commit: commit, Cache: cs.locator.cache, Routes: cs.routes, Items: map[string]*wire.Item{}}, reads, 0)
-	} else {
-		cs.applyPlan(op, &relocation.Plan{Commit: commit, Cache: cs.locator.cache, Routes: cs.routes})
+	plan := relocation.Plan{Commit: commit, Cache: cs.locator.cache, Routes: cs.routes}
+	op.joins = cs.listJoins(op, plan)
+	reads := append(cs.listPlanningReads(commit), listJoinReads(op.joins)...)
+	if len(reads) == 0 {
+		cs.applyPlan(op, &plan)
+		return
 	}
+	op.moveLocks, plan.Items = &moveLocks{transaction: commit.Transaction}, map[string]*wire.Item{}
+	cs.readForPlan(op, new(plan), reads, 0)
 }
 
 // planningRead is an item that the plan of a commit needs.
 type planningRead struct {
 	key, counter string
 	location     uint32 // a hint, or 0
+	isHeld       bool   // under a shared lock, until the Prepare
 }
 
 // listMoveReads returns the reads of commit's group changes. The client has usually just read those objects, so its parts
@@ -51,7 +57,7 @@ func (lc *locator) listMoveReads(commit *wire.Commit) []planningRead {
 	}
 	reads, indexes := make([]planningRead, len(commit.GroupChanges)), map[string]int{}
 	for index, change := range commit.GroupChanges {
-		reads[index], indexes[change.Key] = planningRead{key: change.Key, counter: wire.WholeObject}, index
+		reads[index], indexes[change.Key] = planningRead{key: change.Key, counter: wire.WholeObject, isHeld: true}, index
 	}
 	for _, part := range commit.Parts {
 		for _, read := range part.Reads {
@@ -95,17 +101,17 @@ func (cs *commitService) listPlanningReads(commit *wire.Commit) []planningRead {
 // readForPlan fills plan.Items in as many rounds as the size of responses requires, and then applies plan.
 func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads []planningRead, movedBytes uint64) {
 	var calls []call
-	for _, counter := range []string{wire.WholeObject, wire.LocationOnly} {
+	for _, isHeld := range []bool{true, false} {
 		request := op.getMemory().NewRead(len(reads), true)
 		request.Keys, request.Counters, request.Locations, request.SkipsCache = request.Keys[:0], request.Counters[:0], make([]uint32, 0, len(reads)), true
-		if counter == wire.WholeObject {
+		if isHeld {
 			timeout := view.MinLockTimeout + moveLockVotes*cs.coordinator.GetVoteLatency()
 			request.Mode, request.HoldMs = wire.ReadMode_READ_MODE_HOLD, uint32(timeout.Milliseconds())
 			request.Transaction, request.Priority = plan.Commit.Transaction, plan.Commit.Priority
 		}
 		for _, read := range reads {
-			if read.counter == counter {
-				request.Keys, request.Counters = append(request.Keys, read.key), append(request.Counters, counter)
+			if read.isHeld == isHeld {
+				request.Keys, request.Counters = append(request.Keys, read.key), append(request.Counters, read.counter)
 				request.Locations = append(request.Locations, read.location)
 			}
 		}
@@ -118,7 +124,8 @@ func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads
 	}
 	cs.calls.startCalls(op.session, calls, false, func(response *wire.Response) {
 		for _, item := range response.Items {
-			if item.Counter == wire.WholeObject { // a redirect may have led to another shard
+			isAnchor := len(op.joins) > 0 && !slices.ContainsFunc(op.joins, func(join affinity.Join) bool { return join.Key == item.Key })
+			if item.Counter == wire.WholeObject && !isAnchor { // a redirect may have led to another shard
 				op.moveLocks.addShard(wire.DecodeLocation(item.Location, cs.locator.getShard(item.Key)))
 			}
 			plan.Items[item.Key] = item
@@ -126,6 +133,9 @@ func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads
 		}
 		reads = slices.DeleteFunc(reads, func(read planningRead) bool { return plan.Items[read.key] != nil })
 		switch {
+		case len(op.joins) > 0:
+			addJoins(op, plan)
+			cs.applyPlan(op, plan)
 		case response.Failure != nil:
 			op.finish(response)
 		case movedBytes > keyspace.MaxRewrittenBytes:

@@ -46,6 +46,7 @@ type requestState struct {
 	lock                   *advisoryLock // that the request is made under, or nil
 	// moves is set for a commit of automatic placement, which has no client and has not been admitted.
 	moves *affinity.Batch
+	joins []affinity.Join // of a client's commit
 	// moveLocks is set for a commit with group changes, until it succeeds.
 	moveLocks *moveLocks
 	// knownCatalogVersion is that of the wire.IndexedPrefixes with which the client has built its commit.

@@ -28,7 +28,7 @@ func (p *Plan) listMoves() (moves []move) {
 	for _, change := range p.Commit.GroupChanges {
 		m := move{item: p.Items[change.Key], write: writes[change.Key], stored: new(wire.StoredObject)}
 		wire.MustDecode(m.item.Content, m.stored)
-		m.source = p.findShard(change.Key, 0)
+		m.source = p.FindShard(change.Key, 0)
 		m.placement = &wire.Placement{Group: change.Group, IsDeclared: change.IsDeclared}
 		m.target = keyspace.FindGroupShard(change.Group, p.Cache.shardCount)
 		if change.Group == 0 { // returns the object to automatic placement, where it is

@@ -29,9 +29,9 @@ type Plan struct {
 
 func (p *Plan) getDirectory(key string) uint32 { return keyspace.FindShard(key, p.Cache.shardCount) }
 
-// findShard returns the likeliest shard of key, which the client has put on namedShard. A client without
+// FindShard returns the likeliest shard of key, which the client has put on namedShard. A client without
 // a hint names the directory shard. A cached hint is skipped while its shard has no leader: the object may have left.
-func (p *Plan) findShard(key string, namedShard uint32) uint32 {
+func (p *Plan) FindShard(key string, namedShard uint32) uint32 {
 	if item := p.Items[key]; item != nil {
 		return wire.DecodeLocation(item.Location, p.getDirectory(key))
 	}
@@ -45,7 +45,7 @@ func (p *Plan) findShard(key string, namedShard uint32) uint32 {
 }
 
 func (p *Plan) needsChange(part *wire.Part) bool {
-	isElsewhere := func(key string) bool { return p.findShard(key, part.Shard) != part.Shard }
+	isElsewhere := func(key string) bool { return p.FindShard(key, part.Shard) != part.Shard }
 	return slices.ContainsFunc(part.Reads, func(read *wire.Read) bool { return isElsewhere(read.Key) }) ||
 		slices.ContainsFunc(part.Adds, func(add *wire.Add) bool { return isElsewhere(add.Key) }) ||
 		slices.ContainsFunc(part.Writes, func(write *wire.Write) bool {
@@ -57,7 +57,7 @@ func (p *Plan) needsChange(part *wire.Part) bool {
 func (p *Plan) ListObjectReads() (parts []*wire.Part) {
 	for _, change := range p.Commit.GroupChanges {
 		if item := p.Items[change.Key]; item != nil {
-			part := wire.OpenPart(&parts, p.findShard(change.Key, 0))
+			part := wire.OpenPart(&parts, p.FindShard(change.Key, 0))
 			part.Reads = append(part.Reads, wire.NewRead(item))
 		}
 	}
@@ -160,7 +160,7 @@ func (p *Plan) routePart(named *wire.Part, targets map[string]uint32) {
 	kept := p.openPart(named.Shard)
 	kept.Ranges, kept.Calls = named.Ranges, named.Calls
 	routeKey := func(key string) uint32 {
-		shard := p.findShard(key, named.Shard)
+		shard := p.FindShard(key, named.Shard)
 		if _, isMoving := targets[key]; shard != named.Shard && !isMoving {
 			p.addRedirect(key, shard)
 		}
