@@ -70,6 +70,6 @@ func addsElement(write *wire.Write, key string) bool {
 func (m *member) followsContainer() bool {
 	container := m.container
 	return container != nil && container.usage.GetGroup() != 0 && container.group != m.group &&
-		m.group.memberCount >= maxGain && m.usage.ReversalCount == 0 && !m.usage.IsContended &&
+		m.group.memberCount+container.group.memberCount >= minTransferObjects && m.usage.ReversalCount == 0 && !m.usage.IsContended &&
 		!container.group.isSharedFor(m.group) && !container.group.isOverloadedFor(m)
 }

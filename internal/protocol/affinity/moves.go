@@ -25,7 +25,10 @@ const (
 	// Each retry of a move is in a batch of 1/8 the size, unless it is urgent.
 	maxMoveAttempts = 3
 
+	// Each urgent batch interrupts a contended object's transactions. Companions without a group wait less, because an
+	// object whose companions are all elsewhere cannot keep up.
 	urgentBatchDelay = 750 * time.Millisecond
+	gatheringDelay   = 200 * time.Millisecond
 	maxUrgentObjects = 256
 
 	// A move costs a token, and one more per tokenBytes. Tokens come with the shards that the clients'
@@ -105,11 +108,18 @@ func (q *moveQueue) advance(elapsed time.Duration) {
 // startUrgentBatches moves each contended object's companions in one attempt, because every attempt interrupts its
 // transactions. These batches may borrow tokens, so they go before all others.
 func (q *moveQueue) startUrgentBatches() {
-	for len(q.urgent) > 0 && q.process.Now-q.urgent[0].queuedAt >= urgentBatchDelay &&
-		q.tokens > -maxTokens && q.runningCount < 2*maxRunningBatches {
+	isDue := func(m move) bool {
+		age := q.process.Now - m.queuedAt
+		return age >= urgentBatchDelay || m.source == 0 && age >= gatheringDelay
+	}
+	for q.tokens > -maxTokens && q.runningCount < 2*maxRunningBatches {
+		index := slices.IndexFunc(q.urgent, isDue)
+		if index < 0 {
+			return
+		}
 		var companions, others []move
 		for _, m := range q.urgent {
-			if m.target == q.urgent[0].target {
+			if m.target == q.urgent[index].target {
 				companions = append(companions, m)
 			} else {
 				others = append(others, m)

@@ -235,6 +235,8 @@ func (m *member) getMoveScore(target *group, groups []*group) int {
 	sourceCount := m.group.memberCount
 	isMerger := sourceCount >= maxGain && target.memberCount < maxGain*sourceCount
 	switch doublingCount := min(m.usage.ReversalCount, maxDoublings); {
+	case target.isContended && m.usage.Group == 0 && m.mode == modeWrite:
+		return moveScore // it is not placed yet, and holds up a queue
 	case target.isCommon || target.memberCount < sourceCount || isMerger:
 		return commonMoveScore << doublingCount
 	case m.usage.Group == 0 && sourceCount == 1 && target.memberCount > 1 && !slices.ContainsFunc(groups, isRival):
