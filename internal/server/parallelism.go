@@ -7,8 +7,8 @@ const (
 	// Each helper takes a whole core. They start only when an input waits for saturatedIterationTime, and that many cores are idle.
 	saturatedIterationTime = 500 * time.Microsecond
 	spareCores             = 0.5 // beyond those
-	// They shorten the iterations, and go on while they do more than the event loop could absorb.
-	minOffloadedCores = 0.6
+	// They shorten the iterations, and go on while they do more than the event loop could absorb, or are nearly half busy.
+	minOffloadedCores, minHelperUtilization = 0.8, 0.45
 	// A helper without a core of its own delays the event loop. They stop for preemptionBackoff once they have been preempted
 	// for over maxPreemptedFraction of their spinning in maxPreemptedWindowCount consecutive windows.
 	maxPreemptedFraction    = 0.3
@@ -54,7 +54,8 @@ func (m *parallelismMonitor) recordIteration(start, end time.Duration) {
 	switch {
 	case m.isParallel:
 		m.recordPreemption(times, end)
-		m.isParallel = end >= m.backoffEnd && (isSaturated || float64(times.working)/elapsed >= minOffloadedCores)
+		isUseful := float64(times.working)/elapsed >= min(minOffloadedCores, minHelperUtilization*float64(m.helperCount))
+		m.isParallel = end >= m.backoffEnd && (isSaturated || isUseful)
 	case isSaturated && end >= m.backoffEnd:
 		m.idleTime = m.readIdleTime()
 		m.isParallel = previousIdleTime != 0 && float64(m.idleTime-previousIdleTime)/elapsed >= float64(m.helperCount)+spareCores
