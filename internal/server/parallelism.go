@@ -9,6 +9,8 @@ const (
 	spareCores             = 0.5 // beyond those
 	// They shorten the iterations, and go on while they do more than the event loop could absorb, or are nearly half busy.
 	minOffloadedCores, minHelperUtilization = 0.8, 0.45
+	// They stop after holdTime without that. A server gets more work only once the others in its replica sets have started theirs.
+	holdTime = 3 * time.Second
 	// A helper without a core of its own delays the event loop. They stop for preemptionBackoff once they have been preempted
 	// for over maxPreemptedFraction of their spinning in maxPreemptedWindowCount consecutive windows.
 	maxPreemptedFraction    = 0.3
@@ -32,6 +34,7 @@ type parallelismMonitor struct {
 	squaredIterationSum  float64
 	idleTime             time.Duration // at windowStart; 0 if it was not read
 	preemptedWindowCount int
+	neededAt             time.Duration // the end of the last window in which the helpers were needed
 	backoffEnd           time.Duration
 }
 
@@ -54,10 +57,12 @@ func (m *parallelismMonitor) recordIteration(start, end time.Duration) {
 	switch {
 	case m.isParallel:
 		m.recordPreemption(times, end)
-		isUseful := float64(times.working)/elapsed >= min(minOffloadedCores, minHelperUtilization*float64(m.helperCount))
-		m.isParallel = end >= m.backoffEnd && (isSaturated || isUseful)
+		if isSaturated || float64(times.working)/elapsed >= min(minOffloadedCores, minHelperUtilization*float64(m.helperCount)) {
+			m.neededAt = end
+		}
+		m.isParallel = end >= m.backoffEnd && end-m.neededAt < holdTime
 	case isSaturated && end >= m.backoffEnd:
-		m.idleTime = m.readIdleTime()
+		m.idleTime, m.neededAt = m.readIdleTime(), end
 		m.isParallel = previousIdleTime != 0 && float64(m.idleTime-previousIdleTime)/elapsed >= float64(m.helperCount)+spareCores
 	}
 }

@@ -34,7 +34,8 @@ func TestParallelismNeedsSaturatedLoopAndIdleCores(t *testing.T) {
 		{"a lasting shortage", long, 0, 0, 1, 0.6, 4, false},
 		{"saturation during the backoff", long, 0, 3, 0, 0, 4, false},
 		{"saturation after it", long, 0, 3, 0, 0, 15, true},
-		{"a load that one thread can serve", short, 0, 8, 0.4, 0, 4, false},
+		{"a load that another server limits", short, 0, 8, 0.6, 0, 4, true},
+		{"a load that one thread can serve", short, 0, 8, 0.6, 0, 15, false},
 	} {
 		period := step.iterationTime + step.pause
 		scale := func(cores float64) time.Duration { return time.Duration(cores * float64(period)) }
