@@ -11,6 +11,9 @@ import type { Failure, IndexedPrefixes, LockGrant } from "./wire.js";
 
 /** The least time between two voluntary changes of the session server. */
 const minSessionServerLifetimeMs = 1000;
+/** Failed requests may cause sessionServerChangeBurst changes, and then one per sessionServerChangeIntervalMs. Usually their shard is down. */
+const sessionServerChangeBurst = 2;
+const sessionServerChangeIntervalMs = 10_000;
 const minUnhealthySessionServerLifetimeMs = 5000;
 /** The least time between two searches for a probe server. */
 const probeServerIntervalMs = 1000;
@@ -33,6 +36,7 @@ export class Router {
   readonly #options: ClientOptions;
   readonly #seedUrls: string[];
   readonly #connections = new Set<Connection>(); // the session server and retired ones
+  #burstAvailableAtMs = -Infinity;
   #clientTime = { highest: 0n };
   #urls: string[];
   #sessionServer: Connection | undefined;
@@ -81,8 +85,18 @@ export class Router {
     return (this.#connecting ??= this.#connect().finally(() => (this.#connecting = undefined)));
   }
 
-  /** Leaves connection, whose server may be cut off or stopping. Returns true if the next call uses another. */
-  changeSessionServer(connection: Connection, minLifetimeMs = minSessionServerLifetimeMs): boolean {
+  /** Leaves connection after a failed request, because its server may be cut off. Returns true if the next call uses another. */
+  changeSessionServer(connection: Connection): boolean {
+    if (connection !== this.#sessionServer) return true;
+    const nowMs = performance.now();
+    if (this.#burstAvailableAtMs - nowMs > (sessionServerChangeBurst - 1) * sessionServerChangeIntervalMs) return false;
+    if (!this.#replaceSessionServer(connection, minSessionServerLifetimeMs)) return false;
+    this.#burstAvailableAtMs = Math.max(this.#burstAvailableAtMs, nowMs) + sessionServerChangeIntervalMs;
+    return true;
+  }
+
+  /** Leaves connection if it has lasted minLifetimeMs, and there may be another server. */
+  #replaceSessionServer(connection: Connection, minLifetimeMs: number): boolean {
     if (connection !== this.#sessionServer) return true;
     const mayBeBalancer = !connection.welcome.httpAddresses.includes(new URL(connection.url).host);
     const hasOtherServers = this.#urls.length > 1 || connection.ip !== undefined || mayBeBalancer;
@@ -270,7 +284,7 @@ export class Router {
     connection.batchListeners.add((batch) => {
       if (batch.addresses.length > 0 && clusterId === this.#clusterId) this.#setDiscoveredUrls(connection, batch.httpAddresses);
       // If the server was unhealthy from the start, the others may be too, and each move discards the cache.
-      if (batch.isUnhealthySessionServer) this.changeSessionServer(connection, connection.welcome.isUnhealthySessionServer ? minUnhealthySessionServerLifetimeMs : 0);
+      if (batch.isUnhealthySessionServer) this.#replaceSessionServer(connection, connection.welcome.isUnhealthySessionServer ? minUnhealthySessionServerLifetimeMs : 0);
     });
     queueMicrotask(() => this.#options.onConnectionChange?.(connection.url));
     return (this.#sessionServer = connection);

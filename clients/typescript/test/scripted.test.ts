@@ -367,7 +367,7 @@ test("a worker renews neither a lost lease nor the receipt of a refused receive"
   assert.deepEqual(renewedLeases, [7n]);
 });
 
-test("expected to fail: calls on an unavailable shard do not keep reloading a watch of other keys", { timeout: 60_000 }, async (context) => {
+test("calls on an unavailable shard do not keep reloading a watch of other keys", { timeout: 60_000 }, async (context) => {
   const [callCount, maxLoadCount] = [20, 10];
   const state = { pageCount: 0 };
   let pageCountAtConnection = 0;
@@ -393,5 +393,5 @@ test("expected to fail: calls on an unavailable shard do not keep reloading a wa
   }
   watcher.close();
   await watching;
-  assert.ok(state.pageCount > maxLoadCount, `the bug is fixed, with ${state.pageCount} loads; make this an ordinary test`);
+  assert.ok(state.pageCount <= maxLoadCount, `the watch was loaded ${state.pageCount} times, expected at most ${maxLoadCount}`);
 });

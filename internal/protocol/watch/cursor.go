@@ -65,7 +65,8 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 		q.advance(h)
 	}
 	failure, canSend := q.failure, func() bool { return !w.isBlocked() && !h.IsCongested(w.client) }
-	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && q.result.revision > c.revision && !c.skipOutdatedResult(h) {
+	needsUpdate := func() bool { return q.result.revision > c.revision || !w.isConsistent }
+	if failure == nil && c.sending == nil && canSend() && q.result.cut >= c.minCut && needsUpdate() && !c.skipOutdatedResult(h) {
 		c.sending, c.sentCount = q.result.findUpdate(c.revision, c.list, q.definition.Counters), 0
 		if c.sentAt, c.skippedCut = h.Process.Now, 0; w.held != nil {
 			c.sending = new(*c.sending) // other watchers share it
@@ -90,7 +91,7 @@ func (h *Hub) serveCursor(w *watcher) (staysScheduled bool) {
 	if c.sending != nil && c.sending.revision != q.result.revision && h.Process.Now-c.sentAt > updateTimeout {
 		c.sending = nil // the next update starts at the same revision
 	}
-	staysScheduled = c.sending != nil || !w.isBlocked() && (q.hasWork() || q.result.revision > c.revision)
+	staysScheduled = c.sending != nil || !w.isBlocked() && (q.hasWork() || needsUpdate())
 	q.isAwake = q.isAwake && (staysScheduled || w.isBlocked())
 	return staysScheduled
 }

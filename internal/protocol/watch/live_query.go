@@ -292,3 +292,13 @@ func (q *liveQuery) findProgress(h *Hub) (time uint64, limitingShard uint32) {
 	}
 	return cmp.Or(q.heldSince, q.frontier), q.limitingShard
 }
+
+// awaitsOnlyPages reports whether pages were on their way at the last inspectSources, and the leaders of all sources are current.
+func (q *liveQuery) awaitsOnlyPages(h *Hub) bool {
+	isLagging := func(s *source) bool {
+		return h.shards[s.shard].resolvedTime+uint64(maxFrontierLag.Microseconds()) <= h.Process.GetClusterTime()
+	}
+	return q.loadingAt == q.inspectedAt &&
+		!slices.ContainsFunc(q.ranges, func(s *rangeSource) bool { return isLagging(&s.source) }) &&
+		!slices.ContainsFunc(q.memberSources, func(s *keySource) bool { return isLagging(&s.source) })
+}

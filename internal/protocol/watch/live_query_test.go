@@ -2,12 +2,12 @@ package watch
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 func (h *harness) startLiveQuery(client uint32, roots ...string) *wire.Failure {
@@ -137,17 +137,21 @@ func TestLiveQueryThatKeepsSendingFramesIsNotUnavailable(t *testing.T) {
 				}
 			}
 		}
+		frameCount := len(h.frames)
+		h.frames = slices.DeleteFunc(h.frames, func(frame *wire.WatchFrame) bool { return !frame.Consistent })
 		if len(h.frames) < minFrameCount {
-			t.Fatalf("got %d frames in %v, expected at least %d", len(h.frames), duration, minFrameCount)
+			t.Fatalf("got %d consistent frames in %v, expected at least %d", len(h.frames), duration, minFrameCount)
+		}
+		if isReported := frameCount > len(h.frames); isReported != (loadTime > maxFrontierLag+stallTimeout) {
+			t.Errorf("%d frames say that the watch is not current, with pages that take %v", frameCount-len(h.frames), loadTime)
 		}
 		return violation
 	}
-	t.Run("1s", func(t *testing.T) {
-		if err := checkKeepalives(t, time.Second); err != nil {
-			t.Error(err)
+	for _, loadTime := range []time.Duration{time.Second, 4 * time.Second} {
+		if err := checkKeepalives(t, loadTime); err != nil {
+			t.Errorf("with pages that take %v: %v", loadTime, err)
 		}
-	})
-	t.Run("4s", func(t *testing.T) { knownbug.ExpectFailure(t, checkKeepalives(t, 4*time.Second)) })
+	}
 }
 
 func TestLiveQueryResumesSoonAfterItDropsAnUnreachableMember(t *testing.T) {

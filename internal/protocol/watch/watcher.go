@@ -201,7 +201,7 @@ func (p *part) covers(key string) bool {
 	return slices.ContainsFunc(p.targets, func(t target) bool { return key == t.text || (t.isPrefix && strings.HasPrefix(key, t.text)) })
 }
 
-// checkProgress returns a failure if w is stalled.
+// checkProgress returns a failure if w is stalled, unless its leaders are only slow. Then a frame says that it is not current.
 func (h *Hub) checkProgress(w *watcher) *wire.Failure {
 	frontier, shard, _ := h.findFrontier(w)
 	if w.cursor != nil {
@@ -212,7 +212,13 @@ func (h *Hub) checkProgress(w *watcher) *wire.Failure {
 		w.stalledSince = 0
 	case w.stalledSince == 0:
 		w.stalledSince = h.Process.Now
-	case h.Process.Now-w.stalledSince > stallTimeout:
+	case h.Process.Now-w.stalledSince <= stallTimeout:
+	case w.cursor != nil && w.cursor.query.awaitsOnlyPages(h): // another server would have to load them too
+		if w.isConsistent {
+			w.cursor.minCut = max(w.cursor.minCut, w.cursor.query.cut)
+			h.sendFrame(w, &wire.WatchFrame{}, 0)
+		}
+	default:
 		return wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "the watch waits for shard %d", shard)
 	}
 	return nil
