@@ -102,8 +102,8 @@ func TestAllocationsPerTransaction(t *testing.T) {
 		maxAllocations, maxBytes float64
 	}{
 		// The caller owns nine of the allocations: the result of GetMany, and the bytes and the Refs of each object.
-		{"fetched", -1, 40, func(f *fixture) func(*qgraph.Tx) error { return f.createDepot().reassignShipment }, 12, 3000},
-		{"cached", 0, 40, func(f *fixture) func(*qgraph.Tx) error { return f.createDepot().reassignShipment }, 12, 3000},
+		{"fetched", -1, 40, func(f *fixture) func(*qgraph.Tx) error { return f.createDepot().reassignShipment }, 12, 3200},
+		{"cached", 0, 40, func(f *fixture) func(*qgraph.Tx) error { return f.createDepot().reassignShipment }, 12, 3200},
 		{"wide", -1, 2, func(f *fixture) func(*qgraph.Tx) error { return rewriteAll(f.listKeys(1000)) }, 2200, 1_800_000},
 	} {
 		t.Run(test.name, func(t *testing.T) {

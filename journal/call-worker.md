@@ -17,7 +17,7 @@ So a run is still a `txn.Tx`, which the client's rewrite has made reusable. What
 | A run's timeout starts its timer only when something waits. | About 2 µs. At first it gained nothing: `semaphore.Acquire` calls `Done` even if it need not wait. |
 | The loop gives the worker its responses before the flush. | The answer leaves one iteration earlier. One pair of runs with 128 in flight: 18,650 to 19,910 calls/s, p50 5.8 to 5.4 ms, and 365 to 340 µs. |
 | Reads are copied into the transaction's arena, and the sandbox has memory for small requests. | A run makes 1 allocation in the sandbox instead of 11, and none for each read of the leader's memory. The worker and the sequencer make 23, of 5 KB. |
-| The host gives an object's references one spare element. | A function that appends one copies none. About 1 µs in the guest's profile. |
+| The host gives an object's references one spare element. | A function that appends one copies none. About 1 µs in the guest's profile. **Removed, also from the Go client:** two appends to one object's `Refs` shared that element, so a program that b69ded6 ran correctly stored a wrong reference. |
 
 The effects in µs are from profiles before and after, not from alternating runs. A second flush in the same iteration would have been simpler than an early one for the worker, but sends more frames; it was not built.
 

@@ -112,8 +112,7 @@ func decodeObject(key string, content, clock []byte, version uint64) (Object, er
 		}
 	})
 	if refCount > 0 && isValid {
-		// A caller often appends one reference, which would otherwise allocate twice as many again.
-		object.Refs = make([]Ref, refCount, refCount+1)
+		object.Refs = make([]Ref, refCount) // with spare capacity, two appends to it would share an element
 		rest := wire.TrimValueField(content)
 		for i := 0; i < refCount && isValid; i++ {
 			ref := &object.Refs[i]
@@ -144,6 +143,7 @@ func decodeEdited(key string, content []byte, edits ...*wire.RefEdit) (Object, e
 	for _, ref := range wire.ApplyRefEdits(decoded.Refs, edits) {
 		object.Refs = append(object.Refs, Ref{ref.Label, ref.Key})
 	}
+	object.Refs = slices.Clip(object.Refs)
 	return object, nil
 }
 

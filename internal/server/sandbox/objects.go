@@ -92,10 +92,6 @@ func handleGet(ctx context.Context, stack []uint64) {
 	stack[0] = i.finishResponse(byteCount, err)
 }
 
-// spareRefCount is the unused capacity of an object's references. A function often appends one, which would otherwise
-// allocate and copy them all.
-const spareRefCount = 1
-
 // contentRange is a part of an encoded content.
 type contentRange struct{ start, length int }
 
@@ -113,7 +109,7 @@ func measureObjects(objects []txn.Object, values []contentRange) (_ []contentRan
 				value = contentRange{findOffset(object.Value, unsafe.SliceData(data)), len(data)}
 			}
 		})
-		values, refCount = append(values, value), refCount+spareRefCount
+		values = append(values, value)
 	}
 	return values, refCount, byteCount
 }
@@ -165,7 +161,7 @@ func (w *objectWriter) writeString(header []byte, first *byte, length int) {
 	}
 }
 
-// writeSlice is writeString for a slice without spare capacity.
+// writeSlice is writeString for a slice. It has no spare capacity, which two appends to it would share.
 func (w *objectWriter) writeSlice(header, data []byte, length int) {
 	w.writeString(header, unsafe.SliceData(data), length)
 	binary.LittleEndian.PutUint64(header[guestStringBytes:], uint64(length))
@@ -192,9 +188,5 @@ func (w *objectWriter) writeObject(target []byte, object *txn.Object, value cont
 		w.writeString(w.refs[guestStringBytes:], unsafe.StringData(key), len(key))
 		w.refs = w.refs[guestRefBytes:]
 	}
-	if refCount := (len(refs) - len(w.refs)) / guestRefBytes; refCount > 0 {
-		w.writeString(target[refsOffset:], &refs[0], refCount)
-		binary.LittleEndian.PutUint64(target[refsOffset+guestStringBytes:], uint64(refCount+spareRefCount))
-	}
-	w.refs = w.refs[spareRefCount*guestRefBytes:]
+	w.writeSlice(target[refsOffset:], refs, (len(refs)-len(w.refs))/guestRefBytes)
 }

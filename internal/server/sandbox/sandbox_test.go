@@ -54,6 +54,22 @@ func TestRewrittenCodeGivesTheSameResultsAsNativeCode(t *testing.T) {
 	}
 }
 
+func TestAppendsToTheSameReferencesAreIndependent(t *testing.T) {
+	const expected = "[{depot 7} { first}] [{depot 7} { second}]"
+	f := newFixture(t)
+	requireNoError(t, f.runTransaction(func(tx *txn.Tx) error { return tx.Put("template", nil, txn.Ref{Label: "depot", Key: "7"}) }))
+	if actual, err := f.callFunction("append-references", "template"); actual != expected {
+		t.Errorf("in the sandbox, got %s and the error %v, expected %s", actual, err, expected)
+	}
+	requireNoError(t, f.runTransaction(func(tx *txn.Tx) error {
+		actual, err := samplefunctions.Functions["append-references"]((*qgraph.Tx)(tx), []byte("template"))
+		if string(actual) != expected {
+			t.Errorf("in a client, got %s, expected %s", actual, expected)
+		}
+		return err
+	}))
+}
+
 func TestFailureHasItsCodeAndCommitsNothing(t *testing.T) {
 	f := newFixture(t)
 	for _, test := range []struct {

@@ -23,6 +23,7 @@ var ErrOverCapacity = function.Errorf("over_capacity", "the truck is full")
 
 // Functions has the functions that also run outside the sandbox, by name.
 var Functions = map[string]func(*qgraph.Tx, []byte) ([]byte, error){
+	"append-references":      appendReferences,
 	"exercise-language":      exerciseLanguage,
 	"random-operations":      runRandomOperations,
 	"reassign-binary":        newReassignment(editBinary),
@@ -55,6 +56,12 @@ func init() {
 	})
 	function.Register("read-file", func(_ *qgraph.Tx, path []byte) ([]byte, error) { return os.ReadFile(string(path)) })
 	function.RegisterJSON("add", func(_ *qgraph.Tx, terms struct{ A, B int }) (int, error) { return terms.A + terms.B, nil })
+}
+
+// appendReferences returns two different extensions of the references of the object with key.
+func appendReferences(tx *qgraph.Tx, key []byte) ([]byte, error) {
+	template, err := tx.Get(string(key))
+	return fmt.Append(nil, append(template.Refs, qgraph.Ref{Key: "first"}), append(template.Refs, qgraph.Ref{Key: "second"})), err
 }
 
 // allocateConcurrently allocates the given number of KiB on each of four goroutines, and collects the garbage.
