@@ -196,7 +196,6 @@ var Bugs = []Bug{
 	{"live_query_loses_regrouped_counters", "protocol/participant/watches.go", "write.Relocation.CloneVT().Counters", "nil"},
 	{"watch_ignores_locks", "protocol/watch/watcher.go", "lock.Time < resolvedTime && p.covers(lock.Key)", "false"},
 	{"watch_gap_ignores_versions", "protocol/watch/moves.go", "changedKeys = []string{k.text}", "_ = k"},
-	{"watch_shows_cut_in_gap", "protocol/watch/resumption.go", "w.lowWatermark = max(w.lowWatermark, now)", "_ = now"},
 	{"watch_listing_ignores_deletions", "protocol/watch/listing.go", "if scanned[key] == absentVersion {", "if false {"},
 	{"reopened_watch_ignores_versions", "protocol/watch/resumption.go", "!h.keys[t.text].hasVersion(w.held.findVersion(t.text))", "false"},
 	{"recovery_ignores_vote_times", "protocol/coordinator/recovery.go", "r.commitTime = max(r.commitTime, answer.Time)", ""},

@@ -32,7 +32,11 @@ func startBoardCluster(t *testing.T, serverCount, shardCount int) *simulation {
 	configureSize(serverCount, 2, shardCount)(&s.config)
 	s.config.networkLatency, s.config.clientLatency, s.config.latencySpread = time.Millisecond, time.Millisecond, 1
 	s.config.limits, s.config.feed.retention = node.DefaultLimits(1<<30), nil
-	t.Cleanup(s.stopTasks)
+	t.Cleanup(func() {
+		if s.stopTasks(); s.err != nil {
+			t.Error(s.err)
+		}
+	})
 	s.startCluster()
 	s.waitForConvergence()
 	return s
