@@ -11,14 +11,20 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"slices"
+	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
 // DefaultCacheBytes is the default of Config.CacheBytes.
 const DefaultCacheBytes = 128 << 20
+
+// UnlimitedQueueDelay is the MaxQueueDelay that leaves only the last quarter of the time until a deadline for running.
+const UnlimitedQueueDelay = queuedelay.Unlimited
 
 // Config configures a Client. Only Addresses is required.
 type Config struct {
@@ -40,6 +46,10 @@ type Config struct {
 	// DisableDiscovery restricts all connections to Addresses. Set it if the client reaches the servers
 	// through proxies.
 	DisableDiscovery bool
+	// MaxQueueDelay bounds each wait of a transaction or call in a queue of saturated servers or of a hot object. One that
+	// would wait longer fails with ErrOverloaded. Zero means a third of the time until its deadline. Interactive callers
+	// should set about 100 ms, and pools of workers UnlimitedQueueDelay. WithMaxQueueDelay overrides it.
+	MaxQueueDelay time.Duration
 	// Observers are told about each finished transaction. See LogSlowTransactions and package qgraphotel.
 	Observers []Observer
 }
@@ -48,13 +58,17 @@ type Config struct {
 // process: its transactions share one cache and their connections. It has one connection until it is
 // busy, and then connects to the leaders that it reads from, which saves round trips.
 type Client struct {
-	session   *session.Session
-	observers []Observer
+	session       *session.Session
+	observers     []Observer
+	maxQueueDelay time.Duration
 }
 
 // Connect returns a Client once a server has accepted it. It fails with ErrUnavailable if none of
 // config.Addresses does, and with ErrInvalid if they lead to different clusters. ctx bounds only this call.
 func Connect(ctx context.Context, config Config) (*Client, error) {
+	if config.MaxQueueDelay < 0 {
+		return nil, fmt.Errorf("%w: MaxQueueDelay is %v, expected 0, a positive duration or UnlimitedQueueDelay", ErrInvalid, config.MaxQueueDelay)
+	}
 	connected, err := session.Connect(ctx, session.Config{
 		Addresses:        config.Addresses,
 		TLS:              config.TLS,
@@ -66,7 +80,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{session: connected, observers: slices.Clone(config.Observers)}, nil
+	return &Client{session: connected, observers: slices.Clone(config.Observers), maxQueueDelay: config.MaxQueueDelay}, nil
 }
 
 // Close disconnects. Transactions in progress fail with ErrClosed, or with a *PendingError if their
@@ -125,6 +139,11 @@ func WithName(name string) TxOption {
 // guaranteed share. Large transactions are treated so without it.
 func InBackground() TxOption {
 	return func(options *txn.Options) { options.IsBackground = true }
+}
+
+// WithMaxQueueDelay replaces Config.MaxQueueDelay for one Update, View or Call. A delay under 1 ms means 1 ms.
+func WithMaxQueueDelay(delay time.Duration) TxOption {
+	return func(options *txn.Options) { options.MaxQueueDelay = max(delay, time.Millisecond) }
 }
 
 // WithIdempotencyKey makes an Update commit at most once for key. For 24 hours after a commit, an

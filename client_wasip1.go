@@ -26,6 +26,7 @@ type (
 		TokenSource      func(context.Context) (string, error)
 		CacheBytes       int
 		DisableDiscovery bool
+		MaxQueueDelay    time.Duration
 		Observers        []Observer
 	}
 	TxOption     func()
@@ -37,9 +38,13 @@ type (
 	Watcher struct{}
 )
 
-const DefaultCacheBytes = 128 << 20
+const (
+	DefaultCacheBytes   = 128 << 20
+	UnlimitedQueueDelay = time.Hour
+)
 
 func Connect(context.Context, Config) (*Client, error) { return nil, errNoClient }
+func WithMaxQueueDelay(time.Duration) TxOption         { return nil }
 func InBackground() TxOption                           { return nil }
 func LogSlowTransactions(any, time.Duration) Observer  { return nil }
 func WithName(string) TxOption                         { return nil }

@@ -69,7 +69,7 @@ var optionsPool = sync.Pool{New: func() any { return new(txn.Options) }}
 
 // applyOptions applies opts to options, and asks for the statistics that the observers need.
 func (c *Client) applyOptions(options *txn.Options, opts []TxOption) {
-	if len(opts) > 0 {
+	if options.MaxQueueDelay = c.maxQueueDelay; len(opts) > 0 {
 		pooled := optionsPool.Get().(*txn.Options)
 		*pooled = *options
 		for _, apply := range opts {

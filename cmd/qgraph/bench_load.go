@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,8 +18,9 @@ func newOverloadCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	factor := command.Flags().Float64("factor", 4, "offered load, as a multiple of the capacity")
+	maxQueueDelay := command.Flags().Duration("max-queue-delay", 100*time.Millisecond, "the clients' MaxQueueDelay (0: a third of the 3s deadline)")
 	addCapacityFlags(command, func(options loadbench.Options, _ []string) error {
-		return loadbench.MeasureOverload(command.Context(), options, *factor)
+		return loadbench.MeasureOverload(command.Context(), options, *factor, *maxQueueDelay)
 	})
 	return command
 }

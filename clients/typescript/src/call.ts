@@ -72,6 +72,7 @@ export class FunctionCaller {
       priority: this.#priority,
       shard: this.#shard,
       timeoutMs: this.requester.deadline.getTimeoutMs(),
+      maxQueueDelayMs: this.requester.getStatedQueueDelayMs(),
       ignoresLocation: this.#redirectCount >= maxRedirects || sessionServer.handshakeMs >= slowHandshakeMs,
     });
   }

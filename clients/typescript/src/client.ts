@@ -9,6 +9,7 @@ import { encodeJson } from "./json.js";
 import { encodeText, loadHashFunction } from "./keyspace.js";
 import { LockTable } from "./lock.js";
 import type { ClientOptions, IdempotentOptions, TransactionOptions } from "./options.js";
+import { checkMaxQueueDelay } from "./queuedelay.js";
 import { Requester, RetryBudget } from "./requester.js";
 import { Router } from "./router.js";
 import { Runner } from "./runner.js";
@@ -26,6 +27,7 @@ export class Client {
   readonly #background = new Admission(true);
   readonly #locks = new LockTable();
   readonly #timeoutMs: number;
+  readonly #maxQueueDelayMs: number | undefined;
 
   /** Connects to the first server that answers. */
   static async connect(options: ClientOptions): Promise<Client> {
@@ -36,8 +38,9 @@ export class Client {
   }
 
   private constructor(options: ClientOptions) {
-    this.#router = new Router(options);
     this.#timeoutMs = options.timeoutMs ?? 10_000;
+    this.#maxQueueDelayMs = checkMaxQueueDelay(options.maxQueueDelayMs);
+    this.#router = new Router(options);
     this.changes = new ChangeFeed(this.#router, this.#budget, this.#timeoutMs);
   }
 
@@ -124,7 +127,7 @@ export class Client {
     return this.#runWithDeadline(options, async (deadline) => {
       const runner = new Runner(this.#createRequester(deadline, options), this.#locks, isReadOnly, body, idempotencyKey);
       try {
-        runner.requester.slot = await (options.background ? this.#background : this.#foreground).admit(deadline);
+        runner.requester.slot = await (options.background ? this.#background : this.#foreground).admit(deadline, runner.requester.maxQueueDelayMs);
         return await runner.execute();
       } finally {
         runner.requester.slot?.finish();
@@ -135,7 +138,9 @@ export class Client {
   }
 
   #createRequester(deadline: Deadline, options: TransactionOptions): Requester {
-    return Object.assign(new Requester(this.#router, deadline, this.#budget), { isBackground: Boolean(options.background) });
+    const isBackground = Boolean(options.background);
+    const maxQueueDelayMs = checkMaxQueueDelay(options.maxQueueDelayMs) ?? this.#maxQueueDelayMs ?? (isBackground ? Infinity : undefined);
+    return Object.assign(new Requester(this.#router, deadline, this.#budget), { isBackground, maxQueueDelayMs });
   }
 
   async #runWithDeadline<T>(options: CallOptions, call: (deadline: Deadline) => Promise<T>): Promise<T> {

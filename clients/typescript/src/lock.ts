@@ -162,6 +162,7 @@ export class Locker {
       followedRefs: reads.listFollowedRefs(),
       priority,
       timeoutMs: requester.deadline.getTimeoutMs(),
+      maxQueueDelayMs: requester.getStatedQueueDelayMs(),
       runUs: toMicroseconds(runMs),
       roundTripUs: toMicroseconds(this.table.roundTripMs ?? requester.lastCallMs),
       conflictCount: requester.conflictCount,

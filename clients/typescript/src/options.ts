@@ -24,6 +24,8 @@ export interface ClientOptions {
   cacheBytes?: number;
   /** The default limit of `update`, `view` and `resolve`. Default: 10,000. */
   timeoutMs?: number;
+  /** The default of `TransactionOptions.maxQueueDelayMs`. */
+  maxQueueDelayMs?: number;
   /** How long a server may leave a handshake or a ping unanswered. Default: 2,000. */
   pingTimeoutMs?: number;
   /** Called with the session server's URL after each connection, and with undefined after its loss. */
@@ -33,6 +35,11 @@ export interface ClientOptions {
 export interface TransactionOptions extends CallOptions {
   /** Use only the capacity that other transactions leave, apart from a small guaranteed share. */
   background?: boolean;
+  /**
+   * Bounds each wait in a queue of saturated servers or of a hot object; a longer one fails as "overloaded". Default: a third
+   * of the timeout. Interactive callers should set about 100, and pools of workers `Infinity`.
+   */
+  maxQueueDelayMs?: number;
   /** Receives how the transaction ran, whatever its result. */
   onStats?: (stats: Stats) => void;
 }

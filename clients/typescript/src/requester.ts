@@ -8,6 +8,7 @@ import { limits } from "./keyspace.js";
 import type { AdvisoryLock } from "./lock.js";
 import type { Locations } from "./locations.js";
 import { Outage } from "./outage.js";
+import { chooseMaxQueueDelayMs } from "./queuedelay.js";
 import { newClusterChangedError, type Router } from "./router.js";
 import { Code, type Failure, type Item, type Part, type RangeRead, type Request, RequestSchema, type Response } from "./wire.js";
 
@@ -106,6 +107,9 @@ export class Requester {
   /** Unset for a call, a batch and a watch. */
   slot: Slot | undefined;
   isBackground = false;
+  /** Unset for the default. */
+  maxQueueDelayMs: number | undefined;
+  #hasSentRequest = false;
   readonly outage: Outage;
   #redirectCount = 0;
   readonly #forgottenShards = new Set<number>();
@@ -170,9 +174,12 @@ export class Requester {
     const { slot, deadline } = this;
     request.isBackground = this.isBackground;
     if (!this.isBackground && !mayBeLarge(request)) {
+      // The refusal of a later request would be late, and would waste the work of the earlier ones.
+      request.maxQueueDelayMs = chooseMaxQueueDelayMs(this.#hasSentRequest ? Infinity : this.maxQueueDelayMs, deadline.getTimeoutMs());
+      this.#hasSentRequest = true;
       slot?.admission.describeDemand(request);
       const response = await deadline.race(connection.call(request, sessionServer.cache));
-      slot?.admission.obeyLimit(response);
+      slot?.admission.obeyLimit(response, request.maxQueueDelayMs);
       return response;
     }
     request.timeoutMs = deadline.getTimeoutMs();
@@ -182,6 +189,11 @@ export class Requester {
     const latencyMs = Math.min(performance.now() - sentAtMs, maxTimestampOffsetMs / 4);
     if (slot) slot.admission.backgroundLatencyMs = Math.max(latencyMs, (slot.admission.backgroundLatencyMs * 7) / 8);
     return response;
+  }
+
+  /** Returns the `maxQueueDelayMs` of a call or a lock request, where 0 is the server's default. */
+  getStatedQueueDelayMs(): number {
+    return chooseMaxQueueDelayMs(this.maxQueueDelayMs ?? 0, 0);
   }
 
   /** Precedes a request, which renews the run's lease, and follows the function. */

@@ -97,8 +97,8 @@ export class Runner<T> implements TransactionState {
   #forgetFailures(): void {
     this.priority = 0n;
     this.view &&= new View();
-    const { router, deadline, budget, slot, isBackground, conflicts } = this.requester;
-    this.requester = Object.assign(new Requester(router, deadline, budget), { slot, isBackground, conflicts });
+    const { router, deadline, budget, slot, isBackground, maxQueueDelayMs, conflicts } = this.requester;
+    this.requester = Object.assign(new Requester(router, deadline, budget), { slot, isBackground, maxQueueDelayMs, conflicts });
     this.locker = new Locker(this, this.locker.table);
   }
 

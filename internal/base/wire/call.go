@@ -1,11 +1,11 @@
 package wire
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 )
 
 // MaxCallTime is the longest that a server works on one CallRequest.
@@ -27,15 +27,17 @@ func (r *CallRequest) GetTimeout() time.Duration {
 	return min(time.Duration(r.TimeoutMs)*time.Millisecond, MaxCallTime)
 }
 
-// GetMaxQueueDelay returns how long the call may wait in the queue of a hot object.
+// GetMaxQueueDelay returns how long the call may wait in each queue.
 func (r *CallRequest) GetMaxQueueDelay() time.Duration {
-	return chooseMaxQueueDelay(r.MaxQueueDelayMs, r.GetTimeout())
+	return queuedelay.Choose(time.Duration(r.MaxQueueDelayMs)*time.Millisecond, r.GetTimeout())
 }
 
-// chooseMaxQueueDelay returns requestedMs or, if that is 0, the default for timeout.
-func chooseMaxQueueDelay(requestedMs uint32, timeout time.Duration) time.Duration {
-	const defaultDivisor = 3
-	return cmp.Or(time.Duration(requestedMs)*time.Millisecond, timeout/defaultDivisor)
+// GetMaxQueueDelay returns how long r may wait for its server's event loop, or 0 if it does not say.
+func (r *Request) GetMaxQueueDelay() time.Duration {
+	if call := r.GetCall(); call != nil {
+		return call.GetMaxQueueDelay()
+	}
+	return time.Duration(r.MaxQueueDelayMs) * time.Millisecond
 }
 
 // FindAttempt returns the ID and the retaining shard of a commit or a call. Such a request is sent only once (S3).

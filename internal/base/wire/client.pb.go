@@ -687,10 +687,11 @@ type Request struct {
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	ClientTime uint64                 `protobuf:"varint,14,opt,name=client_time,json=clientTime,proto3" json:"client_time,omitempty"` // the highest Response.highest_commit_time that the client has from this cluster (H3)
 	// A server computes Response.transaction_limit from these two. Both are 0 if the client obeys no limit.
-	RunningCount uint32 `protobuf:"varint,9,opt,name=running_count,json=runningCount,proto3" json:"running_count,omitempty"`  // the client's running transactions
-	Sequence     uint32 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`                             // counts its requests with a running_count, to all servers, modulo 2^14
-	IsBackground bool   `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"` // the request may wait for spare capacity
-	TimeoutMs    uint32 `protobuf:"varint,12,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`          // of a large or background request: the time left until the deadline; 0: none
+	RunningCount    uint32 `protobuf:"varint,9,opt,name=running_count,json=runningCount,proto3" json:"running_count,omitempty"`               // the client's running transactions
+	Sequence        uint32 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`                                          // counts its requests with a running_count, to all servers, modulo 2^14
+	IsBackground    bool   `protobuf:"varint,11,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`              // the request may wait for spare capacity
+	TimeoutMs       uint32 `protobuf:"varint,12,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`                       // of a large or background request: the time left until the deadline; 0: none
+	MaxQueueDelayMs uint32 `protobuf:"varint,17,opt,name=max_queue_delay_ms,json=maxQueueDelayMs,proto3" json:"max_queue_delay_ms,omitempty"` // of a foreground request: how long it may wait for the server; 0: the server's default
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Read
@@ -783,6 +784,13 @@ func (x *Request) GetIsBackground() bool {
 func (x *Request) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Request) GetMaxQueueDelayMs() uint32 {
+	if x != nil {
+		return x.MaxQueueDelayMs
 	}
 	return 0
 }
@@ -1988,7 +1996,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\fwatch_frames\x18\x0f \x03(\v2\x1a.qgraph.wire.v1.WatchFrameR\vwatchFrames\x121\n" +
 	"\x14unresponsive_servers\x18Z \x03(\rR\x13unresponsiveServers\x12\x1c\n" +
 	"\taddresses\x18[ \x03(\tR\taddresses\x12%\n" +
-	"\x0ehttp_addresses\x18\\ \x03(\tR\rhttpAddresses\"\xda\b\n" +
+	"\x0ehttp_addresses\x18\\ \x03(\tR\rhttpAddresses\"\x87\t\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vclient_time\x18\x0e \x01(\x04R\n" +
@@ -1998,7 +2006,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	" \x01(\rR\bsequence\x12#\n" +
 	"\ris_background\x18\v \x01(\bR\fisBackground\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\f \x01(\rR\ttimeoutMs\x121\n" +
+	"timeout_ms\x18\f \x01(\rR\ttimeoutMs\x12+\n" +
+	"\x12max_queue_delay_ms\x18\x11 \x01(\rR\x0fmaxQueueDelayMs\x121\n" +
 	"\x04read\x18\x02 \x01(\v2\x1b.qgraph.wire.v1.ReadRequestH\x00R\x04read\x120\n" +
 	"\x06commit\x18\x03 \x01(\v2\x16.qgraph.wire.v1.CommitH\x00R\x06commit\x12=\n" +
 	"\bvalidate\x18\x04 \x01(\v2\x1f.qgraph.wire.v1.ValidateRequestH\x00R\bvalidate\x12:\n" +

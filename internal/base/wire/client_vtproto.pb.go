@@ -273,6 +273,7 @@ func (m *Request) CloneVT() *Request {
 	r.Sequence = m.Sequence
 	r.IsBackground = m.IsBackground
 	r.TimeoutMs = m.TimeoutMs
+	r.MaxQueueDelayMs = m.MaxQueueDelayMs
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isRequest_Operation }).CloneVT()
 	}
@@ -1414,6 +1415,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.MaxQueueDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxQueueDelayMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ClientTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientTime))
@@ -3169,6 +3177,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.ClientTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientTime))
+	}
+	if m.MaxQueueDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxQueueDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6075,6 +6086,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &Request_Snapshot{Snapshot: v}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxQueueDelayMs", wireType)
+			}
+			m.MaxQueueDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxQueueDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 21:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Query", wireType)

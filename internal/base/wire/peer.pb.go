@@ -218,9 +218,8 @@ type PeerBatch struct {
 	Resync            bool   `protobuf:"varint,7,opt,name=resync,proto3" json:"resync,omitempty"`
 	Unreachable       bool   `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Degraded          bool   `protobuf:"varint,9,opt,name=degraded,proto3" json:"degraded,omitempty"`
-	SlowdownPercent   uint32 `protobuf:"varint,120,opt,name=slowdown_percent,json=slowdownPercent,proto3" json:"slowdown_percent,omitempty"`   // the sender's commit latency, relative to that without background work; 0: unknown
-	QueueingDelayUs   uint32 `protobuf:"varint,121,opt,name=queueing_delay_us,json=queueingDelayUs,proto3" json:"queueing_delay_us,omitempty"` // of the sender's event loop
-	NeedsRepair       bool   `protobuf:"varint,122,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`               // the sender has returned, or one of its voters needs a checkpoint
+	SlowdownPercent   uint32 `protobuf:"varint,120,opt,name=slowdown_percent,json=slowdownPercent,proto3" json:"slowdown_percent,omitempty"` // the sender's commit latency, relative to that without background work; 0: unknown
+	NeedsRepair       bool   `protobuf:"varint,122,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"`             // the sender has returned, or one of its voters needs a checkpoint
 	Time              uint64 `protobuf:"varint,10,opt,name=time,proto3" json:"time,omitempty"`
 	// The sender's commit clock; see package committime.
 	HighestTime         uint64                      `protobuf:"varint,12,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`
@@ -367,13 +366,6 @@ func (x *PeerBatch) GetDegraded() bool {
 func (x *PeerBatch) GetSlowdownPercent() uint32 {
 	if x != nil {
 		return x.SlowdownPercent
-	}
-	return 0
-}
-
-func (x *PeerBatch) GetQueueingDelayUs() uint32 {
-	if x != nil {
-		return x.QueueingDelayUs
 	}
 	return 0
 }
@@ -2592,7 +2584,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xc9\x14\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xa3\x14\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2603,8 +2595,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x06resync\x18\a \x01(\bR\x06resync\x12 \n" +
 	"\vunreachable\x18\b \x01(\bR\vunreachable\x12\x1a\n" +
 	"\bdegraded\x18\t \x01(\bR\bdegraded\x12)\n" +
-	"\x10slowdown_percent\x18x \x01(\rR\x0fslowdownPercent\x12*\n" +
-	"\x11queueing_delay_us\x18y \x01(\rR\x0fqueueingDelayUs\x12!\n" +
+	"\x10slowdown_percent\x18x \x01(\rR\x0fslowdownPercent\x12!\n" +
 	"\fneeds_repair\x18z \x01(\bR\vneedsRepair\x12\x12\n" +
 	"\x04time\x18\n" +
 	" \x01(\x04R\x04time\x12!\n" +
@@ -2654,7 +2645,7 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x12connected_since_ms\x18^ \x01(\x04R\x10connectedSinceMs\x12=\n" +
 	"\vinheritance\x18_ \x01(\v2\x1b.qgraph.wire.v1.InheritanceR\vinheritance\x12\x1f\n" +
 	"\vcatching_up\x18` \x01(\bR\n" +
-	"catchingUp\"\x81\x05\n" +
+	"catchingUpJ\x04\by\x10z\"\x81\x05\n" +
 	"\bMessages\x120\n" +
 	"\aaccepts\x18\x01 \x03(\v2\x16.qgraph.wire.v1.AcceptR\aaccepts\x126\n" +
 	"\taccepteds\x18\x02 \x03(\v2\x18.qgraph.wire.v1.AcceptedR\taccepteds\x123\n" +

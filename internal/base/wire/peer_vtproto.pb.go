@@ -36,7 +36,6 @@ func (m *PeerBatch) CloneVT() *PeerBatch {
 	r.Unreachable = m.Unreachable
 	r.Degraded = m.Degraded
 	r.SlowdownPercent = m.SlowdownPercent
-	r.QueueingDelayUs = m.QueueingDelayUs
 	r.NeedsRepair = m.NeedsRepair
 	r.Time = m.Time
 	r.HighestTime = m.HighestTime
@@ -923,13 +922,6 @@ func (m *PeerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xd0
-	}
-	if m.QueueingDelayUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingDelayUs))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.SlowdownPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowdownPercent))
@@ -3594,9 +3586,6 @@ func (m *PeerBatch) SizeVT() (n int) {
 	if m.SlowdownPercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowdownPercent))
 	}
-	if m.QueueingDelayUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueingDelayUs))
-	}
 	if m.NeedsRepair {
 		n += 3
 	}
@@ -5847,25 +5836,6 @@ func (m *PeerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SlowdownPercent |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueingDelayUs", wireType)
-			}
-			m.QueueingDelayUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QueueingDelayUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

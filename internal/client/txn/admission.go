@@ -1,72 +1,56 @@
 package txn
 
 import (
-	"cmp"
 	"container/list"
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
+	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 )
 
-// journal/scheduler.md explains the constants.
+// journal/admission.md explains the constants.
 const (
 	// The lowest limit that any server grants applies for limitLifetime. The limit may then double.
 	limitLifetime = 25 * time.Millisecond
-	// Arrivals and completions are compared after admissionWindow and minWindowEventCount.
-	admissionWindow     = 100 * time.Millisecond
-	minWindowEventCount = 4
-	// Refusals begin when arrivals have exceeded completions for overloadDuration while servers were saturated, and
-	// the queue takes that long to drain. They end that long after the last one.
-	overloadDuration = 700 * time.Millisecond
-	// A queue this short is no overload however it grows: a pool of workers that is starting looks the same.
-	toleratedQueueLength  = 256
+	// The limit rises if no server has granted one for silenceTimeout.
+	silenceTimeout        = 2 * timeouts.Poll
 	maxQueuedTransactions = 1 << 16
 )
 
-var errNotAdmitted = fmt.Errorf("%w: this client starts transactions faster than the cluster completes them", ErrOverloaded)
+var errNotAdmitted = fmt.Errorf("%w: the servers are saturated, and the transaction cannot start within its maximum queue delay", ErrOverloaded)
 
 // admission runs as many transactions at once as the servers grant. The others wait in a queue, before their first
-// read, where they cause no conflict. That suits a burst and a closed loop. In a lasting overload they are refused.
+// read, where they cause no conflict. Package queuedelay limits that wait.
 type admission struct {
-	// Only the transactions of these two cohorts hold slots. Older ones wait for something other than capacity,
-	// such as a lost shard or their own function.
-	current, previous             atomic.Pointer[cohort]
-	queuedCount                   atomic.Int64
-	arrivalCount, completionCount atomic.Int64 // in the current window
-	limit                         atomic.Int64
-	// These are monotonic times.
-	limitSetAt, saturatedUntil, outageUntil atomic.Int64
-	breaker                                 circuitBreaker
+	limit, limitSetAt atomic.Int64 // written under mutex
 
 	mutex          sync.Mutex
-	queue          list.List // of chan struct{}, which receives when its transaction is admitted
-	completionRate float64   // per second, smoothed
-	arrivalRate    float64   // per second, in the last window without a refusal
-	// excessTime rises while there are more arrivals than completions, and falls otherwise.
-	excessTime                       time.Duration
-	cohortStartedAt, windowStartedAt time.Duration
-	queuedSince, refusedAt           time.Duration
-	// Each refusal by the client extends refusingUntil, but only one by a server extends serverRefusesUntil.
-	refusingUntil, serverRefusesUntil time.Duration
+	slots          slotLeases
+	queue          list.List // of *admissionWaiter
+	limiter        queuedelay.Limiter
+	saturatedUntil time.Duration
 }
 
-// cohort counts the slots that were taken within one overloadDuration and are still held.
-type cohort struct{ atomic.Int64 }
+type admissionWaiter struct {
+	arrivedAt time.Duration
+	wake      chan struct{}
+	// One of these is set when it leaves the queue.
+	slot slotID
+	err  error
+}
 
 func newAdmission(now time.Duration) *admission {
-	a := &admission{cohortStartedAt: now, windowStartedAt: now}
-	a.current.Store(new(cohort))
-	a.previous.Store(new(cohort))
-	a.setLimit(now, workcost.InitialLimit)
+	a := new(admission)
+	a.setLimitLocked(now, workcost.InitialLimit)
 	return a
 }
 
-func (a *admission) setLimit(now time.Duration, limit int64) {
+func (a *admission) setLimitLocked(now time.Duration, limit int64) {
 	a.limit.Store(limit)
 	a.limitSetAt.Store(int64(now))
 }
@@ -79,200 +63,140 @@ func (a *admission) obeyLimit(now time.Duration, granted int64, isSaturated bool
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.setLimit(now, min(granted, 2*limit)); isSaturated {
-		a.saturatedUntil.Store(int64(now + overloadDuration/2))
+	if a.setLimitLocked(now, min(granted, 2*limit)); isSaturated {
+		a.saturatedUntil = now + timeouts.Settling
 	}
-	a.endWindowIfDue(now)
-	a.admitQueued()
+	a.admitQueuedLocked(now)
 }
 
-// startRefusing follows a server's refusal. A queued transaction would probably get one too, but later.
-func (a *admission) startRefusing(now time.Duration) {
+// recordServerRefusal follows a request with maxDelay that a server's queue has refused. A transaction that waits here
+// first would get the same refusal, but later.
+func (a *admission) recordServerRefusal(now, maxDelay time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.serverRefusesUntil = now + overloadDuration
-	if a.limit.Load() <= workcost.MinLimit { // no lower limit can end this overload
-		a.refusingUntil = a.serverRefusesUntil
-	}
+	a.saturatedUntil = now + timeouts.Settling
+	a.limiter.RecordExpiry(now, maxDelay, 0)
 }
 
-// recordOutage lets the queue grow twice as long for a while, because the capacity returns after a failover.
-func (a *admission) recordOutage(now time.Duration) {
-	a.outageUntil.Store(int64(now + 2*overloadDuration))
-}
-
-// admit returns a slot once a transaction may start. See Options for minQueueLength.
-func (a *admission) admit(ctx context.Context, runtime Runtime, minQueueLength int) (slot *cohort, err error) {
-	if err := a.checkBreaker(runtime); err != nil {
-		return nil, err
-	}
-	if a.arrivalCount.Add(1); a.queuedCount.Load() == 0 {
-		if slot = a.acquireSlot(); slot != nil {
-			return slot, nil
-		}
-	}
-	now, maxWait := runtime.GetMonotonicTime(), time.Duration(math.MaxInt64/2)
-	if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline {
-		maxWait = min(maxWait, remaining/8*7) // the rest is for running
-	}
+// failWaiters follows a transaction that has failed with err because no shard is reachable. Each waiter would get err too.
+func (a *admission) failWaiters(now time.Duration, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.endWindowIfDue(now); a.queue.Len() == 0 {
-		a.queuedSince = now
-	}
-	if a.queue.Len() >= minQueueLength && a.shouldRefuse(now, maxWait) {
-		a.refusedAt = now
-		return nil, errNotAdmitted
-	}
-	return a.waitInQueue(ctx, runtime, now+maxWait)
-}
-
-// shouldRefuse decides about a transaction that finds no free slot, and can wait for maxWait.
-func (a *admission) shouldRefuse(now, maxWait time.Duration) bool {
-	if now < a.serverRefusesUntil && now >= a.refusingUntil {
-		a.arrivalCount.Add(-1) // or a closed loop's retries would look like a lasting overload
-		return true
-	}
-	toleratedWait := overloadDuration
-	if int64(now) < a.outageUntil.Load() {
-		toleratedWait *= 2
-	}
-	isLong := a.isQueueLongerThan(maxWait/3) ||
-		a.queue.Len() > toleratedQueueLength && a.isQueueLongerThan(toleratedWait)
-	if now < a.refusingUntil || a.excessTime == overloadDuration && isLong {
-		if a.isSaturated(now) { // otherwise the slots are held by transactions that wait for a failover
-			a.refusingUntil = now + overloadDuration
-		}
-		return true
-	}
-	isRateKnown := a.isSaturated(now) && now-a.queuedSince >= overloadDuration/2
-	predictableWait := maxWait / 4 * 3
-	if a.excessTime >= overloadDuration/2 { // the rate falls as an overload begins
-		predictableWait = maxWait / 3
-	}
-	return a.queue.Len() >= maxQueuedTransactions || isRateKnown && a.isQueueLongerThan(predictableWait)
-}
-
-func (a *admission) isSaturated(now time.Duration) bool { return int64(now) < a.saturatedUntil.Load() }
-
-func (a *admission) isQueueLongerThan(duration time.Duration) bool {
-	return a.completionRate > 0 && float64(a.queue.Len()) > a.completionRate*duration.Seconds()
-}
-
-func (a *admission) countRunning() int64 { return a.current.Load().Load() + a.previous.Load().Load() }
-
-// acquireSlot returns nil if none is free.
-func (a *admission) acquireSlot() *cohort {
-	for {
-		slot := a.current.Load()
-		count := slot.Load()
-		if count+a.previous.Load().Load() >= a.limit.Load() {
-			return nil
-		}
-		if slot.CompareAndSwap(count, count+1) {
-			return slot
-		}
-	}
-}
-
-// waitInQueue is called with the mutex locked, and unlocks it while it sleeps. While servers are saturated, it
-// gives up at latestStart, so that they do no work that would miss its deadline.
-func (a *admission) waitInQueue(
-	ctx context.Context, runtime Runtime, latestStart time.Duration,
-) (_ *cohort, err error) {
-	admitted := make(chan struct{}, 1)
-	element := a.queue.PushBack(admitted)
-	a.queuedCount.Add(1)
-	for {
-		now := runtime.GetMonotonicTime()
-		a.raiseLimitIfSilent(now)
-		a.endWindowIfDue(now)
-		a.admitQueued()
-		if slot, isAdmitted := element.Value.(*cohort); isAdmitted {
-			return slot, nil // the first run notices a context that has ended
-		}
-		if err == nil && now >= latestStart && a.isSaturated(now) {
-			err = errNotAdmitted
-		}
-		err = cmp.Or(err, a.checkBreaker(runtime))
-		if err != nil {
-			a.queue.Remove(element)
-			a.queuedCount.Add(-1)
-			return nil, err
-		}
-		pollInterval := min(admissionWindow+time.Duration(a.queue.Len())*time.Millisecond, overloadDuration)
-		if now < latestStart {
-			pollInterval = min(pollInterval, latestStart-now)
-		}
-		a.mutex.Unlock()
-		err = runtime.Sleep(ctx, pollInterval, admitted)
-		a.mutex.Lock()
-	}
-}
-
-// raiseLimitIfSilent lets more transactions start if no response has come, because the running ones wait for a
-// failover or for each other. A low limit comes from slow servers, whose responses are given more time.
-func (a *admission) raiseLimitIfSilent(now time.Duration) {
-	limit, timeout := a.limit.Load(), admissionWindow
-	if limit < workcost.InitialLimit {
-		timeout = overloadDuration
-	}
-	if now-time.Duration(a.limitSetAt.Load()) >= timeout && now-a.queuedSince >= admissionWindow {
-		a.setLimit(now, min(limit*3/2, maxQueuedTransactions))
-	}
-}
-
-// release frees slot, which may be nil.
-func (a *admission) release(slot *cohort) {
-	if slot == nil {
-		return
-	}
-	if slot.Add(-1); a.queuedCount.Load() > 0 {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.admitQueued()
-	}
-}
-
-// admitQueued replaces the value of each admitted element by its slot.
-func (a *admission) admitQueued() {
+	a.setLimitLocked(now, min(a.limit.Load(), workcost.InitialLimit))
 	for a.queue.Len() > 0 {
-		element, slot := a.queue.Front(), a.acquireSlot()
-		if slot == nil {
-			return
-		}
-		a.queuedCount.Add(-1)
-		a.queue.Remove(element).(chan struct{}) <- struct{}{}
-		element.Value = slot
+		waiter := a.queue.Remove(a.queue.Front()).(*admissionWaiter)
+		waiter.err = err
+		signalWake(waiter.wake)
 	}
 }
 
-// endWindowIfDue compares the arrivals with the completions. A closed loop has as many of each.
-func (a *admission) endWindowIfDue(now time.Duration) {
-	if now-a.cohortStartedAt >= overloadDuration {
-		a.cohortStartedAt = now
-		a.previous.Store(a.current.Load())
-		a.current.Store(new(cohort))
+// tryAdmit returns a slot, or 0 if the transaction would have to wait.
+func (a *admission) tryAdmit(now time.Duration) slotID {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.admitQueuedLocked(now); a.slots.count.Load() >= a.limit.Load() {
+		return 0
 	}
-	duration := now - a.windowStartedAt
-	if duration < admissionWindow || a.arrivalCount.Load()+a.completionCount.Load() < minWindowEventCount {
+	return a.slots.acquire(now)
+}
+
+// admit returns a slot once a transaction may start. requestedDelay is Options.MaxQueueDelay.
+func (a *admission) admit(ctx context.Context, runtime Runtime, requestedDelay time.Duration) (slotID, error) {
+	now := runtime.GetMonotonicTime()
+	if slot := a.tryAdmit(now); slot != 0 {
+		return slot, nil
+	}
+	maxDelay, oldestAge := chooseMaxQueueDelay(ctx, runtime, requestedDelay), time.Duration(0)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if oldest := a.queue.Front(); oldest != nil {
+		oldestAge = now - oldest.Value.(*admissionWaiter).arrivedAt
+	}
+	if a.queue.Len() >= maxQueuedTransactions || !a.isBlockedLocked(now, maxDelay) && !a.limiter.Admit(now, maxDelay, oldestAge, a.queue.Len()) {
+		return 0, errNotAdmitted
+	}
+	return a.waitInQueueLocked(ctx, runtime, now, maxDelay)
+}
+
+// isBlockedLocked reports whether the slots are held by transactions that wait for something other than capacity. A waiter
+// with maxDelay then starts at that age, instead of expiring. Servers take up to saturationDelay to report saturation.
+func (a *admission) isBlockedLocked(now, maxDelay time.Duration) bool {
+	const saturationDelay = 2 * timeouts.Stall
+	return now >= a.saturatedUntil && (maxDelay >= saturationDelay || a.slots.getOldestAge(now) >= maxDelay)
+}
+
+func chooseMaxQueueDelay(ctx context.Context, runtime Runtime, requested time.Duration) time.Duration {
+	var timeout time.Duration
+	if remaining, hasDeadline := runtime.GetRemainingTime(ctx); hasDeadline {
+		timeout = max(remaining, time.Millisecond)
+	}
+	return queuedelay.Choose(max(requested, 0), timeout)
+}
+
+// waitInQueueLocked unlocks the mutex while it sleeps.
+func (a *admission) waitInQueueLocked(ctx context.Context, runtime Runtime, now, maxDelay time.Duration) (_ slotID, err error) {
+	waiter := &admissionWaiter{arrivedAt: now, wake: make(chan struct{}, 1)}
+	element := a.queue.PushBack(waiter)
+	defer a.queue.Remove(element)
+	for {
+		a.raiseLimitIfSilentLocked(now)
+		a.admitQueuedLocked(now)
+		remaining := waiter.arrivedAt + maxDelay - now
+		switch {
+		case waiter.slot != 0 || waiter.err != nil:
+			return waiter.slot, waiter.err // the first run notices a context that has ended
+		case err != nil:
+			return 0, err
+		case remaining <= 0 && a.isBlockedLocked(now, maxDelay):
+			return a.slots.acquire(now), nil
+		case remaining <= 0:
+			a.limiter.RecordExpiry(now, maxDelay, a.queue.Len()-1)
+			return 0, errNotAdmitted
+		}
+		pollInterval := min(silenceTimeout+time.Duration(a.queue.Len())*time.Millisecond, timeouts.Settling, remaining)
+		a.mutex.Unlock()
+		err = runtime.Sleep(ctx, pollInterval, waiter.wake)
+		a.mutex.Lock()
+		now = runtime.GetMonotonicTime()
+	}
+}
+
+// raiseLimitIfSilentLocked lets more transactions start if no response has come, because the running ones wait for a
+// failover or for each other. Saturated servers may just be slow.
+func (a *admission) raiseLimitIfSilentLocked(now time.Duration) {
+	oldest := a.queue.Front()
+	if oldest == nil || now < a.saturatedUntil {
 		return
 	}
-	a.windowStartedAt = now
-	arrivalCount, completionCount := a.arrivalCount.Swap(0), a.completionCount.Swap(0)
-	change := float64(completionCount)/duration.Seconds() - a.completionRate
-	a.completionRate += max(change/2, change/8) // a stall must not make the queue look endless
-	if rate := float64(arrivalCount) / duration.Seconds(); now-a.refusedAt > duration {
-		a.arrivalRate = rate
-	} else if rate > 2*a.arrivalRate && now < a.refusingUntil && now >= a.serverRefusesUntil {
-		a.refusingUntil, a.excessTime = 0, 0 // the refusals cause the arrivals, so this is a closed loop after all
+	if now-max(time.Duration(a.limitSetAt.Load()), oldest.Value.(*admissionWaiter).arrivedAt) >= silenceTimeout {
+		a.setLimitLocked(now, min(a.limit.Load()*3/2, maxQueuedTransactions))
+	}
+}
+
+func (a *admission) admitQueuedLocked(now time.Duration) {
+	for a.slots.expire(now); a.queue.Len() > 0 && a.slots.count.Load() < a.limit.Load(); {
+		waiter := a.queue.Remove(a.queue.Front()).(*admissionWaiter)
+		a.limiter.RecordStart(now, now-waiter.arrivedAt)
+		waiter.slot = a.slots.acquire(now)
+		signalWake(waiter.wake)
+	}
+}
+
+// resume returns a slot without waiting.
+func (a *admission) resume(now time.Duration) slotID {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.slots.acquire(now)
+}
+
+// release frees slot, which may be 0.
+func (a *admission) release(runtime Runtime, slot slotID) {
+	if slot == 0 {
 		return
 	}
-	step := min(duration, overloadDuration/2)
-	if arrivalCount <= completionCount+completionCount/16+1 {
-		step = -duration
-	}
-	if a.excessTime = min(max(a.excessTime+step, 0), overloadDuration); !a.isSaturated(now) {
-		a.excessTime = min(a.excessTime, overloadDuration/2) // the servers have stalled, or the limit is still rising
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.slots.release(slot); a.queue.Len() > 0 {
+		a.admitQueuedLocked(runtime.GetMonotonicTime())
 	}
 }

@@ -1,11 +1,8 @@
 package txn
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // The pool is a closed loop without deadlines. A pool of this size that starts at once is not refused.
@@ -22,10 +19,6 @@ func TestGrowingWorkerPoolIsNotRefused(t *testing.T) {
 			})
 		}
 		c.transactions.Wait()
-		var violation error
-		if count := c.refusedCount.Load(); count > 0 {
-			violation = fmt.Errorf("%d transactions were refused, expected none", count)
-		}
-		knownbug.ExpectFailure(t, violation)
+		c.expectNoRefusal(t)
 	})
 }

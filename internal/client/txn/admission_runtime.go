@@ -3,7 +3,9 @@ package txn
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 )
@@ -29,25 +31,22 @@ func (r *admissionRuntime) Call(
 	}
 	r.describeRequest(request)
 	if response, sent, err = r.Runtime.Call(ctx, request, options); err == nil {
-		r.observeResponse(response, request.TimeoutMs != 0)
+		r.observeResponse(response, request.MaxQueueDelayMs)
 	}
 	return response, sent, err
 }
 
 func (r *admissionRuntime) describeRequest(request *wire.Request) {
-	request.RunningCount = uint32(max(r.admission.countRunning(), 1))
+	request.RunningCount = uint32(max(r.admission.slots.count.Load(), 1))
 	request.Sequence = r.sequence.Add(1) % workcost.SequenceModulus
 }
 
-func (r *admissionRuntime) observeResponse(response *wire.Response, hadTimeout bool) {
-	if response.Failure.GetIsSaturated() && !hadTimeout {
-		r.admission.startRefusing(r.GetMonotonicTime())
+func (r *admissionRuntime) observeResponse(response *wire.Response, maxQueueDelayMs uint32) {
+	if response.Failure.GetIsSaturated() && maxQueueDelayMs != 0 {
+		r.admission.recordServerRefusal(r.GetMonotonicTime(), time.Duration(maxQueueDelayMs)*time.Millisecond)
 	}
 	if limit := response.TransactionLimit; limit != 0 {
 		r.admission.obeyLimit(r.GetMonotonicTime(), int64(limit), response.IsSaturated)
-	}
-	if response.Failure == nil {
-		r.admission.breaker.close()
 	}
 }
 
@@ -56,9 +55,10 @@ func (t *Tx) callServer(request *wire.Request, options CallOptions) (response *w
 	runtime := t.engine.runtime
 	request.IsBackground = t.options.IsBackground
 	if !request.IsBackground && !workcost.IsLarge(request, workcost.EstimateRequestCost(request), workcost.LargeCost) {
+		request.MaxQueueDelayMs = t.chooseRequestQueueDelayMs()
 		return runtime.Call(t.ctx, request, options)
 	}
-	if !request.IsBackground && t.slot.Load() != nil {
+	if !request.IsBackground && t.slot.Load() != 0 {
 		t.releaseSlot()
 		defer t.resumeSlot()
 	}
@@ -71,21 +71,31 @@ func (t *Tx) callServer(request *wire.Request, options CallOptions) (response *w
 	return response, sent, err
 }
 
+// chooseRequestQueueDelayMs applies the caller's limit to the first request only. The refusal of a later one would be
+// late, and would waste the work of the earlier ones.
+func (t *Tx) chooseRequestQueueDelayMs() uint32 {
+	requested := t.options.MaxQueueDelay
+	if t.hasSentRequest {
+		requested = queuedelay.Unlimited
+	}
+	t.hasSentRequest = true
+	return convertQueueDelay(chooseMaxQueueDelay(t.ctx, t.engine.runtime, requested))
+}
+
 // admissionTicket is a transaction's part in an admission. It is safe for concurrent use.
 type admissionTicket struct {
-	admission *admission
-	slot      atomic.Pointer[cohort] // nil while it holds none
+	admission      *admission
+	clock          Runtime
+	hasSentRequest bool          // only the transaction's own goroutine uses this
+	slot           atomic.Uint64 // a slotID
 }
 
 // releaseSlot lets another transaction start while this one waits, until resumeSlot.
-func (t *admissionTicket) releaseSlot() { t.admission.release(t.slot.Swap(nil)) }
+func (t *admissionTicket) releaseSlot() { t.admission.release(t.clock, t.slot.Swap(0)) }
 
 // resumeSlot takes a slot without waiting.
 func (t *admissionTicket) resumeSlot() {
-	a := t.admission
-	slot := a.current.Load()
-	slot.Add(1)
-	a.release(t.slot.Swap(slot))
+	t.admission.release(t.clock, t.slot.Swap(t.admission.resume(t.clock.GetMonotonicTime())))
 }
 
 // getAdmission returns the admission of a transaction. Background transactions have one of their own, so that they
@@ -99,12 +109,11 @@ func (e *Engine) getAdmission(options *Options) *admission {
 
 func (t *Tx) leaveAdmission() {
 	if t.options.Slot != nil {
-		t.options.Slot.cohort = t.slot.Swap(nil)
+		t.options.Slot.id = t.slot.Swap(0)
 		return
 	}
-	a := t.admission
-	if a.completionCount.Add(1); t.options.IsBackground { // servers regulate its rate, and grant it no limit
-		a.obeyLimit(t.engine.runtime.GetMonotonicTime(), workcost.InitialLimit, false)
+	if t.options.IsBackground { // servers regulate its rate, and grant it no limit
+		t.admission.obeyLimit(t.engine.runtime.GetMonotonicTime(), workcost.InitialLimit, false)
 	}
 	t.releaseSlot()
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/base/workcost"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/scheduler"
@@ -29,13 +30,18 @@ type modelCluster struct {
 	busyUntil time.Duration
 	delay     time.Duration // added to each call, whatever the load
 
+	maxQueueDelay time.Duration // of every transaction
+
 	transactions                 sync.WaitGroup
 	completedCount, refusedCount atomic.Int64
 	peakRunningCount             atomic.Int64
 	lateFailureCount             atomic.Int64 // after a wait in the queue, whatever the error
 }
 
-const modelCapacity = 4000
+const (
+	modelCapacity   = 4000
+	recoveryTimeout = 700 * time.Millisecond
+)
 
 func runModel(t *testing.T, test func(*testing.T, *modelCluster)) {
 	bubble.Run(t, func(t *testing.T) {
@@ -45,7 +51,7 @@ func runModel(t *testing.T, test func(*testing.T, *modelCluster)) {
 		go c.runEventLoop(t.Context())
 		test(t, c)
 		c.transactions.Wait()
-		if runningCount, queuedCount := c.admission.countRunning(), c.admission.queuedCount.Load(); runningCount != 0 || queuedCount != 0 {
+		if runningCount, queuedCount := c.admission.slots.count.Load(), c.countQueued(); runningCount != 0 || queuedCount != 0 {
 			t.Errorf("%d transactions run and %d are queued at the end, expected none", runningCount, queuedCount)
 		}
 	})
@@ -93,7 +99,7 @@ func (c *modelCluster) Call(_ context.Context, request *wire.Request, _ CallOpti
 		c.session.RecordRequest(request, 0)
 		c.busyUntil = max(c.busyUntil, sentAt) + time.Second/modelCapacity
 		latency = c.busyUntil + c.delay - sentAt
-		c.peakRunningCount.Store(max(c.peakRunningCount.Load(), c.admission.countRunning()))
+		c.peakRunningCount.Store(max(c.peakRunningCount.Load(), c.admission.slots.count.Load()))
 	})
 	time.Sleep(latency)
 	c.change(func() {
@@ -104,26 +110,30 @@ func (c *modelCluster) Call(_ context.Context, request *wire.Request, _ CallOpti
 	return response, true, nil
 }
 
+func (c *modelCluster) countQueued() int {
+	c.admission.mutex.Lock()
+	defer c.admission.mutex.Unlock()
+	return c.admission.queue.Len()
+}
+
 func (c *modelCluster) commit() {
 	_, _, _ = c.client.Call(context.Background(), &wire.Request{}, CallOptions{})
 	c.completedCount.Add(1)
 }
 
 func (c *modelCluster) runTransaction(t *testing.T, ctx context.Context, function func()) {
-	arrivedAt := time.Now()
-	slot, err := c.admission.admit(ctx, c, 0)
+	arrivedAt, maxDelay := time.Now(), chooseMaxQueueDelay(ctx, c, c.maxQueueDelay)
+	slot, err := c.admission.admit(ctx, c, c.maxQueueDelay)
 	if err != nil && time.Since(arrivedAt) > 0 {
 		c.lateFailureCount.Add(1)
 	}
 	switch {
 	case err == nil:
 		function()
-		c.admission.completionCount.Add(1)
-		c.admission.release(slot)
+		c.admission.release(c, slot)
 	case errors.Is(err, ErrOverloaded):
-		remaining, hasDeadline := c.GetRemainingTime(ctx)
-		if c.refusedCount.Add(1); time.Since(arrivedAt) > 0 && (!hasDeadline || remaining > time.Since(arrivedAt)/4) {
-			t.Errorf("a refusal took %v, expected no wait unless its deadline is near", time.Since(arrivedAt))
+		if c.refusedCount.Add(1); time.Since(arrivedAt) > maxDelay {
+			t.Errorf("a refusal took %v, expected at most %v", time.Since(arrivedAt), maxDelay)
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -152,7 +162,7 @@ func (c *modelCluster) expectNoRefusal(t *testing.T) {
 
 func (c *modelCluster) expectEmptyQueue(t *testing.T) {
 	t.Helper()
-	if count := c.admission.queuedCount.Load(); count > 0 {
+	if count := c.countQueued(); count > 0 {
 		t.Errorf("%d transactions are queued, expected none", count)
 	}
 }
@@ -165,6 +175,7 @@ func TestLastingOverloadIsRefusedAtOnceAndKeepsGoodput(t *testing.T) {
 	}{"slight": {1.2, time.Hour}, "triple": {3, time.Hour}, "short timeouts": {3, 100 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			runModel(t, func(t *testing.T, c *modelCluster) {
+				c.maxQueueDelay = 100 * time.Millisecond
 				c.offer(t, 0.2, time.Second, setting.timeout)
 				if goodput := c.offer(t, setting.load, 5*time.Second, setting.timeout); goodput < 0.95 || c.refusedCount.Load() == 0 {
 					t.Errorf("the goodput is %.2f of the capacity with %d refusals, expected all of it and some refusals", goodput, c.refusedCount.Load())
@@ -175,10 +186,10 @@ func TestLastingOverloadIsRefusedAtOnceAndKeepsGoodput(t *testing.T) {
 				if count := c.lateFailureCount.Load(); count > maxLateFailureCount {
 					t.Errorf("%d transactions failed after a wait in the queue, expected at most %d", count, maxLateFailureCount)
 				}
-				c.expectEmptyQueue(t)
 				c.offer(t, 0.8, 100*time.Millisecond, setting.timeout)
 				c.refusedCount.Store(0)
 				c.offer(t, 0.8, time.Second, setting.timeout)
+				c.expectEmptyQueue(t)
 				c.expectNoRefusal(t)
 			})
 		})
@@ -214,8 +225,8 @@ func TestClosedLoopRecoversFromARefusalByAServer(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Second)
-		c.admission.startRefusing(c.GetMonotonicTime())
-		if time.Sleep(overloadDuration + time.Millisecond); c.refusedCount.Swap(0) == 0 {
+		c.admission.recordServerRefusal(c.GetMonotonicTime(), queuedelay.Unlimited)
+		if time.Sleep(recoveryTimeout + time.Millisecond); c.refusedCount.Swap(0) == 0 {
 			t.Error("the client refused nothing after the server had")
 		}
 		c.transactions.Wait()
@@ -225,6 +236,7 @@ func TestClosedLoopRecoversFromARefusalByAServer(t *testing.T) {
 
 func TestRefusalsEndWhenAnOutageFollowsAnOverload(t *testing.T) {
 	runModel(t, func(t *testing.T, c *modelCluster) {
+		c.maxQueueDelay = 700 * time.Millisecond
 		c.offer(t, 2, 3*time.Second, time.Hour)
 		for index := range 2000 {
 			if time.Sleep(time.Millisecond); index == 1500 {
@@ -257,23 +269,51 @@ func TestWorkerPoolThatStartsSlowlyIsNotRefused(t *testing.T) {
 	})
 }
 
-// The pool's growth looks like a lasting overload, until its workers retry.
+// The workers wait for 0.6 s of their 1 s, until a stall makes some of them expire.
 func TestClosedLoopRecoversFromItsOwnRefusals(t *testing.T) {
 	runModel(t, func(t *testing.T, c *modelCluster) {
-		end := time.Now().Add(4 * time.Second)
-		for range modelCapacity {
-			time.Sleep(time.Second / modelCapacity)
+		c.maxQueueDelay = time.Second
+		end := time.Now().Add(8 * time.Second)
+		for range modelCapacity * 6 / 10 {
 			c.transactions.Go(func() {
 				for time.Now().Before(end) {
 					c.runTransaction(t, t.Context(), c.commit)
 				}
 			})
 		}
-		if time.Sleep(time.Second); c.refusedCount.Swap(0) == 0 {
-			t.Error("the client refused nothing while the pool grew")
+		time.Sleep(2 * time.Second)
+		c.change(func() { c.busyUntil += 600 * time.Millisecond })
+		if time.Sleep(3 * time.Second); c.refusedCount.Swap(0) == 0 {
+			t.Error("the client refused nothing after the stall")
 		}
 		c.transactions.Wait()
 		c.expectNoRefusal(t)
+	})
+}
+
+func TestInteractiveCallersAreRefusedBesideAWorkerPoolThatIsNot(t *testing.T) {
+	runModel(t, func(t *testing.T, c *modelCluster) {
+		const interactiveDelay = 100 * time.Millisecond
+		end, refusedCount := time.Now().Add(2*time.Second), 0
+		for range modelCapacity {
+			c.transactions.Go(func() {
+				for time.Now().Before(end) {
+					c.runTransaction(t, t.Context(), c.commit)
+				}
+			})
+		}
+		for arrivedAt := time.Now(); arrivedAt.Before(end); arrivedAt = time.Now() {
+			slot, err := c.admission.admit(t.Context(), c, interactiveDelay)
+			if c.admission.release(c, slot); time.Since(arrivedAt) > interactiveDelay {
+				t.Errorf("got %v after %v, expected a wait of at most %v", err, time.Since(arrivedAt), interactiveDelay)
+			}
+			if time.Sleep(10 * time.Millisecond); errors.Is(err, ErrOverloaded) {
+				refusedCount++
+			}
+		}
+		if c.expectNoRefusal(t); refusedCount < 100 {
+			t.Errorf("%d interactive transactions were refused, expected at least 100", refusedCount)
+		}
 	})
 }
 
@@ -292,55 +332,54 @@ func TestSmallClosedLoopRecoversFromTheLeastLimit(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Second)
-		c.admission.startRefusing(c.GetMonotonicTime())
-		time.Sleep(2 * overloadDuration)
+		c.admission.recordServerRefusal(c.GetMonotonicTime(), queuedelay.Unlimited)
+		time.Sleep(2 * recoveryTimeout)
 		c.refusedCount.Store(0)
 		c.transactions.Wait()
 		c.expectNoRefusal(t)
 	})
 }
 
-func TestOpenCircuitBreakerRefusesTheExcessUntilARequestSucceeds(t *testing.T) {
+func TestTotalOutageFailsTheWaitersButNoLaterTransaction(t *testing.T) {
 	runModel(t, func(t *testing.T, c *modelCluster) {
-		c.admission.breaker.open(c.GetMonotonicTime(), ErrUnavailable)
+		var slots []slotID
 		for range workcost.InitialLimit {
-			slot, err := c.admission.admit(t.Context(), c, 0)
-			if err != nil {
-				t.Fatalf("a probe got %v, expected a slot", err)
+			slots = append(slots, c.admission.tryAdmit(c.GetMonotonicTime()))
+		}
+		c.transactions.Go(func() {
+			if _, err := c.admission.admit(t.Context(), c, 0); !errors.Is(err, ErrUnavailable) || c.GetMonotonicTime() > time.Millisecond {
+				t.Errorf("got %v after %v, expected the outage's error at once", err, c.GetMonotonicTime())
 			}
-			defer c.admission.release(slot)
+		})
+		time.Sleep(time.Millisecond)
+		c.admission.failWaiters(c.GetMonotonicTime(), ErrUnavailable)
+		for _, slot := range slots {
+			c.admission.release(c, slot)
 		}
-		if _, err := c.admission.admit(t.Context(), c, 0); !errors.Is(err, ErrUnavailable) || c.GetMonotonicTime() > 0 {
-			t.Errorf("got %v after %v, expected the breaker's error at once", err, c.GetMonotonicTime())
-		}
-		c.commit()
-		if err := c.admission.checkBreaker(c); err != nil {
-			t.Errorf("got %v after a success, expected a closed breaker", err)
+		if c.runTransaction(t, t.Context(), c.commit); c.completedCount.Load() != 1 {
+			t.Error("the next transaction did not run")
 		}
 	})
 }
 
-func TestOutageCausesRefusalsOnlyWithALongQueue(t *testing.T) {
+func TestWaiterStartsAtItsMaxQueueDelayUnlessServersAreSaturated(t *testing.T) {
 	runModel(t, func(t *testing.T, c *modelCluster) {
-		offerDuringOutage := func(load float64) {
-			for range 3 {
-				c.admission.recordOutage(c.GetMonotonicTime())
-				c.offer(t, load, time.Second, time.Hour)
-			}
+		c.maxQueueDelay = 50 * time.Millisecond
+		for range 1000 {
+			c.transactions.Go(func() { c.runTransaction(t, t.Context(), func() { time.Sleep(time.Second) }) })
 		}
-		c.offer(t, 0.2, time.Second, time.Hour)
-		offerDuringOutage(1.3)
-		c.expectNoRefusal(t)
-		if offerDuringOutage(3); c.refusedCount.Load() == 0 {
-			t.Error("nothing was refused at three times the capacity")
+		c.transactions.Wait()
+		if c.expectNoRefusal(t); c.GetMonotonicTime() > time.Second+c.maxQueueDelay {
+			t.Errorf("took %v, expected at most %v", c.GetMonotonicTime(), time.Second+c.maxQueueDelay)
 		}
 	})
 }
 
-func TestOverloadThatEndsWithinTwoSecondsIsQueued(t *testing.T) {
+func TestOverloadThatFitsTheMaxQueueDelayIsQueued(t *testing.T) {
 	runModel(t, func(t *testing.T, c *modelCluster) {
+		c.maxQueueDelay = time.Second
 		c.offer(t, 0.2, time.Second, time.Hour)
-		c.offer(t, 1.3, 2*time.Second, time.Hour)
+		c.offer(t, 1.3, 3*time.Second, time.Hour)
 		c.expectNoRefusal(t)
 		if c.offer(t, 3, 2*time.Second, time.Hour); c.refusedCount.Load() == 0 {
 			t.Error("nothing was refused at three times the capacity")
@@ -379,4 +418,12 @@ func TestLatencyThatTheLoadDoesNotCauseIsNoOverload(t *testing.T) {
 		c.expectNoRefusal(t)
 		c.expectEmptyQueue(t)
 	})
+}
+
+func BenchmarkAdmissionWithAFreeSlot(b *testing.B) {
+	c := &modelCluster{admission: newAdmission(0), start: time.Now()}
+	for b.Loop() {
+		slot, _ := c.admission.admit(b.Context(), c, 0)
+		c.admission.release(c, slot)
+	}
 }

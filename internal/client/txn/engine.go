@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -18,9 +19,7 @@ type Options struct {
 	IsBackground bool
 	// MaxFetchedBytes, unless it is 0, fails a read with ErrFetchLimit if it has fetched more and still lacks objects.
 	MaxFetchedBytes int
-	// MinQueueLength is the number of transactions that must be waiting before this one is refused on arrival.
-	MinQueueLength int
-	// MaxQueueDelay, unless it is 0, bounds each wait in the queue of a hot object. A longer one fails with ErrOverloaded.
+	// MaxQueueDelay bounds each wait in a queue, and 0 is the default. See package queuedelay.
 	MaxQueueDelay time.Duration
 	// Caller is the result of GetCaller. It grants no right.
 	Caller string
@@ -56,9 +55,19 @@ type Options struct {
 	Name string
 }
 
-// getMaxQueueDelayMs rounds up, because 0 stands for the default.
-func (o *Options) getMaxQueueDelayMs() uint32 {
-	return uint32((min(max(o.MaxQueueDelay, 0), time.Hour) + time.Millisecond - 1).Milliseconds())
+// getMaxQueueDelay returns 0 for the default of a foreground transaction. Background work is meant to wait.
+func (o *Options) getMaxQueueDelay() time.Duration {
+	if o.IsBackground {
+		return cmp.Or(o.MaxQueueDelay, queuedelay.Unlimited)
+	}
+	return o.MaxQueueDelay
+}
+
+func (o *Options) getMaxQueueDelayMs() uint32 { return convertQueueDelay(o.getMaxQueueDelay()) }
+
+// convertQueueDelay rounds up to milliseconds, because 0 stands for the default.
+func convertQueueDelay(delay time.Duration) uint32 {
+	return uint32((min(max(delay, 0), queuedelay.Unlimited) + time.Millisecond - 1).Milliseconds())
 }
 
 // Option changes the Options of a transaction.

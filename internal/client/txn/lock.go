@@ -177,7 +177,7 @@ func (t *Tx) buildLockRequest(member uint64) *wire.Request {
 		RunUs:         uint32(min(state.runTime, time.Hour).Microseconds()),
 		RoundTripUs:   uint32(cmp.Or(time.Duration(t.engine.roundTrip.Load()), t.lastCallTime).Microseconds()),
 		ConflictCount: uint32(t.retries.conflictCount), GrantCount: uint32(state.grantCount), RunsAlone: state.runsAlone,
-		Scans: state.scans, MaxQueueDelayMs: t.options.getMaxQueueDelayMs(),
+		Scans: state.scans,
 	}
 	for i := range state.entries {
 		e := &state.entries[i]
@@ -195,6 +195,9 @@ func (t *Tx) buildLockRequest(member uint64) *wire.Request {
 		if isContended(e) && len(request.ContendedKeys) < wire.MaxContendedKeys {
 			request.ContendedKeys = append(request.ContendedKeys, e.key)
 		}
+	}
+	if len(request.ContendedKeys) > 0 { // otherwise it is not expected to queue, and a refusal would only waste its runs
+		request.MaxQueueDelayMs = t.options.getMaxQueueDelayMs()
 	}
 	request.Parts = addRanges(request.Parts, state.ranges)
 	return &wire.Request{Operation: &wire.Request_Lock{Lock: request}}

@@ -35,7 +35,7 @@ var transactionPool = sync.Pool{New: func() any { return new(transaction) }}
 // newTx returns a Tx that has no admission, ID or session server yet.
 func (e *Engine) newTx(ctx context.Context, options *Options) *Tx {
 	t := &Tx{transaction: transactionPool.Get().(*transaction), yielded: options.Sequence}
-	t.admission = e.getAdmission(options)
+	t.admission, t.clock = e.getAdmission(options), e.runtime
 	t.engine, t.ctx, t.options, t.entries = e, ctx, *options, t.memory.entries[:0]
 	t.locator.hints, t.locator.accesses, t.copies.accesses = &e.hints, &t.accessSet, &t.accessSet
 	return t

@@ -36,7 +36,6 @@ func (r *requester) recordOutage(start time.Duration) {
 	}
 	outage.total += now - max(start, outage.countedUntil)
 	outage.isOngoing, outage.countedUntil = true, now
-	r.engine.admission.recordOutage(now)
 }
 
 // recordPendingTime is recordOutage for the wait for a commit's outcome, which has no limit. The outcome
@@ -75,7 +74,7 @@ func (r *requester) waitForSessionServer() (sessionServer *SessionServer, err er
 	start := runtime.GetMonotonicTime()
 	err = r.limitWait(func() (err error) {
 		if sessionServer, err = runtime.GetSessionServer(r.ctx); errors.Is(err, ErrUnavailable) {
-			r.engine.admission.breaker.open(runtime.GetMonotonicTime(), err)
+			r.engine.admission.failWaiters(runtime.GetMonotonicTime(), err)
 		}
 		return err
 	})

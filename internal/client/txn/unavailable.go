@@ -39,7 +39,7 @@ func (r *requester) handleUnavailable(failure *wire.Failure, sentAt time.Duratio
 	}
 	err := ConvertFailure(failure)
 	if failure.IsTotalOutage && retries.detourCount == 0 {
-		r.engine.admission.breaker.open(runtime.GetMonotonicTime(), err)
+		r.engine.admission.failWaiters(runtime.GetMonotonicTime(), err)
 	}
 	return err
 }

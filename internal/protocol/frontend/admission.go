@@ -5,12 +5,14 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/route"
 )
 
 // admission bounds the requests in progress, and tells the scheduler about them.
 type admission struct {
 	process *nodestate.State
 	limits  *Limits
+	routes  *route.Table
 
 	// Requests that may wait for the scheduler have a budget of their own.
 	foreground, background requestBudget
@@ -32,7 +34,7 @@ func (a *admission) admit(op *operation) *wire.Failure {
 	s, budget := op.session, a.getBudget(op)
 	startedCount := budget.count - min(a.process.Scheduler.CountQueuedRequests(), a.limits.Requests)
 	switch {
-	case s.requestCount >= a.limits.RequestsPerClient:
+	case s.requestCount-a.routes.CountParked() >= a.limits.RequestsPerClient: // parked requests have a budget of their own
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED, "the client has %d requests in progress", s.requestCount)
 	case startedCount >= a.limits.Requests || budget.bytes >= a.limits.RequestBytes: // op may exceed it, so that a large one does not starve
 		return wire.NewFailure(wire.Code_CODE_OVERLOADED,

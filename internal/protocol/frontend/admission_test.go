@@ -4,7 +4,7 @@ import "testing"
 
 func TestLargeRequestIsAdmittedBesideOthersUntilTheBudgetIsUsed(t *testing.T) {
 	const limitBytes = 1 << 20
-	budgets, client := admission{process: startReadLeaders(nil).frontend.process}, &session{}
+	budgets, client := startReadLeaders(nil).frontend.admission, &session{}
 	budgets.limits = &Limits{Requests: 8, RequestsPerClient: 8, RequestBytes: limitBytes}
 	for index, sizeBytes := range []int{100, limitBytes, 100} {
 		op := new(operation)

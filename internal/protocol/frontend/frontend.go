@@ -72,7 +72,7 @@ func New(
 	h.Watches = h.newWatchHub(getQueueBytes)
 	h.placer = affinity.NewPlacer(state, (*placementEnvironment)(h), limits.MovesPerSecond)
 	h.waits = waits.NewTable(limits.WatchBytes, h.sumRouteEpochs, h.sessions.sendWakeUp)
-	h.admission = admission{process: state, limits: &h.limits}
+	h.admission = admission{process: state, routes: routes, limits: &h.limits}
 	h.sessions = sessionTable{
 		process: state, hasWatch: h.Watches.HasWatch, byClient: map[uint32]*session{},
 		interest: subscription.NewQueue(limits.SubscriptionEntries, h.sessions.sendInvalidation),

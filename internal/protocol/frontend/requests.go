@@ -107,10 +107,14 @@ func (h *Frontend) admitRequest(op *operation, request *wire.Request) {
 }
 
 func (h *Frontend) enqueueRequest(op *operation, request *wire.Request) {
-	if !h.process.Scheduler.Enqueue(op.isCommit || op.isValidation, func() { h.startRequest(op, request) }) {
-		h.process.Counters.OverloadRefusals++
-		h.finish(op, &wire.Response{Failure: saturatedFailure})
-	}
+	h.process.Scheduler.Enqueue(op.isCommit || op.isValidation, request.GetMaxQueueDelay(), func(isAdmitted bool) {
+		if isAdmitted {
+			h.startRequest(op, request)
+		} else {
+			h.process.Counters.OverloadRefusals++
+			h.finish(op, &wire.Response{Failure: saturatedFailure})
+		}
+	})
 }
 
 func (h *Frontend) startRequest(op *operation, request *wire.Request) {

@@ -20,6 +20,9 @@ func (t *Table) Park(request *Parking) *wire.Failure {
 	return nil
 }
 
+// CountParked returns the number of requests that wait for a leader.
+func (t *Table) CountParked() int { return t.parkedCount }
+
 // Unpark reverses Park. It does nothing if request is not parked.
 func (t *Table) Unpark(request *Parking) {
 	if request.isParked {

@@ -1,22 +1,24 @@
 package scheduler
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/fifo"
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/timeouts"
 )
 
 const (
 	// A flush starts as many foreground requests as keep it below maxIteration.
-	maxIteration        = 2 * targetQueueingDelay
+	maxIteration        = 32 * time.Millisecond
 	maxRequestsPerFlush = 512
 	// A flush that takes longer than this per request has been delayed by something else.
 	maxTimePerRequest = 400 * time.Microsecond
 
-	// Once a request has waited for maxWait, requests are refused that would wait for more than timeouts.Poll. That ends
-	// timeouts.Settling after the last refusal.
-	maxWait = 500 * time.Millisecond
+	// defaultMaxDelay is the maximum queue delay of a request that states none.
+	defaultMaxDelay = 2 * timeouts.Stall
 )
 
 // gate bounds the foreground requests that one flush starts, so that replies, ticks and pings stay timely. It is
@@ -24,22 +26,19 @@ const (
 type gate struct {
 	limit, startedCount int
 	// A request that ends a transaction goes first, so that its reads stay current.
-	ending, others []gatedRequest
-	refusingUntil  time.Duration
+	ending, others gateQueue
 	// time omits stalls, which are no reason to refuse anything.
 	time time.Duration
 }
 
-type gatedRequest struct {
-	queuedAt time.Duration
-	start    func()
+type gateQueue struct {
+	requests []gatedRequest
+	limiter  queuedelay.Limiter
 }
 
-func (g *gate) getQueue(endsTransaction bool) *[]gatedRequest {
-	if endsTransaction {
-		return &g.ending
-	}
-	return &g.others
+type gatedRequest struct {
+	queuedAt, maxDelay time.Duration
+	finishWait         func(isAdmitted bool)
 }
 
 // TryStart reports whether a foreground request may start now. Otherwise the caller calls Enqueue.
@@ -51,18 +50,17 @@ func (s *Scheduler) TryStart() bool {
 	return true
 }
 
-// Enqueue makes a later call of Run call start. It returns false if the request must be refused instead.
-func (s *Scheduler) Enqueue(endsTransaction bool, start func()) bool {
-	g := &s.gate
-	queue := g.getQueue(endsTransaction)
-	if len(*queue) > 0 {
-		if wait := g.time - (*queue)[0].queuedAt; wait > maxWait || wait > timeouts.Poll && g.time < g.refusingUntil {
-			g.refusingUntil = g.time + timeouts.Settling
-			return false
-		}
+// Enqueue calls finishWait once, when the request may start or is refused. A maxDelay of 0 is the default.
+func (s *Scheduler) Enqueue(endsTransaction bool, maxDelay time.Duration, finishWait func(isAdmitted bool)) {
+	queue, request := &s.gate.others, gatedRequest{s.gate.time, cmp.Or(maxDelay, defaultMaxDelay), finishWait}
+	if endsTransaction {
+		queue = &s.gate.ending
 	}
-	*queue = append(*queue, gatedRequest{g.time, start})
-	return true
+	if queue.limiter.Admit(request.queuedAt, request.maxDelay, queue.getOldestAge(request.queuedAt), len(queue.requests)) {
+		queue.requests = append(queue.requests, request)
+	} else {
+		finishWait(false)
+	}
 }
 
 // beginFlush takes the time since the previous flush, and starts the waiting requests that fit into this one.
@@ -79,22 +77,39 @@ func (g *gate) beginFlush(elapsed time.Duration) {
 	g.startRequests(&g.others)
 }
 
-func (g *gate) startRequests(queue *[]gatedRequest) {
-	for ; len(*queue) > 0 && g.startedCount < g.limit; g.startedCount++ {
-		start := (*queue)[0].start
-		*queue = fifo.RemoveAt(*queue, 0)
-		start()
+// startRequests starts the oldest requests that fit, and refuses the others that have expired.
+func (g *gate) startRequests(queue *gateQueue) {
+	var expired []gatedRequest
+	for ; len(queue.requests) > 0 && g.startedCount < g.limit; g.startedCount++ {
+		request := queue.requests[0]
+		queue.requests = fifo.RemoveAt(queue.requests, 0)
+		queue.limiter.RecordStart(g.time, g.time-request.queuedAt)
+		request.finishWait(true)
+	}
+	queue.requests = slices.DeleteFunc(queue.requests, func(request gatedRequest) (isExpired bool) {
+		if isExpired = g.time-request.queuedAt >= request.maxDelay; isExpired {
+			expired = append(expired, request)
+		}
+		return isExpired
+	})
+	for _, request := range expired {
+		queue.limiter.RecordExpiry(g.time, request.maxDelay, len(queue.requests))
+		request.finishWait(false)
 	}
 }
 
-func (g *gate) getWait() (wait time.Duration) {
-	for _, queue := range [][]gatedRequest{g.ending, g.others} {
-		if len(queue) > 0 {
-			wait = max(wait, g.time-queue[0].queuedAt)
-		}
+func (q *gateQueue) getOldestAge(now time.Duration) time.Duration {
+	if len(q.requests) == 0 {
+		return 0
 	}
-	return wait
+	return now - q.requests[0].queuedAt
+}
+
+func (g *gate) getWait() time.Duration {
+	return max(g.ending.getOldestAge(g.time), g.others.getOldestAge(g.time))
 }
 
 // CountQueuedRequests returns the number of foreground requests that wait for the next flush.
-func (s *Scheduler) CountQueuedRequests() int { return len(s.gate.ending) + len(s.gate.others) }
+func (s *Scheduler) CountQueuedRequests() int {
+	return len(s.gate.ending.requests) + len(s.gate.others.requests)
+}

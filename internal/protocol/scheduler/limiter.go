@@ -12,11 +12,10 @@ import (
 const (
 	// Congestion is 1 at this delay, or at a commit latency of timeouts.Stall, which covers the bottlenecks other than
 	// the event loops.
-	targetQueueingDelay = 16 * time.Millisecond
-	// Conflicts cost goodput only if their work displaces other work. So their tolerated fraction falls from
-	// idleConflictFraction to busyConflictFraction as the queueing delay reaches busyQueueingDelay.
-	idleConflictFraction = 0.5
-	busyConflictFraction = 0.15
+	targetQueueingDelay = 8 * time.Millisecond
+	// Conflicts cost goodput only if their work displaces other work. So their tolerated fraction falls to
+	// busyConflictFraction as the queueing delay reaches busyQueueingDelay.
+	busyConflictFraction = 0.015
 	busyQueueingDelay    = 700 * time.Microsecond
 
 	// minDemand is the number of transactions per server that is never the cause of congestion.
@@ -120,7 +119,7 @@ func (l *limiter) computeLimit(d *clientDemand) uint32 {
 }
 
 // adjust changes the share once per mean commit latency. Saturation ends after timeouts.Settling without congestion.
-func (l *limiter) adjust(now, clusterDelay, gateWait, syncLatency time.Duration) {
+func (l *limiter) adjust(now, gateWait, syncLatency time.Duration) {
 	w := l.window
 	if now <= w.endsAt {
 		return
@@ -130,13 +129,12 @@ func (l *limiter) adjust(now, clusterDelay, gateWait, syncLatency time.Duration)
 	windowDelay := time.Duration(w.squaredIterationSum / float64(now-w.startedAt))
 	l.queueingDelay, l.lastWindowDelay = min(windowDelay, l.lastWindowDelay), windowDelay
 
-	byLatency := divide(latency, timeouts.Stall+4*syncLatency)
-	byDelay := max(divide(max(clusterDelay, (l.queueingDelay+gateWait)/3), targetQueueingDelay), byLatency)
-	utilization := min(byDelay*divide(targetQueueingDelay, busyQueueingDelay), 1)
-	tolerated := idleConflictFraction - (idleConflictFraction-busyConflictFraction)*utilization
-	byConflicts := float64(w.conflictCount) / float64(w.commits.count+minDemand/4) / tolerated
+	delay := l.queueingDelay + gateWait/3
+	byDelay := max(divide(delay, targetQueueingDelay), divide(latency, timeouts.Stall+4*syncLatency))
+	utilization := min(divide(delay, busyQueueingDelay), 1)
+	byConflicts := float64(w.conflictCount) / float64(w.commits.count+minDemand/4) * utilization * utilization / busyConflictFraction
 	// Among few transactions, conflicts are a property of the workload.
-	l.adjustShare(now, w, max(byDelay, min(byConflicts, w.demand/(3*minDemand))))
+	l.adjustShare(now, w, max(byDelay, min(byConflicts, w.demand/(2*minDemand))))
 	corrected := float64(min(l.backgroundLimit, w.topBackgroundCost)) * min(computeCorrection(byDelay/2), 1.25)
 	l.backgroundLimit = max(time.Duration(corrected), minBackgroundLimit)
 }

@@ -180,9 +180,8 @@ func (s *Scheduler) startWaitingTasks() {
 // Tick runs the timers. syncLatency is that of the server's log.
 func (s *Scheduler) Tick(syncLatency time.Duration) {
 	s.rate.updateSlowdown(s.now)
-	cluster := s.peers.summarize(s.now, signals{s.rate.slowdown, s.limiter.queueingDelay})
-	s.rate.adjust(s.now, cluster.slowdown)
-	s.limiter.adjust(s.now, cluster.queueingDelay, s.gate.getWait(), syncLatency)
+	s.rate.adjust(s.now, s.peers.computeClusterSlowdown(s.now, s.rate.slowdown))
+	s.limiter.adjust(s.now, s.gate.getWait(), syncLatency)
 	s.usage.advance(s.now)
 	s.dropOverdueTasks()
 }

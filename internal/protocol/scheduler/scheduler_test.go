@@ -180,8 +180,12 @@ func TestGateQueuesABurstAndRefusesOnlyALastingOverload(t *testing.T) {
 			now += 10 * step
 			s.Run(now, 0)
 			for range phase.requestsPerFlush {
-				if !s.TryStart() && !s.Enqueue(false, func() {}) {
-					refusedCount++
+				if !s.TryStart() {
+					s.Enqueue(false, 0, func(isAdmitted bool) {
+						if !isAdmitted {
+							refusedCount++
+						}
+					})
 				}
 			}
 		}

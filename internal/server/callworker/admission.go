@@ -25,9 +25,7 @@ func (w *Worker) admitCall(c *call) {
 		return
 	}
 	w.startTask(func(ctx context.Context) {
-		ctx, cancel := w.runtime.WithTimeout(ctx, c.request.GetTimeout()/2)
-		defer cancel()
-		if err := w.engine.Admit(ctx, &c.slot); err != nil {
+		if err := w.engine.Admit(ctx, &c.slot, min(c.request.GetMaxQueueDelay(), c.request.GetTimeout()/2)); err != nil {
 			w.refuseCall(c, fmt.Errorf("%w: the server receives more calls than the cluster completes", txn.ErrOverloaded))
 		} else {
 			q.addCall(c)

@@ -151,6 +151,7 @@ func (g *Gateway) Protect(origins auth.OriginPolicy, mux *http.ServeMux) http.Ha
 		AllowedMethods:  []string{http.MethodGet, http.MethodPost},
 		AllowedHeaders: []string{
 			"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Timeout", "X-Grpc-Web", "X-User-Agent",
+			maxQueueDelayHeader,
 			"Cache-Control", "Last-Event-ID", "Traceparent", "Tracestate", "Baggage",
 		},
 		ExposedHeaders: []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},

@@ -81,7 +81,7 @@ func (g *Gateway) register(mux *http.ServeMux) {
 		g.admission.limitDecompression(),
 	}
 	path, graphHandler := qgraphv1.NewGraphServiceHandler(service{g}, options...)
-	handler := g.requireCredential(g.admission.limitRequests(graphHandler))
+	handler := g.requireCredential(g.admission.limitRequests(parseMaxQueueDelay(graphHandler)))
 	mux.Handle(path, handler)
 	mux.Handle(qgraphv1.GraphServiceWatchProcedure, g.requireCredential(g.limitWatchRequests(graphHandler)))
 	for _, method := range []string{"Get", "Scan", "Query", "Count", "Traverse", "Commit", "Call", "Resolve", "CreateIndex", "ListIndexes", "DropIndex"} {

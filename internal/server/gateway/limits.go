@@ -23,9 +23,6 @@ const (
 	// maxActiveRequests and maxActiveBytes limit the unary calls in progress on one server.
 	maxActiveRequests = 16_384
 	maxActiveBytes    = 256 << 20
-	// Refusing a call costs about as much CPU as serving it, and its caller may send the next at once. So this many
-	// calls wait for admission before any is refused.
-	minQueueLength = maxActiveRequests / 2
 
 	defaultPageSize = 1000
 	maxPageSize     = 10_000

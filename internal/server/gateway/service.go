@@ -69,7 +69,7 @@ func (s service) runTransaction(ctx context.Context, options txn.Options, functi
 		if err != nil {
 			return err
 		}
-		options.MinQueueLength = minQueueLength
+		options.MaxQueueDelay = getMaxQueueDelay(ctx)
 		share := ctx.Value(chargeKey{}).(*charge)
 		return pooled.Engine.Run(ctx, options, func(tx *txn.Tx) error {
 			share.resetReadBytes()

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,9 @@ func (d *driver) connectClients(ctx context.Context, count, cacheBytes int, roun
 		group.Go(func() (err error) {
 			config := d.Client
 			config.CacheBytes, config.DisableDiscovery = cacheBytes, roundTrip > 0
+			if d.Rate == 0 { // a closed loop is a pool of workers
+				config.MaxQueueDelay = cmp.Or(config.MaxQueueDelay, qgraph.UnlimitedQueueDelay)
+			}
 			config.Addresses = []string{addresses[((d.Part.Number-1)*count+index)%len(addresses)]}
 			if pool.clients[index], err = qgraph.Connect(ctx, config); errors.Is(err, qgraph.ErrUnavailable) {
 				config.Addresses = addresses // that server is down

@@ -11,17 +11,21 @@ import (
 )
 
 // MeasureOverload offers factor times the capacity for options.Duration, in the middle of the dispatchers' load.
-func MeasureOverload(ctx context.Context, options Options, factor float64) error {
+func MeasureOverload(ctx context.Context, options Options, factor float64, maxQueueDelay time.Duration) error {
 	if !(factor >= 1 && factor <= 100) {
 		return fmt.Errorf("--factor (%g) must be between 1 and 100", factor)
 	}
-	return runBenchmark(ctx, options, func(b *benchmark) error { return b.measureOverload(ctx, factor) })
+	if maxQueueDelay < 0 {
+		return fmt.Errorf("--max-queue-delay (%v) must not be negative", maxQueueDelay)
+	}
+	return runBenchmark(ctx, options, func(b *benchmark) error { return b.measureOverload(ctx, factor, maxQueueDelay) })
 }
 
-func (b *benchmark) measureOverload(ctx context.Context, factor float64) error {
+func (b *benchmark) measureOverload(ctx context.Context, factor float64, maxQueueDelay time.Duration) error {
 	const preparationTime, normalSeconds, recoverySeconds = 3 * time.Second, 3, 2
 	overloadSeconds := int(b.Duration / time.Second)
 	steady := b.getDispatcherOptions()
+	steady.Client.MaxQueueDelay = maxQueueDelay
 	steady.StartAt, steady.WarmUp = time.Now().Add(preparationTime), time.Second
 	steady.Duration = time.Duration(2*normalSeconds+overloadSeconds+recoverySeconds) * time.Second
 	excess := steady

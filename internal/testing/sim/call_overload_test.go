@@ -24,7 +24,7 @@ func (c *saturableCluster) offerCalls(load float64, duration time.Duration, valu
 		if c.random.drawBool(0.05) {
 			depot = c.random.IntN(hotDepotCount)
 		}
-		depotKey, options := formatDepotKey(depot), txn.Options{Stats: new(txn.Stats)}
+		depotKey, options := formatDepotKey(depot), txn.Options{Stats: new(txn.Stats), MaxQueueDelay: c.maxQueueDelay}
 		_, err := (&caller{drawElement(c.random, clients...), t, 3 * time.Second}).Call(options, depotKey,
 			func(tx *txn.Tx, _ mixedload.Client, _ wire.AttemptID) ([]byte, error) {
 				result, err := incrementKeys(tx, depotKey)
@@ -43,7 +43,10 @@ func TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly(t *testing.T) {
 	t.Parallel()
 	const seconds, minGoodput, maxRefusalMs = 4, 1000, 100
 	var pendingCount *int
-	results := runSaturable(t, seconds, func(c *saturableCluster) { pendingCount = c.offerCalls(0.6, seconds*time.Second, 16<<10) })
+	results := runSaturable(t, seconds, func(c *saturableCluster) {
+		c.maxQueueDelay = interactiveQueueDelay
+		pendingCount = c.offerCalls(0.6, seconds*time.Second, 16<<10)
+	})
 	logTimeline(t, results, "calls")
 	if calls := results["calls"]; *pendingCount > 0 || calls.PerSecond < minGoodput || calls.ErrorP99 > maxRefusalMs {
 		t.Errorf("got %d unknown outcomes, %.0f commits a second and refusals within %v ms, expected 0, at least %d and at most %d",
@@ -51,7 +54,7 @@ func TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly(t *testing.T) {
 	}
 }
 
-// Small calls at this rate are within the capacity. Large ones are 7.5 times that, and their first refusals are late.
+// Small calls at this rate slightly exceed the capacity. Large ones are 7.5 times that, and their first refusals are late.
 func TestTenThousandCallsPerSecondCommitOrAreRefusedEarly(t *testing.T) {
 	t.Parallel()
 	const seconds, load, maxRefusalMs = 3, 10_000.0 / saturableCapacity, 100
@@ -59,6 +62,7 @@ func TestTenThousandCallsPerSecondCommitOrAreRefusedEarly(t *testing.T) {
 		t.Parallel()
 		var pendingCount *int
 		calls := runSaturable(t, seconds, func(c *saturableCluster) {
+			c.maxQueueDelay = interactiveQueueDelay
 			pendingCount = c.offerCalls(load, seconds*time.Second, valueBytes)
 		})["calls"]
 		if t.Logf("%.0f commits a second", calls.PerSecond); calls.PerSecond < minGoodput {

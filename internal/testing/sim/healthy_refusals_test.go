@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // drawRewrites returns a source of transactions that each read and write a new object on shard.
@@ -40,12 +39,13 @@ func TestRequestsForALostShardCauseNoRefusalOnAHealthyShard(t *testing.T) {
 		}
 		return nil
 	}
-	t.Run("1000 per second", func(t *testing.T) {
-		if err := checkHealthyShard(t, 1000); err != nil {
-			t.Error(err)
-		}
-	})
-	t.Run("6000 per second", func(t *testing.T) { knownbug.ExpectFailure(t, checkHealthyShard(t, 6000)) })
+	for _, rate := range []float64{1000, 6000} {
+		t.Run(fmt.Sprint(rate, " per second"), func(t *testing.T) {
+			if err := checkHealthyShard(t, rate); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 // The load is four times the capacity, from clients that are too small to limit themselves.
@@ -53,11 +53,10 @@ func TestRefusalsAreFastAtTheStartOfAnOverload(t *testing.T) {
 	t.Parallel()
 	const maxRefusalMs = 100
 	excess := runSaturable(t, 3, func(c *saturableCluster) {
+		c.maxQueueDelay = interactiveQueueDelay
 		c.offerTransfers("excess", c.addClients(600, nil), 4, 0, time.Second)
 	})["excess"]
-	var violation error
 	if excess.ErrorP99 > maxRefusalMs {
-		violation = fmt.Errorf("the p99 of the errors %v is %v ms, expected at most %d", excess.Errors, excess.ErrorP99, maxRefusalMs)
+		t.Errorf("the p99 of the errors %v is %v ms, expected at most %d", excess.Errors, excess.ErrorP99, maxRefusalMs)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

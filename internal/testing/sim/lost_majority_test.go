@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
-	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // These are the chaos runs of a lost majority, in which no transaction on healthy shards may fail.
@@ -63,10 +62,10 @@ func TestNoHealthyTransactionFailsWhileAShardLosesItsMajority(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", killed ", isKilled), func(t *testing.T) {
 				t.Parallel()
 				violation := checkHealthyShard(t, 40)
-				if test.burstCount > 0 && !isKilled { // as in TestRequestsForALostShardCauseNoRefusalOnAHealthyShard
-					// With 40 clients the bug depends on the schedule. With fewer, each has more of the burst in its queue.
-					knownbug.ExpectFailure(t, errors.Join(violation, checkHealthyShard(t, 4), checkHealthyShard(t, 2)))
-				} else if violation != nil {
+				if test.burstCount > 0 && !isKilled { // with fewer clients, each has more of the burst in its queue
+					violation = errors.Join(violation, checkHealthyShard(t, 4), checkHealthyShard(t, 2))
+				}
+				if violation != nil {
 					t.Error(violation)
 				}
 			})

@@ -12,15 +12,19 @@ import (
 func TestHotObjectRefusesWithinTheCallersQueueDelay(t *testing.T) {
 	t.Parallel()
 	const runTime, rate, duration, maxQueueDelay = 4 * time.Millisecond, 1000, time.Second, 100 * time.Millisecond
-	for _, kind := range []string{"updates", "calls"} {
+	for _, kind := range []string{"updates", "calls", "calls with a counter"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			c := startDepotClusterWith(t, hotRoundTrip, 5, 4)
 			rewrite := func(tx *txn.Tx) error {
-				return errors.Join(rewriteObjects([]string{"hot"})(tx), c.runningTask.sleep(runTime))
+				err := errors.Join(rewriteObjects([]string{"hot"})(tx), c.runningTask.sleep(runTime))
+				if kind == "calls with a counter" { // the sequencer takes no such run
+					err = errors.Join(err, tx.Add("hot", "count", 1))
+				}
+				return err
 			}
 			var result *stream
-			if kind == "calls" {
+			if kind != "updates" {
 				result = &c.startCalls(kind, rate, duration, func() (string, func(*txn.Tx) error) { return "hot", rewrite }).stream
 			} else {
 				result = c.startStream(kind, rate, duration, func() func(*txn.Tx) error { return rewrite })

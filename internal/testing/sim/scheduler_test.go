@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dalmoor-freight/qgraph/internal/base/queuedelay"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/coordinator"
@@ -18,11 +19,16 @@ import (
 // saturableCapacity is the rate of a saturableCluster's transfers in a closed loop.
 const saturableCapacity = 4000
 
+// interactiveQueueDelay leaves most of a refusal's 100 ms for its round trip through saturated servers.
+const interactiveQueueDelay = 25 * time.Millisecond
+
 // saturableCluster has three servers whose CPU time is simulated.
 type saturableCluster struct {
 	*simulation
 	recorder *generator.Recorder
 	start    time.Duration
+	// maxQueueDelay is that of the transfers and the calls.
+	maxQueueDelay time.Duration
 }
 
 // runSaturable calls start, runs for seconds and until the transactions have ended, and returns their series.
@@ -45,7 +51,7 @@ func runSaturable(t *testing.T, seconds int, start func(*saturableCluster)) map[
 	s.startCluster()
 	duration := time.Duration(seconds) * time.Second
 	recorder := generator.NewRecorder(generator.Schedule{Start: convertToTime(s.now), Duration: duration})
-	start(&saturableCluster{s, recorder, s.now})
+	start(&saturableCluster{simulation: s, recorder: recorder, start: s.now})
 	for end := s.now + duration + time.Second; s.now < end; s.eventCount = 0 {
 		s.runFor(pollInterval)
 	}
@@ -87,7 +93,7 @@ func (c *saturableCluster) transfer(t *task, client *client, probe *generator.Pr
 	const accountCount = 10_000
 	t.deadline = c.now + 3*time.Second
 	keys := []string{fmt.Sprint("a", c.random.IntN(accountCount)), fmt.Sprint("b", c.random.IntN(accountCount))}
-	c.rewriteObjects(t, client, probe, txn.Options{}, keys)
+	c.rewriteObjects(t, client, probe, txn.Options{MaxQueueDelay: c.maxQueueDelay}, keys)
 }
 
 // offerLoad starts an open loop of load times the capacity, between two times of the run.
@@ -206,6 +212,7 @@ func TestBurstDuringTheLossOfAServerCommitsAndEndsQuickly(t *testing.T) {
 	t.Parallel()
 	results := runSaturable(t, 5, func(c *saturableCluster) {
 		clients, probe := c.addClients(6, nil), c.recorder.NewProbe("burst")
+		c.maxQueueDelay = queuedelay.Unlimited // the burst takes over a third of its timeout
 		for _, client := range clients {
 			client.sessionServers = c.servers
 		}

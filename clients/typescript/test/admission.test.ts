@@ -1,0 +1,44 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { Admission } from "../dist/admission.js";
+import { Deadline } from "../dist/deadline.js";
+import { checkMaxQueueDelay, chooseMaxQueueDelayMs } from "../dist/queuedelay.js";
+import { ResponseSchema } from "../dist/wire.js";
+
+const deadline = new Deadline(Infinity);
+
+async function createFullAdmission(isSaturated: boolean) {
+  const admission = new Admission(false);
+  admission.obeyLimit(create(ResponseSchema, { transactionLimit: 1, isSaturated }), 0);
+  return { admission, slot: await admission.admit(deadline, undefined) };
+}
+
+test("a waiter expires at its maximum queue delay, and later ones are refused at once unless they accept a longer one", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const { admission, slot } = await createFullAdmission(true);
+  const expiring = admission.admit(deadline, 10);
+  const worker = admission.admit(deadline, Infinity);
+  nowMs = 10;
+  await assert.rejects(expiring, { code: "overloaded" });
+  await assert.rejects(admission.admit(deadline, 10), { code: "overloaded" }); // the clock stands still
+  const secondWorker = admission.admit(deadline, Infinity);
+  slot.finish();
+  (await worker).finish();
+  (await secondWorker).finish();
+});
+
+test("a waiter starts at its maximum queue delay if the servers are not saturated", async (context) => {
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  const { admission } = await createFullAdmission(false);
+  const waiting = admission.admit(deadline, 10);
+  nowMs = 10;
+  assert.equal((await waiting).admission, admission);
+});
+
+test("the maximum queue delay is a third of the timeout by default, and at most three quarters", () => {
+  assert.deepEqual([undefined, 100, Infinity].map((requestedMs) => chooseMaxQueueDelayMs(requestedMs, 3000)), [1000, 100, 2250]);
+  for (const invalid of [0, -1, NaN]) assert.throws(() => checkMaxQueueDelay(invalid), { code: "invalid" });
+});

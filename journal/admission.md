@@ -1,0 +1,61 @@
+# Admission by measured queue delay
+
+This replaces the client's overload detection of [overload.md](overload.md) and [scheduler.md](scheduler.md). It ends [refused-growing-pool.md](refused-growing-pool.md),
+and most of [slow-first-refusals.md](slow-first-refusals.md).
+
+## Problem
+
+The client compared arrivals with completions to guess whether a load was an open or a closed loop. A growing pool and the start of an overload look the same, and need opposite
+responses. So pools were refused, first refusals took 1 to 2.3 s, and a lost shard made the client refuse transactions on healthy ones.
+
+## Options
+
+| question | option | verdict |
+|---|---|---|
+| Who decides between waiting and refusing? | The caller, with `MaxQueueDelay` | Chosen. The cost: with the default, a burst that needs over a third of its timeout is partly refused (47 of 4,000 in one simulation, none before), and the first refusals take that third. |
+| When is an arrival refused? | Only if the oldest waiter is older than its maximum | Not enough, by argument: waiters expire at that age, so among equal callers the oldest is never older, and every refusal takes the whole delay. |
+| | Also cap the queue's length at an expiry | Chosen. It needs no rate. At four times the capacity the median refusal takes no time. |
+| | A cap that only falls, or that is scaled to other callers' maxima | Not built. The first refuses a closed loop for good after one stall. With the second, one interactive caller's expiry in a failover would refuse everyone. |
+| A waiter expires while no server reports saturation | Always start it | Wrong guess. Servers take about 300 ms to report, so 1,640 transactions ran at once in the model, against a limit of 500. |
+| | Start it if the servers have had time to report, or a slot has been held for its whole wait | Chosen. |
+| Which requests carry the caller's limit? | All | A refusal after a read or a conflict is late, and wastes that work: a p99 of 336 ms with a limit of 50. With lock requests only, 618 ms. |
+| | The first, and a lock request for an object that is known to be hot | Chosen. Under 100 ms with a limit of 25. The others may wait for three quarters of the remaining time. |
+| A total outage | The circuit breaker | Deleted. A transaction that meets one passes its error to the waiters, and nothing is remembered. |
+
+The lost shard had two causes. Its parked requests filled their client's limit of 4,096 in the server. And a burst of conflicts made an idle server report saturation, so conflicts now count
+with the square of its utilization.
+
+Slots are leases of one second instead of cohorts. That reads the clock and takes a mutex: an unloaded admission costs 80 to 95 ns instead of 14 to 20, and each request reads its deadline.
+The goal of a cheaper path is missed, by about 0.2 of the client's 50 us.
+
+## The knee
+
+`bench regional --groups --hot-uniform --pin-servers 20-27`, 4 s runs on a busy machine, all with the new admission.
+
+| delay target, tolerated conflicts | in flight | per second | p99, ms | attempts |
+|---|--:|--:|--:|--:|
+| 16 ms, 15% | 256 | 21,144 | 32 | 1.011 |
+| 16 ms, 15% | 768 | 24,940; 27,934 | 91; 82 | 1.045; 1.047 |
+| 16 ms, 3% | 768 | 22,895 | 83 | 1.034 |
+| 8 ms, 3% | 768 | 22,894; 26,754 | 84; 73 | 1.034; 1.035 |
+| 8 ms, 1.2% | 768 | 24,577 | 68 | 1.022 |
+
+8 ms and 1.5% were chosen. A closed loop's mean latency is its size over its rate wherever it waits, so admission can only narrow the tail, and it pays for that with throughput.
+The gain is in an overload. In one run each of `bench overload`, the old targets gave 64% of the capacity at 1.55 attempts, and 8 ms with 3% gave 121% at 1.11.
+
+## Results
+
+In the simulator, with a capacity of 4,000 a second:
+
+| load | maximum, ms | result |
+|---|--:|---|
+| Four times the capacity for 2 s | 100 | 10,391 commits; 21,523 refusals with a median of 0 and a p99 of 100 ms; no unknown outcome |
+| 20,000 at once, and one of three servers dies | 300 | 1,624 commits; the others refused, with a p99 of 300 ms; no unknown outcome |
+| The same, and two die | 300 | 899 commits; 18,393 refusals; 625 unknown outcomes and 83 other errors |
+
+## Open
+
+- Calls have no limit in their client. At 7.5 times the capacity, with 16 KiB writes, their refusals take up to 0.5 s in the first half second, although the worker's queue holds them for 25 ms. The
+  likely cause is the round trip through event loops that are then slow.
+- A client still obeys the lowest grant of all servers, and not that of its first key's leader, which it cannot know before the function runs.
+- Requests that wait for a leader share one budget, not one per shard. Its excess is retried, not refused.
