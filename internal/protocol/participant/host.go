@@ -168,8 +168,9 @@ func (h *Host) AddStatus(status *wire.NodeStatus) {
 			status.PendingLockedObjectCount += uint64(len(v.lockOwner.Entries))
 			if len(status.PendingAttempts) < maxSampleCount {
 				status.PendingAttempts = append(status.PendingAttempts, &wire.PendingAttempt{
-					AttemptTime: v.AttemptTime, AttemptNonce: l.requests.discloseAttemptID(v).Nonce, Shard: l.number, Participants: v.Participants,
-					AgeMs: uint64(age.Milliseconds()), LockedObjectCount: uint32(len(v.lockOwner.Entries)),
+					AttemptTime: v.AttemptTime, AttemptNonce: l.requests.discloseAttemptID(v).Nonce, Shard: l.number,
+					Participants: slices.Clone(v.Participants), // the status outlives v, whose memory is reused
+					AgeMs:        uint64(age.Milliseconds()), LockedObjectCount: uint32(len(v.lockOwner.Entries)),
 				})
 			}
 		}

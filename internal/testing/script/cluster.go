@@ -32,7 +32,8 @@ type cluster struct {
 	events  []func()
 	output  strings.Builder
 
-	maxListedParticipants int // 0: the default
+	maxListedParticipants int              // 0: the default
+	lastStatus            *wire.NodeStatus // of the command "pending"
 
 	network
 	attemptTable

@@ -14,7 +14,7 @@
 //	isolate server=1, heal               loses all its messages
 //	move shard=0 servers=234             changes a replica set
 //	log shard=0 [first=4]                prints the replicas' logs
-//	pending server=1                     prints the nonces of the pending attempts in the server's status
+//	pending [server=1]                   prints the pending attempts in the server's status, or in the previous status again
 //
 //	commit via=4 attempt=1 put=(x0,y1) [absent=z0]    a client's requests
 //	resolve via=4 attempt=1 participants=(0,1)
@@ -117,8 +117,11 @@ func (c *cluster) runCommand(line command) {
 	case "log":
 		c.printLogs(line.getNumber("shard"), uint64(max(line.getNumber("first"), 1)))
 	case "pending":
-		for _, attempt := range c.servers[line.getNumber("server")-1].node.GetStatus().PendingAttempts {
-			c.printf("shard=%d nonce=%d", attempt.Shard, c.numbersByNonce[attempt.AttemptNonce])
+		if number := line.getNumber("server"); number != 0 {
+			c.lastStatus = c.servers[number-1].node.CaptureStatus()
+		}
+		for _, attempt := range c.lastStatus.PendingAttempts {
+			c.printf("shard=%d nonce=%d participants=%v", attempt.Shard, c.numbersByNonce[attempt.AttemptNonce], attempt.Participants)
 		}
 	case "crash", "restart", "isolate":
 		c.servers[line.getNumber("server")-1].injectFault(line)
