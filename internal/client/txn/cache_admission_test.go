@@ -17,11 +17,11 @@ func startSampling(cache *Cache) {
 func TestCacheAdmitsASampleUntilHitsPayForInvalidations(t *testing.T) {
 	const transactionCount = 100 * samplingInterval
 	engine, runtime := newScriptedEngine(t)
-	countAdmitted := func(prefix string, getReadKey func(written string) string) (admittedCount int) {
+	countAdmitted := func(prefix string, listReadKeys func(written string) []string) (admittedCount int) {
 		for i := range transactionCount {
 			key := fmt.Sprint(prefix, i)
 			err := engine.Run(t.Context(), Options{}, func(tx *Tx) error {
-				_, err := tx.GetMany(getReadKey(key))
+				_, err := tx.GetMany(listReadKeys(key)...)
 				return errors.Join(err, tx.Put(key, nil))
 			})
 			if err != nil {
@@ -37,11 +37,15 @@ func TestCacheAdmitsASampleUntilHitsPayForInvalidations(t *testing.T) {
 		return admittedCount
 	}
 	startSampling(runtime.sessionServer.Cache)
-	if count := countAdmitted("a", func(written string) string { return written }); count < 50 || count > 200 {
+	if count := countAdmitted("a", func(written string) []string { return []string{written} }); count < 50 || count > 200 {
 		t.Fatalf("%d transactions without hits added copies, expected about 100", count)
 	}
-	if count := countAdmitted("b", func(string) string { return "popular" }); count < transactionCount*3/4 {
+	if count := countAdmitted("b", func(string) []string { return []string{"popular"} }); count < transactionCount*3/4 {
 		t.Fatalf("%d of %d transactions with a popular key added copies", count, transactionCount)
+	}
+	startSampling(runtime.sessionServer.Cache)
+	if count := countAdmitted("c", func(written string) []string { return []string{written, "popular"} }); count < 1000 {
+		t.Fatalf("%d transactions with a popular key and a miss added copies, expected at least 10 times the sample of 100", count)
 	}
 }
 
