@@ -20,6 +20,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/placement"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/client/session"
 	"github.com/dalmoor-freight/qgraph/internal/client/status"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
@@ -67,8 +68,29 @@ func TestClusterVersionWaitsForAServerThatIsDown(t *testing.T) {
 		}
 		return nil
 	})
+	if isImportPlaced(t, servers[:3], "before/") {
+		t.Error("an import has set groups at cluster version 2, where a server may ignore GroupChange.IsInitial")
+	}
 	expectSuccess(t, "cluster", "forget", "s4", servers.formatAddressFlag())
 	waitForLatestVersion(t, servers[:3].listAddresses()...)
+	if !isImportPlaced(t, servers[:3], "after/") {
+		t.Error("an import has set no group at the latest cluster version")
+	}
+}
+
+// isImportPlaced imports trucks with references to absent depots, and reports whether the first truck has a group.
+func isImportPlaced(t *testing.T, servers serverProcesses, prefix string) bool {
+	var rows []string
+	for index := range 100 {
+		rows = append(rows, fmt.Sprintf(`{"key":"%struck/%d","refs":{"depot":"%[1]sdepot/%[2]d"}}`+"\n", prefix, index))
+	}
+	importLines(t, servers.formatAddressFlag(), rows)
+	connected, err := session.Connect(newStepContext(t), session.Config{Addresses: servers.listAddresses()})
+	requireNoError(t, err)
+	defer connected.Close()
+	groups, err := connected.Engine.ReadGroups(newStepContext(t), []string{prefix + "truck/0"})
+	requireNoError(t, err)
+	return groups[0] != 0
 }
 
 func expectReleaseFailure(t *testing.T, expectedMessage string, arguments ...string) {

@@ -125,6 +125,7 @@ type Loader struct {
 	fail           context.CancelCauseFunc
 	engine         *txn.Engine
 	shardCount     uint32
+	clusterVersion wire.ClusterVersion
 	options        txn.Options
 	reportProgress func(objectCount int)
 	batcher        *Batcher[queuedObject]
@@ -143,7 +144,9 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 		return nil, err
 	}
 	options.IsBackground = true
-	return newLoader(ctx, connected.Engine, sessionServer.ShardCount, options, reportProgress), nil
+	l := newLoader(ctx, connected.Engine, sessionServer.ShardCount, options, reportProgress)
+	l.clusterVersion = sessionServer.ClusterVersion
+	return l, nil
 }
 
 // newSibling returns a Loader whose objects are not reported, and whose failure does not end l.

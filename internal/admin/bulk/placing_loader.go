@@ -23,6 +23,8 @@ const (
 // PlacingLoader is a Loader that gives objects which references link one automatic group, so that they start on one
 // shard. An object that has a group keeps it. A later row may refer to any object, so from the first link on, the rows wait
 // in a temporary file until Finish. An input without links costs nothing.
+//
+// It places nothing before wire.Version3, because an older server refuses ReadGroups and ignores GroupChange.IsInitial.
 type PlacingLoader struct {
 	loader *Loader
 	rows   *spool // nil before the first link
@@ -57,6 +59,9 @@ func allLinks(object *wire.SnapshotObject) iter.Seq2[string, string] {
 func (p *PlacingLoader) addRow(kind rowKind, object *wire.SnapshotObject) (err error) {
 	hasLink := false
 	for label := range allLinks(object) {
+		if p.loader.clusterVersion < wire.Version3 {
+			break
+		}
 		hasLink = true
 		p.graph.countLink(label)
 	}

@@ -252,6 +252,7 @@ type Welcome struct {
 	Server                   uint32            `protobuf:"varint,90,opt,name=server,proto3" json:"server,omitempty"`                                                                         // the ID of this server
 	IdempotencyPrefix        string            `protobuf:"bytes,8,opt,name=idempotency_prefix,json=idempotencyPrefix,proto3" json:"idempotency_prefix,omitempty"`                            // starts the keys of the principal's idempotency records
 	CredentialLifetimeMs     uint64            `protobuf:"varint,180,opt,name=credential_lifetime_ms,json=credentialLifetimeMs,proto3" json:"credential_lifetime_ms,omitempty"`              // until the server closes the connection, unless it gets renew_token; 0: unlimited
+	ClusterVersion           uint32            `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                                    // 0 from a server before version 3
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -401,6 +402,13 @@ func (x *Welcome) GetIdempotencyPrefix() string {
 func (x *Welcome) GetCredentialLifetimeMs() uint64 {
 	if x != nil {
 		return x.CredentialLifetimeMs
+	}
+	return 0
+}
+
+func (x *Welcome) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1952,7 +1960,7 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
 	"\rtarget_server\x18\x05 \x01(\rR\ftargetServer\x12%\n" +
 	"\x0ebinary_version\x18( \x01(\rR\rbinaryVersion\x12.\n" +
-	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\xb3\x06\n" +
+	"\x13is_address_declared\x18) \x01(\bR\x11isAddressDeclared\"\xdc\x06\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.qgraph.wire.v1.FailureR\afailure\x12\x1d\n" +
@@ -1972,7 +1980,8 @@ const file_qgraph_wire_v1_client_proto_rawDesc = "" +
 	"\x0ehttp_addresses\x18\a \x03(\tR\rhttpAddresses\x12\x16\n" +
 	"\x06server\x18Z \x01(\rR\x06server\x12-\n" +
 	"\x12idempotency_prefix\x18\b \x01(\tR\x11idempotencyPrefix\x125\n" +
-	"\x16credential_lifetime_ms\x18\xb4\x01 \x01(\x04R\x14credentialLifetimeMs\x1aB\n" +
+	"\x16credential_lifetime_ms\x18\xb4\x01 \x01(\x04R\x14credentialLifetimeMs\x12'\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x1aB\n" +
 	"\x14ServerAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd5\x01\n" +

@@ -88,7 +88,7 @@ func (c *Connection) HandleWelcome(welcome *wire.Welcome, duration time.Duration
 		cacheBytes = 0
 	}
 	c.sessionServer = txn.SessionServer{
-		ClusterID: welcome.ClusterId, ShardCount: welcome.ShardCount,
+		ClusterID: welcome.ClusterId, ShardCount: welcome.ShardCount, ClusterVersion: welcome.ClusterVersion,
 		IdempotencyPrefix: strings.Clone(welcome.IdempotencyPrefix), Cache: txn.NewCache(cacheBytes),
 	}
 	c.detector.SetPath(duration/2, unreportedTimeout) // the TCP handshake and the Hello take a round trip each

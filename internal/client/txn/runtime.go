@@ -18,6 +18,8 @@ import (
 type SessionServer struct {
 	ClusterID  uint64
 	ShardCount uint32
+	// ClusterVersion is a lower bound, as of the start of the connection.
+	ClusterVersion wire.ClusterVersion
 	// IdempotencyPrefix starts the keys of the principal's idempotency records. Empty means the constant.
 	IdempotencyPrefix string
 	// Cache is new for each connection, because subscriptions end with the connection. The
