@@ -7,15 +7,26 @@ import (
 )
 
 // ReplicationDeferralTimeout is for the Accept and Accepted messages that no client waits for.
-const ReplicationDeferralTimeout = 2 * TickInterval
+const ReplicationDeferralTimeout = 3 * TickInterval
+
+// maxDeferredBytes fill a frame. More would delay the messages that share it.
+const maxDeferredBytes = 64 << 10
 
 // isDeferredField is the encoding of Accept.is_deferred.
 var isDeferredField = wire.Encode(&wire.Accept{IsDeferred: true})
 
 // SendDeferredAccept sends an encoded Accept with the link's next batch, and sets its IsDeferred.
 func (t *Table) SendDeferredAccept(server uint32, encoded []byte) {
-	message := t.sendDeferred(server, ReplicationDeferralTimeout).ReserveMessage(wire.KindAccept, len(encoded)+len(isDeferredField))
+	batch := t.sendDeferred(server, ReplicationDeferralTimeout)
+	message := batch.ReserveMessage(wire.KindAccept, len(encoded)+len(isDeferredField))
 	copy(message[copy(message, encoded):], isDeferredField)
+	t.limitDeferredBytes(t.get(server))
+}
+
+func (t *Table) limitDeferredBytes(l *link) {
+	if len(l.outgoing.Messages) >= maxDeferredBytes {
+		t.openBatch(l)
+	}
 }
 
 // SendDeferredAccepted sends phase 2b with the link's next batch.
