@@ -7,26 +7,15 @@ import (
 )
 
 // ReplicationDeferralTimeout is for the Accept and Accepted messages that no client waits for.
-const ReplicationDeferralTimeout = 3 * TickInterval
-
-// maxDeferredBytes fill a frame. More would delay the messages that share it.
-const maxDeferredBytes = 64 << 10
+const ReplicationDeferralTimeout = 2 * TickInterval
 
 // isDeferredField is the encoding of Accept.is_deferred.
 var isDeferredField = wire.Encode(&wire.Accept{IsDeferred: true})
 
 // SendDeferredAccept sends an encoded Accept with the link's next batch, and sets its IsDeferred.
 func (t *Table) SendDeferredAccept(server uint32, encoded []byte) {
-	batch := t.sendDeferred(server, ReplicationDeferralTimeout)
-	message := batch.ReserveMessage(wire.KindAccept, len(encoded)+len(isDeferredField))
+	message := t.sendDeferred(server, ReplicationDeferralTimeout).ReserveMessage(wire.KindAccept, len(encoded)+len(isDeferredField))
 	copy(message[copy(message, encoded):], isDeferredField)
-	t.limitDeferredBytes(t.get(server))
-}
-
-func (t *Table) limitDeferredBytes(l *link) {
-	if len(l.outgoing.Messages) >= maxDeferredBytes {
-		t.openBatch(l)
-	}
 }
 
 // SendDeferredAccepted sends phase 2b with the link's next batch.

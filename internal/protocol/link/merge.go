@@ -32,7 +32,6 @@ func (t *Table) Merge(copied *Table) {
 		}
 		l.limitDeferral(source.deferredUntil)
 		mergeBatch(l.getOutgoing(), source.outgoing)
-		t.limitDeferredBytes(l)
 		source.clearOutgoing()
 	}
 	copied.unflushed = copied.unflushed[:0]

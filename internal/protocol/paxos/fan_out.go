@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// A leader asks only its primary quorum to handle phase 2a at once: itself and the first followers in the layout's
-// order, which are also its successors. For the other followers it is deferred: it shares the frames and syncs of other
-// work, unless the primary quorum is late. No safety rule depends on this choice.
+// A leader sends phase 2a at once only to its primary quorum: itself and the first followers in the layout's
+// order, which are also its successors. The other followers get the entries with the deferred work, or as soon
+// as the primary quorum is late. No safety rule depends on this choice.
 
 const (
 	allMembers = memberSet(math.MaxUint64)
@@ -121,6 +121,21 @@ func (l *Executor) widenLateSends() {
 		r.expediteToAll()
 	}
 	l.fanOut.partial = slices.Delete(l.fanOut.partial, 0, doneCount)
+}
+
+// excludeDeferredEntries lowers lastDropped below the entries that a current follower has not been sent yet. Without
+// them, it would need one checkpoint after another.
+func (r *Replica) excludeDeferredEntries(lastDropped uint64) uint64 {
+	if !r.isLeader() {
+		return lastDropped
+	}
+	for _, m := range r.proposer.members[1:] {
+		isCurrent := !m.isProbing && m.sentIndex >= r.log.baseIndex && r.executor.Links.IsAlive(m.server)
+		if isCurrent && m.sentIndex < lastDropped && r.log.countBytes(m.sentIndex, r.appliedIndex) <= maxAcceptBytes {
+			lastDropped = m.sentIndex
+		}
+	}
+	return lastDropped
 }
 
 // excludeUnacknowledgedEntries lowers lastDropped below the entries that a live follower has not acknowledged, and

@@ -265,7 +265,8 @@ func (h *Host) TrimLogs() {
 		}
 		if !r.isLogNeededByTransfer() || r.log.countBytes(0, r.appliedIndex) > max(h.limits.LogBytes, maxInflightBytes) {
 			keptCount := uint64(keptFraction * float64(r.appliedIndex-r.log.baseIndex))
-			r.log.dropPrefix(r.excludeUnacknowledgedEntries(r.appliedIndex-keptCount, &spareBytes))
+			lastDropped := r.excludeDeferredEntries(r.appliedIndex - keptCount)
+			r.log.dropPrefix(r.excludeUnacknowledgedEntries(lastDropped, &spareBytes))
 		}
 	}
 }

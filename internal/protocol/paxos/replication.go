@@ -130,7 +130,10 @@ func (r *Replica) flush() {
 	var shared, backlog encodedAccept
 	isPublishing := isExpedited || isDeferralDue
 	if isPublishing {
-		shared, p.deferredUntil = r.publish(!isExpedited), 0
+		shared = r.publish(!isExpedited)
+	}
+	if isDeferralDue || isExpedited && recipients == allMembers {
+		p.deferredUntil = 0
 	}
 	if isExpedited && recipients != allMembers && shared.data != nil {
 		r.executor.fanOut.partial = append(r.executor.fanOut.partial, partialSend{r, shared.through, r.executor.Process.Now + timeout})
@@ -143,9 +146,13 @@ func (r *Replica) flush() {
 			r.sendProbe(m)
 			continue
 		}
-		isDeferred := recipients&(1<<i) == 0
+		isDeferred := recipients&(1<<i) == 0 && r.log.countBytes(m.sentIndex, p.publishedIndex) < maxAcceptBytes
 		switch {
 		case m.isCatchingUp && r.hasCurrentQuorum():
+		case isDeferred && !isDeferralDue:
+			if m.sentIndex < p.publishedIndex {
+				r.deferFlush()
+			}
 		case shared.data != nil && m.sentIndex == shared.after && m.serverInflightBytes.Load() < maxInflightBytes:
 			r.sendAccept(m, shared, isDeferred)
 		case m.sentIndex < p.publishedIndex:
