@@ -34,7 +34,7 @@ So the p99 of one client (2.4 ms), the 750 us and the 8 frames are all missed. O
 A count of the frames on 20 servers, when there were 15, found 5 for reads that had reached another server than the leader, and 2.25 for invalidations of copies that clients never reused. Both were then reduced elsewhere.
 Pings and their replies are 0.9. Those that only measure the round trip could wait for a batch too; that was not built.
 
-## Sending every entry to every follower (commit , reverted by the next)
+## Sending every entry to every follower (commit d777ff8a, reverted by the next)
 
 The other followers can get each entry at once as a deferred message, instead of a shard's backlog after 50 to 150 ms. That is less code, has no bursts in the tick, and makes
 [the failover that waits for a checkpoint](failover-waits-for-a-checkpoint.md) pass its test.
