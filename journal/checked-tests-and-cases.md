@@ -67,3 +67,22 @@ It also read the second table of [wall-clock-assertions.md](wall-clock-assertion
 
 `TestDamagedManifestDeletesNoTable`, `TestEmptyDirectoryRejoinsIdleCluster` and `TestFlippedBitIsRepairedFromPeers` had begun to fail at random in their set-up. Their data no longer always forced a checkpoint, which now starts at half
 of the cache instead of a third. Their values grew to 320 KiB, and the last one waits for any checkpoint instead of exactly one. Nobody else has checked that change.
+
+## Tests that the request path, the client's cache, wide attempts and elections changed
+
+| test | verdict |
+|---|---|
+| `TestCacheAdmitsASampleUntilHitsPayForInvalidations` | Weaker, and restored. It had lost its transaction with a hit and a miss, so every test of the cache passed with `partialHitGain` at 0. That case is back, with a lower bound: such a hit now earns a sixteenth, by design, and 1,472 of 6,400 transactions add copies. It fails with either gain at 0. |
+| frontend's `locations_test.go` and `views_test.go` | As strict. Only names and the set-up changed. They fail without the validation of a move's refusal, and without the deferred release. |
+| `sim/slow_disk_election_test.go` | As strict. The expected failure keeps its scenario and limits. The new test differs only in using the default limits, and fails without the wait for a slow promise. |
+| `TestAttemptWithoutACoordinatorIsRecoveredOncePerServer` | As strict for 32 objects: it counts 15 to 17 recoveries per server without the rule. For a wide attempt, every vote now starts a recovery on two shards, so the new test bounds the requests instead. |
+| The log audit's exemption for a short list | As strict, by reading. The retaining shard's vote has the whole list, so "sealed everywhere" is still checked once per attempt. The audit gained the check of the indexes. |
+| `spec/commit`, the dead shard | Weaker for wide attempts, as guarantees.md says. It takes a lost majority, so no promise within F failures changed. `-shards 3 -wide -retention`, which no test runs, holds in all 4,675,397 states. |
+| The planted bug `delta_base_precedes_pending_writes` | Deleted with its mechanism: a replica now stores each write at once. |
+| The servers that tests start | They did not poison released buffers, since they are no test binaries. They do now, and so do those of `test/race/run`. |
+
+**Does waiting for a slow promise delay other failovers?** One of five servers took 2 s per sync. One other was killed, or two at 4 and at 8 s after that disk had recovered. With and without the wait,
+30 seeds of each had the same times until every shard had a leader: 70 to 130 ms.
+
+**A race that `test/race/run` misses.** It injects no fault, so it has no pending attempt. `test/audit` on a race build showed that the cached status shared a list with a reused vote.
+`status` could then name the wrong shards. `status_outlives_its_votes.txt` tests the fix.
