@@ -6,9 +6,6 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// An element and its two containers are in two groups even without locality. A transfer has one more object in those.
-const minTransferObjects = 4
-
 // findContainers sets the container of each member that parts, from which s was made, link to one on another shard.
 // Such a member refers to no other object of the transaction.
 func (s *Sample) findContainers(parts []*wire.Part) {
@@ -25,20 +22,20 @@ func (s *Sample) findContainers(parts []*wire.Part) {
 		}
 	}
 	for key, m := range members { // each iteration is independent of the others
-		referent := findOnlyReferent(writes[key].GetContent(), members)
+		referent := findOnlyReferent(writes[key].GetContent(), func(key string) *member { return members[key] })
 		if referent != nil && addsElement(writes[referent.key], key) {
 			m.container = referent
 		}
 	}
 }
 
-// findOnlyReferent returns the one of members that content refers to. It returns nil if there are none or several,
+// findOnlyReferent returns the one object that content refers to and findObject knows. It returns nil if there are none or several,
 // or if content is that of a container.
-func findOnlyReferent(content []byte, members map[string]*member) (found *member) {
+func findOnlyReferent[Object any](content []byte, findObject func(key string) *Object) (found *Object) {
 	refCount := 0
 	for _, key := range wire.AllRefs(content) {
 		refCount++
-		referent := members[key]
+		referent := findObject(key)
 		if refCount >= minContainerReferences || referent != nil && found != nil {
 			return nil
 		}

@@ -12,6 +12,8 @@ const (
 	// A larger commit is a bulk job, whose objects are not used together.
 	maxJoinOperations = 64
 	maxJoinCount      = 8
+	// An element and its two containers are on two shards even without locality. A transfer has one more object there.
+	minTransferObjects = 4
 
 	// A shard takes at most 1/joinShareDivisor of a front end's recent joins, or maxFairShares times its share, and
 	// joinBurst more. So an object that all new ones refer to, such as a tariff, attracts nothing.
@@ -21,11 +23,13 @@ const (
 	joinWindow       = 4096
 )
 
-// Join is a new object that may start in the group of another, its anchor, with which its transaction links it. That
-// costs a read by the front end, and no further shard. A later move would cost that read too, samples and an attempt.
+// Join is an object that may enter the group of another, its anchor, in the attempt of the transaction that links them.
+// That costs a read by the front end. A later move would cost that read too, a sample and an attempt of its own.
 type Join struct {
-	Key, AnchorKey string
-	AnchorShard    uint32
+	Key, AnchorKey     string
+	Shard, AnchorShard uint32 // where they are expected
+	// isNew is set if the transaction may create the object. Otherwise it makes it an element of the anchor.
+	isNew bool
 }
 
 // access is what a commit does with one object.
@@ -55,31 +59,35 @@ func (p *Placer) ListJoins(commit *wire.Commit, findShard func(key string, named
 	f.collectAccesses(commit.Parts, findShard)
 	for index := range f.accesses {
 		a := &f.accesses[index]
-		if a.exists || a.write == nil || a.write.Delete || !keyspace.IsMovable(a.key) || a.shard != keyspace.FindShard(a.key, shardCount) {
+		if a.write == nil || a.write.Delete || len(a.write.RefEdits) > 0 || !keyspace.IsMovable(a.key) {
 			continue
 		}
-		anchor := f.findAnchor(a, shardCount)
+		var anchor *access
+		if a.exists {
+			anchor = f.findContainer(a, shardCount)
+		} else if a.shard == keyspace.FindShard(a.key, shardCount) {
+			anchor = f.findAnchorOfNewObject(a, shardCount)
+		}
 		if anchor != nil && anchor.shard != a.shard && len(joins) < maxJoinCount && f.admitJoin(anchor.shard, shardCount) {
-			joins = append(joins, Join{a.key, anchor.key, anchor.shard})
+			joins = append(joins, Join{a.key, anchor.key, a.shard, anchor.shard, !a.exists})
 		}
 	}
 	clear(f.accesses)
 	return joins
 }
 
-// mayHaveJoins reports whether parts are small, write a reference, and write an object that they do not read as existing.
-func mayHaveJoins(parts []*wire.Part) bool {
-	operationCount, hasReference, mayCreate := 0, false, false
+// mayHaveJoins reports whether parts are small, and write a reference.
+func mayHaveJoins(parts []*wire.Part) (hasReference bool) {
+	operationCount := 0
 	for _, part := range parts {
 		if operationCount += part.CountOperations(); operationCount > maxJoinOperations {
 			return false
 		}
 		for _, write := range part.Writes {
 			hasReference = hasReference || len(write.RefEdits) > 0 || len(wire.TrimValueField(write.Content)) > 0
-			mayCreate = mayCreate || !slices.ContainsFunc(part.Reads, func(read *wire.Read) bool { return read.Key == write.Key && !read.Absent })
 		}
 	}
-	return hasReference && mayCreate
+	return hasReference
 }
 
 func (f *joinFinder) collectAccesses(parts []*wire.Part, findShard func(string, uint32) uint32) {
@@ -124,9 +132,20 @@ func (f *joinFinder) countExistingObjects(shard uint32) (count int) {
 	return count
 }
 
-// findAnchor returns one of the placed objects that the commit links with a, if they are on one shard. Those
+// findContainer returns the object of which the commit makes a an element, if both have been placed. So nothing moves
+// without locality.
+func (f *joinFinder) findContainer(a *access, shardCount uint32) *access {
+	container := findOnlyReferent(a.write.Content, f.findAccess)
+	if container == nil || container.shard == keyspace.FindShard(container.key, shardCount) ||
+		f.countExistingObjects(a.shard)+f.countExistingObjects(container.shard) < minTransferObjects || !addsElement(container.write, a.key) {
+		return nil
+	}
+	return container
+}
+
+// findAnchorOfNewObject returns one of the placed objects that the commit links with a, if they are on one shard. Those
 // that it only reads count if it changes none of them.
-func (f *joinFinder) findAnchor(a *access, shardCount uint32) *access {
+func (f *joinFinder) findAnchorOfNewObject(a *access, shardCount uint32) *access {
 	for _, isChanged := range []bool{true, false} {
 		var anchor *access
 		for index := range f.accesses {
@@ -165,17 +184,20 @@ func (f *joinFinder) admitJoin(shard, shardCount uint32) bool {
 }
 
 // BuildGroupChange takes the wire.WholeObject items of j's object and anchor. It returns nil if the object stays.
-// One that a blind write replaces joins too, unless it has a group.
 func (j Join) BuildGroupChange(item, anchorItem *wire.Item) *wire.GroupChange {
 	var stored, anchor wire.StoredObject
 	wire.MustDecode(item.Content, &stored)
 	wire.MustDecode(anchorItem.Content, &anchor)
-	group := anchor.Placement.GetGroup()
+	placement, group := stored.Placement, anchor.Placement.GetGroup()
 	if group == 0 {
 		group = keyspace.GetImplicitGroup(j.AnchorKey)
 	}
-	if anchorItem.Absent || item.Hot || len(item.Content) > maxMovedObjectBytes || stored.Placement.GetGroup() != 0 {
+	if anchorItem.Absent || item.Hot || len(item.Content) > maxMovedObjectBytes || placement.GetIsDeclared() ||
+		placement.GetReversalCount() > 0 || placement.GetGroup() == group || j.isNew && placement.GetGroup() != 0 {
 		return nil
 	}
 	return &wire.GroupChange{Key: j.Key, Group: group}
 }
+
+// IsTransfer reports whether the object of j leaves the others of its transaction, which is then no evidence of locality.
+func (j Join) IsTransfer() bool { return !j.isNew }

@@ -2,8 +2,8 @@
 //
 // A front end samples its transactions on several shards, and asks their leaders for each object's group, rate
 // and candidates (Placer). It decides which objects move (policy), stores the new candidates at the leaders
-// (UsageTable), and commits the moves in batches (moveQueue). A new object starts beside those that its commit
-// links it with (Join). All of that state is statistics in memory. Losing
+// (UsageTable), and commits the moves in batches (moveQueue). An object that a commit links to a placed one
+// moves in that commit (Join). All of that state is statistics in memory. Losing
 // any of it only delays a move, and a move is an ordinary attempt, so no safety rule depends on this package.
 package affinity
 

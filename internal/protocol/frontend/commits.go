@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"slices"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -57,7 +59,10 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 	op.commit, op.cachedWrites = pendingCommit{plan: plan, indexed: indexed}, op.cachedWrites[:0]
 	pending := &op.commit
 	if op.moves == nil {
-		pending.shardCount, pending.sample = len(commit.Parts), cs.placer.DrawSample(commit.Parts, op.contention)
+		pending.shardCount = len(commit.Parts)
+	}
+	if op.moves == nil && !slices.ContainsFunc(op.joins, affinity.Join.IsTransfer) {
+		pending.sample = cs.placer.DrawSample(commit.Parts, op.contention)
 	}
 	cs.process.Counters.IndexEntryWrites += uint64(indexed.entries.AddWrites(commit))
 	if cs.process.ChangeRetention != nil {
@@ -109,6 +114,9 @@ func (cs *commitService) finishCommit(op *operation, outcome *wire.Response) {
 	}
 	op.versions, op.clock = append(op.versions[:0], outcome.Versions...), append(op.clock[:0], outcome.Clock...)
 	response.Failure, response.Versions, response.Clock = outcome.Failure, op.versions, op.clock
+	if len(op.joins) > 0 && response.Failure.GetCode() == wire.Code_CODE_UNAVAILABLE {
+		response.Failure = joinUnavailable // the next attempt has a retry count, and so no join
+	}
 	cs.locator.recordRedirects(response.Failure.GetRedirects())
 	if response.Failure == nil {
 		op.moveLocks = nil

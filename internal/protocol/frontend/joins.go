@@ -8,35 +8,49 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
 )
 
+// A join moves an object in the attempt of a client's transaction. It only saves time, so it must fail no transaction.
+
+var joinUnavailable = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "a shard that the placement of an object needs is unavailable"}
+
 // listJoins returns none for a commit that other transactions wait for, because a join needs a read first.
 func (cs *commitService) listJoins(op *operation, plan relocation.Plan) []affinity.Join {
 	commit := plan.Commit
-	if len(commit.GroupChanges) > 0 || len(commit.Parts) > maxUnlocatedParts || op.lock != nil || commit.ContendedKey != "" {
+	if len(commit.GroupChanges) > 0 || len(commit.Parts) > maxUnlocatedParts || commit.RetryCount > 0 ||
+		op.lock != nil || commit.ContendedKey != "" {
 		return nil
 	}
-	return cs.placer.ListJoins(commit, plan.FindShard)
+	return slices.DeleteFunc(cs.placer.ListJoins(commit, plan.FindShard), func(join affinity.Join) bool {
+		return cs.routes.FindLeader(cs.locator.getShard(join.Key)) == 0
+	})
 }
 
 // listJoinReads reads each object as for a move. Of an anchor, only the group is needed.
 func listJoinReads(joins []affinity.Join) (reads []planningRead) {
-	for _, join := range joins {
-		reads = append(reads, planningRead{key: join.Key, counter: wire.WholeObject, isHeld: true})
-		if !slices.ContainsFunc(reads, func(read planningRead) bool { return read.key == join.AnchorKey }) {
-			reads = append(reads, planningRead{key: join.AnchorKey, counter: wire.WholeObject, location: wire.EncodeLocation(join.AnchorShard)})
+	addRead := func(key string, shard uint32, isHeld bool) {
+		if !slices.ContainsFunc(reads, func(read planningRead) bool { return read.key == key }) {
+			reads = append(reads, planningRead{key, wire.WholeObject, wire.EncodeLocation(shard), isHeld})
 		}
+	}
+	for _, join := range joins {
+		addRead(join.Key, join.Shard, true)
+	}
+	for _, join := range joins {
+		addRead(join.AnchorKey, join.AnchorShard, false)
 	}
 	return reads
 }
 
-// addJoins adds the group changes of the joins whose reads have succeeded. A join only saves time, so it fails no commit.
-func addJoins(plan *relocation.Plan, joins []affinity.Join) {
-	for _, join := range joins {
+// addJoins turns the joins of op into group changes, if their reads have succeeded, and drops the others.
+func addJoins(op *operation, plan *relocation.Plan) {
+	op.joins = slices.DeleteFunc(op.joins, func(join affinity.Join) bool {
 		item, anchorItem := plan.Items[join.Key], plan.Items[join.AnchorKey]
 		if item == nil || anchorItem == nil {
-			continue
+			return true
 		}
-		if change := join.BuildGroupChange(item, anchorItem); change != nil {
+		change := join.BuildGroupChange(item, anchorItem)
+		if change != nil {
 			plan.Commit.GroupChanges = append(plan.Commit.GroupChanges, change)
 		}
-	}
+		return change == nil
+	})
 }

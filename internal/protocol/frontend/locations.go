@@ -134,7 +134,7 @@ func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads
 		reads = slices.DeleteFunc(reads, func(read planningRead) bool { return plan.Items[read.key] != nil })
 		switch {
 		case len(op.joins) > 0:
-			addJoins(plan, op.joins)
+			addJoins(op, plan)
 			cs.applyPlan(op, plan)
 		case response.Failure != nil:
 			op.finish(response)

@@ -103,20 +103,65 @@ func TestBlindWriteLeavesAnObjectInItsGroup(t *testing.T) {
 	}
 }
 
-// The transaction has only two objects of the shipment's group.
-func TestElementFollowsItsContainerIntoTheLargerGroup(t *testing.T) {
+func TestElementMovesInTheCommitThatChangesItsContainer(t *testing.T) {
 	t.Parallel()
 	c := startGroupedCluster(t, 1000)
 	const shipment = "shipment"
 	source, target := listDepotKeys(0), listDepotKeys(1)
 	c.commitOnce(createLinked(shipment, source[:2], source[1]))
+	c.commitOnce(func(tx *txn.Tx) error { return tx.Add(shipment, "scans", 3) })
+	attemptCount, sampleCount := c.sumCounter("move_attempts"), c.sumCounter("placement_samples")
 	c.commitOnce(func(tx *txn.Tx) error {
 		refs := []txn.Ref{{Key: "tariff"}, {Key: "holidays"}, {Key: "currency"}, {Key: shipment}}
-		err := rewriteObjects([]string{source[1], shipment, target[0], target[1]})(tx)
+		err := rewriteObjects([]string{source[0], source[1], shipment, target[1]})(tx)
 		return errors.Join(err, tx.Put(shipment, nil, txn.Ref{Key: target[1]}), tx.Put(target[1], nil, refs...))
 	})
 	c.advance(time.Second)
-	if shardCount := c.countShards(shipment, target[1]); shardCount != 1 {
-		t.Errorf("the shipment and its truck are on %d shards, expected 1", shardCount)
+	if c.sumCounter("move_attempts") != attemptCount || c.sumCounter("placement_samples") != sampleCount {
+		t.Error("the transfer has caused a sample or an attempt of its own")
+	}
+	if actual, expected := c.locateObject(shipment).Shard, c.locateObject(target[1]).Shard; actual != expected {
+		t.Errorf("the shipment is on shard %d, expected %d", actual, expected)
+	}
+	c.commitOnce(func(tx *txn.Tx) error {
+		count, err := tx.GetCounter(shipment, "scans")
+		if err == nil && count != 3 {
+			err = fmt.Errorf("the counter is %d after the move, expected 3", count)
+		}
+		return err
+	})
+}
+
+// Shard 1 is the shipment's directory, which the transfer would not touch without its move.
+func TestTransferCommitsWhenTheElementsDirectoryHasJustFailed(t *testing.T) {
+	t.Parallel()
+	for _, isDirectoryLost := range []bool{false, true} {
+		c := startClusterWithSeparateShards(t, func(c *config) { c.shardCount, c.limits.MovesPerSecond = 3, 1000 })
+		c.changeLayout(func(layout *wire.Layout) { layout.Shards[2].Servers = []uint32{1, 2, 3} })
+		c.waitForConvergence()
+		shipment, depot := c.findKeyWithPrefix("shipment", 1), c.findKeyWithPrefix("depot", 0)
+		source, target := c.findKeyWithPrefix("source", 0), c.findKeyWithPrefix("target", 0)
+		keys := []string{shipment, depot, source, target}
+		c.commitOnce(func(tx *txn.Tx) (err error) {
+			for index, group := range []uint64{3, 3, 3, 2} { // on shards 0 and 2
+				err = errors.Join(err, tx.Put(keys[index], nil), tx.ChangeGroup(&wire.GroupChange{Key: keys[index], Group: group}))
+			}
+			return err
+		})
+		isPaused := !isDirectoryLost
+		err := c.runTransaction(c.servers[6:], 10*time.Second, func(tx *txn.Tx) error {
+			err := rewriteObjects(keys)(tx)
+			if !isPaused {
+				isPaused = true
+				c.pauseMajority(time.Hour)
+			}
+			refs := []txn.Ref{{Key: "tariff"}, {Key: "holidays"}, {Key: "currency"}, {Key: shipment}}
+			return errors.Join(err, tx.Put(shipment, nil, txn.Ref{Key: target}), tx.Put(target, nil, refs...))
+		})
+		if err != nil {
+			t.Errorf("the transfer has failed (directory lost: %t): %v", isDirectoryLost, err)
+		} else if !isDirectoryLost && c.locateObject(shipment).Shard != 2 {
+			t.Error("the shipment has not moved")
+		}
 	}
 }

@@ -22,12 +22,15 @@ var (
 )
 
 // startClusterWithSeparateShards returns idle servers, of which 1 to 3 have shard 0, 4 to 6 shard 1, and 7 none.
-func startClusterWithSeparateShards(t *testing.T) *depotCluster {
+func startClusterWithSeparateShards(t *testing.T, options ...func(*config)) *depotCluster {
 	s := newSimulation(1, nil)
 	configureTwoSites(&s.config)
 	configureSize(7, 1, 2)(&s.config)
 	s.config.limits = node.DefaultLimits(1 << 30)
 	s.config.latencySpread, s.config.feed.retention, s.config.sendsDeadlines, s.config.limits.MovesPerSecond = 1, nil, true, 0
+	for _, configure := range options {
+		configure(&s.config)
+	}
 	t.Cleanup(s.stopTasks)
 	t.Cleanup(func() {
 		if s.err != nil {
