@@ -1,0 +1,96 @@
+# Placement before the first transaction
+
+## Problem
+
+At the peak on 120 machines, 18% of the first minute's transactions missed. While shipments were being created, placement stayed at 1.8 shards and 0.3 moves per transaction.
+All figures below are from a shared 32-core machine: five servers on eight cores, and the driver on four. The peak on many machines has not been repeated.
+
+## Why a cold start misses
+
+Learning needs several transactions per object. On the large fleet at 10,000 a second, commits averaged 3.94 shards over the first 20 s.
+That alone caused no miss. The hot depots do: a batch on a scattered depot takes 5 to 15 shards, and its queue grows until the companions have arrived.
+
+The simulator had 12 servers, 64 clients and four depots, the hottest at 444 a second, for 8 s. Cells are that depot's p99 and refusals, for one seed:
+
+| round trip | scattered, no moves | scattered | in groups from the start |
+|---|---|---|---|
+| 2 ms | 556 ms | 419 ms | 66 ms |
+| 6 ms | 2.7 s, 1,864 | 2.1 s, 579 | 777 ms |
+| 12 ms | 2.8 s, 2,876 | 2.6 s, 1,266 | 2.5 s, 3 |
+
+I had suspected the moves. They only help; they came late. A truck needed 12 samples, and then waited 750 ms for others. With 6 s runs:
+
+| samples, delay | 2 ms: p99 | 6 ms: refusals | moves at 2 ms | p99 at 6 ms if already in groups |
+|---|--:|--:|--:|--:|
+| 12, 750 ms | 445 | 591 | 541 | 543 |
+| 4, 750 ms | 393 | 254 | 562 | 543 |
+| 12, 200 ms | 333 | 369 | 612 | 713 |
+| 4, 200 ms | 227 | 5 | 639 | 713 |
+| 2, 200 ms | 207 | 0 | 951 | 713 |
+| 2, 50 ms | 208 | 0 | 991 | 873 |
+
+Two samples also attract the trucks of other depots. A short delay costs the steady state, because each attempt interrupts the queue. So 4 and 200 ms apply only to objects without a group.
+For those, 100 and 50 ms were worse again (192 and 174 refusals). Data without references can still miss in its first two seconds at 6 ms.
+
+Moves and imports were already background work. Only the benchmark's load step was not marked, and it now uses the import's loader.
+
+## An import groups what its references link
+
+| option | outcome |
+|---|---|
+| Containers and their elements, as moves use them | Needs references both ways. A table from another system has them one way. Not built. |
+| Connected components, without hubs | One reference per shipment to a customer joins everything. Not built. |
+| **Components label by label, up to a size limit** | Labels with the fewest referrers per referent go first. A label joins nothing where the result would be too large. |
+| The same with an external sort | Constant memory, but a pass per level and much more code. The tables are mapped files instead, which are slow once they exceed memory. Not run beyond 2.3 million objects. |
+
+Where two one-way labels compete, the one with fewer referrers wins, which may not be the one that transactions follow. Automatic placement then corrects it.
+
+`qgraph import` of 450,000 rows, one run each:
+
+| | b69ded6 | now |
+|---|--:|--:|
+| no references | 2.6 s | 2.2 s |
+| references | 2.9 s | 6.5 s |
+| references and `--group-field` | 5.9 s | |
+
+So placing costs a tenth more than declared groups, which read each key and write its forwarding record. The benchmark's load of the large fleet rose from 8-10 s to 31-44 s:
+it also went from 32 connections to one. A restore already created each object in its group, and a test now counts its moves.
+
+`bench regional --fleet large --latency 1ms --warm-up 0s`, with plain code, one run each. Other work on the servers landed between the runs, except in the first pair.
+
+| | shards per commit | p50 ms | p99 ms in seconds 1, 2, 3, 5 and 10 | misses |
+|---|--:|--:|---|--:|
+| 10,000 a second, before | 3.94 | 19.6 | 46, 49, 46, 35, 48 | 0 |
+| ... with the import's groups | 1.10 | 12.2 | 47, 31, 27, 24, 24 | 0 |
+| 15,000 and 300 views, before | 3.94 | 38.7 | 162, 127, 95, 58, 144 | 0 |
+| ... with the import's groups, and separate moves (c8ae028f) | 1.10 | 26.2 | 350, 159, 75, 113, 84 | 0 |
+| ... and transfers in their own commit | 1.19 | 18.1 | 162, 70, 75, 54, 50 | 0 |
+
+Server CPU per commit did not fall in these runs (495 to 516 us, and 334 to 390). Below saturation a third of it is system calls, and five servers have every shard.
+
+## New objects
+
+The front end cannot tell a creation from a blind write, so it reads the directory, as a declared group does. It does so only if the commit links the object with one that is
+visibly placed. No rule inside one transaction tells a truck from a tariff, so each shard has a bounded share of the joins.
+
+With half creations and half reassignments, placement reaches 1.49 to 1.51 shards and no moves, instead of 1.8 and 0.3. That is the floor: a creation must write its directory (P1).
+
+## Transfers
+
+One transaction in ten moves a shipment. With a later move that was 22% of the servers' CPU (212 us against 165 with `--transfer-fraction 0`).
+Three alternating runs of 5 s after 8 s, on the small fleet in a closed loop:
+
+| | txn/s, thousands | p99 ms | server CPU us | messages | `Prepare`s |
+|---|--:|--:|--:|--:|--:|
+| a sample and a later move (c8ae028f) | 25.1, 26.2, 26.9 | 28, 27, 25 | 210, 184, 186 | 10.5 | 1.42 |
+| **in the transfer's commit** | 29.0, 28.2, 28.1 | 23, 23, 23 | 173, 178, 183 | 8.9 | 1.27 |
+
+Shards per commit rise from 1.10 to 1.22, because the directory now counts. The separate moves also had stalls of 80 to 180 ms in three of six runs, which I did not explain.
+
+I first removed this variant, after runs with a warm-up of 2 s: 227, 217 and 229 us against 206, 223 and 203. That baseline moved only the shipments that left the larger group,
+and the runs ended before it met the others again.
+
+## Blind writes under an index
+
+The front end guessed that such a write changes no entry, which is wrong for every creation: 18 refusals in 20. It now always reads the body. That is local if the commit
+has one shard and the client sends it to the leader, and otherwise one more round trip. I did not measure that cost. The guess, its retry and its special case for unique indexes are gone.
