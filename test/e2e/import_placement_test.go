@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dalmoor-freight/qgraph"
 	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
@@ -57,4 +59,29 @@ func TestImportPlacesLinkedObjectsTogether(t *testing.T) {
 	if count := getStatusReport(t, target.GetAddresses()[0]).Servers[0].Counters["objects_moved"]; count > 0 {
 		t.Errorf("the restore has moved %d objects, expected it to create each in its group", count)
 	}
+}
+
+func TestImportNeedsNoShardOfAReferent(t *testing.T) {
+	const shardCount = 8
+	local := clustertest.Start(t, devcluster.Config{ServerCount: 2, FaultTolerance: devcluster.NoFaultTolerance, ShardCount: shardCount})
+	address := "--address=" + local.GetAddresses()[0]
+	layout, err := local.GetCaller().FetchLayout(newStepContext(t), local.GetAddresses()...)
+	requireNoError(t, err)
+	var keys, rows []string
+	for index := range 200 {
+		if key := fmt.Sprint("truck/", index); layout.Shards[keyspace.FindShard(key, shardCount)].Servers[0] == 1 {
+			keys = append(keys, key)
+			rows = append(rows, fmt.Sprintf(`{"key":%q,"value":"v","refs":{"trailer":"trailer/%d"}}`+"\n", key, index))
+		}
+	}
+	requireNoError(t, local.Kill(1))
+	importLines(t, address, rows)
+	requireNoError(t, connect(t, qgraph.Config{Addresses: local.GetAddresses()[:1]}).View(newStepContext(t), func(tx *qgraph.Tx) error {
+		for _, key := range keys {
+			if _, err := tx.Get(key); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
 }

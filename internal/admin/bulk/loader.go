@@ -84,7 +84,7 @@ func sumObjectSizes(objects []queuedObject) (sizeBytes int) {
 }
 
 // write gets the group that the earlier objects of tx have set for each key in groupChanges, and updates it.
-func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChange) error {
+func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChange, setsAutomaticGroup bool) error {
 	var object wire.SnapshotObject
 	err := object.UnmarshalVTUnsafe(o.encoded)
 	if o.kind == rowDelete {
@@ -103,7 +103,7 @@ func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChang
 		err = cmp.Or(err, tx.Add(object.Key, counter.Name, counter.Value))
 	}
 	// An automatic group replaces none that the object has, or that an earlier row has set or removed.
-	if placement := object.Placement; placement.GetGroup() != 0 && (placement.IsDeclared || groupChanges[object.Key] == nil) {
+	if placement := object.Placement; placement.GetGroup() != 0 && (placement.IsDeclared || setsAutomaticGroup && groupChanges[object.Key] == nil) {
 		groupChanges[object.Key] = &wire.GroupChange{
 			Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared, IsInitial: !placement.IsDeclared,
 		}
@@ -132,6 +132,8 @@ type Loader struct {
 	unfinished     errgroup.Group // a goroutine per batch
 	rowCount       uint64
 	deferred       deferredObjects
+	// If hasOptionalGroups is set, a batch that meets an unavailable shard is repeated without its automatic groups.
+	hasOptionalGroups bool
 
 	lastCommitTime atomic.Pointer[time.Time]
 }
@@ -151,7 +153,9 @@ func NewLoader(ctx context.Context, connected *session.Session, options txn.Opti
 
 // newSibling returns a Loader whose objects are not reported, and whose failure does not end l.
 func (l *Loader) newSibling() *Loader {
-	return newLoader(l.ctx, l.engine, l.shardCount, l.options, func(int) {})
+	sibling := newLoader(l.ctx, l.engine, l.shardCount, l.options, func(int) {})
+	sibling.hasOptionalGroups = l.hasOptionalGroups
+	return sibling
 }
 
 func newLoader(ctx context.Context, engine *txn.Engine, shardCount uint32, options txn.Options, reportProgress func(objectCount int)) *Loader {
@@ -194,6 +198,7 @@ func newLoader(ctx context.Context, engine *txn.Engine, shardCount uint32, optio
 
 // writeBatch returns the last objects, which are not known to be committed, with an error.
 func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _ error) {
+	setsAutomaticGroups := true
 	runTransaction := func(ctx context.Context) error {
 		return l.engine.Run(ctx, l.options, func(tx *txn.Tx) error {
 			if l.CheckBatch != nil {
@@ -203,7 +208,7 @@ func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _
 			}
 			groupChanges := map[string]*wire.GroupChange{}
 			for i := range objects {
-				if err := objects[i].write(tx, groupChanges); err != nil {
+				if err := objects[i].write(tx, groupChanges, setsAutomaticGroups); err != nil {
 					return err
 				}
 			}
@@ -211,7 +216,13 @@ func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _
 		})
 	}
 	err := l.writeUnlessStalled(func(ctx context.Context) error {
-		return Retry(func() error { return runTransaction(ctx) })
+		return Retry(func() error {
+			err := runTransaction(ctx)
+			if l.hasOptionalGroups && errors.Is(err, txn.ErrUnavailable) {
+				setsAutomaticGroups = false
+			}
+			return err
+		})
 	})
 	// Index entries and moved objects count towards a transaction's limits, and only the servers know their sizes.
 	if middle := len(objects) / 2; errors.Is(err, txn.ErrTooLarge) && middle > 0 {

@@ -32,7 +32,10 @@ type PlacingLoader struct {
 }
 
 // NewPlacingLoader returns a PlacingLoader that writes with loader. The caller closes both.
-func NewPlacingLoader(loader *Loader) *PlacingLoader { return &PlacingLoader{loader: loader} }
+func NewPlacingLoader(loader *Loader) *PlacingLoader {
+	loader.hasOptionalGroups = true
+	return &PlacingLoader{loader: loader}
+}
 
 // Add is Loader.Add.
 func (p *PlacingLoader) Add(object Object) error { return p.addRow(object.getKind(), object.encode()) }
