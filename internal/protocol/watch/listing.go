@@ -59,7 +59,7 @@ func (l *listing) dropVersions(h *Hub) {
 func (l *listing) endScan(h *Hub) {
 	if l.dropScan(h); l.isPending {
 		l.isPending = false
-		h.shards[l.shard].unsettledCount--
+		h.shards[l.shard].pendingCount--
 	}
 }
 
@@ -119,7 +119,7 @@ func (l *listing) takeChange(h *Hub, c *change) {
 func (l *listing) missChanges(h *Hub, _ target) {
 	if l.dropScan(h); !l.isPending && !l.isTooLarge {
 		l.isPending, h.pendingListings = true, append(h.pendingListings, l)
-		h.shards[l.shard].unsettledCount++
+		h.shards[l.shard].pendingCount++
 	}
 }
 

@@ -77,11 +77,19 @@ func (h *Hub) findShard(text string) uint32 {
 }
 
 func (h *Hub) setState(k *watchedKey, state keyState) {
-	if k.state != keyLocated {
-		h.shards[k.shard].unsettledCount--
-	}
-	if k.state = state; state != keyLocated {
-		h.shards[k.shard].unsettledCount++
+	shard := &h.shards[k.shard]
+	shard.countKey(k.state, -1)
+	shard.countKey(state, 1)
+	k.state = state
+}
+
+func (s *subscribedShard) countKey(state keyState, delta int) {
+	switch state {
+	case keyLocated:
+	case keyUnlocated:
+		s.pendingCount += delta
+	case keyDeparted, keyArrived:
+		s.movingCount += delta
 	}
 }
 
@@ -201,7 +209,7 @@ func (w *watcher) moveTarget(t target, source, destination uint32) {
 // the frontier waits.
 func (h *Hub) inspectMoves(p *part) (movingCount int, earliestDeparture uint64) {
 	earliestDeparture = math.MaxUint64
-	if h.shards[p.shard].unsettledCount == 0 {
+	if h.shards[p.shard].movingCount == 0 {
 		return 0, earliestDeparture
 	}
 	for _, t := range p.targets {

@@ -96,7 +96,7 @@ func (h *Hub) tracksVersions(t target) bool {
 // awaitsVersions reports whether an answer or a listing of w's targets is outstanding.
 func (h *Hub) awaitsVersions(w *watcher) bool {
 	return slices.ContainsFunc(w.parts, func(p part) bool {
-		return h.shards[p.shard].unsettledCount > 0 && slices.ContainsFunc(p.targets, func(t target) bool {
+		return h.shards[p.shard].pendingCount > 0 && slices.ContainsFunc(p.targets, func(t target) bool {
 			if t.isPrefix {
 				return h.listings[t.text].isPending
 			}

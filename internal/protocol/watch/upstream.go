@@ -51,8 +51,9 @@ type subscribedShard struct {
 	locksByKey   map[string][]*wire.WatchLock // nil until findKeyLocks needs it
 	resolvedPush uint64                       // the Hub.pushCount of the push that had resolvedTime
 
-	unsettledCount int           // of its keys whose state is not keyLocated, and its pending listings
-	arrivedKeys    []*watchedKey // includes all those with keyArrived
+	pendingCount int           // of its keys with keyUnlocated, and its pending listings
+	movingCount  int           // of its keys with keyDeparted or keyArrived
+	arrivedKeys  []*watchedKey // includes all those with keyArrived
 }
 
 func (s *subscribedShard) isSubscribed() bool { return s.upstream != nil && !s.upstream.isClosed }

@@ -249,12 +249,14 @@ func (h *Hub) serveWatcher(w *watcher) (staysScheduled bool) {
 		h.reportDelay(w)
 		return true
 	}
-	frontier, _, isSubscribed := h.findFrontier(w)
-	if !isSubscribed {
+	if h.awaitsVersions(w) {
+		w.nextFrameAt = w.dueAt // a failover has many such watchers, and a push at every tick
+		h.reportDelay(w)
 		return true
 	}
-	if h.awaitsVersions(w) {
-		h.reportDelay(w)
+	frontier, _, isSubscribed := h.findFrontier(w)
+	if !isSubscribed {
+		w.nextFrameAt = w.dueAt
 		return true
 	}
 	if w.held != nil {
