@@ -44,6 +44,24 @@ continues across a failover, but one that its reader opens again starts with all
 - A client's copies may be newer than its new server's clock, so the request carries the client's time (H3).
 - Changes of a key that awaits its answer were dropped. With answers for keys with a tag, that would have robbed a prefix of them.
 
+## A kill on real processes is still expensive
+
+The reloads were expected to be most of a failover's cost. With declared groups and small objects they were not. These runs kill two of five servers under
+`bench regional --groups --hot-uniform --rate 2000 --watchers 3000`, with 8 cores for the servers and 4 for the driver. Each pair alternated twice; the second pair has a later parent.
+
+| p99 in ms | visible, whole run | unaffected reassignments, during the fault |
+|---|--:|--:|
+| before | 1,065, 1,065 | 483, 569 |
+| with H11 | 762, 774 | 713, 807 |
+| with H11, later parent | 696, 639 | 692, 602 |
+| and less polling of watchers that wait for versions or a leader | 578, 524 | 680, 618 |
+
+So boards recover sooner, and commits suffer somewhat more in that second. A profile shows the three event loops saturated. Before the last step, 22% of their time served waiting watchers, and about 34% handled subscriptions, their
+answers and their pushes: 1,200 clients subscribe to 113 keys each, first on the directory shard and then on the group's. Nothing paces subscriptions, as slots pace loads. That, and a location with each held object, are the next steps.
+
+With 8,000 watchers and one kill, the run misses about a quarter of its deadlines, before and after. The driver's 4 cores are saturated then, a seventh of them by dials that go on for seconds, and the servers use a core each.
+The reproduction with 20,000 clients still fails, but it ran only on cores with a load of 40 to 120, where writes stalled before its fault, with and without this change.
+
 ## Visibility
 
 A change waited for the leader's next closed time (50 ms), its next tick, a deferred push (25 ms), the watcher's next poll (20 ms) and the default `Interval` (100 ms).
