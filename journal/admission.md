@@ -20,7 +20,9 @@ responses. So pools were refused, first refusals took 1 to 2.3 s, and a lost sha
 | | Start it if the servers have had time to report, or a slot has been held for its whole wait | Chosen. |
 | Which requests carry the caller's limit? | All | A refusal after a read or a conflict is late, and wastes that work: a p99 of 336 ms with a limit of 50. With lock requests only, 618 ms. |
 | | The first, and a lock request for an object that is known to be hot | Chosen. Under 100 ms with a limit of 25. The others may wait for three quarters of the remaining time. |
-| A total outage | The circuit breaker | Deleted. A transaction that meets one passes its error to the waiters, and nothing is remembered. |
+| A total outage, with 20,000 workers that retry | Pass the error to the waiters, and remember nothing | Wrong guess: 91% of the refusals took over 10 ms on a busy machine. The circuit breaker had 0.3%. |
+| | Also to the excess of the next 50 ms, under the mutex; without it | 7 to 9%; 1.1%. |
+| | For 250 ms, without the mutex | Chosen: 0.7 and 0.9%. This is what remains of the breaker, which no response closes any more. |
 
 The lost shard had two causes. Its parked requests filled their client's limit of 4,096 in the server. And a burst of conflicts made an idle server report saturation, so conflicts now count
 with the square of its utilization.
@@ -43,7 +45,27 @@ The goal of a cheaper path is missed, by about 0.2 of the client's 50 us.
 8 ms and 1.5% were chosen. A closed loop's mean latency is its size over its rate wherever it waits, so admission can only narrow the tail, and it pays for that with throughput.
 The gain is in an overload. In one run each of `bench overload`, the old targets gave 64% of the capacity at 1.55 attempts, and 8 ms with 3% gave 121% at 1.11.
 
+An unsaturated server used to grant each client 64 transactions for itself, so 320 in a cluster of five. At the start of one overload a server had 670 running, and draining their conflicts took a second.
+The 64 now apply to the whole client, and the peak was 210 in a run at a third of that rate, so the two are not comparable.
+
 ## Results
+
+Alternating runs against the parent commit, on a busy machine. Only the third pair has the lower initial grants. `bench overload --groups --pin-servers 20-22 --server-cpus 1 --duration 4s`, with a maximum of 100 ms:
+
+| | before | after |
+|---|--:|--:|
+| Goodput, of the capacity that each run measured | 66, 95, 92% | **56**, 98, 97% |
+| Goodput per second | 10,325; 12,164; 14,208 | 9,488; 12,032; 11,796 |
+| Attempts per commit | 1.38, 1.34, 1.35 | 1.46, 1.07, 1.09 |
+| Refusal p99 from the scheduled arrival, ms | 2,638; 56; 123 | 913; 135; 136 |
+| The same in the second half | 43, 13, 39 | 100, 101, 101 |
+| The dispatchers' p99, ms | 1,237; 1,548; 1,221 | miss; 241; 274 |
+| Unknown outcomes | 72, 1, 0 | 0, 0, 0 |
+| `regional` with 768 in flight: per second | 32,955; 30,574; 34,410 | 33,867; 25,767; 35,200 |
+| ... p99, ms | 63, 65, 63 | 50, 84, 50 |
+| ... attempts | 1.037, 1.041, 1.041 | 1.024, 1.022, 1.028 |
+
+Both builds did badly in the first pair, at over 60,000 arrivals a second; the cause was not isolated. Over 1% of a lasting overload's refusals are expiries, so their p99 is the maximum.
 
 In the simulator, with a capacity of 4,000 a second:
 
@@ -57,5 +79,6 @@ In the simulator, with a capacity of 4,000 a second:
 
 - Calls have no limit in their client. At 7.5 times the capacity, with 16 KiB writes, their refusals take up to 0.5 s in the first half second, although the worker's queue holds them for 25 ms. The
   likely cause is the round trip through event loops that are then slow.
+- A pool that keeps the default, waits longer than it, and retries at once spends its CPU on refusals. With 20,000 workers on a starved machine, the commits of 5 s once fell from 46,011 to 1,080.
 - A client still obeys the lowest grant of all servers, and not that of its first key's leader, which it cannot know before the function runs.
 - Requests that wait for a leader share one budget, not one per shard. Its excess is retried, not refused.

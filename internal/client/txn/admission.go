@@ -28,12 +28,19 @@ var errNotAdmitted = fmt.Errorf("%w: the servers are saturated, and the transact
 // read, where they cause no conflict. Package queuedelay limits that wait.
 type admission struct {
 	limit, limitSetAt atomic.Int64 // written under mutex
+	// outage is read without the mutex, for which thousands of retrying workers would queue.
+	outage atomic.Pointer[totalOutage]
 
 	mutex          sync.Mutex
 	slots          slotLeases
 	queue          list.List // of *admissionWaiter
 	limiter        queuedelay.Limiter
 	saturatedUntil time.Duration
+}
+
+type totalOutage struct {
+	err       error
+	expiresAt time.Duration
 }
 
 type admissionWaiter struct {
@@ -78,11 +85,12 @@ func (a *admission) recordServerRefusal(now, maxDelay time.Duration) {
 	a.limiter.RecordExpiry(now, maxDelay, 0)
 }
 
-// failWaiters follows a transaction that has failed with err because no shard is reachable. Each waiter would get err too.
+// failWaiters follows a transaction that has failed with err because no shard is reachable. Each waiter would get err too,
+// and so would the excess that arrives within timeouts.Stall.
 func (a *admission) failWaiters(now time.Duration, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.setLimitLocked(now, min(a.limit.Load(), workcost.InitialLimit))
+	a.outage.Store(&totalOutage{err, now + timeouts.Stall})
 	for a.queue.Len() > 0 {
 		waiter := a.queue.Remove(a.queue.Front()).(*admissionWaiter)
 		waiter.err = err
@@ -103,6 +111,9 @@ func (a *admission) tryAdmit(now time.Duration) slotID {
 // admit returns a slot once a transaction may start. requestedDelay is Options.MaxQueueDelay.
 func (a *admission) admit(ctx context.Context, runtime Runtime, requestedDelay time.Duration) (slotID, error) {
 	now := runtime.GetMonotonicTime()
+	if outage := a.outage.Load(); outage != nil && now < outage.expiresAt && a.slots.count.Load() >= min(a.limit.Load(), workcost.InitialLimit) {
+		return 0, outage.err
+	}
 	if slot := a.tryAdmit(now); slot != 0 {
 		return slot, nil
 	}

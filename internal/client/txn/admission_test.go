@@ -340,7 +340,7 @@ func TestSmallClosedLoopRecoversFromTheLeastLimit(t *testing.T) {
 	})
 }
 
-func TestTotalOutageFailsTheWaitersButNoLaterTransaction(t *testing.T) {
+func TestTotalOutageFailsOnlyTheTransactionsWithoutASlot(t *testing.T) {
 	runModel(t, func(t *testing.T, c *modelCluster) {
 		var slots []slotID
 		for range workcost.InitialLimit {
@@ -353,6 +353,9 @@ func TestTotalOutageFailsTheWaitersButNoLaterTransaction(t *testing.T) {
 		})
 		time.Sleep(time.Millisecond)
 		c.admission.failWaiters(c.GetMonotonicTime(), ErrUnavailable)
+		if _, err := c.admission.admit(t.Context(), c, 0); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("an arrival without a free slot got %v, expected the outage's error", err)
+		}
 		for _, slot := range slots {
 			c.admission.release(c, slot)
 		}

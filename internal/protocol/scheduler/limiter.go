@@ -113,7 +113,7 @@ func (l *limiter) recordDemand(d *clientDemand, request *wire.Request, pendingCo
 func (l *limiter) computeLimit(d *clientDemand) uint32 {
 	limit := uint32(min(max(l.share/d.getFraction()+0.5, workcost.MinLimit), math.MaxUint16))
 	if !l.isSaturated { // its running transactions may all be waiting for something else
-		limit = max(limit, d.runningCount+workcost.MinLimit)
+		limit = max(limit, d.runningCount+workcost.MinLimit, workcost.InitialLimit)
 	}
 	return limit
 }
@@ -147,6 +147,9 @@ func (l *limiter) adjustShare(now time.Duration, w limiterWindow, congestion flo
 	if congestion > 1 {
 		l.saturatedUntil = now + timeouts.Settling
 	}
+	if !l.isSaturated { // the limits may have exceeded the share
+		l.share = max(l.share, w.topDemand)
+	}
 	switch l.isSaturated = now < l.saturatedUntil; {
 	case congestion > 1:
 		l.share = max(min(l.share, w.topDemand)*computeCorrection(congestion), min(w.topDemand/workcost.InitialLimit, 1))
@@ -154,6 +157,6 @@ func (l *limiter) adjustShare(now time.Duration, w limiterWindow, congestion flo
 		l.share = min(l.share*computeCorrection(congestion), max(2*w.topDemand, workcost.InitialLimit))
 	default:
 		growth := min(max(divide(targetQueueingDelay, l.lastWindowDelay), 1.1), 2)
-		l.share = max(min(l.share*growth, 2*w.topDemand), workcost.InitialLimit)
+		l.share = min(l.share*growth, 2*w.topDemand)
 	}
 }
