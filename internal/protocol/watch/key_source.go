@@ -38,9 +38,10 @@ func (s *keySource) close(h *Hub) {
 	h.removeTargets(s.shard, []target{s.target}, s)
 }
 
-// requestPage does nothing unless a page is needed and can be asked for.
+// requestPage does nothing unless a page is needed and can be asked for. A request ends with its generation, also
+// that for a departed key, whose subscribers hear of no gap.
 func (s *keySource) requestPage(h *Hub) {
-	if s.hasPage || s.pageSequence != 0 || !h.shards[s.shard].isSubscribed() || !h.queries.tryRequest(1) {
+	if shard := &h.shards[s.shard]; s.hasPage || s.pageSequence > shard.generation || !shard.isSubscribed() || !h.queries.tryRequest(1) {
 		return
 	}
 	u := h.shards[s.shard].upstream

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"testing"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -116,4 +117,20 @@ func TestNewLeaderRedirectsTheWatchOfAMovedObject(t *testing.T) {
 	if shard := h.findShard("a"); shard != groupShard {
 		t.Fatalf("the key is subscribed on shard %d, expected %d", shard, groupShard)
 	}
+}
+
+func TestLiveQueryRepeatsAPageRequestOfAMovedObjectForANewLeader(t *testing.T) {
+	h := newHarness(4 << 20)
+	h.startLiveQuery(1, "a")
+	h.expectFrames(t, "1:a= 1:consistent")
+	h.moveObject("a", groupShard)
+	h.movedObjects["a"].isUndecided = true
+	h.pageReadyAt = map[string]time.Duration{"a": h.Process.Now + time.Hour}
+	h.expectFrames(t, "")
+	h.changeLeader("a")
+	h.expectFrames(t, "")
+	h.movedObjects["a"].isUndecided, h.pageReadyAt = false, nil
+	h.expectFrames(t, "")
+	h.publishVersion("a", "edit", 2)
+	h.expectFrames(t, "1:a=edit 1:consistent")
 }
