@@ -135,6 +135,7 @@ func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads
 		switch {
 		case len(op.joins) > 0:
 			addJoins(op, plan)
+			cs.process.Counters.PlacementJoins += uint64(len(op.joins))
 			cs.applyPlan(op, plan)
 		case response.Failure != nil:
 			op.finish(response)

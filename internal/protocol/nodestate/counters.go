@@ -73,6 +73,7 @@ type Counters struct {
 	ClientCommits      uint64 `name:"client_commits"`
 	ClientCommitShards uint64 `name:"client_commit_shards"`
 	PlacementSamples   uint64 `name:"placement_samples"`
+	PlacementJoins     uint64 `name:"placement_joins"`
 	MoveAttempts       uint64 `name:"move_attempts"`
 	MoveAborts         uint64 `name:"move_aborts"`
 
