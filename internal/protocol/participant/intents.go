@@ -31,10 +31,20 @@ func (q *requestQueue) hasIntent(keyHash uint64) bool {
 	return q.executor.intents.GetExpiry(keyHash) > q.executor.Process.Now
 }
 
+// recordIntents follows the answer to an update's read. A redirect is no intent: the executor may also lead the object's
+// shard, where the same read would then wait for itself.
+func (q *requestQueue) recordIntents(objects []*object) {
+	for _, o := range objects {
+		if !q.objects.isElsewhere(o) {
+			q.executor.intents.RecordRead(o.KeyHash, q.executor.Process.Now)
+		}
+	}
+}
+
 // waitForIntent reports whether the read r waits for another transaction's Prepare. A run that reads a hot object
 // does not, because its advisory lock will order it.
 func (q *requestQueue) waitForIntent(r *request, objects []*object) bool {
-	index := slices.IndexFunc(objects, func(o *object) bool { return q.hasIntent(o.KeyHash) })
+	index := slices.IndexFunc(objects, func(o *object) bool { return q.hasIntent(o.KeyHash) && !q.objects.isElsewhere(o) })
 	if index < 0 || r.intentWait.hasExpired || slices.ContainsFunc(objects, func(o *object) bool { return q.objects.isHot(o.Key) }) {
 		return false
 	}

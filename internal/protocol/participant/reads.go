@@ -79,9 +79,7 @@ func (ir *itemReader) evaluateRead(r *request) {
 	}
 	if r.loadedBytes < largeReadBytes || ir.requests.chargeResponse(r, r.loadedBytes, r.loadedBytes) {
 		if usesIntents(read) {
-			for _, o := range objects {
-				ir.executor.intents.RecordRead(o.KeyHash, ir.executor.Process.Now)
-			}
+			ir.requests.recordIntents(objects)
 		}
 		ir.sendItems(r)
 		ir.requests.finish(r)
