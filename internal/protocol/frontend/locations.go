@@ -5,7 +5,6 @@ import (
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/relocation"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/view"
 )
@@ -117,17 +116,10 @@ func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads
 		}
 		calls = cs.locator.appendReadCalls(calls, request, op.memory)
 	}
-	for i := range calls {
-		if request := &calls[i].request; request.Read.Mode == wire.ReadMode_READ_MODE_HOLD {
-			op.moveLocks.addShard(request.Shard)
-		}
-	}
-	cs.calls.startCalls(op.session, calls, false, func(response *wire.Response) {
+	group := &callGroup{session: op.session}
+	group.done = func(response *wire.Response) {
+		op.moveLocks.addShards(group)
 		for _, item := range response.Items {
-			isAnchor := len(op.joins) > 0 && !slices.ContainsFunc(op.joins, func(join affinity.Join) bool { return join.Key == item.Key })
-			if item.Counter == wire.WholeObject && !isAnchor { // a redirect may have led to another shard
-				op.moveLocks.addShard(wire.DecodeLocation(item.Location, cs.locator.getShard(item.Key)))
-			}
 			plan.Items[item.Key] = item
 			movedBytes += uint64(len(item.Content))
 		}
@@ -148,7 +140,8 @@ func (cs *commitService) readForPlan(op *operation, plan *relocation.Plan, reads
 		default:
 			cs.applyPlan(op, plan)
 		}
-	})
+	}
+	cs.calls.startGroup(group, calls)
 }
 
 func (cs *commitService) applyPlan(op *operation, plan *relocation.Plan) {

@@ -12,9 +12,13 @@ type moveLocks struct {
 	shards      []uint32 // ascending
 }
 
-func (l *moveLocks) addShard(shard uint32) {
-	if index, found := slices.BinarySearch(l.shards, shard); !found {
-		l.shards = slices.Insert(l.shards, index, shard)
+// addShards adds the shard of each locking read of group, including the reads that have followed redirects.
+func (l *moveLocks) addShards(group *callGroup) {
+	for c := group.lastCall; c != nil; c = c.previous {
+		index, found := slices.BinarySearch(l.shards, c.request.Shard)
+		if !found && c.request.Read.Mode == wire.ReadMode_READ_MODE_HOLD {
+			l.shards = slices.Insert(l.shards, index, c.request.Shard)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -43,5 +44,28 @@ func TestRedirectedReadDoesNotWaitForItsOwnIntent(t *testing.T) {
 				c.commitThrough(sessionServer, rewriteObjects([]string{key}))
 			}
 		}
+	})
+}
+
+// The object moves after the client's read, so the commit takes locks on its previous shard, on its directory shard and on
+// its current one. It is already in the group, so the directory shard gets no Prepare.
+func TestGroupChangeReleasesItsLocksOnEveryShardOfARedirectChain(t *testing.T) {
+	t.Parallel()
+	runRedirectScript(t, "expired_locks", func(c *depotCluster, keys []string) {
+		reader, mover := c.addClient(0), c.addClient(0)
+		c.waitForTasks([]*task{c.startTask(func(running *task) {
+			for _, key := range keys {
+				moveObject := func(group string) error {
+					return (&caller{mover, running, time.Second}).Run(txn.Options{}, func(tx *txn.Tx) error { return tx.SetGroup(key, group) })
+				}
+				err := errors.Join(moveObject("first"), (&caller{reader, running, time.Second}).Run(txn.Options{}, func(tx *txn.Tx) error {
+					_, err := tx.Get(key)
+					return errors.Join(err, moveObject("second"), tx.SetGroup(key, "second"))
+				}))
+				if err != nil {
+					t.Errorf("moving %s: %v", key, err)
+				}
+			}
+		})})
 	})
 }
