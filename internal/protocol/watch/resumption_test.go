@@ -92,3 +92,25 @@ func TestPrefixGetsTheChangesOfANewlyWatchedKey(t *testing.T) {
 	h.publishNow("{t}/1", "1")
 	h.expectFrames(t, "3:reload(1) 2:{t}/1=1 2:consistent 3:consistent")
 }
+
+// An unsent change from before the gap would override the newer version that the client reads.
+func TestReloadDropsTheBacklogOfItsObjects(t *testing.T) {
+	h := startWatches(t)
+	h.locks = map[string]uint64{"a": h.getTime()}
+	h.publishNow("a", "old")
+	h.expectFrames(t, "")
+	h.versions["a"]++
+	h.locks = nil
+	h.changeLeader("a")
+	h.expectFrames(t, "1:reload[a] 1:consistent")
+
+	h = newHarness(4 << 20)
+	h.isUnconfirmed = true
+	h.startWatch(1, &wire.WatchRequest{Keys: []string{"a", "b"}})
+	h.expectFrames(t, "1:reload(2)")
+	h.publishNow("a", "old")
+	h.expectFrames(t, "")
+	h.isUnconfirmed = false
+	h.changeLeader("a")
+	h.expectFrames(t, "1:reload(1) 1:consistent")
+}

@@ -52,6 +52,8 @@ type Config struct {
 	UsesSizeLimits bool
 	// MovesObjects leaves most keys without a tag, and lets transactions change their groups.
 	MovesObjects bool
+	// LinksObjects needs MovesObjects. Most writes then link objects so that they join groups in the same commit.
+	LinksObjects bool
 	// CallProbability is that of a request that runs as a function call.
 	CallProbability float64
 	// UsesOnlyBodies omits scans, counters and reference edits, so that a worker can sequence every call (C3).

@@ -86,6 +86,9 @@ func drawProfile(r random, config Config) profile {
 	if config.MovesObjects {
 		p.Writes = append(p.Writes, drawKinds(r, kinds, moveClass, 1+r.IntN(len(p.Writes)))...)
 	}
+	if config.LinksObjects {
+		p.preferLinks()
+	}
 	if config.UsesSizeLimits { // bulk statements are slow to simulate, so they get a low weight
 		p.Writes = append(slices.Repeat(p.Writes, max(40/len(p.Writes), 1)), drawKinds(r, kinds, bulkClass, 1)...)
 	}

@@ -311,6 +311,9 @@ func (s *simulation) injectClientDeath() { s.killClient(drawElement(s.random, s.
 // killClient abandons the client's transactions, its connection and its cache.
 func (s *simulation) killClient(c *client) {
 	for _, t := range c.tasks {
+		if c.ownProcess != nil && t.deadline == never { // such a task of a call worker, like its ticker, ends only with its server
+			continue
+		}
 		t.deadline = s.now
 		t.wakeAt(s.now)
 	}

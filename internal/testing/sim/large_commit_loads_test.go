@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 	"slices"
@@ -120,18 +121,29 @@ func TestBlindWritesOfLargeObjectsChangeTheirEntries(t *testing.T) {
 	s, keys := startClusterWithCache(t, 1<<20), listNumberedKeys("indexed/", 6)
 	definition := &wire.IndexDefinition{Name: "slot", Prefix: "indexed/", Fields: []string{"slot"}}
 	(&indexAdministration{simulation: s, pageSize: 4}).runToCompletion("the build", &wire.IndexRequest{Create: definition})
-	value := fmt.Appendf(nil, `{"slot":1,"padding":%q}`, strings.Repeat("x", 900_000))
+	formatStart := func(key string, slot int) []byte { return fmt.Appendf(nil, `{"slot":%d,"key":%q,`, slot, key) }
 	for changedCount := range 3 {
 		for _, key := range keys {
+			value := fmt.Appendf(formatStart(key, 1), `"padding":%q}`, strings.Repeat("x", 900_000))
 			s.mustCommit(t, func(tx *txn.Tx) error { return tx.Put(key, value) })
 		}
 		s.runFor(time.Second)
-		s.mustCommit(t, applyToKeys(keys, func(tx *txn.Tx, key string) error {
-			if slices.Contains(keys[len(keys)-changedCount:], key) {
+		changedKeys, refusalCount := keys[len(keys)-changedCount:], s.sumCounter("index_entry_refusals")
+		s.editPeerBatch = func(_ *server, batch *wire.PeerBatch) { // until a refusal, the front end reads that no entry changes
+			for i := 0; i < changedCount && s.sumCounter("index_entry_refusals") == refusalCount; i++ {
+				batch.Messages = bytes.ReplaceAll(batch.Messages, formatStart(changedKeys[i], 1), formatStart(changedKeys[i], 2))
+			}
+		}
+		err := s.runTransaction(s.listOtherServers(s.waitForLeader(0).server)[:1], livenessTimeout, applyToKeys(keys, func(tx *txn.Tx, key string) error {
+			if slices.Contains(changedKeys, key) {
 				return putSlot(tx, key, 2)
 			}
 			return putSlot(tx, key, 1)
 		}))
+		s.editPeerBatch = nil
+		if isRefused := s.sumCounter("index_entry_refusals") > refusalCount; err != nil || isRefused != (changedCount > 0) {
+			t.Fatalf("with %d wrong bodies, the commit has isRefused=%t and the error %v", changedCount, isRefused, err)
+		}
 		s.mustCommit(t, func(tx *txn.Tx) error {
 			count, err := tx.Count(txn.Query{Index: "slot", Equal: []any{1}})
 			if expected := len(keys) - changedCount; err == nil && count != expected {

@@ -19,7 +19,7 @@ func newMixedWorkload(s *simulation) workload {
 	config := s.config.mixedLoad
 	config.Seed, config.ShardCount = s.workloadSeed, s.config.shardCount
 	config.GetTime, config.Counters = s.getTime, s.counters
-	config.MovesObjects = config.Seed%2 == 0
+	config.MovesObjects = config.LinksObjects || config.Seed%2 == 0
 	config.UsesIndexes = config.UsesIndexes || config.Seed%7 < 2
 	config.UsesSimilarValues = config.UsesSimilarValues || config.Seed%11 < 6
 	config.UsesQueries = true

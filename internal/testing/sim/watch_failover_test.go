@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
+	"github.com/dalmoor-freight/qgraph/internal/testing/mixedload"
+)
+
+// Objects are deleted and created again, mostly under watched prefixes, while leaders and session servers fail (H11).
+func TestWatchesOfToggledObjectsAcrossRepeatedFailovers(t *testing.T) {
+	t.Parallel()
+	scenario{
+		faults: []string{"deposition", "pause", "partition", "slow_link", "link_reset", "crash", "clock"},
+		configure: func(c *config) {
+			configureSize(5, 1, 3)(c)
+			c.watcherCount, c.transactionCount, c.limits.WatchBytes, c.maxFaultDuration = 8, 600, 1<<20, 300*time.Millisecond
+			c.newWorkload = func(s *simulation) workload {
+				return &mixedWorkload{simulation: s, Load: mixedload.New(mixedload.Config{
+					Seed: s.random.Uint64(), ShardCount: s.config.shardCount, GetTime: s.getTime, Counters: s.counters,
+					FocusesOnFeature: true, FocusesOnExistence: true, MovesObjects: s.random.drawBool(0.3),
+				})}
+			}
+		},
+		counters: []string{"sim_frames", "watch_reloads", "mixed_toggle"},
+	}.run(t)
+}
+
+// measureSlowestCommitAfterKill kills the session server of boardCount boards, and commits on a shard that it does not lead.
+func measureSlowestCommitAfterKill(t *testing.T, boardCount int) (slowest time.Duration) {
+	const keysPerBoard = 113
+	s := startBoardCluster(t, 5, 8)
+	victim := s.listOtherServers(s.waitForLeader(0).server)[0]
+	var boards []*board
+	for index := range boardCount {
+		keys := listNumberedKeys(fmt.Sprintf("depot/%d/truck/", index), keysPerBoard)
+		boards = append(boards, s.startBoard(txn.WatchOptions{Keys: keys}, []*server{victim}))
+	}
+	s.runFor(time.Second)
+	s.waitForBoards(boards, map[string]string{})
+	survivors := s.listOtherServers(victim)
+	for _, b := range boards {
+		b.client.sessionServers = survivors
+	}
+	s.config.cpu.perKiB = 2 * time.Millisecond // so each board costs as much as about ten real ones
+	s.killServer(victim, false, time.Hour)
+	for end := s.now + 2*time.Second; s.now < end; {
+		startedAt := s.now
+		s.expectCommit(survivors, livenessTimeout, 0)
+		slowest = max(slowest, s.now-startedAt)
+	}
+	s.waitForBoards(boards, map[string]string{})
+	return slowest
+}
+
+func TestResubscriptionsOfManyWatchersDoNotDelayCommits(t *testing.T) {
+	t.Parallel()
+	const boardCount, maxAddedDelay = 200, 200 * time.Millisecond
+	var violation error
+	if baseline, actual := measureSlowestCommitAfterKill(t, 1), measureSlowestCommitAfterKill(t, boardCount); actual > baseline+maxAddedDelay {
+		violation = fmt.Errorf("a commit took %v with %d boards, and %v with one; expected at most %v more", actual, boardCount, baseline, maxAddedDelay)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
