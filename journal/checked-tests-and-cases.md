@@ -86,3 +86,20 @@ of the cache instead of a third. Their values grew to 320 KiB, and the last one 
 
 **A race that `test/race/run` misses.** It injects no fault, so it has no pending attempt. `test/audit` on a race build showed that the cached status shared a list with a reused vote.
 `status` could then name the wrong shards. `status_outlives_its_votes.txt` tests the fix.
+
+## Tests that watch resumption and the read before a blind write changed
+
+| test | verdict |
+|---|---|
+| `TestNewLeaderReloadsOnlyItsShard`, replaced by `resumption_test.go` | As strict for the scope of a reload: a full reload after a gap fails `TestGapDuringALoadRepeatsIt`. But no test of the package failed if a reload kept the older changes of its keys or shards. `TestReloadDropsTheBacklogOfItsObjects` fails for each. |
+| `TestNewLeaderRedirectsTheWatchOfAMovedObject` | As strict. It names the key instead of counting shards, and fails if a redirect counts as a departure. |
+| `TestWatchesOfACongestedClientWaitAndThenResume` | As strict. Only the order of two independent watches changed. It fails without the congestion check of either kind of watch. |
+| `TestBlindWritesOfLargeObjectsChangeTheirEntries` | Weaker, and restored. Without the guess, no entry was ever wrong, so it passed with `hasExpectedChanges` accepting every body that the leader had not kept. Now the front end reads wrong bodies until a refusal, and that mutation fails. |
+| The planted bug `violation_follows_guess` | Deleted with its mechanism, by reading: entries are added only once every replaced body is known. Its test, `TestBlindWriteReleasesAUniqueValue`, is unchanged. |
+| The simulator's `client_death` | Changed by this check, and not checked by anyone else. It also ended a call worker's ticker, which on a real server ends only with the server, so one call waited forever. It now spares a worker's tasks that have no deadline, and still closes their connection. |
+
+**Joins under faults.** The usual seeds make 0.2 joins each. `TestJoinsUnderRandomFaults` makes 10. Its ninth seed found a live query that stopped for good, with code that b69ded6 has too: a moved object's page request was lost with its
+new shard's subscription, and was not repeated. A request now counts only within its generation.
+
+**Watches on real processes.** Five servers were upgraded from b69ded6 in 36 restarts, three in four by a kill, while 12,065 updates deleted, created and moved objects, and shifted counts. 32 watches of keys, prefixes and counters
+used this Go client, that of b69ded6, and this TypeScript client. None of their 16,285 frames broke an invariant or went back, and each ended on the stored state.
