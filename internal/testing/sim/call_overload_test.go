@@ -41,17 +41,33 @@ func (c *saturableCluster) offerCalls(load float64, duration time.Duration, valu
 // The cluster completes about 1,300 calls a second, and is offered 2,400.
 func TestOverloadedCallsKeepTheirGoodputAndAreRefusedEarly(t *testing.T) {
 	t.Parallel()
+	if err := checkOverloadedCalls(t, interactiveQueueDelay); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOverloadedCallsAreRefusedEarlyByDefault(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkOverloadedCalls(t, 0))
+}
+
+// checkOverloadedCalls returns an error if refusals are late. Any other violation fails t.
+func checkOverloadedCalls(t *testing.T, maxQueueDelay time.Duration) error {
 	const seconds, minGoodput, maxRefusalMs = 4, 1000, 100
 	var pendingCount *int
 	results := runSaturable(t, seconds, func(c *saturableCluster) {
-		c.maxQueueDelay = interactiveQueueDelay
+		c.maxQueueDelay = maxQueueDelay
 		pendingCount = c.offerCalls(0.6, seconds*time.Second, 16<<10)
 	})
 	logTimeline(t, results, "calls")
-	if calls := results["calls"]; *pendingCount > 0 || calls.PerSecond < minGoodput || calls.ErrorP99 > maxRefusalMs {
-		t.Errorf("got %d unknown outcomes, %.0f commits a second and refusals within %v ms, expected 0, at least %d and at most %d",
-			*pendingCount, calls.PerSecond, calls.ErrorP99, minGoodput, maxRefusalMs)
+	calls := results["calls"]
+	if *pendingCount > 0 || calls.PerSecond < minGoodput {
+		t.Errorf("got %d unknown outcomes and %.0f commits a second, expected 0 and at least %d", *pendingCount, calls.PerSecond, minGoodput)
 	}
+	if calls.ErrorP99 > maxRefusalMs {
+		return fmt.Errorf("the p99 of the refusals is %v ms, expected at most %d", calls.ErrorP99, maxRefusalMs)
+	}
+	return nil
 }
 
 // Small calls at this rate slightly exceed the capacity. Large ones are 7.5 times that, and their first refusals are late.

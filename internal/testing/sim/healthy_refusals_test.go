@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // drawRewrites returns a source of transactions that each read and write a new object on shard.
@@ -51,12 +52,24 @@ func TestRequestsForALostShardCauseNoRefusalOnAHealthyShard(t *testing.T) {
 // The load is four times the capacity, from clients that are too small to limit themselves.
 func TestRefusalsAreFastAtTheStartOfAnOverload(t *testing.T) {
 	t.Parallel()
+	if err := checkFirstRefusals(t, interactiveQueueDelay); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFirstRefusalsAreFastByDefault(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkFirstRefusals(t, 0))
+}
+
+func checkFirstRefusals(t *testing.T, maxQueueDelay time.Duration) error {
 	const maxRefusalMs = 100
 	excess := runSaturable(t, 3, func(c *saturableCluster) {
-		c.maxQueueDelay = interactiveQueueDelay
+		c.maxQueueDelay = maxQueueDelay
 		c.offerTransfers("excess", c.addClients(600, nil), 4, 0, time.Second)
 	})["excess"]
 	if excess.ErrorP99 > maxRefusalMs {
-		t.Errorf("the p99 of the errors %v is %v ms, expected at most %d", excess.Errors, excess.ErrorP99, maxRefusalMs)
+		return fmt.Errorf("the p99 of the errors %v is %v ms, expected at most %d", excess.Errors, excess.ErrorP99, maxRefusalMs)
 	}
+	return nil
 }

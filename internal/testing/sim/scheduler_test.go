@@ -14,6 +14,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/protocol/coordinator"
 	"github.com/dalmoor-freight/qgraph/internal/protocol/node"
 	"github.com/dalmoor-freight/qgraph/internal/testing/bench/generator"
+	"github.com/dalmoor-freight/qgraph/internal/testing/knownbug"
 )
 
 // saturableCapacity is the rate of a saturableCluster's transfers in a closed loop.
@@ -210,9 +211,22 @@ func TestOverloadedHotObjectDoesNotDelayColdTransactions(t *testing.T) {
 
 func TestBurstDuringTheLossOfAServerCommitsAndEndsQuickly(t *testing.T) {
 	t.Parallel()
+	if err := checkBurstDuringServerLoss(t, queuedelay.Unlimited); err != nil {
+		t.Error(err)
+	}
+}
+
+// The burst fits its timeout, but takes over a third of it.
+func TestBurstThatFitsItsTimeoutIsNotRefusedByDefault(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, checkBurstDuringServerLoss(t, 0))
+}
+
+// checkBurstDuringServerLoss returns an error if a transaction fails. A slow recovery fails t.
+func checkBurstDuringServerLoss(t *testing.T, maxQueueDelay time.Duration) (violation error) {
 	results := runSaturable(t, 5, func(c *saturableCluster) {
 		clients, probe := c.addClients(6, nil), c.recorder.NewProbe("burst")
-		c.maxQueueDelay = queuedelay.Unlimited // the burst takes over a third of its timeout
+		c.maxQueueDelay = maxQueueDelay
 		for _, client := range clients {
 			client.sessionServers = c.servers
 		}
@@ -226,11 +240,12 @@ func TestBurstDuringTheLossOfAServerCommitsAndEndsQuickly(t *testing.T) {
 	})
 	logTimeline(t, results, "steady", "burst")
 	if missCount := results["steady"].Misses + results["burst"].Misses; missCount > 0 {
-		t.Errorf("%d transactions failed, expected none: %v", missCount, results["burst"].Errors)
+		violation = fmt.Errorf("%d transactions failed, expected none: %v", missCount, results["burst"].Errors)
 	}
 	if before, after := results["steady"].Timeline[0].P99, results["steady"].Timeline[4].P99; after > 2*before {
 		t.Errorf("3 s after the burst the p99 is %v ms, expected about %v", after, before)
 	}
+	return violation
 }
 
 func TestBulkJobUsesSpareCapacityWithoutDoublingTheP99(t *testing.T) {
