@@ -103,3 +103,25 @@ new shard's subscription, and was not repeated. A request now counts only within
 
 **Watches on real processes.** Five servers were upgraded from b69ded6 in 36 restarts, three in four by a kill, while 12,065 updates deleted, created and moved objects, and shifted counts. 32 watches of keys, prefixes and counters
 used this Go client, that of b69ded6, and this TypeScript client. None of their 16,285 frames broke an invariant or went back, and each ended on the stored state.
+
+## Tests that admission, the sequencer and the helper threads changed
+
+The first five rows were run with the default maximum queue delay, as before the redesign. A verdict "by reading" had no run.
+
+| test | verdict |
+|---|---|
+| `TestRefusalsAreFastAtTheStartOfAnOverload` | Its fix holds only with the option. The default has a p99 of 1,004 ms, and is expected to fail again. |
+| `TestOverloadedCalls…`, `TestTenThousandCalls…` | Weaker. The default has refusals of 1,057 ms, and 1,024 ms for small calls, against a limit of 100. The first is restored as expected to fail, and stands for both. |
+| `TestBurstDuringTheLossOfAServer…` | Weaker. The default fails 47 transactions. Restored as expected to fail. |
+| `TestLastingOverload…` | Weaker. With timeouts of an hour the default refuses nothing, and queues 38,862. Restored as expected to fail. Its check of the empty queue also comes 1.1 s later, which was not restored. |
+| `TestRefusalsEnd…` | It passes with the default too, which refuses nothing there. It needs the option to test anything. |
+| The workers of the chaos test of a paused majority | Weaker, by reading: the option hides the 40-fold collapse. The model shows its cause: 2,308 of 4,000 workers are refused over 100 times in a row without a wait, and none with a sufficient maximum. Expected to fail. A delay before such a refusal would end the spinning, but also the refusals at once; it was not tried. |
+| The model's check of refusal latency; the breaker, own-refusals and two-second tests | By reading, they state the new contract. A refusal may now take the maximum delay, where it had to be immediate unless the deadline was near. `TestFourTimesTheCapacity…` requires a median of 0. |
+| `TestOverloadedHotObjectKeepsItsGoodput…` | Weaker in its first second, by reading: a p75 of 1 s instead of a p95 of 10 ms. Stricter in its total. Not restored; the README's row on first refusals has the same cause. |
+| `…OutlastsItsLease…` | By reading, a changed contract: the long update must get `ErrTooLarge`, as the docs and the changelog say. Its commit was only expected to fail. |
+| `TestWorkersThatWaitHalf…` | Stricter, by reading: up to 12 rounds of the same load. |
+| The planted bug `call_batch_has_prepared_read` | Deleted although its check remains, and the tests of `txn` and `callworker` passed without that check. `TestSequenceTakesNoRunThatHasReadAPreparedValue` fails without it. |
+| The helper pool and parallelism tests | By reading, they follow the new rule and have more cases. The report count went with its callback. The lost-wakeup test is new, and went from 500 rounds to 200. |
+| 9295d119, e73f55f5 | As strict, by reading. The first writes more, to still force a checkpoint. The second adds a case. |
+| The byte bound of 26f04ce0 | A cost bound and no fault test: 3,000 became 3,200, with the fix of a wrong result. The allocation count is unchanged. By reading. |
+| `-long` `TestOverloadServerDies…` | Open. With an unlimited queue delay it reached 19,027 of its 20,000 in flight, so refusals are not the only cause. Its burst of 40,000 is unchanged. |
