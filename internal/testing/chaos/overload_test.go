@@ -213,8 +213,8 @@ func killServerDuringBurst(t *testing.T, clientCount int) {
 	start := load.waitSeconds(chooseSize(1, 8))
 	checkUsage := f.watchUsage()
 	f.check(f.local.Pause(0)) // transactions that need the server accumulate
-	// Up to half of the burst commits while the rest is being started.
-	b := f.startBurst(chooseSize(2000, 40_000), f.prefixes, f.prefixes)
+	// Over half of the burst can commit while the rest is being started.
+	b := f.startBurst(chooseSize(2000, 60_000), f.prefixes, f.prefixes)
 	inFlightCount := b.inFlightCount.Load()
 	f.check(f.local.Kill(0))
 	killedAt := time.Now()
