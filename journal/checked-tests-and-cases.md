@@ -124,4 +124,4 @@ The first five rows were run with the default maximum queue delay, as before the
 | The helper pool and parallelism tests | By reading, they follow the new rule and have more cases. The report count went with its callback. The lost-wakeup test is new, and went from 500 rounds to 200. |
 | 9295d119, e73f55f5 | As strict, by reading. The first writes more, to still force a checkpoint. The second adds a case. |
 | The byte bound of 26f04ce0 | A cost bound and no fault test: 3,000 became 3,200, with the fix of a wrong result. The allocation count is unchanged. By reading. |
-| `-long` `TestOverloadServerDies…` | Open. With an unlimited queue delay it reached 19,027 of its 20,000 in flight, so refusals are not the only cause. Its burst of 40,000 is unchanged. |
+| `-long` `TestOverloadServerDies…` | Changed by this check, and not checked by anyone else. Over half of its burst of 40,000 now ends while the rest starts. An unlimited queue delay did not help: 19,027 were in flight, and with many clients the p99 after the overload missed its target, with 24.5 ms against 22.0, beside compilers. The burst is now 60,000, with the default delay and the same limits. Its one run passed, with 22,595 and 49,686 in flight. |
