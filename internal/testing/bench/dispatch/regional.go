@@ -55,13 +55,14 @@ func (r *Request) moveBetweenTrucks(tx *qgraph.Tx) (currentTrucks []int64, err e
 	return nil, r.DeclareGroup(tx, shipment.Key, r.formatDepotKey(depots[1]))
 }
 
-// isRosterCurrent reports whether refs, which are those of DepotPair[0], agree with the request.
+// isRosterCurrent reports whether refs, which are those of DepotPair[0], agree with the request. An outdated
+// roster of the other depot can name the same truck, whose second write would replace its first.
 func (r *Request) isRosterCurrent(refs []qgraph.Ref) bool {
 	hasTruck := func(index int) bool {
 		return slices.ContainsFunc(refs, func(ref qgraph.Ref) bool { return ref.Key == r.Keys[index] })
 	}
 	isTransfer := r.DepotPair[0] != r.DepotPair[1]
-	return int64(len(refs)) == r.RosterLength &&
+	return int64(len(refs)) == r.RosterLength && r.TruckPair[0] != r.TruckPair[1] &&
 		hasTruck(fleet.OldTruckIndex) && (isTransfer || hasTruck(fleet.NewTruckIndex))
 }
 
