@@ -3,13 +3,13 @@ package knownbug
 
 import "testing"
 
-// ExpectFailure takes the result of a check that asserts the correct behaviour, for a bug that the README lists
-// under "Known issues". It logs violation, and fails t if violation is nil, because the bug is then fixed.
+// ExpectFailure takes the result of a check that asserts the correct behaviour, for a bug that
+// docs/known-issues.md lists. It logs violation, and fails t if violation is nil, because the bug is then fixed.
 // A failed set-up must fail t directly, so that it is not mistaken for the bug.
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("%s is expected to fail, but passed: remove ExpectFailure and the README's known issue", t.Name())
+		t.Errorf("%s is expected to fail, but passed: remove ExpectFailure and its entry in docs/known-issues.md", t.Name())
 		return
 	}
 	t.Logf("expected failure: %v", violation)
