@@ -1390,6 +1390,7 @@ type Operation struct {
 	//	*Operation_AddRef
 	//	*Operation_RemoveRef
 	//	*Operation_SetGroup
+	//	*Operation_Patch
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1486,6 +1487,15 @@ func (x *Operation) GetSetGroup() *SetGroup {
 	return nil
 }
 
+func (x *Operation) GetPatch() *Patch {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Patch); ok {
+			return x.Patch
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -1514,6 +1524,10 @@ type Operation_SetGroup struct {
 	SetGroup *SetGroup `protobuf:"bytes,6,opt,name=set_group,json=setGroup,proto3,oneof"`
 }
 
+type Operation_Patch struct {
+	Patch *Patch `protobuf:"bytes,7,opt,name=patch,proto3,oneof"`
+}
+
 func (*Operation_Put) isOperation_Kind() {}
 
 func (*Operation_Delete) isOperation_Kind() {}
@@ -1525,6 +1539,8 @@ func (*Operation_AddRef) isOperation_Kind() {}
 func (*Operation_RemoveRef) isOperation_Kind() {}
 
 func (*Operation_SetGroup) isOperation_Kind() {}
+
+func (*Operation_Patch) isOperation_Kind() {}
 
 // Put replaces an object's value and references, and keeps its counters.
 type Put struct {
@@ -1625,6 +1641,98 @@ func (*Put_Value) isPut_Content() {}
 
 func (*Put_ValueBytes) isPut_Content() {}
 
+// Patch applies a JSON Patch (RFC 6902) to the value of an existing object, and keeps its references and counters.
+// The commit fails with ABORTED if a test fails or a path is absent. It needs the rights to read and to write.
+type Patch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Types that are valid to be assigned to Content:
+	//
+	//	*Patch_Operations
+	//	*Patch_Text
+	Content       isPatch_Content `protobuf_oneof:"content"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Patch) Reset() {
+	*x = Patch{}
+	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Patch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Patch) ProtoMessage() {}
+
+func (x *Patch) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Patch.ProtoReflect.Descriptor instead.
+func (*Patch) Descriptor() ([]byte, []int) {
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Patch) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Patch) GetContent() isPatch_Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *Patch) GetOperations() *structpb.ListValue {
+	if x != nil {
+		if x, ok := x.Content.(*Patch_Operations); ok {
+			return x.Operations
+		}
+	}
+	return nil
+}
+
+func (x *Patch) GetText() string {
+	if x != nil {
+		if x, ok := x.Content.(*Patch_Text); ok {
+			return x.Text
+		}
+	}
+	return ""
+}
+
+type isPatch_Content interface {
+	isPatch_Content()
+}
+
+type Patch_Operations struct {
+	Operations *structpb.ListValue `protobuf:"bytes,2,opt,name=operations,proto3,oneof"` // its numbers are doubles below 2^53
+}
+
+type Patch_Text struct {
+	Text string `protobuf:"bytes,3,opt,name=text,proto3,oneof"` // the same array as JSON text, whose numbers are exact
+}
+
+func (*Patch_Operations) isPatch_Content() {}
+
+func (*Patch_Text) isPatch_Content() {}
+
 type Delete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1634,7 +1742,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1754,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[20]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1767,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{20}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Delete) GetKey() string {
@@ -1683,7 +1791,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1803,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[21]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1816,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{21}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Add) GetKey() string {
@@ -1756,7 +1864,7 @@ type RefEdit struct {
 
 func (x *RefEdit) Reset() {
 	*x = RefEdit{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1876,7 @@ func (x *RefEdit) String() string {
 func (*RefEdit) ProtoMessage() {}
 
 func (x *RefEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[22]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1889,7 @@ func (x *RefEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefEdit.ProtoReflect.Descriptor instead.
 func (*RefEdit) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{22}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RefEdit) GetKey() string {
@@ -1809,7 +1917,7 @@ type SetGroup struct {
 
 func (x *SetGroup) Reset() {
 	*x = SetGroup{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1929,7 @@ func (x *SetGroup) String() string {
 func (*SetGroup) ProtoMessage() {}
 
 func (x *SetGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[23]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1942,7 @@ func (x *SetGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGroup.ProtoReflect.Descriptor instead.
 func (*SetGroup) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{23}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetGroup) GetKey() string {
@@ -1861,7 +1969,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1981,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[24]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1994,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{24}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CommitResponse) GetDuplicate() bool {
@@ -1913,7 +2021,7 @@ type CallRequest struct {
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2033,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[25]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2046,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{25}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CallRequest) GetName() string {
@@ -2027,7 +2135,7 @@ type CallResponse struct {
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2147,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[26]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2160,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{26}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CallResponse) GetContent() isCallResponse_Content {
@@ -2116,7 +2224,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2236,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[27]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2249,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{27}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResolveRequest) GetSubject() isResolveRequest_Subject {
@@ -2202,7 +2310,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2322,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[28]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2335,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{28}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ResolveResponse) GetCommitted() bool {
@@ -2296,7 +2404,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2416,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[29]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2429,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{29}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchRequest) GetKeys() []string {
@@ -2386,7 +2494,7 @@ type WatchTraversal struct {
 
 func (x *WatchTraversal) Reset() {
 	*x = WatchTraversal{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2506,7 @@ func (x *WatchTraversal) String() string {
 func (*WatchTraversal) ProtoMessage() {}
 
 func (x *WatchTraversal) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[30]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2519,7 @@ func (x *WatchTraversal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTraversal.ProtoReflect.Descriptor instead.
 func (*WatchTraversal) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{30}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchTraversal) GetKeys() []string {
@@ -2458,7 +2566,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2578,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[31]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2591,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{31}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchResponse) GetObjects() []*Object {
@@ -2546,7 +2654,7 @@ type CreateIndexRequest struct {
 
 func (x *CreateIndexRequest) Reset() {
 	*x = CreateIndexRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2666,7 @@ func (x *CreateIndexRequest) String() string {
 func (*CreateIndexRequest) ProtoMessage() {}
 
 func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[32]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2679,7 @@ func (x *CreateIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexRequest.ProtoReflect.Descriptor instead.
 func (*CreateIndexRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{32}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CreateIndexRequest) GetName() string {
@@ -2647,7 +2755,7 @@ type CreateIndexResponse struct {
 
 func (x *CreateIndexResponse) Reset() {
 	*x = CreateIndexResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2767,7 @@ func (x *CreateIndexResponse) String() string {
 func (*CreateIndexResponse) ProtoMessage() {}
 
 func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[33]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2780,7 @@ func (x *CreateIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateIndexResponse.ProtoReflect.Descriptor instead.
 func (*CreateIndexResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{33}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateIndexResponse) GetIndex() *Index {
@@ -2697,7 +2805,7 @@ type ListIndexesRequest struct {
 
 func (x *ListIndexesRequest) Reset() {
 	*x = ListIndexesRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2817,7 @@ func (x *ListIndexesRequest) String() string {
 func (*ListIndexesRequest) ProtoMessage() {}
 
 func (x *ListIndexesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[34]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2830,7 @@ func (x *ListIndexesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIndexesRequest.ProtoReflect.Descriptor instead.
 func (*ListIndexesRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{34}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{35}
 }
 
 type ListIndexesResponse struct {
@@ -2735,7 +2843,7 @@ type ListIndexesResponse struct {
 
 func (x *ListIndexesResponse) Reset() {
 	*x = ListIndexesResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2855,7 @@ func (x *ListIndexesResponse) String() string {
 func (*ListIndexesResponse) ProtoMessage() {}
 
 func (x *ListIndexesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[35]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2868,7 @@ func (x *ListIndexesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListIndexesResponse.ProtoReflect.Descriptor instead.
 func (*ListIndexesResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{35}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListIndexesResponse) GetIndexes() []*Index {
@@ -2788,7 +2896,7 @@ type DropIndexRequest struct {
 
 func (x *DropIndexRequest) Reset() {
 	*x = DropIndexRequest{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2908,7 @@ func (x *DropIndexRequest) String() string {
 func (*DropIndexRequest) ProtoMessage() {}
 
 func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[36]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2921,7 @@ func (x *DropIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{36}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DropIndexRequest) GetName() string {
@@ -2839,7 +2947,7 @@ type DropIndexResponse struct {
 
 func (x *DropIndexResponse) Reset() {
 	*x = DropIndexResponse{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2959,7 @@ func (x *DropIndexResponse) String() string {
 func (*DropIndexResponse) ProtoMessage() {}
 
 func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[37]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2972,7 @@ func (x *DropIndexResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{37}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DropIndexResponse) GetVersion() string {
@@ -2896,7 +3004,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3016,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[38]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3029,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{38}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Index) GetName() string {
@@ -3027,7 +3135,7 @@ type UniqueViolation struct {
 
 func (x *UniqueViolation) Reset() {
 	*x = UniqueViolation{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3147,7 @@ func (x *UniqueViolation) String() string {
 func (*UniqueViolation) ProtoMessage() {}
 
 func (x *UniqueViolation) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[39]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3160,7 @@ func (x *UniqueViolation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UniqueViolation.ProtoReflect.Descriptor instead.
 func (*UniqueViolation) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{39}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UniqueViolation) GetIndex() string {
@@ -3084,6 +3192,7 @@ type Failure struct {
 	FailedConditions []uint32               `protobuf:"varint,3,rep,packed,name=failed_conditions,json=failedConditions,proto3" json:"failed_conditions,omitempty"` // indexes into CommitRequest.conditions; the first 100
 	Objects          []*Object              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`                                                   // the current objects of those conditions, as far as they fit in 4 KiB
 	FunctionCode     string                 `protobuf:"bytes,5,opt,name=function_code,json=functionCode,proto3" json:"function_code,omitempty"`                     // the code of the error with which the function of a Call has failed
+	FailedOperation  *uint32                `protobuf:"varint,6,opt,name=failed_operation,json=failedOperation,proto3,oneof" json:"failed_operation,omitempty"`     // the index into CommitRequest.operations of a patch that does not apply
 	UniqueViolation  *UniqueViolation       `protobuf:"bytes,12,opt,name=unique_violation,json=uniqueViolation,proto3" json:"unique_violation,omitempty"`           // with the code ALREADY_EXISTS
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -3091,7 +3200,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3212,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_v1_graph_proto_msgTypes[40]
+	mi := &file_qgraph_v1_graph_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3225,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{40}
+	return file_qgraph_v1_graph_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Failure) GetOutcome() Outcome {
@@ -3152,6 +3261,13 @@ func (x *Failure) GetFunctionCode() string {
 		return x.FunctionCode
 	}
 	return ""
+}
+
+func (x *Failure) GetFailedOperation() uint32 {
+	if x != nil && x.FailedOperation != nil {
+		return *x.FailedOperation
+	}
+	return 0
 }
 
 func (x *Failure) GetUniqueViolation() *UniqueViolation {
@@ -3274,7 +3390,7 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\tH\x00R\aversion\x12\x16\n" +
 	"\x05count\x18\x03 \x01(\x04H\x00R\x05countB\n" +
 	"\n" +
-	"\bexpected\"\xa0\x02\n" +
+	"\bexpected\"\xca\x02\n" +
 	"\tOperation\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.qgraph.v1.PutH\x00R\x03put\x12+\n" +
 	"\x06delete\x18\x02 \x01(\v2\x11.qgraph.v1.DeleteH\x00R\x06delete\x12\"\n" +
@@ -3282,7 +3398,8 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\aadd_ref\x18\x04 \x01(\v2\x12.qgraph.v1.RefEditH\x00R\x06addRef\x123\n" +
 	"\n" +
 	"remove_ref\x18\x05 \x01(\v2\x12.qgraph.v1.RefEditH\x00R\tremoveRef\x122\n" +
-	"\tset_group\x18\x06 \x01(\v2\x13.qgraph.v1.SetGroupH\x00R\bsetGroupB\x06\n" +
+	"\tset_group\x18\x06 \x01(\v2\x13.qgraph.v1.SetGroupH\x00R\bsetGroup\x12(\n" +
+	"\x05patch\x18\a \x01(\v2\x10.qgraph.v1.PatchH\x00R\x05patchB\x06\n" +
 	"\x04kind\"\x81\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
@@ -3290,6 +3407,13 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\vvalue_bytes\x18\x03 \x01(\fH\x00R\n" +
 	"valueBytes\x12\"\n" +
 	"\x04refs\x18\x04 \x03(\v2\x0e.qgraph.v1.RefR\x04refsB\t\n" +
+	"\acontent\"x\n" +
+	"\x05Patch\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
+	"\n" +
+	"operations\x18\x02 \x01(\v2\x1a.google.protobuf.ListValueH\x00R\n" +
+	"operations\x12\x14\n" +
+	"\x04text\x18\x03 \x01(\tH\x00R\x04textB\t\n" +
 	"\acontent\"\x1a\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"\x85\x01\n" +
@@ -3401,14 +3525,16 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x0fUniqueViolation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12!\n" +
-	"\fexisting_key\x18\x03 \x01(\tR\vexistingKey\"\x97\x02\n" +
+	"\fexisting_key\x18\x03 \x01(\tR\vexistingKey\"\xdc\x02\n" +
 	"\aFailure\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.qgraph.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\tR\aattempt\x12+\n" +
 	"\x11failed_conditions\x18\x03 \x03(\rR\x10failedConditions\x12+\n" +
 	"\aobjects\x18\x04 \x03(\v2\x11.qgraph.v1.ObjectR\aobjects\x12#\n" +
-	"\rfunction_code\x18\x05 \x01(\tR\ffunctionCode\x12E\n" +
-	"\x10unique_violation\x18\f \x01(\v2\x1a.qgraph.v1.UniqueViolationR\x0funiqueViolation*R\n" +
+	"\rfunction_code\x18\x05 \x01(\tR\ffunctionCode\x12.\n" +
+	"\x10failed_operation\x18\x06 \x01(\rH\x00R\x0ffailedOperation\x88\x01\x01\x12E\n" +
+	"\x10unique_violation\x18\f \x01(\v2\x1a.qgraph.v1.UniqueViolationR\x0funiqueViolationB\x13\n" +
+	"\x11_failed_operation*R\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15OUTCOME_NOT_COMMITTED\x10\x01\x12\x13\n" +
@@ -3440,7 +3566,7 @@ func file_qgraph_v1_graph_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_v1_graph_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_qgraph_v1_graph_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_qgraph_v1_graph_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_qgraph_v1_graph_proto_goTypes = []any{
 	(Outcome)(0),                // 0: qgraph.v1.Outcome
 	(*Object)(nil),              // 1: qgraph.v1.Object
@@ -3463,28 +3589,30 @@ var file_qgraph_v1_graph_proto_goTypes = []any{
 	(*QueryCondition)(nil),      // 18: qgraph.v1.QueryCondition
 	(*Operation)(nil),           // 19: qgraph.v1.Operation
 	(*Put)(nil),                 // 20: qgraph.v1.Put
-	(*Delete)(nil),              // 21: qgraph.v1.Delete
-	(*Add)(nil),                 // 22: qgraph.v1.Add
-	(*RefEdit)(nil),             // 23: qgraph.v1.RefEdit
-	(*SetGroup)(nil),            // 24: qgraph.v1.SetGroup
-	(*CommitResponse)(nil),      // 25: qgraph.v1.CommitResponse
-	(*CallRequest)(nil),         // 26: qgraph.v1.CallRequest
-	(*CallResponse)(nil),        // 27: qgraph.v1.CallResponse
-	(*ResolveRequest)(nil),      // 28: qgraph.v1.ResolveRequest
-	(*ResolveResponse)(nil),     // 29: qgraph.v1.ResolveResponse
-	(*WatchRequest)(nil),        // 30: qgraph.v1.WatchRequest
-	(*WatchTraversal)(nil),      // 31: qgraph.v1.WatchTraversal
-	(*WatchResponse)(nil),       // 32: qgraph.v1.WatchResponse
-	(*CreateIndexRequest)(nil),  // 33: qgraph.v1.CreateIndexRequest
-	(*CreateIndexResponse)(nil), // 34: qgraph.v1.CreateIndexResponse
-	(*ListIndexesRequest)(nil),  // 35: qgraph.v1.ListIndexesRequest
-	(*ListIndexesResponse)(nil), // 36: qgraph.v1.ListIndexesResponse
-	(*DropIndexRequest)(nil),    // 37: qgraph.v1.DropIndexRequest
-	(*DropIndexResponse)(nil),   // 38: qgraph.v1.DropIndexResponse
-	(*Index)(nil),               // 39: qgraph.v1.Index
-	(*UniqueViolation)(nil),     // 40: qgraph.v1.UniqueViolation
-	(*Failure)(nil),             // 41: qgraph.v1.Failure
-	(*structpb.Value)(nil),      // 42: google.protobuf.Value
+	(*Patch)(nil),               // 21: qgraph.v1.Patch
+	(*Delete)(nil),              // 22: qgraph.v1.Delete
+	(*Add)(nil),                 // 23: qgraph.v1.Add
+	(*RefEdit)(nil),             // 24: qgraph.v1.RefEdit
+	(*SetGroup)(nil),            // 25: qgraph.v1.SetGroup
+	(*CommitResponse)(nil),      // 26: qgraph.v1.CommitResponse
+	(*CallRequest)(nil),         // 27: qgraph.v1.CallRequest
+	(*CallResponse)(nil),        // 28: qgraph.v1.CallResponse
+	(*ResolveRequest)(nil),      // 29: qgraph.v1.ResolveRequest
+	(*ResolveResponse)(nil),     // 30: qgraph.v1.ResolveResponse
+	(*WatchRequest)(nil),        // 31: qgraph.v1.WatchRequest
+	(*WatchTraversal)(nil),      // 32: qgraph.v1.WatchTraversal
+	(*WatchResponse)(nil),       // 33: qgraph.v1.WatchResponse
+	(*CreateIndexRequest)(nil),  // 34: qgraph.v1.CreateIndexRequest
+	(*CreateIndexResponse)(nil), // 35: qgraph.v1.CreateIndexResponse
+	(*ListIndexesRequest)(nil),  // 36: qgraph.v1.ListIndexesRequest
+	(*ListIndexesResponse)(nil), // 37: qgraph.v1.ListIndexesResponse
+	(*DropIndexRequest)(nil),    // 38: qgraph.v1.DropIndexRequest
+	(*DropIndexResponse)(nil),   // 39: qgraph.v1.DropIndexResponse
+	(*Index)(nil),               // 40: qgraph.v1.Index
+	(*UniqueViolation)(nil),     // 41: qgraph.v1.UniqueViolation
+	(*Failure)(nil),             // 42: qgraph.v1.Failure
+	(*structpb.Value)(nil),      // 43: google.protobuf.Value
+	(*structpb.ListValue)(nil),  // 44: google.protobuf.ListValue
 }
 var file_qgraph_v1_graph_proto_depIdxs = []int32{
 	2,  // 0: qgraph.v1.Object.refs:type_name -> qgraph.v1.Ref
@@ -3492,9 +3620,9 @@ var file_qgraph_v1_graph_proto_depIdxs = []int32{
 	1,  // 2: qgraph.v1.GetResponse.objects:type_name -> qgraph.v1.Object
 	4,  // 3: qgraph.v1.GetResponse.counters:type_name -> qgraph.v1.Counter
 	1,  // 4: qgraph.v1.ScanResponse.objects:type_name -> qgraph.v1.Object
-	42, // 5: qgraph.v1.QueryRequest.equal:type_name -> google.protobuf.Value
-	42, // 6: qgraph.v1.QueryRequest.start:type_name -> google.protobuf.Value
-	42, // 7: qgraph.v1.QueryRequest.end:type_name -> google.protobuf.Value
+	43, // 5: qgraph.v1.QueryRequest.equal:type_name -> google.protobuf.Value
+	43, // 6: qgraph.v1.QueryRequest.start:type_name -> google.protobuf.Value
+	43, // 7: qgraph.v1.QueryRequest.end:type_name -> google.protobuf.Value
 	1,  // 8: qgraph.v1.QueryResponse.objects:type_name -> qgraph.v1.Object
 	1,  // 9: qgraph.v1.TraverseResponse.objects:type_name -> qgraph.v1.Object
 	15, // 10: qgraph.v1.CommitRequest.conditions:type_name -> qgraph.v1.Condition
@@ -3505,51 +3633,53 @@ var file_qgraph_v1_graph_proto_depIdxs = []int32{
 	7,  // 15: qgraph.v1.ScanCondition.request:type_name -> qgraph.v1.ScanRequest
 	9,  // 16: qgraph.v1.QueryCondition.request:type_name -> qgraph.v1.QueryRequest
 	20, // 17: qgraph.v1.Operation.put:type_name -> qgraph.v1.Put
-	21, // 18: qgraph.v1.Operation.delete:type_name -> qgraph.v1.Delete
-	22, // 19: qgraph.v1.Operation.add:type_name -> qgraph.v1.Add
-	23, // 20: qgraph.v1.Operation.add_ref:type_name -> qgraph.v1.RefEdit
-	23, // 21: qgraph.v1.Operation.remove_ref:type_name -> qgraph.v1.RefEdit
-	24, // 22: qgraph.v1.Operation.set_group:type_name -> qgraph.v1.SetGroup
-	2,  // 23: qgraph.v1.Put.refs:type_name -> qgraph.v1.Ref
-	2,  // 24: qgraph.v1.RefEdit.ref:type_name -> qgraph.v1.Ref
-	31, // 25: qgraph.v1.WatchRequest.traversal:type_name -> qgraph.v1.WatchTraversal
-	9,  // 26: qgraph.v1.WatchRequest.query:type_name -> qgraph.v1.QueryRequest
-	1,  // 27: qgraph.v1.WatchResponse.objects:type_name -> qgraph.v1.Object
-	4,  // 28: qgraph.v1.WatchResponse.counters:type_name -> qgraph.v1.Counter
-	39, // 29: qgraph.v1.CreateIndexResponse.index:type_name -> qgraph.v1.Index
-	39, // 30: qgraph.v1.ListIndexesResponse.indexes:type_name -> qgraph.v1.Index
-	0,  // 31: qgraph.v1.Failure.outcome:type_name -> qgraph.v1.Outcome
-	1,  // 32: qgraph.v1.Failure.objects:type_name -> qgraph.v1.Object
-	40, // 33: qgraph.v1.Failure.unique_violation:type_name -> qgraph.v1.UniqueViolation
-	5,  // 34: qgraph.v1.GraphService.Get:input_type -> qgraph.v1.GetRequest
-	7,  // 35: qgraph.v1.GraphService.Scan:input_type -> qgraph.v1.ScanRequest
-	9,  // 36: qgraph.v1.GraphService.Query:input_type -> qgraph.v1.QueryRequest
-	9,  // 37: qgraph.v1.GraphService.Count:input_type -> qgraph.v1.QueryRequest
-	12, // 38: qgraph.v1.GraphService.Traverse:input_type -> qgraph.v1.TraverseRequest
-	14, // 39: qgraph.v1.GraphService.Commit:input_type -> qgraph.v1.CommitRequest
-	26, // 40: qgraph.v1.GraphService.Call:input_type -> qgraph.v1.CallRequest
-	28, // 41: qgraph.v1.GraphService.Resolve:input_type -> qgraph.v1.ResolveRequest
-	30, // 42: qgraph.v1.GraphService.Watch:input_type -> qgraph.v1.WatchRequest
-	33, // 43: qgraph.v1.GraphService.CreateIndex:input_type -> qgraph.v1.CreateIndexRequest
-	35, // 44: qgraph.v1.GraphService.ListIndexes:input_type -> qgraph.v1.ListIndexesRequest
-	37, // 45: qgraph.v1.GraphService.DropIndex:input_type -> qgraph.v1.DropIndexRequest
-	6,  // 46: qgraph.v1.GraphService.Get:output_type -> qgraph.v1.GetResponse
-	8,  // 47: qgraph.v1.GraphService.Scan:output_type -> qgraph.v1.ScanResponse
-	10, // 48: qgraph.v1.GraphService.Query:output_type -> qgraph.v1.QueryResponse
-	11, // 49: qgraph.v1.GraphService.Count:output_type -> qgraph.v1.CountResponse
-	13, // 50: qgraph.v1.GraphService.Traverse:output_type -> qgraph.v1.TraverseResponse
-	25, // 51: qgraph.v1.GraphService.Commit:output_type -> qgraph.v1.CommitResponse
-	27, // 52: qgraph.v1.GraphService.Call:output_type -> qgraph.v1.CallResponse
-	29, // 53: qgraph.v1.GraphService.Resolve:output_type -> qgraph.v1.ResolveResponse
-	32, // 54: qgraph.v1.GraphService.Watch:output_type -> qgraph.v1.WatchResponse
-	34, // 55: qgraph.v1.GraphService.CreateIndex:output_type -> qgraph.v1.CreateIndexResponse
-	36, // 56: qgraph.v1.GraphService.ListIndexes:output_type -> qgraph.v1.ListIndexesResponse
-	38, // 57: qgraph.v1.GraphService.DropIndex:output_type -> qgraph.v1.DropIndexResponse
-	46, // [46:58] is the sub-list for method output_type
-	34, // [34:46] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 18: qgraph.v1.Operation.delete:type_name -> qgraph.v1.Delete
+	23, // 19: qgraph.v1.Operation.add:type_name -> qgraph.v1.Add
+	24, // 20: qgraph.v1.Operation.add_ref:type_name -> qgraph.v1.RefEdit
+	24, // 21: qgraph.v1.Operation.remove_ref:type_name -> qgraph.v1.RefEdit
+	25, // 22: qgraph.v1.Operation.set_group:type_name -> qgraph.v1.SetGroup
+	21, // 23: qgraph.v1.Operation.patch:type_name -> qgraph.v1.Patch
+	2,  // 24: qgraph.v1.Put.refs:type_name -> qgraph.v1.Ref
+	44, // 25: qgraph.v1.Patch.operations:type_name -> google.protobuf.ListValue
+	2,  // 26: qgraph.v1.RefEdit.ref:type_name -> qgraph.v1.Ref
+	32, // 27: qgraph.v1.WatchRequest.traversal:type_name -> qgraph.v1.WatchTraversal
+	9,  // 28: qgraph.v1.WatchRequest.query:type_name -> qgraph.v1.QueryRequest
+	1,  // 29: qgraph.v1.WatchResponse.objects:type_name -> qgraph.v1.Object
+	4,  // 30: qgraph.v1.WatchResponse.counters:type_name -> qgraph.v1.Counter
+	40, // 31: qgraph.v1.CreateIndexResponse.index:type_name -> qgraph.v1.Index
+	40, // 32: qgraph.v1.ListIndexesResponse.indexes:type_name -> qgraph.v1.Index
+	0,  // 33: qgraph.v1.Failure.outcome:type_name -> qgraph.v1.Outcome
+	1,  // 34: qgraph.v1.Failure.objects:type_name -> qgraph.v1.Object
+	41, // 35: qgraph.v1.Failure.unique_violation:type_name -> qgraph.v1.UniqueViolation
+	5,  // 36: qgraph.v1.GraphService.Get:input_type -> qgraph.v1.GetRequest
+	7,  // 37: qgraph.v1.GraphService.Scan:input_type -> qgraph.v1.ScanRequest
+	9,  // 38: qgraph.v1.GraphService.Query:input_type -> qgraph.v1.QueryRequest
+	9,  // 39: qgraph.v1.GraphService.Count:input_type -> qgraph.v1.QueryRequest
+	12, // 40: qgraph.v1.GraphService.Traverse:input_type -> qgraph.v1.TraverseRequest
+	14, // 41: qgraph.v1.GraphService.Commit:input_type -> qgraph.v1.CommitRequest
+	27, // 42: qgraph.v1.GraphService.Call:input_type -> qgraph.v1.CallRequest
+	29, // 43: qgraph.v1.GraphService.Resolve:input_type -> qgraph.v1.ResolveRequest
+	31, // 44: qgraph.v1.GraphService.Watch:input_type -> qgraph.v1.WatchRequest
+	34, // 45: qgraph.v1.GraphService.CreateIndex:input_type -> qgraph.v1.CreateIndexRequest
+	36, // 46: qgraph.v1.GraphService.ListIndexes:input_type -> qgraph.v1.ListIndexesRequest
+	38, // 47: qgraph.v1.GraphService.DropIndex:input_type -> qgraph.v1.DropIndexRequest
+	6,  // 48: qgraph.v1.GraphService.Get:output_type -> qgraph.v1.GetResponse
+	8,  // 49: qgraph.v1.GraphService.Scan:output_type -> qgraph.v1.ScanResponse
+	10, // 50: qgraph.v1.GraphService.Query:output_type -> qgraph.v1.QueryResponse
+	11, // 51: qgraph.v1.GraphService.Count:output_type -> qgraph.v1.CountResponse
+	13, // 52: qgraph.v1.GraphService.Traverse:output_type -> qgraph.v1.TraverseResponse
+	26, // 53: qgraph.v1.GraphService.Commit:output_type -> qgraph.v1.CommitResponse
+	28, // 54: qgraph.v1.GraphService.Call:output_type -> qgraph.v1.CallResponse
+	30, // 55: qgraph.v1.GraphService.Resolve:output_type -> qgraph.v1.ResolveResponse
+	33, // 56: qgraph.v1.GraphService.Watch:output_type -> qgraph.v1.WatchResponse
+	35, // 57: qgraph.v1.GraphService.CreateIndex:output_type -> qgraph.v1.CreateIndexResponse
+	37, // 58: qgraph.v1.GraphService.ListIndexes:output_type -> qgraph.v1.ListIndexesResponse
+	39, // 59: qgraph.v1.GraphService.DropIndex:output_type -> qgraph.v1.DropIndexResponse
+	48, // [48:60] is the sub-list for method output_type
+	36, // [36:48] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_v1_graph_proto_init() }
@@ -3580,38 +3710,44 @@ func file_qgraph_v1_graph_proto_init() {
 		(*Operation_AddRef)(nil),
 		(*Operation_RemoveRef)(nil),
 		(*Operation_SetGroup)(nil),
+		(*Operation_Patch)(nil),
 	}
 	file_qgraph_v1_graph_proto_msgTypes[19].OneofWrappers = []any{
 		(*Put_Value)(nil),
 		(*Put_ValueBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[21].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[25].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[20].OneofWrappers = []any{
+		(*Patch_Operations)(nil),
+		(*Patch_Text)(nil),
+	}
+	file_qgraph_v1_graph_proto_msgTypes[22].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[26].OneofWrappers = []any{
 		(*CallRequest_Argument)(nil),
 		(*CallRequest_ArgumentBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[26].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[27].OneofWrappers = []any{
 		(*CallResponse_Result)(nil),
 		(*CallResponse_ResultBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[27].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[28].OneofWrappers = []any{
 		(*ResolveRequest_IdempotencyKey)(nil),
 		(*ResolveRequest_Attempt)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[28].OneofWrappers = []any{
+	file_qgraph_v1_graph_proto_msgTypes[29].OneofWrappers = []any{
 		(*ResolveResponse_Result)(nil),
 		(*ResolveResponse_ResultBytes)(nil),
 	}
-	file_qgraph_v1_graph_proto_msgTypes[30].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[32].OneofWrappers = []any{}
-	file_qgraph_v1_graph_proto_msgTypes[38].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[31].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[33].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[39].OneofWrappers = []any{}
+	file_qgraph_v1_graph_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_v1_graph_proto_rawDesc), len(file_qgraph_v1_graph_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -67,6 +67,7 @@ func newRootCommand(arguments ...string) *cobra.Command {
 		newGetCommand(),
 		newScanCommand(),
 		newPutCommand(),
+		newPatchCommand(),
 		newDeleteCommand(),
 		newSetGroupCommand(),
 		newLocateCommand(),

@@ -41,21 +41,31 @@ func newGetCommand() *cobra.Command {
 	}
 	isRaw := command.Flags().Bool("raw", false, "print the exact bytes without a newline, even on a terminal")
 	asJSON := command.Flags().Bool("json", false, "print the key, the value, the references and any counters as JSON")
+	withVersion := command.Flags().Bool("with-version", false, "as --json, with the version for patch --if-version")
 	command.MarkFlagsMutuallyExclusive("raw", "json")
+	command.MarkFlagsMutuallyExclusive("raw", "with-version")
 	setClientAction(command, func(ctx context.Context, client *qgraph.Client, arguments []string) error {
 		var object qgraph.Object
-		var counters []map[string]int64
+		var fields map[string]any
 		err := client.View(ctx, func(tx *qgraph.Tx) (err error) {
 			object, err = tx.Get(arguments[0])
-			if err == nil && *asJSON {
-				counters, err = txn.ListCounters((*txn.Tx)(tx), arguments)
+			if err != nil || !*asJSON && !*withVersion {
+				return err
 			}
-			return err
+			counters, err := txn.ListCounters((*txn.Tx)(tx), arguments)
+			if err != nil {
+				return err
+			}
+			fields = listFieldsAndCounters(object, counters[0])
+			if *withVersion {
+				fields["version"] = formatVersion(tx, object)
+			}
+			return nil
 		})
 		switch output := command.OutOrStdout(); {
 		case err != nil:
-		case *asJSON:
-			err = writeObjectJSON(output, object, counters[0])
+		case fields != nil:
+			err = writeJSONLine(output, fields)
 		case *isRaw:
 			output, _ = getRawOutput(output)
 			_, err = output.Write(object.Value)
@@ -69,11 +79,15 @@ func newGetCommand() *cobra.Command {
 
 // writeObjectJSON writes one line. A value that is not UTF-8 appears as value_base64.
 func writeObjectJSON(output io.Writer, object qgraph.Object, counters map[string]int64) error {
+	return writeJSONLine(output, listFieldsAndCounters(object, counters))
+}
+
+func listFieldsAndCounters(object qgraph.Object, counters map[string]int64) map[string]any {
 	fields := listObjectFields(object)
 	if len(counters) > 0 {
 		fields["counters"] = counters
 	}
-	return writeJSONLine(output, fields)
+	return fields
 }
 
 func listObjectFields(object qgraph.Object) map[string]any {
@@ -103,6 +117,7 @@ func newPutCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "put KEY VALUE",
 		Short:   "Create an object, or replace its value and references",
+		Long:    "Create an object, or replace its value and all its references. To edit a value and keep the references, use patch.",
 		Example: "  qgraph put shipment/9 'steel coils' --ref truck=truck/2\n  qgraph put photo/9 --stdin < photo.jpg",
 	}
 	refTexts := command.Flags().StringArray("ref", nil, "a reference `LABEL=KEY`; repeat it for several")

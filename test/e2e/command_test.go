@@ -175,6 +175,7 @@ func TestDevClusterAndObjectCommands(t *testing.T) {
 	expectSuccess(t, "import", address, rowsPath)
 	expectOutput(t, depotLine, "get", "--json", address, "depot/7")
 	expectOutput(t, depotLine, "scan", address, "depot/")
+	checkPatchCommand(t, address)
 	expectOutput(t, "", "delete", address, "truck/1")
 	expectFailure(t, "not found", "get", address, "truck/1")
 	expectFailure(t, "limit", "put", address, strings.Repeat("k", 1025), "value")

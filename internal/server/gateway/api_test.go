@@ -28,7 +28,7 @@ func TestPublicAPI(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, caller, caller){
 		"conditional commit": testConditionalCommit, "scan and traverse": testScanAndTraverse, "bad input": testBadInput,
 		"concurrent increments": testConcurrentIncrements, "lost response": testLostResponse, "watch": testWatch,
-		"live query": testLiveQuery, "many counters": testManyCounters,
+		"live query": testLiveQuery, "many counters": testManyCounters, "patch": testPatch,
 		"operation order": testOperationOrder, "reused idempotency key": testReusedIdempotencyKey, "groups": testGroups,
 		"background": testBackground, "large watch request": testLargeWatchRequest, "many labels": testManyLabels,
 	} {

@@ -32,7 +32,7 @@ func (s service) Commit(ctx context.Context, request *qgraphv1.CommitRequest) (*
 		if err := checkConditions(tx, versions, request.Conditions, failure); err != nil {
 			return err
 		}
-		return applyOperations(ctx, tx, request.Operations)
+		return applyOperations(ctx, tx, request.Operations, failure)
 	})
 	if err != nil {
 		return nil, convertCommitError(err, failure)

@@ -11,6 +11,7 @@ import (
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
 	"github.com/dalmoor-freight/qgraph/internal/base/funcabi"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
+	"github.com/dalmoor-freight/qgraph/internal/client/jsonedit"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -26,6 +27,7 @@ var errorCodes = []struct {
 	{txn.ErrIndexOutcomeUnknown, connect.CodeUnknown}, // precedes its causes, because proxies retry "unavailable"
 	{txn.ErrIndexRequestOutdated, connect.CodeAborted},
 	{errConditionFailed, connect.CodeAborted},
+	{jsonedit.ErrPatchFailed, connect.CodeAborted},
 	{errUnauthenticated, connect.CodeUnauthenticated},
 	{txn.ErrBound, connect.CodeFailedPrecondition},
 	{txn.ErrNotFound, connect.CodeNotFound},
@@ -69,10 +71,10 @@ func convertError(err error) error {
 }
 
 // convertCommitError is convertError with a detail that states the outcome. failure holds the
-// failed conditions, if those are the cause.
+// failed conditions or patch, if those are the cause.
 func convertCommitError(err error, failure *qgraphv1.Failure) error {
 	code := findErrorCode(err)
-	if !errors.Is(err, errConditionFailed) {
+	if !errors.Is(err, errConditionFailed) && !errors.Is(err, jsonedit.ErrPatchFailed) {
 		failure = &qgraphv1.Failure{}
 	}
 	failure.Outcome = qgraphv1.Outcome_OUTCOME_NOT_COMMITTED

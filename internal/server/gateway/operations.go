@@ -3,9 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
+	"github.com/dalmoor-freight/qgraph/internal/client/jsonedit"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
@@ -13,16 +15,16 @@ import (
 //
 // A txn.Tx merges the operations on a key, and the leader checks only the merged change. So the checks
 // that a later put or delete would hide are made here, by reads that the commit validates. A request
-// without such a sequence reads nothing.
-func applyOperations(ctx context.Context, tx *txn.Tx, operations []*qgraphv1.Operation) error {
+// without such a sequence or a patch reads nothing.
+func applyOperations(ctx context.Context, tx *txn.Tx, operations []*qgraphv1.Operation, failure *qgraphv1.Failure) error {
 	checks := findHiddenChecks(operations)
 	var checkedKeys []string
 	for index, check := range checks {
-		if check.existence {
+		if check.existence || operations[index].GetPatch() != nil && check.isFirst {
 			checkedKeys = append(checkedKeys, getOperationKey(operations[index]))
 		}
 	}
-	if _, err := tx.GetMany(checkedKeys...); err != nil { // one round trip for all existence checks
+	if _, err := tx.GetMany(checkedKeys...); err != nil { // one round trip for all existence checks and patches
 		return err
 	}
 	for index, operation := range operations {
@@ -32,6 +34,9 @@ func applyOperations(ctx context.Context, tx *txn.Tx, operations []*qgraphv1.Ope
 		}
 		if err == nil && checks[index].bounds {
 			err = checkBounds(tx, operation.GetAdd())
+		}
+		if errors.Is(err, jsonedit.ErrPatchFailed) {
+			failure.FailedOperation = new(uint32(index))
 		}
 		if err != nil {
 			return fmt.Errorf("%w (operations[%d])", err, index)
@@ -46,6 +51,8 @@ type hiddenChecks struct {
 	existence bool
 	// bounds: the operation is an add, and a delete follows.
 	bounds bool
+	// isFirst: no earlier operation has the key.
+	isFirst bool
 }
 
 // findHiddenChecks returns a slice that is parallel to operations.
@@ -72,6 +79,7 @@ func findHiddenChecks(operations []*qgraphv1.Operation) []hiddenChecks {
 		checks[index] = hiddenChecks{
 			existence: !isPutOrDelete(operation) && index == indexes.first && index < indexes.lastPutOrDelete,
 			bounds:    operation.GetAdd() != nil && index < indexes.lastDelete,
+			isFirst:   index == indexes.first,
 		}
 	}
 	return checks
@@ -93,7 +101,7 @@ func isPutOrDelete(operation *qgraphv1.Operation) bool {
 
 func getOperationKey(operation *qgraphv1.Operation) string {
 	return cmp.Or(operation.GetPut().GetKey(), operation.GetDelete().GetKey(), operation.GetAdd().GetKey(),
-		operation.GetAddRef().GetKey(), operation.GetRemoveRef().GetKey(), operation.GetSetGroup().GetKey())
+		operation.GetAddRef().GetKey(), operation.GetRemoveRef().GetKey(), operation.GetSetGroup().GetKey(), operation.GetPatch().GetKey())
 }
 
 func getPutValue(put *qgraphv1.Put) []byte {
@@ -128,8 +136,10 @@ func applyOperation(tx *txn.Tx, operation *qgraphv1.Operation) error {
 		return tx.RemoveRef(kind.RemoveRef.GetKey(), convertRef(kind.RemoveRef.GetRef()))
 	case *qgraphv1.Operation_SetGroup:
 		return tx.SetGroup(kind.SetGroup.GetKey(), kind.SetGroup.GetGroup())
+	case *qgraphv1.Operation_Patch:
+		return applyPatch(tx, kind.Patch)
 	}
-	return fmt.Errorf("%w: the operation has none of put, delete, add, addRef, removeRef and setGroup", txn.ErrInvalid)
+	return fmt.Errorf("%w: the operation has none of put, patch, delete, add, addRef, removeRef and setGroup", txn.ErrInvalid)
 }
 
 func convertRef(ref *qgraphv1.Ref) txn.Ref { return txn.Ref{Label: ref.GetLabel(), Key: ref.GetKey()} }

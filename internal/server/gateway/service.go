@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"strconv"
 	"unicode/utf8"
 
 	qgraphv1 "github.com/dalmoor-freight/qgraph/api/v1"
@@ -18,16 +17,13 @@ import (
 // service implements qgraphv1.GraphServiceHandler.
 type service struct{ *Gateway }
 
-// epoch starts every version. It is derived from the cluster ID, because log indexes repeat after a restore.
-type epoch string
+// epoch converts objects, with their versions, to the API's form.
+type epoch txn.VersionEpoch
 
-func newEpoch(clusterID uint64) epoch { return epoch(strconv.FormatUint(clusterID>>32, 36) + "-") }
+func newEpoch(clusterID uint64) epoch { return epoch(txn.NewVersionEpoch(clusterID)) }
 
 func (e epoch) formatVersion(object txn.Object) string {
-	if !object.Exists {
-		return ""
-	}
-	return string(e) + strconv.FormatUint(object.Version(), 10)
+	return txn.VersionEpoch(e).FormatVersion(object)
 }
 
 func (e epoch) convertObjects(objects ...txn.Object) []*qgraphv1.Object {
