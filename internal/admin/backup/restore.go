@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -252,12 +253,17 @@ func (r *restorer) writeObjects(ctx context.Context, input io.Reader, skippedCou
 }
 
 func (r *restorer) addObject(loader *bulk.Loader, object *wire.SnapshotObject) error {
-	// An idempotency record starts with its cluster time, and each cluster has a time of its own.
-	if strings.HasPrefix(object.Key, txn.IdempotencyPrefix) {
-		if record, err := decodeObject(object); err == nil && len(record.Value) >= 8 {
-			binary.BigEndian.PutUint64(record.Value, r.session.GetClusterTime())
-			object.Content = txn.EncodeContent(record.Value, record.Refs)
-		}
-	}
+	object.Content = RenewIdempotencyRecord(object.Key, object.Content, r.session.GetClusterTime())
 	return loader.AddEncoded(object, len(object.Counters) > 0)
+}
+
+// RenewIdempotencyRecord returns the content of an object for another cluster, which has a time of its own. That differs from
+// content only if key is that of an idempotency record, which starts with its cluster time.
+func RenewIdempotencyRecord(key string, content []byte, clusterTime uint64) []byte {
+	var record wire.Content
+	if !strings.HasPrefix(key, txn.IdempotencyPrefix) || record.UnmarshalVTUnsafe(bytes.Clone(content)) != nil || len(record.Value) < 8 {
+		return content
+	}
+	binary.BigEndian.PutUint64(record.Value, clusterTime)
+	return wire.Encode(&record)
 }

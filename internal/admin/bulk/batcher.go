@@ -50,17 +50,27 @@ func NewBatcher[Item any](shardCount uint32, emit func(blockIndex int, batches [
 
 // Add buffers the item of key, and returns false if emit has. group is a keyspace.HashGroup.
 func (b *Batcher[Item]) Add(key string, group uint64, item Item, sizeBytes int) bool {
-	destination := keyspace.FindShard(key, b.shardCount)
-	index := int(destination) % len(b.blocks)
-	if group != 0 {
-		destination = b.shardCount + keyspace.FindGroupShard(group, b.shardCount)
+	directory := keyspace.FindShard(key, b.shardCount)
+	if group == 0 {
+		return b.addEntry(directory, entry[Item]{item, keyspace.HashKey(key), directory, int32(sizeBytes)})
 	}
+	return b.addEntry(directory, entry[Item]{item, keyspace.HashKey(key), b.shardCount + keyspace.FindGroupShard(group, b.shardCount), int32(sizeBytes)})
+}
+
+// AddAt is Add for an object that is expected to exist on shard, so that its directory needs no write. Its key must not repeat.
+func (b *Batcher[Item]) AddAt(key string, shard uint32, item Item, sizeBytes int) bool {
+	return b.addEntry(shard, entry[Item]{item, keyspace.HashKey(key), shard, int32(sizeBytes)})
+}
+
+// addEntry adds to the block of shard.
+func (b *Batcher[Item]) addEntry(shard uint32, added entry[Item]) bool {
+	index, sizeBytes := int(shard)%len(b.blocks), int(added.sizeBytes)
 	current := &b.blocks[index]
 	if current.entries == nil { // random sizes keep the blocks from filling at the same time
 		meanSize := meanItemsPerShard * int(b.shardCount) / len(b.blocks)
 		current.entries = make([]entry[Item], 0, meanSize/2+rand.IntN(meanSize))
 	}
-	current.entries = append(current.entries, entry[Item]{item, keyspace.HashKey(key), destination, int32(sizeBytes)})
+	current.entries = append(current.entries, added)
 	current.bytes, b.bufferedBytes = current.bytes+sizeBytes, b.bufferedBytes+sizeBytes
 	// Past the limit a block emits once it has its share, so the total stays below twice the limit.
 	isOverLimit := b.bufferedBytes > maxBufferedBytes && current.bytes*len(b.blocks) >= maxBufferedBytes

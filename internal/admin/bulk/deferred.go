@@ -23,11 +23,13 @@ type deferredObjects struct {
 	objects   []queuedObject
 	sizeBytes int
 	blocks    [BlockCount]bool
+	violation error // of the last refused batch
 }
 
-func (d *deferredObjects) add(blockIndex int, objects []queuedObject) {
+func (d *deferredObjects) add(blockIndex int, objects []queuedObject, violation error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.violation = cmp.Or(violation, d.violation)
 	d.objects, d.sizeBytes, d.blocks[blockIndex] = append(d.objects, objects...), d.sizeBytes+sumObjectSizes(objects), true
 }
 

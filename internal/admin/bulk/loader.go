@@ -73,7 +73,10 @@ type queuedObject struct {
 	encoded   []byte // a wire.SnapshotObject
 	rowNumber uint64 // ascends in the order of the input
 	sizeBytes int32  // with the overheads
+	shard     uint32 // whose leader gets a batch that starts with the object
 	kind      rowKind
+	// isUpdate expects the object on shard, and gives it exactly its placement, if it has one.
+	isUpdate bool
 }
 
 func sumObjectSizes(objects []queuedObject) (sizeBytes int) {
@@ -103,7 +106,10 @@ func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChang
 		err = cmp.Or(err, tx.Add(object.Key, counter.Name, counter.Value))
 	}
 	// An automatic group replaces none that the object has, or that an earlier row has set or removed.
-	if placement := object.Placement; placement.GetGroup() != 0 && (placement.IsDeclared || setsAutomaticGroup && groupChanges[object.Key] == nil) {
+	if placement := object.Placement; o.isUpdate && placement != nil {
+		txn.ExpectLocation(tx, object.Key, o.shard)
+		groupChanges[object.Key] = &wire.GroupChange{Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared, IsExact: true}
+	} else if placement.GetGroup() != 0 && (placement.IsDeclared || setsAutomaticGroup && groupChanges[object.Key] == nil) {
 		groupChanges[object.Key] = &wire.GroupChange{
 			Key: object.Key, Group: placement.Group, IsDeclared: placement.IsDeclared, IsInitial: !placement.IsDeclared,
 		}
@@ -116,7 +122,7 @@ func (o queuedObject) write(tx *txn.Tx, groupChanges map[string]*wire.GroupChang
 
 // Loader writes objects concurrently. Of two objects with the same key the later one wins. Objects that a unique
 // index refuses are written again in the order of the input, so they may take values that earlier ones free.
-// A Loader is not safe for concurrent use.
+// The methods that add an object may be called concurrently, but not during Flush.
 type Loader struct {
 	// CheckBatch may be set before the first object is added. It runs first in the transaction of each batch.
 	CheckBatch func(*txn.Tx) error
@@ -128,14 +134,16 @@ type Loader struct {
 	clusterVersion wire.ClusterVersion
 	options        txn.Options
 	reportProgress func(objectCount int)
-	batcher        *Batcher[queuedObject]
 	unfinished     errgroup.Group // a goroutine per batch
-	rowCount       uint64
 	deferred       deferredObjects
 	// If hasOptionalGroups is set, a batch that meets an unavailable shard is repeated without its automatic groups.
 	hasOptionalGroups bool
 
 	lastCommitTime atomic.Pointer[time.Time]
+
+	mutex    sync.Mutex
+	batcher  *Batcher[queuedObject]
+	rowCount uint64
 }
 
 // NewLoader returns a Loader, which the caller closes. reportProgress is called concurrently, with the
@@ -175,8 +183,8 @@ func newLoader(ctx context.Context, engine *txn.Engine, shardCount uint32, optio
 					previous.Wait()
 				}
 				// A batch follows the deferred ones of its block, because it may repeat their keys.
-				if l.deferred.hasBlock(blockIndex) {
-					l.deferred.add(blockIndex, objects)
+				if !objects[0].isUpdate && l.deferred.hasBlock(blockIndex) {
+					l.deferred.add(blockIndex, objects, nil)
 					return nil
 				}
 				err := window.runBatch(sumObjectSizes(objects), func() (err error) {
@@ -184,7 +192,7 @@ func newLoader(ctx context.Context, engine *txn.Engine, shardCount uint32, optio
 					return err
 				})
 				if errors.Is(err, txn.ErrUniqueViolation) {
-					l.deferred.add(blockIndex, objects)
+					l.deferred.add(blockIndex, objects, err)
 				} else if err != nil {
 					l.fail(err)
 				}
@@ -206,6 +214,7 @@ func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _
 					return err
 				}
 			}
+			txn.SendCommitToLeader(tx, objects[0].shard)
 			groupChanges := map[string]*wire.GroupChange{}
 			for i := range objects {
 				if err := objects[i].write(tx, groupChanges, setsAutomaticGroups); err != nil {
@@ -246,12 +255,24 @@ func (l *Loader) AddEncoded(object *wire.SnapshotObject, replacesCounters bool) 
 	return l.queueObject(object, Object{ReplacesCounters: replacesCounters}.getKind())
 }
 
-func (l *Loader) queueObject(object *wire.SnapshotObject, kind rowKind) error {
-	encoded := wire.Encode(object)
+// encodeRow expects object on the shard of its group, or else on its directory shard.
+func (l *Loader) encodeRow(object *wire.SnapshotObject, kind rowKind) queuedObject {
+	row := queuedObject{encoded: wire.Encode(object), kind: kind, shard: keyspace.FindShard(object.Key, l.shardCount)}
+	if group := object.Placement.GetGroup(); group != 0 {
+		row.shard = keyspace.FindGroupShard(group, l.shardCount)
+	}
 	// A transaction's size counts the key once per counter.
-	size := objectOverheadBytes + len(encoded) + len(object.Counters)*len(object.Key) + max(len(object.Counters)-1, 0)*counterOverheadBytes
+	row.sizeBytes = int32(objectOverheadBytes + len(row.encoded) + len(object.Counters)*len(object.Key) + max(len(object.Counters)-1, 0)*counterOverheadBytes)
+	return row
+}
+
+func (l *Loader) queueObject(object *wire.SnapshotObject, kind rowKind) error {
+	row := l.encodeRow(object, kind)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.rowCount++
-	l.batcher.Add(object.Key, object.Placement.GetGroup(), queuedObject{encoded, l.rowCount, int32(size), kind}, size)
+	row.rowNumber = l.rowCount
+	l.batcher.Add(object.Key, object.Placement.GetGroup(), row, int(row.sizeBytes))
 	if l.deferred.isFull() {
 		return l.Flush()
 	}
@@ -261,13 +282,18 @@ func (l *Loader) queueObject(object *wire.SnapshotObject, kind rowKind) error {
 // Flush returns nil once every object so far is committed. A unique violation is found only while no other batch is in
 // flight, so the reported progress is then exact.
 func (l *Loader) Flush() error {
-	l.batcher.Flush()
-	_ = l.unfinished.Wait() // failures go to l.fail
-	if l.ctx.Err() == nil {
+	if l.waitForBatches() == nil {
 		if err := l.writeInOrder(l.deferred.takeAll()); err != nil {
 			l.fail(err)
 		}
 	}
+	return context.Cause(l.ctx)
+}
+
+// waitForBatches returns nil once every object so far is committed or deferred.
+func (l *Loader) waitForBatches() error {
+	l.batcher.Flush()
+	_ = l.unfinished.Wait() // failures go to l.fail
 	return context.Cause(l.ctx)
 }
 

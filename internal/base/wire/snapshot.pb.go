@@ -949,6 +949,67 @@ func (x *BackupSummary) GetIndexes() []*CatalogIndex {
 	return nil
 }
 
+// RedoLog has the new states of distinct objects. One without a placement keeps its group.
+type RedoLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeletedKeys   []string               `protobuf:"bytes,1,rep,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
+	WholeObjects  []*SnapshotObject      `protobuf:"bytes,2,rep,name=whole_objects,json=wholeObjects,proto3" json:"whole_objects,omitempty"`
+	Bodies        []*SnapshotObject      `protobuf:"bytes,3,rep,name=bodies,proto3" json:"bodies,omitempty"` // these objects keep their counters
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedoLog) Reset() {
+	*x = RedoLog{}
+	mi := &file_qgraph_wire_v1_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedoLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedoLog) ProtoMessage() {}
+
+func (x *RedoLog) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedoLog.ProtoReflect.Descriptor instead.
+func (*RedoLog) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RedoLog) GetDeletedKeys() []string {
+	if x != nil {
+		return x.DeletedKeys
+	}
+	return nil
+}
+
+func (x *RedoLog) GetWholeObjects() []*SnapshotObject {
+	if x != nil {
+		return x.WholeObjects
+	}
+	return nil
+}
+
+func (x *RedoLog) GetBodies() []*SnapshotObject {
+	if x != nil {
+		return x.Bodies
+	}
+	return nil
+}
+
 var File_qgraph_wire_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
@@ -1031,7 +1092,11 @@ const file_qgraph_wire_v1_snapshot_proto_rawDesc = "" +
 	"\bstate_id\x18* \x01(\x06R\astateId\x12 \n" +
 	"\fas_of_cursor\x18+ \x01(\tR\n" +
 	"asOfCursor\x126\n" +
-	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexesJ\x04\b)\x10**\x96\x02\n" +
+	"\aindexes\x182 \x03(\v2\x1c.qgraph.wire.v1.CatalogIndexR\aindexesJ\x04\b)\x10*\"\xa9\x01\n" +
+	"\aRedoLog\x12!\n" +
+	"\fdeleted_keys\x18\x01 \x03(\tR\vdeletedKeys\x12C\n" +
+	"\rwhole_objects\x18\x02 \x03(\v2\x1e.qgraph.wire.v1.SnapshotObjectR\fwholeObjects\x126\n" +
+	"\x06bodies\x18\x03 \x03(\v2\x1e.qgraph.wire.v1.SnapshotObjectR\x06bodies*\x96\x02\n" +
 	"\fSnapshotStep\x12\x15\n" +
 	"\x11SNAPSHOT_STEP_PIN\x10\x00\x12\x19\n" +
 	"\x15SNAPSHOT_STEP_BARRIER\x10\b\x12\x19\n" +
@@ -1062,7 +1127,7 @@ func file_qgraph_wire_v1_snapshot_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_snapshot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_qgraph_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_qgraph_wire_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_qgraph_wire_v1_snapshot_proto_goTypes = []any{
 	(SnapshotStep)(0),                // 0: qgraph.wire.v1.SnapshotStep
 	(BarrierStep)(0),                 // 1: qgraph.wire.v1.BarrierStep
@@ -1076,9 +1141,10 @@ var file_qgraph_wire_v1_snapshot_proto_goTypes = []any{
 	(*SnapshotObject)(nil),           // 9: qgraph.wire.v1.SnapshotObject
 	(*SnapshotCounter)(nil),          // 10: qgraph.wire.v1.SnapshotCounter
 	(*BackupSummary)(nil),            // 11: qgraph.wire.v1.BackupSummary
-	(*FunctionDeployment)(nil),       // 12: qgraph.wire.v1.FunctionDeployment
-	(*Placement)(nil),                // 13: qgraph.wire.v1.Placement
-	(*CatalogIndex)(nil),             // 14: qgraph.wire.v1.CatalogIndex
+	(*RedoLog)(nil),                  // 12: qgraph.wire.v1.RedoLog
+	(*FunctionDeployment)(nil),       // 13: qgraph.wire.v1.FunctionDeployment
+	(*Placement)(nil),                // 14: qgraph.wire.v1.Placement
+	(*CatalogIndex)(nil),             // 15: qgraph.wire.v1.CatalogIndex
 }
 var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	0,  // 0: qgraph.wire.v1.SnapshotRequest.step:type_name -> qgraph.wire.v1.SnapshotStep
@@ -1088,16 +1154,18 @@ var file_qgraph_wire_v1_snapshot_proto_depIdxs = []int32{
 	2,  // 4: qgraph.wire.v1.ForwardedSnapshotRequest.request:type_name -> qgraph.wire.v1.SnapshotRequest
 	9,  // 5: qgraph.wire.v1.BackupBlock.objects:type_name -> qgraph.wire.v1.SnapshotObject
 	11, // 6: qgraph.wire.v1.BackupBlock.summary:type_name -> qgraph.wire.v1.BackupSummary
-	12, // 7: qgraph.wire.v1.BackupBlock.deployment:type_name -> qgraph.wire.v1.FunctionDeployment
+	13, // 7: qgraph.wire.v1.BackupBlock.deployment:type_name -> qgraph.wire.v1.FunctionDeployment
 	9,  // 8: qgraph.wire.v1.BackupBlock.metadata_objects:type_name -> qgraph.wire.v1.SnapshotObject
 	10, // 9: qgraph.wire.v1.SnapshotObject.counters:type_name -> qgraph.wire.v1.SnapshotCounter
-	13, // 10: qgraph.wire.v1.SnapshotObject.placement:type_name -> qgraph.wire.v1.Placement
-	14, // 11: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 10: qgraph.wire.v1.SnapshotObject.placement:type_name -> qgraph.wire.v1.Placement
+	15, // 11: qgraph.wire.v1.BackupSummary.indexes:type_name -> qgraph.wire.v1.CatalogIndex
+	9,  // 12: qgraph.wire.v1.RedoLog.whole_objects:type_name -> qgraph.wire.v1.SnapshotObject
+	9,  // 13: qgraph.wire.v1.RedoLog.bodies:type_name -> qgraph.wire.v1.SnapshotObject
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_snapshot_proto_init() }
@@ -1114,7 +1182,7 @@ func file_qgraph_wire_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_snapshot_proto_rawDesc), len(file_qgraph_wire_v1_snapshot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

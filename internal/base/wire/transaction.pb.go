@@ -958,11 +958,14 @@ func (x *Placement) GetReversalCount() uint32 {
 // GroupChange moves an object, after the transaction's write of it. With group 0 and is_declared, an object that
 // the transaction deletes and creates again has no group, and is on its directory shard.
 type GroupChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Group         uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`                            // 0: the object stays, and returns to automatic placement
-	IsDeclared    bool                   `protobuf:"varint,3,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"` // otherwise the change does not apply to an object with a declared group
-	IsInitial     bool                   `protobuf:"varint,4,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`    // the change applies only to an object that exists or is created, and has no group
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Group      uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`                            // 0: the object stays, and returns to automatic placement
+	IsDeclared bool                   `protobuf:"varint,3,opt,name=is_declared,json=isDeclared,proto3" json:"is_declared,omitempty"` // otherwise the change does not apply to an object with a declared group
+	IsInitial  bool                   `protobuf:"varint,4,opt,name=is_initial,json=isInitial,proto3" json:"is_initial,omitempty"`    // the change applies only to an object that exists or is created, and has no group
+	// From cluster version 3, for a copy of another cluster's object: it gets group and is_declared whatever it had. With group 0
+	// it has none, and is on its directory shard.
+	IsExact       bool `protobuf:"varint,5,opt,name=is_exact,json=isExact,proto3" json:"is_exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1021,6 +1024,13 @@ func (x *GroupChange) GetIsDeclared() bool {
 func (x *GroupChange) GetIsInitial() bool {
 	if x != nil {
 		return x.IsInitial
+	}
+	return false
+}
+
+func (x *GroupChange) GetIsExact() bool {
+	if x != nil {
+		return x.IsExact
 	}
 	return false
 }
@@ -2053,14 +2063,15 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\vis_declared\x18\x02 \x01(\bR\n" +
 	"isDeclared\x12%\n" +
 	"\x0eprevious_group\x18\x03 \x01(\aR\rpreviousGroup\x12%\n" +
-	"\x0ereversal_count\x18\x04 \x01(\rR\rreversalCount\"u\n" +
+	"\x0ereversal_count\x18\x04 \x01(\rR\rreversalCount\"\x90\x01\n" +
 	"\vGroupChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1f\n" +
 	"\vis_declared\x18\x03 \x01(\bR\n" +
 	"isDeclared\x12\x1d\n" +
 	"\n" +
-	"is_initial\x18\x04 \x01(\bR\tisInitial\"\xb0\x01\n" +
+	"is_initial\x18\x04 \x01(\bR\tisInitial\x12\x19\n" +
+	"\bis_exact\x18\x05 \x01(\bR\aisExact\"\xb0\x01\n" +
 	"\fStoredObject\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x123\n" +

@@ -288,6 +288,7 @@ func (m *GroupChange) CloneVT() *GroupChange {
 	r.Group = m.Group
 	r.IsDeclared = m.IsDeclared
 	r.IsInitial = m.IsInitial
+	r.IsExact = m.IsExact
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1439,6 +1440,16 @@ func (m *GroupChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsExact {
+		i--
+		if m.IsExact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.IsInitial {
 		i--
@@ -2847,6 +2858,9 @@ func (m *GroupChange) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsInitial {
+		n += 2
+	}
+	if m.IsExact {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5238,6 +5252,26 @@ func (m *GroupChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsInitial = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExact = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

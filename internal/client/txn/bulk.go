@@ -1,6 +1,10 @@
 package txn
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
 
 // CheckObject returns the error that Put, or Add to one of counters, would return for its arguments.
 func CheckObject(key string, value []byte, refs []Ref, counters []string) error {
@@ -20,4 +24,12 @@ func EncodeContent(value []byte, refs []Ref) []byte { return encodeContent(value
 // PutEncoded is Put with an encoded wire.Content, which it does not copy and only the server checks.
 func (t *Tx) PutEncoded(key string, content []byte) error {
 	return t.modify(key, func(c change) (change, error) { return c.withEncodedContent(content), nil })
+}
+
+// SendCommitToLeader sends the run's commit to the leader of shard, so that a load does not pass through one session server.
+func SendCommitToLeader(t *Tx, shard uint32) { t.bulkLocation = wire.EncodeLocation(shard) }
+
+// ExpectLocation is a hint that the object with key, which the run has written, is on shard.
+func ExpectLocation(t *Tx, key string, shard uint32) {
+	t.entries[t.findOrAddEntry(key)].location = wire.EncodeLocation(shard)
 }

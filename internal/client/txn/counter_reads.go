@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -46,6 +47,25 @@ func (t *Tx) prefetchCounters(names []itemName) error {
 // ListCounters returns all counters of each of keys, by name, in a read-only transaction. The result is nil for an
 // object that has none. The read set then has the whole objects, so the creation of a counter is a conflict too.
 func ListCounters(t *Tx, keys []string) ([]map[string]int64, error) {
+	objects, err := ReadWholeObjects(t, keys)
+	if err != nil {
+		return nil, err
+	}
+	counters := make([]map[string]int64, len(keys))
+	for index, object := range objects {
+		if len(object.GetCounters()) > 0 {
+			counters[index] = make(map[string]int64, len(object.Counters))
+		}
+		for _, counter := range object.GetCounters() {
+			counters[index][counter.Name] = counter.Value
+		}
+	}
+	return counters, nil
+}
+
+// ReadWholeObjects returns the content, counters and placement of each of keys, in a read-only transaction. The result is
+// nil for an absent object.
+func ReadWholeObjects(t *Tx, keys []string) ([]*wire.SnapshotObject, error) {
 	if err := t.beginRead(); err != nil {
 		return nil, err
 	}
@@ -60,30 +80,31 @@ func ListCounters(t *Tx, keys []string) ([]map[string]int64, error) {
 	if err := t.prefetchCounters(names); err != nil {
 		return nil, t.endRunOnError(err)
 	}
-	counters := make([]map[string]int64, len(keys))
+	objects := make([]*wire.SnapshotObject, len(keys))
 	for index, key := range keys {
 		item, err := t.readCounter(&t.entries[t.findOrAddEntry(key)], wire.WholeObject)
-		if err == nil {
-			counters[index], err = decodeCounters(item)
+		if err == nil && !item.Absent {
+			objects[index], err = decodeWholeObject(key, item)
 		}
 		if err != nil {
 			return nil, t.endRunOnError(err)
 		}
 	}
-	return counters, t.endRead(nil)
+	return objects, t.endRead(nil)
 }
 
-// decodeCounters takes a wire.WholeObject.
-func decodeCounters(item *wire.Item) (counters map[string]int64, err error) {
+// decodeWholeObject shares no memory with item, which is a wire.WholeObject.
+func decodeWholeObject(key string, item *wire.Item) (*wire.SnapshotObject, error) {
 	var stored wire.StoredObject
-	if err := stored.UnmarshalVTUnsafe(item.Content); err != nil {
-		return nil, fmt.Errorf("qgraph: the counters of object %q are malformed: %w", item.Key, err)
+	if err := stored.UnmarshalVTUnsafe(bytes.Clone(item.Content)); err != nil {
+		return nil, fmt.Errorf("qgraph: the counters of object %q are malformed: %w", key, err)
 	}
-	if len(stored.Counters) > 0 {
-		counters = make(map[string]int64, len(stored.Counters))
+	object := &wire.SnapshotObject{Key: key, Content: stored.Content}
+	if stored.Placement.GetGroup() != 0 {
+		object.Placement = stored.Placement
 	}
 	for _, counter := range stored.Counters {
-		counters[counter.Name] = counter.Value
+		object.Counters = append(object.Counters, &wire.SnapshotCounter{Name: counter.Name, Value: counter.Value})
 	}
-	return counters, nil
+	return object, nil
 }

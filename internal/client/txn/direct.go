@@ -101,6 +101,8 @@ func (t *Tx) send(request *wire.Request, isDirect bool) (response *wire.Response
 	options := CallOptions{ClusterID: t.sessionServer.ClusterID, Detour: t.retries.detour, Buffer: t.getResponseBuffer(request)}
 	if isDirect {
 		options.LeaderLocation = t.lockLocation
+	} else if t.bulkLocation != 0 && t.retries.failoverCount == 0 && request.GetCommit() != nil {
+		options.LeaderLocation = t.bulkLocation
 	}
 	if request.GetCommit() != nil || request.GetValidate() != nil {
 		options.Members = t.listMembers(request.GetCommit() != nil)

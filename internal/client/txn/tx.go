@@ -58,6 +58,7 @@ type run struct {
 	startedAt    time.Duration
 	callTime     time.Duration // spent in requests
 	lockLocation uint32        // the CallOptions.LeaderLocation of the advisory lock
+	bulkLocation uint32        // see SendCommitToLeader
 	result       error         // of the function, while it is validated
 
 	// The run time, which excludes callTime, until the last request, and the longest between two requests.

@@ -59,10 +59,16 @@ func (lc *locator) listMoveReads(commit *wire.Commit) []planningRead {
 		reads[index], indexes[change.Key] = planningRead{key: change.Key, counter: wire.WholeObject, isHeld: true}, index
 	}
 	for _, part := range commit.Parts {
-		for _, read := range part.Reads {
-			if index, isMoving := indexes[read.Key]; isMoving && part.Shard != lc.getShard(read.Key) {
+		recordHint := func(key string) {
+			if index, isMoving := indexes[key]; isMoving && part.Shard != lc.getShard(key) {
 				reads[index].location = wire.EncodeLocation(part.Shard)
 			}
+		}
+		for _, write := range part.Writes {
+			recordHint(write.Key)
+		}
+		for _, read := range part.Reads {
+			recordHint(read.Key)
 		}
 	}
 	return reads

@@ -34,13 +34,13 @@ func (p *Plan) listMoves() (moves []move) {
 		if change.Group == 0 { // returns the object to automatic placement, where it is
 			m.target, m.placement = m.source, &wire.Placement{Group: m.stored.Placement.GetGroup()}
 		}
-		if change.Group == 0 && change.IsDeclared && m.write.GetClearCounters() { // creates the object again, without a group
+		if change.Group == 0 && (change.IsExact || change.IsDeclared && m.write.GetClearCounters()) { // the latter creates the object again
 			m.target, m.placement = p.getDirectory(change.Key), new(wire.Placement)
 		}
 		if change.Group != 0 && !change.IsDeclared {
 			countReversal(m.placement, m.stored.Placement)
 		}
-		isOverruled := change.Group != 0 && !change.IsDeclared && m.stored.Placement.GetIsDeclared()
+		isOverruled := change.Group != 0 && !change.IsDeclared && !change.IsExact && m.stored.Placement.GetIsDeclared()
 		isAbsent := m.item.Absent && (m.write == nil || len(m.write.RefEdits) > 0)
 		if change.IsInitial && (isAbsent || m.stored.Placement.GetGroup() != 0) {
 			isOverruled = true
