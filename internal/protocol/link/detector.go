@@ -140,6 +140,7 @@ func (t *Table) Tick() {
 		}
 		t.tickPath(l)
 		if l.deferredUntil != 0 && now >= l.deferredUntil {
+			l.causes |= causeDeferral
 			t.openBatch(l)
 		}
 		if t.needsPing(l) {
@@ -156,7 +157,7 @@ func (t *Table) Tick() {
 func (t *Table) probe(l *link) {
 	l.accrual.RecordProbe(t.process.Now)
 	if t.process.Layout.FindServer(l.server) != nil {
-		t.Ping(l.server)
+		t.sendPing(l, causeProbe)
 	}
 }
 

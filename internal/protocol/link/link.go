@@ -37,6 +37,7 @@ type link struct {
 	// outgoing is the next batch. It and its buffer are reused, and created on first use.
 	outgoing      *wire.PeerBatch
 	isUnflushed   bool
+	causes        causeSet
 	deferredUntil time.Duration // when outgoing must go although nothing in it is urgent; or 0
 
 	sentSequence     uint64
@@ -135,11 +136,15 @@ func (t *Table) SendRequest(server uint32) *wire.PeerBatch {
 // Ping asks server to echo the next flush, and returns the number of that flush.
 func (t *Table) Ping(server uint32) (round uint64) {
 	if server != t.process.Server {
-		l := t.get(server)
-		l.expectReply(t.process.Now)
-		t.openBatch(l).Ping = true
+		t.sendPing(t.get(server), causeEchoRequest)
 	}
 	return t.round
+}
+
+func (t *Table) sendPing(l *link, cause causeSet) {
+	l.expectReply(t.process.Now)
+	l.causes |= cause
+	t.openBatch(l).Ping = true
 }
 
 func (l *link) getOutgoing() *wire.PeerBatch {
@@ -160,7 +165,7 @@ func (t *Table) openBatch(l *link) *wire.PeerBatch {
 // clearOutgoing keeps the buffer, unless a rare large batch has grown it.
 func (l *link) clearOutgoing() {
 	*l.outgoing = wire.PeerBatch{Messages: buffer.Reset(l.outgoing.Messages)}
-	l.isUnflushed, l.deferredUntil = false, 0
+	l.isUnflushed, l.deferredUntil, l.causes = false, 0, 0
 }
 
 // GetEchoedRound returns the last flush that server is known to have received.
@@ -207,7 +212,7 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 			batch.ClockUs = uint64(t.process.Now.Microseconds())
 			t.recordPing(l, batch)
 		}
-		t.process.Counters.BatchesSent++
+		countBatch(&t.process.Counters, l.causes, batch)
 		t.sendOnPath(l, batch, send)
 		l.clearOutgoing()
 	}
@@ -260,6 +265,7 @@ func (t *Table) Receive(from, relay uint32, batch *wire.PeerBatch) bool {
 	if hasGap {
 		t.openBatch(l).Resync = true
 	} else if batch.Ping {
+		l.causes |= causeEcho
 		t.openBatch(l)
 	}
 	if isReset || wasAlive != l.isAlive() || wasDegraded != l.isDegraded {

@@ -30,6 +30,7 @@ func (t *Table) Merge(copied *Table) {
 		if source.expectingSince != 0 {
 			l.expectReply(source.expectingSince)
 		}
+		l.causes |= source.causes
 		l.limitDeferral(source.deferredUntil)
 		mergeBatch(l.getOutgoing(), source.outgoing)
 		source.clearOutgoing()

@@ -16,12 +16,12 @@ type LocalLeaders interface {
 
 // SendAccept sends an encoded Accept.
 func (t *Table) SendAccept(server uint32, encoded []byte) {
-	copy(t.Send(server).ReserveMessage(wire.KindAccept, len(encoded)), encoded)
+	copy(t.sendFor(server, causeReplication).ReserveMessage(wire.KindAccept, len(encoded)), encoded)
 }
 
 // SendAccepted sends phase 2b.
 func (t *Table) SendAccepted(server uint32, m *wire.Accepted) {
-	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindAccepted, m.SizeVT())))
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendFor(server, causeReplication).ReserveMessage(wire.KindAccepted, m.SizeVT())))
 }
 
 // SendPrepare sends a Prepare, and expects a reply.
@@ -30,12 +30,13 @@ func (t *Table) SendPrepare(server uint32, m *wire.Prepare) {
 		t.LocalLeaders.QueuePrepare(m)
 		return
 	}
-	wire.MustEncode(m.MarshalToSizedBufferVT(t.SendRequest(server).ReserveMessage(wire.KindPrepare, m.SizeVT())))
+	t.ExpectReply(server)
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendFor(server, causeCommit).ReserveMessage(wire.KindPrepare, m.SizeVT())))
 }
 
 // SendVoteReply sends a vote or refusal.
 func (t *Table) SendVoteReply(server uint32, m *wire.VoteReply) {
-	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindVoteReply, m.SizeVT())))
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendFor(server, causeCommit).ReserveMessage(wire.KindVoteReply, m.SizeVT())))
 }
 
 // SendDecisionRequest sends a Decide, Probe, Seal or Revoke.
@@ -44,7 +45,7 @@ func (t *Table) SendDecisionRequest(server uint32, m *wire.DecisionRequest) {
 		wire.MustEncode(m.MarshalToSizedBufferVT(t.LocalLeaders.ReserveMessage(m.Shard, wire.KindDecisionRequest, m.SizeVT())))
 		return
 	}
-	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindDecisionRequest, m.SizeVT())))
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendFor(server, causeCommit).ReserveMessage(wire.KindDecisionRequest, m.SizeVT())))
 }
 
 // SendAnswer sends an Answer, deferred if it is to a Decide.
@@ -53,7 +54,7 @@ func (t *Table) SendAnswer(server uint32, m *wire.Answer) {
 	if m.State == wire.AttemptState_ATTEMPT_STATE_DECIDE_LOGGED {
 		batch = t.sendDeferred(server, cleanupDeferralTimeout)
 	} else {
-		batch = t.Send(server)
+		batch = t.sendFor(server, causeCommit)
 	}
 	wire.MustEncode(m.MarshalToSizedBufferVT(batch.ReserveMessage(wire.KindAnswer, m.SizeVT())))
 }
@@ -70,17 +71,17 @@ func (t *Table) SendShardNotification(server uint32, m *wire.ShardRequest) {
 		t.LocalLeaders.QueueShardRequest(m)
 		return
 	}
-	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindShardRequest, m.SizeVT())))
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendFor(server, causeRead).ReserveMessage(wire.KindShardRequest, m.SizeVT())))
 }
 
 // SendShardResponse answers a ShardRequest.
 func (t *Table) SendShardResponse(server uint32, m *wire.ShardResponse) {
-	wire.MustEncode(m.MarshalToSizedBufferVT(t.Send(server).ReserveMessage(wire.KindShardResponse, m.SizeVT())))
+	wire.MustEncode(m.MarshalToSizedBufferVT(t.sendFor(server, causeRead).ReserveMessage(wire.KindShardResponse, m.SizeVT())))
 }
 
 // SendEncodedShardResponse is SendShardResponse for an encoded message.
 func (t *Table) SendEncodedShardResponse(server uint32, encoded []byte) {
-	copy(t.Send(server).ReserveMessage(wire.KindShardResponse, len(encoded)), encoded)
+	copy(t.sendFor(server, causeRead).ReserveMessage(wire.KindShardResponse, len(encoded)), encoded)
 }
 
 // SendInvalidation sends a deferred Invalidation.

@@ -10,6 +10,17 @@ type Counters struct {
 	RelayedBatches uint64 `name:"relayed_batches"`
 	Suspicions     uint64 `name:"suspicions"`
 
+	// Each of BatchesSent is charged to one cause.
+	ReplicationBatches uint64 `name:"batches_for_replication"`
+	CommitBatches      uint64 `name:"batches_for_commits"`
+	ReadBatches        uint64 `name:"batches_for_reads"`
+	WatchBatches       uint64 `name:"batches_for_watches"`
+	EchoRequestBatches uint64 `name:"batches_for_echo_requests"`
+	ProbeBatches       uint64 `name:"batches_for_probes"`
+	EchoBatches        uint64 `name:"batches_for_echoes"`
+	DeferredBatches    uint64 `name:"batches_for_deferred_work"`
+	OtherBatches       uint64 `name:"batches_for_other_work"`
+
 	ParallelFlushes uint64 `name:"parallel_flushes"`
 
 	Campaigns            uint64 `name:"campaigns"`
@@ -117,6 +128,9 @@ type Counters struct {
 	WatchReloads     uint64 `name:"watch_reloads"`
 	Invalidations    uint64 `name:"invalidations"`
 }
+
+// BatchCausePrefix starts the names of the counters that divide batches_sent by cause.
+const BatchCausePrefix = "batches_for_"
 
 // counterNames has the name of each field of Counters.
 var counterNames = listCounterNames()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/dalmoor-freight/qgraph/internal/protocol/nodestate"
 )
 
 // FormatText returns the report for a terminal.
@@ -50,6 +52,7 @@ func (r *Report) formatRun(text *strings.Builder) {
 	if r.Run.Servers != nil {
 		fmt.Fprintf(text, ", server CPU %.0f us, %.1f messages, %.2f frames, %.3f syncs, %.2f prepares, %.1f votes applied\n",
 			perCommit["cpu_microseconds"], perCommit["messages_sent"], perCommit["frames_sent"], perCommit["log_syncs"], perCommit["prepares_handled"], perCommit["votes_applied"])
+		fmt.Fprintf(text, "frames per commit: %s\n", FormatFrameCauses(perCommit))
 		fmt.Fprintf(text, "servers' I/O per commit: %.1f wake-ups, %.0f bytes to disk\n",
 			perCommit["thread_wakeups"], perCommit["disk_written_bytes"])
 		r.formatPlacement(text)
@@ -60,6 +63,17 @@ func (r *Report) formatRun(text *strings.Builder) {
 		fmt.Fprintf(text, "fault: %s %s at %d s; affected transactions stalled %s ms; p99 of the others %s ms before, %s ms during\n",
 			fault.Kind, strings.Join(fault.Servers, ","), fault.Second, fault.AffectedStall, fault.UnaffectedP99Before, fault.UnaffectedP99During)
 	}
+}
+
+// FormatFrameCauses divides the servers' frames by cause. perCommit has their counters.
+func FormatFrameCauses(perCommit map[string]float64) string {
+	text := fmt.Sprintf("%.2f to clients, %.2f between servers:", perCommit["frames_sent"]-perCommit["batches_sent"], perCommit["batches_sent"])
+	for _, name := range slices.Sorted(maps.Keys(perCommit)) {
+		if cause, isCause := strings.CutPrefix(name, nodestate.BatchCausePrefix); isCause {
+			text += fmt.Sprintf(" %s %.2f,", strings.ReplaceAll(cause, "_", " "), perCommit[name])
+		}
+	}
+	return strings.TrimSuffix(text, ",")
 }
 
 func (r *Report) formatPlacement(text *strings.Builder) {
