@@ -1,0 +1,172 @@
+"""The client: the retry loop of transactions, and the resolution of unknown outcomes."""
+
+import ssl
+import threading
+import time
+import uuid
+from collections.abc import Callable, Generator, Sequence
+from dataclasses import dataclass
+from typing import Any, Self, TypeVar
+
+from .consumer import CommittedTransaction, run_worker
+from .errors import PendingError, QGraphError, UnknownOutcomeError
+from .objects import Message, decode_content, encode_content
+from .transaction import Transaction
+from .transport import FIRST_TIMEOUT_SECONDS, Backoff, Transport
+from .watch import Frame, generate_frames
+
+Result = TypeVar("Result")
+
+
+@dataclass(frozen=True, slots=True)
+class CallResult:
+    """The result of a committed call. is_duplicate is set if an earlier request with its idempotency key had committed."""
+
+    value: bytes
+    is_duplicate: bool
+
+
+class Client:
+    """A client of one cluster. It is safe for concurrent use by threads.
+
+    urls are servers' HTTP addresses, or a load balancer's. token may be a function, which is called for each request.
+    timeout is the seconds for which an operation is retried.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | Callable[[], str] | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        timeout: float = 10,
+    ) -> None:
+        if not timeout > 0:
+            raise ValueError(f"timeout is {timeout}, expected a positive number of seconds")
+        self._transport = Transport([urls] if isinstance(urls, str) else urls, token, ssl_context)
+        self._timeout_seconds = timeout
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the idle connections."""
+        self._transport.close()
+
+    def update(self, function: Callable[[Transaction], Result]) -> Result:
+        """Run function as a transaction, and return its result once that has committed. It is rerun after a conflict.
+
+        Raise PendingError if the outcome is unknown. After any other Exception, nothing was committed.
+        """
+        return self._run_transaction(function, is_read_only=False)
+
+    def view(self, function: Callable[[Transaction], Result]) -> Result:
+        """Run function as a read-only transaction."""
+        return self._run_transaction(function, is_read_only=True)
+
+    def call(self, name: str, key: str, argument: str | bytes = b"", *, idempotency_key: str | None = None) -> CallResult:
+        """Run a deployed function at the leader of key. Errors are as in update.
+
+        Of all calls with one idempotency_key, at most one commits, and the others return its result.
+        """
+        request = {"name": name, "key": key, **encode_content("argument", argument)}
+        response = self._commit_once("call", request, self._get_deadline(), idempotency_key)
+        return CallResult(decode_content("result", response), idempotency_key is not None and response["duplicate"])
+
+    def resolve(self, idempotency_key: str) -> bytes | None:
+        """Return the result of a pending call, b"" for a committed update, or None if it has not committed and never will."""
+        response = self.send_request("resolve", {"idempotencyKey": idempotency_key})
+        return decode_content("result", response) if response["committed"] else None
+
+    def watch(self, **fields: Any) -> Generator[Frame, None, None]:
+        """Yield frames until the generator is closed. fields are those of the API's WatchRequest, such as keys or query.
+
+        Raise "unavailable" if no server continues the watch within the timeout.
+        """
+        return generate_frames(self._transport, fields, self._timeout_seconds)
+
+    def consume(
+        self, name: str, handle_batch: Callable[[list[CommittedTransaction]], object], *, stop: threading.Event | None = None
+    ) -> None:
+        """Pass a consumer's transactions to handle_batch, at least once each, until stop is set. It outlasts outages.
+
+        A batch is acknowledged when handle_batch returns. An exception releases the batch, and is raised.
+        """
+        run_worker(self._transport, {"consumer": name}, handle_batch, stop or threading.Event())
+
+    def send_request(self, path: str, request: Message) -> Message:
+        """Post request to /v1/path until a server answers, and return the response. It must be safe to repeat."""
+        if path in ("commit", "call"):
+            raise ValueError(f"a repeated {path} could apply twice; use update or call")
+        return self._transport.send_until_answered(path, request, self._get_deadline())
+
+    def _get_deadline(self) -> float:
+        return time.monotonic() + self._timeout_seconds
+
+    def _run_transaction(self, function: Callable[[Transaction], Result], is_read_only: bool) -> Result:
+        deadline = self._get_deadline()
+        backoff = Backoff(deadline)
+        while True:
+            transaction = Transaction(self._transport, deadline, is_read_only)
+            try:
+                result = function(transaction)
+            except Exception:
+                # The reads of a run can be from different states, so an exception counts only if they were consistent.
+                if not (conflict := self._find_conflict(transaction._finish(discards_writes=True), deadline)):
+                    raise
+            else:
+                if not (conflict := self._find_conflict(transaction._finish(discards_writes=False), deadline)):
+                    return result
+            backoff.wait_or_raise(conflict)
+
+    def _find_conflict(self, request: Message | None, deadline: float) -> QGraphError | None:
+        """Commit request, if any. Return the error if one of its conditions has failed."""
+        try:
+            if request and request["operations"]:
+                self._commit_once("commit", request, deadline, None)
+            elif request:
+                self._transport.send_until_answered("commit", request, deadline)
+        except QGraphError as error:
+            if error.failure.get("failedConditions"):
+                return error
+            raise
+        return None
+
+    def _commit_once(self, path: str, request: Message, deadline: float, caller_key: str | None) -> Message:
+        """Repeat request under one idempotency key, so that it commits at most once."""
+        if caller_key == "":
+            raise ValueError("idempotency_key is empty")
+        key = caller_key or uuid.uuid4().hex
+        request = {**request, "idempotencyKey": key}
+        backoff, timeout_seconds, may_have_committed = Backoff(deadline), 2 * FIRST_TIMEOUT_SECONDS, False
+        try:
+            while True:
+                start = time.monotonic()
+                try:
+                    return self._transport.send_once(path, request, min(timeout_seconds, deadline - start))
+                except QGraphError as error:
+                    may_have_committed |= isinstance(error, UnknownOutcomeError)
+                    if not error.is_transient:
+                        raise
+                    backoff.wait_or_raise(error)
+                timeout_seconds = max(timeout_seconds, 2 * (time.monotonic() - start))
+        except Exception as error:  # also one of the token function
+            if not may_have_committed:
+                raise
+            # An earlier request may still be on its way. Resolving cancels the key, which the caller may need for a retry.
+            if caller_key is None and (response := self._resolve_own_key(key, deadline)):
+                if response["committed"]:
+                    return response
+                if isinstance(error, QGraphError):
+                    raise QGraphError(error.code, error.message, error.failure) from None
+                raise
+            raise PendingError(key) from error
+
+    def _resolve_own_key(self, key: str, deadline: float) -> Message | None:
+        try:
+            return self._transport.send_until_answered("resolve", {"idempotencyKey": key}, max(deadline, time.monotonic() + 1))
+        except Exception:
+            return None

@@ -1,0 +1,89 @@
+"""A worker of a consumer of the change feed."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from .errors import QGraphError
+from .objects import Message, Object, decode_object
+from .transport import Transport
+
+_LEASE_SECONDS = 10
+_RECEIVE_WAIT_SECONDS = 1  # bounds the time until a worker notices its stop event
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """What a transaction has done to one object. object is None unless the value and references were written."""
+
+    key: str
+    is_deleted: bool
+    object: Object | None
+    adds: dict[str, int]
+
+
+@dataclass(frozen=True, slots=True)
+class CommittedTransaction:
+    """A transaction of the feed, which its cursor identifies. time is in RFC 3339."""
+
+    cursor: str
+    time: str
+    principal: str
+    changes: list[Change]
+
+
+def run_worker(
+    transport: Transport, request: Message, handle_batch: Callable[[list[CommittedTransaction]], object], stop: threading.Event
+) -> None:
+    request = {**request, "waitMs": _RECEIVE_WAIT_SECONDS * 1000, "leaseMs": _LEASE_SECONDS * 1000}
+    while not stop.is_set():
+        try:
+            deadline = time.monotonic() + _LEASE_SECONDS
+            response = transport.send_until_answered("changes/receive", request, deadline, _RECEIVE_WAIT_SECONDS)
+        except QGraphError as error:
+            if error.is_transient:
+                continue
+            raise
+        if response["transactions"]:
+            with _hold_lease(transport, {"consumer": request["consumer"], "lease": response["lease"]}):
+                handle_batch([_decode_transaction(message) for message in response["transactions"]])
+
+
+@contextlib.contextmanager
+def _hold_lease(transport: Transport, lease: Message) -> Iterator[None]:
+    """Renew lease while the block runs. Then acknowledge it, or release it if the block has raised an exception."""
+
+    def send_request(verb: str) -> None:
+        # If this fails, the lease expires and its batch is delivered again. The next receive reports a lasting cause.
+        with contextlib.suppress(QGraphError):
+            transport.send_until_answered("changes/" + verb, lease, time.monotonic() + _LEASE_SECONDS / 2)
+
+    def renew_until_finished() -> None:
+        while not finished.wait(_LEASE_SECONDS / 4):
+            send_request("renew")
+
+    finished, verb = threading.Event(), "release"
+    renewer = threading.Thread(target=renew_until_finished, name="qgraph-lease", daemon=True)
+    renewer.start()
+    try:
+        yield
+        verb = "acknowledge"
+    finally:
+        finished.set()
+        send_request(verb)
+        renewer.join()
+
+
+def _decode_transaction(message: Message) -> CommittedTransaction:
+    changes = [
+        Change(
+            key=each["key"],
+            is_deleted=each["deleted"],
+            object=decode_object(each["object"]) if each.get("object") else None,
+            adds={name: int(delta) for name, delta in each["adds"].items()},
+        )
+        for each in message["changes"]
+    ]
+    return CommittedTransaction(message["cursor"], message["time"], message["principal"], changes)

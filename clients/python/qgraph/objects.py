@@ -1,0 +1,68 @@
+"""Objects and their encoding in the HTTP API."""
+
+import base64
+import json
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from .errors import QGraphError
+
+Message = dict[str, Any]
+
+
+class Ref(NamedTuple):
+    """A labelled reference to another object, which need not exist."""
+
+    label: str
+    key: str
+
+
+@dataclass(frozen=True, slots=True)
+class Object:
+    """One version of an object."""
+
+    key: str
+    exists: bool
+    value: bytes
+    refs: tuple[Ref, ...]
+    version: str
+
+    def decode_json(self) -> Any:
+        """Return the decoded value. Raise "not_found" if the object is absent."""
+        return json.loads(require_existence(self).value)
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    """The results of a query. cursor continues it, and is empty after the last page."""
+
+    keys: list[str]
+    objects: list[Object]
+    cursor: str
+
+
+def require_existence(candidate: Object) -> Object:
+    if not candidate.exists:
+        raise QGraphError("not_found", f"key {candidate.key!r} does not exist")
+    return candidate
+
+
+def encode_content(name: str, content: str | bytes) -> Message:
+    if isinstance(content, str):
+        return {name: content}
+    return {name + "Bytes": base64.b64encode(content).decode()}
+
+
+def decode_content(name: str, message: Message) -> bytes:
+    if name in message:
+        return str(message[name]).encode()
+    return base64.b64decode(message.get(name + "Bytes", ""))
+
+
+def encode_json(value: Any) -> str:
+    return json.dumps(value, ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+
+
+def decode_object(message: Message) -> Object:
+    refs = tuple(Ref(ref["label"], ref["key"]) for ref in message["refs"])
+    return Object(message["key"], message["exists"], decode_content("value", message), refs, message["version"])

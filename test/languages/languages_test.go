@@ -1,0 +1,110 @@
+// Package languages tests the Python client and the Java example against real clusters.
+package languages
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dalmoor-freight/qgraph/internal/admin/devcluster"
+	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
+)
+
+const gsonPath = "/usr/share/java/gson.jar"
+
+var threeServers = devcluster.Config{ServerCount: 3, ShardCount: 8, FaultTolerance: 1}
+
+func TestMain(m *testing.M) { clustertest.Main(m, "TestPython") }
+
+// requireProgram skips the test on a machine without a program that .ci/run installs.
+func requireProgram(t *testing.T, name string, arguments ...string) {
+	t.Helper()
+	err := exec.CommandContext(t.Context(), name, arguments...).Run()
+	if err != nil && os.Getenv("CI") != "" {
+		t.Fatalf("%s %v: %v", name, arguments, err)
+	} else if err != nil {
+		t.Skipf("%s %v: %v", name, arguments, err)
+	}
+}
+
+func runQGraph(t *testing.T, local *devcluster.Cluster, arguments ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append(arguments, "--address", local.GetAddresses()[0])...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("qgraph %v: %v\n%s", arguments, err, output)
+	}
+	return strings.TrimSpace(string(output))
+}
+
+func TestPythonClient(t *testing.T) {
+	requireProgram(t, "python3", "-c", "from typing import Self")
+	local := clustertest.Start(t, threeServers)
+	runQGraph(t, local, "changes", "enable")
+	runQGraph(t, local, "function", "deploy", "../e2e/testdata/calls")
+	command := exec.CommandContext(t.Context(), "python3", "-B", "-W", "error", "-m", "unittest", "tests/test_client.py")
+	command.Dir = "../../clients/python"
+	command.Env = append(os.Environ(), "QGRAPH_URLS="+local.GetURL(0)+","+local.GetURL(1)+","+local.GetURL(2))
+	if output, err := command.CombinedOutput(); err != nil || strings.Contains(string(output), "Warning") {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
+func TestJavaExampleReassignsOnceDespiteConflictsAndLostResponses(t *testing.T) {
+	requireProgram(t, "javac", "-version")
+	requireProgram(t, "test", "-f", gsonPath)
+	classDirectory := t.TempDir()
+	compiler := exec.CommandContext(t.Context(), "javac", "-Xlint:all", "-Werror", "-cp", gsonPath, "-d", classDirectory, "../../examples/java/Reassign.java")
+	if output, err := compiler.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	local := clustertest.Start(t, threeServers)
+	runQGraph(t, local, "put", "truck/volvo", `{"loadKg":300}`, "--ref", "depot=depot/1")
+	runQGraph(t, local, "put", "truck/scania", `{"loadKg":0}`)
+
+	// The proxy loses every commit's response, and causes a conflict before the first one.
+	server, _ := url.Parse(local.GetURL(0))
+	forwarder := httputil.NewSingleHostReverseProxy(server)
+	var commitCount atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/v1/commit" {
+			forwarder.ServeHTTP(writer, request)
+			return
+		}
+		if commitCount.Add(1) == 1 {
+			runQGraph(t, local, "patch", "truck/scania", `[{"op":"add","path":"/isReady","value":true}]`)
+		}
+		forwarder.ServeHTTP(httptest.NewRecorder(), request)
+		writer.WriteHeader(http.StatusBadGateway)
+	}))
+	defer proxy.Close()
+
+	var programs errgroup.Group
+	for index, urls := range [][]string{{proxy.URL}, {proxy.URL, local.GetURL(1)}} {
+		key := fmt.Sprint("shipment/", index)
+		runQGraph(t, local, "put", key, fmt.Sprintf(`{"weightKg":%d}`, 100*(index+1)), "--ref", "truck=truck/volvo")
+		programs.Go(func() error {
+			arguments := append([]string{"-cp", gsonPath + ":" + classDirectory, "Reassign", key, "truck/scania"}, urls...)
+			if output, err := exec.CommandContext(t.Context(), "java", arguments...).CombinedOutput(); err != nil {
+				return fmt.Errorf("%w\n%s", err, output)
+			}
+			return nil
+		})
+	}
+	if err := programs.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	const expected = `{"key":"truck/scania","refs":[],"value":"{\"loadKg\":300,\"isReady\":true}"}` + "\n" +
+		`{"key":"truck/volvo","refs":[{"key":"depot/1","label":"depot"}],"value":"{\"loadKg\":0}"}`
+	if trucks := runQGraph(t, local, "scan", "truck/"); trucks != expected {
+		t.Errorf("the trucks are\n%s\nexpected\n%s", trucks, expected)
+	}
+}
