@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -19,7 +20,9 @@ type assignment struct {
 	sets         [][]int   // by shard; ascending
 	weights      []float64 // by shard
 	meanWeight   float64
-	sharedShards [][]int // by pair of servers
+	sharedShards [][]int      // by pair of servers
+	groups       []shardGroup // ascending by members
+	peerRates    []float64    // by peer count; see ratePeer
 }
 
 type serverLoad struct {
@@ -45,6 +48,9 @@ func newAssignment(layout *wire.Layout, shardCount int, cluster Cluster) *assign
 			id: server.Id, zone: zone, isLeaving: leaving[server.Id], isDown: !cluster.isLive(layout, server.Id),
 		})
 		a.sharedShards = append(a.sharedShards, make([]int, len(layout.Servers)))
+	}
+	for peerCount := range len(a.servers) + a.replicaCount {
+		a.peerRates = append(a.peerRates, math.Pow(float64(peerCount+1)/float64(a.peerLimit+1)*1.5, 6))
 	}
 	var totalWeight float64
 	for shard := range shardCount {
@@ -94,7 +100,9 @@ func (a *assignment) computeQuotas(totalWeight float64) {
 // setMembers replaces a shard's replica set.
 func (a *assignment) setMembers(shard int, members []int) {
 	a.countShard(shard, -1)
+	a.removeFromGroup(shard)
 	a.sets[shard] = slices.Sorted(slices.Values(members))
+	a.addToGroup(shard)
 	a.countShard(shard, 1)
 }
 
@@ -145,22 +153,40 @@ func (a *assignment) countSharedPeers(members []int, server int) (count int) {
 // shardGroup is the shards that have one replica set.
 type shardGroup struct {
 	members []int
-	shards  []int
+	shards  []int // ascending
 }
 
-// groupShards returns the shards grouped by replica set.
-func (a *assignment) groupShards() []shardGroup {
-	shards := make([]int, len(a.sets))
-	for shard := range shards {
-		shards[shard] = shard
+func (a *assignment) findGroup(shard int) (index int, found bool) {
+	return slices.BinarySearchFunc(a.groups, a.sets[shard], func(group shardGroup, members []int) int { return slices.Compare(group.members, members) })
+}
+
+func (a *assignment) addToGroup(shard int) {
+	index, found := a.findGroup(shard)
+	if !found {
+		a.groups = slices.Insert(a.groups, index, shardGroup{members: a.sets[shard]})
 	}
-	slices.SortStableFunc(shards, func(x, y int) int { return slices.Compare(a.sets[x], a.sets[y]) })
-	var groups []shardGroup
-	for start, end := 0, 1; start < len(shards); end++ {
-		if end == len(shards) || !slices.Equal(a.sets[shards[end]], a.sets[shards[start]]) {
-			groups = append(groups, shardGroup{members: a.sets[shards[start]], shards: shards[start:end]})
-			start = end
-		}
+	group := &a.groups[index]
+	position, _ := slices.BinarySearch(group.shards, shard)
+	group.shards = slices.Insert(group.shards, position, shard)
+}
+
+func (a *assignment) removeFromGroup(shard int) {
+	index, found := a.findGroup(shard)
+	if !found { // it has no members yet
+		return
+	}
+	group := &a.groups[index]
+	position, _ := slices.BinarySearch(group.shards, shard)
+	if group.shards = slices.Delete(group.shards, position, position+1); len(group.shards) == 0 {
+		a.groups = slices.Delete(a.groups, index, index+1)
+	}
+}
+
+// groupShards returns a copy of the groups, which transfers do not change.
+func (a *assignment) groupShards() []shardGroup {
+	groups := slices.Clone(a.groups)
+	for index := range groups {
+		groups[index].shards = slices.Clone(groups[index].shards)
 	}
 	return groups
 }

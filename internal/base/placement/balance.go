@@ -54,9 +54,10 @@ func (a *assignment) isBalanced(tolerance float64) bool {
 	return true
 }
 
-// takeShards returns the first shards of group that fit in weightLimit, and their weight. It leaves
+// takeShards returns the first shards of group that fit in weightLimit, in the memory of buffer, and their weight. It leaves
 // the receiver room for other replica sets, so that its load spreads when it fails.
-func (a *assignment) takeShards(group shardGroup, receiver int, weightLimit float64) (shards []int, weight float64) {
+func (a *assignment) takeShards(group shardGroup, receiver int, weightLimit float64, buffer []int) (shards []int, weight float64) {
+	shards = buffer[:0]
 	setLimit := a.servers[receiver].quota/setsPerServer + a.meanWeight
 	for _, shard := range group.shards {
 		if next := weight + a.weights[shard]; next <= weightLimit && (next <= setLimit || weight == 0) {
@@ -89,9 +90,7 @@ func (a *assignment) computePeerCost(members []int, donor, receiver, shardCount 
 }
 
 // ratePeer returns the cost of one more peer for a server that has peerCount.
-func (a *assignment) ratePeer(peerCount int) float64 {
-	return math.Pow(float64(peerCount+1)/float64(a.peerLimit+1)*1.5, 6)
-}
+func (a *assignment) ratePeer(peerCount int) float64 { return a.peerRates[peerCount] }
 
 // balanceLoad moves replicas until each load is within tolerance of its quota, or no move helps.
 // Every transfer lowers the sum of the squared excesses, so it ends.
@@ -131,19 +130,21 @@ func (a *assignment) runBalancingPass(tolerance float64) (hasMoved bool) {
 
 // findBalancingTransfer returns the best transfer to or from server. Its score is 0 if there is none.
 func (a *assignment) findBalancingTransfer(server int, isReceiver []bool, tolerance float64) (best transfer) {
+	var shards []int
 	consider := func(group shardGroup, donor, receiver int) {
 		surplus, deficit := a.computeExcess(donor), -a.computeExcess(receiver)
 		if surplus <= 0 || deficit <= 0 || !isReceiver[receiver] || isReceiver[donor] || !a.canJoin(group.members, donor, receiver) {
 			return
 		}
 		weightLimit := min(surplus+a.computeSlack(donor, tolerance), deficit+a.computeSlack(receiver, tolerance), (surplus+deficit+a.meanWeight/2)/2)
-		shards, weight := a.takeShards(group, receiver, weightLimit)
+		var weight float64
+		shards, weight = a.takeShards(group, receiver, weightLimit, shards)
 		gain := weight * (surplus + deficit - weight - a.meanWeight/100)
 		if score := gain / a.computePeerCost(group.members, donor, receiver, len(shards)); score > best.score {
-			best = transfer{shards: shards, donor: donor, receiver: receiver, score: score}
+			best = transfer{shards: slices.Clone(shards), donor: donor, receiver: receiver, score: score}
 		}
 	}
-	for _, group := range a.groupShards() {
+	for _, group := range a.groups {
 		switch {
 		case a.computeExcess(server) < 0:
 			for _, donor := range group.members {
@@ -187,7 +188,7 @@ func (a *assignment) findEviction(group shardGroup) (best transfer) {
 			continue
 		}
 		room := a.computeSlack(receiver, a.computeGoalTolerance()) - a.computeExcess(receiver)
-		shards, weight := a.takeShards(group, receiver, room)
+		shards, weight := a.takeShards(group, receiver, room, nil)
 		score := weight * room / a.computePeerCost(group.members, donor, receiver, len(shards))
 		if len(shards) == 0 { // negative, so chosen only if no receiver has room
 			shards, score = group.shards[:1], room-a.weights[group.shards[0]]

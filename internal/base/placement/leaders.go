@@ -66,8 +66,9 @@ func (a *assignment) chooseLeaders(current []*wire.ReplicaSet, evensCounts bool)
 	}
 	for hasMoved := evensCounts; hasMoved; {
 		hasMoved = false
+		stuckCounts := make([]int, len(a.servers))
 		for server := range a.servers {
-			hasMoved = a.shedLeadership(ledShards, server) || hasMoved
+			hasMoved = len(ledShards[server]) > stuckCounts[server] && a.shedLeadership(ledShards, server, stuckCounts) || hasMoved
 		}
 	}
 	for server, shards := range ledShards {
@@ -79,29 +80,35 @@ func (a *assignment) chooseLeaders(current []*wire.ReplicaSet, evensCounts bool)
 }
 
 // shedLeadership looks for the shortest chain of leadership transfers from source to a server that leads at
-// least two shards fewer, and applies it.
-func (a *assignment) shedLeadership(ledShards [][]int, source int) bool {
+// least two shards fewer, and applies it. If there is none, no server that it has reached has one either while it leads
+// at most as many shards as source. stuckCounts records that number, by server.
+func (a *assignment) shedLeadership(ledShards [][]int, source int, stuckCounts []int) bool {
 	type leadershipTransfer struct{ from, shard int }
-	reachedBy := map[int]leadershipTransfer{source: {}}
-	for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
-		server := queue[0]
+	reachedBy, isReached := make([]leadershipTransfer, len(a.servers)), make([]bool, len(a.servers))
+	isReached[source] = true
+	reached := []int{source}
+	for index := 0; index < len(reached); index++ {
+		server := reached[index]
 		if len(ledShards[server])+2 <= len(ledShards[source]) {
 			for ; server != source; server = reachedBy[server].from {
 				step := reachedBy[server]
-				index := slices.Index(ledShards[step.from], step.shard)
-				ledShards[step.from] = slices.Delete(ledShards[step.from], index, index+1)
+				position := slices.Index(ledShards[step.from], step.shard)
+				ledShards[step.from] = slices.Delete(ledShards[step.from], position, position+1)
 				ledShards[server] = append(ledShards[server], step.shard)
 			}
 			return true
 		}
 		for _, shard := range ledShards[server] {
 			for _, member := range a.sets[shard] {
-				if _, isReached := reachedBy[member]; !isReached && !a.servers[member].isLeaving {
-					reachedBy[member] = leadershipTransfer{from: server, shard: shard}
-					queue = append(queue, member)
+				if !isReached[member] && !a.servers[member].isLeaving {
+					isReached[member], reachedBy[member] = true, leadershipTransfer{from: server, shard: shard}
+					reached = append(reached, member)
 				}
 			}
 		}
+	}
+	for _, server := range reached {
+		stuckCounts[server] = max(stuckCounts[server], len(ledShards[source]))
 	}
 	return false
 }
