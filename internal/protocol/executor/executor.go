@@ -40,9 +40,10 @@ type Set struct {
 	Process *nodestate.State
 	Links   *link.Table
 
-	indexes  []uint8 // by shard
-	isForked bool
-	deferred []func()
+	privateLinks []*link.Table // of the executors
+	indexes      []uint8       // by shard
+	isForked     bool
+	deferred     []func()
 }
 
 // NewSet returns executorCount executors, between 1 and 256.
@@ -51,6 +52,7 @@ func NewSet(state *nodestate.State, links *link.Table, executorCount int) *Set {
 	for index := range executorCount {
 		private := state.NewCopy(index)
 		s.Executors = append(s.Executors, &Executor{Process: state, Links: links, privateProcess: private, privateLinks: link.NewTable(private, nil)})
+		s.privateLinks = append(s.privateLinks, s.Executors[index].privateLinks)
 	}
 	return s
 }
@@ -86,9 +88,9 @@ func (s *Set) RunExclusively(function func()) {
 // Fork gives each executor a private copy of the time and of the links' health.
 func (s *Set) Fork() {
 	s.isForked = true
+	s.Links.UpdateCopies(s.privateLinks)
 	for _, l := range s.Executors {
 		l.privateProcess.UpdateCopy(s.Process)
-		l.privateLinks.UpdateCopy(s.Links)
 		l.Process, l.Links = l.privateProcess, l.privateLinks
 	}
 }

@@ -15,7 +15,7 @@ func (t *Table) GetSyncedTimeLimit(server uint32) committime.Time {
 func (t *Table) SetSyncedTimeLimit(limit committime.Time) {
 	own := t.get(t.process.Server)
 	if own.syncedTimeLimit < min(limit, t.process.CommitClock.GetHighestTime()) {
-		for _, l := range t.links {
+		for _, l := range t.active {
 			if l != own && l.isReplicationPeer && l.isAlive() {
 				t.openBatch(l)
 			}

@@ -134,7 +134,7 @@ func (t *Table) Tick() {
 	t.tickLag = health.SmoothTickLag(t.tickLag, now-t.lastTick, t.monitor.Tick(now, TickInterval))
 	t.lastTick = now
 	t.updatePosition()
-	for _, l := range t.links {
+	for _, l := range t.active {
 		if l.server == t.process.Server {
 			continue
 		}
@@ -151,6 +151,7 @@ func (t *Table) Tick() {
 		}
 	}
 	t.updateUnresponsiveServers()
+	t.deactivateLinks()
 }
 
 // probe pings the server. One that has left the layout cannot answer, and is suspected in the same time.
@@ -225,11 +226,11 @@ func (t *Table) SetDegraded(isDegraded bool) {
 
 // SetReplicationPeers names the servers that are monitored even when no work is in flight.
 func (t *Table) SetReplicationPeers(servers []uint32) {
-	for _, l := range t.links {
+	for _, l := range t.active {
 		l.isReplicationPeer = false
 	}
 	for _, server := range servers {
-		t.get(server).isReplicationPeer = true
+		t.activate(server).isReplicationPeer = true
 	}
 }
 
@@ -238,7 +239,7 @@ func (t *Table) IsReplicationPeer(server uint32) bool { return t.get(server).isR
 
 // ExpectReply reports that a request to server is still unanswered, so that it is pinged, and
 // suspected if it stays silent.
-func (t *Table) ExpectReply(server uint32) { t.get(server).expectReply(t.process.Now) }
+func (t *Table) ExpectReply(server uint32) { t.activate(server).expectReply(t.process.Now) }
 
 // IsResponsive reports whether server is a good choice for work that any server can do.
 func (t *Table) IsResponsive(server uint32) bool {

@@ -21,7 +21,7 @@ func (t *Table) PlanTick(isIdle bool) (skipsUntil time.Duration) {
 		return (l.accrual.HasProbe() || l.isSuspected()) && t.process.Layout.FindServer(l.server) != nil
 	}
 	t.isIdle = isIdle
-	if isIdle && !slices.ContainsFunc(t.links, needsTicks) {
+	if isIdle && !slices.ContainsFunc(t.active, needsTicks) {
 		skipsUntil = t.lastTick + timeouts.Stall
 	}
 	t.monitor.RescheduleTick(t.process.Now, max(skipsUntil, t.lastTick+TickInterval))

@@ -40,6 +40,8 @@ type link struct {
 	causes        causeSet
 	deferredUntil time.Duration // when outgoing must go although nothing in it is urgent; or 0
 
+	isActive, isUncopied bool // it is in those lists of its Table
+
 	sentSequence     uint64
 	receivedSequence uint64
 	// incarnations has the current process of the server and the last few others, newest first.
@@ -63,6 +65,8 @@ type Table struct {
 	process    *nodestate.State
 	observer   Observer
 	links      []*link // by server ID
+	active     []*link // see active.go
+	uncopied   []*link // have become inactive since the last UpdateCopies
 	unflushed  []*link
 	epoch      uint64 // see wire.Marker
 	localBatch *wire.PeerBatch
@@ -85,7 +89,7 @@ type Table struct {
 // NewTable returns the links of a process.
 func NewTable(state *nodestate.State, observer Observer) *Table {
 	t := &Table{process: state, observer: observer, round: 1}
-	t.get(state.Server).incarnation = state.Incarnation
+	t.activate(state.Server).incarnation = state.Incarnation
 	return t
 }
 
@@ -115,7 +119,7 @@ func (t *Table) sendDeferred(server uint32, timeout time.Duration) *wire.PeerBat
 		return t.Send(server)
 	}
 	t.countMessage(server)
-	l := t.get(server)
+	l := t.activate(server)
 	l.limitDeferral(t.process.Now + timeout)
 	return l.getOutgoing()
 }
@@ -129,7 +133,7 @@ func (l *link) limitDeferral(deadline time.Duration) {
 
 // SendRequest is Send for a message that has a reply: the server is suspected if it stays silent.
 func (t *Table) SendRequest(server uint32) *wire.PeerBatch {
-	t.get(server).expectReply(t.process.Now)
+	t.ExpectReply(server)
 	return t.Send(server)
 }
 
@@ -157,6 +161,7 @@ func (l *link) getOutgoing() *wire.PeerBatch {
 func (t *Table) openBatch(l *link) *wire.PeerBatch {
 	if !l.isUnflushed {
 		l.isUnflushed = true
+		t.markActive(l)
 		t.unflushed = append(t.unflushed, l)
 	}
 	return l.getOutgoing()
@@ -223,7 +228,7 @@ func (t *Table) Flush(send func(server uint32, batch *wire.PeerBatch)) {
 // Receive processes the header of batch, and reports whether its messages may be handled. relay
 // is the server that has passed it on, or 0.
 func (t *Table) Receive(from, relay uint32, batch *wire.PeerBatch) bool {
-	l := t.get(from)
+	l := t.activate(from)
 	if batch.PathProbe {
 		l.hasHeardProbe = true
 		t.openBatch(l)
@@ -284,7 +289,7 @@ func (t *Table) IsRoutine(from uint32, batch *wire.PeerBatch) bool {
 // HandleReset reports that the connection to server broke or was refused. A link that works through
 // a relay does not use that connection.
 func (t *Table) HandleReset(server uint32) {
-	if l := t.get(server); !l.isBroken && server != t.process.Server && (l.relay == 0 || !l.isAlive()) {
+	if l := t.activate(server); !l.isBroken && server != t.process.Server && (l.relay == 0 || !l.isAlive()) {
 		l.isBroken = true
 		t.reportChange(l, true)
 	}

@@ -6,11 +6,22 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// UpdateCopy makes t, which has nothing to send, a copy of the health of original's links. An executor
-// collects its messages in such a copy while it runs in parallel with others.
-func (t *Table) UpdateCopy(original *Table) {
-	t.round, t.isDegraded = original.round, original.isDegraded
-	for _, source := range original.links {
+// UpdateCopies makes each of copies, which have nothing to send, a copy of the health of t's links. An executor
+// collects its messages in such a copy while it runs in parallel with others. Every call takes the same copies.
+func (t *Table) UpdateCopies(copies []*Table) {
+	for _, copied := range copies {
+		copied.round, copied.isDegraded = t.round, t.isDegraded
+		copied.copyLinks(t.active)
+		copied.copyLinks(t.uncopied)
+	}
+	for _, l := range t.uncopied {
+		l.isUncopied = false
+	}
+	t.uncopied = t.uncopied[:0]
+}
+
+func (t *Table) copyLinks(sources []*link) {
+	for _, source := range sources {
 		l := t.get(source.server)
 		l.incarnation, l.echoedRound, l.detector = source.incarnation, source.echoedRound, source.detector
 		l.syncedTimeLimit = source.syncedTimeLimit
@@ -19,11 +30,12 @@ func (t *Table) UpdateCopy(original *Table) {
 
 // Merge moves the messages of a copy behind those of t.
 func (t *Table) Merge(copied *Table) {
-	for _, source := range copied.links {
+	for _, source := range copied.active {
+		l := t.activate(source.server)
+		source.isActive = false
 		if !source.isUnflushed && source.deferredUntil == 0 {
 			continue
 		}
-		l := t.get(source.server)
 		if source.isUnflushed {
 			t.openBatch(l)
 		}
@@ -35,7 +47,7 @@ func (t *Table) Merge(copied *Table) {
 		mergeBatch(l.getOutgoing(), source.outgoing)
 		source.clearOutgoing()
 	}
-	copied.unflushed = copied.unflushed[:0]
+	copied.active, copied.unflushed = copied.active[:0], copied.unflushed[:0]
 }
 
 func mergeBatch(target, source *wire.PeerBatch) {

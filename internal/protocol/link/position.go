@@ -10,7 +10,7 @@ import (
 func (t *Table) updatePosition() {
 	peerCount, confirmedCount := 0, 0
 	t.nearestRoundTrip, t.peerScores = 0, t.peerScores[:0]
-	for _, l := range t.links {
+	for _, l := range t.active {
 		if !l.isReplicationPeer || l.server == t.process.Server {
 			continue
 		}

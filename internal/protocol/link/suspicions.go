@@ -20,7 +20,7 @@ func (t *Table) handleSuspicions(servers []uint32) {
 		if server == t.process.Server || t.process.Layout.FindServer(server) == nil {
 			continue
 		}
-		if l := t.get(server); l.isAlive() {
+		if l := t.activate(server); l.isAlive() {
 			l.accrual.RecordReport()
 			l.level = accrual.Late
 			if !l.accrual.HasProbe() {
@@ -34,7 +34,7 @@ func (t *Table) handleSuspicions(servers []uint32) {
 // updateUnresponsiveServers makes a new list, because batches for clients refer to the last one.
 func (t *Table) updateUnresponsiveServers() {
 	t.unresponsiveServers = nil
-	for _, l := range t.links {
+	for _, l := range t.active {
 		if (l.isBroken || l.isSilent() || l.accrual.IsReported()) && t.process.Layout.FindServer(l.server) != nil {
 			t.unresponsiveServers = append(t.unresponsiveServers, l.server)
 		}
