@@ -19,11 +19,19 @@ func (l *Layout) FindServerByName(name string) *ServerInfo {
 
 // FindServer returns the server with the given ID, or nil.
 func (l *Layout) FindServer(id uint32) *ServerInfo {
-	index, found := slices.BinarySearchFunc(l.Servers, id, func(s *ServerInfo, id uint32) int { return int(s.Id) - int(id) })
-	if !found {
-		return nil
+	if position := l.FindPosition(id); position >= 0 {
+		return l.Servers[position]
 	}
-	return l.Servers[index]
+	return nil
+}
+
+// FindPosition returns the index in Servers of the server with the given ID, or -1.
+func (l *Layout) FindPosition(id uint32) int {
+	position, found := slices.BinarySearchFunc(l.Servers, id, func(s *ServerInfo, id uint32) int { return int(s.Id) - int(id) })
+	if !found {
+		return -1
+	}
+	return position
 }
 
 // IsForgotten reports whether an operator has declared the server lost for good.

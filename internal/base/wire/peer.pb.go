@@ -254,6 +254,7 @@ type PeerBatch struct {
 	ClockUs             uint64                      `protobuf:"varint,81,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`                                       // sent with pings: the sender's monotonic clock; see package process
 	LayoutDigest        uint64                      `protobuf:"fixed64,34,opt,name=layout_digest,json=layoutDigest,proto3" json:"layout_digest,omitempty"`                       // sent with pings and after a change
 	Layout              *Layout                     `protobuf:"bytes,35,opt,name=layout,proto3" json:"layout,omitempty"`
+	LayoutDelta         *LayoutDelta                `protobuf:"bytes,36,opt,name=layout_delta,json=layoutDelta,proto3" json:"layout_delta,omitempty"` // from cluster version 3
 	// Paths; see package link.
 	Relayed            []*RelayedBatch `protobuf:"bytes,60,rep,name=relayed,proto3" json:"relayed,omitempty"`
 	PathProbe          bool            `protobuf:"varint,61,opt,name=path_probe,json=pathProbe,proto3" json:"path_probe,omitempty"` // tests the direct path; the batch is not numbered and has no other field
@@ -608,6 +609,13 @@ func (x *PeerBatch) GetLayout() *Layout {
 	return nil
 }
 
+func (x *PeerBatch) GetLayoutDelta() *LayoutDelta {
+	if x != nil {
+		return x.LayoutDelta
+	}
+	return nil
+}
+
 func (x *PeerBatch) GetRelayed() []*RelayedBatch {
 	if x != nil {
 		return x.Relayed
@@ -685,6 +693,91 @@ func (x *PeerBatch) GetCatchingUp() bool {
 	return false
 }
 
+// LayoutDelta has the differences of a layout from an earlier version.
+type LayoutDelta struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion    uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Changed        *Layout                `protobuf:"bytes,2,opt,name=changed,proto3" json:"changed,omitempty"` // its servers, shards and planned shards are only those that differ
+	RemovedServers []uint32               `protobuf:"varint,3,rep,packed,name=removed_servers,json=removedServers,proto3" json:"removed_servers,omitempty"`
+	Shards         []uint32               `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`                           // parallel to changed.shards
+	PlanShards     []uint32               `protobuf:"varint,5,rep,packed,name=plan_shards,json=planShards,proto3" json:"plan_shards,omitempty"` // parallel to changed.plan.shards
+	PlanLength     uint32                 `protobuf:"varint,6,opt,name=plan_length,json=planLength,proto3" json:"plan_length,omitempty"`        // the number of sets in the whole plan
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LayoutDelta) Reset() {
+	*x = LayoutDelta{}
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayoutDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayoutDelta) ProtoMessage() {}
+
+func (x *LayoutDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayoutDelta.ProtoReflect.Descriptor instead.
+func (*LayoutDelta) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LayoutDelta) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *LayoutDelta) GetChanged() *Layout {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *LayoutDelta) GetRemovedServers() []uint32 {
+	if x != nil {
+		return x.RemovedServers
+	}
+	return nil
+}
+
+func (x *LayoutDelta) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *LayoutDelta) GetPlanShards() []uint32 {
+	if x != nil {
+		return x.PlanShards
+	}
+	return nil
+}
+
+func (x *LayoutDelta) GetPlanLength() uint32 {
+	if x != nil {
+		return x.PlanLength
+	}
+	return 0
+}
+
 // Messages has the frequent messages of a PeerBatch. A server appends each to the encoding as it sends
 // it, and decodes them one at a time in that order, so that none needs memory of its own.
 type Messages struct {
@@ -705,7 +798,7 @@ type Messages struct {
 
 func (x *Messages) Reset() {
 	*x = Messages{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +810,7 @@ func (x *Messages) String() string {
 func (*Messages) ProtoMessage() {}
 
 func (x *Messages) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[1]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +823,7 @@ func (x *Messages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Messages.ProtoReflect.Descriptor instead.
 func (*Messages) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Messages) GetAccepts() []*Accept {
@@ -814,7 +907,7 @@ type Invalidation struct {
 
 func (x *Invalidation) Reset() {
 	*x = Invalidation{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +919,7 @@ func (x *Invalidation) String() string {
 func (*Invalidation) ProtoMessage() {}
 
 func (x *Invalidation) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[2]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +932,7 @@ func (x *Invalidation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invalidation.ProtoReflect.Descriptor instead.
 func (*Invalidation) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Invalidation) GetKeyHash() uint64 {
@@ -868,7 +961,7 @@ type RelayedBatch struct {
 
 func (x *RelayedBatch) Reset() {
 	*x = RelayedBatch{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +973,7 @@ func (x *RelayedBatch) String() string {
 func (*RelayedBatch) ProtoMessage() {}
 
 func (x *RelayedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[3]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +986,7 @@ func (x *RelayedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedBatch.ProtoReflect.Descriptor instead.
 func (*RelayedBatch) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RelayedBatch) GetSource() uint32 {
@@ -937,7 +1030,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1042,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[4]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1055,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Accept) GetShard() uint32 {
@@ -1057,7 +1150,7 @@ type Accepted struct {
 
 func (x *Accepted) Reset() {
 	*x = Accepted{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1162,7 @@ func (x *Accepted) String() string {
 func (*Accepted) ProtoMessage() {}
 
 func (x *Accepted) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[5]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1175,7 @@ func (x *Accepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accepted.ProtoReflect.Descriptor instead.
 func (*Accepted) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Accepted) GetShard() uint32 {
@@ -1148,7 +1241,7 @@ type Election struct {
 
 func (x *Election) Reset() {
 	*x = Election{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1253,7 @@ func (x *Election) String() string {
 func (*Election) ProtoMessage() {}
 
 func (x *Election) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[6]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1266,7 @@ func (x *Election) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Election.ProtoReflect.Descriptor instead.
 func (*Election) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Election) GetShard() uint32 {
@@ -1279,7 +1372,7 @@ type Inheritance struct {
 
 func (x *Inheritance) Reset() {
 	*x = Inheritance{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1384,7 @@ func (x *Inheritance) String() string {
 func (*Inheritance) ProtoMessage() {}
 
 func (x *Inheritance) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[7]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1397,7 @@ func (x *Inheritance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
 func (*Inheritance) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Inheritance) GetStopTime() uint64 {
@@ -1356,7 +1449,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1461,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1474,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -1444,7 +1537,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1549,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1562,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Prepare) GetAttemptTime() uint64 {
@@ -1602,7 +1695,7 @@ type VoteReply struct {
 
 func (x *VoteReply) Reset() {
 	*x = VoteReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1707,7 @@ func (x *VoteReply) String() string {
 func (*VoteReply) ProtoMessage() {}
 
 func (x *VoteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1720,7 @@ func (x *VoteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteReply.ProtoReflect.Descriptor instead.
 func (*VoteReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VoteReply) GetRun() uint64 {
@@ -1712,7 +1805,7 @@ type DecisionRequest struct {
 
 func (x *DecisionRequest) Reset() {
 	*x = DecisionRequest{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1817,7 @@ func (x *DecisionRequest) String() string {
 func (*DecisionRequest) ProtoMessage() {}
 
 func (x *DecisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[11]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1830,7 @@ func (x *DecisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionRequest.ProtoReflect.Descriptor instead.
 func (*DecisionRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DecisionRequest) GetId() uint64 {
@@ -1830,7 +1923,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1935,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[12]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1948,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1946,7 +2039,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2051,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[13]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2064,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardRequest) GetId() uint64 {
@@ -2101,7 +2194,7 @@ type ShardResponse struct {
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2206,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[14]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2219,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardResponse) GetId() uint64 {
@@ -2238,7 +2331,7 @@ type ShardRelease struct {
 
 func (x *ShardRelease) Reset() {
 	*x = ShardRelease{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2343,7 @@ func (x *ShardRelease) String() string {
 func (*ShardRelease) ProtoMessage() {}
 
 func (x *ShardRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[15]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2356,7 @@ func (x *ShardRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRelease.ProtoReflect.Descriptor instead.
 func (*ShardRelease) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardRelease) GetShard() uint32 {
@@ -2299,7 +2392,7 @@ type ForwardedCommit struct {
 
 func (x *ForwardedCommit) Reset() {
 	*x = ForwardedCommit{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2404,7 @@ func (x *ForwardedCommit) String() string {
 func (*ForwardedCommit) ProtoMessage() {}
 
 func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[16]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2417,7 @@ func (x *ForwardedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCommit.ProtoReflect.Descriptor instead.
 func (*ForwardedCommit) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForwardedCommit) GetId() uint64 {
@@ -2368,7 +2461,7 @@ type CheckpointChunk struct {
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2473,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[17]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2486,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckpointChunk) GetShard() uint32 {
@@ -2469,7 +2562,7 @@ type DamageReport struct {
 
 func (x *DamageReport) Reset() {
 	*x = DamageReport{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2574,7 @@ func (x *DamageReport) String() string {
 func (*DamageReport) ProtoMessage() {}
 
 func (x *DamageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[18]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2587,7 @@ func (x *DamageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamageReport.ProtoReflect.Descriptor instead.
 func (*DamageReport) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{18}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DamageReport) GetShards() []uint32 {
@@ -2517,7 +2610,7 @@ type CheckpointReply struct {
 
 func (x *CheckpointReply) Reset() {
 	*x = CheckpointReply{}
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2622,7 @@ func (x *CheckpointReply) String() string {
 func (*CheckpointReply) ProtoMessage() {}
 
 func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[19]
+	mi := &file_qgraph_wire_v1_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2635,7 @@ func (x *CheckpointReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReply.ProtoReflect.Descriptor instead.
 func (*CheckpointReply) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_qgraph_wire_v1_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckpointReply) GetShard() uint32 {
@@ -2584,7 +2677,7 @@ var File_qgraph_wire_v1_peer_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xa3\x14\n" +
+	"\x19qgraph/wire/v1/peer.proto\x12\x0eqgraph.wire.v1\x1a\x1dqgraph/wire/v1/affinity.proto\x1a qgraph/wire/v1/transaction.proto\x1a\x1aqgraph/wire/v1/index.proto\x1a\x1bqgraph/wire/v1/layout.proto\x1a\x19qgraph/wire/v1/call.proto\x1a\x1fqgraph/wire/v1/change_log.proto\x1a\x1bqgraph/wire/v1/client.proto\x1a\x19qgraph/wire/v1/feed.proto\x1a\x19qgraph/wire/v1/lock.proto\x1a\x1dqgraph/wire/v1/snapshot.proto\x1a\x19qgraph/wire/v1/view.proto\x1a\x1aqgraph/wire/v1/watch.proto\"\xe3\x14\n" +
 	"\tPeerBatch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12target_incarnation\x18\x02 \x01(\x06R\x11targetIncarnation\x12\x1a\n" +
@@ -2632,7 +2725,8 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x15uncached_base_version\x18R \x01(\x04R\x13uncachedBaseVersion\x12\x19\n" +
 	"\bclock_us\x18Q \x01(\x04R\aclockUs\x12#\n" +
 	"\rlayout_digest\x18\" \x01(\x06R\flayoutDigest\x12.\n" +
-	"\x06layout\x18# \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x126\n" +
+	"\x06layout\x18# \x01(\v2\x16.qgraph.wire.v1.LayoutR\x06layout\x12>\n" +
+	"\flayout_delta\x18$ \x01(\v2\x1b.qgraph.wire.v1.LayoutDeltaR\vlayoutDelta\x126\n" +
 	"\arelayed\x18< \x03(\v2\x1c.qgraph.wire.v1.RelayedBatchR\arelayed\x12\x1d\n" +
 	"\n" +
 	"path_probe\x18= \x01(\bR\tpathProbe\x12(\n" +
@@ -2645,7 +2739,16 @@ const file_qgraph_wire_v1_peer_proto_rawDesc = "" +
 	"\x12connected_since_ms\x18^ \x01(\x04R\x10connectedSinceMs\x12=\n" +
 	"\vinheritance\x18_ \x01(\v2\x1b.qgraph.wire.v1.InheritanceR\vinheritance\x12\x1f\n" +
 	"\vcatching_up\x18` \x01(\bR\n" +
-	"catchingUpJ\x04\by\x10z\"\x81\x05\n" +
+	"catchingUpJ\x04\by\x10z\"\xe5\x01\n" +
+	"\vLayoutDelta\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x120\n" +
+	"\achanged\x18\x02 \x01(\v2\x16.qgraph.wire.v1.LayoutR\achanged\x12'\n" +
+	"\x0fremoved_servers\x18\x03 \x03(\rR\x0eremovedServers\x12\x16\n" +
+	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x1f\n" +
+	"\vplan_shards\x18\x05 \x03(\rR\n" +
+	"planShards\x12\x1f\n" +
+	"\vplan_length\x18\x06 \x01(\rR\n" +
+	"planLength\"\x81\x05\n" +
 	"\bMessages\x120\n" +
 	"\aaccepts\x18\x01 \x03(\v2\x16.qgraph.wire.v1.AcceptR\aaccepts\x126\n" +
 	"\taccepteds\x18\x02 \x03(\v2\x18.qgraph.wire.v1.AcceptedR\taccepteds\x123\n" +
@@ -2865,130 +2968,133 @@ func file_qgraph_wire_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_qgraph_wire_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_qgraph_wire_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_qgraph_wire_v1_peer_proto_goTypes = []any{
 	(ElectionKind)(0),                // 0: qgraph.wire.v1.ElectionKind
 	(DecisionRequestKind)(0),         // 1: qgraph.wire.v1.DecisionRequestKind
 	(AttemptState)(0),                // 2: qgraph.wire.v1.AttemptState
 	(*PeerBatch)(nil),                // 3: qgraph.wire.v1.PeerBatch
-	(*Messages)(nil),                 // 4: qgraph.wire.v1.Messages
-	(*Invalidation)(nil),             // 5: qgraph.wire.v1.Invalidation
-	(*RelayedBatch)(nil),             // 6: qgraph.wire.v1.RelayedBatch
-	(*Accept)(nil),                   // 7: qgraph.wire.v1.Accept
-	(*Accepted)(nil),                 // 8: qgraph.wire.v1.Accepted
-	(*Election)(nil),                 // 9: qgraph.wire.v1.Election
-	(*Inheritance)(nil),              // 10: qgraph.wire.v1.Inheritance
-	(*Route)(nil),                    // 11: qgraph.wire.v1.Route
-	(*Prepare)(nil),                  // 12: qgraph.wire.v1.Prepare
-	(*VoteReply)(nil),                // 13: qgraph.wire.v1.VoteReply
-	(*DecisionRequest)(nil),          // 14: qgraph.wire.v1.DecisionRequest
-	(*Answer)(nil),                   // 15: qgraph.wire.v1.Answer
-	(*ShardRequest)(nil),             // 16: qgraph.wire.v1.ShardRequest
-	(*ShardResponse)(nil),            // 17: qgraph.wire.v1.ShardResponse
-	(*ShardRelease)(nil),             // 18: qgraph.wire.v1.ShardRelease
-	(*ForwardedCommit)(nil),          // 19: qgraph.wire.v1.ForwardedCommit
-	(*CheckpointChunk)(nil),          // 20: qgraph.wire.v1.CheckpointChunk
-	(*DamageReport)(nil),             // 21: qgraph.wire.v1.DamageReport
-	(*CheckpointReply)(nil),          // 22: qgraph.wire.v1.CheckpointReply
-	(*ForwardedCall)(nil),            // 23: qgraph.wire.v1.ForwardedCall
-	(*Response)(nil),                 // 24: qgraph.wire.v1.Response
-	(*WatchSubscription)(nil),        // 25: qgraph.wire.v1.WatchSubscription
-	(*WatchPush)(nil),                // 26: qgraph.wire.v1.WatchPush
-	(*ForwardedSnapshotRequest)(nil), // 27: qgraph.wire.v1.ForwardedSnapshotRequest
-	(*BarrierRequest)(nil),           // 28: qgraph.wire.v1.BarrierRequest
-	(*BarrierReply)(nil),             // 29: qgraph.wire.v1.BarrierReply
-	(*PeerFeedRequest)(nil),          // 30: qgraph.wire.v1.PeerFeedRequest
-	(*Layout)(nil),                   // 31: qgraph.wire.v1.Layout
-	(*Acknowledge)(nil),              // 32: qgraph.wire.v1.Acknowledge
-	(*Ballot)(nil),                   // 33: qgraph.wire.v1.Ballot
-	(*Configuration)(nil),            // 34: qgraph.wire.v1.Configuration
-	(*Part)(nil),                     // 35: qgraph.wire.v1.Part
-	(*Failure)(nil),                  // 36: qgraph.wire.v1.Failure
-	(*ReadRequest)(nil),              // 37: qgraph.wire.v1.ReadRequest
-	(*ScanRequest)(nil),              // 38: qgraph.wire.v1.ScanRequest
-	(*ShardLock)(nil),                // 39: qgraph.wire.v1.ShardLock
-	(*UsageRequest)(nil),             // 40: qgraph.wire.v1.UsageRequest
-	(*CatalogRequest)(nil),           // 41: qgraph.wire.v1.CatalogRequest
-	(*ShardView)(nil),                // 42: qgraph.wire.v1.ShardView
-	(*Marker)(nil),                   // 43: qgraph.wire.v1.Marker
-	(*Item)(nil),                     // 44: qgraph.wire.v1.Item
-	(*RangeRead)(nil),                // 45: qgraph.wire.v1.RangeRead
-	(*UsageReport)(nil),              // 46: qgraph.wire.v1.UsageReport
-	(*IndexCatalog)(nil),             // 47: qgraph.wire.v1.IndexCatalog
-	(*Redirect)(nil),                 // 48: qgraph.wire.v1.Redirect
-	(*ShardViewResult)(nil),          // 49: qgraph.wire.v1.ShardViewResult
-	(*Release)(nil),                  // 50: qgraph.wire.v1.Release
-	(*Commit)(nil),                   // 51: qgraph.wire.v1.Commit
-	(*ChangeLogEnd)(nil),             // 52: qgraph.wire.v1.ChangeLogEnd
+	(*LayoutDelta)(nil),              // 4: qgraph.wire.v1.LayoutDelta
+	(*Messages)(nil),                 // 5: qgraph.wire.v1.Messages
+	(*Invalidation)(nil),             // 6: qgraph.wire.v1.Invalidation
+	(*RelayedBatch)(nil),             // 7: qgraph.wire.v1.RelayedBatch
+	(*Accept)(nil),                   // 8: qgraph.wire.v1.Accept
+	(*Accepted)(nil),                 // 9: qgraph.wire.v1.Accepted
+	(*Election)(nil),                 // 10: qgraph.wire.v1.Election
+	(*Inheritance)(nil),              // 11: qgraph.wire.v1.Inheritance
+	(*Route)(nil),                    // 12: qgraph.wire.v1.Route
+	(*Prepare)(nil),                  // 13: qgraph.wire.v1.Prepare
+	(*VoteReply)(nil),                // 14: qgraph.wire.v1.VoteReply
+	(*DecisionRequest)(nil),          // 15: qgraph.wire.v1.DecisionRequest
+	(*Answer)(nil),                   // 16: qgraph.wire.v1.Answer
+	(*ShardRequest)(nil),             // 17: qgraph.wire.v1.ShardRequest
+	(*ShardResponse)(nil),            // 18: qgraph.wire.v1.ShardResponse
+	(*ShardRelease)(nil),             // 19: qgraph.wire.v1.ShardRelease
+	(*ForwardedCommit)(nil),          // 20: qgraph.wire.v1.ForwardedCommit
+	(*CheckpointChunk)(nil),          // 21: qgraph.wire.v1.CheckpointChunk
+	(*DamageReport)(nil),             // 22: qgraph.wire.v1.DamageReport
+	(*CheckpointReply)(nil),          // 23: qgraph.wire.v1.CheckpointReply
+	(*ForwardedCall)(nil),            // 24: qgraph.wire.v1.ForwardedCall
+	(*Response)(nil),                 // 25: qgraph.wire.v1.Response
+	(*WatchSubscription)(nil),        // 26: qgraph.wire.v1.WatchSubscription
+	(*WatchPush)(nil),                // 27: qgraph.wire.v1.WatchPush
+	(*ForwardedSnapshotRequest)(nil), // 28: qgraph.wire.v1.ForwardedSnapshotRequest
+	(*BarrierRequest)(nil),           // 29: qgraph.wire.v1.BarrierRequest
+	(*BarrierReply)(nil),             // 30: qgraph.wire.v1.BarrierReply
+	(*PeerFeedRequest)(nil),          // 31: qgraph.wire.v1.PeerFeedRequest
+	(*Layout)(nil),                   // 32: qgraph.wire.v1.Layout
+	(*Acknowledge)(nil),              // 33: qgraph.wire.v1.Acknowledge
+	(*Ballot)(nil),                   // 34: qgraph.wire.v1.Ballot
+	(*Configuration)(nil),            // 35: qgraph.wire.v1.Configuration
+	(*Part)(nil),                     // 36: qgraph.wire.v1.Part
+	(*Failure)(nil),                  // 37: qgraph.wire.v1.Failure
+	(*ReadRequest)(nil),              // 38: qgraph.wire.v1.ReadRequest
+	(*ScanRequest)(nil),              // 39: qgraph.wire.v1.ScanRequest
+	(*ShardLock)(nil),                // 40: qgraph.wire.v1.ShardLock
+	(*UsageRequest)(nil),             // 41: qgraph.wire.v1.UsageRequest
+	(*CatalogRequest)(nil),           // 42: qgraph.wire.v1.CatalogRequest
+	(*ShardView)(nil),                // 43: qgraph.wire.v1.ShardView
+	(*Marker)(nil),                   // 44: qgraph.wire.v1.Marker
+	(*Item)(nil),                     // 45: qgraph.wire.v1.Item
+	(*RangeRead)(nil),                // 46: qgraph.wire.v1.RangeRead
+	(*UsageReport)(nil),              // 47: qgraph.wire.v1.UsageReport
+	(*IndexCatalog)(nil),             // 48: qgraph.wire.v1.IndexCatalog
+	(*Redirect)(nil),                 // 49: qgraph.wire.v1.Redirect
+	(*ShardViewResult)(nil),          // 50: qgraph.wire.v1.ShardViewResult
+	(*Release)(nil),                  // 51: qgraph.wire.v1.Release
+	(*Commit)(nil),                   // 52: qgraph.wire.v1.Commit
+	(*ChangeLogEnd)(nil),             // 53: qgraph.wire.v1.ChangeLogEnd
 }
 var file_qgraph_wire_v1_peer_proto_depIdxs = []int32{
-	9,  // 0: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
-	19, // 1: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
-	23, // 2: qgraph.wire.v1.PeerBatch.forwarded_calls:type_name -> qgraph.wire.v1.ForwardedCall
-	24, // 3: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
-	18, // 4: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
-	11, // 5: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
-	25, // 6: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
-	26, // 7: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
-	27, // 8: qgraph.wire.v1.PeerBatch.snapshot_requests:type_name -> qgraph.wire.v1.ForwardedSnapshotRequest
-	28, // 9: qgraph.wire.v1.PeerBatch.barrier_requests:type_name -> qgraph.wire.v1.BarrierRequest
-	29, // 10: qgraph.wire.v1.PeerBatch.barrier_replies:type_name -> qgraph.wire.v1.BarrierReply
-	30, // 11: qgraph.wire.v1.PeerBatch.feed_requests:type_name -> qgraph.wire.v1.PeerFeedRequest
-	20, // 12: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
-	22, // 13: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
-	21, // 14: qgraph.wire.v1.PeerBatch.damage_report:type_name -> qgraph.wire.v1.DamageReport
-	31, // 15: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
-	6,  // 16: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
-	10, // 17: qgraph.wire.v1.PeerBatch.inheritance:type_name -> qgraph.wire.v1.Inheritance
-	7,  // 18: qgraph.wire.v1.Messages.accepts:type_name -> qgraph.wire.v1.Accept
-	8,  // 19: qgraph.wire.v1.Messages.accepteds:type_name -> qgraph.wire.v1.Accepted
-	12, // 20: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
-	13, // 21: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
-	14, // 22: qgraph.wire.v1.Messages.decision_requests:type_name -> qgraph.wire.v1.DecisionRequest
-	15, // 23: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
-	16, // 24: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
-	17, // 25: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
-	5,  // 26: qgraph.wire.v1.Messages.invalidations:type_name -> qgraph.wire.v1.Invalidation
-	32, // 27: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
-	3,  // 28: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
-	33, // 29: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
-	33, // 30: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
-	0,  // 31: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
-	33, // 32: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
-	33, // 33: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
-	33, // 34: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
-	34, // 35: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
-	35, // 36: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
-	36, // 37: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
-	1,  // 38: qgraph.wire.v1.DecisionRequest.kind:type_name -> qgraph.wire.v1.DecisionRequestKind
-	2,  // 39: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
-	37, // 40: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
-	35, // 41: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
-	38, // 42: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
-	39, // 43: qgraph.wire.v1.ShardRequest.lock:type_name -> qgraph.wire.v1.ShardLock
-	40, // 44: qgraph.wire.v1.ShardRequest.usage:type_name -> qgraph.wire.v1.UsageRequest
-	41, // 45: qgraph.wire.v1.ShardRequest.catalog:type_name -> qgraph.wire.v1.CatalogRequest
-	35, // 46: qgraph.wire.v1.ShardRequest.measure:type_name -> qgraph.wire.v1.Part
-	42, // 47: qgraph.wire.v1.ShardRequest.view:type_name -> qgraph.wire.v1.ShardView
-	43, // 48: qgraph.wire.v1.ShardRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
-	36, // 49: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
-	44, // 50: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
-	45, // 51: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
-	46, // 52: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
-	47, // 53: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
-	44, // 54: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
-	44, // 55: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
-	48, // 56: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
-	49, // 57: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
-	50, // 58: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
-	51, // 59: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
-	33, // 60: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
-	52, // 61: qgraph.wire.v1.CheckpointChunk.changes_end:type_name -> qgraph.wire.v1.ChangeLogEnd
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	10, // 0: qgraph.wire.v1.PeerBatch.elections:type_name -> qgraph.wire.v1.Election
+	20, // 1: qgraph.wire.v1.PeerBatch.forwarded_commits:type_name -> qgraph.wire.v1.ForwardedCommit
+	24, // 2: qgraph.wire.v1.PeerBatch.forwarded_calls:type_name -> qgraph.wire.v1.ForwardedCall
+	25, // 3: qgraph.wire.v1.PeerBatch.forwarded_responses:type_name -> qgraph.wire.v1.Response
+	19, // 4: qgraph.wire.v1.PeerBatch.releases:type_name -> qgraph.wire.v1.ShardRelease
+	12, // 5: qgraph.wire.v1.PeerBatch.routes:type_name -> qgraph.wire.v1.Route
+	26, // 6: qgraph.wire.v1.PeerBatch.watch_subscriptions:type_name -> qgraph.wire.v1.WatchSubscription
+	27, // 7: qgraph.wire.v1.PeerBatch.watch_pushes:type_name -> qgraph.wire.v1.WatchPush
+	28, // 8: qgraph.wire.v1.PeerBatch.snapshot_requests:type_name -> qgraph.wire.v1.ForwardedSnapshotRequest
+	29, // 9: qgraph.wire.v1.PeerBatch.barrier_requests:type_name -> qgraph.wire.v1.BarrierRequest
+	30, // 10: qgraph.wire.v1.PeerBatch.barrier_replies:type_name -> qgraph.wire.v1.BarrierReply
+	31, // 11: qgraph.wire.v1.PeerBatch.feed_requests:type_name -> qgraph.wire.v1.PeerFeedRequest
+	21, // 12: qgraph.wire.v1.PeerBatch.checkpoint_chunks:type_name -> qgraph.wire.v1.CheckpointChunk
+	23, // 13: qgraph.wire.v1.PeerBatch.checkpoint_replies:type_name -> qgraph.wire.v1.CheckpointReply
+	22, // 14: qgraph.wire.v1.PeerBatch.damage_report:type_name -> qgraph.wire.v1.DamageReport
+	32, // 15: qgraph.wire.v1.PeerBatch.layout:type_name -> qgraph.wire.v1.Layout
+	4,  // 16: qgraph.wire.v1.PeerBatch.layout_delta:type_name -> qgraph.wire.v1.LayoutDelta
+	7,  // 17: qgraph.wire.v1.PeerBatch.relayed:type_name -> qgraph.wire.v1.RelayedBatch
+	11, // 18: qgraph.wire.v1.PeerBatch.inheritance:type_name -> qgraph.wire.v1.Inheritance
+	32, // 19: qgraph.wire.v1.LayoutDelta.changed:type_name -> qgraph.wire.v1.Layout
+	8,  // 20: qgraph.wire.v1.Messages.accepts:type_name -> qgraph.wire.v1.Accept
+	9,  // 21: qgraph.wire.v1.Messages.accepteds:type_name -> qgraph.wire.v1.Accepted
+	13, // 22: qgraph.wire.v1.Messages.prepares:type_name -> qgraph.wire.v1.Prepare
+	14, // 23: qgraph.wire.v1.Messages.vote_replies:type_name -> qgraph.wire.v1.VoteReply
+	15, // 24: qgraph.wire.v1.Messages.decision_requests:type_name -> qgraph.wire.v1.DecisionRequest
+	16, // 25: qgraph.wire.v1.Messages.answers:type_name -> qgraph.wire.v1.Answer
+	17, // 26: qgraph.wire.v1.Messages.shard_requests:type_name -> qgraph.wire.v1.ShardRequest
+	18, // 27: qgraph.wire.v1.Messages.shard_responses:type_name -> qgraph.wire.v1.ShardResponse
+	6,  // 28: qgraph.wire.v1.Messages.invalidations:type_name -> qgraph.wire.v1.Invalidation
+	33, // 29: qgraph.wire.v1.Messages.acknowledgements:type_name -> qgraph.wire.v1.Acknowledge
+	3,  // 30: qgraph.wire.v1.RelayedBatch.batch:type_name -> qgraph.wire.v1.PeerBatch
+	34, // 31: qgraph.wire.v1.Accept.previous_ballot:type_name -> qgraph.wire.v1.Ballot
+	34, // 32: qgraph.wire.v1.Accept.entry_ballot:type_name -> qgraph.wire.v1.Ballot
+	0,  // 33: qgraph.wire.v1.Election.kind:type_name -> qgraph.wire.v1.ElectionKind
+	34, // 34: qgraph.wire.v1.Election.ballot:type_name -> qgraph.wire.v1.Ballot
+	34, // 35: qgraph.wire.v1.Election.last_ballot:type_name -> qgraph.wire.v1.Ballot
+	34, // 36: qgraph.wire.v1.Election.promise:type_name -> qgraph.wire.v1.Ballot
+	35, // 37: qgraph.wire.v1.Election.configuration:type_name -> qgraph.wire.v1.Configuration
+	36, // 38: qgraph.wire.v1.Prepare.part:type_name -> qgraph.wire.v1.Part
+	37, // 39: qgraph.wire.v1.VoteReply.failure:type_name -> qgraph.wire.v1.Failure
+	1,  // 40: qgraph.wire.v1.DecisionRequest.kind:type_name -> qgraph.wire.v1.DecisionRequestKind
+	2,  // 41: qgraph.wire.v1.Answer.state:type_name -> qgraph.wire.v1.AttemptState
+	38, // 42: qgraph.wire.v1.ShardRequest.read:type_name -> qgraph.wire.v1.ReadRequest
+	36, // 43: qgraph.wire.v1.ShardRequest.validate:type_name -> qgraph.wire.v1.Part
+	39, // 44: qgraph.wire.v1.ShardRequest.scan:type_name -> qgraph.wire.v1.ScanRequest
+	40, // 45: qgraph.wire.v1.ShardRequest.lock:type_name -> qgraph.wire.v1.ShardLock
+	41, // 46: qgraph.wire.v1.ShardRequest.usage:type_name -> qgraph.wire.v1.UsageRequest
+	42, // 47: qgraph.wire.v1.ShardRequest.catalog:type_name -> qgraph.wire.v1.CatalogRequest
+	36, // 48: qgraph.wire.v1.ShardRequest.measure:type_name -> qgraph.wire.v1.Part
+	43, // 49: qgraph.wire.v1.ShardRequest.view:type_name -> qgraph.wire.v1.ShardView
+	44, // 50: qgraph.wire.v1.ShardRequest.unchanged_since:type_name -> qgraph.wire.v1.Marker
+	37, // 51: qgraph.wire.v1.ShardResponse.failure:type_name -> qgraph.wire.v1.Failure
+	45, // 52: qgraph.wire.v1.ShardResponse.items:type_name -> qgraph.wire.v1.Item
+	46, // 53: qgraph.wire.v1.ShardResponse.range:type_name -> qgraph.wire.v1.RangeRead
+	47, // 54: qgraph.wire.v1.ShardResponse.usage:type_name -> qgraph.wire.v1.UsageReport
+	48, // 55: qgraph.wire.v1.ShardResponse.catalog:type_name -> qgraph.wire.v1.IndexCatalog
+	45, // 56: qgraph.wire.v1.ShardResponse.prepared_items:type_name -> qgraph.wire.v1.Item
+	45, // 57: qgraph.wire.v1.ShardResponse.referents:type_name -> qgraph.wire.v1.Item
+	49, // 58: qgraph.wire.v1.ShardResponse.redirects:type_name -> qgraph.wire.v1.Redirect
+	50, // 59: qgraph.wire.v1.ShardResponse.view:type_name -> qgraph.wire.v1.ShardViewResult
+	51, // 60: qgraph.wire.v1.ShardRelease.release:type_name -> qgraph.wire.v1.Release
+	52, // 61: qgraph.wire.v1.ForwardedCommit.commit:type_name -> qgraph.wire.v1.Commit
+	34, // 62: qgraph.wire.v1.CheckpointChunk.ballot:type_name -> qgraph.wire.v1.Ballot
+	53, // 63: qgraph.wire.v1.CheckpointChunk.changes_end:type_name -> qgraph.wire.v1.ChangeLogEnd
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_peer_proto_init() }
@@ -3008,14 +3114,14 @@ func file_qgraph_wire_v1_peer_proto_init() {
 	file_qgraph_wire_v1_snapshot_proto_init()
 	file_qgraph_wire_v1_view_proto_init()
 	file_qgraph_wire_v1_watch_proto_init()
-	file_qgraph_wire_v1_peer_proto_msgTypes[9].OneofWrappers = []any{}
+	file_qgraph_wire_v1_peer_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_peer_proto_rawDesc), len(file_qgraph_wire_v1_peer_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,7 +17,7 @@ func (n *Node) receiveBatch(from, relay uint32, batch *wire.PeerBatch) {
 		n.env.Stop(fmt.Errorf("another process runs as this server, and server %d hears both", from))
 		return
 	}
-	if !n.links.IsRoutine(from, batch) || batch.Layout != nil {
+	if !n.links.IsRoutine(from, batch) || batch.Layout != nil || batch.LayoutDelta != nil {
 		n.drainInboxes()
 	}
 	if !n.links.Receive(from, relay, batch) {

@@ -7,18 +7,32 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-// layoutGossip spreads the layout. A server announces its digest to all when the layout changes
-// and with each ping, and two servers whose digests differ exchange their layouts.
+// A new layout is announced along a tree, in which each server has this many children.
+const layoutFanOut = 32
+
+// maxLayoutBaseCount is the number of earlier versions from which a server can send a delta.
+const maxLayoutBaseCount = 4
+
+// layoutGossip spreads the layout. A server sends its digest with each ping, and of two servers whose digests differ,
+// the one with the newer layout sends that, or its delta. A change starts such pings.
 type layoutGossip struct {
 	layoutDigest uint64
 	layoutSentAt map[uint32]time.Duration
+	layoutBases  []layoutBase // oldest first
 	// informedIncarnations has, by server and only during a restore, the process known to have this layout.
 	informedIncarnations map[uint32]uint64
-	// announceAt is when to tell every server the digest; 0 if nothing is due.
-	announceAt time.Duration
+	// postponedServers lack the layout, but were sent one a moment ago. They are pinged at announceAt.
+	postponedServers []uint32
+	announceAt       time.Duration
 	// Servers that share no shard exchange nothing when idle, so each server pings all in turn.
 	gossipAt    time.Duration
 	gossipIndex int
+}
+
+// layoutBase is an earlier layout of this process.
+type layoutBase struct {
+	layout *wire.Layout
+	delta  *wire.LayoutDelta // to the current layout; nil until a server needs it
 }
 
 // computeLayoutDigest puts the version in the upper half, so that digests can be ordered by it.
@@ -36,14 +50,15 @@ func (n *Node) GetLayout() *wire.Layout { return n.process.Layout }
 // MergeLayout adopts a newer version or more forgotten servers, and tells the other servers.
 func (n *Node) MergeLayout(layout *wire.Layout) {
 	n.joinExecutors()
-	if n.mergeLayout(layout) {
-		n.pingAllServers()
+	if n.mergeLayout(layout.CloneVT()) {
+		n.pingLayoutChildren(-1)
 	}
 }
 
+// mergeLayout keeps the messages of other.
 func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 	current := n.process.Layout
-	if other.ClusterId != current.ClusterId || len(other.Shards) != len(current.Shards) {
+	if other.GetClusterId() != current.ClusterId || len(other.Shards) != len(current.Shards) {
 		return false
 	}
 	forgotten := slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Forgotten, other.Forgotten))))
@@ -51,16 +66,31 @@ func (n *Node) mergeLayout(other *wire.Layout) (isChanged bool) {
 		return false
 	}
 	if other.Version > current.Version {
+		n.layoutBases = append(slices.Delete(n.layoutBases, 0, len(n.layoutBases)/maxLayoutBaseCount), layoutBase{layout: current})
 		current = other
 	}
-	merged := current.CloneVT()
-	merged.Forgotten = forgotten
+	for index := range n.layoutBases {
+		n.layoutBases[index].delta = nil
+	}
+	merged := current.WithForgotten(forgotten)
 	n.process.Layout = merged
 	n.layoutDigest = computeLayoutDigest(merged)
 	n.informedIncarnations = nil
 	n.env.SaveLayout(merged)
 	n.paxos.HandleLayoutChange()
+	if position := merged.FindPosition(n.process.Server); position >= 0 {
+		n.pingLayoutChildren(position)
+	}
 	return true
+}
+
+// pingLayoutChildren takes a position in the layout, or -1 for the root. The children of a server that is down get the
+// layout with their other pings.
+func (n *Node) pingLayoutChildren(position int) {
+	servers, first := n.process.Layout.Servers, (position+1)*layoutFanOut
+	for _, server := range servers[min(first, len(servers)):min(first+layoutFanOut, len(servers))] {
+		n.links.Ping(server.Id)
+	}
 }
 
 // pingAllServers pings every server, which compares layouts and incarnations with it.
@@ -70,8 +100,7 @@ func (n *Node) pingAllServers() {
 	}
 }
 
-// tickLayout repairs lost announcements. It also repeats a recent one once, for the servers that were
-// sent an earlier layout a moment before.
+// tickLayout repairs lost announcements. It also repeats those that were postponed.
 func (n *Node) tickLayout() {
 	const gossipInterval = time.Second
 	if servers := n.process.Layout.Servers; n.process.Now >= n.gossipAt {
@@ -81,15 +110,20 @@ func (n *Node) tickLayout() {
 		}
 	}
 	if n.announceAt != 0 && n.process.Now >= n.announceAt {
-		n.announceAt = 0
-		n.pingAllServers()
+		for _, server := range n.postponedServers {
+			n.links.Ping(server)
+		}
+		n.announceAt, n.postponedServers = 0, nil
 	}
 }
 
 func (n *Node) handleLayout(from uint32, batch *wire.PeerBatch) {
 	const minSendInterval = 200 * time.Millisecond
 	if batch.Layout != nil {
-		n.mergeLayout(batch.Layout)
+		n.mergeLayout(batch.Layout.CloneVT())
+	}
+	if batch.LayoutDelta != nil {
+		n.mergeLayout(batch.LayoutDelta.CloneVT().Apply(n.process.Layout))
 	}
 	n.confirmRestoreLayout(from, batch)
 	if batch.LayoutDigest == 0 {
@@ -104,12 +138,30 @@ func (n *Node) handleLayout(from uint32, batch *wire.PeerBatch) {
 		n.links.Send(from).LayoutDigest = n.layoutDigest // the other server answers with its layout
 	case wasSent && n.process.Now-sentAt < minSendInterval:
 		n.announceAt = max(n.announceAt, sentAt+minSendInterval)
+		if !slices.Contains(n.postponedServers, from) {
+			n.postponedServers = append(n.postponedServers, from)
+		}
 	default:
 		if n.layoutSentAt == nil {
 			n.layoutSentAt = map[uint32]time.Duration{}
 		}
 		n.layoutSentAt[from] = n.process.Now
-		reply := n.links.Send(from)
-		reply.Layout, reply.LayoutDigest = n.process.Layout, n.layoutDigest
+		n.sendLayout(from, batch.LayoutDigest>>32)
 	}
+}
+
+// sendLayout sends a delta if this process has had knownVersion, which server has.
+func (n *Node) sendLayout(server uint32, knownVersion uint64) {
+	batch, layout := n.links.Send(server), n.process.Layout
+	batch.LayoutDigest = n.layoutDigest
+	index := slices.IndexFunc(n.layoutBases, func(base layoutBase) bool { return base.layout.Version == knownVersion })
+	if index < 0 || !n.layoutBases[index].layout.HasVersion(wire.Version3) {
+		batch.Layout = layout
+		return
+	}
+	base := &n.layoutBases[index]
+	if base.delta == nil {
+		base.delta = wire.NewLayoutDelta(base.layout, layout)
+	}
+	batch.LayoutDelta = base.delta
 }

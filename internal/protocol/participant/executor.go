@@ -40,6 +40,8 @@ type Executor struct {
 	results       resultMeter
 	changeTimes   *watch.ChangeTimes // nil until a live query asks for a page
 
+	unsharedWatermarks []*Shard // see shareWatermarks
+
 	lockEntries lockPool
 	pool        requestPool
 	keptBytes   buffer.Slab // has the clocks and placements of votes, which their objects may outlive

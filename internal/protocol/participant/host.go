@@ -79,7 +79,6 @@ type Host struct {
 
 	gossip              watermarkGossip
 	neededWatermarks    []bool
-	watermarksSharedIn  uint64 // a period
 	watermarksQueriedAt time.Duration
 	isTicking           bool // set by the first Tick
 }
@@ -93,6 +92,7 @@ func NewHost(config Config) *Host {
 		votedVersions:    new(votedVersions),
 		leaderViews:      make([]leaderView, shardCount),
 		neededWatermarks: make([]bool, shardCount),
+		gossip:           watermarkGossip{queuedIn: make([]uint16, shardCount)},
 	}
 	h.Watches = watch.NewPublisher(h.process, h.links, h)
 	h.barrierCoordinator = barrier.NewCoordinator(h.process, h.links, config.Routes, config.BarrierInterval)

@@ -57,6 +57,8 @@ type Shard struct {
 	// mayHaveCounters is set once a counter has been stored. Until then a deletion writes nothing to storage.Counters.
 	mayHaveCounters bool
 
+	hasUnsharedWatermark bool // the shard is in Executor.unsharedWatermarks
+
 	leader *leader
 	digest *wire.Digest // of the last digest entry
 
@@ -133,15 +135,6 @@ func (s *Shard) Apply(index uint64, data []byte) (isApplied bool) {
 	}
 	s.RaiseWatermark(index)
 	return true
-}
-
-// RaiseWatermark takes the chosen index that the state is at. The resolved watermark counts chosen decisions only (S5).
-func (s *Shard) RaiseWatermark(index uint64) {
-	watermark := index
-	if len(s.undecided) > 0 {
-		watermark = s.undecided[0].index - 1
-	}
-	s.executor.watermarks[s.number] = max(s.executor.watermarks[s.number], watermark)
 }
 
 // decodeVote returns a vote that is valid until the next call.

@@ -1,20 +1,55 @@
 package participant
 
-import "github.com/dalmoor-freight/qgraph/internal/base/wire"
+import (
+	"slices"
 
-// shareWatermarks merges the executors' copies of the watermarks, once per round of gossip. A copy that lags only delays forgetting
-// and the pruning of clocks.
-func (h *Host) shareWatermarks() {
-	period := h.process.GetPeriodNumber()
-	if len(h.Executors) == 1 || period == h.watermarksSharedIn {
+	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+)
+
+// RaiseWatermark takes the chosen index that the state is at. The resolved watermark counts chosen decisions only (S5).
+func (s *Shard) RaiseWatermark(index uint64) {
+	watermark, previous := index, s.executor.watermarks[s.number]
+	if len(s.undecided) > 0 {
+		watermark = s.undecided[0].index - 1
+	}
+	if watermark <= previous {
 		return
 	}
-	h.watermarksSharedIn = period
-	for shard, highest := range h.Watermarks {
-		h.Watermarks[shard] = max(highest, h.Executors[h.ExecutorSet.GetIndex(uint32(shard))].watermarks[shard])
+	s.executor.watermarks[s.number] = watermark
+	// Other shards wait only for votes that were undecided, and so have made the watermark lag.
+	if index > previous+1 && !s.hasUnsharedWatermark {
+		s.hasUnsharedWatermark = true
+		s.executor.unsharedWatermarks = append(s.executor.unsharedWatermarks, s)
 	}
-	for _, l := range h.Executors {
-		copy(l.watermarks, h.Watermarks)
+}
+
+// learnWatermark raises every executor's copy. A copy that lags only delays forgetting and the pruning of clocks.
+func (h *Host) learnWatermark(shard uint32, watermark uint64) {
+	h.Watermarks[shard] = max(h.Watermarks[shard], watermark)
+	for _, n := range h.Executors {
+		n.watermarks[shard] = max(n.watermarks[shard], watermark)
+	}
+}
+
+// shareWatermarks passes those of this server's replicas to the other executors, and those of its leaders to the gossip.
+func (h *Host) shareWatermarks() {
+	for _, n := range h.Executors {
+		for _, s := range n.unsharedWatermarks {
+			s.hasUnsharedWatermark = false
+			h.learnWatermark(s.number, n.watermarks[s.number])
+			if s.leader != nil {
+				h.gossip.addOwn(s.number)
+			}
+		}
+		n.unsharedWatermarks = n.unsharedWatermarks[:0]
+	}
+}
+
+func (h *Host) sendWatermarks(server uint32, shards []uint32) {
+	batch := h.links.Send(server)
+	batch.WatermarkShards, batch.Watermarks = append(batch.WatermarkShards, shards...), slices.Grow(batch.Watermarks, len(shards))
+	for _, shard := range shards {
+		batch.Watermarks = append(batch.Watermarks, h.Executors[h.ExecutorSet.GetIndex(shard)].watermarks[shard])
 	}
 }
 
@@ -39,12 +74,17 @@ func (h *Host) queryWatermarks() {
 }
 
 func (h *Host) handleWatermarks(from uint32, batch *wire.PeerBatch) {
-	for _, shard := range batch.WatermarkQueries {
-		reply := h.links.Send(from)
-		reply.WatermarkShards = append(reply.WatermarkShards, shard)
-		reply.Watermarks = append(reply.Watermarks, h.Watermarks[shard])
+	if len(batch.WatermarkQueries)+len(batch.WatermarkShards) == 0 {
+		return
 	}
-	for i, shard := range batch.WatermarkShards {
-		h.Watermarks[shard] = max(h.Watermarks[shard], batch.Watermarks[i])
-	}
+	queries, shards, watermarks := batch.WatermarkQueries, batch.WatermarkShards, batch.Watermarks
+	h.ExecutorSet.RunExclusively(func() {
+		if len(queries) > 0 {
+			h.sendWatermarks(from, queries)
+		}
+		for i, shard := range shards {
+			h.learnWatermark(shard, watermarks[i])
+		}
+		h.forwardWatermarks(from, shards)
+	})
 }
