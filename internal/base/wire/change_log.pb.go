@@ -480,6 +480,8 @@ type ShardChangesRequest struct {
 	After             uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	MaxBytes          uint32                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`                                // exceeded only by the changes of one commit time
 	MayOmitSystemKeys bool                   `protobuf:"varint,4,opt,name=may_omit_system_keys,json=mayOmitSystemKeys,proto3" json:"may_omit_system_keys,omitempty"` // so the expiry of changes with only those does not count in unretained_time
+	Through           uint64                 `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`                                                  // unless it is 0, later changes are not needed
+	Filter            *ChangeFilter          `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`                                                     // from cluster version 3
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -542,11 +544,86 @@ func (x *ShardChangesRequest) GetMayOmitSystemKeys() bool {
 	return false
 }
 
+func (x *ShardChangesRequest) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *ShardChangesRequest) GetFilter() *ChangeFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+// ChangeFilter passes the writes and adds of the keys whose feedcursor.HashKey is in a range, and their attempts' origins.
+type ChangeFilter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstKeyHash  uint32                 `protobuf:"fixed32,1,opt,name=first_key_hash,json=firstKeyHash,proto3" json:"first_key_hash,omitempty"`
+	LastKeyHash   uint32                 `protobuf:"fixed32,2,opt,name=last_key_hash,json=lastKeyHash,proto3" json:"last_key_hash,omitempty"`
+	SinceUs       int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"` // the lowest ChangeOrigin.wall_time_us
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeFilter) Reset() {
+	*x = ChangeFilter{}
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeFilter) ProtoMessage() {}
+
+func (x *ChangeFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeFilter.ProtoReflect.Descriptor instead.
+func (*ChangeFilter) Descriptor() ([]byte, []int) {
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ChangeFilter) GetFirstKeyHash() uint32 {
+	if x != nil {
+		return x.FirstKeyHash
+	}
+	return 0
+}
+
+func (x *ChangeFilter) GetLastKeyHash() uint32 {
+	if x != nil {
+		return x.LastKeyHash
+	}
+	return 0
+}
+
+func (x *ChangeFilter) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
 type ShardChangesResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shards         []*ShardChanges        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`                                        // those that have changes
 	Through        uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`                                     // shards has every change with a time in (after, through]
-	IsTruncated    bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`          // through is below the resolved time, because of max_bytes
+	IsTruncated    bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`          // through is below the resolved time, because of a limit
 	UnretainedTime uint64                 `protobuf:"varint,4,opt,name=unretained_time,json=unretainedTime,proto3" json:"unretained_time,omitempty"` // if this is above after, the fields above are unset
 	HighestTime    uint64                 `protobuf:"varint,5,opt,name=highest_time,json=highestTime,proto3" json:"highest_time,omitempty"`          // at least the time of every commit that was acknowledged before the request
 	SlowestShard   uint32                 `protobuf:"varint,6,opt,name=slowest_shard,json=slowestShard,proto3" json:"slowest_shard,omitempty"`       // has the lowest resolved time
@@ -556,7 +633,7 @@ type ShardChangesResponse struct {
 
 func (x *ShardChangesResponse) Reset() {
 	*x = ShardChangesResponse{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +645,7 @@ func (x *ShardChangesResponse) String() string {
 func (*ShardChangesResponse) ProtoMessage() {}
 
 func (x *ShardChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[8]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +658,7 @@ func (x *ShardChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChangesResponse.ProtoReflect.Descriptor instead.
 func (*ShardChangesResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{8}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardChangesResponse) GetShards() []*ShardChanges {
@@ -636,7 +713,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +725,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[9]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +738,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{9}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardChanges) GetShard() uint32 {
@@ -690,7 +767,7 @@ type ChangeCopyResponse struct {
 
 func (x *ChangeCopyResponse) Reset() {
 	*x = ChangeCopyResponse{}
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +779,7 @@ func (x *ChangeCopyResponse) String() string {
 func (*ChangeCopyResponse) ProtoMessage() {}
 
 func (x *ChangeCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[10]
+	mi := &file_qgraph_wire_v1_change_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +792,7 @@ func (x *ChangeCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopyResponse.ProtoReflect.Descriptor instead.
 func (*ChangeCopyResponse) Descriptor() ([]byte, []int) {
-	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{10}
+	return file_qgraph_wire_v1_change_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeCopyResponse) GetBlocks() []*ChangeBlock {
@@ -777,12 +854,18 @@ const file_qgraph_wire_v1_change_log_proto_rawDesc = "" +
 	"\vChangeRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\x05start\x18\x02 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x05start\x120\n" +
-	"\x03end\x18\x03 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x03end\"\x91\x01\n" +
+	"\x03end\x18\x03 \x01(\v2\x1e.qgraph.wire.v1.ChangePositionR\x03end\"\xe1\x01\n" +
 	"\x13ShardChangesRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12/\n" +
-	"\x14may_omit_system_keys\x18\x04 \x01(\bR\x11mayOmitSystemKeys\"\xfa\x01\n" +
+	"\x14may_omit_system_keys\x18\x04 \x01(\bR\x11mayOmitSystemKeys\x12\x18\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\x124\n" +
+	"\x06filter\x18\x06 \x01(\v2\x1c.qgraph.wire.v1.ChangeFilterR\x06filter\"s\n" +
+	"\fChangeFilter\x12$\n" +
+	"\x0efirst_key_hash\x18\x01 \x01(\aR\ffirstKeyHash\x12\"\n" +
+	"\rlast_key_hash\x18\x02 \x01(\aR\vlastKeyHash\x12\x19\n" +
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\"\xfa\x01\n" +
 	"\x14ShardChangesResponse\x124\n" +
 	"\x06shards\x18\x01 \x03(\v2\x1c.qgraph.wire.v1.ShardChangesR\x06shards\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
@@ -811,7 +894,7 @@ func file_qgraph_wire_v1_change_log_proto_rawDescGZIP() []byte {
 	return file_qgraph_wire_v1_change_log_proto_rawDescData
 }
 
-var file_qgraph_wire_v1_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_qgraph_wire_v1_change_log_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_qgraph_wire_v1_change_log_proto_goTypes = []any{
 	(*LoggedChange)(nil),         // 0: qgraph.wire.v1.LoggedChange
 	(*ChangePosition)(nil),       // 1: qgraph.wire.v1.ChangePosition
@@ -821,27 +904,29 @@ var file_qgraph_wire_v1_change_log_proto_goTypes = []any{
 	(*SegmentHeader)(nil),        // 5: qgraph.wire.v1.SegmentHeader
 	(*ChangeRange)(nil),          // 6: qgraph.wire.v1.ChangeRange
 	(*ShardChangesRequest)(nil),  // 7: qgraph.wire.v1.ShardChangesRequest
-	(*ShardChangesResponse)(nil), // 8: qgraph.wire.v1.ShardChangesResponse
-	(*ShardChanges)(nil),         // 9: qgraph.wire.v1.ShardChanges
-	(*ChangeCopyResponse)(nil),   // 10: qgraph.wire.v1.ChangeCopyResponse
-	(*Write)(nil),                // 11: qgraph.wire.v1.Write
-	(*Add)(nil),                  // 12: qgraph.wire.v1.Add
+	(*ChangeFilter)(nil),         // 8: qgraph.wire.v1.ChangeFilter
+	(*ShardChangesResponse)(nil), // 9: qgraph.wire.v1.ShardChangesResponse
+	(*ShardChanges)(nil),         // 10: qgraph.wire.v1.ShardChanges
+	(*ChangeCopyResponse)(nil),   // 11: qgraph.wire.v1.ChangeCopyResponse
+	(*Write)(nil),                // 12: qgraph.wire.v1.Write
+	(*Add)(nil),                  // 13: qgraph.wire.v1.Add
 }
 var file_qgraph_wire_v1_change_log_proto_depIdxs = []int32{
-	11, // 0: qgraph.wire.v1.LoggedChange.writes:type_name -> qgraph.wire.v1.Write
-	12, // 1: qgraph.wire.v1.LoggedChange.adds:type_name -> qgraph.wire.v1.Add
+	12, // 0: qgraph.wire.v1.LoggedChange.writes:type_name -> qgraph.wire.v1.Write
+	13, // 1: qgraph.wire.v1.LoggedChange.adds:type_name -> qgraph.wire.v1.Add
 	1,  // 2: qgraph.wire.v1.ChangeLogEnd.position:type_name -> qgraph.wire.v1.ChangePosition
 	1,  // 3: qgraph.wire.v1.ChangeBlock.start:type_name -> qgraph.wire.v1.ChangePosition
 	6,  // 4: qgraph.wire.v1.SegmentHeader.ranges:type_name -> qgraph.wire.v1.ChangeRange
 	1,  // 5: qgraph.wire.v1.ChangeRange.start:type_name -> qgraph.wire.v1.ChangePosition
 	1,  // 6: qgraph.wire.v1.ChangeRange.end:type_name -> qgraph.wire.v1.ChangePosition
-	9,  // 7: qgraph.wire.v1.ShardChangesResponse.shards:type_name -> qgraph.wire.v1.ShardChanges
-	4,  // 8: qgraph.wire.v1.ChangeCopyResponse.blocks:type_name -> qgraph.wire.v1.ChangeBlock
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 7: qgraph.wire.v1.ShardChangesRequest.filter:type_name -> qgraph.wire.v1.ChangeFilter
+	10, // 8: qgraph.wire.v1.ShardChangesResponse.shards:type_name -> qgraph.wire.v1.ShardChanges
+	4,  // 9: qgraph.wire.v1.ChangeCopyResponse.blocks:type_name -> qgraph.wire.v1.ChangeBlock
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_qgraph_wire_v1_change_log_proto_init() }
@@ -856,7 +941,7 @@ func file_qgraph_wire_v1_change_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qgraph_wire_v1_change_log_proto_rawDesc), len(file_qgraph_wire_v1_change_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,10 +12,11 @@ import (
 
 // Limits of the change feed.
 const (
-	MaxFeedPrefixes  = 64
-	MaxFeedWait      = 20 * time.Second
-	MaxLease         = time.Hour
-	MaxConsumerCount = 256
+	MaxFeedPrefixes   = 64
+	MaxFeedPartitions = 256
+	MaxFeedWait       = 20 * time.Second
+	MaxLease          = time.Hour
+	MaxConsumerCount  = 256
 
 	DefaultLease          = 30 * time.Second
 	DefaultReceiveLimit   = 100
@@ -27,8 +28,8 @@ const (
 	MinRetentionBytes = 1 << 20
 )
 
-// maxFeedRequestBytes bounds what a waiting request holds. It has room for MaxFeedPrefixes of the longest prefixes.
-const maxFeedRequestBytes = 2 * MaxFeedPrefixes * keyspace.MaxKeyBytes
+// maxFeedRequestBytes bounds what a waiting request holds. It has room for MaxFeedPrefixes of the longest prefixes, and as many excluded ones.
+const maxFeedRequestBytes = 3 * MaxFeedPrefixes * keyspace.MaxKeyBytes
 
 // AnonymousPrincipal is the name of every client of a cluster that runs without TLS.
 const AnonymousPrincipal = "-"
@@ -43,6 +44,26 @@ func (r *FeedRequest) GetConsumerName() string {
 // GetWait returns how long r may wait for a transaction.
 func (r *FeedRequest) GetWait() time.Duration {
 	return min(time.Duration(max(r.Read.GetWaitMs(), r.Receive.GetWaitMs()))*time.Millisecond, MaxFeedWait)
+}
+
+// NeedsVersion3 reports whether r has a field that a server of cluster version 2 would ignore.
+func (r *FeedRequest) NeedsVersion3() bool {
+	read := r.Read
+	return read.GetPartitionCount() > 1 || read.GetThrough() != "" || len(read.GetExcludedPrefixes()) > 0 || read.GetKey() != "" || read.GetSinceUs() != 0
+}
+
+// FeedNeedsVersion3 refuses a request for which NeedsVersion3 is true.
+var FeedNeedsVersion3 = &Failure{
+	Code: Code_CODE_INVALID, Message: "partitions and the selection of changes by key, time or excluded prefix need cluster version 3; finish the upgrade first",
+}
+
+func (c *checker) checkFeedRead(read *ReadFeedRequest) {
+	c.checkLimit("count of partitions", int(read.PartitionCount), MaxFeedPartitions)
+	c.require(read.PartitionIndex < max(read.PartitionCount, 1), "index of the partition must be below the count of partitions")
+	c.checkLimit("key size in bytes", len(read.Key), keyspace.MaxKeyBytes)
+	c.require(utf8.ValidString(read.Key) && !strings.HasPrefix(read.Key, keyspace.SystemPrefix), "key is not valid UTF-8, or starts with a zero byte")
+	c.require(read.Key == "" || read.PartitionCount <= 1, "a read of one key's changes cannot have partitions")
+	c.require(read.SinceUs >= 0, "time of the first change is before 1970")
 }
 
 func (c *checker) checkFeed(request *FeedRequest) {
@@ -66,11 +87,14 @@ func (c *checker) checkFeed(request *FeedRequest) {
 		renewsByReceipt := settle.Settlement == Settlement_SETTLEMENT_RENEW && settle.Receipt != 0
 		c.require(settle.Lease != 0 || settle.Settlement == Settlement_SETTLEMENT_RELEASE || renewsByReceipt, "settle request names no lease")
 	}
+	if request.Read != nil {
+		c.checkFeedRead(request.Read)
+	}
 	c.checkLimit("feed request size in bytes", request.SizeVT(), maxFeedRequestBytes)
 	c.checkLimit("lease in milliseconds", int(request.Receive.GetLeaseMs()), int(MaxLease.Milliseconds()))
 	consumer := request.PutConsumer.GetConsumer()
 	c.require(len(consumer.GetOwner()) <= 64 && utf8.ValidString(consumer.GetOwner()), "owner is not the name of a principal")
-	for _, prefixes := range [][]string{request.Read.GetPrefixes(), consumer.GetPrefixes()} {
+	for _, prefixes := range [][]string{request.Read.GetPrefixes(), request.Read.GetExcludedPrefixes(), consumer.GetPrefixes()} {
 		c.checkLimit("count of prefixes", len(prefixes), MaxFeedPrefixes)
 		for _, prefix := range prefixes {
 			c.checkLimit("prefix size in bytes", len(prefix), keyspace.MaxKeyBytes)

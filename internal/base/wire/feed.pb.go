@@ -244,7 +244,17 @@ type ReadFeedRequest struct {
 	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`                 // of transactions; 0: as many as fit a page
 	WaitMs   uint32                 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"` // how long to wait for a first transaction
 	// For a backup, with the admin right: whole attempts, with placements, moves and the system keys other than index entries.
-	IsComplete    bool `protobuf:"varint,5,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,5,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The other fields need cluster version 3.
+	// Unless partition_count is 0, only the changes of the keys for which feedcursor.FindPartition returns partition_index.
+	PartitionIndex   uint32   `protobuf:"varint,6,opt,name=partition_index,json=partitionIndex,proto3" json:"partition_index,omitempty"`
+	PartitionCount   uint32   `protobuf:"varint,7,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	Through          string   `protobuf:"bytes,8,opt,name=through,proto3" json:"through,omitempty"` // a cursor at which the read ends; FeedPage.has_more is then false only there
+	ExcludedPrefixes []string `protobuf:"bytes,9,rep,name=excluded_prefixes,json=excludedPrefixes,proto3" json:"excluded_prefixes,omitempty"`
+	Key              string   `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"` // only the changes of this key
+	// Only the transactions with at least this wall_time_us. after may then be empty: the read starts at "earliest", and fails
+	// unless all changes since that time are retained.
+	SinceUs       int64 `protobuf:"varint,11,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +322,48 @@ func (x *ReadFeedRequest) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *ReadFeedRequest) GetPartitionIndex() uint32 {
+	if x != nil {
+		return x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetThrough() string {
+	if x != nil {
+		return x.Through
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetExcludedPrefixes() []string {
+	if x != nil {
+		return x.ExcludedPrefixes
+	}
+	return nil
+}
+
+func (x *ReadFeedRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
 }
 
 // ReceiveRequest leases a consumer's next transactions.
@@ -810,7 +862,8 @@ type FeedResponse struct {
 	IsDeferred  bool                   `protobuf:"varint,6,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`      // with CODE_RETRY: the page exists, but the client has yet to receive earlier responses
 	// Unless it is 0, nothing has changed, because FeedRequest.expected_version is outdated. It is a version that is not.
 	CurrentVersion uint64 `protobuf:"fixed64,7,opt,name=current_version,json=currentVersion,proto3" json:"current_version,omitempty"`
-	Version        uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"` // the table's, after put_consumer, delete_consumer or list_consumers
+	Version        uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                            // the table's, after put_consumer, delete_consumer or list_consumers
+	HasVersion3    bool   `protobuf:"varint,9,opt,name=has_version3,json=hasVersion3,proto3" json:"has_version3,omitempty"` // the server knows the request's fields of that cluster version; an earlier one ignores them
 	// Between servers:
 	ShardChanges  *ShardChangesResponse `protobuf:"bytes,4,opt,name=shard_changes,json=shardChanges,proto3" json:"shard_changes,omitempty"`
 	Copy          *ChangeCopyResponse   `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
@@ -888,6 +941,13 @@ func (x *FeedResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *FeedResponse) GetHasVersion3() bool {
+	if x != nil {
+		return x.HasVersion3
+	}
+	return false
 }
 
 func (x *FeedResponse) GetShardChanges() *ShardChangesResponse {
@@ -1281,14 +1341,21 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"FeedCaller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bis_admin\x18\x02 \x01(\bR\aisAdmin\x12+\n" +
-	"\x11readable_prefixes\x18\x03 \x03(\tR\x10readablePrefixes\"\x93\x01\n" +
+	"\x11readable_prefixes\x18\x03 \x03(\tR\x10readablePrefixes\"\xd9\x02\n" +
 	"\x0fReadFeedRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1f\n" +
 	"\vis_complete\x18\x05 \x01(\bR\n" +
-	"isComplete\"\x90\x01\n" +
+	"isComplete\x12'\n" +
+	"\x0fpartition_index\x18\x06 \x01(\rR\x0epartitionIndex\x12'\n" +
+	"\x0fpartition_count\x18\a \x01(\rR\x0epartitionCount\x12\x18\n" +
+	"\athrough\x18\b \x01(\tR\athrough\x12+\n" +
+	"\x11excluded_prefixes\x18\t \x03(\tR\x10excludedPrefixes\x12\x10\n" +
+	"\x03key\x18\n" +
+	" \x01(\tR\x03key\x12\x19\n" +
+	"\bsince_us\x18\v \x01(\x03R\asinceUs\"\x90\x01\n" +
 	"\x0eReceiveRequest\x12\x1a\n" +
 	"\bconsumer\x18\x01 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x17\n" +
@@ -1334,7 +1401,7 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\tis_backup\x18\x1e \x01(\bR\bisBackup\x12 \n" +
 	"\fmax_lease_ms\x18\n" +
 	" \x01(\rR\n" +
-	"maxLeaseMs\"\xe5\x02\n" +
+	"maxLeaseMs\"\x88\x03\n" +
 	"\fFeedResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x126\n" +
 	"\tconsumers\x18\x02 \x03(\v2\x18.qgraph.wire.v1.ConsumerR\tconsumers\x12\"\n" +
@@ -1342,7 +1409,8 @@ const file_qgraph_wire_v1_feed_proto_rawDesc = "" +
 	"\vis_deferred\x18\x06 \x01(\bR\n" +
 	"isDeferred\x12'\n" +
 	"\x0fcurrent_version\x18\a \x01(\x06R\x0ecurrentVersion\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\x12I\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12!\n" +
+	"\fhas_version3\x18\t \x01(\bR\vhasVersion3\x12I\n" +
 	"\rshard_changes\x18\x04 \x01(\v2$.qgraph.wire.v1.ShardChangesResponseR\fshardChanges\x126\n" +
 	"\x04copy\x18\x05 \x01(\v2\".qgraph.wire.v1.ChangeCopyResponseR\x04copy\"\x98\x01\n" +
 	"\bFeedPage\x12C\n" +

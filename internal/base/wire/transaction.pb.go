@@ -1391,13 +1391,16 @@ func (x *Part) GetOrigin() []byte {
 
 // ChangeOrigin tells when and for whom an attempt ran. Only one part of the attempt has more than the time.
 type ChangeOrigin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WallTimeUs    int64                  `protobuf:"varint,1,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"` // Unix time at the front end; nonzero
-	Principal     string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
-	Members       []*BatchMember         `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	IsIndexOnly   bool                   `protobuf:"varint,4,opt,name=is_index_only,json=isIndexOnly,proto3" json:"is_index_only,omitempty"` // from cluster version 3, alone: the part writes only index entries, and so is no change
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WallTimeUs  int64                  `protobuf:"varint,1,opt,name=wall_time_us,json=wallTimeUs,proto3" json:"wall_time_us,omitempty"` // Unix time at the front end; nonzero
+	Principal   string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	Members     []*BatchMember         `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	IsIndexOnly bool                   `protobuf:"varint,4,opt,name=is_index_only,json=isIndexOnly,proto3" json:"is_index_only,omitempty"` // from cluster version 3, alone: the part writes only index entries, and so is no change
+	// From cluster version 3: the feedcursor.HashKey of the keys that the other parts change, each in 4 big-endian bytes.
+	OtherKeyHashes []byte `protobuf:"bytes,5,opt,name=other_key_hashes,json=otherKeyHashes,proto3" json:"other_key_hashes,omitempty"`
+	ListsOtherKeys bool   `protobuf:"varint,6,opt,name=lists_other_keys,json=listsOtherKeys,proto3" json:"lists_other_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeOrigin) Reset() {
@@ -1454,6 +1457,20 @@ func (x *ChangeOrigin) GetMembers() []*BatchMember {
 func (x *ChangeOrigin) GetIsIndexOnly() bool {
 	if x != nil {
 		return x.IsIndexOnly
+	}
+	return false
+}
+
+func (x *ChangeOrigin) GetOtherKeyHashes() []byte {
+	if x != nil {
+		return x.OtherKeyHashes
+	}
+	return nil
+}
+
+func (x *ChangeOrigin) GetListsOtherKeys() bool {
+	if x != nil {
+		return x.ListsOtherKeys
 	}
 	return false
 }
@@ -2100,13 +2117,15 @@ const file_qgraph_wire_v1_transaction_proto_rawDesc = "" +
 	"\x05calls\x18\x0e \x03(\v2\x1a.qgraph.wire.v1.CallRecordR\x05calls\x12*\n" +
 	"\x0emeasured_bytes\x18\x06 \x01(\x04H\x00R\rmeasuredBytes\x88\x01\x01\x12\x16\n" +
 	"\x06origin\x18\r \x01(\fR\x06originB\x11\n" +
-	"\x0f_measured_bytes\"\xa9\x01\n" +
+	"\x0f_measured_bytes\"\xfd\x01\n" +
 	"\fChangeOrigin\x12 \n" +
 	"\fwall_time_us\x18\x01 \x01(\x03R\n" +
 	"wallTimeUs\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x125\n" +
 	"\amembers\x18\x03 \x03(\v2\x1b.qgraph.wire.v1.BatchMemberR\amembers\x12\"\n" +
-	"\ris_index_only\x18\x04 \x01(\bR\visIndexOnly\"\x83\x01\n" +
+	"\ris_index_only\x18\x04 \x01(\bR\visIndexOnly\x12(\n" +
+	"\x10other_key_hashes\x18\x05 \x01(\fR\x0eotherKeyHashes\x12(\n" +
+	"\x10lists_other_keys\x18\x06 \x01(\bR\x0elistsOtherKeys\"\x83\x01\n" +
 	"\vBatchMember\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12-\n" +
 	"\x06writes\x18\x02 \x03(\v2\x15.qgraph.wire.v1.WriteR\x06writes\x12'\n" +

@@ -462,12 +462,18 @@ func (m *ChangeOrigin) CloneVT() *ChangeOrigin {
 	r.WallTimeUs = m.WallTimeUs
 	r.Principal = m.Principal
 	r.IsIndexOnly = m.IsIndexOnly
+	r.ListsOtherKeys = m.ListsOtherKeys
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*BatchMember, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Members = tmpContainer
+	}
+	if rhs := m.OtherKeyHashes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OtherKeyHashes = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1857,6 +1863,23 @@ func (m *ChangeOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListsOtherKeys {
+		i--
+		if m.ListsOtherKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.OtherKeyHashes) > 0 {
+		i -= len(m.OtherKeyHashes)
+		copy(dAtA[i:], m.OtherKeyHashes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherKeyHashes)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.IsIndexOnly {
 		i--
 		if m.IsIndexOnly {
@@ -3025,6 +3048,13 @@ func (m *ChangeOrigin) SizeVT() (n int) {
 		}
 	}
 	if m.IsIndexOnly {
+		n += 2
+	}
+	l = len(m.OtherKeyHashes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ListsOtherKeys {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6330,6 +6360,57 @@ func (m *ChangeOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsIndexOnly = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherKeyHashes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherKeyHashes = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsOtherKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsOtherKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

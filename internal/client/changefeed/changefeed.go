@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
+	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -50,6 +51,22 @@ func (c Client) ReadPage(ctx context.Context, request *wire.ReadFeedRequest) (*w
 	}
 	response, _, err := c.sendRequest(ctx, &wire.FeedRequest{Read: request})
 	return decodePage(response, err)
+}
+
+// ReadRange passes each page from request.After through request.Through to visit, also an empty one. The ranges of different
+// partitions or times may be read concurrently.
+func (c Client) ReadRange(ctx context.Context, request *wire.ReadFeedRequest, visit func(*wire.FeedPage) error) error {
+	for request = request.CloneVT(); ; {
+		page, err := c.ReadPage(ctx, request)
+		if err != nil {
+			return err
+		}
+		request.After = page.Cursor
+		hasMore := page.HasMore
+		if err := visit(page); err != nil || !hasMore {
+			return err
+		}
+	}
 }
 
 // ReceiveBatch leases a consumer's next transactions, if there are any. It sets request.Receipt if that is 0.
@@ -104,6 +121,20 @@ func (c Client) OutlastOutages(ctx context.Context, call func() error) error {
 	}
 }
 
+// chooseDestination spreads partitions, and the ranges of a feed without them, over the servers. Each has its own, which merges it
+// and reads ahead. A repeated request goes to the session server.
+func chooseDestination(feed *wire.FeedRequest, sessionServer *txn.SessionServer, isRepeated bool) txn.CallOptions {
+	options := txn.CallOptions{ClusterID: sessionServer.ClusterID}
+	switch read := feed.Read; {
+	case isRepeated:
+	case read.GetPartitionCount() > 1:
+		options.LeaderLocation = wire.EncodeLocation(read.PartitionIndex % sessionServer.ShardCount)
+	case read.GetThrough() != "" && read.Key == "":
+		options.LeaderLocation = wire.EncodeLocation(uint32(keyspace.HashKey(read.Through) % uint64(sessionServer.ShardCount)))
+	}
+	return options
+}
+
 func (c Client) sendRequest(ctx context.Context, feed *wire.FeedRequest) (_ *wire.FeedResponse, isRepeated bool, _ error) {
 	request := &wire.Request{Operation: &wire.Request_Feed{Feed: feed}}
 	if failure := wire.CheckRequest(request, 1); failure != nil {
@@ -116,13 +147,15 @@ func (c Client) sendRequest(ctx context.Context, feed *wire.FeedRequest) (_ *wir
 			return nil, isRepeated, err
 		}
 		sentAt := c.Runtime.GetMonotonicTime()
-		response, _, err := c.Runtime.Call(ctx, request, txn.CallOptions{ClusterID: sessionServer.ClusterID})
+		response, _, err := c.Runtime.Call(ctx, request, chooseDestination(feed, sessionServer, isRepeated))
 		failure := response.GetFailure()
 		switch {
 		case errors.Is(err, txn.ErrConnectionLost):
 			failure = &wire.Failure{Code: wire.Code_CODE_RETRY, Message: "the connection to the server was lost"}
 		case err != nil:
 			return nil, isRepeated, err
+		case failure == nil && feed.NeedsVersion3() && !response.Feed.GetHasVersion3():
+			return nil, isRepeated, txn.ConvertFailure(wire.FeedNeedsVersion3)
 		case failure == nil:
 			return response.Feed, isRepeated, nil
 		case failure.Code == wire.Code_CODE_UNAVAILABLE:

@@ -280,8 +280,8 @@ func (c *consumer) readMore() {
 	c.isReading = true
 	var added []*delivery
 	earlier, now := slices.Clone(c.waiting), c.table.Process.Now
-	c.table.fetcher.startRead(c.table.formatCursor(c.readCursor), &read{
-		prefixes: listPrefixes(c.stored), limit: maxWindowLength,
+	c.table.fetchers.getFetcher(nil, false).startRead(c.table.formatCursor(c.readCursor), &read{
+		selection: selection{prefixes: listPrefixes(c.stored)}, limit: maxWindowLength,
 		isPolling:   !slices.ContainsFunc(c.waiting, func(r *receive) bool { return r.deadline <= now && !r.hasSeenEnd }),
 		isAbandoned: func() bool { return c.isClosed },
 		visit: func(selected transaction) {

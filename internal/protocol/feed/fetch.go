@@ -17,11 +17,16 @@ const (
 	minPollInterval       = 20 * time.Millisecond
 	pollIntervalPerServer = 400 * time.Microsecond
 	idlePollFactor        = 4
-	retryInterval         = 50 * time.Millisecond
+	// Every partition polls every leader, so each of n partitions waits the square root of n times as long, up to a limit.
+	minPollShare  = 1.0 / 64
+	retryInterval = 50 * time.Millisecond
 
 	maxStartedFetchCount = 4
 	maxChunkCount        = 256
 	maxChunkLifetime     = 30 * time.Second
+	// A fetch gets at most maxFetchPageCount pages. A fetcher's part of the cache should hold chunksPerShare of its chunks.
+	maxFetchPageCount = 4
+	chunksPerShare    = 6
 )
 
 // chunk has all transactions with a time in (after, through].
@@ -30,14 +35,17 @@ type chunk struct {
 	transactions   []transaction // in the feed's order
 	byteCount      int
 	fetchedAt      time.Duration
+	isTruncated    bool // later changes were already resolved
 }
 
-// fetcher gets the changes of all shards from their leaders. It keeps the recent results, so that the reads of one
+// fetcher gets the changes that pass one filter from the leaders of all shards. It keeps the recent results, so that the reads of one
 // server share their cost.
 type fetcher struct {
 	*environment
-	isComplete   bool     // see wire.ReadFeedRequest
-	chunks       []*chunk // the oldest first
+	set          *fetcherSet
+	filter       *wire.ChangeFilter // nil passes everything
+	isComplete   bool               // see wire.ReadFeedRequest
+	chunks       []*chunk           // the oldest first
 	cachedBytes  int
 	fetches      []*fetch
 	startedCount uint64 // of all fetches so far
@@ -50,9 +58,9 @@ type fetcher struct {
 
 // fetch is one request to every leader.
 type fetch struct {
-	after     committime.Time
-	isPolling bool
-	waiters   []func(*fetch)
+	after, limit committime.Time // see wire.ShardChangesRequest.Through
+	isPolling    bool
+	waiters      []func(*fetch)
 
 	number       uint64 // 0 until it starts
 	startedAt    time.Duration
@@ -76,11 +84,29 @@ func (f *fetcher) findChunk(after committime.Time) (best *chunk) {
 	return best
 }
 
-// requestFetch calls done once a fetch of the changes after the given time has failed, or has cached its chunk.
-func (f *fetcher) requestFetch(after committime.Time, isPolling bool, done func(*fetch)) {
+// readAhead starts the fetch that a reader at after will need next, if that is behind the end of the feed. The fetch then
+// overlaps with the reader's own work.
+func (f *fetcher) readAhead(after, limit committime.Time) {
+	last := f.findChunk(after)
+	if last == nil {
+		index := slices.IndexFunc(f.chunks, func(c *chunk) bool { return c.through == after })
+		if index < 0 {
+			return
+		}
+		last = f.chunks[index]
+	}
+	isNeeded := last.isTruncated && (limit == 0 || last.through < limit) && f.findChunk(last.through) == nil
+	if isNeeded && 2*last.byteCount <= f.set.getShareBytes() && !f.filter.HasOneKey() {
+		f.requestFetch(last.through, limit, false, func(*fetch) {})
+	}
+}
+
+// requestFetch calls done once a fetch of the changes after the given time has failed, or has cached its chunk. Changes after
+// limit are not needed, unless that is 0.
+func (f *fetcher) requestFetch(after, limit committime.Time, isPolling bool, done func(*fetch)) {
 	index := slices.IndexFunc(f.fetches, func(other *fetch) bool { return other.after == after })
 	if index < 0 {
-		index, f.fetches = len(f.fetches), append(f.fetches, &fetch{after: after, isPolling: true})
+		index, f.fetches = len(f.fetches), append(f.fetches, &fetch{after: after, limit: limit, isPolling: true})
 	}
 	joined := f.fetches[index]
 	joined.isPolling, joined.waiters = joined.isPolling && isPolling, append(joined.waiters, done)
@@ -111,9 +137,13 @@ func (f *fetcher) startFetch(started *fetch) {
 		return
 	}
 	started.pendingCount = len(shardsByLeader)
-	maxBytes := max(2*f.PageBytes/len(shardsByLeader), f.PageBytes/8)
+	fetchBytes := min(max(f.set.getShareBytes()/chunksPerShare, f.PageBytes), maxFetchPageCount*f.PageBytes)
+	maxBytes := max(fetchBytes/len(shardsByLeader), f.PageBytes/8)
 	for _, leader := range slices.Sorted(maps.Keys(shardsByLeader)) {
-		request := &wire.ShardChangesRequest{Shards: shardsByLeader[leader], After: started.after, MaxBytes: uint32(maxBytes), MayOmitSystemKeys: !f.isComplete}
+		request := &wire.ShardChangesRequest{
+			Shards: shardsByLeader[leader], After: started.after, Through: started.limit, Filter: f.filter,
+			MaxBytes: uint32(maxBytes), MayOmitSystemKeys: !f.isComplete,
+		}
 		f.SendRequest(leader, &wire.PeerFeedRequest{ShardChanges: request}, 0, f.deferReply(func(response *wire.Response) {
 			f.addResponse(started, leader, response)
 			if started.pendingCount--; started.pendingCount == 0 {
@@ -147,7 +177,7 @@ func (f *fetcher) mergeResponses(started *fetch) {
 		f.finishFetch(started)
 		return
 	}
-	merged, m := &chunk{after: started.after, through: started.through}, merger{clusterID: f.Process.Layout.ClusterId, isComplete: f.isComplete}
+	merged, m := &chunk{after: started.after, through: started.through, isTruncated: started.isTruncated}, merger{clusterID: f.Process.Layout.ClusterId, isComplete: f.isComplete}
 	finish := func() {
 		f.addChunk(merged)
 		f.finishFetch(started)
@@ -165,17 +195,14 @@ func (f *fetcher) mergeResponses(started *fetch) {
 // addChunk never evicts added, which the fetch's waiters need.
 func (f *fetcher) addChunk(added *chunk) {
 	if last := len(f.chunks) - 1; len(added.transactions) == 0 && last >= 0 && f.chunks[last].through == added.after {
-		f.chunks[last].through = added.through
+		f.chunks[last].through, f.chunks[last].isTruncated = added.through, added.isTruncated
 		return
 	}
-	maxBytes := f.CacheBytes
-	if f.isComplete {
-		maxBytes /= 4 // a backup reads each chunk once
-	}
-	for len(f.chunks) >= maxChunkCount || len(f.chunks) > 0 && f.cachedBytes+added.byteCount > maxBytes {
+	if len(f.chunks) >= maxChunkCount {
 		f.dropFirstChunk()
 	}
-	added.fetchedAt = f.Process.Now
+	f.set.makeRoom(added.byteCount)
+	added.fetchedAt, f.set.cachedBytes = f.Process.Now, f.set.cachedBytes+added.byteCount
 	f.chunks, f.cachedBytes = append(f.chunks, added), f.cachedBytes+added.byteCount
 }
 
@@ -185,6 +212,7 @@ func (f *fetcher) finishFetch(finished *fetch) {
 		f.nextRetryAt = f.Process.Now + retryInterval
 	} else if !finished.isTruncated {
 		interval := max(minPollInterval, pollIntervalPerServer*time.Duration(len(f.Process.Layout.Servers)))
+		interval = time.Duration(float64(interval) / math.Sqrt(max(f.filter.GetShare(), minPollShare)))
 		if len(finished.changes) == 0 && finished.through >= finished.highestTime {
 			interval *= idlePollFactor
 		}
@@ -199,6 +227,9 @@ func (f *fetcher) finishFetch(finished *fetch) {
 // dropOldChunks frees the cache of a server that nobody reads from, and keeps it from outliving the retention.
 func (f *fetcher) dropOldChunks() {
 	lifetime := min(maxChunkLifetime, f.Process.ChangeRetention.GetMaxAge())
+	if f.filter.HasOneKey() && len(f.fetches) == 0 {
+		lifetime = 0 // hardly any other read has this key
+	}
 	for len(f.chunks) > 0 && f.Process.Now > f.chunks[0].fetchedAt+lifetime {
 		f.dropFirstChunk()
 	}
@@ -206,5 +237,6 @@ func (f *fetcher) dropOldChunks() {
 
 func (f *fetcher) dropFirstChunk() {
 	f.cachedBytes -= f.chunks[0].byteCount
+	f.set.cachedBytes -= f.chunks[0].byteCount
 	f.chunks = slices.Delete(f.chunks, 0, 1)
 }

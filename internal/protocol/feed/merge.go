@@ -170,19 +170,3 @@ func (m *merger) splitMembers(members []*wire.BatchMember, committed []*wire.Fee
 	}
 	return changes
 }
-
-// selectChanges returns t with only the changes under prefixes. It has no keys if there are none.
-func (t transaction) selectChanges(prefixes []string) transaction {
-	isHidden := func(key string) bool { return !hasAnyPrefix(key, prefixes) }
-	if !slices.ContainsFunc(t.keys, isHidden) {
-		return t
-	}
-	if !slices.ContainsFunc(t.keys, func(key string) bool { return !isHidden(key) }) {
-		return transaction{}
-	}
-	var page wire.FeedPage
-	wire.MustDecode(t.encoded, &page)
-	selected := page.Transactions[0]
-	selected.Changes = slices.DeleteFunc(selected.Changes, func(change *wire.FeedChange) bool { return isHidden(change.Key) })
-	return transaction{t.cursor, slices.DeleteFunc(slices.Clone(t.keys), isHidden), wire.Encode(&page)}
-}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"sort"
@@ -20,19 +21,23 @@ const endOfTime committime.Time = math.MaxInt64
 // read selects the transactions after a cursor, until a limit or the end of the feed. The end is the highest time that a
 // leader knows during the read, so it follows every commit that was acknowledged before.
 type read struct {
-	prefixes []string // none: the read only finds its first cursor
-	limit    int      // 0: none
+	selection // without prefixes, the read only finds its first cursor
+	// through, unless it is zero, ends the read instead of the end of the feed.
+	through feedcursor.Cursor
+	// requiredSinceUs, unless it is 0, is a wall time since which all changes must be retained.
+	requiredSinceUs int64
+	limit           int // 0: none
 	// wait is how long to stay at the end for a first transaction.
 	wait time.Duration
 	// isPolling makes the read return with its first transactions, and share the periodic fetches at the end.
 	isPolling   bool
 	isAbandoned func() bool
-	// visit, unless it is nil, takes each selected transaction instead of page.
+	// visit, unless it is nil, takes each selected transaction instead of encodings.
 	visit func(transaction)
 	done  func(*read, *wire.Failure)
 
 	position         feedcursor.Cursor
-	page             []byte // an encoded wire.FeedPage
+	encodings        [][]byte // of the selected transactions
 	transactionCount int
 	byteCount        int
 	hasMore          bool
@@ -73,37 +78,56 @@ func (r *read) advance() {
 	}
 	isFull := r.keyword == "" && len(r.prefixes) > 0 && r.selectCached()
 	isAtEnd := !isFull && r.keyword == "" && r.endTime != 0 && r.resolvedTime >= r.endTime
+	if r.isBounded() {
+		isAtEnd = r.keyword == "" && r.position.Compare(r.through) >= 0
+	}
 	elapsed := f.Process.Now - r.startedAt
 	isStalled := elapsed >= max(r.wait, stallTimeout) || r.isAbandoned != nil && r.isAbandoned()
 	r.hasMore = !isAtEnd
 	switch {
-	case isFull, r.transactionCount > 0 && (isAtEnd || r.isPolling), isAtEnd && elapsed >= r.wait, isStalled && (isAtEnd || r.hasAdvanced):
+	case isFull, r.transactionCount > 0 && (isAtEnd || r.isPolling), isAtEnd && (elapsed >= r.wait || r.isBounded()), isStalled && (isAtEnd || r.hasAdvanced):
+		if r.hasMore && r.transactionCount > 0 {
+			f.readAhead(r.position.GetCompleteTime(), r.through.Time)
+		}
 		r.done(r, nil)
 	case isStalled:
 		r.done(r, wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "the change feed is stalled: %s", cmp.Or(r.stallCause.GetMessage(), "the leaders answer slowly")))
 	case len(r.prefixes) == 0:
-		f.requestFetch(endOfTime, false, r.handleFetch)
+		f.requestFetch(endOfTime, 0, false, r.handleFetch)
 	default:
-		f.requestFetch(r.position.GetCompleteTime(), r.isPolling && r.keyword == "", r.handleFetch)
+		f.requestFetch(r.position.GetCompleteTime(), r.through.Time, r.isPolling && r.keyword == "", r.handleFetch)
 	}
+}
+
+func (r *read) isBounded() bool { return r.through != feedcursor.Cursor{} }
+
+// encodePage returns an encoded wire.FeedPage with the selected transactions and the other fields of trailer.
+func (r *read) encodePage(trailer *wire.FeedPage) []byte {
+	return bytes.Join(append(r.encodings, wire.Encode(trailer)), nil)
 }
 
 // selectCached moves position through the cached chunks, and reports whether a limit has stopped it.
 func (r *read) selectCached() (isFull bool) {
-	for {
+	for !r.isBounded() || r.position.Compare(r.through) < 0 {
 		c := r.fetcher.findChunk(r.position.GetCompleteTime())
 		if c == nil {
 			return false
 		}
 		first := sort.Search(len(c.transactions), func(i int) bool { return c.transactions[i].cursor.Compare(r.position) > 0 })
-		for _, next := range c.transactions[first:] {
-			if selected := next.selectChanges(r.prefixes); len(selected.keys) > 0 && !r.addTransaction(selected) {
+		end := feedcursor.NewAfter(c.through)
+		if r.isBounded() && r.through.Compare(end) < 0 {
+			end = r.through
+		}
+		for i := first; i < len(c.transactions) && c.transactions[i].cursor.Compare(end) <= 0; i++ {
+			next := &c.transactions[i]
+			if selected := r.selectChanges(next); len(selected.keys) > 0 && !r.addTransaction(selected) {
 				return true
 			}
 			r.position = next.cursor
 		}
-		r.position, r.resolvedTime, r.hasAdvanced = feedcursor.NewAfter(c.through), max(r.resolvedTime, c.through), true
+		r.position, r.resolvedTime, r.hasAdvanced = end, max(r.resolvedTime, c.through), true
 	}
+	return false
 }
 
 // addTransaction reports whether the page had room for selected. An empty page always has.
@@ -115,7 +139,7 @@ func (r *read) addTransaction(selected transaction) bool {
 	if r.visit != nil {
 		r.visit(selected)
 	} else {
-		r.page = append(r.page, selected.encoded...)
+		r.encodings = append(r.encodings, selected.encoded)
 	}
 	return true
 }
@@ -125,6 +149,10 @@ func (r *read) handleFetch(finished *fetch) {
 	switch r.stallCause = finished.failure; {
 	case finished.failure != nil:
 	case finished.unretainedTime > after && r.keyword == feedcursor.Earliest:
+		if failure := r.checkRetainedSince(finished.unretainedTime); failure != nil {
+			r.done(r, failure)
+			return
+		}
 		r.position = feedcursor.NewAfter(finished.unretainedTime)
 	case finished.unretainedTime > after && r.transactionCount > 0:
 		r.done(r, nil) // the next read reports the loss
@@ -132,7 +160,7 @@ func (r *read) handleFetch(finished *fetch) {
 	case finished.unretainedTime > after:
 		r.done(r, newExpiryFailure(finished.unretainedTime-after))
 		return
-	case isCurrent && r.keyword == "" && r.position.Time > finished.highestTime && !r.hasAdvanced && r.endTime == 0:
+	case isCurrent && r.keyword == "" && (r.position.Time > finished.highestTime && !r.hasAdvanced || r.through.Time > finished.highestTime) && r.endTime == 0:
 		r.done(r, wire.NewFailure(wire.Code_CODE_INVALID, "the cursor is ahead of the cluster's time, so this cluster has not issued it"))
 		return
 	case len(r.prefixes) == 0 && r.keyword != feedcursor.Latest && r.endTime == 0:
@@ -156,6 +184,18 @@ func (r *read) recordTimes(finished *fetch, isCurrent bool) {
 	if r.resolvedTime < r.endTime {
 		r.stallCause = wire.NewFailure(wire.Code_CODE_UNAVAILABLE, "shard %d has an undecided attempt", finished.slowestShard)
 	}
+}
+
+// checkRetainedSince fails if a change through unretainedTime may have a wall time from requiredSinceUs on. Cluster time stands
+// still in an outage of the cluster, so the estimate of that wall time is too late rather than too early.
+func (r *read) checkRetainedSince(unretainedTime committime.Time) *wire.Failure {
+	process := r.fetcher.Process
+	retainedSinceUs := process.GetWallTime() - int64(process.GetClusterTime()) + int64(committime.ToMicroseconds(unretainedTime))
+	if r.requiredSinceUs == 0 || r.requiredSinceUs > retainedSinceUs {
+		return nil
+	}
+	return wire.NewFailure(wire.Code_CODE_CURSOR_EXPIRED, "changes before %s may not be retained; name a later time, or also the cursor %q to get those that are",
+		time.UnixMicro(retainedSinceUs).Add(time.Second).UTC().Format(time.RFC3339), feedcursor.Earliest)
 }
 
 func newExpiryFailure(lostTime committime.Time) *wire.Failure {

@@ -2,14 +2,13 @@
 //
 //   - As a leader, it is the source of its shards' changes and resolved times (source.go).
 //   - As a replica, it copies the changes of a transfer or of a damaged segment (copier.go), and expires changes (expiry.go).
-//   - As a session server, it fetches all shards' changes (fetch.go), joins them into transactions (merge.go), and
+//   - As a session server, it fetches all shards' changes, or those of a partition (fetch.go), joins them into transactions (merge.go), and
 //     selects pages of those (read.go).
 //   - As the leader of the consumer table's shard, it stores the consumers' cursors (table.go), and leases their
 //     transactions (consumer.go).
 package feed
 
 import (
-	"strings"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
@@ -102,12 +101,11 @@ type replyFunc = func(*wire.Response)
 // Service is one server's part of the change feed.
 type Service struct {
 	*environment
-	source  source
-	copier  copier
-	expirer expirer
-	// completeFetcher serves the reads of backups.
-	fetcher, completeFetcher fetcher
-	table                    consumerTable
+	source   source
+	copier   copier
+	expirer  expirer
+	fetchers fetcherSet
+	table    consumerTable
 
 	requestCount       int
 	classRequestCounts [classCount]int
@@ -118,11 +116,10 @@ type Service struct {
 func NewService(config Config) *Service {
 	e := &environment{Config: config}
 	s := &Service{environment: e, requestCounts: map[principalClass]int{}}
-	s.source, s.fetcher = source{environment: e}, fetcher{environment: e}
-	s.completeFetcher = fetcher{environment: e, isComplete: true}
+	s.source, s.fetchers = source{environment: e}, fetcherSet{environment: e}
 	s.copier = copier{environment: e, searches: map[uint32]*search{}}
 	s.expirer = expirer{environment: e, copier: &s.copier}
-	s.table = consumerTable{environment: e, fetcher: &s.fetcher}
+	s.table = consumerTable{environment: e, fetchers: &s.fetchers}
 	return s
 }
 
@@ -155,7 +152,7 @@ func (s *Service) RunContinuations() {
 
 // HasWork reports whether a timer needs frequent ticks.
 func (s *Service) HasWork() bool {
-	return len(s.source.waiting)+len(s.copier.searches)+len(s.fetcher.fetches)+len(s.completeFetcher.fetches) > 0
+	return len(s.source.waiting)+len(s.copier.searches) > 0 || s.fetchers.hasFetches()
 }
 
 // Tick runs the timers. It needs exclusive access.
@@ -163,10 +160,7 @@ func (s *Service) Tick() {
 	s.source.startRoundIfDue()
 	s.expirer.advance()
 	s.copier.advance()
-	for _, f := range [...]*fetcher{&s.fetcher, &s.completeFetcher} {
-		f.startDueFetches()
-		f.dropOldChunks()
-	}
+	s.fetchers.advance()
 	s.table.advance()
 }
 
@@ -215,6 +209,10 @@ func (s *Service) HandleRequest(request *wire.FeedRequest, isAbandoned func() bo
 		reply(newRefusal(wire.Code_CODE_OVERLOADED, "the server has %d requests of the change feed in progress", s.requestCount))
 		return
 	}
+	if request.NeedsVersion3() && !s.Process.Layout.HasVersion(wire.Version3) {
+		reply(&wire.Response{Failure: wire.FeedNeedsVersion3})
+		return
+	}
 	s.requestCount++
 	s.classRequestCounts[class]++
 	s.requestCounts[principal]++
@@ -223,6 +221,9 @@ func (s *Service) HandleRequest(request *wire.FeedRequest, isAbandoned func() bo
 		s.classRequestCounts[class]--
 		if s.requestCounts[principal]--; s.requestCounts[principal] == 0 {
 			delete(s.requestCounts, principal)
+		}
+		if response.Feed != nil {
+			response.Feed.HasVersion3 = request.NeedsVersion3()
 		}
 		reply(response)
 	}
@@ -251,32 +252,32 @@ func (s *Service) releaseAbandonedLease(request *wire.FeedRequest, encodedPage [
 }
 
 func (s *Service) serveRead(request *wire.FeedRequest, isAbandoned func() bool, reply replyFunc) {
-	f := &s.fetcher
-	prefixes, failure := selectPrefixes(request.Caller, request.Read.Prefixes)
-	if request.Read.IsComplete {
-		if f = &s.completeFetcher; !request.Caller.GetIsAdmin() {
-			failure = wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%q may not back up changes: that needs the admin right", request.Caller.GetName())
-		}
-	}
-	if failure != nil {
-		reply(&wire.Response{Failure: failure})
-		return
-	}
-	if request.Read.After == feedcursor.Latest && request.GetWait() == 0 {
-		prefixes = nil // the caller only asks for that cursor
-	}
-	f.startRead(request.Read.After, &read{
-		prefixes: prefixes, limit: int(request.Read.Limit), wait: request.GetWait(), isPolling: request.GetWait() > 0, isAbandoned: isAbandoned,
+	r := &read{
+		limit: int(request.Read.Limit), wait: request.GetWait(), isPolling: request.GetWait() > 0, isAbandoned: isAbandoned,
 		done: func(r *read, failure *wire.Failure) {
 			if failure != nil {
 				reply(&wire.Response{Failure: failure})
 				return
 			}
 			s.Process.Counters.FeedTransactions += uint64(r.transactionCount)
-			page := append(r.page, wire.Encode(&wire.FeedPage{Cursor: s.formatCursor(r.position), HasMore: r.hasMore})...)
-			reply(&wire.Response{Feed: &wire.FeedResponse{Page: page}})
+			reply(&wire.Response{Feed: &wire.FeedResponse{Page: r.encodePage(&wire.FeedPage{Cursor: s.formatCursor(r.position), HasMore: r.hasMore})}})
 		},
-	})
+	}
+	var failure *wire.Failure
+	if r.selection, failure = newSelection(request.Caller, request.Read); failure == nil && request.Read.Through != "" {
+		r.through, failure = s.parseCursor(request.Read.Through)
+	}
+	if failure != nil {
+		reply(&wire.Response{Failure: failure})
+		return
+	}
+	after := request.Read.After
+	if after == feedcursor.Latest && request.GetWait() == 0 {
+		r.prefixes = nil // the caller only asks for that cursor
+	} else if after == "" && request.Read.SinceUs != 0 {
+		after, r.requiredSinceUs = feedcursor.Earliest, request.Read.SinceUs
+	}
+	s.fetchers.getFetcher(wire.NewChangeFilter(request.Read), request.Read.IsComplete).startRead(after, r)
 }
 
 // forwardToTable passes request to the server that has the consumers. The client repeats one that gets no answer.
@@ -316,33 +317,4 @@ func (e *environment) parseCursor(text string) (feedcursor.Cursor, *wire.Failure
 		return cursor, wire.NewFailure(wire.Code_CODE_CURSOR_EXPIRED, "the cursor belongs to cluster %016x, and this is cluster %016x", clusterID, expected)
 	}
 	return cursor, nil
-}
-
-// selectPrefixes returns the prefixes that caller reads if it asks for requested: by default, all that it may.
-func selectPrefixes(caller *wire.FeedCaller, requested []string) ([]string, *wire.Failure) {
-	if len(requested) > 0 {
-		return requested, checkPrefixes(caller, requested)
-	}
-	if caller.GetIsAdmin() {
-		return []string{""}, nil
-	}
-	return caller.ReadablePrefixes, nil
-}
-
-func checkPrefixes(caller *wire.FeedCaller, prefixes []string) *wire.Failure {
-	for _, prefix := range prefixes {
-		if !caller.GetIsAdmin() && !hasAnyPrefix(prefix, caller.GetReadablePrefixes()) {
-			return wire.NewFailure(wire.Code_CODE_PERMISSION_DENIED, "%q may not read the changes of prefix %q", caller.GetName(), prefix)
-		}
-	}
-	return nil
-}
-
-func hasAnyPrefix(key string, prefixes []string) bool {
-	for _, prefix := range prefixes {
-		if strings.HasPrefix(key, prefix) {
-			return true
-		}
-	}
-	return false
 }

@@ -11,16 +11,16 @@ import (
 const (
 	// roundInterval is the least time between two closings of a server's shards, however many servers read them.
 	roundInterval = 5 * time.Millisecond
-	// maxSourceRequestCount bounds the memory of the responses that are being built.
-	maxSourceRequestCount = 64
+	// maxSourcePageCount bounds the memory of the responses that are being built, in units of Config.PageBytes.
+	maxSourcePageCount = 128
 )
 
 // source answers Changes(shard, after) for the shards that this server leads.
 type source struct {
 	*environment
-	waiting      []sourceRequest // for the next round
-	nextRoundAt  time.Duration
-	requestCount int
+	waiting                      []sourceRequest // for the next round
+	nextRoundAt                  time.Duration
+	requestCount, requestedBytes int
 }
 
 type sourceRequest struct {
@@ -38,12 +38,12 @@ func (s *source) handleRequest(request *wire.ShardChangesRequest, reply replyFun
 	switch {
 	case s.Process.ChangeRetention == nil:
 		reply(newRefusal(wire.Code_CODE_RETRY, "server %d does not retain changes yet", s.Process.Server))
-	case s.requestCount >= maxSourceRequestCount:
+	case s.requestedBytes >= maxSourcePageCount*s.PageBytes:
 		reply(newRefusal(wire.Code_CODE_OVERLOADED, "server %d has %d reads of its change log in progress", s.Process.Server, s.requestCount))
 	default:
-		s.requestCount++
+		s.requestCount, s.requestedBytes = s.requestCount+1, s.requestedBytes+int(request.MaxBytes)
 		s.waiting = append(s.waiting, sourceRequest{request, func(response *wire.Response) {
-			s.requestCount--
+			s.requestCount, s.requestedBytes = s.requestCount-1, s.requestedBytes-int(request.MaxBytes)
 			reply(response)
 		}})
 		s.startRoundIfDue()

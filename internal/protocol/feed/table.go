@@ -29,7 +29,7 @@ var notTableLeader = &wire.Failure{Code: wire.Code_CODE_NOT_LEADER, Message: "th
 // time reads that object, and stores the cursors and the queued edits. So a deposed leader cannot undo a change.
 type consumerTable struct {
 	*environment
-	fetcher   *fetcher
+	fetchers  *fetcherSet
 	consumers []*consumer // ascending by name
 	isLoaded  bool
 
@@ -231,5 +231,5 @@ func (c *consumer) describe() *wire.Consumer {
 
 // findCursor passes the cursor that text stands for to done.
 func (t *consumerTable) findCursor(text string, done func(feedcursor.Cursor, *wire.Failure)) {
-	t.fetcher.startRead(text, &read{done: func(r *read, failure *wire.Failure) { done(r.position, failure) }})
+	t.fetchers.getFetcher(nil, false).startRead(text, &read{done: func(r *read, failure *wire.Failure) { done(r.position, failure) }})
 }

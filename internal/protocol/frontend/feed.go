@@ -34,12 +34,16 @@ func (cs *commitService) attachOrigin(s *session, commit *wire.Commit) {
 	if origin.Principal == WorkerPrincipal {
 		origin.Principal = wire.AnonymousPrincipal // only a call without a credential names no caller
 	}
+	hasVersion3 := cs.process.Layout.HasVersion(wire.Version3)
+	if index := slices.IndexFunc(commit.Parts, func(part *wire.Part) bool { return !writesOnlyIndexEntries(part) }); index >= 0 && hasVersion3 {
+		origin.ListOtherKeys(commit.Parts, commit.Parts[index])
+	}
 	encoded := wire.Encode(&origin)
 	for _, part := range commit.Parts {
 		switch {
 		case len(part.Writes)+len(part.Adds) == 0:
 			part.Origin = encoded[:timeBytes:timeBytes]
-		case writesOnlyIndexEntries(part) && cs.process.Layout.HasVersion(wire.Version3):
+		case writesOnlyIndexEntries(part) && hasVersion3:
 			part.Origin = wire.IndexOnlyOrigin
 		default:
 			part.Origin, encoded = encoded, encoded[:timeBytes:timeBytes]

@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -57,15 +56,21 @@ func (l *Log) runRead(v *view, read func() error, done func(err error)) {
 	}
 }
 
-// ReadChanges passes to done the changes of request.Shards with a time in (request.After, through]. It lowers
-// through to stay within request.MaxBytes. Each shard must have those changes (Shard.HasChangesAfter), and lists them
+// ReadChanges passes to done the changes of request.Shards that pass request.Filter, with a time in (request.After, through].
+// It lowers through to stay within request.Through, request.MaxBytes and maxScannedSegmentCount. Each shard must have those changes (Shard.HasChangesAfter), and lists them
 // by ascending time. err is nil or wraps storage.ErrUnreadable.
 func (l *Log) ReadChanges(request *wire.ShardChangesRequest, through committime.Time, done func(*wire.ShardChangesResponse, error)) {
 	v := l.openView(request.Shards, request.After+1)
-	c := &collector{after: request.After, through: through, maxBytes: int(request.MaxBytes)}
+	c := &collector{after: request.After, through: through, filter: request.Filter, maxBytes: int(request.MaxBytes)}
+	if request.Through != 0 {
+		c.lowerThrough(request.Through)
+	}
 	var response *wire.ShardChangesResponse
 	l.runRead(v, func() error {
 		for _, s := range v.segments {
+			if c.scannedBytes > maxScannedSegmentCount*l.SegmentBytes && s.lowestTime > c.after+1 {
+				c.lowerThrough(s.lowestTime - 1)
+			}
 			if err := c.collectSegment(v.snapshot, s, request.Shards); err != nil {
 				return err
 			}
@@ -85,10 +90,26 @@ func (l *Log) ReadChanges(request *wire.ShardChangesRequest, through committime.
 // collector selects the earliest changes in (after, through], in memory proportional to maxBytes.
 type collector struct {
 	after, through      committime.Time
+	filter              *wire.ChangeFilter // or nil
 	maxBytes, byteCount int
 	changes             []collectedChange
 	isTruncated         bool
 	truncatedBytes      int // byteCount after the last truncation
+	scannedBytes        int
+	buffer              []byte // has the latest copies
+	keyHashes           []uint32
+}
+
+const (
+	// maxScannedSegmentCount bounds the duration of a read whose filter passes little.
+	maxScannedSegmentCount = 2
+	copyBufferBytes        = 64 << 10
+)
+
+func (c *collector) lowerThrough(through committime.Time) {
+	if through < c.through {
+		c.through, c.isTruncated = through, true
+	}
 }
 
 type collectedChange struct {
@@ -117,18 +138,42 @@ func (c *collector) collectSegment(snapshot storage.Snapshot, s *segment, shards
 }
 
 func (c *collector) collectChanges(shard uint32, changes []byte, mustCopy bool) {
+	c.scannedBytes += len(changes)
 	for commitTime, encoded := range wire.SplitChanges(changes) {
 		if commitTime <= c.after || commitTime > c.through {
 			continue
 		}
-		if mustCopy {
-			encoded = bytes.Clone(encoded)
+		if c.filter != nil && !c.matchesFilter(encoded) {
+			continue
+		}
+		if mustCopy || c.filter != nil {
+			encoded = c.copyChange(encoded)
 		}
 		c.changes = append(c.changes, collectedChange{commitTime, shard, encoded})
 		if c.byteCount += len(encoded); c.byteCount > max(c.maxBytes, c.truncatedBytes)*3/2 {
 			c.truncate()
 		}
 	}
+}
+
+func (c *collector) matchesFilter(encoded []byte) bool {
+	keyHashes, wallTimeUs, isNeededByAll := wire.AppendKeyHashes(c.keyHashes[:0], encoded)
+	c.keyHashes = keyHashes
+	return c.filter.Matches(keyHashes, wallTimeUs, isNeededByAll)
+}
+
+// copyChange returns what the filter passes of encoded.
+func (c *collector) copyChange(encoded []byte) []byte {
+	if cap(c.buffer)-len(c.buffer) < len(encoded) {
+		c.buffer = make([]byte, 0, max(len(encoded), min(2*cap(c.buffer), copyBufferBytes)))
+	}
+	start := len(c.buffer)
+	if c.filter == nil {
+		c.buffer = append(c.buffer, encoded...)
+	} else {
+		c.buffer = c.filter.AppendChange(c.buffer, encoded)
+	}
+	return c.buffer[start:]
 }
 
 // truncate lowers through to the first time at which the changes reach maxBytes.
@@ -138,7 +183,8 @@ func (c *collector) truncate() {
 	for i, change := range c.changes {
 		if i > 0 && c.byteCount >= c.maxBytes && change.commitTime > c.changes[i-1].commitTime {
 			clear(c.changes[i:])
-			c.changes, c.through, c.isTruncated = c.changes[:i], change.commitTime-1, true
+			c.changes = c.changes[:i]
+			c.lowerThrough(change.commitTime - 1)
 			break
 		}
 		c.byteCount += len(change.encoded)
@@ -147,6 +193,7 @@ func (c *collector) truncate() {
 }
 
 func (c *collector) buildResponse() *wire.ShardChangesResponse {
+	c.changes = slices.DeleteFunc(c.changes, func(change collectedChange) bool { return change.commitTime > c.through })
 	if c.byteCount > c.maxBytes {
 		c.truncate()
 	}

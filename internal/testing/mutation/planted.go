@@ -52,6 +52,7 @@ var Bugs = []Bug{
 	{"feed_sorts_by_attempt", "protocol/feed/merge.go", "return a.cursor.Compare(b.cursor)", "return cmp.Compare(a.cursor.AttemptTime, b.cursor.AttemptTime)<<1 + a.cursor.Compare(b.cursor)"},
 	{"feed_shows_moves", "protocol/feed/merge.go", " || isMove && !m.isComplete", ""},
 	{"feed_shows_system_keys", "protocol/feed/merge.go", "(!m.isComplete || index.IsEntryKey(key))", "index.IsEntryKey(key)"},
+	{"partition_lacks_origin", "protocol/frontend/feed.go", "origin.ListOtherKeys(commit.Parts, commit.Parts[index])", "origin.ListOtherKeys(nil, nil)"},
 	{"feed_merges_batch", "protocol/frontend/commits.go", "commit.OmitsMembers && cs.process.ChangeRetention != nil {", "commit.Members = nil; false {"},
 	{"member_replaces_listed_edit", "client/txn/member_changes.go", "e.inherited.kind == changeEdit || ", ""},
 	{"shared_consumer_ignores_keys", "protocol/feed/consumer.go", "blockedKeys[hash] = true", "blockedKeys[hash] = false"},

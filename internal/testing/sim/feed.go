@@ -31,11 +31,12 @@ type feedConfig struct {
 
 // feedLoad is the state of the feed's readers.
 type feedLoad struct {
-	feeds     []*followedFeed
-	feedTasks []*task
-	consumer  consumerAudit
-	expiry    expiryAudit
-	metadata  metadataDistribution
+	feeds         []*followedFeed
+	selectedFeeds []*selectedFeed
+	feedTasks     []*task
+	consumer      consumerAudit
+	expiry        expiryAudit
+	metadata      metadataDistribution
 }
 
 // followedFeed has the consecutive pages of one reader.
@@ -94,6 +95,9 @@ func (s *simulation) startFeed() {
 	s.startFeedTask(func(c changefeed.Client, t *task) {
 		s.followFeed(c, t, drawElement(s.random, feedcursor.Earliest, feedcursor.Latest))
 	})
+	if !config.mayExpire && config.startsAt == 0 {
+		s.startFeedTask(s.readSelections)
+	}
 	for range config.consumerWorkerCount {
 		s.startFeedTask(s.runConsumerWorker)
 	}
@@ -169,6 +173,11 @@ func (s *simulation) finishFeed() {
 	for _, t := range transactions {
 		if cursor, _, _ := feedcursor.Parse(t.Cursor); cursor.Member > 0 {
 			s.counters["sim_batch_members_in_feed"]++
+		}
+	}
+	for _, selected := range s.selectedFeeds {
+		if err := selected.check(transactions); err != nil {
+			s.failf("a selection of the change feed is wrong: %w", err)
 		}
 	}
 	if s.config.feed.consumerWorkerCount > 0 {

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file qgraph/wire/v1/change_log.proto.
  */
 export const file_qgraph_wire_v1_change_log: GenFile = /*@__PURE__*/
-  fileDesc("Ch9xZ3JhcGgvd2lyZS92MS9jaGFuZ2VfbG9nLnByb3RvEg5xZ3JhcGgud2lyZS52MSLKAQoMTG9nZ2VkQ2hhbmdlEhMKC2NvbW1pdF90aW1lGAEgASgGEg0KBWluZGV4GAIgASgEEhQKDGF0dGVtcHRfdGltZRgDIAEoBBIVCg1hdHRlbXB0X25vbmNlGAQgASgGEg8KB3ZlcnNpb24YBSABKAQSJQoGd3JpdGVzGAYgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSIQoEYWRkcxgHIAMoCzITLnFncmFwaC53aXJlLnYxLkFkZBIOCgZvcmlnaW4YCCABKAwiNQoOQ2hhbmdlUG9zaXRpb24SDQoFY291bnQYASABKAQSFAoMaGlnaGVzdF90aW1lGAIgASgEIlkKDENoYW5nZUxvZ0VuZBIwCghwb3NpdGlvbhgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEhcKD3VucmV0YWluZWRfdGltZRgCIAEoBCJACg5SZXRlbnRpb25FbnRyeRIYChBtZXRhZGF0YV92ZXJzaW9uGAEgASgEEhQKDHJldGVudGlvbl9pZBgCIAEoBCJsCgtDaGFuZ2VCbG9jaxItCgVzdGFydBgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEh0KFWxvd2VzdF9yZW1haW5pbmdfdGltZRgCIAEoBBIPCgdjaGFuZ2VzGAMgASgMInsKDVNlZ21lbnRIZWFkZXISEwoLbG93ZXN0X3RpbWUYASABKAQSEgoKYnl0ZV9jb3VudBgCIAEoBBIrCgZyYW5nZXMYAyADKAsyGy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VSYW5nZRIUCgxleHBpcmVkX3RpbWUYBCABKAQieAoLQ2hhbmdlUmFuZ2USDQoFc2hhcmQYASABKA0SLQoFc3RhcnQYAiABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbhIrCgNlbmQYAyABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbiJlChNTaGFyZENoYW5nZXNSZXF1ZXN0Eg4KBnNoYXJkcxgBIAMoDRINCgVhZnRlchgCIAEoBBIRCgltYXhfYnl0ZXMYAyABKA0SHAoUbWF5X29taXRfc3lzdGVtX2tleXMYBCABKAgisQEKFFNoYXJkQ2hhbmdlc1Jlc3BvbnNlEiwKBnNoYXJkcxgBIAMoCzIcLnFncmFwaC53aXJlLnYxLlNoYXJkQ2hhbmdlcxIPCgd0aHJvdWdoGAIgASgEEhQKDGlzX3RydW5jYXRlZBgDIAEoCBIXCg91bnJldGFpbmVkX3RpbWUYBCABKAQSFAoMaGlnaGVzdF90aW1lGAUgASgEEhUKDXNsb3dlc3Rfc2hhcmQYBiABKA0iLgoMU2hhcmRDaGFuZ2VzEg0KBXNoYXJkGAEgASgNEg8KB2NoYW5nZXMYAiABKAwiawoSQ2hhbmdlQ29weVJlc3BvbnNlEisKBmJsb2NrcxgBIAMoCzIbLnFncmFwaC53aXJlLnYxLkNoYW5nZUJsb2NrEhQKDGlzX3VuYXBwbGllZBgCIAEoCBISCgppc19leHBpcmVkGAMgASgIQjZaNGdpdGh1Yi5jb20vZGFsbW9vci1mcmVpZ2h0L3FncmFwaC9pbnRlcm5hbC9iYXNlL3dpcmViBnByb3RvMw", [file_qgraph_wire_v1_transaction]);
+  fileDesc("Ch9xZ3JhcGgvd2lyZS92MS9jaGFuZ2VfbG9nLnByb3RvEg5xZ3JhcGgud2lyZS52MSLKAQoMTG9nZ2VkQ2hhbmdlEhMKC2NvbW1pdF90aW1lGAEgASgGEg0KBWluZGV4GAIgASgEEhQKDGF0dGVtcHRfdGltZRgDIAEoBBIVCg1hdHRlbXB0X25vbmNlGAQgASgGEg8KB3ZlcnNpb24YBSABKAQSJQoGd3JpdGVzGAYgAygLMhUucWdyYXBoLndpcmUudjEuV3JpdGUSIQoEYWRkcxgHIAMoCzITLnFncmFwaC53aXJlLnYxLkFkZBIOCgZvcmlnaW4YCCABKAwiNQoOQ2hhbmdlUG9zaXRpb24SDQoFY291bnQYASABKAQSFAoMaGlnaGVzdF90aW1lGAIgASgEIlkKDENoYW5nZUxvZ0VuZBIwCghwb3NpdGlvbhgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEhcKD3VucmV0YWluZWRfdGltZRgCIAEoBCJACg5SZXRlbnRpb25FbnRyeRIYChBtZXRhZGF0YV92ZXJzaW9uGAEgASgEEhQKDHJldGVudGlvbl9pZBgCIAEoBCJsCgtDaGFuZ2VCbG9jaxItCgVzdGFydBgBIAEoCzIeLnFncmFwaC53aXJlLnYxLkNoYW5nZVBvc2l0aW9uEh0KFWxvd2VzdF9yZW1haW5pbmdfdGltZRgCIAEoBBIPCgdjaGFuZ2VzGAMgASgMInsKDVNlZ21lbnRIZWFkZXISEwoLbG93ZXN0X3RpbWUYASABKAQSEgoKYnl0ZV9jb3VudBgCIAEoBBIrCgZyYW5nZXMYAyADKAsyGy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VSYW5nZRIUCgxleHBpcmVkX3RpbWUYBCABKAQieAoLQ2hhbmdlUmFuZ2USDQoFc2hhcmQYASABKA0SLQoFc3RhcnQYAiABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbhIrCgNlbmQYAyABKAsyHi5xZ3JhcGgud2lyZS52MS5DaGFuZ2VQb3NpdGlvbiKkAQoTU2hhcmRDaGFuZ2VzUmVxdWVzdBIOCgZzaGFyZHMYASADKA0SDQoFYWZ0ZXIYAiABKAQSEQoJbWF4X2J5dGVzGAMgASgNEhwKFG1heV9vbWl0X3N5c3RlbV9rZXlzGAQgASgIEg8KB3Rocm91Z2gYBSABKAQSLAoGZmlsdGVyGAYgASgLMhwucWdyYXBoLndpcmUudjEuQ2hhbmdlRmlsdGVyIk8KDENoYW5nZUZpbHRlchIWCg5maXJzdF9rZXlfaGFzaBgBIAEoBxIVCg1sYXN0X2tleV9oYXNoGAIgASgHEhAKCHNpbmNlX3VzGAMgASgDIrEBChRTaGFyZENoYW5nZXNSZXNwb25zZRIsCgZzaGFyZHMYASADKAsyHC5xZ3JhcGgud2lyZS52MS5TaGFyZENoYW5nZXMSDwoHdGhyb3VnaBgCIAEoBBIUCgxpc190cnVuY2F0ZWQYAyABKAgSFwoPdW5yZXRhaW5lZF90aW1lGAQgASgEEhQKDGhpZ2hlc3RfdGltZRgFIAEoBBIVCg1zbG93ZXN0X3NoYXJkGAYgASgNIi4KDFNoYXJkQ2hhbmdlcxINCgVzaGFyZBgBIAEoDRIPCgdjaGFuZ2VzGAIgASgMImsKEkNoYW5nZUNvcHlSZXNwb25zZRIrCgZibG9ja3MYASADKAsyGy5xZ3JhcGgud2lyZS52MS5DaGFuZ2VCbG9jaxIUCgxpc191bmFwcGxpZWQYAiABKAgSEgoKaXNfZXhwaXJlZBgDIAEoCEI2WjRnaXRodWIuY29tL2RhbG1vb3ItZnJlaWdodC9xZ3JhcGgvaW50ZXJuYWwvYmFzZS93aXJlYgZwcm90bzM", [file_qgraph_wire_v1_transaction]);
 
 /**
  * LoggedChange is one shard's part of a committed attempt.
@@ -278,6 +278,20 @@ export type ShardChangesRequest = Message<"qgraph.wire.v1.ShardChangesRequest"> 
    * @generated from field: bool may_omit_system_keys = 4;
    */
   mayOmitSystemKeys: boolean;
+
+  /**
+   * unless it is 0, later changes are not needed
+   *
+   * @generated from field: uint64 through = 5;
+   */
+  through: bigint;
+
+  /**
+   * from cluster version 3
+   *
+   * @generated from field: qgraph.wire.v1.ChangeFilter filter = 6;
+   */
+  filter?: ChangeFilter | undefined;
 };
 
 /**
@@ -286,6 +300,37 @@ export type ShardChangesRequest = Message<"qgraph.wire.v1.ShardChangesRequest"> 
  */
 export const ShardChangesRequestSchema: GenMessage<ShardChangesRequest> = /*@__PURE__*/
   messageDesc(file_qgraph_wire_v1_change_log, 7);
+
+/**
+ * ChangeFilter passes the writes and adds of the keys whose feedcursor.HashKey is in a range, and their attempts' origins.
+ *
+ * @generated from message qgraph.wire.v1.ChangeFilter
+ */
+export type ChangeFilter = Message<"qgraph.wire.v1.ChangeFilter"> & {
+  /**
+   * @generated from field: fixed32 first_key_hash = 1;
+   */
+  firstKeyHash: number;
+
+  /**
+   * @generated from field: fixed32 last_key_hash = 2;
+   */
+  lastKeyHash: number;
+
+  /**
+   * the lowest ChangeOrigin.wall_time_us
+   *
+   * @generated from field: int64 since_us = 3;
+   */
+  sinceUs: bigint;
+};
+
+/**
+ * Describes the message qgraph.wire.v1.ChangeFilter.
+ * Use `create(ChangeFilterSchema)` to create a new message.
+ */
+export const ChangeFilterSchema: GenMessage<ChangeFilter> = /*@__PURE__*/
+  messageDesc(file_qgraph_wire_v1_change_log, 8);
 
 /**
  * @generated from message qgraph.wire.v1.ShardChangesResponse
@@ -306,7 +351,7 @@ export type ShardChangesResponse = Message<"qgraph.wire.v1.ShardChangesResponse"
   through: bigint;
 
   /**
-   * through is below the resolved time, because of max_bytes
+   * through is below the resolved time, because of a limit
    *
    * @generated from field: bool is_truncated = 3;
    */
@@ -339,7 +384,7 @@ export type ShardChangesResponse = Message<"qgraph.wire.v1.ShardChangesResponse"
  * Use `create(ShardChangesResponseSchema)` to create a new message.
  */
 export const ShardChangesResponseSchema: GenMessage<ShardChangesResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 8);
+  messageDesc(file_qgraph_wire_v1_change_log, 9);
 
 /**
  * @generated from message qgraph.wire.v1.ShardChanges
@@ -363,7 +408,7 @@ export type ShardChanges = Message<"qgraph.wire.v1.ShardChanges"> & {
  * Use `create(ShardChangesSchema)` to create a new message.
  */
 export const ShardChangesSchema: GenMessage<ShardChanges> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 9);
+  messageDesc(file_qgraph_wire_v1_change_log, 10);
 
 /**
  * ChangeCopyResponse has blocks of a requested ChangeRange.
@@ -396,5 +441,5 @@ export type ChangeCopyResponse = Message<"qgraph.wire.v1.ChangeCopyResponse"> & 
  * Use `create(ChangeCopyResponseSchema)` to create a new message.
  */
 export const ChangeCopyResponseSchema: GenMessage<ChangeCopyResponse> = /*@__PURE__*/
-  messageDesc(file_qgraph_wire_v1_change_log, 10);
+  messageDesc(file_qgraph_wire_v1_change_log, 11);
 
