@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
-	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
@@ -56,8 +55,7 @@ func (w *Writer) writeFullBackup(ctx context.Context) (full file, summary *wire.
 		if err := checkSameCluster(w.clusterID, captured.ClusterID); err != nil {
 			return err
 		}
-		cursor := feedcursor.NewAfter(captured.GetCut()).Format(captured.ClusterID)
-		full = file{directory: fullDirectory, cut: cut{cursor, captured.StartedAt, captured.FinishedAt.Add(time.Microsecond)}}
+		full = file{directory: fullDirectory, cut: cut{captured.FormatCursor(), captured.StartedAt, captured.FinishedAt.Add(time.Microsecond)}}
 		return w.Archive.putStreamed(ctx, full, func(output io.Writer) (err error) {
 			summary, err = captured.WriteBackup(ctx, output, backup.SilentProgress{})
 			return err

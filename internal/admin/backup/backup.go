@@ -64,7 +64,7 @@ func Backup(ctx context.Context, connected *session.Session, destination Destina
 	return summary, err
 }
 
-// Capture is a snapshot of a whole cluster, at an instant between StartedAt and FinishedAt.
+// Capture is a cut of a whole cluster. It has every commit that was acknowledged before StartedAt, and none that began after FinishedAt.
 type Capture struct {
 	*snapshot.Snapshot
 	StartedAt, FinishedAt time.Time
@@ -75,7 +75,11 @@ type Capture struct {
 // WithCapture takes a snapshot, and keeps it while use runs.
 func WithCapture(ctx context.Context, connected *session.Session, use func(*Capture) error) error {
 	startedAt := time.Now()
-	return withSnapshot(ctx, snapshot.Config{Runtime: connected}, func(taken *snapshot.Snapshot) error {
+	sessionServer, err := connected.GetSessionServer(ctx)
+	if err != nil {
+		return err
+	}
+	return withSnapshot(ctx, snapshot.Config{Runtime: connected, SkipsBarrier: sessionServer.ClusterVersion >= wire.Version3}, func(taken *snapshot.Snapshot) error {
 		return use(&Capture{Snapshot: taken, StartedAt: startedAt, FinishedAt: time.Now(), connected: connected})
 	})
 }

@@ -54,12 +54,13 @@ type ExportOptions struct {
 	SkipsUnavailableShards bool
 }
 
-// Export writes the objects of a snapshot, in no particular order.
+// Export writes the objects of a snapshot, in no particular order. Unless it skips shards, it reports the snapshot's cursor.
 func Export(ctx context.Context, connected *session.Session, options ExportOptions, destination Destination, progress Progress) (objectCount int, err error) {
-	damageCount := 0
-	return ExportFrom(ctx, options, destination, progress, func(start, end string, visit func([]*wire.SnapshotObject) error) error {
+	damageCount, cursor := 0, ""
+	objectCount, err = ExportFrom(ctx, options, destination, progress, func(start, end string, visit func([]*wire.SnapshotObject) error) error {
 		config := snapshot.Config{Runtime: connected, Start: start, End: end, SkipsUnavailableShards: options.SkipsUnavailableShards}
 		return withSnapshot(ctx, config, func(taken *snapshot.Snapshot) error {
+			cursor = taken.FormatCursor()
 			if skipped := taken.ListSkippedShards(); len(skipped) == taken.CountShards() {
 				return fmt.Errorf("none of the %d shards has a leader; see `qgraph status`", len(skipped))
 			} else if len(skipped) > 0 {
@@ -79,6 +80,15 @@ func Export(ctx context.Context, connected *session.Session, options ExportOptio
 			return err
 		})
 	})
+	if err == nil && !options.SkipsUnavailableShards {
+		ReportExportCursor(progress, cursor)
+	}
+	return objectCount, err
+}
+
+// ReportExportCursor follows an export that has exactly the transactions through cursor.
+func ReportExportCursor(progress Progress, cursor string) {
+	progress.Report("the change feed continues this export with --after " + cursor)
 }
 
 // ObjectSource passes the objects with keys in [start, end) to visit, possibly concurrently. An empty end is no upper bound.

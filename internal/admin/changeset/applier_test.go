@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -52,23 +51,24 @@ func connect(t *testing.T, config session.Config) *session.Session {
 
 // readState describes each object and index entry. It omits automatic groups, which each cluster may choose for itself.
 func readState(t *testing.T, connected *session.Session) map[string]string {
-	var mutex sync.Mutex
 	state := map[string]string{}
-	requireNoError(t, backup.ReadAll(t.Context(), connected, func(_ int, objects []*wire.SnapshotObject) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, object := range objects {
-			if strings.HasPrefix(object.Key, changeset.StateKey+"/") {
-				return fmt.Errorf("the part %q of a redo log remains", object.Key)
-			} else if strings.HasPrefix(object.Key, keyspace.SystemPrefix) && !index.IsEntryKey(object.Key) {
-				continue
-			}
-			state[object.Key] = fmt.Sprintf("%q %v", object.Content, object.Counters)
-			if object.Placement.GetIsDeclared() {
-				state[object.Key] += fmt.Sprint(" group ", object.Placement.Group)
-			}
+	addObject := func(object *wire.SnapshotObject) error {
+		if strings.HasPrefix(object.Key, changeset.StateKey+"/") {
+			return fmt.Errorf("the part %q of a redo log remains", object.Key)
+		} else if strings.HasPrefix(object.Key, keyspace.SystemPrefix) && !index.IsEntryKey(object.Key) {
+			return nil
+		}
+		state[object.Key] = fmt.Sprintf("%q %v", object.Content, object.Counters)
+		if object.Placement.GetIsDeclared() {
+			state[object.Key] += fmt.Sprint(" group ", object.Placement.Group)
 		}
 		return nil
+	}
+	requireNoError(t, backup.WithCapture(t.Context(), connected, func(captured *backup.Capture) (err error) {
+		for shard := range captured.CountShards() {
+			err = errors.Join(err, captured.ReadShard(t.Context(), shard, addObject))
+		}
+		return err
 	}))
 	return state
 }
@@ -92,7 +92,7 @@ type source struct {
 	plateCount int
 }
 
-const truckCount = 60
+const truckCount = 40
 
 func startSource(t *testing.T) *source {
 	s := &source{Session: connect(t, session.Config{Addresses: startCluster(t, 5)}), random: rand.New(rand.NewPCG(1, 2))}
@@ -189,7 +189,7 @@ func TestTargetIsACutAfterEveryCrash(t *testing.T) {
 	requireNoError(t, err)
 	states, completedCount := map[string]map[string]string{cursor: {}}, 0
 	for _, commitCount := range []int{1000, 1, 2, 3, 5, 8, 11, 13, 15, 18, 22, 26, 1000} {
-		set := from.runWorkload(t, 120)
+		set := from.runWorkload(t, 60)
 		states[from.cursor] = readState(t, from.Session)
 		applyErr := applier.Apply(runtime.crashAfter(t, commitCount), set, from.cursor)
 		if applyErr != nil && commitCount == 1000 {

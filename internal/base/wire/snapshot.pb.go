@@ -276,9 +276,11 @@ type SnapshotResponse struct {
 	Keys    []string               `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`                       // ascending
 	Values  [][]byte               `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`                   // parallel to keys: each an encoded Content or CounterSet
 	HasMore bool                   `protobuf:"varint,7,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"` // for END_RETENTION: the pin has changes
-	Time    uint64                 `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`                      // for PIN: the highest commit time in the pinned items; for BARRIER: the cut
-	Index   uint64                 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`                    // for RESOLVE
-	Changes []*ShardChange         `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"`                // by ascending index
+	// For PIN: the highest commit time in the pinned items. For BARRIER: the cut. For RESOLVE, from cluster version 3: at least
+	// the time of each of the shard's votes that was chosen before the request.
+	Time    uint64         `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`
+	Index   uint64         `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`     // for RESOLVE
+	Changes []*ShardChange `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"` // by ascending index
 	// For READ_BODIES, these are parallel to keys.
 	Placements    [][]byte `protobuf:"bytes,12,rep,name=placements,proto3" json:"placements,omitempty"`                              // each an encoded Placement
 	ForwardedTo   []uint32 `protobuf:"varint,13,rep,packed,name=forwarded_to,json=forwardedTo,proto3" json:"forwarded_to,omitempty"` // only with lists_locations; see SnapshotObject

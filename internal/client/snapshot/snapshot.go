@@ -1,5 +1,5 @@
-// Package snapshot reads the state of a running cluster at one instant: it pins every shard, takes a
-// barrier (H6), and adds the commits of the barrier's cut to the pinned items (H8).
+// Package snapshot reads the state of a running cluster at one cut: it pins every shard, chooses the cut, and adds the
+// commits of the cut to the pinned items (H8).
 //
 // The package starts no goroutine and blocks only inside a txn.Runtime, so the simulator runs it.
 package snapshot
@@ -8,9 +8,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/committime"
+	"github.com/dalmoor-freight/qgraph/internal/base/feedcursor"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
@@ -41,11 +43,15 @@ type Config struct {
 	// SkipsUnavailableShards omits the shards without a leader. They rule a barrier out, so each other shard is read
 	// at an instant of its own, and the result is not a state of the cluster. A damaged shard is read up to the damage.
 	SkipsUnavailableShards bool
+	// SkipsBarrier takes the highest time of any leader as the cut, which pauses no vote. Like a cursor of the change feed,
+	// that may have the later of two independent transactions during Capture only. It needs wire.Version3.
+	SkipsBarrier bool
 	// ForEach calls visit for each index below count, possibly concurrently, and returns the first error.
 	ForEach func(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error
 }
 
-// Snapshot is the state at an instant during Capture, as a strictly serializable transaction would read it.
+// Snapshot is the state at an instant during Capture, as a strictly serializable transaction would read it; but see
+// Config.SkipsBarrier.
 type Snapshot struct {
 	// ID is random.
 	ID        uint64
@@ -81,7 +87,7 @@ func (s *Snapshot) GetCut() committime.Time { return s.cut }
 // CountShards returns the number of shards to read.
 func (s *Snapshot) CountShards() int { return len(s.pins) }
 
-// Capture fixes the snapshot's content. The barrier follows the last pin, so that its cut has every commit in
+// Capture fixes the snapshot's content. The cut is chosen after the last pin, so that it has every commit in
 // the pinned items.
 func (s *Snapshot) Capture(ctx context.Context) error {
 	if s.config.SkipsUnavailableShards {
@@ -90,13 +96,30 @@ func (s *Snapshot) Capture(ctx context.Context) error {
 	if err := s.config.ForEach(ctx, len(s.pins), s.pinShard); err != nil {
 		return err
 	}
-	barrier, err := s.runStep(ctx, wire.BarrierShard, wire.SnapshotStep_SNAPSHOT_STEP_BARRIER, 0)
-	if err != nil {
+	cut, err := s.chooseCut(ctx)
+	if s.cut = cut; err != nil {
 		return err
 	}
-	s.cut = barrier.GetTime()
 	return s.config.ForEach(ctx, len(s.pins), s.resolveShard)
 }
+
+// chooseCut returns a time that no commit exceeds that was decided before the call (H1).
+func (s *Snapshot) chooseCut(ctx context.Context) (committime.Time, error) {
+	if !s.config.SkipsBarrier {
+		barrier, err := s.runStep(ctx, wire.BarrierShard, wire.SnapshotStep_SNAPSHOT_STEP_BARRIER, 0)
+		return barrier.GetTime(), err
+	}
+	times := make([]committime.Time, len(s.pins))
+	err := s.config.ForEach(ctx, len(s.pins), func(ctx context.Context, shard int) error {
+		resolved, err := s.runStep(ctx, shard, wire.SnapshotStep_SNAPSHOT_STEP_RESOLVE, 0)
+		times[shard] = max(resolved.GetTime(), committime.RoundUp(s.pins[shard].highestCommitTime))
+		return err
+	})
+	return slices.Max(times), err
+}
+
+// FormatCursor returns the cursor of the change feed that the snapshot's commits precede, and all others follow.
+func (s *Snapshot) FormatCursor() string { return feedcursor.NewAfter(s.cut).Format(s.ClusterID) }
 
 func (s *Snapshot) pinShard(ctx context.Context, shard int) error {
 	response, err := s.runStep(ctx, shard, wire.SnapshotStep_SNAPSHOT_STEP_PIN, 0)

@@ -38,6 +38,7 @@ func (h *Host) requestBarrier(reply snapshotReply) {
 
 // resolveCut answers with a chosen index through which the shard has applied every commit of cut, or with
 // CODE_RETRY while the shard's resolved time is lower (H5). It never closes a time only because a client names it.
+// The answer's time precedes the confirmation of the ballot, so it covers the shard's votes that were chosen before the request.
 func (h *Host) resolveCut(shard uint32, cut committime.Time, reply snapshotReply) {
 	l := h.findLeader(shard)
 	if l == nil {
@@ -53,7 +54,7 @@ func (h *Host) resolveCut(shard uint32, cut committime.Time, reply snapshotReply
 			l.replica.Expedite() // a decision may be waiting for the next entry
 			reply(nil, wire.NewFailure(wire.Code_CODE_RETRY, "shard %d has an undecided vote, or has not closed the time %d", shard, cut))
 		default:
-			reply(&wire.SnapshotResponse{Index: l.replica.GetAppliedIndex()}, nil)
+			reply(&wire.SnapshotResponse{Index: l.replica.GetAppliedIndex(), Time: proposed}, nil)
 		}
 	})
 }

@@ -228,6 +228,7 @@ var Bugs = []Bug{
 	{"snapshot_skips_undecided_votes", "protocol/participant/barriers.go", "l.log.findResolvedTime(closed) < cut", "closed < cut"},
 	{"barrier_allows_votes", "protocol/participant/prepare.go", "p.host.barrierParticipant.IsPaused()", "false"},
 	{"barrier_ignores_failover", "protocol/barrier/coordinator.go", "case len(reply.LostShards) > 0:", "case false:"},
+	{"cut_has_only_applied_commits", "client/snapshot/snapshot.go", "max(resolved.GetTime(), ", "max(0*resolved.GetTime(), "},
 	{"snapshot_ignores_cut", "client/snapshot/read.go", "commit.CommitTime > s.cut", "false"},
 	{"retention_ends_early", "protocol/participant/snapshots.go", "s.replica.GetAppliedIndex() < index", "false"},
 }

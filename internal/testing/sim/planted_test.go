@@ -83,6 +83,7 @@ var quickerTests = map[string]string{
 	"new_leader_ignores_raised_time":    "TestDependentVoteKeepsItsRaisedTimeAcrossRestarts",
 	"echo_ignores_time_limit":           "TestWatchStaysOrderedAcrossAPowerCut",
 	"barrier_allows_votes":              "TestSnapshotRespectsRealTimeBetweenClients",
+	"cut_has_only_applied_commits":      "TestSnapshotWithoutABarrierHasEveryAcknowledgedCommitWhole",
 	"stop_record_omits_grants":          "TestOldOrClonedDiskWithAStopRecord",
 	"stop_record_on_older_store":        "TestStopRecordIsVoidWithAnOlderStore",
 	"clone_stops_original":              "TestStaleCloneDoesNotStopTheOriginal",

@@ -138,7 +138,8 @@ export type SnapshotResponse = Message<"qgraph.wire.v1.SnapshotResponse"> & {
   hasMore: boolean;
 
   /**
-   * for PIN: the highest commit time in the pinned items; for BARRIER: the cut
+   * For PIN: the highest commit time in the pinned items. For BARRIER: the cut. For RESOLVE, from cluster version 3: at least
+   * the time of each of the shard's votes that was chosen before the request.
    *
    * @generated from field: uint64 time = 8;
    */
