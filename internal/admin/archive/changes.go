@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/dalmoor-freight/qgraph/internal/admin/pipeline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -20,7 +19,7 @@ const (
 	changeFileBytes = 16 << 20
 	// maxChangeFileBytes leaves room for a last transaction of any size.
 	maxChangeFileBytes  = 256 << 20
-	prefetchedFileCount = 8
+	prefetchedFileCount = 16
 )
 
 var (
@@ -28,7 +27,7 @@ var (
 		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	})
 	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxChangeFileBytes))
+		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxChangeFileBytes), zstd.WithDecoderConcurrency(prefetchedFileCount))
 	})
 )
 
@@ -68,31 +67,8 @@ func (a *Archive) readChanges(ctx context.Context, f file) ([]*wire.FeedTransact
 // visitChanges passes the transactions of each of files to visit, in order, and reads the next files meanwhile.
 // It returns the first error in that order.
 func (a *Archive) visitChanges(ctx context.Context, files []file, visit func([]*wire.FeedTransaction) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(prefetchedFileCount)
-	previous := make(chan struct{})
-	close(previous)
-	for _, f := range files {
-		turn, visited := previous, make(chan struct{})
-		previous = visited
-		group.Go(func() error {
-			transactions, err := a.readChanges(ctx, f)
-			select {
-			case <-turn:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			if err == nil {
-				err = visit(transactions)
-			}
-			if err == nil {
-				close(visited)
-			}
-			return err
-		})
-		if ctx.Err() != nil {
-			return cmp.Or(group.Wait(), context.Canceled)
-		}
-	}
-	return group.Wait()
+	return pipeline.Run(ctx, prefetchedFileCount, len(files), func(ctx context.Context, index int) (pipeline.Finish, error) {
+		transactions, err := a.readChanges(ctx, files[index])
+		return func() error { return visit(transactions) }, err
+	})
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
 	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
@@ -28,7 +28,7 @@ type Point struct {
 	isSelectedByTime bool
 	full             file
 	changes          []file // from full through cursor
-	// earlierFulls may replace full. It is empty once full is known to be intact.
+	// earlierFulls may replace full.
 	earlierFulls []file
 }
 
@@ -134,24 +134,14 @@ func linkChanges(start string, files []file, end string) (linked []file, _ error
 	return linked, nil
 }
 
-// selectIntactFull replaces a full backup that cannot be read by the last earlier one that can. It reads each whole,
-// because a replay cannot take back the objects that it has emitted.
-func (p *Point) selectIntactFull(ctx context.Context, progress backup.Progress) error {
-	if len(p.earlierFulls) == 0 {
-		return nil
-	}
-	checkFull := func() error {
-		return p.archive.readFile(ctx, p.full, func(content io.Reader) error {
-			_, err := backup.Check(content, progress)
-			return err
-		})
-	}
-	firstErr := checkFull()
-	for index, err := len(p.earlierFulls)-1, firstErr; err != nil; index, err = index-1, checkFull() {
-		if index < 0 || ctx.Err() != nil {
+// readIntactFull calls read, which reads p.full. While that fails, it replaces p.full by an earlier one, and calls read again.
+func (p *Point) readIntactFull(ctx context.Context, progress backup.Progress, read func() error) error {
+	firstErr := read()
+	for err := firstErr; err != nil; err = read() {
+		if len(p.earlierFulls) == 0 || ctx.Err() != nil || errors.Is(err, changeset.ErrTemporaryFile) {
 			return firstErr
 		}
-		full := p.earlierFulls[index]
+		full := p.earlierFulls[len(p.earlierFulls)-1]
 		files, linkErr := p.archive.listFiles(ctx, changesDirectory, full.cursor)
 		if linkErr == nil {
 			files, linkErr = linkChanges(full.cursor, files, p.cursor)
@@ -159,9 +149,8 @@ func (p *Point) selectIntactFull(ctx context.Context, progress backup.Progress) 
 		if linkErr != nil {
 			return fmt.Errorf("%w; no earlier full backup can replace it: %w", firstErr, linkErr)
 		}
-		p.full, p.changes = full, files
+		p.full, p.changes, p.earlierFulls = full, files, p.earlierFulls[:len(p.earlierFulls)-1]
 		progress.Report(fmt.Sprintf("%v; trying the full backup of %s", err, changefeed.FormatTime(full.finishedAt)))
 	}
-	p.earlierFulls = nil
 	return nil
 }

@@ -3,131 +3,126 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"maps"
-	"math"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/backup"
+	"github.com/dalmoor-freight/qgraph/internal/admin/changeset"
+	"github.com/dalmoor-freight/qgraph/internal/admin/pipeline"
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
-const (
-	// DefaultMemoryBytes bounds the changed objects that a replay holds at once.
-	DefaultMemoryBytes = 1 << 30
-	chunkBytes         = 256 << 10
-)
+// DefaultMemoryBytes bounds the objects that a replay holds at once.
+const DefaultMemoryBytes = 1 << 30
 
-// Replay reads the objects of a Point. Equal Replays give the objects in the same order.
+// Replay reads the objects of a Point. It reads each file once, and all Replays of one state give the objects in the same order.
 type Replay struct {
 	*Point
 	MemoryBytes int
 	Progress    backup.Progress
 
-	// ReadObjects sets these.
+	// readChunks sets these.
 	summary     *wire.BackupSummary
 	deployments []*wire.FunctionDeployment // only a full backup of version 1 has any
-	hasVersion3 bool                       // as in pass
+	cluster     clusterState
 }
 
-// ReadObjects passes the objects with keys in [start, end) to visit, in chunks. An empty end is no upper bound.
+// clusterState is what the changes of the cluster's own keys show.
+type clusterState struct {
+	registry    []byte // the last content of the registry of indexes, or nil
+	isRestoring bool   // the cluster is partly restored
+	hasVersion3 bool   // the cluster has version 3, and so its functions in the feed
+}
+
+func (s *clusterState) addChange(change *wire.FeedChange) {
+	switch {
+	case change.Key == index.RegistryKey:
+		s.registry = append([]byte{}, change.Content...)
+	case change.Key == backup.RestoreStateKey && (change.IsWritten || change.IsDeleted):
+		s.isRestoring = change.IsWritten && backup.IsPartlyRestored(change.Content)
+	case change.Key == keyspace.TimeMarkerKey || change.Key == keyspace.MetadataVersionKey:
+		s.hasVersion3 = true
+	}
+}
+
+// ReadObjects passes the objects with keys in [start, end) to visit, one chunk at a time. An empty end is no upper bound.
 func (r *Replay) ReadObjects(ctx context.Context, start, end string, visit func([]*wire.SnapshotObject) error) error {
-	if err := r.selectIntactFull(ctx, r.Progress); err != nil {
-		return err
-	}
-	for firstHash := uint64(0); ; {
-		p := &pass{start: start, end: end, firstHash: firstHash, lastHash: math.MaxUint64, effects: map[string]*effect{}, maxBytes: r.MemoryBytes}
-		if err := r.collectEffects(ctx, p); err != nil {
-			return err
-		} else if p.isRestoring {
-			return errors.New("in that state the archived cluster had an unfinished restore, and only a part of its objects; choose a time after that restore")
-		}
-		r.hasVersion3 = p.hasVersion3
-		if err := r.emitObjects(ctx, p, visit); err != nil || p.lastHash == math.MaxUint64 {
-			return err
-		}
-		firstHash = p.lastHash + 1
-	}
-}
-
-func (r *Replay) collectEffects(ctx context.Context, p *pass) error {
-	r.Progress.Start("reading files of changes", int64(len(r.changes)))
-	position := r.full.cursor
-	return r.archive.visitChanges(ctx, r.changes, func(transactions []*wire.FeedTransaction) error {
-		for _, t := range transactions {
-			if t.Cursor > position && r.ContainsTransaction(t.Cursor) {
-				position = t.Cursor
-				for _, change := range t.Changes {
-					p.addChange(change)
-				}
-			}
-		}
-		r.Progress.Advance(1)
-		return nil
+	return r.readChunks(ctx, start, end, func(objects []*wire.SnapshotObject) (pipeline.Finish, error) {
+		return func() error { return visit(objects) }, nil
 	})
 }
 
-// emitObjects passes the objects of the full backup with their effects to visit, and then those created since.
-func (r *Replay) emitObjects(ctx context.Context, p *pass, visit func([]*wire.SnapshotObject) error) error {
-	var chunk []*wire.SnapshotObject
-	byteCount := 0
-	emitObject := func(key string, stored *wire.SnapshotObject) error {
-		object, err := applyEffect(key, stored, p.effects[key])
-		if delete(p.effects, key); err != nil || object == nil {
-			return err
-		}
-		if chunk, byteCount = append(chunk, object), byteCount+object.SizeVT(); byteCount >= chunkBytes {
-			err = visit(chunk)
-			chunk, byteCount = nil, 0
-		}
+// readChunks is ReadObjects with a step that runs in parallel.
+func (r *Replay) readChunks(ctx context.Context, start, end string, prepare changeset.PrepareChunk) error {
+	isSelected := func(key string) bool { return key >= start && (end == "" || key < end) && !backup.IsClusterKey(key) }
+	merger := &changeset.Merger{MemoryBytes: r.MemoryBytes}
+	defer merger.Reset()
+	if err := r.readIntactFull(ctx, r.Progress, func() error { return r.mergeFull(ctx, merger, isSelected) }); err != nil {
 		return err
 	}
-	err := r.readFull(ctx, func(stored *wire.SnapshotObject) error {
-		if !p.containsKey(stored.Key) {
-			return nil
-		}
-		if p.start != "" { // a rare match would keep its whole block alive
-			stored = stored.CloneVT()
-			stored.Key = strings.Clone(stored.Key)
-		}
-		return emitObject(stored.Key, stored)
-	})
-	for _, key := range slices.Sorted(maps.Keys(p.effects)) {
-		if err == nil {
-			err = emitObject(key, nil)
-		}
+	if err := r.mergeChanges(ctx, merger, isSelected); err != nil {
+		return err
+	} else if r.cluster.isRestoring {
+		return errors.New("in that state the archived cluster had an unfinished restore, and only a part of its objects; choose a time after that restore")
 	}
-	if err == nil && len(chunk) > 0 {
-		err = visit(chunk)
-	}
-	if err == nil && p.registry != nil {
-		var registry index.Registry
-		registry, _, err = backup.FindIndexRegistry([]*wire.SnapshotObject{{Key: p.registry.Key, Content: p.registry.Content}})
+	if r.cluster.registry != nil {
+		registry, _, err := backup.FindIndexRegistry([]*wire.SnapshotObject{{Key: index.RegistryKey, Content: r.cluster.registry}})
+		if err != nil {
+			return err
+		}
 		r.summary.Indexes = registry.ListDeclared()
 	}
-	return err
+	r.Progress.Start("merging objects", -1)
+	return merger.ReadObjects(ctx, func(objects []*wire.SnapshotObject) (pipeline.Finish, error) {
+		r.Progress.Advance(len(objects))
+		return prepare(objects)
+	})
 }
 
-func (r *Replay) readFull(ctx context.Context, visit func(*wire.SnapshotObject) error) error {
+// mergeFull replaces the content of merger by the objects of the full backup.
+func (r *Replay) mergeFull(ctx context.Context, merger *changeset.Merger, isSelected func(key string) bool) error {
 	r.Progress.Start("reading objects of the full backup", -1)
+	merger.Reset()
 	r.deployments = nil
 	return r.archive.readFile(ctx, r.full, func(content io.Reader) (err error) {
 		r.summary, err = backup.ReadBlocks(content, func(block *wire.BackupBlock) error {
 			r.Progress.Advance(len(block.Objects))
 			r.addDeployment(block)
 			for _, object := range slices.Concat(block.Objects, block.MetadataObjects) {
-				if err := visit(object); err != nil {
-					return err
+				if isSelected(object.Key) {
+					merger.AddObject(object)
 				}
 			}
-			return nil
+			return merger.LimitMemory(ctx, block.SizeVT())
 		})
 		return err
+	})
+}
+
+func (r *Replay) mergeChanges(ctx context.Context, merger *changeset.Merger, isSelected func(key string) bool) error {
+	r.Progress.Start("reading files of changes", int64(len(r.changes)))
+	position := r.full.cursor
+	r.cluster = clusterState{}
+	return r.archive.visitChanges(ctx, r.changes, func(transactions []*wire.FeedTransaction) error {
+		byteCount := 0
+		for _, t := range transactions {
+			isNew := t.Cursor > position && r.ContainsTransaction(t.Cursor) // files may overlap
+			for _, change := range t.Changes {
+				if byteCount += len(t.Cursor) + len(change.Key) + len(change.Content); isNew && isSelected(change.Key) {
+					merger.AddChange(change)
+				} else if isNew {
+					r.cluster.addChange(change)
+				}
+			}
+			if isNew {
+				position = t.Cursor
+			}
+		}
+		r.Progress.Advance(1)
+		return merger.LimitMemory(ctx, byteCount)
 	})
 }
 
@@ -139,21 +134,27 @@ func (r *Replay) addDeployment(block *wire.BackupBlock) {
 
 // Export is backup.Export for the objects of the Point.
 func (r *Replay) Export(ctx context.Context, options backup.ExportOptions, destination backup.Destination) (objectCount int, err error) {
-	return backup.ExportFrom(ctx, options, destination, r.Progress, func(start, end string, visit func([]*wire.SnapshotObject) error) error {
-		return r.ReadObjects(ctx, start, end, visit)
+	objectCount, err = backup.ExportFrom(ctx, options, destination, r.Progress, func(start, end string, visit func([]*wire.SnapshotObject) error) error {
+		return r.readChunks(ctx, start, end, func(objects []*wire.SnapshotObject) (pipeline.Finish, error) {
+			return func() error { return nil }, visit(objects) // an export has no order
+		})
 	})
+	if err == nil {
+		backup.ReportExportCursor(r.Progress, r.cursor)
+	}
+	return objectCount, err
 }
 
 // WriteBackup writes the backup file that the cluster would have given at the Point.
 func (r *Replay) WriteBackup(ctx context.Context, output io.Writer) error {
 	file := backup.NewFileWriter(output)
-	err := r.ReadObjects(ctx, "", "", func(objects []*wire.SnapshotObject) error {
+	err := r.readChunks(ctx, "", "", func(objects []*wire.SnapshotObject) (pipeline.Finish, error) {
 		if err := r.omitVersion1Consumer(objects); err != nil {
-			return err
+			return nil, err
 		}
-		return file.WriteObjects(objects)
+		return file.PrepareObjects(objects)
 	})
-	if err == nil && r.full.isVersion1 && !r.hasVersion3 {
+	if err == nil && r.full.isVersion1 && !r.cluster.hasVersion3 {
 		err = r.readVersion1Functions(ctx)
 	}
 	if err == nil {
@@ -163,7 +164,7 @@ func (r *Replay) WriteBackup(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	// An interrupted restore continues only with the same objects in the same order.
-	r.summary.Snapshot = keyspace.HashKey(fmt.Sprint(r.summary.Snapshot, r.cursor, r.MemoryBytes))
+	r.summary.Snapshot = keyspace.HashKey("ordered by hash " + r.cursor)
 	r.summary.StateId, r.summary.AsOfCursor = keyspace.HashKey(r.cursor), r.cursor
 	if r.marker.hasTimes() {
 		r.summary.StartedAt = r.marker.finishedAt.Unix()
@@ -171,17 +172,13 @@ func (r *Replay) WriteBackup(ctx context.Context, output io.Writer) error {
 	return file.WriteSummary(r.summary)
 }
 
-// WriteTemporaryBackup is WriteBackup to a file without a name, so that no decrypted copy can stay behind. The caller
-// reads it from its start, and closes it.
+// WriteTemporaryBackup is WriteBackup to a file without a name. The caller reads it from its start, and closes it.
 func (r *Replay) WriteTemporaryBackup(ctx context.Context) (*os.File, error) {
-	file, err := os.CreateTemp("", "qgraph-restore-")
+	file, err := changeset.CreateUnnamedFile()
 	if err != nil {
 		return nil, err
 	}
-	if err = os.Remove(file.Name()); err == nil {
-		err = r.WriteBackup(ctx, file)
-	}
-	if err == nil {
+	if err = r.WriteBackup(ctx, file); err == nil {
 		_, err = file.Seek(0, io.SeekStart)
 	}
 	if err != nil {

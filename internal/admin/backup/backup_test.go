@@ -169,8 +169,12 @@ func TestRestoreRefusesDamageAndContinuesAfterAnInterruption(t *testing.T) {
 	}
 
 	interrupted := newRestorer(target, &wire.BackupSummary{Snapshot: 1, ObjectCount: objectCount, AsOfCursor: "7"}, SilentProgress{})
-	interrupted.checkpointBytes = 100
-	expectError(t, interrupted.run(ctx, io.MultiReader(bytes.NewReader(file[:blockEnds[25]]), iotest.ErrReader(os.ErrClosed))), "again to continue")
+	interrupted.checkpointBytes, interrupted.checkpointInterval = 100, 0
+	failing := struct {
+		io.Reader
+		io.Seeker
+	}{Reader: io.MultiReader(bytes.NewReader(file[:blockEnds[25]]), iotest.ErrReader(os.ErrClosed))}
+	expectError(t, interrupted.run(ctx, failing), "again to continue")
 	if state, err := interrupted.begin(ctx); err != nil || state.RestoredCount == 0 {
 		t.Fatalf("got %v and %v, expected a checkpoint", state, err)
 	}

@@ -3,15 +3,19 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/dalmoor-freight/qgraph/internal/admin/pipeline"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 )
 
@@ -32,10 +36,10 @@ var (
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
-		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4), zstd.WithWindowSize(1<<20))
+		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20))
 	})
 	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
-		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBlockBytes), zstd.WithDecoderConcurrency(1))
+		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBlockBytes), zstd.WithDecoderConcurrency(0))
 	})
 )
 
@@ -59,6 +63,15 @@ func (w *FileWriter) WriteSummary(summary *wire.BackupSummary) error {
 
 // WriteObjects adds a block with those of objects that belong in a backup.
 func (w *FileWriter) WriteObjects(objects []*wire.SnapshotObject) error {
+	write, err := w.PrepareObjects(objects)
+	if err != nil {
+		return err
+	}
+	return write()
+}
+
+// PrepareObjects encodes the block of WriteObjects, and returns the step that adds it.
+func (w *FileWriter) PrepareObjects(objects []*wire.SnapshotObject) (pipeline.Finish, error) {
 	block := new(wire.BackupBlock)
 	for _, object := range objects {
 		if isDataKey(object.Key) {
@@ -67,7 +80,7 @@ func (w *FileWriter) WriteObjects(objects []*wire.SnapshotObject) error {
 			block.MetadataObjects = append(block.MetadataObjects, object)
 		}
 	}
-	return w.WriteBlock(block)
+	return w.prepareBlock(block)
 }
 
 // WriteDeployments writes one block for each of deployments.
@@ -82,52 +95,92 @@ func (w *FileWriter) WriteDeployments(deployments []*wire.FunctionDeployment) er
 
 // WriteBlock adds a block.
 func (w *FileWriter) WriteBlock(block *wire.BackupBlock) error {
-	encoder, err := getEncoder()
+	write, err := w.prepareBlock(block)
 	if err != nil {
 		return err
 	}
-	payload := encoder.EncodeAll(wire.Encode(block), nil)
+	return write()
+}
+
+func (w *FileWriter) prepareBlock(block *wire.BackupBlock) (pipeline.Finish, error) {
+	encoder, err := getEncoder()
+	if err != nil {
+		return nil, err
+	}
+	payload, objectCount := encoder.EncodeAll(wire.Encode(block), nil), len(block.Objects)
+	return func() error { return w.writePayload(payload, objectCount) }, nil
+}
+
+func (w *FileWriter) writePayload(payload []byte, objectCount int) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	var data []byte
 	if !w.hasHeader {
 		data, w.hasHeader = binary.LittleEndian.AppendUint32([]byte(magic), formatVersion), true
 	}
-	w.checksum, w.objectCount = crc32.Update(w.checksum, checksumTable, payload), w.objectCount+uint64(len(block.Objects))
+	w.checksum, w.objectCount = crc32.Update(w.checksum, checksumTable, payload), w.objectCount+uint64(objectCount)
 	data = append(binary.LittleEndian.AppendUint32(data, uint32(len(payload))), payload...)
-	_, err = w.output.Write(binary.LittleEndian.AppendUint32(data, w.checksum))
+	_, err := w.output.Write(binary.LittleEndian.AppendUint32(data, w.checksum))
 	return err
 }
 
-// ReadBlocks passes each block to visit, and returns the summary if the file is intact.
+// ReadBlocks passes each block to visit, in order, and returns the summary if the file is intact. It decodes in parallel.
 func ReadBlocks(input io.Reader, visit func(*wire.BackupBlock) error) (*wire.BackupSummary, error) {
 	r := fileReader{input: bufio.NewReader(input)}
 	if err := r.readHeader(); err != nil {
 		return nil, err
 	}
-	for objectCount := uint64(0); ; {
-		blockOffset := r.offset
-		block, err := r.readBlock()
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil, fmt.Errorf("%w: it is truncated, in the block at byte %d", errDamaged, blockOffset)
-		} else if err != nil {
-			return nil, fmt.Errorf("%w, in the block at byte %d", err, blockOffset)
+	var summary *wire.BackupSummary
+	objectCount := uint64(0)
+	blocks, _ := pipeline.New(context.Background(), 2*runtime.GOMAXPROCS(0))
+	for isLast := false; !isLast; {
+		offset := r.offset
+		payload, readErr := r.readPayload()
+		_, peekErr := r.input.Peek(1)
+		if isLast = readErr != nil || peekErr != nil; readErr == nil && !errors.Is(peekErr, io.EOF) {
+			readErr = peekErr
 		}
-		if err := visit(block); err != nil {
-			return nil, err
+		endOffset, isAtEnd := r.offset, isLast
+		prepare := func() (pipeline.Finish, error) {
+			block, err := decodeBlock(payload, readErr, offset)
+			return func() error {
+				if objectCount, summary = objectCount+uint64(len(block.Objects)), block.Summary; summary != nil && (!isAtEnd || objectCount != summary.ObjectCount) {
+					return fmt.Errorf("%w: it does not end at byte %d with %d objects, as its summary says", errDamaged, endOffset, summary.ObjectCount)
+				}
+				return visit(block)
+			}, err
 		}
-		if objectCount += uint64(len(block.Objects)); block.Summary == nil {
-			continue
-		}
-		_, err = r.input.ReadByte()
-		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
-		}
-		if err == nil || objectCount != block.Summary.ObjectCount {
-			return nil, fmt.Errorf("%w: it does not end at byte %d with %d objects, as its summary says", errDamaged, r.offset, block.Summary.ObjectCount)
-		}
-		return block.Summary, nil
+		isLast = blocks.Add(prepare) != nil || isLast
 	}
+	if err := blocks.Wait(); err != nil {
+		return nil, err
+	} else if summary == nil {
+		return nil, newTruncationError(r.offset)
+	}
+	return summary, nil
+}
+
+func newTruncationError(offset int64) error {
+	return fmt.Errorf("%w: it is truncated, in the block at byte %d", errDamaged, offset)
+}
+
+// decodeBlock takes the results of readPayload at offset.
+func decodeBlock(payload []byte, readErr error, offset int64) (*wire.BackupBlock, error) {
+	if errors.Is(readErr, io.EOF) || errors.Is(readErr, io.ErrUnexpectedEOF) {
+		return nil, newTruncationError(offset)
+	}
+	decoder, err := getDecoder()
+	if err = cmp.Or(readErr, err); err != nil {
+		return nil, fmt.Errorf("%w, in the block at byte %d", err, offset)
+	}
+	block := &wire.BackupBlock{}
+	if payload, err = decoder.DecodeAll(payload, nil); err == nil {
+		err = block.UnmarshalVTUnsafe(payload)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s, in the block at byte %d", errDamaged, err.Error(), offset)
+	}
+	return block, nil
 }
 
 type fileReader struct {
@@ -156,7 +209,7 @@ func (r *fileReader) readHeader() error {
 	return nil
 }
 
-func (r *fileReader) readBlock() (*wire.BackupBlock, error) {
+func (r *fileReader) readPayload() ([]byte, error) {
 	data, err := r.readBytes(4)
 	if err != nil {
 		return nil, err
@@ -171,16 +224,5 @@ func (r *fileReader) readBlock() (*wire.BackupBlock, error) {
 	if r.checksum = crc32.Update(r.checksum, checksumTable, data[:length]); r.checksum != binary.LittleEndian.Uint32(data[length:]) {
 		return nil, fmt.Errorf("%w: a checksum does not match", errDamaged)
 	}
-	decoder, err := getDecoder()
-	if err != nil {
-		return nil, err
-	}
-	block := &wire.BackupBlock{}
-	if data, err = decoder.DecodeAll(data[:length], nil); err == nil {
-		err = block.UnmarshalVTUnsafe(data)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %s", errDamaged, err.Error()) // not wrapped, since io.ErrUnexpectedEOF would mean truncation
-	}
-	return block, nil
+	return data[:length], nil
 }

@@ -48,23 +48,62 @@ func (r *restorer) checkNoIndexes(ctx context.Context) error {
 // restoreIndexes builds indexes from the restored objects, with their expiry paused. An index that the objects do not
 // allow stays failed, and does not keep them from applications.
 func (r *restorer) restoreIndexes(ctx context.Context, indexes []*wire.CatalogIndex) error {
-	for _, listed := range indexes {
-		var status *wire.IndexStatus
-		err := bulk.Retry(func() error {
-			response, err := r.declareIndex(ctx, listed.Definition)
-			if err == nil {
-				status, err = r.session.Engine.AwaitIndex(ctx, listed.Definition, response, StartBuildProgress(listed.Definition, r.progress))
-			}
+	return r.createIndexes(ctx, indexes, r.progress)
+}
+
+func isRefusedByIndex(err error) bool {
+	return errors.Is(err, txn.ErrUniqueViolation) || errors.Is(err, txn.ErrTooLarge) || errors.Is(err, txn.ErrInvalid)
+}
+
+// createIndexes declares all indexes, so that they are built together, and waits until each is ready or has failed.
+func (r *restorer) createIndexes(ctx context.Context, indexes []*wire.CatalogIndex, progress Progress) error {
+	responses, errs := make([]*wire.IndexResponse, len(indexes)), make([]error, len(indexes))
+	for i, listed := range indexes {
+		errs[i] = bulk.Retry(func() (err error) {
+			responses[i], err = r.declareIndex(ctx, listed.Definition)
 			return err
 		})
+	}
+	for i, listed := range indexes {
+		var status *wire.IndexStatus
+		err := errs[i]
+		if err == nil {
+			err = bulk.Retry(func() (err error) {
+				status, err = r.session.Engine.AwaitIndex(ctx, listed.Definition, responses[i], StartBuildProgress(listed.Definition, progress))
+				return err
+			})
+		}
 		switch name := listed.Definition.Name; {
-		case errors.Is(err, txn.ErrUniqueViolation) || errors.Is(err, txn.ErrTooLarge) || errors.Is(err, txn.ErrInvalid):
-			r.progress.Report(fmt.Sprintf("warning: index %q cannot be built, so nothing maintains or enforces it: %v; "+
+		case isRefusedByIndex(err):
+			progress.Report(fmt.Sprintf("warning: index %q cannot be built, so nothing maintains or enforces it: %v; "+
 				"all objects are restored; correct them, and create the index again", name, err))
 		case err != nil:
 			return fmt.Errorf("restore index %q: %w", name, err)
 		case status.Warning != "":
-			r.progress.Report(fmt.Sprintf("warning: index %q: %s", name, status.Warning))
+			progress.Report(fmt.Sprintf("warning: index %q: %s", name, status.Warning))
+		}
+	}
+	return nil
+}
+
+// dropIndexes returns once no shard maintains indexes.
+func (r *restorer) dropIndexes(ctx context.Context, indexes []*wire.CatalogIndex) error {
+	for _, listed := range indexes {
+		response := new(wire.IndexResponse)
+		err := r.editRegistry(ctx, func(registry index.Registry) *wire.Failure {
+			response.Id, _ = registry.DropIndex(listed.Definition.Name) // it fails only if the index is absent
+			return nil
+		})
+		if err == nil {
+			err = bulk.Retry(func() (err error) {
+				if response.Indexes, err = r.session.Engine.ListIndexes(ctx); err != nil {
+					return err
+				}
+				return r.session.Engine.AwaitDrop(ctx, listed.Definition.Name, response)
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("drop index %q: %w", listed.Definition.Name, err)
 		}
 	}
 	return nil

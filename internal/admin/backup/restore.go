@@ -1,13 +1,11 @@
 package backup
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
+	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/admin/bulk"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
@@ -24,11 +22,9 @@ import (
 //  4. Check again that the cluster is empty. If it is not, undo steps 3 and 2. Every leader knows of step 3
 //     when it answers this snapshot's barrier, so no application's transaction can commit after the snapshot.
 //     Servers change indexes in maintenance sessions, so the requests that they have admitted are invalidated first.
-//  5. Write the objects. A transaction does so only if this run owns the state. Then build the indexes, and add the metadata.
+//  5. Declare the indexes that were ready, and write the objects, so that all servers add entries meanwhile. A transaction
+//     writes only if this run owns the state. Then build the other indexes, and add the metadata.
 //  6. Mark the state complete, mark Layout.Restore finished, and delete the state.
-
-// checkpointBytes is the most that a resumed restore processes again.
-const checkpointBytes = 256 << 20
 
 var (
 	errRestoreUnfinished = errors.New(wire.UnfinishedRestoreMessage)
@@ -69,31 +65,31 @@ func Restore(ctx context.Context, connected *session.Session, input io.ReadSeeke
 
 // restorer is one run of a restore.
 type restorer struct {
-	session         *session.Session
-	summary         *wire.BackupSummary
-	metadata        backupMetadata
-	states          restoreStateStore
-	progress        Progress
-	checkpointBytes int
+	session            *session.Session
+	summary            *wire.BackupSummary
+	metadata           backupMetadata
+	states             restoreStateStore
+	progress           Progress
+	checkpointBytes    int
+	checkpointInterval time.Duration
 }
 
 func newRestorer(connected *session.Session, summary *wire.BackupSummary, progress Progress) *restorer {
 	return &restorer{
-		session: connected, summary: summary, progress: progress, checkpointBytes: checkpointBytes,
+		session: connected, summary: summary, progress: progress, checkpointBytes: checkpointBytes, checkpointInterval: checkpointInterval,
 		states: restoreStateStore{
 			engine: connected.Engine, snapshot: summary.Snapshot, asOfCursor: summary.AsOfCursor, stateID: summary.StateId, owner: connected.DrawRandom(),
 		},
 	}
 }
 
-func (r *restorer) run(ctx context.Context, input io.Reader) error {
+func (r *restorer) run(ctx context.Context, input io.ReadSeeker) error {
 	state, err := r.begin(ctx)
 	if err != nil {
 		return err
 	}
 	if !state.IsComplete {
-		r.progress.Start("restoring objects", int64(r.summary.ObjectCount-state.RestoredCount))
-		err = r.writeObjects(ctx, input, state.RestoredCount)
+		err = r.writeIndexedObjects(ctx, input, state.RestoredCount)
 	}
 	if err == nil && !state.IsComplete { // after step 6, an operator may have dropped an index
 		err = r.restoreIndexes(ctx, r.summary.Indexes)
@@ -212,58 +208,3 @@ type SilentProgress struct{}
 func (SilentProgress) Start(string, int64) {}
 func (SilentProgress) Advance(int)         {}
 func (SilentProgress) Report(string)       {}
-
-func (r *restorer) writeObjects(ctx context.Context, input io.Reader, skippedCount uint64) error {
-	loader, err := bulk.NewLoader(ctx, r.session, systemOptions, r.progress.Advance)
-	if err != nil {
-		return err
-	}
-	defer loader.Close()
-	loader.CheckBatch = func(tx *txn.Tx) error {
-		_, err := r.states.readOwnState(tx)
-		return err
-	}
-	readCount, unsavedBytes := uint64(0), 0
-	summary, err := ReadBlocks(input, func(block *wire.BackupBlock) error {
-		for _, object := range block.Objects {
-			if readCount++; readCount <= skippedCount {
-				continue
-			}
-			if err := r.addObject(loader, object); err != nil {
-				return err
-			}
-			unsavedBytes += object.SizeVT()
-		}
-		if unsavedBytes < r.checkpointBytes {
-			return nil
-		}
-		if err := loader.Flush(); err != nil {
-			return err
-		}
-		unsavedBytes = 0
-		return r.states.editState(ctx, func(stored *restoreState) { stored.RestoredCount = readCount })
-	})
-	if err != nil {
-		return err
-	}
-	if summary.Snapshot != r.summary.Snapshot {
-		return errors.New("the backup file changed while it was read")
-	}
-	return loader.Flush()
-}
-
-func (r *restorer) addObject(loader *bulk.Loader, object *wire.SnapshotObject) error {
-	object.Content = RenewIdempotencyRecord(object.Key, object.Content, r.session.GetClusterTime())
-	return loader.AddEncoded(object, len(object.Counters) > 0)
-}
-
-// RenewIdempotencyRecord returns the content of an object for another cluster, which has a time of its own. That differs from
-// content only if key is that of an idempotency record, which starts with its cluster time.
-func RenewIdempotencyRecord(key string, content []byte, clusterTime uint64) []byte {
-	var record wire.Content
-	if !strings.HasPrefix(key, txn.IdempotencyPrefix) || record.UnmarshalVTUnsafe(bytes.Clone(content)) != nil || len(record.Value) < 8 {
-		return content
-	}
-	binary.BigEndian.PutUint64(record.Value, clusterTime)
-	return wire.Encode(&record)
-}

@@ -250,10 +250,24 @@ func (l *Loader) writeBatch(objects []queuedObject) (unwritten []queuedObject, _
 // Add queues a copy of object. It returns the error of any earlier batch.
 func (l *Loader) Add(object Object) error { return l.queueObject(object.encode(), object.getKind()) }
 
-// AddEncoded is Add for an object with encoded content.
-func (l *Loader) AddEncoded(object *wire.SnapshotObject, replacesCounters bool) error {
-	return l.queueObject(object, Object{ReplacesCounters: replacesCounters}.getKind())
+// AddBackedUp is Add for the objects of a backup.
+func (l *Loader) AddBackedUp(objects []*wire.SnapshotObject) error {
+	rows := make([]queuedObject, len(objects))
+	for i, object := range objects {
+		rows[i] = l.encodeRow(object, Object{ReplacesCounters: len(object.Counters) > 0}.getKind())
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for i, object := range objects {
+		if err := l.queueRowLocked(object, rows[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+// GetError returns the error of any batch so far.
+func (l *Loader) GetError() error { return context.Cause(l.ctx) }
 
 // encodeRow expects object on the shard of its group, or else on its directory shard.
 func (l *Loader) encodeRow(object *wire.SnapshotObject, kind rowKind) queuedObject {
@@ -270,6 +284,10 @@ func (l *Loader) queueObject(object *wire.SnapshotObject, kind rowKind) error {
 	row := l.encodeRow(object, kind)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.queueRowLocked(object, row)
+}
+
+func (l *Loader) queueRowLocked(object *wire.SnapshotObject, row queuedObject) error {
 	l.rowCount++
 	row.rowNumber = l.rowCount
 	l.batcher.Add(object.Key, object.Placement.GetGroup(), row, int(row.sizeBytes))

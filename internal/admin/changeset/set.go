@@ -3,7 +3,6 @@
 package changeset
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"maps"
@@ -24,19 +23,18 @@ const (
 	deltaOverheadBytes = 100
 )
 
-// FindPartition returns the partition of key, from the highest bits of its hash.
-func FindPartition(key string) int { return int(keyspace.HashKey(key) / (1 << 64 / PartitionCount)) }
+// findPartition returns the partition of key, from the highest bits of its hash.
+func findPartition(key string) int { return int(keyspace.HashKey(key) / (1 << 64 / PartitionCount)) }
 
 // Set has the sum of each key's changes. A sum is a wire.FeedChange too, in which IsMoved means that Placement is set.
 // Add may be called concurrently. The other methods may too, but not during Add.
-type Set struct {
-	partitions [PartitionCount]partition
-	byteCount  atomic.Int64
-}
+type Set struct{ partitions [PartitionCount]partition }
 
 type partition struct {
-	mutex sync.Mutex
-	sums  map[string]*wire.FeedChange
+	mutex     sync.Mutex
+	sums      map[string]*wire.FeedChange
+	byteCount atomic.Int64
+	_         [64]byte // so that partitions share no cache line
 }
 
 // NewSet returns an empty Set.
@@ -49,7 +47,12 @@ func NewSet() *Set {
 }
 
 // CountBytes estimates the memory of s. It may be called during Add.
-func (s *Set) CountBytes() int { return int(s.byteCount.Load()) }
+func (s *Set) CountBytes() (byteCount int) {
+	for i := range s.partitions {
+		byteCount += int(s.partitions[i].byteCount.Load())
+	}
+	return byteCount
+}
 
 func countSumBytes(sum *wire.FeedChange) int {
 	return sumOverheadBytes + len(sum.Key) + cap(sum.Content) + deltaOverheadBytes*len(sum.Adds)
@@ -57,7 +60,7 @@ func countSumBytes(sum *wire.FeedChange) int {
 
 // Add takes the next change of its key, from a complete feed or another Set. It keeps no memory of change.
 func (s *Set) Add(change *wire.FeedChange) {
-	p := &s.partitions[FindPartition(change.Key)]
+	p := &s.partitions[findPartition(change.Key)]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	sum, previousBytes := p.sums[change.Key], 0
@@ -68,9 +71,7 @@ func (s *Set) Add(change *wire.FeedChange) {
 		previousBytes = countSumBytes(sum)
 	}
 	addChange(sum, change)
-	if growth := countSumBytes(sum) - previousBytes; growth != 0 {
-		s.byteCount.Add(int64(growth))
-	}
+	p.byteCount.Add(int64(countSumBytes(sum) - previousBytes))
 }
 
 func addChange(sum, change *wire.FeedChange) {
@@ -98,15 +99,12 @@ func addDelta(deltas []*wire.CounterDelta, counter string, delta int64) []*wire.
 	return deltas
 }
 
-// Find returns the sum of key, or nil. The caller must not change it.
-func (s *Set) Find(key string) *wire.FeedChange { return s.partitions[FindPartition(key)].sums[key] }
-
 // ListPartition returns the sums of a partition, in any order. The caller must not change them.
 func (s *Set) ListPartition(partition int) iter.Seq[*wire.FeedChange] {
 	return maps.Values(s.partitions[partition].sums)
 }
 
-// ApplySum returns what sum leaves of stored, which is nil for an absent object, as the result is. It changes neither argument.
+// ApplySum returns what sum leaves of stored, which is nil for an absent object, as the result is. It shares their memory.
 func ApplySum(stored *wire.SnapshotObject, sum *wire.FeedChange) (*wire.SnapshotObject, error) {
 	switch {
 	case sum.IsDeleted && !sum.IsWritten:
@@ -118,7 +116,7 @@ func ApplySum(stored *wire.SnapshotObject, sum *wire.FeedChange) (*wire.Snapshot
 	}
 	object := &wire.SnapshotObject{Key: sum.Key, Content: stored.GetContent(), Placement: stored.GetPlacement(), Counters: addCounters(stored.GetCounters(), sum.Adds)}
 	if sum.IsWritten {
-		object.Content = bytes.Clone(sum.Content)
+		object.Content = sum.Content
 	}
 	if !sum.IsMoved {
 		return object, nil
