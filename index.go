@@ -21,7 +21,7 @@ import (
 func (c *Client) CreateIndex(ctx context.Context, declared Index) (err error) {
 	definition := &wire.IndexDefinition{
 		Name: declared.Name, Prefix: declared.Prefix, Fields: declared.Fields, Conditions: declared.Where,
-		IsUnique: declared.Unique, PartitionCount: declared.Partitions,
+		IsUnique: declared.Unique, PartitionCount: declared.Partitions, PartitionBy: declared.PartitionBy,
 	}
 	if declared.ExpireAfter != nil {
 		if definition.ExpireAfterSeconds, err = index.ConvertLifetime(*declared.ExpireAfter); err != nil {
@@ -47,7 +47,10 @@ func (c *Client) ListIndexes(ctx context.Context) ([]IndexStatus, error) {
 }
 
 func exportIndex(d *wire.IndexDefinition) Index {
-	exported := Index{Name: d.Name, Prefix: d.Prefix, Fields: d.Fields, Where: d.Conditions, Unique: d.IsUnique, Partitions: d.PartitionCount}
+	exported := Index{
+		Name: d.Name, Prefix: d.Prefix, Fields: d.Fields, Where: d.Conditions, Unique: d.IsUnique,
+		Partitions: d.PartitionCount, PartitionBy: d.PartitionBy,
+	}
 	if d.ExpireAfterSeconds != nil {
 		exported.ExpireAfter = new(time.Duration(*d.ExpireAfterSeconds) * time.Second)
 	}

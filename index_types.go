@@ -12,6 +12,7 @@ type Index struct {
 	// Fields has 1 to 4 values by which the objects are ordered. "a.b" is a member of the object's JSON value, and
 	// "a.b:time" one that has a time with a zone, or a date. "a.b:utctime" also takes a time without a zone, as UTC.
 	// "label:ref" is the key of each reference with that label, and "*:ref" that of each reference. A missing value is null.
+	// "a.b:nocase" ignores the case of strings. "a[]" and "a[].b" give an object an entry for each element of the array a.
 	Fields []string
 	// Where restricts the index to the objects that meet all its conditions, such as `status = open` or `truck:ref = null`.
 	// Each is one comparison with a JSON value or a single word, so a string with a space needs double quotes.
@@ -20,6 +21,9 @@ type Index struct {
 	Unique bool
 	// Partitions is the number of parts, from 2 to 256, in which the index is spread over shards. Zero means 16.
 	Partitions uint32
+	// PartitionBy, instead of Partitions, names the first field. The entries with one value of it, such as one depot, are then
+	// on one shard, to which automatic placement brings their objects. A query without that value asks every shard.
+	PartitionBy string
 	// ExpireAfter, unless it is nil, makes the servers delete each object of the index this long after the time in its
 	// first field, which has the form "a.b:time". It is rounded up to seconds.
 	ExpireAfter *time.Duration

@@ -2640,7 +2640,7 @@ type CreateIndexRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Name               string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Prefix             string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"` // of the keys of the indexed objects; empty: all
-	Fields             []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"` // each is PATH, PATH:time, PATH:utctime, LABEL:ref or *:ref
+	Fields             []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"` // each is PATH, PATH:nocase, PATH:time, PATH:utctime, LABEL:ref or *:ref; a PATH may have one []
 	Where              []string               `protobuf:"bytes,4,rep,name=where,proto3" json:"where,omitempty"`   // conditions such as "status = open"; an object has entries only if all hold
 	Unique             bool                   `protobuf:"varint,5,opt,name=unique,proto3" json:"unique,omitempty"`
 	Partitions         uint32                 `protobuf:"varint,6,opt,name=partitions,proto3" json:"partitions,omitempty"`                                                   // 0: 16
@@ -2648,6 +2648,7 @@ type CreateIndexRequest struct {
 	ExpireAfterSeconds *uint32                `protobuf:"varint,8,opt,name=expire_after_seconds,json=expireAfterSeconds,proto3,oneof" json:"expire_after_seconds,omitempty"` // delete each object this long after the time in its first field
 	// As in DropIndexRequest. It may be empty, unless the name has ever been dropped.
 	ExpectedVersion string `protobuf:"bytes,9,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	PartitionBy     string `protobuf:"bytes,10,opt,name=partition_by,json=partitionBy,proto3" json:"partition_by,omitempty"` // the first field, to keep the entries with one value of it on one shard; instead of partitions
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2741,6 +2742,13 @@ func (x *CreateIndexRequest) GetExpireAfterSeconds() uint32 {
 func (x *CreateIndexRequest) GetExpectedVersion() string {
 	if x != nil {
 		return x.ExpectedVersion
+	}
+	return ""
+}
+
+func (x *CreateIndexRequest) GetPartitionBy() string {
+	if x != nil {
+		return x.PartitionBy
 	}
 	return ""
 }
@@ -2998,6 +3006,7 @@ type Index struct {
 	ExpireAfterSeconds *uint32                `protobuf:"varint,11,opt,name=expire_after_seconds,json=expireAfterSeconds,proto3,oneof" json:"expire_after_seconds,omitempty"`
 	ExpiryPaused       bool                   `protobuf:"varint,12,opt,name=expiry_paused,json=expiryPaused,proto3" json:"expiry_paused,omitempty"`
 	Warning            string                 `protobuf:"bytes,13,opt,name=warning,proto3" json:"warning,omitempty"` // what the operator must do about the index, and why
+	PartitionBy        string                 `protobuf:"bytes,14,opt,name=partition_by,json=partitionBy,proto3" json:"partition_by,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3119,6 +3128,13 @@ func (x *Index) GetExpiryPaused() bool {
 func (x *Index) GetWarning() string {
 	if x != nil {
 		return x.Warning
+	}
+	return ""
+}
+
+func (x *Index) GetPartitionBy() string {
+	if x != nil {
+		return x.PartitionBy
 	}
 	return ""
 }
@@ -3478,7 +3494,7 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\bcounters\x18\x03 \x03(\v2\x12.qgraph.v1.CounterR\bcounters\x12'\n" +
 	"\x0fmembers_changed\x18\x04 \x01(\bR\x0emembersChanged\x12\x18\n" +
 	"\amembers\x18\x05 \x03(\tR\amembers\x12\x18\n" +
-	"\aremoved\x18\x06 \x03(\tR\aremoved\"\xba\x02\n" +
+	"\aremoved\x18\x06 \x03(\tR\aremoved\"\xdd\x02\n" +
 	"\x12CreateIndexRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -3490,7 +3506,9 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"partitions\x12\x17\n" +
 	"\ano_wait\x18\a \x01(\bR\x06noWait\x125\n" +
 	"\x14expire_after_seconds\x18\b \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01\x12)\n" +
-	"\x10expected_version\x18\t \x01(\tR\x0fexpectedVersionB\x17\n" +
+	"\x10expected_version\x18\t \x01(\tR\x0fexpectedVersion\x12!\n" +
+	"\fpartition_by\x18\n" +
+	" \x01(\tR\vpartitionByB\x17\n" +
 	"\x15_expire_after_seconds\"W\n" +
 	"\x13CreateIndexResponse\x12&\n" +
 	"\x05index\x18\x01 \x01(\v2\x10.qgraph.v1.IndexR\x05index\x12\x18\n" +
@@ -3503,7 +3521,7 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\tR\x0fexpectedVersion\"-\n" +
 	"\x11DropIndexResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\tR\aversion\"\x93\x03\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\"\xb6\x03\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -3520,7 +3538,8 @@ const file_qgraph_v1_graph_proto_rawDesc = "" +
 	" \x01(\tR\x05error\x125\n" +
 	"\x14expire_after_seconds\x18\v \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01\x12#\n" +
 	"\rexpiry_paused\x18\f \x01(\bR\fexpiryPaused\x12\x18\n" +
-	"\awarning\x18\r \x01(\tR\awarningB\x17\n" +
+	"\awarning\x18\r \x01(\tR\awarning\x12!\n" +
+	"\fpartition_by\x18\x0e \x01(\tR\vpartitionByB\x17\n" +
 	"\x15_expire_after_seconds\"\\\n" +
 	"\x0fUniqueViolation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\tR\x05index\x12\x10\n" +

@@ -48,6 +48,8 @@ func newIndexCreateCommand(connection *connectionFlags) *cobra.Command {
 		Long: "Declare an index, and wait until the servers have built it. Writers go on meanwhile, and the build continues\n" +
 			"if the command is interrupted. Nothing changes if an equal index exists.",
 		Example: "  qgraph index create due --prefix shipment/ --field due:time --where 'truck:ref = null'\n" +
+			"  qgraph index create board --prefix shipment/ --field depot --field due:time --partition-by depot\n" +
+			"  qgraph index create tags --prefix shipment/ --field 'tags[]:nocase'\n" +
 			"  qgraph index create tracking --prefix shipment/ --field carrier --field number --unique\n" +
 			"  qgraph index create old-events --prefix event/ --field created:time --expire-after 720h\n" +
 			"  qgraph index create referrers --field '*:ref'",
@@ -55,11 +57,13 @@ func newIndexCreateCommand(connection *connectionFlags) *cobra.Command {
 	}
 	definition, flags := new(wire.IndexDefinition), command.Flags()
 	flags.StringVar(&definition.Prefix, "prefix", "", "index only the objects whose keys start with this `PREFIX`")
-	flags.StringArrayVar(&definition.Fields, "field", nil, "order by this `FIELD`: a path such as a.b, PATH:time, PATH:utctime, LABEL:ref or *:ref; repeat it for up to 4")
+	flags.StringArrayVar(&definition.Fields, "field", nil, "order by this `FIELD`: a path such as a.b or tags[], PATH:nocase, PATH:time, PATH:utctime, LABEL:ref or *:ref; repeat it for up to 4")
 	flags.StringArrayVar(&definition.Conditions, "where", nil, "index only the objects that meet this `CONDITION`, such as 'status = open' or 'depot != \"New York\"'; repeat it for several")
 	flags.BoolVar(&definition.IsUnique, "unique", false, "refuse a write that gives two objects the same values")
 	flags.Uint32Var(&definition.PartitionCount, "partitions", 0,
 		fmt.Sprintf("spread the index over up to this many shards, from %d to %d (default %d)", index.MinPartitionCount, index.MaxPartitionCount, index.DefaultPartitionCount))
+	flags.StringVar(&definition.PartitionBy, "partition-by", "", "keep the entries with one value of this `FIELD`, which is the first, on one shard with their objects")
+	command.MarkFlagsMutuallyExclusive("partitions", "partition-by")
 	lifetime := flags.Duration("expire-after", 0, "delete each object this long after the time in its first field, such as 720h or 0s (default: never)")
 	replaces := flags.Bool("replace", false, "build the index beside one with that name, which serves queries and is enforced until the new one is ready")
 	noWait := flags.Bool("no-wait", false, "return at once; the list command shows the progress")
@@ -105,8 +109,8 @@ func newIndexListCommand(connection *connectionFlags) *cobra.Command {
 			_, _ = fmt.Fprintln(table, "NAME\tPREFIX\tFIELDS\tWHERE\tUNIQUE\tPARTITIONS\tEXPIRY\tSTATE") // Flush reports errors
 			for _, status := range statuses {
 				d := status.Definition
-				_, _ = fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%t\t%d\t%s\t%s\n", d.Name, d.Prefix, strings.Join(d.Fields, ", "),
-					cmp.Or(strings.Join(d.Conditions, ", "), "-"), d.IsUnique, d.PartitionCount, describeExpiry(status), describeIndexState(status))
+				_, _ = fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%t\t%s\t%s\t%s\n", d.Name, d.Prefix, strings.Join(d.Fields, ", "),
+					cmp.Or(strings.Join(d.Conditions, ", "), "-"), d.IsUnique, describePartitions(d), describeExpiry(status), describeIndexState(status))
 			}
 			err = table.Flush()
 			printIndexWarnings(command, statuses...)
@@ -121,6 +125,13 @@ func printIndexWarnings(command *cobra.Command, statuses ...*wire.IndexStatus) {
 			command.PrintErrf("warning: index %s: %s\n", status.Definition.Name, status.Warning)
 		}
 	}
+}
+
+func describePartitions(definition *wire.IndexDefinition) string {
+	if definition.PartitionBy != "" {
+		return "by " + definition.PartitionBy
+	}
+	return fmt.Sprint(definition.PartitionCount)
 }
 
 func describeExpiry(status *wire.IndexStatus) string {

@@ -14,7 +14,8 @@ export interface Index {
   /**
    * 1 to 4 values by which the objects are ordered. "a.b" is a member of the object's JSON value, and "a.b:time" one that
    * has a time with a zone, or a date. "a.b:utctime" also takes a time without a zone, as UTC. "label:ref" is the key of each
-   * reference with that label, and "*:ref" that of each reference. A missing value is null.
+   * reference with that label, and "*:ref" that of each reference. A missing value is null. "a.b:nocase" ignores the case of
+   * strings. "a[]" and "a[].b" give an object an entry for each element of the array a.
    */
   fields: readonly string[];
   /**
@@ -26,11 +27,17 @@ export interface Index {
   unique?: boolean;
   /** The number of parts, from 2 to 256, in which the index is spread over shards. The default is 16. */
   partitions?: number;
+  /**
+   * Instead of `partitions`: the first field. The entries with one value of it, such as one depot, are then on one shard, to which
+   * automatic placement brings their objects. A query without that value asks every shard.
+   */
+  partitionBy?: string;
   /** Makes the servers delete each object of the index this long after the time in its first field, which has the form "a.b:time". */
   expireAfterSeconds?: number | undefined;
 }
 
-export interface IndexStatus extends Required<Omit<Index, "expireAfterSeconds">> {
+export interface IndexStatus extends Required<Omit<Index, "expireAfterSeconds" | "partitionBy">> {
+  partitionBy?: string;
   expireAfterSeconds: number | undefined;
   /** Only a ready index can be read. */
   state: "building" | "ready" | "dropping" | "failed";
@@ -122,12 +129,13 @@ function checkCount(name: string, count: number | undefined): number | undefined
 }
 
 export async function createIndex(requester: Requester, index: Index): Promise<void> {
-  const { name, prefix = "", fields, where = [], unique, partitions, expireAfterSeconds, ...others } = index;
+  const { name, prefix = "", fields, where = [], unique, partitions, partitionBy = "", expireAfterSeconds, ...others } = index;
   const unknownName = Object.keys(others).find((member) => !statusMembers.includes(member));
   if (unknownName !== undefined) throw new QGraphError("invalid", `the index has the unknown option ${unknownName}`);
   checkText("index name", name, limits.keyBytes);
   checkText("prefix", prefix, limits.keyBytes);
-  const texts = { fields: checkTexts("fields", fields), conditions: checkTexts("where", where) };
+  checkText("partitionBy", partitionBy, limits.keyBytes);
+  const texts = { partitionBy, fields: checkTexts("fields", fields), conditions: checkTexts("where", where) };
   const counts = { partitionCount: checkCount("partitions", partitions), expireAfterSeconds: checkCount("expireAfterSeconds", expireAfterSeconds) };
   const response = await sendChange(requester, { create: { name, prefix, ...texts, ...counts, isUnique: Boolean(unique) } });
   const status = await pollIndex(requester, response, wire.IndexState.BUILDING);
@@ -139,10 +147,10 @@ export async function createIndex(requester: Requester, index: Index): Promise<v
 
 export async function listIndexes(requester: Requester): Promise<IndexStatus[]> {
   return (await sendRequest(requester, {})).indexes.map(({ definition, state, progress, objectCount, error, isExpiryPaused, warning }) => {
-    const { name, prefix, fields, conditions: where, isUnique: unique, partitionCount: partitions, expireAfterSeconds } = definition!;
+    const { name, prefix, fields, conditions: where, isUnique: unique, partitionCount: partitions, partitionBy, expireAfterSeconds } = definition!;
     const stateName = wire.IndexState[state].toLowerCase() as IndexStatus["state"];
-    const notices = { ...(isExpiryPaused && { expiryPaused: true as const }), ...(warning !== "" && { warning }) };
-    return { name, prefix, fields, where, unique, partitions, expireAfterSeconds, state: stateName, progress, objectCount: Number(objectCount), error, ...notices };
+    const optional = { ...(partitionBy !== "" && { partitionBy }), ...(isExpiryPaused && { expiryPaused: true as const }), ...(warning !== "" && { warning }) };
+    return { name, prefix, fields, where, unique, partitions, expireAfterSeconds, state: stateName, progress, objectCount: Number(objectCount), error, ...optional };
   });
 }
 

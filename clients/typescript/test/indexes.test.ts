@@ -55,3 +55,13 @@ test("an object expires", async () => {
   await waitUntil(async () => (await client.view((tx) => tx.count({ index: "sessions" }))) === 1);
   await client.view((tx) => tx.get("session/2"));
 });
+
+test("an index that is partitioned by the folded elements of an array is listed, declared again and queried", async () => {
+  await client.update((tx) => [tx.putJson("crate/1", { tags: ["Cold", "Straße"] }), tx.putJson("crate/2", { tags: ["STRASSE"] })]);
+  await client.createIndex({ name: "tags", prefix: "crate/", fields: ["tags[]:nocase"], partitionBy: "tags[]:nocase" });
+  const status = (await client.listIndexes()).find(({ name }) => name === "tags")!;
+  assert.equal(status.partitionBy, "tags[]:nocase");
+  await client.createIndex(status);
+  assert.deepEqual((await client.view((tx) => tx.query({ index: "tags", equal: ["strasse"] }))).keys, ["crate/1", "crate/2"]);
+  await assert.rejects(client.createIndex({ name: "other", fields: ["a", "b"], partitionBy: "b" }), /expected its first field/);
+});

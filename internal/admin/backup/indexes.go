@@ -139,9 +139,13 @@ func (r *restorer) invalidateIndexRequests(ctx context.Context) error {
 }
 
 func (r *restorer) declareIndex(ctx context.Context, definition *wire.IndexDefinition) (*wire.IndexResponse, error) {
+	sessionServer, err := r.session.GetSessionServer(ctx)
+	if err != nil {
+		return nil, err
+	}
 	response := new(wire.IndexResponse)
-	err := r.editRegistry(ctx, func(registry index.Registry) (failure *wire.Failure) {
-		response.Id, failure = registry.RestoreIndex(definition)
+	err = r.editRegistry(ctx, func(registry index.Registry) (failure *wire.Failure) {
+		response.Id, failure = registry.RestoreIndex(definition, sessionServer.ShardCount)
 		return failure
 	})
 	if err == nil {

@@ -84,6 +84,9 @@ func (f boundedField) encodeBound(literal string) (string, error) {
 }
 
 func (f boundedField) encodeOrderedString(text string) (string, error) {
+	if f.ignoresCase {
+		text = foldCase(text)
+	}
 	if !isFullyOrdered(text, f.orderedBytes) {
 		return "", fmt.Errorf("bound %.40q has %d bytes, but field %q is ordered only by its first %d", text, len(text), f.text, f.orderedBytes)
 	}

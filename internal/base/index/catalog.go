@@ -11,6 +11,8 @@ type Catalog struct {
 	source   *wire.IndexCatalog
 	indexes  []*Index
 	prefixes *wire.IndexedPrefixes
+
+	hasValuePartitions bool
 }
 
 // CompileCatalog copies source.
@@ -23,6 +25,7 @@ func CompileCatalog(source *wire.IndexCatalog) (*Catalog, error) {
 			return nil, err
 		}
 		c.indexes, c.prefixes.Prefixes = append(c.indexes, x), append(c.prefixes.Prefixes, x.Definition.Prefix)
+		c.hasValuePartitions = c.hasValuePartitions || x.IsPartitionedByValue()
 		if x.IsConstraint() {
 			c.prefixes.ConstrainedPrefixes = append(c.prefixes.ConstrainedPrefixes, x.Definition.Prefix)
 		}

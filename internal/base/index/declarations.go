@@ -65,7 +65,7 @@ func (r Registry) ReplaceIndex(definition *wire.IndexDefinition, clusterVersion 
 		return 0, failure
 	}
 	existing := r.findDeclared(definition.Name)
-	if existing != nil && definition.PartitionCount == 0 {
+	if existing != nil && definition.PartitionCount == 0 && !isPartitionedByValue(existing.Definition) {
 		record.Definition.PartitionCount = existing.Definition.PartitionCount
 	}
 	pending := findElement(r.Records, func(other *wire.IndexRecord) bool {
@@ -88,14 +88,17 @@ func (r Registry) ReplaceIndex(definition *wire.IndexDefinition, clusterVersion 
 
 // RestoreIndex is CreateIndex for a definition from a backup, which keeps its meaning. Its expiry is paused. The cluster
 // must have wire.Version3.
-func (r Registry) RestoreIndex(definition *wire.IndexDefinition) (id uint64, _ *wire.Failure) {
+func (r Registry) RestoreIndex(definition *wire.IndexDefinition, shardCount uint32) (id uint64, _ *wire.Failure) {
+	if definition = definition.CloneVT(); isPartitionedByValue(definition) {
+		definition.PartitionCount = shardCount
+	}
 	if id := r.FindEqualIndex(definition); id != 0 {
 		return id, nil
 	}
 	if _, err := Compile(&wire.CatalogIndex{Definition: definition}); err != nil {
 		return 0, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
-	record := &wire.IndexRecord{Definition: definition.CloneVT(), ClusterVersion: wire.Version3, IsExpiryPaused: definition.ExpireAfterSeconds != nil}
+	record := &wire.IndexRecord{Definition: definition, ClusterVersion: wire.Version3, IsExpiryPaused: definition.ExpireAfterSeconds != nil}
 	return r.addRecord(record, r.findDeclared(definition.Name))
 }
 
@@ -114,9 +117,9 @@ func newRecord(definition *wire.IndexDefinition, clusterVersion wire.ClusterVers
 	if err := checkDefinition(lastEncoding); err != nil {
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "%v", err)
 	}
-	if clusterVersion < wire.Version3 && checkDefinition(0) != nil {
+	if clusterVersion < wire.Version3 && (definition.PartitionBy != "" || checkDefinition(0) != nil) {
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID,
-			"index %q has a quoted name, :utctime or a time other than RFC 3339, which needs every server to be upgraded", definition.Name)
+			"index %q is partitioned by a field, or has a quoted name, [], :nocase, :utctime or a time other than RFC 3339, which needs every server to be upgraded", definition.Name)
 	}
 	return record, nil
 }
@@ -201,6 +204,9 @@ func describeDefect(record *wire.IndexRecord) string {
 	}
 	if isLoose && slices.ContainsFunc(x.conditions, func(c condition) bool { return c.field.kind == scalarField && c.operand == encodedNull }) {
 		defects = append(defects, "its conditions take an array or an object as null")
+	}
+	if isLoose && record.Definition.PartitionBy != "" {
+		defects = append(defects, "it is not partitioned by its field")
 	}
 	if record.Definition.IsUnique && record.ClusterVersion < wire.Version3 {
 		defects = append(defects, "its build may have missed a duplicate")

@@ -128,3 +128,47 @@ func encodeNumber(text string) (encoded string, ok bool) {
 	number[0] = negativeTag
 	return string(append(number, '9'+1)), true
 }
+
+// decodeNumber is the inverse of encodeNumber, and writes no exponent. isNumber is false for any other value.
+func decodeNumber(encoded string) (text string, isNumber bool) {
+	const digitsStart = len("f499")
+	if len(encoded) < digitsStart+2 || encoded[0] != positiveTag && encoded[0] != negativeTag {
+		return "0", encoded == encodedZero
+	}
+	sign, number := "", encoded[:len(encoded)-1]
+	if encoded[0] == negativeTag {
+		sign, number = "-", strings.Map(func(digit rune) rune { return max('9'-digit, 0) + '0' }, number)
+	}
+	exponent, err := strconv.Atoi(number[1:digitsStart])
+	switch digits, wholeCount := number[digitsStart:], exponent-maxExponent; {
+	case wholeCount <= 0:
+		text = sign + "0." + strings.Repeat("0", -wholeCount) + digits
+	case wholeCount < len(digits):
+		text = sign + digits[:wholeCount] + "." + digits[wholeCount:]
+	default:
+		text = sign + digits + strings.Repeat("0", wholeCount-len(digits))
+	}
+	return text, err == nil
+}
+
+// measureValue returns the length of the first encoded value of sortKey, or 0 if that is incomplete.
+func measureValue(sortKey string) int {
+	if sortKey == "" {
+		return 0
+	}
+	switch sortKey[0] {
+	case stringTag:
+		return strings.IndexByte(sortKey, 0) + 1
+	case positiveTag:
+		return strings.IndexByte(sortKey, '0'-1) + 1
+	case negativeTag:
+		return strings.IndexByte(sortKey, '9'+1) + 1
+	case timeTag:
+		if encodedTimeBytes <= len(sortKey) {
+			return encodedTimeBytes
+		}
+	case encodedNull[0], encodedFalse[0], encodedTrue[0], encodedZero[0]:
+		return 1
+	}
+	return 0
+}

@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/tidwall/gjson"
 )
 
-// MaxEntryBytesPerObject bounds the entries of one object in one index. Only a reference field can reach it.
+// MaxEntryBytesPerObject bounds the entries of one object in one index. Only a reference or an array can reach it.
 const MaxEntryBytesPerObject = 16 << 20
 
 // MaxChangedEntryBytes bounds the entries that one commit changes, and so those of one object in all indexes.
@@ -18,11 +20,13 @@ const MaxChangedEntryBytes = 32 << 20
 const entryOverheadBytes = 32
 
 // projection is what an index has of one object. Each target stands for one entry, whose values are
-// head, the target and tail. The only target is "" if no reference is among the values.
+// head, the target and tail. A target is the key of a reference, or an encoded element of an array. The only target
+// is "" if there are neither.
 type projection struct {
 	head, tail string
 	targets    []string
 	hasNull    bool
+	hasArray   bool
 }
 
 var noReference = []string{""}
@@ -42,9 +46,16 @@ func (x *Index) projectDocument(d *document) (p projection, err error) {
 	for i := range x.fields {
 		f, value := &x.fields[i], encodedNull
 		if f.kind != referenceField {
-			var memberErr error
-			value, memberErr = d.readMember(f)
-			err = cmp.Or(err, memberErr)
+			d.visitMembers(f, func(member gjson.Result) {
+				var memberErr error
+				if value, memberErr = f.encodeMember(member); f.isRepeated() {
+					p.targets, p.hasArray = append(p.targets, value), true
+				}
+				err = cmp.Or(err, memberErr)
+			})
+			if f.isRepeated() {
+				continue
+			}
 		} else if p.targets = d.listTargets(f); p.targets != nil {
 			continue
 		} else if f.selectsAnyLabel {
@@ -75,17 +86,14 @@ func (x *Index) DescribeUnfitValue(key string, content []byte) (description stri
 	d := &document{content: content}
 	for i := range x.conditions {
 		c := &x.conditions[i]
-		var cause string
-		if !c.hasUnequalContainer(d) {
-			cause = d.describeUnfitMember(&c.field)
-		}
+		cause := d.describeUnfitMember(&c.field, c.comparesContainers())
 		if isMet, _ := c.isMetBy(d); !isMet && cause == "" {
 			return ""
 		}
 		description = cmp.Or(description, cause)
 	}
 	for i := range x.fields {
-		description = cmp.Or(description, d.describeUnfitMember(&x.fields[i]))
+		description = cmp.Or(description, d.describeUnfitMember(&x.fields[i], false))
 	}
 	return description
 }
@@ -98,20 +106,24 @@ func (p *projection) sortTargets() {
 }
 
 func (p *projection) countBytes(key string) int {
-	return len(p.targets) * (entryOverheadBytes + len(p.head) + len(p.tail) + 2*len(key))
+	byteCount := len(p.targets) * (entryOverheadBytes + len(p.head) + len(p.tail) + 2*len(key))
+	for i := 0; p.hasArray && i < len(p.targets); i++ {
+		byteCount += len(p.targets[i])
+	}
+	return byteCount
 }
 
 // CheckDeletable fails if the deletion of an object, whose content is an encoded wire.Content, could exceed MaxChangedEntryBytes.
 func (c *Catalog) CheckDeletable(key string, content []byte) error {
 	// The partition's prefix and the delimiters of the target and key may exceed entryOverheadBytes by this much.
 	const extraOverheadBytes = 8
-	referenceIndexCount := 0
+	repeatedIndexCount := 0
 	for _, x := range c.ListIndexes() {
-		if x.CoversKey(key) && slices.ContainsFunc(x.fields, func(f field) bool { return f.kind == referenceField }) {
-			referenceIndexCount++
+		if x.CoversKey(key) && slices.ContainsFunc(x.fields, func(f field) bool { return f.isRepeated() }) {
+			repeatedIndexCount++
 		}
 	}
-	if referenceIndexCount < 2 { // MaxEntryBytesPerObject is the lower limit
+	if repeatedIndexCount < 2 { // MaxEntryBytesPerObject is the lower limit
 		return nil
 	}
 	d, byteCount := &document{content: content}, 0
@@ -123,7 +135,9 @@ func (c *Catalog) CheckDeletable(key string, content []byte) error {
 		p.sortTargets()
 		byteCount += p.countBytes(key)
 		for _, target := range p.targets {
-			byteCount += extraOverheadBytes + min(2*len(target), maxEncodedStringBytes)
+			if byteCount += extraOverheadBytes; !p.hasArray {
+				byteCount += min(2*len(target), maxEncodedStringBytes)
+			}
 		}
 	}
 	if byteCount > MaxChangedEntryBytes {
@@ -142,16 +156,19 @@ func (x *Index) checkSize(key string, p *projection) error {
 }
 
 // buildEntryKey partitions by the values where they are unique, so that duplicates meet. Otherwise it
-// partitions by the object, so that equal values spread and a change of them stays on one shard.
+// partitions by the object, so that equal values spread and a change of them stays on one shard. The first
+// value overrides both in an index that is partitioned by it.
 func (x *Index) buildEntryKey(key string, p *projection, target string) string {
 	values := p.head
-	if target != "" {
+	if p.hasArray {
+		values += target + p.tail
+	} else if target != "" {
 		values += encodeString(target, orderedStringBytes) + p.tail
 	}
-	if x.Definition.IsUnique && !p.hasNull {
-		return x.findPartitionPrefix(values) + values + uniqueSuffix
+	if x.Definition.IsUnique && !p.hasNull && (!p.hasArray || target != encodedNull) {
+		return x.findPartitionPrefix(values, values) + values + uniqueSuffix
 	}
-	return x.findPartitionPrefix(key) + values + encodeString(key, orderedKeyBytes)
+	return x.findPartitionPrefix(values, key) + values + encodeString(key, orderedKeyBytes)
 }
 
 // ListEntryKeys returns the keys of the entries of an existing object, whose content is an encoded

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,21 +22,27 @@ var ErrUnfitValue = errors.New("a value does not fit its field")
 type fieldKind uint8
 
 const (
-	scalarField    fieldKind = iota // "a.b"
+	scalarField    fieldKind = iota // "a.b" or "a.b:nocase"
 	timeField                       // "a.b:time" or "a.b:utctime"
 	referenceField                  // "label:ref", or "*:ref"
 )
 
 // field is a value of an object: a member of its JSON value, or the targets of its references.
 type field struct {
-	text            string
-	kind            fieldKind
-	isStrict        bool // its index has strictEncoding
-	path            []string
+	text     string
+	kind     fieldKind
+	isStrict bool // its index has strictEncoding
+	path     []string
+	// arrayDepth is the number of names in path up to "[]", after which each element has a value. It is 0 without "[]".
+	arrayDepth      int
+	ignoresCase     bool
 	assumesUTC      bool // for a time without a zone
 	label           string
 	selectsAnyLabel bool
 }
+
+// isRepeated reports whether an object may have several values of f.
+func (f *field) isRepeated() bool { return f.kind == referenceField || f.arrayDepth > 0 }
 
 func (f *field) selectsLabel(label string) bool {
 	return f.kind == referenceField && (f.selectsAnyLabel || f.label == label)
@@ -52,6 +59,8 @@ func (f *field) encodeValue(value gjson.Result) (string, error) {
 		return "", errors.New("expected a key or null")
 	case f.isStrict && strings.ContainsRune(value.Str, utf8.RuneError) && jsontext.FindLoneSurrogate(value.Raw) != "":
 		return "", errInvalidUnicode
+	case f.ignoresCase && value.Type == gjson.String && utf8.ValidString(value.Str):
+		value.Str = foldCase(value.Str)
 	}
 	return encodeScalar(value)
 }
@@ -96,9 +105,8 @@ func findValue(content []byte) (value string) {
 	return value
 }
 
-// findMember returns the value of f, which has the type gjson.Null if it is missing. isJSON is false if f cannot read the
-// object's value.
-func (d *document) findMember(f *field) (member gjson.Result, isJSON bool) {
+// parseValue reports whether f can read the object's value as JSON.
+func (d *document) parseValue(f *field) (isJSON bool) {
 	if !d.isParsed {
 		var value string
 		value, d.hasByteOrderMark = strings.CutPrefix(findValue(d.content), "\ufeff")
@@ -108,11 +116,12 @@ func (d *document) findMember(f *field) (member gjson.Result, isJSON bool) {
 		}
 		d.isParsed = true
 	}
-	if !d.root.Exists() || d.hasByteOrderMark && !f.isStrict {
-		return gjson.Result{}, false
-	}
-	member = d.root
-	for _, name := range f.path {
+	return d.root.Exists() && (!d.hasByteOrderMark || f.isStrict)
+}
+
+// followPath returns a value with the type gjson.Null if the member is missing.
+func followPath(member gjson.Result, path []string) gjson.Result {
+	for _, name := range path {
 		parent := member
 		member = gjson.Result{}
 		if !parent.IsObject() {
@@ -125,12 +134,33 @@ func (d *document) findMember(f *field) (member gjson.Result, isJSON bool) {
 			return true
 		})
 	}
-	return member, true
+	return member
 }
 
-// readMember returns the encoded value of f. It fails if that neither fits nor counts as null.
-func (d *document) readMember(f *field) (string, error) {
-	member, _ := d.findMember(f)
+// visitMembers calls visit with each value of f, which is no reference. A missing member and an empty array have the one
+// value null. Any other value where an array is expected counts as its only element.
+func (d *document) visitMembers(f *field, visit func(gjson.Result)) {
+	var member gjson.Result
+	if d.parseValue(f) {
+		member = followPath(d.root, f.path[:f.arrayDepth])
+	}
+	if f.arrayDepth == 0 || !member.IsArray() {
+		visit(followPath(member, f.path[f.arrayDepth:]))
+		return
+	}
+	isEmpty := true
+	member.ForEach(func(_, element gjson.Result) bool {
+		isEmpty = false
+		visit(followPath(element, f.path[f.arrayDepth:]))
+		return true
+	})
+	if isEmpty {
+		visit(gjson.Result{})
+	}
+}
+
+// encodeMember fails if member neither fits f nor counts as null.
+func (f *field) encodeMember(member gjson.Result) (string, error) {
 	encoded, err := f.encodeValue(member)
 	switch {
 	case err == nil:
@@ -141,19 +171,21 @@ func (d *document) readMember(f *field) (string, error) {
 	return encodedNull, fmt.Errorf("field %q is %#.100q: %w", f.text, member.Raw, err)
 }
 
-// describeUnfitMember returns why f is null although the object has a value for it, or "".
-func (d *document) describeUnfitMember(f *field) string {
+// describeUnfitMember returns why f is null although the object has a value for it, or "". comparesContainers excuses an
+// array and an object.
+func (d *document) describeUnfitMember(f *field, comparesContainers bool) (description string) {
 	if f.kind == referenceField {
 		return ""
 	}
-	member, isJSON := d.findMember(f)
-	if !isJSON && findValue(d.content) != "" {
+	if !d.parseValue(f) && findValue(d.content) != "" {
 		return "its value is not JSON"
 	}
-	if _, err := f.encodeValue(member); err != nil {
-		return fmt.Sprintf("field %q is %#.100q: %v", f.text, member.Raw, err)
-	}
-	return ""
+	d.visitMembers(f, func(member gjson.Result) {
+		if _, err := f.encodeValue(member); err != nil && description == "" && (!comparesContainers || member.Type != gjson.JSON) {
+			description = fmt.Sprintf("field %q is %#.100q: %v", f.text, member.Raw, err)
+		}
+	})
+	return description
 }
 
 // listTargets returns the keys that the references of f lead to.
@@ -175,13 +207,15 @@ type condition struct {
 	operand     string // encoded
 }
 
-// isMetBy is true of a reference field if any target matches. "!=" is always the negation of "=".
+// isMetBy is true of a repeated field if any value matches. "!=" is always the negation of "=".
 func (c *condition) isMetBy(d *document) (_ bool, err error) {
 	var isMatch bool
 	if c.field.kind != referenceField {
-		var value string
-		value, err = d.readMember(&c.field)
-		isMatch = c.matchesValue(value) && (value != encodedNull || !c.hasUnequalContainer(d))
+		d.visitMembers(&c.field, func(member gjson.Result) {
+			value, memberErr := c.field.encodeMember(member)
+			isMatch = isMatch || c.matchesValue(value) && (member.Type != gjson.JSON || !c.comparesContainers())
+			err = cmp.Or(err, memberErr)
+		})
 	} else if targets := d.listTargets(&c.field); len(targets) == 0 {
 		isMatch = c.matchesValue(encodedNull)
 	} else {
@@ -190,14 +224,8 @@ func (c *condition) isMetBy(d *document) (_ bool, err error) {
 	return isMatch != (c.operator == "!="), err
 }
 
-// hasUnequalContainer reports whether c compares an array or an object. That equals no operand, although a field takes it as null.
-func (c *condition) hasUnequalContainer(d *document) bool {
-	if !c.field.isStrict || c.field.kind != scalarField {
-		return false
-	}
-	member, _ := d.findMember(&c.field)
-	return member.Type == gjson.JSON
-}
+// comparesContainers reports whether an array or an object equals no operand of c, although a field takes it as null.
+func (c *condition) comparesContainers() bool { return c.field.isStrict && c.field.kind == scalarField }
 
 // matchesValue orders only values of one JSON type.
 func (c *condition) matchesValue(value string) bool {

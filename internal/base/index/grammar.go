@@ -13,8 +13,8 @@ import (
 
 // This file has the grammar of new definitions. It admits only text with one plausible meaning:
 //
-//	field     = path [":time" | ":utctime"] | [label | string | "*"] ":ref"
-//	path      = (name | string) {"." (name | string)}
+//	field     = path [":nocase" | ":time" | ":utctime"] | [label | string | "*"] ":ref"
+//	path      = (name | string) ["[]"] {"." (name | string) ["[]"]}
 //	condition = field ("=" | "==" | "!=") (scalar | time | word) | field ("<" | "<=" | ">" | ">=") (number | string | time)
 //
 // A string, a number and a scalar are JSON. No entry depends on this file, so its rules may change.
@@ -23,8 +23,8 @@ const wordCharacters = `\pL\pN\pM_@#-`
 
 var (
 	// A name does not start with a digit, as the index of an array does, and is not the $ of JSONPath.
-	namePatternText = `(?:(?:[\pL_@#]|\$[$` + wordCharacters + `])[$` + wordCharacters + `]*|` + quotedPattern + `)`
-	fieldPattern    = regexp.MustCompile(`^(?:` + namePatternText + `(?:\.` + namePatternText + `)*(?::time|:utctime)?` +
+	namePatternText = `(?:(?:[\pL_@#]|\$[$` + wordCharacters + `])[$` + wordCharacters + `]*|` + quotedPattern + `)(?:\[\])?`
+	fieldPattern    = regexp.MustCompile(`^(?:` + namePatternText + `(?:\.` + namePatternText + `)*(?::nocase|:time|:utctime)?` +
 		`|(?:[./:` + wordCharacters + `]*|\*|` + quotedPattern + `):ref)$`)
 	keyPattern  = regexp.MustCompile(`^[./:+{}` + wordCharacters + `]+$`)
 	wordStart   = regexp.MustCompile(`^[\pL_]`)
@@ -79,8 +79,10 @@ func (f *field) checkGrammar() error {
 	switch {
 	case !f.isStrict && strings.Contains(f.text, `"`):
 		return fmt.Errorf("field %q is ambiguous: before cluster version 3, quotes are part of a name", f.text)
+	case !f.isStrict && strings.Contains(f.text, "[]"):
+		return fmt.Errorf("field %q is ambiguous: before cluster version 3, [] is part of a name", f.text)
 	case !fieldPattern.MatchString(f.text):
-		return fmt.Errorf(`field %q is ambiguous: it is one path, such as a.b, without array indexes, functions or a direction; `+
+		return fmt.Errorf(`field %q is ambiguous: it is one path, such as a.b or a[].b, without array indexes, functions or a direction; `+
 			`put a name in double quotes, as in "due date":time, if it starts with a digit or has other characters than letters, digits and _ - $ @ #`, f.text)
 	}
 	return nil

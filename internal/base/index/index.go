@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
@@ -21,13 +22,10 @@ import (
 
 // The limits of definitions.
 const (
-	MaxIndexCount         = 64
-	MaxFieldCount         = 4
-	MaxConditionCount     = 8
-	DefaultPartitionCount = 16
-	MinPartitionCount     = 2
-	MaxPartitionCount     = 256
-	maxExpressionBytes    = 512
+	MaxIndexCount      = 64
+	MaxFieldCount      = 4
+	MaxConditionCount  = 8
+	maxExpressionBytes = 512
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
@@ -38,9 +36,10 @@ type Index struct {
 	State      wire.IndexState
 	Definition *wire.IndexDefinition
 
-	fields            []field
-	conditions        []condition
-	partitionPrefixes []string
+	fields     []field
+	conditions []condition
+	// listPrefixes returns the key prefix of each partition.
+	listPrefixes func() []string
 }
 
 // Compile returns an error that is meant for the definition's author if source is invalid.
@@ -50,19 +49,19 @@ func Compile(source *wire.CatalogIndex) (*Index, error) {
 		return nil, err
 	}
 	x := &Index{ID: source.Id, State: source.State, Definition: definition}
-	referenceCount := 0
+	repeatedCount := 0
 	for _, text := range definition.Fields {
 		parsed, err := parseField(text, definition.EncodingVersion)
 		if err != nil {
 			return nil, err
 		}
 		x.fields = append(x.fields, parsed)
-		if parsed.kind == referenceField {
-			referenceCount++
+		if parsed.isRepeated() {
+			repeatedCount++
 		}
 	}
-	if referenceCount > 1 {
-		return nil, fmt.Errorf("index %q has %d reference fields, expected at most 1", definition.Name, referenceCount)
+	if repeatedCount > 1 {
+		return nil, fmt.Errorf("index %q has %d fields that are references or arrays, expected at most 1", definition.Name, repeatedCount)
 	}
 	if definition.ExpireAfterSeconds != nil && x.fields[0].kind != timeField {
 		return nil, fmt.Errorf("index %q expires objects, but its first field is %q, expected PATH:time", definition.Name, definition.Fields[0])
@@ -74,9 +73,7 @@ func Compile(source *wire.CatalogIndex) (*Index, error) {
 		}
 		x.conditions = append(x.conditions, parsed)
 	}
-	for partition := range definition.PartitionCount {
-		x.partitionPrefixes = append(x.partitionPrefixes, formatPartitionPrefix(x.ID, partition))
-	}
+	x.listPrefixes = sync.OnceValue(x.formatPartitionPrefixes)
 	return x, nil
 }
 
@@ -93,10 +90,8 @@ func checkLimits(d *wire.IndexDefinition) error {
 		return fmt.Errorf("index %q has %d fields, expected 1 to %d", d.Name, len(d.Fields), MaxFieldCount)
 	case len(d.Conditions) > MaxConditionCount:
 		return fmt.Errorf("index %q has %d conditions, expected at most %d", d.Name, len(d.Conditions), MaxConditionCount)
-	case d.PartitionCount < MinPartitionCount || d.PartitionCount > MaxPartitionCount:
-		return fmt.Errorf("index %q has %d partitions, expected %d to %d", d.Name, d.PartitionCount, MinPartitionCount, MaxPartitionCount)
 	}
-	return nil
+	return checkPartitions(d)
 }
 
 // IsReadable reports whether the index is complete, and not being dropped (H10).
@@ -147,23 +142,4 @@ func (x *Index) EncodeValues(values ...string) (string, error) {
 		sortKey.WriteString(encoded)
 	}
 	return sortKey.String(), nil
-}
-
-// ListPartitionPrefixes returns the key prefixes of the partitions that may have entries whose first fields
-// have values, as for EncodeValues. The caller must not change the result.
-func (x *Index) ListPartitionPrefixes(values ...string) []string {
-	sortKey, err := x.EncodeValues(values...)
-	isUnique := err == nil && x.Definition.IsUnique && len(values) == len(x.fields)
-	for _, value := range values {
-		isUnique = isUnique && strings.TrimSpace(value) != "null"
-	}
-	if isUnique {
-		return []string{x.findPartitionPrefix(sortKey)}
-	}
-	return x.partitionPrefixes
-}
-
-func (x *Index) findPartitionPrefix(hashed string) string {
-	// The low bits select an object's directory shard.
-	return x.partitionPrefixes[(keyspace.HashKey(hashed)>>32)%uint64(len(x.partitionPrefixes))]
 }

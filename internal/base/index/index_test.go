@@ -38,6 +38,10 @@ func TestEncodingOrdersNumbersExactly(t *testing.T) {
 		secondValue, _ := new(big.Rat).SetString(second)
 		firstEncoded, _ := encodeNumber(first)
 		secondEncoded, _ := encodeNumber(second)
+		decoded, isNumber := decodeNumber(firstEncoded)
+		if decodedValue, _ := new(big.Rat).SetString(decoded); !isNumber || decodedValue.Cmp(firstValue) != 0 {
+			t.Fatalf("%q is decoded as %q", firstEncoded, decoded)
+		}
 		if actual, expected := strings.Compare(firstEncoded, secondEncoded), firstValue.Cmp(secondValue); actual != expected {
 			t.Fatalf("%q and %q compare as %d, expected %d", firstEncoded, secondEncoded, actual, expected)
 		}
@@ -163,14 +167,14 @@ func TestChangesAreTheDifferenceOfTheEntries(t *testing.T) {
 
 func TestInvalidDefinitionsNameTheCause(t *testing.T) {
 	for expected, edit := range map[string]func(*wire.IndexDefinition){
-		`name "a b"`:           func(d *wire.IndexDefinition) { d.Name = "a b" },
-		"has 0 fields":         func(d *wire.IndexDefinition) { d.Fields = nil },
-		`field "a:date"`:       func(d *wire.IndexDefinition) { d.Fields = []string{"a:date"} },
-		"2 reference fields":   func(d *wire.IndexDefinition) { d.Fields = []string{"a:ref", "b:ref"} },
-		`condition "a<>1"`:     func(d *wire.IndexDefinition) { d.Conditions = []string{"a<>1"} },
-		"an RFC 3339 time":     func(d *wire.IndexDefinition) { d.Conditions = []string{"a:time<soon"} },
-		"has 1 partitions":     func(d *wire.IndexDefinition) { d.PartitionCount = 1 },
-		"start of a valid key": func(d *wire.IndexDefinition) { d.Prefix = keyspace.SystemPrefix },
+		`name "a b"`:                             func(d *wire.IndexDefinition) { d.Name = "a b" },
+		"has 0 fields":                           func(d *wire.IndexDefinition) { d.Fields = nil },
+		`field "a:date"`:                         func(d *wire.IndexDefinition) { d.Fields = []string{"a:date"} },
+		"2 fields that are references or arrays": func(d *wire.IndexDefinition) { d.Fields = []string{"a:ref", "b:ref"} },
+		`condition "a<>1"`:                       func(d *wire.IndexDefinition) { d.Conditions = []string{"a<>1"} },
+		"an RFC 3339 time":                       func(d *wire.IndexDefinition) { d.Conditions = []string{"a:time<soon"} },
+		"has 1 partitions":                       func(d *wire.IndexDefinition) { d.PartitionCount = 1 },
+		"start of a valid key":                   func(d *wire.IndexDefinition) { d.Prefix = keyspace.SystemPrefix },
 	} {
 		definition := &wire.IndexDefinition{Name: "test", Fields: []string{"a"}, PartitionCount: DefaultPartitionCount}
 		edit(definition)

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -17,11 +16,6 @@ const (
 
 	uniqueSuffix = "!"
 )
-
-// All indexes use the same tags, so an object's entries in non-unique indexes add one participant to its commit.
-func formatPartitionPrefix(id uint64, partition uint32) string {
-	return fmt.Sprintf("%s{#%d}%d/", EntryPrefix, partition, id)
-}
 
 // IsEntryKey reports whether key is that of an entry, or a bound of a range of entries.
 func IsEntryKey(key string) bool { return strings.HasPrefix(key, EntryPrefix) }

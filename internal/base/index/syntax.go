@@ -17,7 +17,7 @@ import (
 const quotedPattern = `"(?:[^"\\\x00-\x1f]|\\["\\/bfnrt]|\\u[0-9a-fA-F]{4})*"`
 
 var (
-	quotedNamePattern = regexp.MustCompile(`^(` + quotedPattern + `)(?:\.|$)`)
+	quotedNamePattern = regexp.MustCompile(`^(` + quotedPattern + `)(\[\])?(?:\.|$)`)
 	// conditionPatterns has the pattern of each encoding version.
 	conditionPatterns = [...]*regexp.Regexp{
 		regexp.MustCompile(`(?s)^\s*([^=!<>]*?)\s*(==|!=|<=|>=|=|<|>)\s*([^=<>\s].*?)\s*$`),
@@ -44,30 +44,41 @@ func parseField(text string, encoding uint32) (field, error) {
 	if isTime || parsed.assumesUTC {
 		parsed.kind = timeField
 	}
-	parsed.path = splitPath(path, parsed.isStrict)
+	if parsed.kind == scalarField && parsed.isStrict {
+		path, parsed.ignoresCase = strings.CutSuffix(text, ":nocase")
+	}
+	parsed.path, parsed.arrayDepth = splitPath(path, parsed.isStrict)
 	if parsed.path == nil || path != strings.TrimSpace(path) {
-		return field{}, fmt.Errorf("field %q is invalid: expected PATH, PATH:time, PATH:utctime, LABEL:ref or *:ref, where PATH is member names joined by dots", text)
+		return field{}, fmt.Errorf("field %q is invalid: expected PATH, PATH:nocase, PATH:time, PATH:utctime, LABEL:ref or *:ref, "+
+			"where PATH is member names joined by dots, of which one may end in []", text)
 	}
 	return parsed, nil
 }
 
 func isJSONString(text string) bool { return strings.HasPrefix(text, `"`) && json.Valid([]byte(text)) }
 
-// splitPath returns nil if path is invalid.
-func splitPath(path string, allowsQuotes bool) (names []string) {
+// splitPath returns nil if path is invalid. Quotes and "[]" are part of a name unless isStrict is set.
+func splitPath(path string, isStrict bool) (names []string, arrayDepth int) {
 	for hasNext := true; hasNext; {
 		var name string
-		if match := quotedNamePattern.FindStringSubmatch(path); allowsQuotes && match != nil {
-			name, path, hasNext = gjson.Parse(match[1]).Str, path[len(match[0]):], match[0] != match[1]
+		var isArray bool
+		if match := quotedNamePattern.FindStringSubmatch(path); isStrict && match != nil {
+			name, path, isArray, hasNext = gjson.Parse(match[1]).Str, path[len(match[0]):], match[2] != "", strings.HasSuffix(match[0], ".")
 		} else {
-			name, path, hasNext = strings.Cut(path, ".")
+			if name, path, hasNext = strings.Cut(path, "."); isStrict {
+				name, isArray = strings.CutSuffix(name, "[]")
+			}
 			if name == "" || strings.Contains(name, ":") {
-				return nil
+				return nil, 0
 			}
 		}
-		names = append(names, name)
+		if names = append(names, name); isArray && arrayDepth > 0 {
+			return nil, 0
+		} else if isArray {
+			arrayDepth = len(names)
+		}
 	}
-	return names
+	return names, arrayDepth
 }
 
 func parseCondition(text string, encoding uint32) (parsed condition, err error) {

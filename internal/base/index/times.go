@@ -71,6 +71,8 @@ func encodeInstant(instant time.Time) string {
 	return encodeUnixTime(instant.Unix(), instant.Nanosecond())
 }
 
+const encodedTimeBytes = 1 + 10 + 8
+
 func encodeUnixTime(seconds int64, nanoseconds int) string {
 	const secondsOffset = 1 << 36 // makes the year 0 positive
 	return fmt.Sprintf("%c%010x%08x", timeTag, seconds+secondsOffset, nanoseconds)

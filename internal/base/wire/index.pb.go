@@ -88,8 +88,10 @@ type IndexDefinition struct {
 	ExpireAfterSeconds *uint32                `protobuf:"varint,7,opt,name=expire_after_seconds,json=expireAfterSeconds,proto3,oneof" json:"expire_after_seconds,omitempty"` // an object is deleted this long after the time in its first field
 	// How texts and values become entries. The registry sets it. 0 before cluster version 3; see package index.
 	EncodingVersion uint32 `protobuf:"varint,8,opt,name=encoding_version,json=encodingVersion,proto3" json:"encoding_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Empty, or the first field, whose value then selects an entry's partition. partition_count is then the number of shards.
+	PartitionBy   string `protobuf:"bytes,9,opt,name=partition_by,json=partitionBy,proto3" json:"partition_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexDefinition) Reset() {
@@ -176,6 +178,13 @@ func (x *IndexDefinition) GetEncodingVersion() uint32 {
 		return x.EncodingVersion
 	}
 	return 0
+}
+
+func (x *IndexDefinition) GetPartitionBy() string {
+	if x != nil {
+		return x.PartitionBy
+	}
+	return ""
 }
 
 // IndexCatalog lists the indexes that writers maintain (H9).
@@ -1322,7 +1331,7 @@ var File_qgraph_wire_v1_index_proto protoreflect.FileDescriptor
 
 const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1aqgraph/wire/v1/index.proto\x12\x0eqgraph.wire.v1\"\xb6\x02\n" +
+	"\x1aqgraph/wire/v1/index.proto\x12\x0eqgraph.wire.v1\"\xd9\x02\n" +
 	"\x0fIndexDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -1333,7 +1342,8 @@ const file_qgraph_wire_v1_index_proto_rawDesc = "" +
 	"\tis_unique\x18\x05 \x01(\bR\bisUnique\x12'\n" +
 	"\x0fpartition_count\x18\x06 \x01(\rR\x0epartitionCount\x125\n" +
 	"\x14expire_after_seconds\x18\a \x01(\rH\x00R\x12expireAfterSeconds\x88\x01\x01\x12)\n" +
-	"\x10encoding_version\x18\b \x01(\rR\x0fencodingVersionB\x17\n" +
+	"\x10encoding_version\x18\b \x01(\rR\x0fencodingVersion\x12!\n" +
+	"\fpartition_by\x18\t \x01(\tR\vpartitionByB\x17\n" +
 	"\x15_expire_after_seconds\"`\n" +
 	"\fIndexCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +

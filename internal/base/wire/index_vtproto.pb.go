@@ -32,6 +32,7 @@ func (m *IndexDefinition) CloneVT() *IndexDefinition {
 	r.IsUnique = m.IsUnique
 	r.PartitionCount = m.PartitionCount
 	r.EncodingVersion = m.EncodingVersion
+	r.PartitionBy = m.PartitionBy
 	if rhs := m.Fields; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -467,6 +468,13 @@ func (m *IndexDefinition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PartitionBy) > 0 {
+		i -= len(m.PartitionBy)
+		copy(dAtA[i:], m.PartitionBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PartitionBy)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.EncodingVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EncodingVersion))
@@ -1626,6 +1634,10 @@ func (m *IndexDefinition) SizeVT() (n int) {
 	if m.EncodingVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EncodingVersion))
 	}
+	l = len(m.PartitionBy)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2299,6 +2311,42 @@ func (m *IndexDefinition) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PartitionBy = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,9 +60,15 @@ func (p *Placer) IsEnabled() bool {
 	return p.moves.movesPerSecond != 0 && !p.process.Layout.IsRestoring()
 }
 
-// DrawSample returns the sample of a transaction with the given parts, or nil. It keeps no memory of parts.
-func (p *Placer) DrawSample(parts []*wire.Part, contention Contention) *Sample {
-	if len(parts) < 2 {
+// DrawSample returns the sample of a transaction with the given parts and partitions, or nil. It keeps no memory of either.
+func (p *Placer) DrawSample(parts []*wire.Part, partitions []Partition, contention Contention) *Sample {
+	shardCount := len(parts)
+	for _, partition := range partitions {
+		if _, hasPart := wire.FindPart(parts, partition.Shard); !hasPart {
+			shardCount++
+		}
+	}
+	if shardCount < 2 {
 		p.ordinarySampler.addCredits(localCommitCredits)
 		return nil
 	}
@@ -76,12 +82,12 @@ func (p *Placer) DrawSample(parts []*wire.Part, contention Contention) *Sample {
 	if operationCount > maxSampleOperations {
 		return nil
 	}
-	p.moves.recordExtraShards(len(parts) - 1)
+	p.moves.recordExtraShards(shardCount - 1)
 	chosen := p.getSampler(contention)
 	if len(p.pendingSamples) >= maxPendingSamples || !chosen.shouldSample(!p.moves.isBacklogged()) {
 		return nil
 	}
-	if sample := newSample(parts, chosen.weight, contention); len(sample.parts) > 1 {
+	if sample := newSample(parts, partitions, chosen.weight, contention); len(sample.parts) > 1 {
 		return sample
 	}
 	chosen.addCredits(1) // its other parts have only system keys
@@ -119,8 +125,9 @@ func (p *Placer) HandleReport(response *wire.ShardResponse) {
 	if sample == nil {
 		return
 	}
-	for _, part := range sample.parts {
-		if part.shard == response.Shard {
+	for index := range sample.parts {
+		if part := &sample.parts[index]; part.shard == response.Shard {
+			part.shardRate = response.Usage.ShardRate
 			for _, usage := range response.Usage.Usages {
 				m := &part.members[usage.KeyIndex]
 				m.usage, m.shardRate = usage, response.Usage.ShardRate
@@ -143,7 +150,7 @@ func (p *Placer) applyPolicy(sample *Sample) {
 				hasLocality = true
 				p.moves.addMove(move{
 					key: m.key, source: m.usage.Group, target: m.target.hash, rate: m.usage.Rate,
-					contentBytes: int(m.usage.ContentBytes), isUrgent: m.target.isContended,
+					contentBytes: int(m.usage.ContentBytes), isUrgent: m.target.isContended || m.isQueueKey,
 				})
 			}
 			if uint64(m.candidates) != m.usage.GetCandidates() {

@@ -51,6 +51,8 @@ type group struct {
 	isCommon    bool
 	isFixed     bool // a member cannot move
 	isContended bool // transactions queue for a member
+	// hasPartition is set if the transaction changes index entries that lie with the group for good. It may have no member.
+	hasPartition bool
 }
 
 func (g *group) isHotterThan(other *group) bool { return g.rate > hotterRatio*other.rate }
@@ -58,6 +60,8 @@ func (g *group) isHotterThan(other *group) bool { return g.rate > hotterRatio*ot
 // isPreferredTo orders the candidates of an object.
 func (g *group) isPreferredTo(other *group) bool {
 	switch {
+	case g.hasPartition != other.hasPartition:
+		return g.hasPartition
 	case g.isFixed != other.isFixed && !g.isHotterThan(other) && !other.isHotterThan(g):
 		return g.isFixed
 	case g.memberCount != other.memberCount:
@@ -71,6 +75,10 @@ func (g *group) isPreferredTo(other *group) bool {
 // isSharedFor reports whether g is used with too many other objects to attract the members of source.
 func (g *group) isSharedFor(source *group) bool {
 	switch {
+	case g.hasPartition && (!g.isCommon || source.isCommon):
+		return false
+	case g.memberCount == 0:
+		return true // the partition of a value that many transactions have, such as a status
 	case g.isCommon && g.isFixed && !g.isContended && !source.isCommon:
 		return true // such as a tagged index, of which every transaction uses another entry
 	case g.isCommon && g.mode == modeWrite && g.isContended:
@@ -96,6 +104,9 @@ func (g *group) canAttract(m *member) bool {
 		return false
 	}
 	source := m.group
+	if source.hasPartition || g.hasPartition { // entries cannot move, so even a hot object comes, unless other values share it
+		return !source.hasPartition && (g.isCommon || !source.isCommon)
+	}
 	if source.isHotterThan(g) && (source.mode != modeRead || m.usage.Rate > hotterRatio*g.rate) {
 		return false
 	}
@@ -147,8 +158,17 @@ func (p *policy) collectGroups(sample *Sample) (groups []*group) {
 			contended = m.group
 		}
 	}
+	for _, part := range sample.parts {
+		for _, hash := range part.partitionGroups {
+			if groupsByHash[hash] == nil {
+				groupsByHash[hash] = &group{hash: hash, shardRate: part.shardRate, isCommon: p.recentGroups.recordGroup(hash)}
+				groups = append(groups, groupsByHash[hash])
+			}
+			groupsByHash[hash].hasPartition = true
+		}
+	}
 	if contended != nil { // a batch makes its objects look equally busy, but the lock tells which one must stay
-		return []*group{contended}
+		return slices.DeleteFunc(groups, func(g *group) bool { return g != contended && !g.hasPartition })
 	}
 	return groups
 }
@@ -200,6 +220,9 @@ func (m *member) chooseTarget(groups []*group, weight float64) (hasLocality bool
 			break
 		}
 		score := c.score + min(max(c.memberCount/m.group.memberCount, 1), maxGain)
+		if c.hasPartition {
+			score = c.score + maxGain
+		}
 		m.candidates = m.candidates.addGroup(c.hash, score)
 		if !c.canAttract(m) {
 			continue
@@ -237,7 +260,7 @@ func (m *member) getMoveScore(target *group, groups []*group) int {
 	switch doublingCount := min(m.usage.ReversalCount, maxDoublings); {
 	case target.isContended && m.usage.Group == 0 && m.mode == modeWrite:
 		return moveScore // it is not placed yet, and holds up a queue
-	case target.isCommon || target.memberCount < sourceCount || isMerger:
+	case target.isCommon || !target.hasPartition && (target.memberCount < sourceCount || isMerger):
 		return commonMoveScore << doublingCount
 	case m.usage.Group == 0 && sourceCount == 1 && target.memberCount > 1 && !slices.ContainsFunc(groups, isRival):
 		return maxGain // its present shard is arbitrary, so one transaction with an established group suffices

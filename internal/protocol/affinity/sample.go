@@ -59,6 +59,12 @@ type Contention struct {
 	TransactionCount int
 }
 
+// Partition is the index entries that a transaction changes on Shard because their value names Group.
+type Partition struct {
+	Shard uint32
+	Group uint64
+}
+
 // Sample is one transaction on several shards.
 type Sample struct {
 	parts []samplePart
@@ -73,6 +79,9 @@ type Sample struct {
 type samplePart struct {
 	shard   uint32
 	members []member
+	// partitionGroups has the Group of each Partition on the shard.
+	partitionGroups []uint64
+	shardRate       float32 // from its leader's report
 }
 
 // member is an object of a Sample.
@@ -92,7 +101,7 @@ type member struct {
 	target     *group // nil if it stays
 }
 
-func newSample(parts []*wire.Part, weight float64, contention Contention) *Sample {
+func newSample(parts []*wire.Part, partitions []Partition, weight float64, contention Contention) *Sample {
 	sample := &Sample{weight: weight, contention: contention}
 	for _, part := range parts {
 		var members []member
@@ -100,8 +109,15 @@ func newSample(parts []*wire.Part, weight float64, contention Contention) *Sampl
 			members = append(members, member{key: strings.Clone(key), mode: mode, isQueueKey: key == contention.Key})
 		}
 		if len(members) > 0 {
-			sample.parts = append(sample.parts, samplePart{part.Shard, members})
+			sample.parts = append(sample.parts, samplePart{shard: part.Shard, members: members})
 		}
+	}
+	for _, partition := range partitions {
+		index := slices.IndexFunc(sample.parts, func(part samplePart) bool { return part.shard == partition.Shard })
+		if index < 0 {
+			index, sample.parts = len(sample.parts), append(sample.parts, samplePart{shard: partition.Shard})
+		}
+		sample.parts[index].partitionGroups = append(sample.parts[index].partitionGroups, partition.Group)
 	}
 	sample.findContainers(parts)
 	return sample

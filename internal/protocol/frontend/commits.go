@@ -62,7 +62,7 @@ func (cs *commitService) startCommit(op *operation, commit *wire.Commit, plan re
 		pending.shardCount = len(commit.Parts)
 	}
 	if op.moves == nil && !slices.ContainsFunc(op.joins, affinity.Join.IsTransfer) {
-		pending.sample = cs.placer.DrawSample(commit.Parts, op.contention)
+		pending.sample = cs.placer.DrawSample(commit.Parts, indexed.entries.ListPartitions(), op.contention)
 	}
 	cs.process.Counters.IndexEntryWrites += uint64(indexed.entries.AddWrites(commit))
 	if cs.process.ChangeRetention != nil {

@@ -49,7 +49,7 @@ func (rs *readService) sendValidation(op *operation, response *wire.Response) {
 // evaluators, unless it is nil, has the queries of the set. An operation calls it at most once.
 func (rs *readService) validateReads(op *operation, request *wire.ValidateRequest, evaluators []*query.Evaluator, done func(*wire.Response)) {
 	op.validation = pendingValidation{
-		request: request, evaluators: evaluators, sample: rs.placer.DrawSample(request.Parts, op.contention),
+		request: request, evaluators: evaluators, sample: rs.placer.DrawSample(request.Parts, nil, op.contention),
 		startedAt: rs.process.Now, release: rs.deferRelease(request), done: done,
 	}
 	op.group, op.calls = callGroup{session: op.session, done: op.finishValidation}, appendValidationCalls(op.calls, request)

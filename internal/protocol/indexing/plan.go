@@ -12,6 +12,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/base/index"
 	"github.com/dalmoor-freight/qgraph/internal/base/keyspace"
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
+	"github.com/dalmoor-freight/qgraph/internal/protocol/affinity"
 )
 
 // maxEntryBytes bounds the entries that one commit changes.
@@ -193,6 +194,18 @@ func (p *Plan) GetBodyReads() []*wire.Part { return p.bodyReads }
 
 // HasWrites reports whether any entry changes.
 func (p *Plan) HasWrites() bool { return p != nil && len(p.entryWrites) > 0 }
+
+// ListPartitions returns the first few groups on whose shards entries change because of their values.
+func (p *Plan) ListPartitions() (partitions []affinity.Partition) {
+	const maxPartitionCount = 8
+	for i := 0; p != nil && i < len(p.entryWrites) && len(partitions) < maxPartitionCount; i++ {
+		group := p.catalog.FindEntryGroup(p.entryWrites[i].Key)
+		if partition := (affinity.Partition{Shard: keyspace.FindGroupShard(group, p.shardCount), Group: group}); group != 0 && !slices.Contains(partitions, partition) {
+			partitions = append(partitions, partition)
+		}
+	}
+	return partitions
+}
 
 // AddWrites adds the entry writes to the parts of commit, and returns their number.
 func (p *Plan) AddWrites(commit *wire.Commit) int {

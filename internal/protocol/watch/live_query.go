@@ -95,7 +95,10 @@ type liveQuery struct {
 func (h *Hub) openQuery(definition *wire.LiveQuery, plan *query.Plan) (*liveQuery, *wire.Failure) {
 	encoded := wire.Encode(definition)
 	name, rangeCount := queryName{definition: string(encoded)}, len(definition.Prefixes)
-	if plan != nil && plan.Index != nil {
+	if plan != nil && plan.Index != nil && plan.Index.IsPartitionedByValue() && len(plan.Partitions) > 1 {
+		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "index %q is partitioned by %q, so a watched range needs an equal value for that field",
+			plan.Index.Definition.Name, plan.Index.Definition.PartitionBy)
+	} else if plan != nil && plan.Index != nil {
 		name.indexID, rangeCount = plan.Index.ID, len(plan.Partitions)
 	} else if plan != nil && keyspace.IsMovable(plan.KeyPrefix) {
 		return nil, wire.NewFailure(wire.Code_CODE_INVALID, "a watched range needs an index or a whole {tag}, and its keys share only the prefix %q", plan.KeyPrefix)

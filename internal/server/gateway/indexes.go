@@ -32,7 +32,7 @@ func formatIndexVersion(response *wire.IndexResponse) string {
 func (s service) CreateIndex(ctx context.Context, request *qgraphv1.CreateIndexRequest) (*qgraphv1.CreateIndexResponse, error) {
 	definition := &wire.IndexDefinition{
 		Name: request.Name, Prefix: request.Prefix, Fields: request.Fields, Conditions: request.Where,
-		IsUnique: request.Unique, PartitionCount: request.Partitions, ExpireAfterSeconds: request.ExpireAfterSeconds,
+		IsUnique: request.Unique, PartitionCount: request.Partitions, PartitionBy: request.PartitionBy, ExpireAfterSeconds: request.ExpireAfterSeconds,
 	}
 	var created *wire.IndexResponse
 	var status *wire.IndexStatus
@@ -82,6 +82,6 @@ func convertIndex(status *wire.IndexStatus) *qgraphv1.Index {
 	return &qgraphv1.Index{
 		Name: d.Name, Prefix: d.Prefix, Fields: d.Fields, Where: d.Conditions, Unique: d.IsUnique, Partitions: d.PartitionCount,
 		State: status.State.FormatName(), Progress: status.Progress, ObjectCount: status.ObjectCount, Error: status.Error,
-		ExpireAfterSeconds: d.ExpireAfterSeconds, ExpiryPaused: status.IsExpiryPaused, Warning: status.Warning,
+		ExpireAfterSeconds: d.ExpireAfterSeconds, ExpiryPaused: status.IsExpiryPaused, Warning: status.Warning, PartitionBy: d.PartitionBy,
 	}
 }

@@ -36,7 +36,11 @@ func updateRegistry(ctx context.Context, engine *txn.Engine, edit func(*txn.Tx, 
 func HandleRequest(
 	ctx context.Context, engine *txn.Engine, shardCount uint32, clusterVersion wire.ClusterVersion, request *wire.IndexRequest,
 ) (*wire.IndexResponse, error) {
-	var failure *wire.Failure
+	request = request.CloneVT()
+	failure := index.SetShardCount(request.Create, shardCount)
+	if failure != nil {
+		return nil, txn.ConvertFailure(failure)
+	}
 	response := new(wire.IndexResponse)
 	registry, err := updateRegistry(ctx, engine, func(_ *txn.Tx, registry index.Registry) error {
 		if _, isChange := request.GetChangedName(); isChange {

@@ -66,7 +66,8 @@ func (c *codec) encodeValue(value int) []byte {
 	if !isJSON {
 		return c.buildText(value, c.valueSizes[value])
 	}
-	suffix := fmt.Appendf(nil, `","rank":%d,"slot":%s}`, fields.rank, cmp.Or(strings.TrimLeft(strconv.Itoa(fields.slot), "0"), "null"))
+	suffix := fmt.Appendf(nil, `","rank":%d,"slot":%s,"tags":%s}`,
+		fields.rank, cmp.Or(strings.TrimLeft(strconv.Itoa(fields.slot), "0"), "null"), encodeTags(value))
 	return slices.Concat([]byte(jsonPrefix), c.buildText(value, c.valueSizes[value]-len(jsonPrefix)-len(suffix)), suffix)
 }
 

@@ -1,6 +1,8 @@
 package mixedload
 
 import (
+	"strings"
+
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 	"github.com/dalmoor-freight/qgraph/internal/testing/model"
@@ -9,7 +11,30 @@ import (
 const (
 	rankCount = 3
 	nextLabel = 2
+	// With this indexProfile.PartitionCount, the indexes that are read by one value are partitioned by it.
+	partitionedByValue = 3
 )
+
+// tagSpellings has the tags in the order of an index, each in two cases.
+var tagSpellings = [...][2]string{{"cold", "COLD"}, {"strasse", "Straße"}, {"été", "E\u0301TÉ"}}
+
+// listTags returns the indexes in tagSpellings of the member "tags" of a value.
+func listTags(value int) (tags []int) {
+	for tag := range tagSpellings {
+		if value>>tag&1 == 1 {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
+func encodeTags(value int) string {
+	var elements []string
+	for _, tag := range listTags(value) {
+		elements = append(elements, `"`+tagSpellings[tag][value/len(tagSpellings)%2]+`"`)
+	}
+	return "[" + strings.Join(elements, ",") + "]"
+}
 
 // indexedFields are the members of a JSON value that indexes use. A slot of 0 is null.
 type indexedFields struct{ rank, slot int }
@@ -44,8 +69,14 @@ func (l *Load) ListIndexes() (permanent, transient []*wire.IndexDefinition) {
 		{Name: "rank", Prefix: "m", Fields: []string{"rank"}, PartitionCount: p.PartitionCount},
 		{Name: "referrers", Fields: []string{"*:ref"}, PartitionCount: p.PartitionCount},
 		{Name: "partial", Prefix: "m", Fields: []string{"next:ref", "slot"}, Conditions: []string{"rank > 0"}, PartitionCount: p.PartitionCount},
+		{Name: "tags", Prefix: "m", Fields: []string{"tags[]:nocase", "slot"}, PartitionBy: "tags[]:nocase"},
 	}
 	unique := &wire.IndexDefinition{Name: "unique", Prefix: "m", Fields: []string{p.UniqueField}, IsUnique: true, PartitionCount: p.PartitionCount}
+	if p.PartitionCount == partitionedByValue {
+		for _, definition := range []*wire.IndexDefinition{transient[1], unique} {
+			definition.PartitionCount, definition.PartitionBy = 0, definition.Fields[0]
+		}
+	}
 	if p.AreOthersPermanent {
 		permanent, transient = transient, []*wire.IndexDefinition{{Name: "unread", Fields: []string{"slot"}, PartitionCount: p.PartitionCount}}
 	}

@@ -21,6 +21,9 @@ func (r *run) drawKeyQuery(prefix string) (txn.Query, model.Query) {
 	return query, model.Query{Range: keys}
 }
 
+// slotCount is above every slot.
+const slotCount = 2 * model.MaxKeyCount
+
 // A key is distinct in its first keyBoundBytes. An index orders longer ones only by their start.
 const keyBoundBytes = 100
 
@@ -104,11 +107,14 @@ func executeIndexQuery(r *run, key model.Key) error {
 		_, err := r.readPage(drawUniqueQuery(r, key))
 		return err
 	}
+	if r.random.drawBool(0.1) {
+		return r.runQuery(r.buildTagQuery(txn.Query{Index: "tags"}, func(int) bool { return true }))
+	}
 	return r.runQuery(drawIndexQuery(r, key))
 }
 
 func drawIndexQuery(r *run, key model.Key) (txn.Query, model.Query) {
-	return drawElement(r.random, drawRankQuery, drawRankQuery, drawReferrerQuery, drawPartialQuery)(r, key)
+	return drawElement(r.random, drawRankQuery, drawRankQuery, drawReferrerQuery, drawPartialQuery, drawTagQuery)(r, key)
 }
 
 func listPositionIf(isListed bool, position int) []int {
@@ -147,7 +153,6 @@ func drawReferrerQuery(r *run, target model.Key) (txn.Query, model.Query) {
 
 // drawPartialQuery selects the whole index, in which an object has an entry for each reference.
 func drawPartialQuery(r *run, _ model.Key) (txn.Query, model.Query) {
-	const slotCount = 2 * model.MaxKeyCount
 	c := r.load.codec
 	return txn.Query{Index: "partial"}, model.Query{Range: c.selectRange("", ""), ListPositions: func(body model.Body) (positions []int) {
 		fields := c.fields[body.Value]
@@ -157,6 +162,28 @@ func drawPartialQuery(r *run, _ model.Key) (txn.Query, model.Query) {
 			}
 		}
 		return append(positions, listPositionIf(positions == nil && fields.rank > 0, fields.slot)...)
+	}}
+}
+
+// drawTagQuery selects the objects with one tag, which are in one partition.
+func drawTagQuery(r *run, _ model.Key) (txn.Query, model.Query) {
+	selected := r.random.IntN(len(tagSpellings))
+	query := txn.Query{Index: "tags", Equal: []any{tagSpellings[selected][r.random.IntN(2)]}}
+	return r.buildTagQuery(query, func(tag int) bool { return tag == selected })
+}
+
+// buildTagQuery takes the tags that query selects. An object without any has the tag -1.
+func (r *run) buildTagQuery(query txn.Query, isSelected func(tag int) bool) (txn.Query, model.Query) {
+	c := r.load.codec
+	return query, model.Query{Range: c.selectRange("", ""), ListPositions: func(body model.Body) (positions []int) {
+		tags := listTags(body.Value)
+		if tags == nil {
+			tags = []int{-1}
+		}
+		for _, tag := range tags {
+			positions = append(positions, listPositionIf(isSelected(tag), tag*slotCount+c.fields[body.Value].slot)...)
+		}
+		return positions
 	}}
 }
 
