@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -14,17 +15,19 @@ import (
 )
 
 // A file of changes is a wire.FeedPage whose cursor is the file's, compressed with Zstandard, which adds a checksum.
+// Both formats allow concatenation, so its frames are encoded in parallel.
 const (
-	// changeFileBytes is the size, before compression, from which a file ends without a cut.
-	changeFileBytes = 16 << 20
-	// maxChangeFileBytes leaves room for a last transaction of any size.
+	// changeFileBytes is the size, before compression, from which transactions do not wait for a marker.
+	changeFileBytes       = 32 << 20
+	frameTransactionCount = 2048
+	// maxChangeFileBytes leaves room for twice that, and a last transaction of any size.
 	maxChangeFileBytes  = 256 << 20
-	prefetchedFileCount = 16
+	prefetchedFileCount = 12
 )
 
 var (
 	getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
-		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+		return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20))
 	})
 	getDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
 		return zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxChangeFileBytes), zstd.WithDecoderConcurrency(prefetchedFileCount))
@@ -34,10 +37,21 @@ var (
 func (a *Archive) putChanges(ctx context.Context, f file, transactions []*wire.FeedTransaction) error {
 	return a.putBuffered(ctx, f, func(output io.Writer) error {
 		encoder, err := getEncoder()
-		if err == nil {
-			_, err = output.Write(encoder.EncodeAll(wire.Encode(&wire.FeedPage{Transactions: transactions, Cursor: f.cursor}), nil))
+		if err != nil {
+			return err
 		}
-		return err
+		frameCount := len(transactions)/frameTransactionCount + 1
+		return pipeline.Run(ctx, runtime.GOMAXPROCS(0), frameCount, func(_ context.Context, index int) (pipeline.Finish, error) {
+			page := &wire.FeedPage{Transactions: transactions[index*frameTransactionCount:], Cursor: f.cursor}
+			if index < frameCount-1 { // only the last has the cursor, so that a truncation is detected
+				page = &wire.FeedPage{Transactions: page.Transactions[:frameTransactionCount]}
+			}
+			frame := encoder.EncodeAll(wire.Encode(page), nil)
+			return func() error {
+				_, err := output.Write(frame)
+				return err
+			}, nil
+		})
 	})
 }
 

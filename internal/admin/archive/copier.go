@@ -3,11 +3,10 @@ package archive
 import (
 	"cmp"
 	"context"
-	"sort"
+	"sync"
 	"time"
 
 	"github.com/dalmoor-freight/qgraph/internal/base/wire"
-	"github.com/dalmoor-freight/qgraph/internal/client/changefeed"
 )
 
 const (
@@ -17,13 +16,14 @@ const (
 )
 
 // copier copies the change feed to the archive. Each time marker ends a file at its cursor, so the files' names list the
-// markers. After a failure, its methods may be called again.
+// markers. Files are written in order, so a crash leaves no gap. After a failure, its methods may be called again.
 type copier struct {
-	archive *Archive
-	feed    changefeed.Client
+	archive   *Archive
+	reader    rangeReader
+	fileBytes int
 	// The files end at position. pending has the transactions after that, through readPosition.
 	position, readPosition string
-	pending                []*wire.FeedTransaction
+	pending                []sizedTransaction
 	pendingBytes           int
 	pendingMarkers         []cut
 	markedPosition         string // the cursor of the last marker with a file
@@ -32,34 +32,49 @@ type copier struct {
 }
 
 func (w *Writer) newCopier(position string) *copier {
-	return &copier{archive: w.Archive, feed: w.feed, position: position, readPosition: position, writtenAt: time.Now()}
+	return &copier{
+		archive: w.Archive, reader: rangeReader{feed: w.feed, rangeBytes: cmp.Or(w.RangeBytes, defaultRangeBytes)},
+		fileBytes: cmp.Or(w.RangeBytes, defaultRangeBytes) * (changeFileBytes / defaultRangeBytes),
+		position:  position, readPosition: position, writtenAt: time.Now(),
+	}
 }
 
-// copyPage reads one page of the feed, and writes the files that are complete.
-func (c *copier) copyPage(ctx context.Context) (hasMore bool, _ error) {
-	if err := c.writeMarkedFiles(ctx); err != nil {
-		return false, err
-	}
-	if c.pendingBytes >= changeFileBytes || len(c.pending) > 0 && time.Since(c.writtenAt) > maxFileInterval {
-		if err := c.writePending(ctx); err != nil {
-			return false, err
-		}
-	}
-	page, err := c.feed.ReadPage(ctx, &wire.ReadFeedRequest{After: c.readPosition, IsComplete: true})
+// copyRound reads the next part of the feed, and writes the files that are complete. While it is behind, it leaves those to
+// the next call, which reads meanwhile.
+func (c *copier) copyRound(ctx context.Context) (hasMore bool, _ error) {
+	var read feedRange
+	var readErr error
+	var reading sync.WaitGroup
+	readCtx, cancelRead := context.WithCancel(ctx)
+	defer cancelRead()
+	reading.Go(func() { read, hasMore, readErr = c.reader.readRound(readCtx, c.readPosition) })
+	err := c.writeDueFiles(ctx)
 	if err != nil {
-		return false, err
+		cancelRead()
 	}
-	for _, transaction := range page.Transactions {
-		c.pendingBytes += transaction.SizeVT()
+	if reading.Wait(); err != nil || readErr != nil {
+		return false, cmp.Or(err, readErr)
 	}
-	c.pending, c.readPosition = append(c.pending, page.Transactions...), page.Cursor
-	c.pendingMarkers = listMarkers(page.Transactions)
-	return page.HasMore, c.writeMarkedFiles(ctx)
+	c.pending, c.pendingBytes = append(c.pending, read.transactions...), c.pendingBytes+read.byteCount
+	if c.pendingMarkers, c.readPosition = append(c.pendingMarkers, read.markers...), read.end; hasMore {
+		return true, nil
+	}
+	return false, c.writeMarkedFiles(ctx)
+}
+
+func (c *copier) writeDueFiles(ctx context.Context) error {
+	if err := c.writeMarkedFiles(ctx); err != nil {
+		return err
+	}
+	if c.pendingBytes >= c.fileBytes || len(c.pending) > 0 && time.Since(c.writtenAt) > maxFileInterval {
+		return c.writePending(ctx)
+	}
+	return nil
 }
 
 func (c *copier) writeMarkedFiles(ctx context.Context) error {
 	for len(c.pendingMarkers) > 0 && (c.end == "" || c.pendingMarkers[0].cursor <= c.end) {
-		if err := c.writeFile(ctx, c.pendingMarkers[0]); err != nil {
+		if err := c.writeThrough(ctx, c.pendingMarkers[0]); err != nil {
 			return err
 		}
 		c.markedPosition, c.pendingMarkers = c.pendingMarkers[0].cursor, c.pendingMarkers[1:]
@@ -67,27 +82,48 @@ func (c *copier) writeMarkedFiles(ctx context.Context) error {
 	return nil
 }
 
-// writePending archives all that has been read, in a file without times.
+// hasMarkerAfterEnd reports whether every marker through c.end has been read.
+func (c *copier) hasMarkerAfterEnd() bool {
+	return len(c.pendingMarkers) > 0 && c.pendingMarkers[len(c.pendingMarkers)-1].cursor > c.end
+}
+
+// writePending archives all that has been read. Its last file has no times.
 func (c *copier) writePending(ctx context.Context) error {
 	end := min(c.readPosition, cmp.Or(c.end, c.readPosition))
 	if err := c.writeMarkedFiles(ctx); err != nil || c.position >= end {
 		return err
 	}
-	return c.writeFile(ctx, cut{cursor: end})
+	return c.writeThrough(ctx, cut{cursor: end})
 }
 
-// writeFile writes an empty file if the archive has passed end already, because a marker commits after its cursor.
-func (c *copier) writeFile(ctx context.Context, end cut) error {
+// writeThrough writes an empty file if the archive has passed end already, because a marker commits after its cursor.
+func (c *copier) writeThrough(ctx context.Context, end cut) error {
+	var transactions []*wire.FeedTransaction
+	byteCount := 0
+	for _, next := range c.pending {
+		if next.Cursor > end.cursor {
+			break
+		}
+		if byteCount >= 2*c.fileBytes {
+			if err := c.writeFile(ctx, cut{cursor: transactions[len(transactions)-1].Cursor}, transactions, byteCount); err != nil {
+				return err
+			}
+			transactions, byteCount = nil, 0
+		}
+		transactions, byteCount = append(transactions, next.FeedTransaction), byteCount+next.sizeBytes
+	}
+	return c.writeFile(ctx, end, transactions, byteCount)
+}
+
+// writeFile takes the first of c.pending.
+func (c *copier) writeFile(ctx context.Context, end cut, transactions []*wire.FeedTransaction, byteCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
-	count := sort.Search(len(c.pending), func(i int) bool { return c.pending[i].Cursor > end.cursor })
-	if err := c.archive.putChanges(ctx, file{directory: changesDirectory, cut: end, after: min(c.position, end.cursor)}, c.pending[:count]); err != nil {
+	if err := c.archive.putChanges(ctx, file{directory: changesDirectory, cut: end, after: min(c.position, end.cursor)}, transactions); err != nil {
 		return err
 	}
-	for _, transaction := range c.pending[:count] {
-		c.pendingBytes -= transaction.SizeVT()
-	}
-	clear(c.pending[:count])
-	c.pending, c.position, c.writtenAt = c.pending[count:], max(c.position, end.cursor), time.Now()
+	clear(c.pending[:len(transactions)])
+	c.pending, c.pendingBytes = c.pending[len(transactions):], c.pendingBytes-byteCount
+	c.position, c.writtenAt = max(c.position, end.cursor), time.Now()
 	return nil
 }

@@ -135,9 +135,9 @@ func TestSlowFullBackupHidesNoLaterCut(t *testing.T) {
 func TestMarkerThatCommitsAfterItsCursorWasArchivedStillDatesIt(t *testing.T) {
 	h := newHistory(t)
 	h.putFull(0)
-	c := &copier{archive: h.Archive, position: getCut(0).cursor, readPosition: getCut(7).cursor, pending: slices.Clone(h.transactions[1:8])}
+	c := &copier{archive: h.Archive, fileBytes: changeFileBytes, position: getCut(0).cursor, readPosition: getCut(7).cursor, pending: addSizes(h.transactions[1:8])}
 	requireNoError(t, c.writePending(t.Context()))
-	c.pending, c.pendingMarkers = slices.Clone(h.transactions[8:10]), []cut{getCut(5), getCut(9)}
+	c.pending, c.pendingMarkers = addSizes(h.transactions[8:10]), []cut{getCut(5), getCut(9)}
 	requireNoError(t, c.writeMarkedFiles(t.Context()))
 	h.expectState(selectSecond(6), 5)
 	h.expectState(Selector{}, 9)

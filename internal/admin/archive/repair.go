@@ -153,10 +153,10 @@ func (w *Writer) repairGap(ctx context.Context, missing gap, affectsLatest bool)
 	repairer := w.newCopier(missing.after)
 	repairer.end = missing.through
 	for hasMore := true; err == nil && repairer.position < missing.through; {
-		if len(repairer.pendingMarkers) > 0 || !hasMore && repairer.readPosition >= missing.through { // no marker ends the gap
+		if repairer.hasMarkerAfterEnd() || !hasMore && repairer.readPosition >= missing.through { // no marker ends the gap
 			err = repairer.writePending(ctx)
 		} else {
-			hasMore, err = repairer.copyPage(ctx)
+			hasMore, err = repairer.copyRound(ctx)
 		}
 	}
 	loss := "the archive lacked files of changes after " + changefeed.FormatTime(missing.lastTime)

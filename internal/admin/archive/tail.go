@@ -8,17 +8,18 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/client/txn"
 )
 
-// pollInterval is the time between two reads at the end of the feed.
+// pollInterval is the time between the starts of two rounds at the end of the feed.
 const pollInterval = 250 * time.Millisecond
 
 // runTail follows the feed until stop is closed, and then archives every commit until that moment. It gives up when ctx ends.
 func (w *Writer) runTail(ctx context.Context, stop <-chan struct{}) {
 	tail := w.newCopier(w.coverage.get().position)
 	advanceUntil := func(isDone func() bool) bool {
-		for hasMore := true; !isDone(); {
-			if !hasMore && w.Session.Sleep(ctx, pollInterval, nil) != nil {
+		for hasMore, startedAt := true, time.Now(); !isDone(); {
+			if !hasMore && w.Session.Sleep(ctx, pollInterval-time.Since(startedAt), nil) != nil {
 				return false
 			}
+			startedAt = time.Now()
 			if !w.repeatUntilSuccess(ctx, "archive changes", maxRetryDelay, func() (err error) {
 				hasMore, err = w.advanceTail(ctx, tail)
 				return err
@@ -47,10 +48,10 @@ func (w *Writer) runTail(ctx context.Context, stop <-chan struct{}) {
 	}
 }
 
-// advanceTail copies one page.
+// advanceTail copies one round.
 func (w *Writer) advanceTail(ctx context.Context, tail *copier) (hasMore bool, err error) {
 	previousPosition := w.coverage.get().position
-	hasMore, err = tail.copyPage(ctx)
+	hasMore, err = tail.copyRound(ctx)
 	if errors.Is(err, txn.ErrCursorExpired) {
 		hasMore, err = true, w.skipExpiredChanges(ctx, tail)
 	}

@@ -39,6 +39,8 @@ type Writer struct {
 	FullInterval time.Duration
 	// Retention is how far back the archive can restore. Files that only earlier times need are deleted. Zero keeps all.
 	Retention time.Duration
+	// RangeBytes is the size of the ranges of the feed that are read in parallel, and scales that of files. Zero is the default.
+	RangeBytes int
 	// Report gets the events that an operator should know of. It is called concurrently.
 	Report func(message string)
 

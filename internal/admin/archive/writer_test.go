@@ -18,7 +18,7 @@ import (
 	"github.com/dalmoor-freight/qgraph/internal/testing/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { clustertest.Main(m, "TestEveryRestoredCut") }
 
 func startSmallCluster(t *testing.T) *session.Session {
 	local := clustertest.Start(t, devcluster.Config{ServerCount: 3, FaultTolerance: 1, ShardCount: 4})

@@ -59,7 +59,8 @@ func (r *run) startBackupAudit(ctx context.Context, feed *feedAudit) (*backupAud
 	}
 	a := &backupAudit{feed: feed, writer: archive.Writer{
 		Archive: &archive.Archive{Store: store}, FullInterval: r.config.Duration / 3,
-		Report: func(message string) { r.logger.Print("backup: ", message) },
+		RangeBytes: 64 << 10, // so that this load needs several ranges at once
+		Report:     func(message string) { r.logger.Print("backup: ", message) },
 	}}
 	if a.writer.Session, err = r.connectSession(ctx); err != nil {
 		return nil, err
