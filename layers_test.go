@@ -16,7 +16,7 @@ import (
 
 const modulePath = "github.com/dalmoor-freight/qgraph"
 
-// layerByGroup is the table of docs/design.md.
+// layerByGroup is the table of docs/architecture.md.
 var layerByGroup = map[string]int{
 	"base": 0, "storage": 1, "net": 1, "protocol": 2, "client": 2, "server": 3, "admin": 3, "testing": 4,
 }
